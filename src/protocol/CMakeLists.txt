@@ -52,7 +52,9 @@ lc_component(recovery
     detection/stopped_peers.cpp
     recovery/accusations.cpp
     recovery/archive.cpp
+    recovery/bundle.cpp
     recovery/coordinator.cpp
+    recovery/courier.cpp
     recovery/gossip.cpp
     recovery/membership.cpp
     recovery/message.cpp

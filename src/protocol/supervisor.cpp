@@ -27,12 +27,13 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
       sink_(sink),
       is_running_(std::move(is_running)),
       clock_(timing.longest_gap, timing.heartbeat, real_now),
+      courier_(timing_, clock_, sink),
       detector_(timing_, clock_, sink),
       proxies_(timing_, is_running_),
       stopped_(timing_, sink, std::move(for_stopped)),
       ingress_(timing_, std::move(received_bytes)),
-      quarantine_(timing_, clock_, sink),
-      archive_(timing_, sink) {}
+      quarantine_(timing_, clock_, courier_),
+      archive_(timing_, courier_) {}
 
 void Supervisor::watch(Membership member) {
   LC_CHECK(member.layout->rank_count() <= kMaxRanks);
@@ -111,10 +112,9 @@ bool Supervisor::was_paused() const {
 }
 
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
-  const std::optional<Message> message = decode_message(datagram);
-  if (!message) return;
   set_time(real_now);
-  std::visit([&](const auto& each) { handle(from, each); }, *message);
+  for (const Message& message : courier_.open(from, datagram))
+    std::visit([&](const auto& each) { handle(from, each); }, message);
 }
 
 bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
@@ -154,6 +154,7 @@ Time Supervisor::advance(Time real_now) {
     at = due_at == kNever ? recoveries_due_at_.erase(at) : std::next(at);
   }
   archive_due_at_ = archive_.advance(now);
+  courier_.flush();
   return clock_.to_real(std::min(next, archive_due_at_));
 }
 
@@ -178,7 +179,7 @@ Time Supervisor::set_time(Time real_now) {
 Recovery& Supervisor::recover(Watched& watched) {
   std::unique_ptr<Recovery> fresh;
   if (!watched.recovery) {
-    fresh = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, was_paused(),
+    fresh = std::make_unique<Recovery>(watched.member, timing_, courier_, is_running_, was_paused(),
                                        clock_.now());
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
@@ -203,7 +204,7 @@ void Supervisor::handle(JobRank from, const StateGossip& gossip) {
   if (found == watched_.end()) {
     if (!gossip.wants_reply || tell_if_over(from, gossip.comm)) return;
     if (gossip.archived) keep_early(from, gossip);
-    sink_.send(from, encode(UnknownComm{gossip.comm, gossip.archived}));
+    courier_.send(from, gossip.comm, encode(UnknownComm{gossip.comm, gossip.archived}));
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
     recover(found->second).handle_gossip(*rank, gossip);
   }
@@ -233,7 +234,7 @@ void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
   const auto found = watched_.find(indirect.comm);
   const bool watching = found != watched_.end();
   if (watching ? found->second.recovery != nullptr : tell_if_over(from, indirect.comm)) return;
-  if (indirect.leg != IndirectProbe::Leg::kBackHome) return pass_on(indirect, from, sink_);
+  if (indirect.leg != IndirectProbe::Leg::kBackHome) return pass_on(indirect, from, courier_);
   if (!watching) return;
   if (const std::optional<Rank> peer = found->second.member.rank_of(indirect.far_end)) {
     found->second.indirect_probes.handle_answer(*peer, indirect.sent_at, clock_.now());
@@ -258,7 +259,7 @@ bool Supervisor::tell_if_over(JobRank to, CommId comm) {
   if (watched_.contains(comm)) return false;
   const bool withdrawn = withdrawals_.covers(comm);
   if (withdrawn) {
-    sink_.send(to, encode(Withdrawal{comm}));
+    courier_.send(to, comm, encode(Withdrawal{comm}));
   } else {
     unknown_.insert(comm);
   }

@@ -104,6 +104,7 @@ class Supervisor {
   Recovery& recover(Watched& watched);
   void handle(JobRank from, const Heartbeat& heartbeat);
   void handle(JobRank from, const StateGossip& gossip);
+  void handle(JobRank /*from*/, const Parcel& /*opened already*/) {}
   void handle(JobRank from, const UnknownComm& unknown);
   void handle(JobRank from, const Withdrawal& withdrawal);
   void handle(JobRank from, const IndirectProbe& indirect);
@@ -142,6 +143,7 @@ class Supervisor {
   DatagramSink& sink_;
   const IsRunning is_running_;
   RunningClock clock_;
+  Courier courier_;
   Detector detector_;
   ProxyHeartbeats proxies_;
   StoppedPeers stopped_;

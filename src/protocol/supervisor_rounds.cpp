@@ -116,7 +116,7 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
     return silence;
   round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, left));
   if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
-    watched.indirect_probes.probe(member, peer, timing_, sink_, now);
+    watched.indirect_probes.probe(member, peer, timing_, courier_, now);
   }
   return silence;
 }

@@ -9,6 +9,8 @@ namespace {
 constexpr int kLagDriftDivisor = 16;
 // Keeps arithmetic on what came over the wire from overflowing.
 constexpr uint64_t kTimeMask = UINT64_MAX >> 3;
+// It may be paused, and the shortest datagrams take least of its socket's buffer.
+constexpr size_t kCommsNamedToSilentPeer = 12;
 
 }  // namespace
 
@@ -126,9 +128,13 @@ void Detector::finish_round(Time now, bool node_is_well) {
 // More communicators than fit into a heartbeat take turns.
 void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_reply,
                               bool all_is_well) {
-  if (comms.size() > Heartbeat::kMaxComms) {
-    std::ranges::rotate(comms, comms.begin() + round_ * Heartbeat::kMaxComms % comms.size());
-    comms.resize(Heartbeat::kMaxComms);
+  Peer& peer = peers_[to];
+  const bool silent = peer.heard_at <= clock_.now() - timing_.indirect;
+  const size_t most = silent ? kCommsNamedToSilentPeer : Heartbeat::kMaxComms;
+  if (comms.size() > most) {
+    std::ranges::rotate(comms, comms.begin() + peer.comms_named % comms.size());
+    comms.resize(most);
+    peer.comms_named += most;
   }
   sink_.send(to,
              encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well}));

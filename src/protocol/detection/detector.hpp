@@ -76,6 +76,7 @@ class Detector {
     std::optional<JobRank> answers_for;
     Contact contact = Contact::kSharedMemory;  // The most demanding one of that round.
     std::vector<CommId> comms;
+    size_t comms_named = 0;  // Counts through them, if they take turns.
 
     Silence silence(Time now, bool probed) const {
       const Duration unheard = now - std::max(expected_since, heard_at.value_or(expected_since));

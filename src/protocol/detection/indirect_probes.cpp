@@ -3,7 +3,7 @@
 namespace lc::protocol::recovery {
 
 void IndirectProbes::probe(const Membership& member, Rank peer, const Timing& timing,
-                           DatagramSink& sink, Time now) {
+                           Courier& courier, Time now) {
   Peer& state = peers_.try_emplace(peer, Peer{now - unvouched(peer, now), now}).first->second;
   if (now < state.probe_due_at) return;
   state.probe_due_at = now + timing.probe / 2;
@@ -11,8 +11,8 @@ void IndirectProbes::probe(const Membership& member, Rank peer, const Timing& ti
       member.overlay().relays(member.node(), member.layout->node_of(peer));
   if (relays.empty()) return;
   const NodeId node = relays[(member.self + state.turn++) % relays.size()];
-  sink.send(
-      member.members[member.layout->ranks_on(node).back()],
+  courier.send(
+      member.members[member.layout->ranks_on(node).back()], member.id,
       encode(IndirectProbe{IndirectProbe::Leg::kToRelay, member.id, member.members[peer], now}));
 }
 
@@ -28,11 +28,11 @@ Duration IndirectProbes::unvouched(Rank peer, Time now) {
   return now - (found == peers_.end() ? *began_at_ : found->second.vouched_at);
 }
 
-void pass_on(IndirectProbe indirect, JobRank from, DatagramSink& sink) {
+void pass_on(IndirectProbe indirect, JobRank from, Courier& courier) {
   const bool turns_back = indirect.leg == IndirectProbe::Leg::kToPeer;
   const JobRank to = turns_back ? from : std::exchange(indirect.far_end, from);
   indirect.leg = static_cast<IndirectProbe::Leg>(static_cast<uint8_t>(indirect.leg) + 1);
-  sink.send(to, encode(indirect));
+  courier.send(to, indirect.comm, encode(indirect));
 }
 
 }  // namespace lc::protocol::recovery

@@ -7,9 +7,8 @@
 
 #include <map>
 
+#include "protocol/recovery/courier.hpp"
 #include "protocol/recovery/membership.hpp"
-#include "protocol/recovery/message.hpp"
-#include "protocol/recovery/timing.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -17,8 +16,7 @@ class IndirectProbes {
  public:
   // Sends one probe, if it is time. The relays take turns, because asking all of them at once would
   // fill a paused peer's buffer.
-  void probe(const Membership& member, Rank peer, const Timing& timing, DatagramSink& sink,
-             Time now);
+  void probe(const Membership& member, Rank peer, const Timing& timing, Courier& courier, Time now);
   void handle_answer(Rank peer, Time sent_at, Time now);
   // How long nobody has vouched for the peer, counting from the first call at most.
   Duration unvouched(Rank peer, Time now);
@@ -35,6 +33,6 @@ class IndirectProbes {
 };
 
 // Forwards a probe along the next leg of its way.
-void pass_on(IndirectProbe indirect, JobRank from, DatagramSink& sink);
+void pass_on(IndirectProbe indirect, JobRank from, Courier& courier);
 
 }  // namespace lc::protocol::recovery

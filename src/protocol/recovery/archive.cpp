@@ -70,9 +70,13 @@ Time Archive::advance(Time now) {
   for (auto at = announcements_.begin(); at != announcements_.end();) {
     auto& [recipients, started_at, due_at, ends_at, turn] = at->second;
     if (due_at <= now) {
-      const size_t wanted = now >= ends_at ? recipients.size() : due_at == started_at ? 1 : retries;
+      using enum Courier::Try;
+      const Courier::Try which = now >= ends_at         ? kLast
+                                 : due_at == started_at ? kFirst
+                                                        : kOneOfMany;
+      const size_t wanted = which == kLast ? recipients.size() : which == kFirst ? 1 : retries;
       for (size_t i = 0; i < std::min(wanted, recipients.size()); ++i)
-        send(recipients[turn++ % recipients.size()], at->first, true);
+        send(recipients[turn++ % recipients.size()], at->first, true, which);
       due_at =
           now < ends_at ? std::min(now + retry_gap(at->first, at->second, now), ends_at) : kNever;
     }
@@ -93,10 +97,11 @@ Duration Archive::retry_gap(CommId comm, const Announcement& announcement, Time 
   return std::min(timing_.first_retry + age, timing_.heartbeat);
 }
 
-bool Archive::send(JobRank to, CommId comm, bool wants_reply) {
+bool Archive::send(JobRank to, CommId comm, bool wants_reply, Courier::Try which) {
   const auto found = final_states_.find(comm);
   if (found == final_states_.end()) return false;
-  sink_.send(to, encode_gossip(wants_reply, /*archived=*/true, comm, found->second));
+  courier_.send(to, comm, encode_gossip(wants_reply, /*archived=*/true, comm, found->second),
+                which);
   return true;
 }
 

@@ -13,8 +13,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "protocol/recovery/message.hpp"
-#include "protocol/recovery/timing.hpp"
+#include "protocol/recovery/courier.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -23,7 +22,7 @@ class Archive {
   // The processes of one node, the likeliest to answer first. Any one confirms for all.
   using Recipients = std::vector<JobRank>;
 
-  Archive(const Timing& timing, DatagramSink& sink) : timing_(timing), sink_(sink) {}
+  Archive(const Timing& timing, Courier& courier) : timing_(timing), courier_(courier) {}
 
   void keep(CommId comm, const RecoveryState& known);
   std::optional<RecoveryState> find(CommId comm) const;
@@ -33,7 +32,7 @@ class Archive {
   void begin_exit(Time now);
 
   // Sends the final state on `comm`, or returns false if there is none.
-  bool tell(JobRank to, CommId comm) { return send(to, comm, false); }
+  bool tell(JobRank to, CommId comm) { return send(to, comm, false, Courier::Try::kOneOfMany); }
   void confirmed(JobRank by, CommId comm);
   // The process does not know the communicator, and so cannot pass the state on within its node.
   void declined(JobRank by, CommId comm);
@@ -51,10 +50,10 @@ class Archive {
   };
 
   Duration retry_gap(CommId comm, const Announcement& announcement, Time now) const;
-  bool send(JobRank to, CommId comm, bool wants_reply);
+  bool send(JobRank to, CommId comm, bool wants_reply, Courier::Try which);
 
   const Timing& timing_;
-  DatagramSink& sink_;
+  Courier& courier_;
   std::unordered_map<CommId, Bytes> final_states_;
   // Oldest first. Apart, so that a flurry of short-lived communicators evicts no verdict.
   std::deque<CommId> ended_;

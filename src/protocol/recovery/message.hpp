@@ -9,10 +9,13 @@
 
 namespace lc::protocol::recovery {
 
+// With its seal and headers this fills 576 bytes, which any path carries.
+inline constexpr size_t kShortDatagramBytes = 520;
+
 // "This process runs." It lists communicators in which the sender relies on the receiver, so that
 // one who knows that they are over can say so.
 struct Heartbeat {
-  static constexpr size_t kMaxComms = 128;
+  static constexpr size_t kMaxComms = (kShortDatagramBytes - 16) / sizeof(CommId);
 
   bool wants_reply = false;
   // The sender's real time in nanoseconds, made unique. One that a later heartbeat has overtaken is
@@ -71,6 +74,41 @@ struct StateGossip {
   bool operator==(const StateGossip&) const = default;
 };
 
+// From one Courier to another.
+struct Parcel {
+  struct Bundle {
+    Bytes bytes;
+
+    auto fields() { return std::tie(bytes); }
+    bool operator==(const Bundle&) const = default;
+  };
+
+  // Of a long datagram.
+  struct Part {
+    uint64_t serial = 0;
+    uint8_t index = 0;
+    uint8_t count = 0;
+    Bytes bytes;
+
+    auto fields() { return std::tie(serial, index, count, bytes); }
+    bool operator==(const Part&) const = default;
+  };
+
+  // "You have just been sent a datagram of this length." It comes back if that has not arrived.
+  struct Receipt {
+    uint32_t bytes = 0;
+    bool is_refused = false;
+
+    auto fields() { return std::tie(bytes, is_refused); }
+    bool operator==(const Receipt&) const = default;
+  };
+
+  std::variant<Bundle, Part, Receipt> content;
+
+  auto fields() { return std::tie(content); }
+  bool operator==(const Parcel&) const = default;
+};
+
 // The reply to StateGossip of a communicator that this process has not joined yet, or has
 // forgotten.
 struct UnknownComm {
@@ -99,7 +137,7 @@ struct Inquiry {
   bool operator==(const Inquiry&) const = default;
 };
 
-using Message = std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe,
+using Message = std::variant<Heartbeat, StateGossip, Parcel, UnknownComm, Withdrawal, IndirectProbe,
                              ProxyHeartbeat, StopQuery, Inquiry>;
 
 Bytes encode(Message message);

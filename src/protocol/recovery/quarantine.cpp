@@ -28,11 +28,12 @@ bool Quarantine::is_clear(const Membership& member) const {
 
 void Quarantine::begin_round() {
   round_due_at_ = lasts() ? clock_.now() + timing_.probe : kNever;
-  nodes_left_ = lasts() ? kMostDatagramsAtOnce : 0;
+  nodes_left_ = kMostDatagramsAtOnce;
+  ++round_;
 }
 
 void Quarantine::inquire(const Membership& member) {
-  if (nodes_left_ == 0 || is_clear(member)) return;
+  if (!lasts() || is_clear(member)) return;
   const Time now = real_now();
   std::atomic<Time>& busy_until = member.board().inquiries().busy_until;
   if (!open_.contains(member.id)) {
@@ -53,20 +54,29 @@ void Quarantine::ask(const Membership& member, OpenInquiry& open) {
   for (; open.turn < (pass + 1) * node_count; ++open.turn) {
     const NodeId node = (member.node() + open.turn) % node_count;
     if (open.clear[node]) continue;
-    if (nodes_left_ == 0) return;
     const std::span<const Rank> ranks = member.layout->ranks_on(node);
     Contact& contact = contacts_[member.members[ranks[0]]];
-    // A node that has been paused for all that time has been sent the alarm.
-    if (clock_.now() - contact.asked_at >= timing_.quarantine) contact.unanswered = 0;
-    if (contact.unanswered >= kMostUnanswered / node_count) continue;
-    ++contact.unanswered;
-    contact.asked_at = clock_.now();
-    --nodes_left_;
+    if (nodes_left_ == 0 && contact.asked_in_round != round_) return;
+    if (!may_ask(contact, node_count)) continue;
     const JobRank any = member.members[ranks[mix(real_now().count(), node) % ranks.size()]];
     const JobRank informant = contact.informant.value_or(any);
-    sink_.send(informant, question);
-    if (pass > 0 && any != informant) sink_.send(any, question);
+    courier_.send(informant, member.id, question);
+    if (pass > 0 && any != informant) courier_.send(any, member.id, question);
   }
+}
+
+// The questions of all communicators share datagrams, so a node counts once in a round. It is asked
+// about only one of them until it has shown that it runs.
+bool Quarantine::may_ask(Contact& contact, uint32_t node_count) {
+  if (contact.asked_in_round == round_) return contact.runs;
+  // A node that has been paused for all that time has been sent the alarm.
+  if (clock_.now() - contact.asked_at >= timing_.quarantine) contact.unanswered = 0;
+  if (contact.unanswered >= kMostUnanswered / node_count) return false;
+  contact.runs = contact.unanswered++ == 0 && contact.answered_at >= resumed_at_;
+  contact.asked_at = clock_.now();
+  contact.asked_in_round = round_;
+  --nodes_left_;
+  return true;
 }
 
 void Quarantine::handle(const Membership& member, JobRank from, const Inquiry& inquiry) {
@@ -76,7 +86,8 @@ void Quarantine::handle(const Membership& member, JobRank from, const Inquiry& i
   Contact& contact = contacts_[member.members[member.layout->ranks_on(node)[0]]];
   contact.unanswered = 0;
   if (!inquiry.is_answer)
-    return sink_.send(from, encode(Inquiry{member.id, inquiry.began_at, true}));
+    return courier_.send(from, member.id, encode(Inquiry{member.id, inquiry.began_at, true}));
+  contact.answered_at = std::max(contact.answered_at, inquiry.began_at);
   const auto found = open_.find(member.id);
   if (found == open_.end() || found->second.began_at != inquiry.began_at) return;
   if (found->second.clear[node]) return;

@@ -12,16 +12,15 @@
 
 #include <map>
 
+#include "protocol/recovery/courier.hpp"
 #include "protocol/recovery/membership.hpp"
-#include "protocol/recovery/message.hpp"
-#include "protocol/recovery/timing.hpp"
 
 namespace lc::protocol::recovery {
 
 class Quarantine {
  public:
-  Quarantine(const Timing& timing, const RunningClock& clock, DatagramSink& sink)
-      : timing_(timing), clock_(clock), sink_(sink) {}
+  Quarantine(const Timing& timing, const RunningClock& clock, Courier& courier)
+      : timing_(timing), clock_(clock), courier_(courier) {}
 
   // On noticing a long pause.
   void begin();
@@ -45,19 +44,24 @@ class Quarantine {
   // Another node, in all communicators in which it has the same first rank.
   struct Contact {
     std::optional<JobRank> informant;  // It last answered first. The others may be starved.
-    uint32_t unanswered = 0;           // Questions, since the node was last heard from.
+    uint32_t unanswered = 0;           // Rounds of questions, since the node was last heard from.
     Time asked_at{0};
+    Time answered_at = -kNever / 2;  // When the latest inquiry began that it has answered.
+    uint64_t asked_in_round = 0;
+    bool runs = false;  // As far as was known at the start of that round.
   };
 
   Time real_now() const { return clock_.to_real(clock_.now()); }
   void ask(const Membership& member, OpenInquiry& open);
+  bool may_ask(Contact& contact, uint32_t node_count);
 
   const Timing& timing_;
   const RunningClock& clock_;
-  DatagramSink& sink_;
+  Courier& courier_;
   Time ends_at_ = -kNever / 2;
   Time resumed_at_{0};  // A real time.
   Time round_due_at_ = kNever;
+  uint64_t round_ = 0;
   size_t nodes_left_ = 0;  // To ask in this round.
   std::map<CommId, OpenInquiry> open_;
   std::map<JobRank, Contact> contacts_;

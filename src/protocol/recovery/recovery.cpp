@@ -31,11 +31,11 @@ RecoveryState read_commits(const Ledger& ledger) {
   return known;
 }
 
-Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
+Recovery::Recovery(const Membership& member, const Timing& timing, Courier& courier,
                    const IsRunning& is_running, bool was_paused, Time now)
     : member_(member),
       timing_(timing),
-      sink_(sink),
+      courier_(courier),
       is_running_(is_running),
       board_(member.board()),
       gossip_(member, timing),
@@ -294,7 +294,7 @@ Time Recovery::gossip_for_node(Time now) {
 void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   if (ranks.empty()) return;
   const Bytes datagram = encode_gossip(wants_reply, /*archived=*/false, member_.id, encode(known_));
-  for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
+  for (const Rank rank : ranks) courier_.send(member_.members[rank], member_.id, datagram);
 }
 
 // An alarm that a queue has delayed leaves less time.

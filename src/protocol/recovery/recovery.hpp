@@ -12,8 +12,8 @@
 #include <set>
 
 #include "protocol/recovery/coordinator.hpp"
+#include "protocol/recovery/courier.hpp"
 #include "protocol/recovery/gossip.hpp"
-#include "protocol/recovery/message.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -23,7 +23,7 @@ RecoveryState read_commits(const Ledger& ledger);
 class Recovery {
  public:
   // Freezes the ledger. `was_paused` says whether others may lately have found this rank silent.
-  Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
+  Recovery(const Membership& member, const Timing& timing, Courier& courier,
            const IsRunning& is_running, bool was_paused, Time now);
 
   // These only take note, so that a burst of them is answered by one `advance`.
@@ -65,7 +65,7 @@ class Recovery {
   void send(std::span<const Rank> ranks, bool wants_reply);
   const Membership& member_;
   const Timing& timing_;
-  DatagramSink& sink_;
+  Courier& courier_;
   const IsRunning& is_running_;
   RecoveryBoard board_;
   Gossip gossip_;
