@@ -57,6 +57,11 @@ Communicator::~Communicator() {
   if_memory_allows([&] { process_->summary().add(memory_.place(), calls); });
 }
 
+void Communicator::discard() noexcept {
+  abort("it could not finish making the communicator");
+  closed_ = true;
+}
+
 void Communicator::start(Request& request) {
   const std::lock_guard lock(mutex_);
   enqueue(request);
@@ -98,6 +103,7 @@ uint64_t Communicator::refuse() {
 
 void Communicator::enqueue(Request& request) {
   const Time now = monotonic_now();
+  memory_.file().sweep(now);
   queue_.push_back(&request);
   if (queue_.size() == completed_ + 1) oldest_since_ = now;
   request.comm = this;

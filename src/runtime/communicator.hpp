@@ -29,6 +29,8 @@ class Communicator {
                bool starting);
   // Unless the last barrier has been passed, the communicator is aborted.
   ~Communicator();
+  // Aborts one that was never handed out. Its end then waits for no verdict: nothing is in flight.
+  void discard() noexcept;
 
   const std::shared_ptr<Process>& process() const { return process_; }
   const Group& group() const { return *group_; }
@@ -149,7 +151,7 @@ class Communicator {
   uint64_t bytes_in_flight_ = 0;
   std::list<Request> refused_;
   Time oldest_since_{};  // When the first operation in flight became the first.
-  bool closed_ = false;  // The last barrier has been passed.
+  bool closed_ = false;  // The last barrier has been passed, or none is needed.
   std::optional<lc_failure> failure_;
   std::string first_error_;
   std::vector<int> missing_ranks_;

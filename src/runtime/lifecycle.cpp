@@ -193,6 +193,7 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
   if (color >= 0) or_abort([&] { part = make_part(parent, requests, file, algorithm); });
   Request barrier{.call = {.kind = Kind::kSplit}};
   run_barrier(parent, barrier);
+  if (part && barrier.state == Request::State::kFailed) part->discard();
   check(barrier);
   return part;
 }
@@ -217,11 +218,16 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
     own_file = offer_new_file(*file);
   });
   std::unique_ptr<Communicator> part;
-  together([&] {
-    part = make_of(
-        parent, ranks, exchange.take_id(), file,
-        [&](size_t member) { return exchange.take_file(member); }, Algorithm::kLatecomer);
-  });
+  try {
+    together([&] {
+      part = make_of(
+          parent, ranks, exchange.take_id(), file,
+          [&](size_t member) { return exchange.take_file(member); }, Algorithm::kLatecomer);
+    });
+  } catch (const std::exception&) {
+    if (part) part->discard();
+    throw;
+  }
   return part;
 }
 

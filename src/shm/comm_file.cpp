@@ -16,20 +16,36 @@ CommFile::CommFile(int fd, uint32_t generation)
   if (capacity_bytes_ < sizeof(Index)) throw_full();
   if (generation >= kGenerations)
     throw Error(LC_ERR_RESOURCE, "this communicator has been shrunk too often; duplicate it first");
-  if (lock(F_OFD_SETLK, F_RDLCK) < 0) throw_errno(LC_ERR_RESOURCE, "lock shared memory");
+  if (lock(generation_, F_OFD_SETLK, F_RDLCK) < 0)
+    throw_errno(LC_ERR_RESOURCE, "lock shared memory");
 }
 
-// The control area stays, for a rank that comes to this generation late, and finds it frozen.
 CommFile::~CommFile() {
-  lock(F_OFD_SETLK, F_UNLCK);
-  if (control_end_ == 0 || generation_ + 1 == kGenerations) return;
-  const uint64_t end = index().generations[generation_ + 1].control.load();
-  if (end <= control_end_ || lock(F_OFD_GETLK, F_WRLCK) != F_UNLCK) return;
-  ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, control_end_, end - control_end_);
+  lock(generation_, F_OFD_SETLK, F_UNLCK);
+  give_back(std::min(generation_ + 1, kGenerations - 1));
 }
 
-int CommFile::lock(int command, short type) const {
-  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = generation_, .l_len = 1};
+// The control area stays, for a rank that comes to its generation late, and finds it frozen.
+bool CommFile::give_back(uint32_t end) {
+  bool all = true;
+  for (uint32_t old = 0; old < end; ++old) {
+    std::atomic<uint64_t>& blocks = index().generations[old].blocks;
+    const uint64_t from = blocks.load();
+    const uint64_t to = index().generations[old + 1].control.load();
+    if (from == 0 || to <= from) continue;
+    // Unlike F_OFD_GETLK, this also sees the locks taken through the same descriptor.
+    if (lock(old, F_GETLK, F_WRLCK) != F_UNLCK) {
+      all = false;
+      continue;
+    }
+    ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from);
+    blocks = 0;
+  }
+  return all;
+}
+
+int CommFile::lock(uint32_t generation, int command, short type) const {
+  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = generation, .l_len = 1};
   return ::fcntl(fd_, command, &range) == 0 ? range.l_type : -1;
 }
 
@@ -50,7 +66,7 @@ uint64_t CommFile::control_offset(uint64_t bytes) {
     const uint64_t taken = take(bytes).offset;
     if (own().control.compare_exchange_strong(offset, taken)) offset = taken;
   }
-  control_end_ = offset + round_up(bytes, kPageBytes);
+  own().blocks = offset + round_up(bytes, kPageBytes);
   return offset;
 }
 

@@ -52,7 +52,6 @@ class Deadline(unittest.TestCase):
             job.network.cut_off([0, 1])
             job.promise_errors([0, 1, 3], first_at)
 
-    @expected_to_fail
     def test_a_split_fails_in_time(self):
         def program(me):
             while part := me.derive(lc.lc_comm_split, me.world, me.rank // 4, 0):
@@ -154,7 +153,6 @@ def sum_on_last_of(me, count):
 
 
 class Pauses(unittest.TestCase):
-    @expected_to_fail
     def test_a_resumed_rank_with_many_communicators_gets_the_same_error(self):
         def program(me):
             shrink_datagram_buffers()
@@ -173,7 +171,6 @@ class Pauses(unittest.TestCase):
             promise((its.sequence, its.agreed, its.blamed) == (theirs.sequence, theirs.agreed, theirs.blamed),
                     f"the survivors had '{theirs.text}', but the resumed rank '{its.text}'")
 
-    @expected_to_fail
     def test_thousands_of_communicators_get_a_verdict_in_time(self):
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         if most_files < 16384:
@@ -186,7 +183,6 @@ class Pauses(unittest.TestCase):
     def test_a_job_makes_progress_between_long_pauses(self):
         self.play_time_slices([2, 2], communicators=1)
 
-    @expected_to_fail
     def test_hundreds_of_communicators_make_progress_between_long_pauses(self):
         self.play_time_slices([1] * 6, communicators=200)
 
