@@ -18,6 +18,14 @@ Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) 
   return recipients;
 }
 
+bool watches_node_of(const Membership& member, Rank rank) {
+  for (uint32_t ring = 0; ring < kHeartbeatRings; ++ring) {
+    const std::vector<NodeId> nodes = member.overlay().heartbeat_links(member.node(), ring);
+    if (std::ranges::binary_search(nodes, member.layout->node_of(rank))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
@@ -322,7 +330,8 @@ void Supervisor::archive_recovery(const Watched& watched) {
       recovery.known().ended ? timing_.longest_linger : timing_.linger_after_failure;
   const Time until = std::min(recovery.give_up_at(), now + linger);
   for (const Rank rank : recovery.ranks_to_tell()) {
-    archive_.announce(member.id, recipients_on_node_of(member, rank), now, until);
+    archive_.announce(member.id, recipients_on_node_of(member, rank), now, until,
+                      watches_node_of(member, rank));
   }
 }
 

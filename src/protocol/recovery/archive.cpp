@@ -28,10 +28,10 @@ std::optional<RecoveryState> Archive::find(CommId comm) const {
   return found == final_states_.end() ? std::nullopt : from_bytes<RecoveryState>(found->second);
 }
 
-void Archive::announce(CommId comm, Recipients recipients, Time now, Time until) {
+void Archive::announce(CommId comm, Recipients recipients, Time now, Time until, bool first) {
   const Time ends_at =
       std::clamp(until, now + timing_.shortest_linger, now + timing_.longest_linger);
-  announcements_.emplace(comm, Announcement{std::move(recipients), now, now, ends_at});
+  announcements_.emplace(comm, Announcement{std::move(recipients), now, now, ends_at, first});
 }
 
 void Archive::announce_at_exit(CommId comm, Recipients recipients) {
@@ -68,13 +68,13 @@ Time Archive::advance(Time now) {
   Time next = kNever;
   const size_t retries = ceil_div(kMostDatagramsAtOnce, std::max<size_t>(1, announcements_.size()));
   for (auto at = announcements_.begin(); at != announcements_.end();) {
-    auto& [recipients, started_at, due_at, ends_at, turn] = at->second;
+    auto& [recipients, started_at, due_at, ends_at, first, turn] = at->second;
     if (due_at <= now) {
+      const size_t wanted = now >= ends_at ? recipients.size() : due_at == started_at ? 1 : retries;
       using enum Courier::Try;
-      const Courier::Try which = now >= ends_at         ? kLast
-                                 : due_at == started_at ? kFirst
-                                                        : kOneOfMany;
-      const size_t wanted = which == kLast ? recipients.size() : which == kFirst ? 1 : retries;
+      const auto which = now >= ends_at                  ? kLast
+                         : first && due_at == started_at ? kFirst
+                                                         : kOneOfMany;
       for (size_t i = 0; i < std::min(wanted, recipients.size()); ++i)
         send(recipients[turn++ % recipients.size()], at->first, true, which);
       due_at =

@@ -26,8 +26,10 @@ class Archive {
 
   void keep(CommId comm, const RecoveryState& known);
   std::optional<RecoveryState> find(CommId comm) const;
-  // Keeps trying until about `until`, within the bounds that Timing sets.
-  void announce(CommId comm, Recipients recipients, Time now, Time until = kNever);
+  // Keeps trying until about `until`, within the bounds that Timing sets. Of the many nodes that
+  // tell a silent one, only a few should go `first`, or one verdict's copies crowd out the next.
+  void announce(CommId comm, Recipients recipients, Time now, Time until = kNever,
+                bool first = true);
   void announce_at_exit(CommId comm, Recipients recipients);
   void begin_exit(Time now);
 
@@ -46,6 +48,7 @@ class Archive {
     Time started_at;
     Time due_at;
     Time ends_at;
+    bool first;
     size_t turn = 0;  // Counts through the recipients.
   };
 

@@ -11,8 +11,8 @@ constexpr size_t kPartBytes = kShortDatagramBytes - kParcelHeaderBytes;
 static_assert(kParcelHeaderBytes + max_state_bytes(kMaxRanks) <= UINT8_MAX * kPartBytes);
 // It passes a 1,500-byte link, or a tunnel, in one piece.
 constexpr size_t kLongestBundleBytes = 1300;
-// A peer that has had nothing to say so far is not yet silent.
-constexpr size_t kFreeDatagrams = 4;
+// A peer that has had nothing to say so far may answer these, so all communicators share them.
+constexpr size_t kFreeDatagrams = 2;
 
 // Takes one datagram's worth from the front of `rest`.
 Bytes pack_next(std::span<const ByteView>& rest, size_t most_bytes) {
@@ -68,8 +68,8 @@ void Courier::deliver(JobRank to, std::span<const Letter> letters) {
 
 // The speaker keeps its place for as long as it has something to say.
 std::vector<Bytes> Courier::ration(Peer& peer, std::span<const Letter> letters, bool bundled) {
-  const bool vacant =
-      peer.unanswered < kFreeDatagrams || clock_.now() - peer.spoke_at >= timing_.overdue;
+  const bool is_new = peer.unanswered < kFreeDatagrams;
+  const bool vacant = is_new || clock_.now() - peer.spoke_at >= timing_.indirect;
   const auto speaks = [&](const Letter& letter) {
     return letter.which == Try::kOneOfMany && letter.comm == peer.speaker;
   };
@@ -86,8 +86,11 @@ std::vector<Bytes> Courier::ration(Peer& peer, std::span<const Letter> letters, 
     if (speaks(letter)) std::swap(messages[own++], messages.back());
   }
   std::vector<Bytes> datagrams;
-  for (std::span<const ByteView> rest = messages; messages.size() - rest.size() < own;)
-    datagrams.push_back(pack_next(rest, bundled ? kPartBytes : 0));
+  for (std::span<const ByteView> rest = messages; messages.size() - rest.size() < own;) {
+    Bytes& next = datagrams.emplace_back(pack_next(rest, bundled && is_new ? kPartBytes : 0));
+    if (next.size() > kShortDatagramBytes && ++peer.long_unanswered > kFreeDatagrams)
+      next = encode(Parcel{Parcel::Receipt{}});
+  }
   return datagrams;
 }
 
@@ -127,7 +130,7 @@ void Courier::send_parts(JobRank to, const Bytes& datagram) {
 std::vector<Message> Courier::open(JobRank from, ByteView datagram) {
   Peer& peer = peers_[from];
   peer.heard_at = clock_.now();
-  peer.unanswered = 0;
+  peer.unanswered = peer.long_unanswered = 0;
   peer.longest_received = std::max(peer.longest_received, datagram.size());
   std::optional<Message> message = decode_message(datagram);
   if (const auto* receipt = content_of<Parcel::Receipt>(message)) handle_receipt(from, *receipt);
@@ -146,12 +149,11 @@ std::vector<Message> Courier::open(JobRank from, ByteView datagram) {
 // A path that is too narrow one way is likely to be so the other way too.
 void Courier::handle_receipt(JobRank from, Parcel::Receipt receipt) {
   Peer& peer = peers_[from];
-  if (!receipt.is_refused) {
-    receipt.is_refused = std::exchange(peer.longest_received, 0) < receipt.bytes;
-    if (!receipt.is_refused) return;
+  if (!std::exchange(receipt.is_answer, true)) {
+    if (receipt.bytes > 0 && std::exchange(peer.longest_received, 0) >= receipt.bytes) return;
     sink_.send(from, encode(Parcel{receipt}));
   }
-  peer.needs_parts_until = clock_.now() + timing_.silence + timing_.give_up;
+  if (receipt.bytes > 0) peer.needs_parts_until = clock_.now() + timing_.silence + timing_.give_up;
 }
 
 std::optional<Message> Courier::assemble(Peer& peer, Parcel::Part part) {

@@ -5,8 +5,8 @@
 // What several communicators say to one peer at one time shares datagrams (see bundle.hpp).
 //
 // A silent peer may be paused, and its socket must keep room for the verdicts. So it gets only what
-// one communicator, its *speaker*, would send by itself, and whatever else fits in those datagrams.
-// The rest would be repeated anyway, and passes as soon as the peer answers.
+// one communicator, its *speaker*, would send by itself. The rest would be repeated anyway, and
+// passes as soon as the peer answers. Of long datagrams, it gets only the first few.
 //
 // Nothing depends on a datagram over kShortDatagramBytes, since a path may lose all long packets. A
 // long one goes whole, which is cheapest and least often lost, but a short Receipt follows it. A
@@ -44,6 +44,7 @@ class Courier {
   struct Peer {
     Time heard_at = -kNever / 2;
     size_t unanswered = 0;  // Datagrams, since then.
+    size_t long_unanswered = 0;
     CommId speaker = 0;
     Time spoke_at = -kNever / 2;
 

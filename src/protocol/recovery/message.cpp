@@ -4,10 +4,10 @@ namespace lc::protocol::recovery {
 
 Bytes encode(Message message) { return to_bytes(std::move(message)); }
 
-Bytes encode(const RecoveryState& state) {
+Bytes encode(const RecoveryState& state, bool with_results) {
   Bytes bytes;
   WireWriter out(bytes);
-  state.encode(out);
+  state.encode(out, with_results);
   return bytes;
 }
 

@@ -94,12 +94,13 @@ struct Parcel {
     bool operator==(const Part&) const = default;
   };
 
-  // "You have just been sent a datagram of this length." It comes back if that has not arrived.
+  // "You have just been sent a datagram of this length." It comes back if that has not arrived. One
+  // of no length always comes back, and only shows that the peer runs.
   struct Receipt {
     uint32_t bytes = 0;
-    bool is_refused = false;
+    bool is_answer = false;
 
-    auto fields() { return std::tie(bytes, is_refused); }
+    auto fields() { return std::tie(bytes, is_answer); }
     bool operator==(const Receipt&) const = default;
   };
 
@@ -141,7 +142,7 @@ using Message = std::variant<Heartbeat, StateGossip, Parcel, UnknownComm, Withdr
                              ProxyHeartbeat, StopQuery, Inquiry>;
 
 Bytes encode(Message message);
-Bytes encode(const RecoveryState& state);
+Bytes encode(const RecoveryState& state, bool with_results = true);
 // The same as for a StateGossip, from a state that is encoded already.
 Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state);
 std::optional<Message> decode_message(ByteView datagram);

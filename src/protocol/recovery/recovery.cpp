@@ -72,6 +72,7 @@ void Recovery::accuse(Side neighbour) {
 void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   if (!gossip.state.fits(member_.layout->rank_count())) return;
   learn(known_.merge(gossip.state));
+  results_held_[from] = gossip.state.results_end;
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
   if (gossip.archived) {
@@ -291,10 +292,20 @@ Time Recovery::gossip_for_node(Time now) {
   return next;
 }
 
+// Results are most of a state, and are left out for a rank whose merge would not take them.
 void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   if (ranks.empty()) return;
-  const Bytes datagram = encode_gossip(wants_reply, /*archived=*/false, member_.id, encode(known_));
-  for (const Rank rank : ranks) courier_.send(member_.members[rank], member_.id, datagram);
+  std::array<Bytes, 2> datagrams;
+  for (const Rank rank : ranks) {
+    const auto held = results_held_.find(rank);
+    const bool may_lack = held == results_held_.end() || held->second < known_.results_end;
+    Bytes& datagram = datagrams[may_lack ? 1 : 0];
+    if (datagram.empty()) {
+      datagram =
+          encode_gossip(wants_reply, /*archived=*/false, member_.id, encode(known_, may_lack));
+    }
+    courier_.send(member_.members[rank], member_.id, datagram);
+  }
 }
 
 // An alarm that a queue has delayed leaves less time.

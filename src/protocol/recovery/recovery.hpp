@@ -80,7 +80,8 @@ class Recovery {
   RankSet excused_;
   RankSet withdrawn_;           // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
-  std::set<NodeId> informed_;   // Nodes that know how it ended.
+  std::map<Rank, Seq> results_held_;  // The `results_end` that each has last told of.
+  std::set<NodeId> informed_;         // Nodes that know how it ended.
 
   Time started_at_;
   Seq gossiped_commit_ = 0;

@@ -87,7 +87,7 @@ struct RecoveryState {
   // Whether it names only ranks below `rank_count`.
   bool fits(uint32_t rank_count) const;
 
-  void encode(WireWriter& out) const;
+  void encode(WireWriter& out, bool with_results = true) const;
   static std::optional<RecoveryState> decode(WireReader& in);
 
   bool operator==(const RecoveryState&) const = default;

@@ -55,13 +55,14 @@ bool consistent(const RecoveryState& k) {
 
 }  // namespace
 
-void RecoveryState::encode(WireWriter& out) const {
+void RecoveryState::encode(WireWriter& out, bool with_results) const {
+  const std::span sent(results.data(), with_results ? results.size() : 0);
   const uint8_t flags = (voted ? kVoted : 0) | (ended ? kEnded : 0) | (urgent ? kUrgent : 0) |
                         (decided ? kDecided : 0) | (proposal.binding ? kBinding : 0) |
                         (some_node_lags ? kSomeNodeLags : 0);
   out.put(flags, committed, ceiling, abandoned_after, voted.value_or(0), results_end, awake, ballot,
-          promised, proposed, static_cast<uint8_t>(results.size()));
-  for (const Bytes& result : results) {
+          promised, proposed, static_cast<uint8_t>(sent.size()));
+  for (const Bytes& result : sent) {
     out.put(static_cast<uint16_t>(result.size()));
     out.put_raw(result);
   }

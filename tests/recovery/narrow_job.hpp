@@ -1,0 +1,119 @@
+#pragma once
+
+// Many communicators of the same processes, which have a node each. Paths have an MTU, and sockets
+// have Linux's usual buffer.
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <numeric>
+#include <random>
+
+#include "base/hash.hpp"
+#include "protocol/supervisor.hpp"
+#include "recovery/node_memory.hpp"
+
+namespace lc::protocol::recovery {
+
+using namespace std::chrono_literals;
+
+class NarrowJob {
+ public:
+  // Each communicator has committed one result, except that it has not reached the last node.
+  NarrowJob(uint32_t nodes, size_t comms, size_t result_bytes = 0) : members_(nodes) {
+    std::iota(members_.begin(), members_.end(), 0);
+    for (const JobRank rank : members_) processes_.emplace_back(*this, rank);
+    const auto layout = std::make_shared<Layout>(members_);
+    for (size_t comm = 0; comm < comms; ++comm) {
+      Bytes& result = results_[mix(comm)];
+      for (size_t i = 0; i < result_bytes; ++i) result.push_back(std::byte(random_()));
+      for (const JobRank rank : members_) {
+        NodeMemory& memory = memories_.emplace_back(*layout, rank);
+        commit(memory.ledger(), layout->is_witness(rank), rank + 1 < nodes, result);
+        at(rank).watch({mix(comm), rank, layout, members_, &memory.ledger(), memory.board()});
+      }
+    }
+    run(300ms);
+  }
+
+  // Processes wake up to a few milliseconds late, so that communicators fall out of step.
+  void run(Duration span) {
+    for (const Time end = now_ + span; now_ < end; now_ += 1ms) {
+      for (Process& process : processes_) {
+        if (!stopped.contains(process.self) && random_() % 2 == 0) process.step();
+      }
+    }
+  }
+
+  // How many communicators have ended there with their result, and a verdict that blames only so.
+  size_t verdicts_at(JobRank rank, Rank blamed) const {
+    return std::ranges::count_if(processes_[rank].outcomes, [&](const auto& entry) {
+      const auto& [id, outcome] = entry;
+      return outcome.agreed && outcome.complaint.blamed == std::vector{blamed} &&
+             outcome.results == std::vector<Bytes>{results_.at(id)};
+    });
+  }
+
+  Supervisor& at(JobRank rank) { return processes_[rank].supervisor; }
+  Ledger& ledger_of(JobRank rank, size_t comm = 0) {
+    return memories_[comm * members_.size() + rank].ledger();
+  }
+
+  std::set<JobRank> stopped;
+  std::function<bool(JobRank from, JobRank to, size_t packet_bytes)> drops = [](auto...) {
+    return false;
+  };
+  uint64_t datagrams = 0;
+
+ private:
+  static constexpr size_t kHeaderBytes = 56;
+  static constexpr size_t kBufferBytes = 425'984;
+
+  struct Process : DatagramSink {
+    Process(NarrowJob& owner, JobRank rank)
+        : job(owner), self(rank), supervisor(Timing(2s, 60s), *this) {}
+
+    void send(JobRank to, ByteView datagram) override {
+      ++job.datagrams;
+      Process& peer = job.processes_[to];
+      const size_t packet_bytes = datagram.size() + kHeaderBytes;
+      if (job.drops(self, to, packet_bytes) || peer.charged_bytes > kBufferBytes) return;
+      // As Linux charges for it.
+      peer.charged_bytes += 256 + (packet_bytes < 200 ? 576 : std::bit_ceil(packet_bytes + 380));
+      peer.socket.emplace_back(self, Bytes(datagram.begin(), datagram.end()));
+    }
+
+    void step() {
+      if (socket.empty() && job.now_ < due_at) return;
+      charged_bytes = 0;
+      for (const auto& [from, datagram] : std::exchange(socket, {}))
+        supervisor.handle_datagram(from, datagram, job.now_);
+      due_at = supervisor.advance(job.now_);
+      for (auto& [id, outcome] : supervisor.take_outcomes()) outcomes[id] = std::move(outcome);
+    }
+
+    NarrowJob& job;
+    JobRank self;
+    Supervisor supervisor;
+    Time due_at{0};
+    std::vector<std::pair<JobRank, Bytes>> socket;
+    size_t charged_bytes = 0;
+    std::map<CommId, Outcome> outcomes;
+  };
+
+  static void commit(Ledger& ledger, bool is_witness, bool has_heard, ByteView result) {
+    EXPECT_TRUE(ledger.acknowledge(1));
+    if (is_witness || has_heard) ledger.record_result(1, result);
+    EXPECT_TRUE(!is_witness || ledger.vote(1));
+    if (has_heard) ledger.commit(1);
+  }
+
+  std::vector<JobRank> members_;
+  std::minstd_rand random_;
+  std::map<CommId, Bytes> results_;
+  std::deque<NodeMemory> memories_;
+  std::deque<Process> processes_;
+  Time now_{0};
+};
+
+}  // namespace lc::protocol::recovery
