@@ -56,6 +56,7 @@ lc_component(recovery
     recovery/coordinator.cpp
     recovery/courier.cpp
     recovery/gossip.cpp
+    recovery/lockstep.cpp
     recovery/membership.cpp
     recovery/message.cpp
     recovery/overlay.cpp

@@ -259,7 +259,20 @@ void Supervisor::handle(JobRank from, const StopQuery& query) {
 
 void Supervisor::handle(JobRank from, const Inquiry& inquiry) {
   const auto found = watched_.find(inquiry.comm);
-  if (found != watched_.end()) quarantine_.handle(found->second.member, from, inquiry);
+  if (found == watched_.end()) return;
+  const Membership& member = found->second.member;
+  const std::optional<Rank> rank = member.rank_of(from);
+  if (!rank || !member.is_local(*rank)) return quarantine_.handle(member, from, inquiry);
+  found->second.lockstep.begin(member, inquiry.began_at, clock_.to_real(clock_.now()));
+  steps_due_at_ = clock_.now();
+}
+
+void Supervisor::handle(JobRank from, const Step& step) {
+  const auto found = watched_.find(step.comm);
+  if (found == watched_.end()) return;
+  if (const std::optional<Rank> rank = found->second.member.rank_of(from))
+    found->second.lockstep.handle(found->second.member, *rank, step);
+  steps_due_at_ = clock_.now();
 }
 
 bool Supervisor::tell_if_over(JobRank to, CommId comm) {
@@ -299,7 +312,13 @@ Time Supervisor::advance_quarantine(Time now) {
       if (!watched.recovery) quarantine_.inquire(watched.member);
     }
   }
-  return quarantine_.round_due_at();
+  if (now >= steps_due_at_) {
+    Time next = kNever;
+    for (auto& [comm, watched] : watched_)
+      next = std::min(next, watched.lockstep.advance(watched.member, timing_, courier_, now));
+    steps_due_at_ = next;
+  }
+  return std::min(quarantine_.round_due_at(), steps_due_at_);
 }
 
 Time Supervisor::advance_recovery(CommId comm, Time now) {

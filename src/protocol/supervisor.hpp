@@ -28,6 +28,7 @@
 #include "protocol/detection/proxy_heartbeats.hpp"
 #include "protocol/detection/stopped_peers.hpp"
 #include "protocol/recovery/archive.hpp"
+#include "protocol/recovery/lockstep.hpp"
 #include "protocol/recovery/quarantine.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/withdrawals.hpp"
@@ -95,6 +96,7 @@ class Supervisor {
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.
+    Lockstep lockstep;
     bool reported = false;
     bool deputy = false;
     NodeId told_of_queue = 0;  // Counts through the nodes.
@@ -111,6 +113,7 @@ class Supervisor {
   void handle(JobRank from, const ProxyHeartbeat& proxy);
   void handle(JobRank from, const StopQuery& query);
   void handle(JobRank from, const Inquiry& inquiry);
+  void handle(JobRank from, const Step& step);
 
   // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
   bool tell_if_over(JobRank to, CommId comm);
@@ -165,6 +168,7 @@ class Supervisor {
   Duration paused_for_{0};         // In that one, and in those shortly before it.
   uint32_t probes_beside_ = 0;
   Time warming_due_at_{0};
+  Time steps_due_at_ = kNever;
   Time archive_due_at_ = kNever;
 };
 

@@ -44,6 +44,30 @@ TEST(StopAndGo, TheWordOfAQuorumDoesNot) {
   EXPECT_TRUE(job.ledger_of(0).frozen());
 }
 
+TEST(StopAndGo, HundredsOfNodesEndItTooUnlessOneIsFrozen) {
+  constexpr JobRank kRanks = 600;
+  WaitingJob job(kRanks / 2, 2);
+  const auto quarantined_after_a_pause = [&] {
+    pause_all(job, kRanks);
+    job.run(600ms);
+    JobRank count = 0;
+    for (JobRank rank = 0; rank < kRanks; ++rank) count += job.at(rank).in_quarantine() ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(quarantined_after_a_pause(), kRanks);
+  int steps = 0;
+  job.drops = [&](JobRank, const Message& message) {
+    return std::holds_alternative<Step>(message) && ++steps % 101 == 0;
+  };
+  EXPECT_EQ(quarantined_after_a_pause(), 0);
+  EXPECT_EQ(quarantined_after_a_pause(), 0);
+  job.ledger_of(171).freeze();
+  job.drops = [](JobRank, const Message& message) {
+    return std::holds_alternative<StateGossip>(message);
+  };
+  EXPECT_EQ(quarantined_after_a_pause(), kRanks - 2);
+}
+
 TEST(StopAndGo, NorDoesAnAnswerFromBeforeThePause) {
   WaitingJob job(3, 1);
   std::vector<Bytes> answers;

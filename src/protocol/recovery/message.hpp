@@ -138,8 +138,19 @@ struct Inquiry {
   bool operator==(const Inquiry&) const = default;
 };
 
-using Message = std::variant<Heartbeat, StateGossip, Parcel, UnknownComm, Withdrawal, IndirectProbe,
-                             ProxyHeartbeat, StopQuery, Inquiry>;
+// "My node has taken this many steps, and all are to go on to that goal." See lockstep.hpp.
+struct Step {
+  CommId comm = 0;
+  uint64_t steps = 0;
+  uint64_t goal = 0;
+  bool wants_reply = false;
+
+  auto fields() { return std::tie(comm, steps, goal, wants_reply); }
+  bool operator==(const Step&) const = default;
+};
+
+using Message = std::variant<Heartbeat, StateGossip, Parcel, Step, UnknownComm, Withdrawal,
+                             IndirectProbe, ProxyHeartbeat, StopQuery, Inquiry>;
 
 Bytes encode(Message message);
 Bytes encode(const RecoveryState& state, bool with_results = true);

@@ -7,7 +7,8 @@ namespace lc::protocol::recovery {
 namespace {
 
 // The questions that all nodes together may send to one that is still paused. Its socket usually
-// holds 500 datagrams, and must have room for the alarm. So larger communicators make no inquiry.
+// holds 500 datagrams, and must have room for the alarm. A communicator so large that this leaves
+// no second try needs a Lockstep.
 constexpr uint32_t kMostUnanswered = 160;
 
 }  // namespace
@@ -43,7 +44,11 @@ void Quarantine::inquire(const Membership& member) {
     open_.emplace(member.id, OpenInquiry{now, std::move(clear)});
   }
   busy_until = now + timing_.heartbeat;
-  ask(member, open_.at(member.id));
+  OpenInquiry& open = open_.at(member.id);
+  ask(member, open);
+  if (kMostUnanswered / member.layout->node_count() > 1) return;
+  courier_.send(member.members[member.local_ranks().front()], member.id,
+                encode(Inquiry{member.id, open.began_at}));
 }
 
 // One pass through the nodes, or a part of it. Each node begins with a different one.

@@ -8,7 +8,8 @@
 // there, as it would be if a rank had given up. The word of a quorum would not do, since those who
 // give up are the ones outside it. One rank asks for its whole node, and leaves the result on the
 // RecoveryBoard. A single pause is only waited out, because all nodes asking all others is costly.
-// models/resume.pml checks these rules.
+// models/resume.pml checks these rules. A large communicator cannot ask them all, so the question
+// goes to the node's own first rank, whose Lockstep finds the answer.
 
 #include <map>
 

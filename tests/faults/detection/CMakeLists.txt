@@ -29,6 +29,7 @@ function(detection_tests file)
   endforeach()
 endfunction()
 
+detection_tests(aftermath_test.py)
 detection_tests(broken_paths_test.py)
 detection_tests(busy_cores_test.py RUN_SERIAL ON)
 detection_tests(false_alarms_test.py)
