@@ -53,6 +53,14 @@ TEST(Courier, HeartbeatsOfManyCommunicatorsAreShort) {
   EXPECT_FALSE(job.ledger_of(0).frozen());
 }
 
+// Most of the relays have had nothing to say to either end.
+TEST(Courier, AllCommunicatorsAreVouchedForRoundADeadLink) {
+  NarrowJob job(27, 100);
+  job.drops = [](JobRank from, JobRank to, size_t) { return from + to == 1; };
+  job.run(2s);
+  for (size_t comm = 0; comm < 100; ++comm) ASSERT_FALSE(job.ledger_of(0, comm).frozen());
+}
+
 TEST(Courier, APausedProcessHasRoomForEveryVerdict) {
   using Size = std::tuple<JobRank, size_t, size_t>;
   for (const auto& [nodes, comms, result_bytes] :

@@ -29,6 +29,13 @@ std::vector<Bytes> pack(std::span<const ByteView> rest, size_t most_bytes) {
   return datagrams;
 }
 
+std::vector<ByteView> messages_of(const auto& letters) {
+  std::vector<ByteView> messages;
+  messages.reserve(letters.size());
+  for (const auto* letter : letters) messages.emplace_back(letter->message);
+  return messages;
+}
+
 template <typename Content>
 Content* content_of(std::optional<Message>& message) {
   Parcel* parcel = message ? std::get_if<Parcel>(&*message) : nullptr;
@@ -42,56 +49,58 @@ void Courier::send(JobRank to, CommId comm, Bytes message, Try which) {
 }
 
 void Courier::flush() {
+  std::erase_if(withheld_, [&](const auto& entry) {
+    return clock_.now() - entry.second.added_at >= timing_.silence;
+  });
   for (auto at = outbox_.begin(); at != outbox_.end(); at = outbox_.erase(at))
     deliver(at->first, at->second);
 }
 
 void Courier::deliver(JobRank to, std::span<const Letter> letters) {
-  Peer& peer = peers_[to];
-  const bool silent = clock_.now() - peer.heard_at >= timing_.overdue;
+  const bool silent = clock_.now() - peers_[to].heard_at >= timing_.overdue;
   // One communicator's messages are few, and should not be lost together.
   const bool bundled = std::ranges::any_of(
       letters, [&](const Letter& letter) { return letter.comm != letters.front().comm; });
   for (const Try which : {Try::kFirst, Try::kLast, Try::kOneOfMany}) {
-    std::vector<ByteView> messages;
+    std::vector<const Letter*> some;
     for (const Letter& letter : letters) {
-      if (letter.which == which) messages.emplace_back(letter.message);
+      if (letter.which == which) some.push_back(&letter);
     }
-    if (messages.empty()) continue;
-    const bool rationed = silent && which == Try::kOneOfMany;
-    transmit(to,
-             rationed ? ration(peer, letters, bundled)
-                      : pack(messages, bundled ? kLongestBundleBytes : 0),
-             which == Try::kLast);
+    if (some.empty()) continue;
+    const std::vector<Bytes> datagrams =
+        silent && which == Try::kOneOfMany
+            ? ration(to, std::move(some), bundled)
+            : pack(messages_of(some), bundled ? kLongestBundleBytes : 0);
+    transmit(to, datagrams, which == Try::kLast);
   }
 }
 
 // The speaker keeps its place for as long as it has something to say.
-std::vector<Bytes> Courier::ration(Peer& peer, std::span<const Letter> letters, bool bundled) {
+std::vector<Bytes> Courier::ration(JobRank to, std::vector<const Letter*> letters, bool bundled) {
+  Peer& peer = peers_[to];
   const bool is_new = peer.unanswered < kFreeDatagrams;
   const bool vacant = is_new || clock_.now() - peer.spoke_at >= timing_.indirect;
-  const auto speaks = [&](const Letter& letter) {
-    return letter.which == Try::kOneOfMany && letter.comm == peer.speaker;
-  };
-  if (std::ranges::none_of(letters, speaks)) {
-    if (!vacant) return {};
-    peer.speaker = std::ranges::find(letters, Try::kOneOfMany, &Letter::which)->comm;
-  }
-  peer.spoke_at = clock_.now();
-  std::vector<ByteView> messages;
-  size_t own = 0;
-  for (const Letter& letter : letters) {
-    if (letter.which != Try::kOneOfMany) continue;
-    messages.emplace_back(letter.message);
-    if (speaks(letter)) std::swap(messages[own++], messages.back());
-  }
+  const auto speaks = [&](const Letter* letter) { return letter->comm == peer.speaker; };
+  if (vacant && std::ranges::none_of(letters, speaks)) peer.speaker = letters.front()->comm;
+  const size_t others = std::ranges::partition(letters, speaks).size();
+  const std::vector<ByteView> messages = messages_of(letters);
+  std::span<const ByteView> rest = messages;
   std::vector<Bytes> datagrams;
-  for (std::span<const ByteView> rest = messages; messages.size() - rest.size() < own;) {
+  while (rest.size() > others) {
+    peer.spoke_at = clock_.now();
     Bytes& next = datagrams.emplace_back(pack_next(rest, bundled && is_new ? kPartBytes : 0));
     if (next.size() > kShortDatagramBytes && ++peer.long_unanswered > kFreeDatagrams)
       next = encode(Parcel{Parcel::Receipt{}});
   }
+  if (!rest.empty()) withhold(to, std::span(letters).last(rest.size()));
   return datagrams;
+}
+
+void Courier::withhold(JobRank to, std::span<const Letter* const> letters) {
+  Withheld& withheld = withheld_[to];
+  withheld.added_at = clock_.now();
+  for (const Letter* letter : letters) withheld.messages[letter->comm].clear();
+  for (const Letter* letter : letters) withheld.messages[letter->comm].push_back(letter->message);
 }
 
 void Courier::transmit(JobRank to, std::span<const Bytes> datagrams, bool is_last_try) {
@@ -132,6 +141,11 @@ std::vector<Message> Courier::open(JobRank from, ByteView datagram) {
   peer.heard_at = clock_.now();
   peer.unanswered = peer.long_unanswered = 0;
   peer.longest_received = std::max(peer.longest_received, datagram.size());
+  if (auto withheld = withheld_.extract(from)) {
+    for (auto& [comm, messages] : withheld.mapped().messages) {
+      for (Bytes& message : messages) send(from, comm, std::move(message));
+    }
+  }
   std::optional<Message> message = decode_message(datagram);
   if (const auto* receipt = content_of<Parcel::Receipt>(message)) handle_receipt(from, *receipt);
   if (auto* part = content_of<Parcel::Part>(message)) message = assemble(peer, std::move(*part));

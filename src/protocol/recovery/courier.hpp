@@ -5,8 +5,8 @@
 // What several communicators say to one peer at one time shares datagrams (see bundle.hpp).
 //
 // A silent peer may be paused, and its socket must keep room for the verdicts. So it gets only what
-// one communicator, its *speaker*, would send by itself. The rest would be repeated anyway, and
-// passes as soon as the peer answers. Of long datagrams, it gets only the first few.
+// one communicator, its *speaker*, would send by itself. What the others last said is withheld
+// until the peer answers. Of long datagrams, it gets only the first few.
 //
 // Nothing depends on a datagram over kShortDatagramBytes, since a path may lose all long packets. A
 // long one goes whole, which is cheapest and least often lost, but a short Receipt follows it. A
@@ -55,8 +55,14 @@ class Courier {
     std::vector<Bytes> parts;  // Of that datagram. Those that are missing are empty.
   };
 
+  struct Withheld {
+    std::map<CommId, std::vector<Bytes>> messages;
+    Time added_at{0};
+  };
+
   void deliver(JobRank to, std::span<const Letter> letters);
-  std::vector<Bytes> ration(Peer& peer, std::span<const Letter> letters, bool bundled);
+  std::vector<Bytes> ration(JobRank to, std::vector<const Letter*> letters, bool bundled);
+  void withhold(JobRank to, std::span<const Letter* const> letters);
   void transmit(JobRank to, std::span<const Bytes> datagrams, bool is_last_try);
   void send_parts(JobRank to, const Bytes& datagram);
   void handle_receipt(JobRank from, Parcel::Receipt receipt);
@@ -66,6 +72,7 @@ class Courier {
   const RunningClock& clock_;
   DatagramSink& sink_;
   std::map<JobRank, std::vector<Letter>> outbox_;
+  std::map<JobRank, Withheld> withheld_;
   std::unordered_map<JobRank, Peer> peers_;
   // A datagram that is repeated keeps its serial, so that the parts of all tries add up.
   Bytes last_split_;

@@ -77,7 +77,7 @@ bool Quarantine::may_ask(Contact& contact, uint32_t node_count) {
   // A node that has been paused for all that time has been sent the alarm.
   if (clock_.now() - contact.asked_at >= timing_.quarantine) contact.unanswered = 0;
   if (contact.unanswered >= kMostUnanswered / node_count) return false;
-  contact.runs = contact.unanswered++ == 0 && contact.answered_at >= resumed_at_;
+  contact.runs = contact.unanswered++ == 0 && resumed_at_ <= contact.answered_at;
   contact.asked_at = clock_.now();
   contact.asked_in_round = round_;
   --nodes_left_;
