@@ -191,6 +191,8 @@ Recovery& Supervisor::recover(Watched& watched) {
                                        clock_.now());
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
+  if (fresh && clock_.now() - watched.committed_at >= timing_.settled)
+    fresh->note_settled(watched.committed);
   if (fresh) watched.recovery = std::move(fresh);
   return *watched.recovery;
 }
@@ -350,7 +352,7 @@ void Supervisor::archive_recovery(const Watched& watched) {
   const Time until = std::min(recovery.give_up_at(), now + linger);
   for (const Rank rank : recovery.ranks_to_tell()) {
     archive_.announce(member.id, recipients_on_node_of(member, rank), now, until,
-                      watches_node_of(member, rank));
+                      {watches_node_of(member, rank), !recovery.results_are_settled()});
   }
 }
 

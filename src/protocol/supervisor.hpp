@@ -97,6 +97,8 @@ class Supervisor {
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.
     Lockstep lockstep;
+    Seq committed = 0;  // As seen in every round since...
+    Time committed_at{0};
     bool reported = false;
     bool deputy = false;
     NodeId told_of_queue = 0;  // Counts through the nodes.

@@ -25,6 +25,8 @@ void Supervisor::run_round(Time now) {
   for (auto& [comm, watched] : watched_) {
     const Membership& member = watched.member;
     member.board().beat(member.layout->local_index(member.self), clock_.to_real(now));
+    if (const Seq last = member.ledger->committed(); std::exchange(watched.committed, last) != last)
+      watched.committed_at = now;
     if (!watched.recovery && member.ledger->frozen()) recover(watched);
     // Once it is urgent, more suspicion adds nothing, and probes would fill a paused peer's buffer.
     if (!watched.reported && !(watched.recovery && watched.recovery->known().urgent)) {

@@ -72,6 +72,24 @@ TEST(Courier, APausedProcessHasRoomForEveryVerdict) {
   }
 }
 
+TEST(Courier, OldResultsTakeNoRoom) {
+  NarrowJob job(4, 1000, 1000, 0);
+  job.run(2s);
+  expect_verdicts_everywhere(job, 4, 1000);
+}
+
+TEST(Courier, ButReachANodeThatLacksThem) {
+  NarrowJob paused(4, 3, 1000);
+  paused.run(2s);
+  expect_verdicts_everywhere(paused, 4, 3);
+
+  NarrowJob running(5, 3, 1000);
+  running.run(2s);
+  running.stopped = {2};
+  running.run(900ms);
+  for (const JobRank rank : {0, 1, 3, 4}) EXPECT_EQ(running.verdicts_at(rank, 2), 3);
+}
+
 TEST(Bundle, GivesBackItsMessagesAndRefusesDamage) {
   std::minstd_rand random;
   std::vector<Bytes> messages{Bytes(600)};

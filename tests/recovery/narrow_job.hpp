@@ -19,8 +19,9 @@ using namespace std::chrono_literals;
 
 class NarrowJob {
  public:
-  // Each communicator has committed one result, except that it has not reached the last node.
-  NarrowJob(uint32_t nodes, size_t comms, size_t result_bytes = 0) : members_(nodes) {
+  // Each communicator has committed one result. The last node lacks that of the first `lacking`.
+  NarrowJob(uint32_t nodes, size_t comms, size_t result_bytes = 0, size_t lacking = SIZE_MAX)
+      : members_(nodes) {
     std::iota(members_.begin(), members_.end(), 0);
     for (const JobRank rank : members_) processes_.emplace_back(*this, rank);
     const auto layout = std::make_shared<Layout>(members_);
@@ -29,7 +30,8 @@ class NarrowJob {
       for (size_t i = 0; i < result_bytes; ++i) result.push_back(std::byte(random_()));
       for (const JobRank rank : members_) {
         NodeMemory& memory = memories_.emplace_back(*layout, rank);
-        commit(memory.ledger(), layout->is_witness(rank), rank + 1 < nodes, result);
+        commit(memory.ledger(), layout->is_witness(rank), rank + 1 < nodes || comm >= lacking,
+               result);
         at(rank).watch({mix(comm), rank, layout, members_, &memory.ledger(), memory.board()});
       }
     }

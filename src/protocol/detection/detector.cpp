@@ -10,7 +10,7 @@ constexpr int kLagDriftDivisor = 16;
 // Keeps arithmetic on what came over the wire from overflowing.
 constexpr uint64_t kTimeMask = UINT64_MAX >> 3;
 // It may be paused, and the shortest datagrams take least of its socket's buffer.
-constexpr size_t kCommsNamedToSilentPeer = 12;
+constexpr size_t kCommsNamedToSilentPeer = 8;
 
 }  // namespace
 

@@ -28,10 +28,10 @@ std::optional<RecoveryState> Archive::find(CommId comm) const {
   return found == final_states_.end() ? std::nullopt : from_bytes<RecoveryState>(found->second);
 }
 
-void Archive::announce(CommId comm, Recipients recipients, Time now, Time until, bool first) {
+void Archive::announce(CommId comm, Recipients recipients, Time now, Time until, Manner manner) {
   const Time ends_at =
       std::clamp(until, now + timing_.shortest_linger, now + timing_.longest_linger);
-  announcements_.emplace(comm, Announcement{std::move(recipients), now, now, ends_at, first});
+  announcements_.emplace(comm, Announcement{std::move(recipients), now, now, ends_at, manner});
 }
 
 void Archive::announce_at_exit(CommId comm, Recipients recipients) {
@@ -68,15 +68,16 @@ Time Archive::advance(Time now) {
   Time next = kNever;
   const size_t retries = ceil_div(kMostDatagramsAtOnce, std::max<size_t>(1, announcements_.size()));
   for (auto at = announcements_.begin(); at != announcements_.end();) {
-    auto& [recipients, started_at, due_at, ends_at, first, turn] = at->second;
+    auto& [recipients, started_at, due_at, ends_at, manner, turn] = at->second;
     if (due_at <= now) {
       const size_t wanted = now >= ends_at ? recipients.size() : due_at == started_at ? 1 : retries;
       using enum Courier::Try;
-      const auto which = now >= ends_at                  ? kLast
-                         : first && due_at == started_at ? kFirst
-                                                         : kOneOfMany;
+      const auto which = now >= ends_at                              ? kLast
+                         : manner.goes_first && due_at == started_at ? kFirst
+                                                                     : kOneOfMany;
       for (size_t i = 0; i < std::min(wanted, recipients.size()); ++i)
-        send(recipients[turn++ % recipients.size()], at->first, true, which);
+        send(recipients[turn++ % recipients.size()], at->first, true, which,
+             manner.with_results || which == kLast);
       due_at =
           now < ends_at ? std::min(now + retry_gap(at->first, at->second, now), ends_at) : kNever;
     }
@@ -97,11 +98,12 @@ Duration Archive::retry_gap(CommId comm, const Announcement& announcement, Time 
   return std::min(timing_.first_retry + age, timing_.heartbeat);
 }
 
-bool Archive::send(JobRank to, CommId comm, bool wants_reply, Courier::Try which) {
+bool Archive::send(JobRank to, CommId comm, bool wants_reply, Courier::Try which,
+                   bool with_results) {
   const auto found = final_states_.find(comm);
   if (found == final_states_.end()) return false;
-  courier_.send(to, comm, encode_gossip(wants_reply, /*archived=*/true, comm, found->second),
-                which);
+  const Bytes state = with_results ? found->second : encode(*find(comm), false);
+  courier_.send(to, comm, encode_gossip(wants_reply, /*archived=*/true, comm, state), which);
   return true;
 }
 

@@ -22,19 +22,27 @@ class Archive {
   // The processes of one node, the likeliest to answer first. Any one confirms for all.
   using Recipients = std::vector<JobRank>;
 
+  // How an announcement's tries go, except for the last.
+  struct Manner {
+    // Few of the nodes that tell a silent one should, or one verdict's copies crowd out the next.
+    bool goes_first;
+    bool with_results;
+  };
+
   Archive(const Timing& timing, Courier& courier) : timing_(timing), courier_(courier) {}
 
   void keep(CommId comm, const RecoveryState& known);
   std::optional<RecoveryState> find(CommId comm) const;
-  // Keeps trying until about `until`, within the bounds that Timing sets. Of the many nodes that
-  // tell a silent one, only a few should go `first`, or one verdict's copies crowd out the next.
+  // Keeps trying until about `until`, within the bounds that Timing sets.
   void announce(CommId comm, Recipients recipients, Time now, Time until = kNever,
-                bool first = true);
+                Manner manner = {true, true});
   void announce_at_exit(CommId comm, Recipients recipients);
   void begin_exit(Time now);
 
   // Sends the final state on `comm`, or returns false if there is none.
-  bool tell(JobRank to, CommId comm) { return send(to, comm, false, Courier::Try::kOneOfMany); }
+  bool tell(JobRank to, CommId comm) {
+    return send(to, comm, false, Courier::Try::kOneOfMany, true);
+  }
   void confirmed(JobRank by, CommId comm);
   // The process does not know the communicator, and so cannot pass the state on within its node.
   void declined(JobRank by, CommId comm);
@@ -48,12 +56,12 @@ class Archive {
     Time started_at;
     Time due_at;
     Time ends_at;
-    bool first;
+    Manner manner;
     size_t turn = 0;  // Counts through the recipients.
   };
 
   Duration retry_gap(CommId comm, const Announcement& announcement, Time now) const;
-  bool send(JobRank to, CommId comm, bool wants_reply, Courier::Try which);
+  bool send(JobRank to, CommId comm, bool wants_reply, Courier::Try which, bool with_results);
 
   const Timing& timing_;
   Courier& courier_;

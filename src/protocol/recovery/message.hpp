@@ -15,7 +15,7 @@ inline constexpr size_t kShortDatagramBytes = 520;
 // "This process runs." It lists communicators in which the sender relies on the receiver, so that
 // one who knows that they are over can say so.
 struct Heartbeat {
-  static constexpr size_t kMaxComms = (kShortDatagramBytes - 16) / sizeof(CommId);
+  static constexpr size_t kMaxComms = (kShortDatagramBytes - 72) / sizeof(CommId);
 
   bool wants_reply = false;
   // The sender's real time in nanoseconds, made unique. One that a later heartbeat has overtaken is

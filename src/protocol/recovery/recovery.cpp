@@ -71,7 +71,10 @@ void Recovery::accuse(Side neighbour) {
 
 void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   if (!gossip.state.fits(member_.layout->rank_count())) return;
-  learn(known_.merge(gossip.state));
+  // Of a state whose results are needed but were left out, only the alarm counts.
+  const bool usable =
+      !gossip.state.results.empty() || gossip.state.results_end <= known_.results_end;
+  if (usable) learn(known_.merge(gossip.state));
   results_held_[from] = gossip.state.results_end;
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
@@ -292,13 +295,15 @@ Time Recovery::gossip_for_node(Time now) {
   return next;
 }
 
-// Results are most of a state, and are left out for a rank whose merge would not take them.
+// Results are most of a state, and are left out for a rank that seems to have them. If it has
+// not, its own gossip shows that.
 void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   if (ranks.empty()) return;
   std::array<Bytes, 2> datagrams;
   for (const Rank rank : ranks) {
     const auto held = results_held_.find(rank);
-    const bool may_lack = held == results_held_.end() || held->second < known_.results_end;
+    const bool may_lack =
+        (held == results_held_.end() ? settled_ : held->second) < known_.results_end;
     Bytes& datagram = datagrams[may_lack ? 1 : 0];
     if (datagram.empty()) {
       datagram =

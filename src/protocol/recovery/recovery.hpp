@@ -33,6 +33,9 @@ class Recovery {
   void handle_unknown_comm(Rank from);
   void handle_all_is_well(Rank from, Time now);
   void handle_withdrawal(Rank from);
+  // That commit is so old that all should have its results, which are then sent only on demand.
+  void note_settled(Seq committed) { settled_ = committed; }
+  bool results_are_settled() const { return known_.results_end <= settled_; }
   void handle_own_pause(Time now);
 
   // Returns when to call it again.
@@ -81,7 +84,8 @@ class Recovery {
   RankSet withdrawn_;           // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
   std::map<Rank, Seq> results_held_;  // The `results_end` that each has last told of.
-  std::set<NodeId> informed_;         // Nodes that know how it ended.
+  Seq settled_ = 0;
+  std::set<NodeId> informed_;  // Nodes that know how it ended.
 
   Time started_at_;
   Seq gossiped_commit_ = 0;

@@ -63,6 +63,7 @@ struct Timing {
   Duration roll_call = 350 * unit;
   Duration give_up = 900 * unit;
 
+  Duration settled = 2000 * unit;    // A commit this old has reached every node that is not lost.
   Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.
   // How long a final state is repeated, which may keep the process from exiting.
   Duration shortest_linger = 60 * unit;
