@@ -28,4 +28,4 @@ The review suspected it, and 24 shrinks had shown nothing from outside. It is re
 
 - *Punch the pages out at the shrink.* A paused rank would read zeros for a result that had committed: a wrong answer.
 - *Count the users in shared memory.* A killed rank never counts down, and that is the usual reason for a shrink.
-- **A file lock for each generation** (kept). The kernel drops a dead process's lock, and keeps a paused one's. The last rank to let go gives the pages back. If that rank is killed instead, they stay until the file goes.
+- **A file lock for each generation** (kept). The kernel drops a dead process's lock, and keeps a paused one's. The last rank to let go gives the pages back. If that rank is killed instead, [the survivors do](bugs/pages-of-a-killed-last-user.md).

@@ -171,6 +171,30 @@ class Pauses(unittest.TestCase):
             promise((its.sequence, its.agreed, its.blamed) == (theirs.sequence, theirs.agreed, theirs.blamed),
                     f"the survivors had '{theirs.text}', but the resumed rank '{its.text}'")
 
+    @expected_to_fail
+    def test_a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results(self):
+        def program(me):
+            shrink_datagram_buffers()
+            comms = [me.world] + [me.derive(lc.lc_comm_dup, me.world) for _ in range(400)]
+            values = [(ctypes.c_double * 120)(*[random.random() for _ in range(120)]) for _ in comms]
+            sums = (ctypes.c_double * 120)()
+            while all(me.sum(comm, each, sums) for comm, each in zip(comms, values)):
+                me.say("step")
+            for comm in comms:
+                me.check(lc.lc_barrier(comm), comm)
+            for comm in reversed(comms):
+                lc.lc_comm_free(comm)
+            me.say("left")
+            os._exit(0)
+
+        with Job([1] * 4, program) as job:
+            job.warm_up()
+            job.stop([3])
+            self.assertTrue(wait_until(lambda: job.all_have("left", [0, 1, 2]), monotonic() + SET_UP_S))
+            job.resume([3])
+            self.assertTrue(wait_until(lambda: job.all_have("left", [3]), monotonic() + SET_UP_S))
+            promise_blame(job.events("error"), [3])
+
     def test_thousands_of_communicators_get_a_verdict_in_time(self):
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         if most_files < 16384:

@@ -1,0 +1,26 @@
+# The verdicts of many communicators
+
+**Showed.** With 8 communicators and Linux's usual socket buffer, a resumed rank got an error that blamed nobody, where the survivors had agreed. With 3,000,
+the survivors themselves had no verdict.
+
+**Cause.** Each communicator gossiped and probed by itself, one datagram a message. That filled the paused rank's buffer before the verdict came, and with
+thousands it kept the watchdogs from finishing in time.
+
+**Fix.** All of it now goes through one `Courier` a process (`protocol/recovery/courier.hpp`).
+
+- Messages to one peer share datagrams, each written as its difference from the one before.
+- A silent peer gets only what one communicator would send. The rest is withheld until it answers.
+- Its verdicts come first from the six nodes at most that watch it, and from the others at their last try.
+- Results are left out for a rank that has shown that it holds them, or if they are over 2 s old. One that lacks them after all takes only the alarm, and its
+  own gossip then fetches them. The last try has them all.
+
+**Test.** `faults.a_resumed_rank_with_many_communicators_gets_the_same_error`, `faults.thousands_of_communicators_get_a_verdict_in_time` and `recovery.Courier.*`.
+
+**Cost.** With several communicators, some of the first messages to a peer that has had nothing to say can wait for a round trip. Each communicator still has its own
+ballot, so the work grows with their number: 28 nodes with 60 communicators, on four busy cores, sometimes missed the verdict.
+
+**What failed.** Dropping what a silent peer is spared, since it would be repeated. Indirect probes go to another relay each time, so most communicators were
+never vouched for, and a dead link raised a false alarm (`recovery.Courier.AllCommunicatorsAreVouchedForRoundADeadLink`).
+
+**Still open.** A paused rank's buffer must hold the fresh results of all communicators, since the survivors cannot ask it which one it lacks. Hundreds, with 1 KiB each, do
+not fit in the usual buffer (`faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`).
