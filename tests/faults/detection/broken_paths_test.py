@@ -25,13 +25,11 @@ class JumboLinkFallsTo1500Bytes(unittest.TestCase):
             self.skipTest("net.core.rmem_max is too small for a result of 4 KiB to ride on the commit")
         self.job = self.enterContext(Job([2] * 4, summing(512), mtu=9000))
 
-    @expected_to_fail
     def test_a_smaller_mtu_one_way_is_reported_in_time(self):
         self.job.warm_up()
         fault_at = self.job.network.drop([3], [0, 1, 2], above_bytes=1500)
         self.job.promise_errors_or_progress(self.job.ranks(), fault_at)
 
-    @expected_to_fail
     def test_a_smaller_mtu_both_ways_is_reported_in_time(self):
         self.job.warm_up()
         self.job.promise_errors_or_progress(self.job.ranks(), self.job.network.cut_off([3], above_bytes=1500))
