@@ -56,9 +56,12 @@ lc_component(recovery
     recovery/archive.cpp
     recovery/blame.cpp
     recovery/broken_links.cpp
+    recovery/bundle.cpp
     recovery/coordinator.cpp
+    recovery/courier.cpp
     recovery/deadline.cpp
     recovery/gossip.cpp
+    recovery/lockstep.cpp
     recovery/membership.cpp
     recovery/message.cpp
     recovery/overlay.cpp

@@ -19,6 +19,14 @@ Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) 
   return recipients;
 }
 
+bool watches_node_of(const Membership& member, Rank rank) {
+  for (uint32_t ring = 0; ring < kHeartbeatRings; ++ring) {
+    const std::vector<NodeId> nodes = member.overlay().heartbeat_links(member.node(), ring);
+    if (std::ranges::binary_search(nodes, member.layout->node_of(rank))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
@@ -28,12 +36,13 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
       sink_(sink),
       is_running_(std::move(is_running)),
       clock_(timing.longest_gap, timing.heartbeat, real_now),
+      courier_(timing_, clock_, sink),
       detector_(timing_, clock_, sink),
       proxies_(timing_, is_running_),
       stopped_(timing_, sink, std::move(for_stopped)),
       ingress_(timing_, std::move(received_bytes)),
-      quarantine_(timing_, clock_, sink),
-      archive_(timing_, sink) {}
+      quarantine_(timing_, clock_, courier_),
+      archive_(timing_, courier_) {}
 
 void Supervisor::watch(Membership member) {
   LC_CHECK(member.layout->rank_count() <= kMaxRanks);
@@ -118,10 +127,9 @@ bool Supervisor::in_quarantine() const {
 bool Supervisor::was_paused() const { return clock_.now() - resumed_at_ < timing_.give_up; }
 
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
-  const std::optional<Message> message = decode_message(datagram);
-  if (!message) return;
   set_time(real_now);
-  std::visit([&](const auto& each) { handle(from, each); }, *message);
+  for (const Message& message : courier_.open(from, datagram))
+    std::visit([&](const auto& each) { handle(from, each); }, message);
 }
 
 // The peer may only have exited after an orderly end. Freezing is harmless then: the last operation
@@ -160,6 +168,7 @@ Time Supervisor::advance(Time real_now) {
     at = due_at == kNever ? recoveries_due_at_.erase(at) : std::next(at);
   }
   archive_due_at_ = archive_.advance(now);
+  courier_.flush();
   return clock_.to_real(std::min(next, archive_due_at_));
 }
 
@@ -185,12 +194,14 @@ Recovery& Supervisor::recover(Watched& watched) {
   std::unique_ptr<Recovery> fresh;
   if (!watched.recovery) {
     const Deadline deadline(watched.member.board(), timing_, clock_, watched.joined_at);
-    fresh = std::make_unique<Recovery>(watched.member, timing_, sink_, is_running_, deadline,
+    fresh = std::make_unique<Recovery>(watched.member, timing_, courier_, is_running_, deadline,
                                        was_paused(), clock_.now());
     // This alarm may be of a second fault, and the first still unreported.
     fresh->note_trouble(std::min(watched.silent_since, clock_.now()));
   }
   recoveries_due_at_[watched.member.id] = clock_.now();
+  if (fresh && clock_.now() - watched.committed_at >= timing_.settled)
+    fresh->note_settled(watched.committed);
   if (fresh) watched.recovery = std::move(fresh);
   return *watched.recovery;
 }
@@ -212,7 +223,7 @@ void Supervisor::handle(JobRank from, const StateGossip& gossip) {
   if (found == watched_.end()) {
     if (!gossip.wants_reply || tell_if_over(from, gossip.comm)) return;
     if (gossip.archived) keep_early(from, gossip);
-    sink_.send(from, encode(UnknownComm{gossip.comm, gossip.archived}));
+    courier_.send(from, gossip.comm, encode(UnknownComm{gossip.comm, gossip.archived}));
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
     recover(found->second).handle_gossip(*rank, gossip);
   }
@@ -242,7 +253,7 @@ void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
   const auto found = watched_.find(indirect.comm);
   const bool watching = found != watched_.end();
   if (watching ? found->second.recovery != nullptr : tell_if_over(from, indirect.comm)) return;
-  if (indirect.leg != IndirectProbe::Leg::kBackHome) return pass_on(indirect, from, sink_);
+  if (indirect.leg != IndirectProbe::Leg::kBackHome) return pass_on(indirect, from, courier_);
   if (!watching) return;
   if (const std::optional<Rank> peer = found->second.member.rank_of(indirect.far_end)) {
     found->second.indirect_probes.handle_answer(*peer, indirect.sent_at, clock_.now());
@@ -268,7 +279,20 @@ void Supervisor::handle(JobRank /*from*/, const DeadlineNotice& notice) {
 
 void Supervisor::handle(JobRank from, const Inquiry& inquiry) {
   const auto found = watched_.find(inquiry.comm);
-  if (found != watched_.end()) quarantine_.handle(found->second.member, from, inquiry);
+  if (found == watched_.end()) return;
+  const Membership& member = found->second.member;
+  const std::optional<Rank> rank = member.rank_of(from);
+  if (!rank || !member.is_local(*rank)) return quarantine_.handle(member, from, inquiry);
+  found->second.lockstep.begin(member, inquiry.began_at, clock_.to_real(clock_.now()));
+  steps_due_at_ = clock_.now();
+}
+
+void Supervisor::handle(JobRank from, const Step& step) {
+  const auto found = watched_.find(step.comm);
+  if (found == watched_.end()) return;
+  if (const std::optional<Rank> rank = found->second.member.rank_of(from))
+    found->second.lockstep.handle(found->second.member, *rank, step);
+  steps_due_at_ = clock_.now();
 }
 
 bool Supervisor::tell_if_over(JobRank to, CommId comm) {
@@ -276,7 +300,7 @@ bool Supervisor::tell_if_over(JobRank to, CommId comm) {
   if (watched_.contains(comm)) return false;
   const bool withdrawn = withdrawals_.covers(comm);
   if (withdrawn) {
-    sink_.send(to, encode(Withdrawal{comm}));
+    courier_.send(to, comm, encode(Withdrawal{comm}));
   } else {
     unknown_.insert(comm);
   }
@@ -308,7 +332,13 @@ Time Supervisor::advance_quarantine(Time now) {
       if (!watched.recovery) quarantine_.inquire(watched.member);
     }
   }
-  return quarantine_.round_due_at();
+  if (now >= steps_due_at_) {
+    Time next = kNever;
+    for (auto& [comm, watched] : watched_)
+      next = std::min(next, watched.lockstep.advance(watched.member, timing_, courier_, now));
+    steps_due_at_ = next;
+  }
+  return std::min(quarantine_.round_due_at(), steps_due_at_);
 }
 
 Time Supervisor::advance_recovery(CommId comm, Time now) {
@@ -342,7 +372,8 @@ void Supervisor::archive_recovery(const Watched& watched) {
       recovery.known().ended ? timing_.longest_linger : timing_.linger_after_failure;
   const Time until = std::min(recovery.give_up_at(), now + linger);
   for (const Rank rank : recovery.ranks_to_tell()) {
-    archive_.announce(member.id, recipients_on_node_of(member, rank), now, until);
+    archive_.announce(member.id, recipients_on_node_of(member, rank), now, until,
+                      {watches_node_of(member, rank), !recovery.results_are_settled()});
   }
 }
 

@@ -29,6 +29,7 @@
 #include "protocol/detection/quiet_peers.hpp"
 #include "protocol/detection/stopped_peers.hpp"
 #include "protocol/recovery/archive.hpp"
+#include "protocol/recovery/lockstep.hpp"
 #include "protocol/recovery/quarantine.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/withdrawals.hpp"
@@ -105,6 +106,9 @@ class Supervisor {
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.
+    Lockstep lockstep;
+    Seq committed = 0;  // As seen in every round since...
+    Time committed_at{0};
     bool reported = false;
     bool deputy = false;
     NodeId told_of_queue = 0;  // Counts through the nodes.
@@ -119,6 +123,7 @@ class Supervisor {
   Recovery& recover(Watched& watched);
   void handle(JobRank from, const Heartbeat& heartbeat);
   void handle(JobRank from, const StateGossip& gossip);
+  void handle(JobRank /*from*/, const Parcel& /*opened already*/) {}
   void handle(JobRank from, const UnknownComm& unknown);
   void handle(JobRank from, const Withdrawal& withdrawal);
   void handle(JobRank from, const IndirectProbe& indirect);
@@ -126,6 +131,7 @@ class Supervisor {
   void handle(JobRank from, const StopQuery& query);
   void handle(JobRank from, const DeadlineNotice& notice);
   void handle(JobRank from, const Inquiry& inquiry);
+  void handle(JobRank from, const Step& step);
 
   // Returns whether `comm` is over for this process, or will never begin. If so, says that to `to`.
   bool tell_if_over(JobRank to, CommId comm);
@@ -162,6 +168,7 @@ class Supervisor {
   DatagramSink& sink_;
   const IsRunning is_running_;
   RunningClock clock_;
+  Courier courier_;
   Detector detector_;
   ProxyHeartbeats proxies_;
   StoppedPeers stopped_;
@@ -184,6 +191,7 @@ class Supervisor {
   Duration paused_for_{0};         // In that one, and in those shortly before it.
   uint32_t probes_beside_ = 0;
   Time warming_due_at_{0};
+  Time steps_due_at_ = kNever;
   Time archive_due_at_ = kNever;
 };
 

@@ -48,6 +48,8 @@ void Supervisor::run_round(Time now) {
   for (auto& [comm, watched] : watched_) {
     const Membership& member = watched.member;
     member.board().beat(member.layout->local_index(member.self), clock_.to_real(now));
+    if (const Seq last = member.ledger->committed(); std::exchange(watched.committed, last) != last)
+      watched.committed_at = now;
     if (!watched.recovery && member.ledger->frozen()) recover(watched);
     // Once it is urgent, more suspicion adds nothing, and probes would fill a paused peer's buffer.
     if (!watched.reported && !(watched.recovery && watched.recovery->known().urgent)) {
@@ -192,7 +194,7 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Duration gap = may_be_lossy ? timing_.probe : timing_.heartbeat;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
   if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
-    watched.indirect_probes.probe(member, peer, timing_, sink_, now);
+    watched.indirect_probes.probe(member, peer, timing_, courier_, now);
   }
   return silence;
 }

@@ -9,10 +9,13 @@
 
 namespace lc::protocol::recovery {
 
+// With its seal and headers this fills 576 bytes, which any path carries.
+inline constexpr size_t kShortDatagramBytes = 520;
+
 // "This process runs." It lists communicators in which the sender relies on the receiver, so that
 // one who knows that they are over can say so.
 struct Heartbeat {
-  static constexpr size_t kMaxComms = 128;
+  static constexpr size_t kMaxComms = (kShortDatagramBytes - 72) / sizeof(CommId);
 
   bool wants_reply = false;
   // The sender's real time in nanoseconds, made unique. One that a later heartbeat has overtaken is
@@ -91,6 +94,42 @@ struct StateGossip {
   bool operator==(const StateGossip&) const = default;
 };
 
+// From one Courier to another.
+struct Parcel {
+  struct Bundle {
+    Bytes bytes;
+
+    auto fields() { return std::tie(bytes); }
+    bool operator==(const Bundle&) const = default;
+  };
+
+  // Of a long datagram.
+  struct Part {
+    uint64_t serial = 0;
+    uint8_t index = 0;
+    uint8_t count = 0;
+    Bytes bytes;
+
+    auto fields() { return std::tie(serial, index, count, bytes); }
+    bool operator==(const Part&) const = default;
+  };
+
+  // "You have just been sent a datagram of this length." It comes back if that has not arrived. One
+  // of no length always comes back, and only shows that the peer runs.
+  struct Receipt {
+    uint32_t bytes = 0;
+    bool is_answer = false;
+
+    auto fields() { return std::tie(bytes, is_answer); }
+    bool operator==(const Receipt&) const = default;
+  };
+
+  std::variant<Bundle, Part, Receipt> content;
+
+  auto fields() { return std::tie(content); }
+  bool operator==(const Parcel&) const = default;
+};
+
 // The reply to StateGossip of a communicator that this process has not joined yet, or has
 // forgotten.
 struct UnknownComm {
@@ -119,11 +158,22 @@ struct Inquiry {
   bool operator==(const Inquiry&) const = default;
 };
 
-using Message = std::variant<Heartbeat, StateGossip, UnknownComm, Withdrawal, IndirectProbe,
-                             ProxyHeartbeat, StopQuery, Inquiry, DeadlineNotice>;
+// "My node has taken this many steps, and all are to go on to that goal." See lockstep.hpp.
+struct Step {
+  CommId comm = 0;
+  uint64_t steps = 0;
+  uint64_t goal = 0;
+  bool wants_reply = false;
+
+  auto fields() { return std::tie(comm, steps, goal, wants_reply); }
+  bool operator==(const Step&) const = default;
+};
+
+using Message = std::variant<Heartbeat, StateGossip, Parcel, Step, UnknownComm, Withdrawal,
+                             IndirectProbe, ProxyHeartbeat, StopQuery, Inquiry, DeadlineNotice>;
 
 Bytes encode(Message message);
-Bytes encode(const RecoveryState& state);
+Bytes encode(const RecoveryState& state, bool with_results = true);
 // The same as for a StateGossip, from a state that is encoded already.
 Bytes encode_gossip(bool wants_reply, bool archived, CommId comm, ByteView encoded_state,
                     TroubleAge age = {});

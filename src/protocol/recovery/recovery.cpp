@@ -31,11 +31,11 @@ RecoveryState read_commits(const Ledger& ledger) {
   return known;
 }
 
-Recovery::Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
+Recovery::Recovery(const Membership& member, const Timing& timing, Courier& courier,
                    const IsRunning& is_running, Deadline deadline, bool was_paused, Time now)
     : member_(member),
       timing_(timing),
-      sink_(sink),
+      courier_(courier),
       is_running_(is_running),
       board_(member.board()),
       gossip_(member, timing),
@@ -81,7 +81,11 @@ void Recovery::report(const BrokenLink& link) {
 void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   if (!gossip.state.fits(member_.layout->rank_count())) return;
   if (!gossip.state.links.fits(member_.layout->node_count())) return;
-  learn(known_.merge(gossip.state));
+  // Of a state whose results are needed but were left out, only the alarm counts.
+  const bool usable =
+      !gossip.state.results.empty() || gossip.state.results_end <= known_.results_end;
+  if (usable) learn(known_.merge(gossip.state));
+  results_held_[from] = gossip.state.results_end;
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
   // The lag is an estimate. Added to every age, its error would grow with each exchange.
@@ -313,11 +317,22 @@ Time Recovery::gossip_for_node(Time now) {
   return next;
 }
 
+// Results are most of a state, and are left out for a rank that seems to have them. If it has
+// not, its own gossip shows that.
 void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   if (ranks.empty()) return;
-  const Bytes datagram =
-      encode_gossip(wants_reply, /*archived=*/false, member_.id, encode(known_), deadline_.age());
-  for (const Rank rank : ranks) sink_.send(member_.members[rank], datagram);
+  std::array<Bytes, 2> datagrams;
+  for (const Rank rank : ranks) {
+    const auto held = results_held_.find(rank);
+    const bool may_lack =
+        (held == results_held_.end() ? settled_ : held->second) < known_.results_end;
+    Bytes& datagram = datagrams[may_lack ? 1 : 0];
+    if (datagram.empty()) {
+      datagram = encode_gossip(wants_reply, /*archived=*/false, member_.id,
+                               encode(known_, may_lack), deadline_.age());
+    }
+    courier_.send(member_.members[rank], member_.id, datagram);
+  }
 }
 
 // An alarm gets time to be answered, as far as the deadline allows.

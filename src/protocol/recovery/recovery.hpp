@@ -12,9 +12,9 @@
 #include <set>
 
 #include "protocol/recovery/coordinator.hpp"
+#include "protocol/recovery/courier.hpp"
 #include "protocol/recovery/deadline.hpp"
 #include "protocol/recovery/gossip.hpp"
-#include "protocol/recovery/message.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -24,7 +24,7 @@ RecoveryState read_commits(const Ledger& ledger);
 class Recovery {
  public:
   // Freezes the ledger. `was_paused` says whether others may lately have found this rank silent.
-  Recovery(const Membership& member, const Timing& timing, DatagramSink& sink,
+  Recovery(const Membership& member, const Timing& timing, Courier& courier,
            const IsRunning& is_running, Deadline deadline, bool was_paused, Time now);
 
   // These only take note, so that a burst of them is answered by one `advance`.
@@ -36,6 +36,9 @@ class Recovery {
   void handle_unknown_comm(Rank from);
   void handle_all_is_well(Rank from, Time now);
   void handle_withdrawal(Rank from);
+  // That commit is so old that all should have its results, which are then sent only on demand.
+  void note_settled(Seq committed) { settled_ = committed; }
+  bool results_are_settled() const { return known_.results_end <= settled_; }
   // The roll call and the ballot are timed afresh, but the deadline stands.
   void handle_own_pause(Time now);
 
@@ -69,7 +72,7 @@ class Recovery {
   void send(std::span<const Rank> ranks, bool wants_reply);
   const Membership& member_;
   const Timing& timing_;
-  DatagramSink& sink_;
+  Courier& courier_;
   const IsRunning& is_running_;
   RecoveryBoard board_;
   Gossip gossip_;
@@ -85,7 +88,9 @@ class Recovery {
   RankSet excused_;
   RankSet withdrawn_;           // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
-  std::set<NodeId> informed_;   // Nodes that know how it ended.
+  std::map<Rank, Seq> results_held_;  // The `results_end` that each has last told of.
+  Seq settled_ = 0;
+  std::set<NodeId> informed_;  // Nodes that know how it ended.
 
   Time started_at_;
   Seq gossiped_commit_ = 0;

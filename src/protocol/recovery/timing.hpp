@@ -73,6 +73,7 @@ struct Timing {
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;
 
+  Duration settled = 2000 * unit;    // A commit this old has reached every node that is not lost.
   Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.
   // How long a final state is repeated, which may keep the process from exiting.
   Duration shortest_linger = 60 * unit;

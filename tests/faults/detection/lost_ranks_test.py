@@ -49,7 +49,6 @@ class Deadline(unittest.TestCase):
             job.network.cut_off([0, 1])
             job.promise_errors([0, 1, 3], first_at)
 
-    @expected_to_fail
     def test_a_split_fails_in_time(self):
         def program(me):
             while part := me.derive(lc.lc_comm_split, me.world, me.rank // 4, 0):
@@ -182,7 +181,6 @@ def sum_on_last_of(me, count):
 
 
 class Pauses(unittest.TestCase):
-    @expected_to_fail
     def test_a_resumed_rank_with_many_communicators_gets_the_same_error(self):
         def program(me):
             shrink_datagram_buffers()
@@ -202,6 +200,29 @@ class Pauses(unittest.TestCase):
                     f"the survivors had '{theirs.text}', but the resumed rank '{its.text}'")
 
     @expected_to_fail
+    def test_a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results(self):
+        def program(me):
+            shrink_datagram_buffers()
+            comms = [me.world] + [me.derive(lc.lc_comm_dup, me.world) for _ in range(400)]
+            values = [(ctypes.c_double * 120)(*[random.random() for _ in range(120)]) for _ in comms]
+            sums = (ctypes.c_double * 120)()
+            while all(me.sum(comm, each, sums) for comm, each in zip(comms, values)):
+                me.say("step")
+            for comm in comms:
+                me.check(lc.lc_barrier(comm), comm)
+            for comm in reversed(comms):
+                lc.lc_comm_free(comm)
+            me.say("left")
+            os._exit(0)
+
+        with Job([1] * 4, program) as job:
+            job.warm_up()
+            job.stop([3])
+            self.assertTrue(wait_until(lambda: job.all_have("left", [0, 1, 2]), monotonic() + SET_UP_S))
+            job.resume([3])
+            self.assertTrue(wait_until(lambda: job.all_have("left", [3]), monotonic() + SET_UP_S))
+            promise_blame(job.events("error"), [3])
+
     def test_thousands_of_communicators_get_a_verdict_in_time(self):
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         if most_files < 16384:
@@ -214,7 +235,6 @@ class Pauses(unittest.TestCase):
     def test_a_job_makes_progress_between_long_pauses(self):
         self.play_time_slices([2, 2], communicators=1)
 
-    @expected_to_fail
     def test_hundreds_of_communicators_make_progress_between_long_pauses(self):
         self.play_time_slices([1] * 6, communicators=200)
 
