@@ -122,8 +122,9 @@ bool TcpTransport::drained() {
 
 void TcpTransport::schedule(Channel& channel) {
   const bool has_work = channel.can_write() || (!channel.connected() && !channel.needs_checks());
-  if (has_work && !std::exchange(channel.scheduled, true))
-    scheduled_[static_cast<size_t>(channel.id().lane)].push_back(&channel);
+  if (!has_work || channel.scheduled) return;
+  scheduled_[static_cast<size_t>(channel.id().lane)].push_back(&channel);
+  channel.scheduled = true;
 }
 
 // Gives each scheduled channel one turn, the control lanes first.

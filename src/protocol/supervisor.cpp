@@ -19,14 +19,6 @@ Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) 
   return recipients;
 }
 
-bool watches_node_of(const Membership& member, Rank rank) {
-  for (uint32_t ring = 0; ring < kHeartbeatRings; ++ring) {
-    const std::vector<NodeId> nodes = member.overlay().heartbeat_links(member.node(), ring);
-    if (std::ranges::binary_search(nodes, member.layout->node_of(rank))) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
@@ -373,7 +365,7 @@ void Supervisor::archive_recovery(const Watched& watched) {
   const Time until = std::min(recovery.give_up_at(), now + linger);
   for (const Rank rank : recovery.ranks_to_tell()) {
     archive_.announce(member.id, recipients_on_node_of(member, rank), now, until,
-                      {watches_node_of(member, rank), !recovery.results_are_settled()});
+                      {member.on_line_with(rank), !recovery.results_are_settled()});
   }
 }
 

@@ -86,7 +86,7 @@ TEST(Courier, ButReachANodeThatLacksThem) {
   NarrowJob running(5, 3, 1000);
   running.run(2s);
   running.stopped = {2};
-  running.run(900ms);
+  running.run(1500ms);
   for (const JobRank rank : {0, 1, 3, 4}) EXPECT_EQ(running.verdicts_at(rank, 2), 3);
 }
 

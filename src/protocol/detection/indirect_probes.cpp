@@ -6,7 +6,9 @@ void IndirectProbes::probe(const Membership& member, Rank peer, const Timing& ti
                            Courier& courier, Time now) {
   Peer& state = peers_.try_emplace(peer, Peer{now - unvouched(peer, now), now}).first->second;
   if (now < state.probe_due_at) return;
-  state.probe_due_at = now + timing.probe / 2;
+  // After so many in vain the peer may be paused, and its socket must keep room for the verdict.
+  const bool in_vain = now - state.vouched_at >= timing.silence;
+  state.probe_due_at = now + (in_vain ? timing.heartbeat : timing.probe / 2);
   const std::vector<NodeId> relays =
       member.overlay().relays(member.node(), member.layout->node_of(peer));
   if (relays.empty()) return;
