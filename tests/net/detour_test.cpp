@@ -1,7 +1,13 @@
 // A card's link fails or stalls, while the nodes still reach each other over TCP.
 
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <filesystem>
+
 #include "net/fabric/inbox.hpp"
 #include "net/fabric/transport.hpp"
+#include "net/tcp_transport.hpp"
 #include "net/transport_fixture.hpp"
 #include "net/unkind_fabric.hpp"
 
@@ -14,6 +20,23 @@ using testing::Not;
 
 constexpr size_t kForSlot = 9000;
 constexpr size_t kForStretches = 200 * kKiB;
+constexpr size_t kMoreThanSocketsHold = 32 * kMiB;
+
+void reset_connections_to(const TransportAddress& address) {
+  const uint16_t port = decode_tcp_address(address).stream.port;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int fd = std::stoi(entry.path().filename());
+    for (const auto name_of : {::getsockname, ::getpeername}) {
+      sockaddr_in end{};
+      socklen_t size = sizeof end;
+      auto* const any = reinterpret_cast<sockaddr*>(&end);
+      if (::getpeername(fd, any, &size) != 0 || name_of(fd, any, &size) != 0) continue;
+      const sockaddr nowhere{.sa_family = AF_UNSPEC};
+      if (end.sin_family == AF_INET && ntohs(end.sin_port) == port)
+        ::connect(fd, &nowhere, sizeof nowhere);
+    }
+  }
+}
 
 class Detours : public testing::Test, protected UnkindFabric, protected Rig {
  protected:
@@ -135,6 +158,41 @@ TEST_F(Detours, KeepALateFirstCopyFromAPlaceInUse) {
     EXPECT_TRUE(std::ranges::equal(placed.bytes, Bytes(bytes, std::byte{2})));
   }
   EXPECT_THAT(b->damages, IsEmpty());
+}
+
+TEST_F(Detours, KeepAPausedSendersFirstCopyFromAPlaceThatWasGivenUp) {
+  std::vector<Body> places;
+  b->place = [&](uint64_t bytes) { return places.emplace_back(body_of(Bytes(bytes))); };
+  const Frame& frame = sent.emplace_back(0, Bytes(), pattern(kMoreThanSocketsHold, 7));
+  holds_writes = true;
+  a->transport->send(1, Lane::kBulk, {}, body_of(frame.body));
+  ASSERT_TRUE(run_until([&] { return places.size() == 2; }));
+  // The card has the start of the body, and TCP has carried a part.
+  a->paused = true;
+  EXPECT_EQ(places[0].owner.use_count(), 1);
+  holds_writes = false;
+  run_for(100ms);
+  EXPECT_TRUE(std::ranges::equal(places[0].bytes, Bytes(frame.body.size())));
+  a->paused = false;
+  settle();
+  b->place = nullptr;
+  EXPECT_THAT(b->damages, IsEmpty());
+}
+
+TEST_F(Detours, OutlastAResetInTheMiddleOfABody) {
+  int places = 0;
+  b->place = [&](uint64_t bytes) { return ++places, body_of(Bytes(bytes)); };
+  cut_off = 1;
+  send(kMoreThanSocketsHold);
+  send(0);
+  ASSERT_TRUE(run_until([&] { return places == 1; }));
+  reset_connections_to(addresses.at(1));
+  // The fabric's copy is offered while the detour's has no connection.
+  cut_off.reset();
+  settle();
+  b->place = nullptr;
+  EXPECT_GE(places, 2);
+  expect_the_fabric_to_be_used_again();
 }
 
 TEST_F(Detours, WithdrawABodyThatHasChanged) {
