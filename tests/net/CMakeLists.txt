@@ -5,6 +5,11 @@ lc_test(net
           provider_test.cpp seals_test.cpp ../support/libfabric_leaks.cpp
   LINKS lc_net)
 
+# It replaces operator new, as the sanitizers do.
+if(NOT LATECOMER_SANITIZE)
+  lc_test(detour_allocation SOURCES detour_allocation_test.cpp LINKS lc_net)
+endif()
+
 # Not a test: it prints timings.
 add_executable(transport_bench transport_bench.cpp)
 set_target_properties(transport_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY

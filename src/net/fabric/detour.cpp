@@ -17,12 +17,15 @@ Lane lane_of(FrameId id) { return has_body(id) ? Lane::kBulk : Lane::kControl; }
 Detour::Detour(const Settings& settings, uint32_t ip, Client& client)
     : tcp_(open_tcp_transport(settings, ip)), client_(client) {}
 
-// The checksums that are kept with bodies are the fabric's, which has a seed of its own.
-void Detour::send(Link& link, ByteView head, Body body) {
+// TCP may have queued a frame though it throws, so no id is given twice. Later heads wait for this
+// one, so that is kept until TCP is sure to have it.
+void Detour::send(Link& link, ByteView head, Body body, const Seals& seals) {
   const FrameId id = link.ids().next(!body.bytes.empty());
-  body.checksum = nullptr;
-  send_labelled(link.peer(), lane_of(id), {Kind::kFrame, id}, head, std::move(body));
+  if (!has_body(id)) link.outbox().add(id, head, {}, 0);
   link.ids().use(id);
+  if (!has_body(id)) return send_again(link, seals);
+  body.checksum = nullptr;  // That is the fabric's, which has a seed of its own.
+  send_labelled(link.peer(), lane_of(id), {Kind::kFrame, id}, head, std::move(body));
 }
 
 void Detour::send_again(Link& link, const Seals& seals) {

@@ -27,7 +27,7 @@ class Detour final : Receiver {
 
   Transport& tcp() const { return *tcp_; }
 
-  void send(Link& link, ByteView head, Body body);
+  void send(Link& link, ByteView head, Body body, const Seals& seals);
   // Empties the link's outbox. Of a body that has changed since it was put there, only the head
   // goes.
   void send_again(Link& link, const Seals& seals);

@@ -13,7 +13,7 @@ namespace lc::net::fabric {
 class FrameIds {
  public:
   FrameId next(bool has_body) const { return frame_id(counts_[has_body] + 1, has_body); }
-  // Only once the frame is sure to be sent, since the peer waits for each.
+  // For one without a body, only once it is sure to be sent, since the peer waits for each.
   void use(FrameId id) { ++counts_[has_body(id)]; }
 
  private:

@@ -107,7 +107,7 @@ void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   if (target.is_lost) {
     links_to_close_.insert(to);
   } else if (link.is_set_aside()) {
-    detour_.send(link, head, std::move(body));
+    detour_.send(link, head, std::move(body), station_.seals);
   } else {
     link.send(head, std::move(body));
   }
