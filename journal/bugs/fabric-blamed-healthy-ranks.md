@@ -8,6 +8,6 @@
 
 **Test.** `VerbsLinks` in `tests/rdma/detours_test.py`. That of the late heir is unchanged. That of the cut demanded an error for a cut of RDMA alone, and has become two.
 One cuts TCP too, and demands the same verdict as before. The other demands right sums, no call as long as the timeout, and the warning.
-Likewise `verbs_cut_of_rdma_alone` now demands that every call succeeds or fails within the timeout, and `Detours.GoRoundACutOfTheFabricOnTimeAndEndWithIt` has replaced a test that demanded a loss.
+Likewise `verbs_cut_of_rdma_alone` now demands that every call succeeds within the timeout, and `Detours.GoRoundACutOfTheFabricOnTimeAndEndWithIt` has replaced a test that demanded a loss.
 
 **Cost.** A job whose card has failed runs at the speed of TCP, where it used to end or shrink.

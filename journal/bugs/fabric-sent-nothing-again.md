@@ -17,6 +17,10 @@ further for 0.2 s, or the card reports an error, its kept frames and all later o
 paused peers and a fabric that comes and goes; with any one of three safeguards taken out, one of them failed. `Believes.NoDamaged*` now demand the intact frame, where they demanded a loss, and `NothingThatAStrangerWritesWithAGuessedKey` is new.
 The tests of slots and of strangers switch detours off, so that those cannot hide a broken link.
 
+A second reading found no way for a first copy to reach a place that has been used again. It added a sender that is paused in the middle of a detour, which fails if the link keeps its place, and a reset in the middle of a body.
+It found that a failed allocation on a detour could leave a frame's id to the next frame, which was then dropped, or given the start of another's head. Both tests of `tests/net/detour_allocation_test.cpp` failed before that was fixed.
+A process that leaves does not wait for a detour. In 31 jobs whose fabric lost the frames for one node from some point on, up to the very last, every call still succeeded, and `lc_comm_free` took up to 0.61 s.
+
 **Cost.** The wire format has changed: a header has 80 bytes in place of 72. Each head, and each body of up to 4 KiB, is copied once more. A body of over 95.5 KiB is read once more for a checksum.
 A body is held until it is acknowledged, which takes up to 0.1 s if nothing goes the other way. A link that is set aside is given nothing more, so what it holds is bounded.
 

@@ -88,7 +88,7 @@ def deadline(situation):
             faults = [cause] if follows_error and cause else situation.lasting
             yield from overdue(situation, member, call, faults, f"call {call.number}")
     for fault in situation.lasting:
-        if not fault.only_rdma:  # That cuts nobody off, so calls may succeed, if they do so in time.
+        if not fault.only_rdma:  # That cuts nobody off, so calls must succeed, and in time.
             yield from _unnoticed(situation, fault)
 
 
@@ -130,8 +130,9 @@ def doubt_is_confined(situation):
 
 
 def no_false_alarm(situation):
+    causes = [fault for fault in situation.serious if not fault.only_rdma]
     for member in situation.comm.members:
-        if member.first_error and not situation.faults_behind_error(member, situation.serious):
+        if member.first_error and not situation.faults_behind_error(member, causes):
             text = member.failure["text"] if member.failure else "in lc_comm_free"
             yield f"{member} failed at {member.first_error.number} without cause: {text}"
 

@@ -57,7 +57,7 @@ class _Node:
 
 
 class SoftRoceLab(netlab.Lab):
-    """One at a time. A cut that is `only_tcp` cuts only RDMA, which carries the data here."""
+    """One at a time. The packets that carry the data here are those of RDMA."""
 
     DATA_PACKETS = "udp dport 4791"
 
