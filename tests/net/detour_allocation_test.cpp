@@ -78,5 +78,24 @@ TEST(DetourAllocation, ForABodyCostsNoLaterFrame) { fail_each_allocation(8, 9000
 
 TEST(DetourAllocation, ForALongHeadChangesNoLaterFrame) { fail_each_allocation(kMaxHeadBytes, 0); }
 
+TEST(DetourAllocation, InTcpItselfCostsNoLaterFrame) {
+  const Frame frame{0, pattern(8, 1), {}};
+  for (int spared = 0, failed = 1; std::exchange(failed, 0) != 0; ++spared) {
+    Rig rig;
+    Transport& sender = *rig.add(0).transport;
+    const auto& received = rig.add(1).frames;
+    allocations_spared = spared;
+    try {
+      sender.send(1, Lane::kBulk, {}, {});
+    } catch (const std::bad_alloc&) {
+      failed = 1;
+    }
+    allocations_spared = -1;
+    sender.send(1, Lane::kBulk, frame.head, {});
+    ASSERT_TRUE(rig.run_until([&] { return std::ranges::count(received, frame) == 1; }, 20s))
+        << "after allocation " << spared;
+  }
+}
+
 }  // namespace
 }  // namespace lc::net::fabric
