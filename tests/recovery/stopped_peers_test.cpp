@@ -114,6 +114,22 @@ TEST(StoppedPeers, AndACutOfANodeWhoseWatchersAreAllStopped) {
   }
 }
 
+TEST(StoppedPeers, AndACutWhileItsWatchersAreStoppedOneAfterAnother) {
+  for (const Duration gap : {200ms, 400ms, 600ms}) {
+    WaitingJob job(2, 12);
+    job.stopped = {0, 1, 2, 12, 13, 14};
+    job.run(2s);
+    job.cut_off = 1;
+    JobRank next = 3;
+    for (Duration since_cut = gap; since_cut < 2s; since_cut += gap) {
+      job.run(gap);
+      if (next < 11) job.stopped.insert(next++);
+    }
+    job.run(2s - (2s - 1ns) / gap * gap);
+    EXPECT_THAT(job.running_without_an_error(), IsEmpty());
+  }
+}
+
 TEST(StoppedPeers, TheDeadlineEndsTheWaitHoweverFarAwayItPasses) {
   for (const JobRank victim : {0, 4}) {
     WaitingJob job(20, 5);

@@ -31,10 +31,10 @@ bool ProxyHeartbeats::needs_deputy(const Membership& member, bool waits_for_stop
                                    Time real_now) const {
   const RecoveryBoard board = member.board();
   const uint32_t self = member.layout->local_index(member.self);
+  if (waits_for_stopped) return self > 0 && is_overdue(member, board.pulse(0), real_now);
   for (uint32_t index = 0; index < self; ++index) {
     if (!is_overdue(member, board.pulse(index), real_now)) return false;
   }
-  if (waits_for_stopped) return self > 0;
   return self >= kHeartbeatRings;
 }
 

@@ -26,7 +26,8 @@ class ProxyHeartbeats {
   // Whether all the node's heartbeat senders have stopped, and this is its lowest rank that has
   // not. It must then watch other nodes itself, or a cut would go unnoticed until they resume.
   // Where stopped ranks are waited for, it is enough that the first has stopped: only the first
-  // ring is sure to cross a cut, and a stop raises no alarm of its own. Call after `cover`.
+  // ring is sure to cross a cut, and a stop raises no alarm of its own. All the others are then
+  // deputies, since each new one would start its timeout afresh. Call after `cover`.
   bool needs_deputy(const Membership& member, bool waits_for_stopped, Time real_now) const;
   // Sends each heartbeat once, however many communicators called for it. Returns whether there
   // were any, in which case the next round is due as early as for a probe.
