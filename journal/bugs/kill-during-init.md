@@ -15,7 +15,11 @@ and passes on any loss. A rank that fails between rounds says so in the next rou
 **Test.** The five of `Start` in `lost_ranks_test.py`, and `CallersAllgather.AllRanksLearnOfOneThatFailsBetweenTheRounds`.
 
 **Cost.** In a job of over 17 members, one more message from each to the host. A rank that fails between rounds returns only when the others
-have reached the next. A firewall that rejects our datagrams with "port unreachable" now fails the start at once.
+have reached the next.
+
+**What failed.** At first every returned datagram was a loss. A second reading found that a firewall which rejects datagrams between just two nodes then
+failed a start that used to succeed (`faults.a_firewall_that_rejects_datagrams_on_one_path_does_not_fail_the_start`). Now that holds only within a node. From
+another node it ends the peer's time to start, and the usual rules of silence decide, with their probes through other nodes.
 
 **What cannot be known.** A rank that ends before it has reached anybody is the same, to the others, as one that has yet to start. One that is
 stopped, or cut off, before its first heartbeat is still given the start-up timeout. A death inside PMI's or the caller's allgather is theirs to report.

@@ -104,6 +104,10 @@ bool Supervisor::is_starting() const {
   return world.member.starting && !world.recovery && world.member.last_decided() == 0;
 }
 
+void Supervisor::end_startup_grace(JobRank peer, Time real_now) {
+  if (!detector_.ever_heard(peer)) detector_.heard(peer, set_time(real_now));
+}
+
 // A frozen ledger completes nothing anyway.
 bool Supervisor::in_quarantine() const {
   const auto at_risk = [&](const auto& entry) {

@@ -63,6 +63,8 @@ class Supervisor {
   // Whether the job has yet to complete or fail its first operation. Silence is no sign of a loss
   // until then, so the driver must look for others.
   bool is_starting() const;
+  // The driver has seen such a sign. The peer's silence counts from now on, like anybody's.
+  void end_startup_grace(JobRank peer, Time real_now);
 
   // Those that it watched in the last round, among whom are all who watch it from other nodes.
   const std::vector<JobRank>& watched_peers() const { return detector_.last_expected(); }

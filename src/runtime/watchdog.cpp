@@ -42,11 +42,6 @@ NodeId seam_of(const Watchdog::Registration& registration, const bootstrap::Rost
   return recovery::find_seam(job_nodes, roster.hosts.size());
 }
 
-bool is_alone_on_its_node(const bootstrap::Roster& roster) {
-  return roster.hosts.size() > 1 &&
-         std::ranges::count(roster.node_of, roster.node_of[roster.self]) == 1;
-}
-
 }  // namespace
 
 // Passes an event to the supervisor, and has the thread act on it.
@@ -62,7 +57,6 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
     : socket_(socket),
       roster_(roster),
       timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
-      priority_(is_alone_on_its_node(roster)),
       wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       supervisor_(
           timing_, *this, monotonic_now(),
@@ -243,11 +237,17 @@ std::optional<Time> Watchdog::work() {
 }
 
 // A rank binds its socket before the others learn of it, and closes it if it dies or its lc_init
-// fails. That tells it from one that is only slow to start.
+// fails. That tells it from one that is only slow to start. Between nodes, a firewall says the
+// same.
 void Watchdog::look_for_closed_peers() {
-  if (const std::optional<JobRank> peer = socket_.take_closed_peer())
-    report_lost(*peer, "it has ended during start-up, or its lc_init has failed");
   socket_.keep_returned(supervisor_.is_starting());
+  const std::optional<JobRank> peer = socket_.take_closed_peer();
+  if (!peer) return;
+  if (roster_.node_of[*peer] == roster_.node_of[roster_.self]) {
+    report_lost(*peer, "it has ended during start-up, or its lc_init has failed");
+  } else {
+    supervisor_.end_startup_grace(*peer, monotonic_now());
+  }
 }
 
 void Watchdog::receive() {

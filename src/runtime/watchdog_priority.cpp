@@ -18,6 +18,11 @@ bool has_one_core() {
   return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 && CPU_COUNT(&cpus) == 1;
 }
 
+bool limit_allows_real_time() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_RTPRIO, &limit) == 0 && limit.rlim_max > 0;
+}
+
 // The kernel keeps it within the job's control group.
 void allow_any_core() {
   cpu_set_t cpus;
@@ -29,9 +34,9 @@ void allow_any_core() {
 
 void WatchdogPriority::take() {
   // For an oversubscribed core. Few users may ask for that, and nothing relies on it.
-  ::setpriority(PRIO_PROCESS, ::gettid(), PRIO_MIN);
+  const bool privileged = ::setpriority(PRIO_PROCESS, ::gettid(), PRIO_MIN) == 0;
   // The rank may turn real-time and keep that core before this thread can follow it.
-  if (alone_ && has_one_core()) allow_any_core();
+  if ((privileged || limit_allows_real_time()) && has_one_core()) allow_any_core();
   follow_rank(monotonic_now());
 }
 

@@ -1,12 +1,17 @@
 """A watchdog thread that has to compete for its core. These tests take a core from everyone else."""
 
 import contextlib
+import ctypes
 import os
+import resource
 import unittest
 from time import monotonic
 
 from open_bugs import expected_to_fail
+from rank import libc
 from wired_job import Job
+
+_CAPABILITY_VERSION = 0x20080522
 
 
 def spin(seconds):
@@ -47,7 +52,7 @@ class BusyCores(unittest.TestCase):
             job.go()
             job.promise_progress()
 
-    def play_real_time_rank(self, priority, after_init):
+    def play_real_time_rank(self, priority, after_init, neighbours=0):
         try:
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
         except PermissionError:
@@ -55,7 +60,7 @@ class BusyCores(unittest.TestCase):
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
         def prepare(me):
-            if me.rank == 2:
+            if me.rank >= 2:
                 os.sched_setaffinity(0, self.busy_core)
                 if not after_init:
                     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
@@ -63,12 +68,12 @@ class BusyCores(unittest.TestCase):
         def program(me):
             me.sums(steps=5)
             me.await_go()
-            if me.rank == 2:
+            if me.rank >= 2:
                 os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
                 spin(1.5)
             me.sums(steps=5)
 
-        with Job([1] * 3, program, prepare) as job:
+        with Job([1, 1, 1 + neighbours], program, prepare) as job:
             job.warm_up(0.2)
             job.go()
             job.promise_progress()
@@ -78,6 +83,21 @@ class BusyCores(unittest.TestCase):
 
     def test_a_rank_that_turns_real_time_later_is_not_evicted(self):
         self.play_real_time_rank(1, after_init=True)
+
+    def test_nor_is_a_node_whose_ranks_all_turn_real_time_later(self):
+        self.play_real_time_rank(1, after_init=True, neighbours=1)
+
+    def test_an_ordinary_users_threads_stay_on_their_core(self):
+        def prepare(me):
+            os.sched_setaffinity(0, self.busy_core)
+            for limit in resource.RLIMIT_RTPRIO, resource.RLIMIT_NICE:
+                resource.setrlimit(limit, (0, 0))
+            assert libc.capset((ctypes.c_uint32 * 2)(_CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()) == 0
+
+        with Job([1, 1], prepare=prepare) as job:
+            job.warm_up(0)
+            for thread in os.listdir(f"/proc/{job.pids[0]}/task"):
+                self.assertEqual(os.sched_getaffinity(int(thread)), self.busy_core)
 
     @expected_to_fail
     def test_starved_ranks_hear_of_a_cut_in_time(self):

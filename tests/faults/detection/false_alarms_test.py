@@ -76,6 +76,21 @@ class PassingFaults(unittest.TestCase):
             job.go()
             job.promise_progress()
 
+    def test_a_firewall_that_rejects_datagrams_on_one_path_does_not_fail_the_start(self):
+        def prepare(me):
+            ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == 0
+
+        with Job([1] * 5, prepare=prepare) as job:
+            for node, other in (2, 3), (3, 2):
+                job.network.filter(node, "type filter hook input priority 0;"
+                                         f" ip saddr {job.network.nodes[other].address} meta l4proto udp reject")
+            job.start()
+            job.await_set_up(lambda: job.is_stopped(0))
+            job.promise_no_error(1)
+            job.resume([0])
+            job.promise_progress()
+            job.promise_no_error(1)
+
     def test_brief_pauses_with_a_stopped_clock_evict_nobody(self):
         paused = [4, 5]
         lost_ns = ctypes.c_int64.from_buffer(mmap.mmap(-1, 8))

@@ -29,7 +29,10 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
                    void* argument) {
   __typeof__(pthread_create)* real = NULL;
   *(void**)&real = dlsym(RTLD_NEXT, "pthread_create");
-  if (hook_stop_at_next_thread) raise(SIGSTOP);
+  if (hook_stop_at_next_thread) {
+    hook_stop_at_next_thread = 0;
+    raise(SIGSTOP);
+  }
   return real(thread, attributes, start, argument);
 }
 
