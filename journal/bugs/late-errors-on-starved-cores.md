@@ -5,6 +5,7 @@ The ranks on other cores heard of it after 1.6 s.
 
 **Cause.** The threads are runnable, and get no core. Those that we sampled ran for under 2 ms in the 2 s after the cut. A call cannot return while its
 thread does not run: on that core a program without the library took up to 2.7 s to come back from a sleep of 5 ms.
+A second reading ran sixteen such programs there: their longest sleeps took from 1.7 to 3.9 s.
 
 **Fix.** None.
 
