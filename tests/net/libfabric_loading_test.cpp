@@ -63,6 +63,17 @@ TEST(PrivateCopy, HasItsOwnCopyOfAProviderThatIsAFile) {
   EXPECT_FALSE(exists(folder));
 }
 
+TEST(PrivateCopy, GivesAProviderTheVersionsThatItWasBuiltFor) {
+  void* copy = open_private_copy(original());
+  const std::filesystem::path stub = STUB_PROVIDER;
+  const TemporaryVariable path("FI_PROVIDER_PATH", stub.parent_path().c_str(), /*overrides=*/true);
+  const PrivateProviders providers(original(), copy);
+  void* provider = ::dlopen((providers.path() / stub.filename()).c_str(), RTLD_NOW);
+  ASSERT_TRUE(provider) << ::dlerror();
+  EXPECT_EQ(reinterpret_cast<void* (*)()>(::dlsym(provider, "dupinfo_that_it_calls"))(),
+            ::dlvsym(copy, "fi_dupinfo", "FABRIC_1.0"));
+}
+
 TEST(TemporaryVariable, LeavesTheListThatAnotherThreadMayBeReading) {
   ::setenv("LC_TEST_OWN", "1", 1);
   char** const list = environ;

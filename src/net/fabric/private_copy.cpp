@@ -55,20 +55,44 @@ void set_apart(std::string& image) {
   }
 }
 
+// The version of its symbol number `index` that a library was built for, or null if any will do.
+const char* version_of(uint64_t index, std::string& image, std::span<ElfW(Shdr)> sections) {
+  const auto numbers = std::ranges::find(sections, SHT_GNU_versym, &ElfW(Shdr)::sh_type);
+  const auto needs = std::ranges::find(sections, SHT_GNU_verneed, &ElfW(Shdr)::sh_type);
+  if (numbers == sections.end() || needs == sections.end()) return nullptr;
+  const auto number = table_in<ElfW(Versym)>(image, numbers->sh_offset, index + 1).back();
+  for (uint64_t i = 0, need_at = needs->sh_offset; i < needs->sh_info; ++i) {
+    const auto& need = table_in<ElfW(Verneed)>(image, need_at, 1).front();
+    for (uint64_t j = 0, at = need_at + need.vn_aux; j < need.vn_cnt; ++j) {
+      const auto& version = table_in<ElfW(Vernaux)>(image, at, 1).front();
+      if (version.vna_other == number)
+        return &image[sections[needs->sh_link].sh_offset + version.vna_name];
+      at += version.vna_next;
+    }
+    need_at += need.vn_next;
+  }
+  return nullptr;
+}
+
 // What it would look up in libfabric becomes an address in `copy`, which needs no looking up.
 void bind_to(void* copy, std::string& image) {
   const auto& header = table_in<ElfW(Ehdr)>(image, 0, 1).front();
   const auto sections = table_in<ElfW(Shdr)>(image, header.e_shoff, header.e_shnum);
-  const auto symbols = std::ranges::find(sections, SHT_DYNSYM, &ElfW(Shdr)::sh_type);
-  if (symbols == sections.end()) give_up("a provider has no table of symbols");
-  const char* names = &image[sections[symbols->sh_link].sh_offset];
-  const uint64_t count = symbols->sh_size / sizeof(ElfW(Sym));
-  for (auto& symbol : table_in<ElfW(Sym)>(image, symbols->sh_offset, count)) {
+  const auto table = std::ranges::find(sections, SHT_DYNSYM, &ElfW(Shdr)::sh_type);
+  if (table == sections.end()) give_up("a provider has no table of symbols");
+  const char* names = &image[sections[table->sh_link].sh_offset];
+  const auto symbols =
+      table_in<ElfW(Sym)>(image, table->sh_offset, table->sh_size / sizeof(ElfW(Sym)));
+  for (auto& symbol : symbols) {
     const char* name = names + symbol.st_name;
     if (symbol.st_shndx != SHN_UNDEF || !std::string_view(name).starts_with("fi_")) continue;
+    // An older provider has shorter structures than the newest functions would read.
+    const char* version = version_of(&symbol - symbols.data(), image, sections);
+    void* address = version != nullptr ? ::dlvsym(copy, name, version) : ::dlsym(copy, name);
+    if (address == nullptr) continue;  // It is another library's.
     symbol.st_shndx = SHN_ABS;
     symbol.st_other = STV_HIDDEN;
-    symbol.st_value = reinterpret_cast<uintptr_t>(::dlsym(copy, name));
+    symbol.st_value = reinterpret_cast<uintptr_t>(address);
   }
 }
 
