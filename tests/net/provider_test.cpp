@@ -2,6 +2,7 @@
 
 #ifdef LATECOMER_HAS_LIBFABRIC
 
+#include <malloc.h>
 #include <rdma/fi_tagged.h>
 
 #include <random>
@@ -125,6 +126,20 @@ TEST_P(Provider, GivesUpAcknowledgingToAPeerThatHasLeft) {
   b.paused = false;
   run_for(200ms);
   EXPECT_TRUE(run_until([&] { return b.transport->drained(); }, 10s));
+}
+
+// One poll leaves some of the packets with the provider. Freed memory is spoilt, so that any use
+// of it crashes.
+TEST_P(Provider, ClosesWithPacketsUnread) {
+  connect(a, b, 1);
+  b.paused = true;
+  a.transport->send(1, Lane::kControl, Bytes(8), {});
+  for (int i = 0; i < 100; ++i) a.transport->request_acknowledgements();
+  run_for(50ms);
+  b.transport->poll(b, 0s);
+  ::mallopt(M_PERTURB, 0xa5);
+  b.transport.reset();
+  ::mallopt(M_PERTURB, 0);
 }
 
 // To the receiver, a body that has changed since its checksum was kept is one damaged on the way.

@@ -64,10 +64,13 @@ void require(ssize_t status, const char* action) {
 }
 
 Domain::Domain(const std::string& provider, uint32_t ip) : info_(find_provider(provider, ip)) {
+  // Or one thread would take the variable away from another.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   // One receive queue for all peers. With one for each, rxm frees it when its connection ends, and
   // then crashes posting to it if a packet was still unread (1.17 to 2.3).
   std::optional<TemporaryVariable> shared_queue;
-  if (is_rxm_on_verbs()) shared_queue.emplace("FI_OFI_RXM_USE_SRX", "1", /*overrides=*/true);
+  if (is_rxm()) shared_queue.emplace("FI_OFI_RXM_USE_SRX", "1", /*overrides=*/true);
   fi_av_attr routes{.type = FI_AV_UNSPEC};
   const auto fabric = [&](auto** out) {
     return library().fabric(info_->fabric_attr, out, nullptr);
@@ -103,6 +106,10 @@ bool Domain::spoils_crossing_connections() const {
 std::string_view Domain::core_provider() const {
   const std::string_view name = info_->fabric_attr->prov_name;
   return name.substr(0, name.find(';'));
+}
+
+bool Domain::is_rxm() const {
+  return std::string_view(info_->fabric_attr->prov_name).ends_with(";ofi_rxm");
 }
 
 bool Domain::is_rxm_on_verbs() const {

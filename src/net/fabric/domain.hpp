@@ -21,6 +21,7 @@ class Domain {
   const fi_info& info() const { return *info_; }
   // Without the layers that may be on top of it.
   std::string_view core_provider() const;
+  bool is_rxm() const;
   bool is_rxm_on_verbs() const;
   Bytes address() const;
   // Before the endpoint is used. If this throws, using it would crash.

@@ -31,8 +31,7 @@ DataGoes how_data_goes(const Domain& domain) {
   // 2.3). Its connections place a write before they deliver a packet that was sent later.
   if (domain.is_rxm_on_verbs()) return DataGoes::kRightBehind;
   // In 1.17, rxm over TCP crashes if a connection ends in the middle of a write with data.
-  const std::string_view name = domain.info().fabric_attr->prov_name;
-  return name.ends_with(";ofi_rxm") ? DataGoes::kOnceDelivered : DataGoes::kWithIt;
+  return domain.is_rxm() ? DataGoes::kOnceDelivered : DataGoes::kWithIt;
 }
 
 class Port final : public Card {
@@ -125,7 +124,7 @@ bool Port::is_hardware() const {
 
 void Port::start(Client& client, uint64_t tag) {
   client_ = &client;
-  if (name().ends_with(";ofi_rxm") || name().ends_with(";ofi_rxd")) tag_ = tag;
+  if (domain_.is_rxm() || name().ends_with(";ofi_rxd")) tag_ = tag;
   // In libfabric 1.17, these two crash if a packet is too long for its receive.
   const bool is_frail = name() == "net;ofi_rxm" || domain_.is_rxm_on_verbs();
   if (tag_ && !is_frail) for_strangers_.wanted = kPacketsInSlab;
