@@ -79,7 +79,9 @@ class FrameQueue {
   // Lets go of the first `count` frames of the stream. False if they have not all been written.
   bool acknowledge(uint64_t count);
   // Whether the peer may have any of what is kept.
-  bool in_flight() const { return next_ > 0 || next_written_ > 0; }
+  bool in_flight() const {
+    return next_ > 0 || next_written_ > 0 || (!frames_.empty() && frames_.front().first_byte > 0);
+  }
   // Goes back to the first frame that has not been acknowledged, of whose body the peer has
   // `kept_bytes`.
   void rewind(uint64_t kept_bytes = 0);
@@ -135,6 +137,11 @@ class FrameParser {
   // Forgets the unfinished or damaged frame, for a new connection, but keeps its good parts.
   void restart();
   uint64_t kept_bytes() const { return kept_bytes_; }
+  // Between connections: lets go of those parts, and of their place.
+  void drop_parts() {
+    kept_bytes_ = 0;
+    body_ = {};
+  }
 
   uint64_t received() const { return received_; }
   // What `received` was after the latest frame of data.

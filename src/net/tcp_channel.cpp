@@ -91,6 +91,7 @@ void TcpChannel::disconnect(Time now) {
 void TcpChannel::rest(Time now) {
   disconnect(now);
   queue_.withdraw_bodies();
+  parser_.drop_parts();
   failed_attempts_ = {};
   needs_checks_ = false;
 }
@@ -183,6 +184,8 @@ TcpChannel::Moved TcpChannel::read(Receiver& receiver, std::span<std::byte> scra
 }
 
 TcpChannel::Moved TcpChannel::note_read(Moved moved) {
+  // Among loss the peer's window is a packet or two, and it must not wait for a delayed answer.
+  if (sends_short_packets()) try_socket_option(socket(), IPPROTO_TCP, TCP_QUICKACK, 1);
   connection_->read_bytes += moved.bytes;
   untold_bytes_ += moved.bytes;
   take_feedback();

@@ -25,7 +25,7 @@ class TcpChannel {
   // Takes the place of any earlier connection.
   void attach(Poller& poller, Fd socket, bool relayed, Time now);
   void disconnect(Time now);
-  // Disconnects, withdraws every body that is kept, and forgets what has failed so far.
+  // Disconnects, lets go of the bodies of both directions, and forgets what has failed so far.
   void rest(Time now);
   // Starts the checks, unless they are running.
   void await_answer(Time now);

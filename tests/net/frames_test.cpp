@@ -135,6 +135,21 @@ TEST(FrameStream, WithdrawsABodyThatChangesBetweenItsParts) {
   EXPECT_EQ(recorder.frame_count, 0);
 }
 
+TEST(FrameStream, AsksAgainForPartsThatThePeerMayHaveDropped) {
+  const Frame sent{9, pattern(5, 2), pattern(20'000, 1)};
+  FrameQueue queue;
+  queue.push(sent.head, body_of(sent.body));
+  FrameParser parser(9);
+  Recorder recorder;
+  reconnect(queue, parser, recorder, [](Bytes& stream) { stream.resize(10'000); });
+  parser.restart();
+  queue.rewind(parser.kept_bytes());
+  parser.drop_parts();
+  EXPECT_TRUE(queue.in_flight());
+  reconnect(queue, parser, recorder, [](Bytes&) {});
+  EXPECT_TRUE(recorder.frames == std::vector{sent});
+}
+
 TEST(FrameStream, SkipsABodyInParts) {
   FrameQueue queue;
   queue.push({}, body_of(pattern(10'000, 1)));

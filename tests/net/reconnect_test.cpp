@@ -221,6 +221,36 @@ TEST_P(Reconnect, APeerThatWasCutOffIsReachedAgainFromEitherEnd) {
   }
 }
 
+// The place of a body keeps all the memory of its communicator mapped.
+TEST_P(Reconnect, APeerThatIsCutOffHoldsNoPlaceForItsGoodParts) {
+  start();
+  connect(*a, *b, 1);
+  const Frame sent{0, pattern(8, 1), pattern(32 * kMiB, 1)};
+  a->transport->send(1, Lane::kBulk, sent.head, body_of(sent.body));
+  ByteView place;
+  std::weak_ptr<const void> owner;
+  b->place = [&](uint64_t bytes) {
+    Body body = body_of(Bytes(bytes));
+    place = body.bytes;
+    owner = body.owner;
+    return body;
+  };
+  const auto refuse_tcp = [&] {
+    rule("input ip protocol tcp tcp flags & rst == 0 reject with tcp reset");
+    b->transport->send(0, Lane::kBulk, {}, {});
+  };
+  ASSERT_TRUE(run_until([&] { return !owner.expired(); }));
+  refuse_tcp();
+  ASSERT_TRUE(run_until([&] { return owner.expired(); }));
+  heal();
+  ASSERT_TRUE(run_until([&] {
+    return !owner.expired() && std::ranges::equal(place.first(8), ByteView(sent.body).first(8));
+  }));
+  refuse_tcp();
+  ASSERT_TRUE(run_until([&] { return !b->losses.empty(); }));
+  EXPECT_TRUE(owner.expired());
+}
+
 TEST_P(Reconnect, AnOutageThatIsForgivenGetsItsWholeTimeAgain) {
   start();
   connect(*a, *b, 1);
