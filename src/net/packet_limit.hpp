@@ -6,6 +6,8 @@
 //
 // So a channel in trouble *steps down* to shorter packets, without asking why. It steps up again
 // when a ping of the longer size is answered, which after any other trouble takes one round trip.
+// While full length does not pass, every other ping tries a *medium* one. Most wrong MTUs are only
+// a tunnel's header short, and among loss TCP's speed goes with the length of its packets.
 
 #include <vector>
 
@@ -34,8 +36,13 @@ class PacketLimit {
 
  private:
   void go_to(size_t step, Time now);
+  bool tries_medium(size_t ping) const {
+    return step_ == 1 && ping < medium_from_ && ping % 2 == 1;
+  }
+  bool is_medium() const { return medium_from_ != SIZE_MAX; }
 
   size_t step_ = 0;
+  size_t medium_from_ = SIZE_MAX;  // How many pings had gone when a medium one was answered.
   Time changed_at_ = -kNever / 2;
   Duration hold_{0};  // Before the first ping of full length.
   Time ping_at_{};

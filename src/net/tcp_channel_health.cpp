@@ -80,7 +80,7 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   // Behind a long queue every answer is slow, and a new connection would only add to it. But lost
   // acknowledgements inflate TCP's idea of the round trip as well, and a ping tells the two apart.
   Duration usual = std::min(answer_time(info), longest_answer_time);
-  const bool losing = !end_to_end && info.tcpi_ca_state != TCP_CA_Open;
+  const bool losing = !end_to_end && (info.tcpi_ca_state != TCP_CA_Open || limit_.is_short());
   if (losing && pinged_at_ >= now - health.silence) usual = std::min(usual, 2 * ping_trip_);
   health.silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
                              : clock_.is_silent(now, usual) && awaits_answer(info);

@@ -102,6 +102,24 @@ TEST(PacketLimit, StepsUpOnlyForItsOwnPingsSinceTheLatestStep) {
   EXPECT_EQ(limit.ping_bytes(9000), 9000);
 }
 
+TEST(PacketLimit, SettlesForMediumPacketsWhileOnlyThosePass) {
+  PacketLimit limit;
+  Time now{0};
+  const auto ping_through = [&](uint32_t mtu) {
+    for (const Time end = now + 5s; now < end; now += 50ms) {
+      if (limit.begin_ping(now) && limit.ping_bytes(1500) <= mtu) limit.handle_pong(now, now);
+    }
+    return limit.payload_bytes();
+  };
+  limit.step_down(now);
+  EXPECT_EQ(ping_through(1000), 496);
+  EXPECT_EQ(ping_through(1400), 1200);
+  limit.step_down(now);
+  EXPECT_EQ(limit.payload_bytes(), 496);
+  EXPECT_EQ(ping_through(1400), 1200);
+  EXPECT_EQ(ping_through(1500), SIZE_MAX);
+}
+
 TEST(PacketLimit, TriesLongPacketsAgainEvenIfNoLongPingIsAnswered) {
   PacketLimit limit;
   limit.step_down(Time(0s));
