@@ -30,4 +30,8 @@ to 3 s if that keeps happening. The handshake and the frames have changed, so ol
 - Lost acknowledgements inflated TCP's round trip to hundreds of milliseconds, which the transport took for a queue. It now pings.
 
 After those, the longest stall of 144 jobs was 1.56 s, and the median 0.8 s. That series also had `TCP_THIN_LINEAR_TIMEOUTS`, which made no clear difference and
-was dropped. Enough loss will stall a call for longer, with or without a wrong MTU.
+was dropped.
+
+A second reading found that this was not enough: 1 job of 136 stalled for 2.16 s, and another for 1.94 s. TCP's window was two packets, so its speed went with their
+length. Now every other ping tries 1,280 bytes, and packets are that long if it is answered (`PacketLimit.SettlesForMediumPacketsWhileOnlyThosePass`). That raised
+the steps in 4 s from 9 to 16. Acknowledging short packets at once, and pinging at any silence while they are sent, each added about one more. Enough loss will stall a call for longer, with or without a wrong MTU.

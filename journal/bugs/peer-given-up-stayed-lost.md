@@ -10,6 +10,10 @@ and there is no second stream to confuse with the first. A new communicator also
 
 A rejoin never had the bug, because it makes a new transport.
 
+A second reading found two gaps. A resting channel kept the place of a body that had come in parts, and with it the failed communicator's memory. And it gave no
+receipts, so a peer whose old connection led into a stuck proxy waited for ever. `Reconnect.APeerThatIsCutOffHoldsNoPlaceForItsGoodParts` and
+`Reconnect.APeerThatWasCutOffLearnsThatItsOldConnectionLeadsNowhere` failed without their fixes.
+
 **Test.** `faults.a_passing_outage_of_tcp_does_not_evict_most_nodes`, `faults.all_nodes_go_on_after_an_outage_of_tcp`,
 `Reconnect.APeerThatWasCutOffIsReachedAgainFromEitherEnd` and `Reconnect.AnOutageThatIsForgivenGetsItsWholeTimeAgain`.
 

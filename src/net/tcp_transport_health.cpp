@@ -71,7 +71,10 @@ void TcpTransport::on_pong(JobRank from, Time pinged_at) {
   }
 }
 
+// A channel that rests answers too: a proxy may have kept its reset from the peer.
 std::optional<Receipt> TcpTransport::receipt_for(ChannelId id) {
+  if (const auto rested = shelved_.find(id.packed()); rested != shelved_.end())
+    return rested->second.receipt();
   const Channel* asked = find(id);
   return asked != nullptr ? asked->receipt() : std::nullopt;
 }

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "net/firewall_fixture.hpp"
+#include "net/socket.hpp"
 
 namespace lc::net {
 namespace {
@@ -211,6 +212,8 @@ TEST_P(Reconnect, APeerThatWasCutOffIsReachedAgainFromEitherEnd) {
     EXPECT_TRUE(owner.expired());
     EXPECT_EQ(a->transport->backlog_bytes(), 0);
     heal();
+    // As a new communicator does. The other end may be a moment from giving up too.
+    b->transport->forgive([](JobRank) { return true; });
     (first_from_b ? b : a)->transport->send(first_from_b ? 0 : 1, Lane::kBulk, {}, {});
     ASSERT_TRUE(run_until([&] { return !b->withdrawn.empty() || !a->losses.empty(); }));
     ASSERT_EQ(b->withdrawn, (std::vector<Frame>{{0, pattern(8, 1)}}));
@@ -249,6 +252,25 @@ TEST_P(Reconnect, APeerThatIsCutOffHoldsNoPlaceForItsGoodParts) {
   refuse_tcp();
   ASSERT_TRUE(run_until([&] { return !b->losses.empty(); }));
   EXPECT_TRUE(owner.expired());
+}
+
+// A second descriptor keeps the old connection open and acknowledging, as a stuck proxy does.
+TEST_P(Reconnect, APeerThatWasCutOffLearnsThatItsOldConnectionLeadsNowhere) {
+  start();
+  a->transport->send(1, Lane::kBulk, {}, {});
+  ASSERT_TRUE(run_until([&] { return b->frame_count == 1 && a->transport->drained(); }));
+  std::vector<Fd> proxy;
+  for (int fd = 1000; fd > 2; --fd) {
+    if (is_established(fd) && local_endpoint(fd).ip == kLoopback)
+      proxy.emplace_back(::fcntl(fd, F_DUPFD_CLOEXEC, fd));
+  }
+  ASSERT_FALSE(proxy.empty());
+  rule("input tcp flags & syn == syn drop");
+  a->transport->send(1, Lane::kControl, {}, {});
+  time_to_loss();
+  heal();
+  b->transport->send(0, Lane::kBulk, {}, {});
+  EXPECT_TRUE(run_until([&] { return a->frame_count == 1; }, 10s));
 }
 
 TEST_P(Reconnect, AnOutageThatIsForgivenGetsItsWholeTimeAgain) {
