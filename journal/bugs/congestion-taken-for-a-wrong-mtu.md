@@ -34,4 +34,5 @@ was dropped.
 
 A second reading found that this was not enough: 1 job of 136 stalled for 2.16 s, and another for 1.94 s. TCP's window was two packets, so its speed went with their
 length. Now every other ping tries 1,280 bytes, and packets are that long if it is answered (`PacketLimit.SettlesForMediumPacketsWhileOnlyThosePass`). That raised
-the steps in 4 s from 9 to 16. Acknowledging short packets at once, and pinging at any silence while they are sent, each added about one more. Enough loss will stall a call for longer, with or without a wrong MTU.
+the steps in 4 s from 9 to 16. Acknowledging short packets at once, and pinging at any silence while they are sent, each added about one more.
+The longest stall of 108 jobs on a busy machine was then 1.21 s, and the median 0.58 s. Enough loss will stall a call for longer, with or without a wrong MTU.
