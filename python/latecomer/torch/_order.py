@@ -29,12 +29,15 @@ from .._native import lib
 _WATCH_S = 1
 
 _orders: set[Order] = set()
+_latest_failure_ns = 0  # Of any collective.
 
 
-def note_failed_callback() -> None:
-    """On other ranks it may go on, to any group, and issue its collectives behind any number of later ones."""
+def note_failed_callback(added_ns: int, has_run: bool) -> None:
+    """On other ranks it may go on, to any group, and issue its collectives behind any number of later ones.
+    Or they issue those themselves. If it only passes on a collective's error, they have had that too."""
     for order in list(_orders):
         order._may_lack_collectives = True
+        order._doubts_the_next_line |= has_run and _latest_failure_ns < added_ns
 
 
 class Turn:
@@ -66,7 +69,7 @@ class Order:
         self._running_callbacks = 0  # More than one if a callback waits for a later turn.
         self._in_callback_since_s = math.inf  # Unless that is waiting for a collective of this group.
         self._is_out_of_order = False  # A callback has brought turns forward.
-        self._may_lack_collectives = False
+        self._may_lack_collectives = self._doubts_the_next_line = False
         self._places_have_differed = False
         self._finishing = False
         self._is_over = False  # Its thread ends no more turns, so whoever adds one must.
@@ -95,7 +98,10 @@ class Order:
         with self._lock:
             return not (self._open_collectives or self.has_callbacks())
 
-    def collective_has_ended(self) -> None:
+    def collective_has_ended(self, has_failed: bool) -> None:
+        global _latest_failure_ns
+        if has_failed:
+            _latest_failure_ns = time.monotonic_ns()
         with self._lock:
             self._open_collectives -= 1
 
@@ -136,11 +142,11 @@ class Order:
                 error.status, error.cause = "failed", "mismatch"
             raise error
 
-    def next_must_insist(self, is_the_programs: bool) -> bool:
-        """For each collective as it is issued. One of the program's own, in its turn, restores the order."""
-        insists = self._is_out_of_order or self._may_lack_collectives
+    def next_must_insist(self, is_the_programs: bool) -> tuple[bool, bool]:
+        """On its kind, and on its line. One of the program's own, in its turn, restores the order."""
+        insists = self._is_out_of_order or self._may_lack_collectives, self._doubts_the_next_line
         if is_the_programs and not self._running_callbacks:
-            self._is_out_of_order = False
+            self._is_out_of_order = self._doubts_the_next_line = False
         return insists
 
     def require_same_places(self, differ: bool) -> None:

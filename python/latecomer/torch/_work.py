@@ -15,7 +15,6 @@ from .._request import Request, wait_all
 from . import _futures
 from ._collective import Collective
 from ._order import Order, Turn
-from ._place import Place
 
 # PyTorch 1 forgets the Python half of a Work that only C++ refers to, and its wait() then never ends.
 _FORGETS_WORKS = torch.__version__.startswith("1.")
@@ -82,9 +81,7 @@ class _CollectiveTurn(Turn):
     def issue(self, order: Order) -> None:
         try:
             order.require_running()
-            name = self._call.callback_name
-            self._place = Place(name, order.next_must_insist(is_the_programs=name is None) or self._call.insists)
-            self._requests = self._call.issue(self._place)
+            self._requests = self._call.issue(order)
         except Exception as error:
             self.error = error
         except BaseException:
@@ -98,7 +95,7 @@ class _CollectiveTurn(Turn):
             self.error = error
         self._requests.clear()
         del self._call
-        order.collective_has_ended()
+        order.collective_has_ended(has_failed=self.error is not None)
         with self._lock:
             self.has_outcome, trigger = True, self._trigger
         if trigger is not None:
@@ -125,7 +122,7 @@ class _CollectiveTurn(Turn):
         while self._requests and not self._requests[-1].test(order.turn_s()):
             order.require_running()
         wait_all(self._requests)
-        order.require_same_places(self._place.differs())
+        order.require_same_places(self._call.place is not None and self._call.place.differs())
         with torch.inference_mode():  # In which even the tensors of that mode may be written.
             for step in self._call.steps:
                 step()
