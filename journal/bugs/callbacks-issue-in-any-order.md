@@ -55,13 +55,26 @@ A sixth reading found six silent differences, each with a test in `tests/torch/p
 - An input that needs a copy (gaps, `int8`, a list, a sparse tensor) was read at its line, before or after an earlier callback had written it. It is now read in its turn.
   A sparse sum pays a barrier for that. Nothing was timed.
 
-**Still open,** and shown by `torch.OpenBugs`: callbacks that race in a group that is not theirs, when one rank has added one more of the same function. That rank's first is
-taken for the others' second. Each rank sees just what it would in a right program in which only the second has run so far. Counting the earlier ones that have not run, or that issued
-nothing, would refuse right programs: one function may serve several groups, or only the ranks of a subgroup. We argued that, and did not try it.
+**Callbacks are no longer counted.** Two silent cases were left: a race on a rank with one more callback of the function, and a callback that raises on
+one rank while another issues its collective itself. Counts caused the first, and three of the earlier ones, so one rule replaced them (`torch/_place.py`).
+Collectives that come from the same functions are issued in the order of the text or refused, and where the order of different functions is in doubt, ranks
+compare the functions. For the second, the program's next collective after a failure must come from the same lines on all ranks. The tests are in
+`places_on_every_rank.py` and `torch.Collectives`. The random programs now have spare callbacks, three groups, and futures that threads end. They give wrong
+sums if the refusal is taken out, though the code with counts passed 399 of them.
 
-**What no comparison finds.** A callback raises on one rank before its collective, which another rank issues itself, with no callback. That is just what a failed logger on one rank looks like.
+That costs a walk of the stack and three more integers for each collective, which the noise of a busy machine hid. And it refuses some programs that ran before. In one, another thread
+ends the futures of one function out of order. In another, a function goes on to issue after it has raised, on all ranks, before its first collective. On each rank
+these look just like a race, or a failure, beside one more callback elsewhere.
 
-Or one rank's callback waits for the program's A and then issues B, while another rank, with no callback, issues B and then A.
+**What we rejected,** by argument and without building it. One queue for all groups deadlocks ranks that use two groups in different orders, if one only logs
+in a callback. Aborting at every exception would close both open cases below, but a logger that fails on one rank would end the job.
+
+**Still open,** and shown by `torch.OpenBugs`. A callback raises on one rank before its collective, and another rank issues that itself, from the very line of the
+first rank's next one, as in a loop. Every rank sees just what it would after a failed logger. Lines are not compared either if a collective has failed since the
+callback was added, since it then most likely passes that error on. And a rank whose callback left out a collective may wait in another group for those that wait
+for it, until the timeout. Seed 367 of the earlier random programs hung for a like reason: the rank never used that group again.
+
+**What no comparison finds.** One rank's callback waits for the program's A and then issues B, while another rank, with no callback, issues B and then A.
 The two are summed with each other. That program is wrong under any timing, since no order suits both ranks, and it is the same mistake as swapping two lines on
 one rank. We tried comparing the program's own place like any other. That did not find it, because on both ranks the collective is the program's own next one, and we undid it.
 

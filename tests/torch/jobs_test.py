@@ -53,8 +53,24 @@ class Collectives(ProgramTest):
         self.output_of(finished)
         self.assertEqual(finished.stderr.count("OK"), 3)
 
+    def test_racing_callbacks_are_told_apart_though_one_rank_has_one_more_of_their_function(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            def add(value):
+                cause = torch.futures.Future()
+                return cause, cause.then(lambda _: (dist.all_reduce(own := torch.tensor(value)), own.item())[1])
+            if rank == 0:
+                add(0)
+            cause, total = [add(1), add(10)][rank]
+            cause.set_result(None)
+            try:
+                print("sum", total.wait())
+            except RuntimeError:
+                print("failed")""")))
+        self.assertRegex(output, "sum 11|failed")
+        promise("sum" not in output, "different collectives were summed with each other")
+
     def test_random_programs_of_callbacks_give_right_sums_or_errors_on_every_rank(self):
-        finished = run_job(3, 1, *PYTHON, HERE / "random_callbacks.py", 0, 16)
+        finished = run_job(3, 1, *PYTHON, HERE / "random_callbacks.py", 0, 27)
         self.assertEqual(self.output_of(finished).count("OK"), 3)
 
 
@@ -261,21 +277,32 @@ class OpenBugs(ProgramTest):
         self.output_of(finished)
 
     @expected_to_fail
-    def test_racing_callbacks_are_told_apart_though_one_rank_has_one_more_of_their_function(self):
+    def test_a_failed_callback_is_noticed_though_another_rank_issues_its_collective_in_a_loop(self):
         output = self.output_of(run_job(2, 1, *program("""
-            def add(value):
-                cause = torch.futures.Future()
-                return cause, cause.then(lambda _: (dist.all_reduce(own := torch.tensor(value)), own.item())[1])
+            first = dist.barrier(async_op=True).get_future()
             if rank == 0:
-                add(0)
-            cause, total = [add(1), add(10)][rank]
-            cause.set_result(None)
+                first.then(lambda _: 1 / 0 and dist.all_reduce(torch.tensor(1)))
             try:
-                print("sum", total.wait())
+                dist.all_reduce(own := torch.tensor([10, 1][rank]))  # Rank 1 would come here again, with 10.
+                print("sum", own.item())
             except RuntimeError:
                 print("failed")""")))
         self.assertRegex(output, "sum 11|failed")
         promise("sum" not in output, "different collectives were summed with each other")
+
+    @expected_to_fail
+    def test_ranks_do_not_wait_for_each_other_in_two_groups_after_a_callback_has_failed(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            one, other = (dist.new_group(timeout=datetime.timedelta(seconds=3)) for _ in range(2))
+            done = dist.barrier(one, async_op=True).get_future().then(lambda _: 1 / rank and dist.barrier(one))
+            try:
+                if rank == 1:
+                    done.wait()
+                dist.barrier(other)
+            except RuntimeError as error:
+                print("failed", error)""")))
+        self.assertIn("failed", output)
+        promise("in vain" not in output, "only the timeout ended the wait")
 
     @expected_to_fail
     def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):

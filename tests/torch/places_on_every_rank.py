@@ -73,6 +73,54 @@ class Places(unittest.TestCase):
         late = early.then(lambda _: start(2, groups[0]))
         self.assert_all_fail((early if RANK else late).wait())
 
+    def test_nothing_takes_the_place_of_what_a_failed_callback_left_out_and_the_others_issue_themselves(self):
+        for is_own_group, is_followed_by_a_callback in (True, False), (True, True), (False, False):
+            doomed = dist.new_group()
+            cause = start(0, doomed if is_own_group else None)
+            if RANK != 0:
+                self.assert_all_fail(start(1, doomed))
+                continue
+            self.assertRaises(RuntimeError, cause.then(lambda _: 1 / RANK and start(1, doomed)).wait)
+            self.assert_all_fail(cause.then(lambda _: start(2, doomed)).wait() if is_followed_by_a_callback
+                                 else start(2, doomed))
+
+    def test_callbacks_that_threads_start_cannot_swap_though_one_rank_has_one_more_of_their_function(self):
+        def add(value):
+            cause = torch.futures.Future()
+            return cause, cause.then(lambda _: value and start(value, doomed))
+
+        doomed = dist.new_group()
+        spare = [add(None)] if RANK == 0 else []
+        added = add(1), add(2)
+        for cause, _ in *spare, added[RANK != 0]:
+            thread = threading.Thread(target=cause.set_result, args=[None])
+            thread.start(), thread.join()
+        self.assert_all_fail(added[RANK != 0][1].wait())
+
+    def test_callbacks_that_issue_nothing_do_not_count_though_they_are_of_the_same_function(self):
+        group, cause = dist.new_group(), torch.futures.Future()
+        cause.set_result(None)
+        for value in [None] * RANK + [1]:
+            last = cause.then(lambda _: value and total(value, group))
+        self.assertEqual(last.wait(), SIZE)
+
+    def test_the_program_may_end_its_own_futures_in_any_order(self):
+        causes = [torch.futures.Future() for _ in range(4)]
+        futures = [cause.then(lambda done: start(done.value()).then(lambda last: last.value()[0].item()))
+                   for cause in causes]
+        for value in 2, 3, 0, 1:
+            time.sleep(0.01 if RANK == 0 else 0)
+            causes[value].set_result(value)
+        self.assertEqual([future.wait().wait() for future in futures], [value * SIZE for value in range(4)])
+
+    def test_a_logger_that_fails_on_one_rank_harms_nothing(self):
+        group = dist.new_group()
+        for value in range(5):
+            future = start(0, group)
+            if RANK == 0:
+                future.then(lambda _: 1 / RANK)
+            self.assertEqual(future.then(lambda _: total(value, group)).wait() + total(1), (value + 1) * SIZE)
+
     def test_partial_functions_are_told_apart(self):
         doomed, causes = dist.new_group(), [torch.futures.Future(), torch.futures.Future()]
         if RANK == 0:
