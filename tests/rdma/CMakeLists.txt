@@ -26,6 +26,10 @@ endforeach()
 
 lc_program_tests(rdma machine_test.py Machine)
 
+add_executable(flood flood.cpp)
+set_target_properties(flood PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(flood PRIVATE lc_net)
+
 add_test(NAME rdma.providers_ports
          COMMAND env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
                  PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults

@@ -2,14 +2,20 @@
 
 import contextlib
 import random
+import re
 import socket
 import struct
 import time
 import unittest
+from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from fabric_jobs import FabricTest
-from programs import run
+from programs import BIN, run
+
+
+def resident_mib(pid):
+    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
 
 
 class Strangers(FabricTest):
@@ -48,6 +54,16 @@ class Strangers(FabricTest):
             with contextlib.suppress(OSError):
                 read = stranger.recv(1 << 20, socket.MSG_DONTWAIT)
                 promise(len(read) < 1000, f"a stranger was sent {len(read)} bytes")
+
+    @expected_to_fail
+    def test_a_flood_uses_up_no_memory(self):
+        self.provider, packets = "net;ofi_rxm", 20_000
+        job = self.job(2, 2, "sums", 1, 1000000, 10)
+        before = resident_mib(job.pid(0))
+        ports = [port for _, port in self.addresses(job, 0, "t")]
+        self.output_of(run(BIN.parent / "tests/flood", self.provider, packets, *ports))
+        grown = resident_mib(job.pid(0)) - before
+        promise(grown < 20, f"{packets} packets of a stranger have taken {grown} MiB")
 
 
 if __name__ == "__main__":

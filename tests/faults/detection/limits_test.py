@@ -1,0 +1,169 @@
+"""Where the promises still end: on far, lossy, flooded or slowly opening paths, and on too few cores."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import unittest
+from socket import IPPROTO_TCP, IPPROTO_UDP
+from time import monotonic, sleep
+
+from broken_paths_test import PROXIED_PORTS, start_proxy
+from busy_cores_test import spin
+from lost_ranks_test import sum_on_last_of
+from open_bugs import BrokenPromise, SpoiledSetUp, expected_to_fail, promise
+from rank import lc, libc, summing
+from wired_job import Job, promise_blame, wait_until
+
+
+def set_round_trip(network, seconds):
+    network.delay(network.everyone, network.everyone, seconds / 2)
+
+
+class CutOfTcp(unittest.TestCase):
+    def play(self, round_trip_s, within_s):
+        with Job([1] * 3, summing(4096)) as job:
+            set_round_trip(job.network, round_trip_s)
+            job.warm_up()
+            job.promise_errors(job.ranks(), job.network.cut_off([2], protocol=IPPROTO_TCP), within_s)
+
+    @expected_to_fail
+    def test_a_cut_of_tcp_at_a_round_trip_of_400_ms_is_reported_in_time(self):
+        self.play(0.4, within_s=2)
+
+    @expected_to_fail
+    def test_a_cut_of_tcp_at_a_round_trip_of_600_ms_is_not_taken_for_a_queue(self):
+        self.play(0.6, within_s=6)  # Time enough for an error that is only late, as above.
+
+
+class StuckProxy(unittest.TestCase):
+    def play(self, worsen):
+        with Job([1] * 3, summing(4096), PORTS=PROXIED_PORTS) as job:
+            proxies = [start_proxy(job, node) for node in job.network.everyone]
+            worsen(job.network)
+            job.warm_up()
+            for pid in proxies:
+                os.kill(pid, signal.SIGSTOP)
+            job.promise_errors(job.ranks(), monotonic())
+
+    @expected_to_fail
+    def test_a_stuck_proxy_on_a_slow_network_is_reported_in_time(self):
+        self.play(lambda network: set_round_trip(network, 0.2))
+
+    @expected_to_fail
+    def test_a_stuck_proxy_on_a_lossy_network_is_reported_in_time(self):
+        self.play(lambda network: network.drop(network.everyone, network.everyone, 0.3, IPPROTO_UDP))
+
+
+class OverloadByTinyPackets(unittest.TestCase):
+    @contextlib.contextmanager
+    def overloaded_job(self, packet_bytes, mbit_per_s, load):
+        with Job([1] * 3, summing(4096)) as job:
+            job.network.narrow([0, 1], [2], mbit_per_s, queue_s=0.02)
+            job.warm_up()
+            job.network.cross_traffic(0, 2, load * mbit_per_s, packet_bytes)
+            yield job
+
+    @expected_to_fail
+    def test_data_moves_in_an_overload_by_packets_of_100_bytes(self):
+        with self.overloaded_job(100, mbit_per_s=10, load=1.1) as job:
+            job.promise_no_error(1)
+            job.promise_progress(within_s=10)
+
+    @expected_to_fail
+    def test_an_overload_by_packets_of_64_bytes_evicts_nobody(self):
+        with self.overloaded_job(64, mbit_per_s=2, load=1.5) as job:
+            job.promise_no_error(5)
+
+
+class BeforeTheFirstHeartbeat(unittest.TestCase):
+    @contextlib.contextmanager
+    def job_with_rank_2_stopped(self):
+        def prepare(me):  # The library starts its first thread just after the rendezvous.
+            ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == 2
+
+        with Job([1] * 3, prepare=prepare) as job:
+            job.start()
+            job.await_set_up(lambda: job.is_stopped(2))
+            self.assertFalse(job.events("step"))
+            yield job
+
+    @expected_to_fail
+    def test_a_stop_during_init_is_reported_in_time(self):
+        with self.job_with_rank_2_stopped() as job:
+            job.promise_errors([0, 1], monotonic())
+
+    @expected_to_fail
+    def test_a_cut_during_init_is_reported_in_time(self):
+        with self.job_with_rank_2_stopped() as job:
+            cut_at = job.network.cut_off([2])
+            while monotonic() < cut_at + 0.5:  # It stops again at each thread that it starts.
+                job.resume([2])
+                sleep(0.02)
+            job.promise_errors([0, 1], cut_at)
+
+
+NOTE_PATHS = """table ip paths {
+  set used { type ipv4_addr; flags dynamic; }
+  chain in { type filter hook input priority 0; add @used { ip saddr }; }
+  chain out { type filter hook output priority 0; add @used { ip daddr }; }
+}
+"""
+CLOSE_UNUSED_PATHS = """flush chain ip paths in
+flush chain ip paths out
+add rule ip paths in iif != lo ip saddr != @used drop
+"""
+
+
+class ManyNodes(unittest.TestCase):
+    def keep_to(self, some_cores):
+        """These jobs would otherwise crowd out all tests that run beside them."""
+        cores = sorted(os.sched_getaffinity(0))
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, cores[some_cores])
+
+    def tell_every_filter(self, job, script):
+        try:
+            for node in job.network.nodes:
+                node.run("nft", "-f", "-", script=script)
+        except OSError as error:
+            self.skipTest(f"needs nftables ({error})")
+
+    @expected_to_fail
+    def test_a_shrink_that_leaves_two_wide_gaps_blames_nobody(self):
+        def program(me):
+            me.sums()
+            me.await_go()
+            if survivors := me.derive(lc.lc_comm_shrink, me.world):
+                me.sums(survivors)
+
+        # Node 12 is left between the gaps. In a smaller job, the committee would vouch for it.
+        lost = [*range(7, 12), *range(13, 18)]
+        self.keep_to(slice(4))
+        with Job([1] * 64, program, PATH_SETUP="15s") as job:
+            self.tell_every_filter(job, NOTE_PATHS)
+            job.warm_up(2)
+            self.tell_every_filter(job, CLOSE_UNUSED_PATHS)  # The test ends before they are due to open.
+            job.stay_healthy(0)
+            try:
+                promise_blame(job.promise_errors(job.ranks(but=lost), job.kill(lost), within_s=5), lost)
+            except BrokenPromise as why:
+                raise SpoiledSetUp(f"there is no verdict to shrink by: {why}") from why
+            began_at = job.go()
+            for error in wait_until(lambda: job.events("error", began_at), began_at + 4):
+                promise(False, f"rank {error.rank} had an error: {error.text}")
+
+    @expected_to_fail
+    def test_many_communicators_on_overloaded_cores_get_a_verdict(self):
+        self.keep_to(slice(-4, None))
+        with Job([1] * 28, lambda me: sum_on_last_of(me, 60)) as job:
+            job.warm_up()
+            for _ in range(16):
+                job.spawn(0, lambda: spin(10))
+            job.stay_healthy(0)
+            # That errors come late on such cores is another bug.
+            promise_blame(job.promise_errors(job.ranks(but=[3]), job.stop([3]), within_s=10), [3])
+
+
+if __name__ == "__main__":
+    unittest.main()
