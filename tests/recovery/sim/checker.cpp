@@ -248,11 +248,15 @@ class Checker {
 
   // The first fault's deadline stands, even if a second leaves no time for the verdict.
   bool struck_again_at_the_deadline(Time gave_up_at) const {
-    return !history_.strikes.empty() &&
-           history_.strikes.front().at <= gave_up_at - kNearlyTimeout &&
-           std::ranges::any_of(history_.strikes, [&](const Strike& strike) {
-             return strike.at < gave_up_at && strike.at > gave_up_at - kTimeForAVerdict;
-           });
+    const auto began_the_trouble = [&](const Strike& strike) {
+      return strike.at <= gave_up_at - kNearlyTimeout && strike.fault->lasts >= kHarmless &&
+             strike.ends_at() > gave_up_at - kTimeout;
+    };
+    const auto came_late = [&](const Strike& strike) {
+      return strike.at < gave_up_at && strike.at > gave_up_at - kTimeForAVerdict;
+    };
+    return std::ranges::any_of(history_.strikes, began_the_trouble) &&
+           std::ranges::any_of(history_.strikes, came_late);
   }
 
   // Whether this rank ran, in two-way contact with a running quorum, throughout its wait.
