@@ -157,6 +157,7 @@ class Supervisor {
   Time last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const;
   void note_paths(Watched& watched);
   Time stalled_since(JobRank peer) const;
+  Duration last_lag(const Membership& member, Rank peer, Duration silence);
   void suspect(Watched& watched, Rank peer, Duration silence, Time heard_at);
   void announce_queue(Watched& watched);
   void keep_paths_warm();

@@ -230,7 +230,10 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
                                ? timing_.silence_on_busy_link
                                : timing_.longest_silence;
-  return std::max(left, allowance + longest - std::min(silence.since_sent(), unvouched));
+  const Duration until_deadline =
+      timing_.give_up - last_lag(member, peer, silence.total) - since_heard;
+  const Duration while_queued = longest - std::min(silence.since_sent(), unvouched);
+  return std::max(left, allowance + std::min(while_queued, until_deadline));
 }
 
 // The first heartbeat ring links neighbouring nodes, through each node's first rank.
@@ -327,6 +330,14 @@ Time Supervisor::last_sign_of_life(Watched& watched, Rank peer, Duration silence
          (seen_late ? timing_.heartbeat : Duration(0));
 }
 
+// Of the heartbeat that the silence follows. An older one may have met a queue that is long gone.
+Duration Supervisor::last_lag(const Membership& member, Rank peer, Duration silence) {
+  const JobRank process = member.members[peer];
+  if (member.is_local(peer) || !detector_.heard_since(process, clock_.now() - silence))
+    return Duration(0);
+  return std::min(detector_.path_to(process).lag(), timing_.longest_queue);
+}
+
 void Supervisor::suspect(Watched& watched, Rank peer, Duration silence, Time heard_at) {
   const Membership& member = watched.member;
   const bool may_be_opening = !member.is_local(peer) && !detector_.ever_heard(member.members[peer]);
@@ -335,9 +346,7 @@ void Supervisor::suspect(Watched& watched, Rank peer, Duration silence, Time hea
                   silence / std::chrono::milliseconds(1),
                   may_be_opening ? ", or LATECOMER_PATH_SETUP if new paths open slowly" : "");
   recover(watched).complain({LC_CAUSE_LOST, {peer}, detail}, true);
-  const Duration lag =
-      member.is_local(peer) ? Duration(0) : detector_.path_to(member.members[peer]).lag();
-  watched.recovery->note_trouble(heard_at - std::min(lag, timing_.longest_queue));
+  watched.recovery->note_trouble(heard_at - last_lag(member, peer, silence));
   if (member.is_local(peer)) return;
   watched.recovery->report(
       {BrokenLink::Sign::kSuspected, 0, member.node(), member.layout->node_of(peer)});

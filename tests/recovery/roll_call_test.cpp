@@ -86,9 +86,11 @@ class QueuedJob {
   std::set<Rank> stopped;
   std::set<Rank> awaiting_a_core;  // As the kernel tells it.
   std::optional<NodeId> deaf;
+  std::optional<NodeId> busy;            // Data keeps arriving there.
   std::vector<Duration> delays_to;       // By rank, from other nodes.
   std::map<Rank, Duration> delays_from;  // On top of that.
-  RecoveryState gossip;                  // All that was said about the roll.
+  std::set<Rank> gossipers;
+  RecoveryState gossip;  // All that was said about the roll.
 
  private:
   struct Process : DatagramSink {
@@ -101,6 +103,7 @@ class QueuedJob {
     void send(JobRank to, ByteView datagram) override {
       const Message message = decode_message(datagram).value();
       if (const auto* heard = std::get_if<StateGossip>(&message)) {
+        if (to / kRanksPerNode != self / kRanksPerNode) job.gossipers.insert(self);
         job.gossip.accusations.insert(heard->state.accusations);
         job.gossip.ballot = std::max(job.gossip.ballot, heard->state.ballot);
       }
@@ -116,6 +119,7 @@ class QueuedJob {
         const auto [from, datagram] = socket.extract(socket.begin()).mapped();
         supervisor.handle_datagram(from, datagram, job.now_);
       }
+      if (self / kRanksPerNode == job.busy) supervisor.handle_data(job.now_);
       supervisor.advance(job.now_);
       for (auto& [id, each] : supervisor.take_outcomes()) {
         outcome = std::move(each);
@@ -310,6 +314,21 @@ TEST(RollCall, ARankThatIsLostBehindAQueueIsNotExcusedWithItsNode) {
   EXPECT_THAT(job.blamed_by(0), testing::IsSupersetOf({12, 29}));
 }
 
+// Nodes 3 and 4 are no quorum, and the ranks that speak for them die just before they give up.
+TEST(RollCall, ARankThatGivesUpSaysSoIfItsRepresentativeCannot) {
+  QueuedJob job(1ms);
+  for (const NodeId node : {0, 1, 2}) job.stop(ranks_on(node));
+  job.run(1570ms);
+  ASSERT_FALSE(job.has_error(29));
+  for (const Rank rank : job.gossipers) job.stop({rank});
+  job.run(1s);
+  job.stopped = {};
+  for (const NodeId node : {3, 4}) job.stop(ranks_on(node));
+  job.run(2s);
+  ASSERT_TRUE(job.has_error(0));
+  EXPECT_THAT(job.blamed_by(0), testing::IsEmpty());
+}
+
 TEST(Silence, AQueueMayAppearAtOnceInEitherDirection) {
   for (const bool outwards : {false, true}) {
     QueuedJob job(1ms);
@@ -335,6 +354,20 @@ TEST(Deadline, ItCountsFromWhenTheLastHeartbeatWasSent) {
   job.stop(ranks_on(2));
   job.run(1900ms);
   for (const Rank rank : {0, 5, 11, 18, 29}) EXPECT_TRUE(job.has_error(rank));
+}
+
+// The alarm takes too long through the queue, so node 3 must notice for itself.
+TEST(Deadline, NobodyBehindAQueueWaitsForAPeerBeyondIt) {
+  for (Duration age = 2s; age < 12s; age += 730ms) {
+    QueuedJob job(1ms);
+    job.busy = 3;
+    for (const Rank rank : ranks_on(3)) job.delays_to[rank] = 1170ms;
+    job.run(age);
+    ASSERT_FALSE(job.has_error(0));
+    job.stop({12});
+    job.run(1870ms);
+    EXPECT_TRUE(job.has_error(18) && job.has_error(23)) << age / 1ms;
+  }
 }
 
 // Nodes 3 and 4 are no quorum.

@@ -402,6 +402,19 @@ TEST(Supervisor, APathThatIsGivenUpCountsFromTheStartOfItsStall) {
   EXPECT_TRUE(job.outcomes(1).contains(1));
 }
 
+// Ranks 0 and 5 are no partners, so their path is seldom measured.
+TEST(Supervisor, AQueueThatIsGoneTakesNoTimeFromAVerdict) {
+  Job job(16);
+  job.watch(1, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
+  job.run_stalled(0, 5, 1s);
+  job.run_behind_queue(0, 1s);
+  job.run(1s);
+  ASSERT_THAT(job.outcomes(0), IsEmpty());
+  job.cut = {{0, 5}, {5, 0}};
+  job.run_stalled(0, 5, 1900ms);
+  for (const JobRank process : {0, 1, 15}) EXPECT_TRUE(job.outcomes(process).at(1).agreed);
+}
+
 constexpr JobRank kRing = 32;
 
 // A ring in which only the paths of the line are open yet. Its seam lies between 0 and 1.

@@ -161,7 +161,10 @@ Time Recovery::take_steps(Time now) {
     learn(sign() || coordinator_.step(known_, is_representative_ && !gave_up_, now, give_up_at()));
   } while (unposted_);
 
-  if (!known_.conclusive() && !gave_up_ && now >= give_up_at()) give_up();
+  if (!known_.conclusive() && !gave_up_ && now >= give_up_at()) {
+    give_up();
+    if (is_representative_) send(ranks_to_wake(now), true);  // The alarm may have come just now.
+  }
 
   const bool active = !known_.conclusive() && !gave_up_;
   std::vector<Rank> askers = std::exchange(awaiting_reply_, {}).ascending();
@@ -176,6 +179,8 @@ Time Recovery::take_steps(Time now) {
 
 void Recovery::give_up() {
   gave_up_ = true;
+  // The representative may be lost with no time left to replace it, and a paused quorum must hear.
+  first_to_know_ |= !known_.abandoned();
   learn(known_.committed < known_.abandoned_after);
   known_.abandoned_after = std::min(known_.abandoned_after, known_.committed);
   pool_with_node();
@@ -297,17 +302,20 @@ void Recovery::excuse_starved_ranks(Time now) {
   }
 }
 
-Time Recovery::gossip_for_node(Time now) {
+// The node's other ranks would otherwise notice the freeze only at their next beat.
+std::vector<Rank> Recovery::ranks_to_wake(Time now) {
   std::vector<Rank> due;
-  if (now >= local_call_at_) {
-    // Wakes the node's other ranks, which would otherwise notice the freeze only at their next
-    // beat.
-    const std::span<const Rank> ranks = member_.local_ranks();
-    for (uint32_t index = 0; index < ranks.size(); ++index) {
-      if (versions_read_[index] == 0) due.push_back(ranks[index]);
-    }
-    local_call_at_ = now + timing_.probe;
+  if (now < local_call_at_) return due;
+  const std::span<const Rank> ranks = member_.local_ranks();
+  for (uint32_t index = 0; index < ranks.size(); ++index) {
+    if (versions_read_[index] == 0) due.push_back(ranks[index]);
   }
+  local_call_at_ = now + timing_.probe;
+  return due;
+}
+
+Time Recovery::gossip_for_node(Time now) {
+  std::vector<Rank> due = ranks_to_wake(now);
   const Duration age = now - started_at_;
   const bool isolated = member_.overlay().is_majority(known_.awake)
                             ? give_up_at() - now < timing_.roll_call

@@ -68,6 +68,7 @@ class Recovery {
   void return_accusations();
   void hold_or_watch_lease(Time now);
   void excuse_starved_ranks(Time now);
+  std::vector<Rank> ranks_to_wake(Time now);
   Time gossip_for_node(Time now);
   void send(std::span<const Rank> ranks, bool wants_reply);
   const Membership& member_;
