@@ -23,7 +23,8 @@ using namespace std::chrono_literals;
 constexpr Duration kLookPeriod = 10ms;
 // Lets a collective that we have taken report first, since it has more to say.
 constexpr Duration kPatienceAtFirst = 40ms;
-constexpr Duration kOverdueAfter = 300ms;
+// The library may take 1.85 s of the 2 s to report a loss.
+constexpr Duration kOverdueAfter = 80ms;
 constexpr Duration kPatienceOnceTold = 1500ms;
 constexpr Duration kPatienceToFinalize = 10s;
 constexpr std::chrono::nanoseconds kLongestAbort = 200ms;

@@ -107,6 +107,11 @@ class Errors(FrozenJob):
         (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
         self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
+    def test_so_it_does_in_time_without_a_quorum(self):
+        stopped_at = self.freeze(3, 3, "return", "fetch,nothing,nothing", [1, 2])
+        (_, found), = self.await_lines(r"returned 0 (\S+) ", 1)
+        self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
     def test_a_loop_over_a_test_hears_of_the_loss_again(self):
         self.freeze(3, 3, "return", "test_again,wait", [2])
         (_, again), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
