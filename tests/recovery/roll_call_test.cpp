@@ -370,6 +370,19 @@ TEST(Deadline, NobodyBehindAQueueWaitsForAPeerBeyondIt) {
   }
 }
 
+TEST(Deadline, ADeputyKeepsItWhileTheLanesHardlyRun) {
+  QueuedJob job(1ms);
+  for (const NodeId node : {0, 1, 2, 3}) job.stop(ranks_on(node));
+  const std::set<Rank> lost = job.stopped;
+  for (int i = 0; i < 3; ++i) {
+    job.stop({24, 25, 26});
+    job.run(600ms);
+    job.stopped = lost;
+    job.run(30ms);
+  }
+  EXPECT_TRUE(job.has_error(29));
+}
+
 // Nodes 3 and 4 are no quorum.
 TEST(Deadline, BriefPausesDoNotPutItOff) {
   QueuedJob job(1ms);

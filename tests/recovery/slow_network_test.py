@@ -24,5 +24,16 @@ class SlowNetwork(unittest.TestCase):
         promise(not broken, broken and broken[0])
 
 
+class Isolated(unittest.TestCase):
+    @expected_to_fail
+    def test_a_node_whose_links_have_all_died_is_not_blamed(self):
+        output = run(BIN.parent / "tests/fault_sim", "--like", 9200900825, "--seeds", 100,
+                     "--most-failures", 100).stdout
+        self.assertIn("100 runs", output)
+        self.assertNotRegex(output, r"FAILED seed \d+: (value|order|entry|agreement):")
+        broken = re.search(r"seed \d+: identity: a healthy rank is blamed.*", output)
+        promise(not broken, broken and broken[0])
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -49,6 +49,15 @@ class Deadline(unittest.TestCase):
             job.network.cut_off([0, 1])
             job.promise_errors([0, 1, 3], first_at)
 
+    @expected_to_fail
+    def test_nor_does_one_that_cuts_a_survivor_off_before_the_alarm(self):
+        with Job([1] * 6) as job:
+            job.warm_up()
+            first_at = job.network.cut_off([2])
+            sleep(1)
+            job.network.cut_off([5])  # It does not watch node 2.
+            job.promise_errors([5], first_at)
+
     def test_a_split_fails_in_time(self):
         def program(me):
             while part := me.derive(lc.lc_comm_split, me.world, me.rank // 4, 0):
