@@ -336,7 +336,9 @@ Time Supervisor::advance_quarantine(Time now) {
 Time Supervisor::advance_recovery(CommId comm, Time now) {
   Watched& watched = watched_.at(comm);
   const bool behind_queue = ingress_.is_behind_queue(clock_.to_real(now));
-  for (const BrokenLink& link : quiet_.links(watched.member, timing_, behind_queue, now))
+  const bool is_largest = watched.member.members.size() >= most_members_;
+  for (const BrokenLink& link :
+       quiet_.links(watched.member, timing_, behind_queue, is_largest, now))
     watched.recovery->report(link);
   const Time due_at = watched.recovery->advance(now);
   const RecoveryState& known = watched.recovery->known();

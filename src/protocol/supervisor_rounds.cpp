@@ -43,7 +43,11 @@ void Supervisor::run_round(Time now) {
   round_due_at_ = now + timing_.heartbeat;
   std::erase_if(stalls_,
                 [&](const auto& stall) { return now - stall.second.reported_at > kStallMemory; });
-  for (const auto& [comm, watched] : watched_) ingress_.pool(watched.member);
+  most_members_ = 0;
+  for (const auto& [comm, watched] : watched_) {
+    ingress_.pool(watched.member);
+    most_members_ = std::max(most_members_, watched.member.members.size());
+  }
   ingress_.judge();
   for (auto& [comm, watched] : watched_) {
     const Membership& member = watched.member;

@@ -22,9 +22,8 @@ void LinkSurvey::conduct(const Group& group, net::Transport& transport, Time now
   if (now < due_at_) return;
   due_at_ = now + timeout_ / 2;
   const uint32_t nodes = group.layout().node_count();
-  const uint32_t steps = protocol::recovery::nodes_surveyed(nodes) + 1;
-  for (uint32_t step = 1; step < steps; ++step) {
-    const NodeId node = (group.info.node() + step * nodes / steps) % nodes;
+  for (uint32_t index = 0; index < protocol::recovery::nodes_surveyed(nodes); ++index) {
+    const NodeId node = protocol::recovery::surveyed_node(group.info.node(), index, nodes);
     transport.send(group.engine_of(node), net::Lane::kControl, kProbe, {});
   }
 }

@@ -6,6 +6,7 @@
 
 #include <numeric>
 
+#include "protocol/detection/quiet_peers.hpp"
 #include "protocol/recovery/coordinator.hpp"
 
 namespace lc::protocol::recovery {
@@ -102,6 +103,32 @@ TEST(Blame, ARackGoesAtOnceThoughNotAllItsLinksAreKept) {
     roll.miss(node - 90, {node, node == 99 ? 90 : node + 1}, kStuck);
   }
   EXPECT_THAT(roll.blamed(), ElementsAreArray(range(180, 200)));
+}
+
+// Data goes through the witnesses, so most of the links that are kept end at one of those.
+TEST(Blame, AWitnessIsNotBlamedForItsManyLinksToARack) {
+  const Timing timing(2s, 60s);
+  for (const uint32_t nodes : {12, 24, 100}) {
+    Roll roll(nodes);
+    const std::vector<JobRank> members = range(0, 2 * nodes);
+    const std::vector<NodeId> rack = range(1, 1 + nodes * 5 / 12);
+    const auto in_rack = [&](NodeId node) { return std::ranges::count(rack, node) > 0; };
+    roll.alarm(kCut, 1, 0);
+    for (const NodeId node : range(0, nodes)) {
+      const Membership member{1, 2 * node, roll.member.layout, members};
+      QuietPeers quiet;
+      const auto tries = [&](NodeId other) {
+        if (in_rack(other) != in_rack(node)) quiet.note(2 * other, Time(0));
+      };
+      for (const NodeId other : range(0, node == 0 ? nodes : 1)) tries(other);
+      for (const uint32_t index : range(0, 8)) tries(surveyed_node(node, index, nodes));
+      for (const BrokenLink& link : quiet.links(member, timing, false, true, Time(0))) {
+        roll.known.links.insert(link);
+        if (link.reporter_is_beset(nodes)) roll.known.beset |= member.overlay().seat_of(node);
+      }
+    }
+    EXPECT_THAT(roll.blamed(), ElementsAre(2, 3)) << nodes;
+  }
 }
 
 TEST(Blame, OfTwoHalvesTheOneWithNodeZeroStays) {

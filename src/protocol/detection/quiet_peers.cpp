@@ -7,6 +7,15 @@ namespace {
 // The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
 constexpr Duration kMemory = std::chrono::milliseconds(300);
 
+// The others do not count, or a node that talks to many would seem the worst off.
+size_t count_surveyed(const Membership& member, const std::map<NodeId, bool>& quiet) {
+  const uint32_t nodes = member.layout->node_count();
+  size_t count = 0;
+  for (uint32_t index = 0; index < nodes_surveyed(nodes); ++index)
+    count += quiet.count(surveyed_node(member.node(), index, nodes));
+  return count;
+}
+
 }  // namespace
 
 void QuietPeers::note(JobRank peer, Time now) {
@@ -16,7 +25,7 @@ void QuietPeers::note(JobRank peer, Time now) {
 }
 
 std::vector<BrokenLink> QuietPeers::links(const Membership& member, const Timing& timing,
-                                          bool behind_queue, Time now) {
+                                          bool behind_queue, bool is_surveyed, Time now) {
   std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.latest > kMemory; });
   std::map<NodeId, bool> is_stuck;
   for (const auto& [peer, spell] : spells_) {
@@ -25,7 +34,8 @@ std::vector<BrokenLink> QuietPeers::links(const Membership& member, const Timing
     is_stuck[member.layout->node_of(*rank)] |=
         !behind_queue && spell.latest - spell.first >= timing.silence;
   }
-  const auto total = static_cast<uint8_t>(std::min<size_t>(is_stuck.size(), UINT8_MAX));
+  const size_t missed = is_surveyed ? count_surveyed(member, is_stuck) : is_stuck.size();
+  const auto total = static_cast<uint8_t>(std::min<size_t>(missed, UINT8_MAX));
   std::vector<BrokenLink> links;
   links.reserve(is_stuck.size());
   for (const auto& [node, stuck] : is_stuck) {

@@ -14,9 +14,10 @@ class QuietPeers {
  public:
   // To be repeated for as long as data is held up, or heartbeats are missing.
   void note(JobRank peer, Time now);
-  // One for each node. Behind a queue, no link counts as stuck.
+  // One for each node. Behind a queue, no link counts as stuck. Only the largest communicator
+  // `is_surveyed`.
   std::vector<BrokenLink> links(const Membership& member, const Timing& timing, bool behind_queue,
-                                Time now);
+                                bool is_surveyed, Time now);
 
  private:
   struct Spell {

@@ -18,17 +18,31 @@ bool leaves_majority(const BrokenLinks::Cover& cover, const RecoveryState& known
   return overlay.is_majority(known.links.is_full() ? left & ~known.beset : left);
 }
 
+// If not all links could be kept, those that were may well meet at a healthy node that talks to
+// many. Only the surveys then tell which side is the smaller.
+std::set<NodeId> first_to_go(const RecoveryState& known, const Membership& member) {
+  if (!known.links.is_full()) return {};
+  std::set<NodeId> nodes = known.links.beset_reporters(member.layout->node_count());
+  const Overlay overlay = member.overlay();
+  for (uint32_t seat = 0; seat < overlay.seat_count(); ++seat) {
+    if ((known.beset >> seat & 1) != 0) nodes.insert(overlay.node_at(seat));
+  }
+  return nodes;
+}
+
 // Nothing if the complaint is not about a link.
 std::optional<std::vector<NodeId>> nodes_at_fault(const RecoveryState& known,
                                                   const Membership& member) {
   if (known.complaint.blamed.empty()) return std::nullopt;
   const NodeId suspect = member.layout->node_of(known.complaint.blamed.front());
   if (!known.links.explains(suspect)) return std::nullopt;
-  BrokenLinks::Cover cover = known.links.cover(suspect);
+  const std::set<NodeId> beset = first_to_go(known, member);
+  BrokenLinks::Cover cover = known.links.cover(suspect, beset);
   // Silence alone may be over by now, so it costs one node at a time.
   if (!known.links.has_cut()) return {{cover.blamed.front()}};
   // As in the quorum, node 0 breaks a tie between two halves.
-  if (!leaves_majority(cover, known, member.overlay())) cover = known.links.cover(suspect, 0);
+  if (!leaves_majority(cover, known, member.overlay()))
+    cover = known.links.cover(suspect, beset, 0);
   if (!leaves_majority(cover, known, member.overlay())) cover = {};
   return cover.blamed;
 }

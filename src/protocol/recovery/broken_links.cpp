@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <tuple>
 
 namespace lc::protocol::recovery {
@@ -73,7 +72,16 @@ bool BrokenLinks::has_report_from(NodeId node) const {
   return std::ranges::count(unexplained(), node, &BrokenLink::from) > 0;
 }
 
-BrokenLinks::Cover BrokenLinks::cover(NodeId suspect, std::optional<NodeId> spared) const {
+std::set<NodeId> BrokenLinks::beset_reporters(uint32_t node_count) const {
+  std::set<NodeId> nodes;
+  for (const BrokenLink& link : links_) {
+    if (link.reporter_is_beset(node_count)) nodes.insert(link.from);
+  }
+  return nodes;
+}
+
+BrokenLinks::Cover BrokenLinks::cover(NodeId suspect, const std::set<NodeId>& beset,
+                                      std::optional<NodeId> spared) const {
   const Sign least_to_blame = has_cut() ? Sign::kStuck : Sign::kSuspected;
   std::map<NodeId, int> unlisted = count_unlisted(links_);
   Cover cover;
@@ -85,8 +93,9 @@ BrokenLinks::Cover BrokenLinks::cover(NodeId suspect, std::optional<NodeId> spar
     }
     const auto badness = [&](const auto& entry) {
       const auto& [node, ends] = entry;
-      return std::tuple(spared && ends.contains(*spared), std::ssize(ends) + unlisted[node],
-                        node == suspect, std::ranges::count(open, node, &BrokenLink::to), node);
+      return std::tuple(spared && ends.contains(*spared), beset.contains(node),
+                        std::ssize(ends) + unlisted[node], node == suspect,
+                        std::ranges::count(open, node, &BrokenLink::to), node);
     };
     const NodeId worst = std::ranges::max_element(far_ends, {}, badness)->first;
     const auto obliges = [&](auto& link) {

@@ -14,6 +14,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/wire.hpp"
@@ -23,6 +24,10 @@ namespace lc::protocol::recovery {
 
 // How many others a node tries.
 constexpr uint32_t nodes_surveyed(uint32_t node_count) { return std::min(node_count - 1, 8U); }
+// They are spread evenly, so that the share of them that it misses is about that of the whole job.
+constexpr NodeId surveyed_node(NodeId from, uint32_t index, uint32_t node_count) {
+  return (from + (index + 1) * node_count / (nodes_surveyed(node_count) + 1)) % node_count;
+}
 
 struct BrokenLink {
   // The weightiest first.
@@ -35,10 +40,13 @@ struct BrokenLink {
   };
 
   Sign sign;
-  uint8_t reporters_total;  // How many such links `from` has, of which only some may be kept.
+  uint8_t reporters_total;  // How many of the nodes that it has surveyed `from` misses.
   NodeId from;
   NodeId to;
 
+  bool reporter_is_beset(uint32_t node_count) const {
+    return 2 * reporters_total > nodes_surveyed(node_count);
+  }
   bool operator==(const BrokenLink&) const = default;
 };
 
@@ -56,14 +64,16 @@ class BrokenLinks {
   // Whether an alarm that names `node` is about a link, and not about a rank that was away.
   bool explains(NodeId node) const;
   bool has_report_from(NodeId node) const;
+  std::set<NodeId> beset_reporters(uint32_t node_count) const;
 
   struct Cover {
     std::vector<NodeId> nodes;   // The worst first.
     std::vector<NodeId> blamed;  // Those of them that have more than quiet links.
   };
   // Ties go against `suspect`, and then against the end that was reported. `spared` is left out,
-  // so the far ends of its links go first.
-  Cover cover(NodeId suspect, std::optional<NodeId> spared = {}) const;
+  // so the far ends of its links go first. The `beset` go next.
+  Cover cover(NodeId suspect, const std::set<NodeId>& beset,
+              std::optional<NodeId> spared = {}) const;
 
   bool fits(uint32_t node_count) const;
   void encode(WireWriter& out) const;

@@ -74,7 +74,7 @@ void Recovery::accuse(Side neighbour) {
 void Recovery::report(const BrokenLink& link) {
   if (known_.proposed != 0) return;
   learn(known_.links.insert(link));
-  if (2 * link.reporters_total > nodes_surveyed(member_.layout->node_count()))
+  if (link.reporter_is_beset(member_.layout->node_count()))
     learn(add_seat(known_.beset, member_.overlay().seat_of(link.from)));
 }
 

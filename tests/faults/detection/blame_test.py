@@ -36,6 +36,25 @@ class BrokenLinks(unittest.TestCase):
             job.network.drop([14], far)
             promise_exact_blame(job.promise_errors_or_progress(job.ranks(but=[14]), job.network.drop(far, [14])), [14])
 
+    def promise_the_rest_go_on(self, nodes, rack):
+        with Job([1] * nodes, shrinking(4096)) as job:
+            job.warm_up(0.3)
+            fault_at, rest = job.network.cut_off(rack, protocol=IPPROTO_TCP), job.ranks(but=rack)
+            job.promise_errors(rest, fault_at)
+
+            def go_on():
+                return job.all_have("step", rest, job.events("error")[-1].at)
+
+            wait_until(lambda: go_on() or job.first_events("ended", rest), fault_at + 20)
+            promise(go_on(), f"not all of the majority go on: {job.events('error')[-1].text}")
+
+    def test_a_majority_goes_on_without_a_large_rack_that_has_lost_tcp(self):
+        self.promise_the_rest_go_on(12, range(5))
+
+    @expected_to_fail
+    def test_half_of_a_large_job_goes_on_without_the_half_that_has_lost_tcp(self):
+        self.promise_the_rest_go_on(16, range(8, 16))
+
     def test_of_two_nodes_without_tcp_the_first_goes_on(self):
         def program(me):
             me.sums(steps=20)
