@@ -15,7 +15,7 @@ if(NOT LATECOMER_SANITIZE)
 endif()
 
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(recovery slow_network_test.py SlowNetwork)
+  lc_program_tests(recovery slow_network_test.py SlowNetwork Isolated)
   add_executable(starved_first_rank starved_first_rank.cpp)
   set_target_properties(starved_first_rank PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(starved_first_rank PRIVATE ${PROJECT_SOURCE_DIR}/tests)

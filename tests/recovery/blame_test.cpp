@@ -123,7 +123,7 @@ TEST(Blame, AWitnessIsNotBlamedForItsManyLinksToARack) {
       for (const NodeId other : range(0, node == 0 ? nodes : 1)) tries(other);
       for (const uint32_t index : range(0, 8)) tries(surveyed_node(node, index, nodes));
       for (const BrokenLink& link : quiet.links(member, timing, false, true, Time(0))) {
-        roll.known.links.insert(link);
+        roll.known.links.report(link);
         if (link.reporter_is_beset(nodes)) roll.known.beset |= member.overlay().seat_of(node);
       }
     }

@@ -31,6 +31,15 @@ std::map<NodeId, int> count_unlisted(const std::vector<BrokenLink>& links) {
 
 }  // namespace
 
+bool BrokenLinks::report(BrokenLink link) {
+  for (const BrokenLink& each : links_) {
+    if (each.from != link.from || each.to != link.to) continue;
+    link.sign = std::min(link.sign, each.sign);
+    link.reporters_total = std::max(link.reporters_total, each.reporters_total);
+  }
+  return insert(link);
+}
+
 bool BrokenLinks::insert(const BrokenLink& link) {
   const auto same = std::ranges::find_if(
       links_, [&](const BrokenLink& each) { return each.from == link.from && each.to == link.to; });

@@ -56,7 +56,9 @@ class BrokenLinks {
   static constexpr size_t kMostKept = 32;
   static constexpr size_t kMostBytes = 1 + kMostKept * (2 + 2 * sizeof(NodeId));
 
-  // Both return whether anything changed.
+  // These return whether anything changed. A node's `report` never weakens its earlier one of the
+  // same link, and brings that one's total up to date.
+  bool report(BrokenLink link);
   bool insert(const BrokenLink& link);
   bool insert(const BrokenLinks& others);
   bool is_full() const { return links_.size() == kMostKept; }

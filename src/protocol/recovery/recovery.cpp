@@ -73,7 +73,7 @@ void Recovery::accuse(Side neighbour) {
 
 void Recovery::report(const BrokenLink& link) {
   if (known_.proposed != 0) return;
-  learn(known_.links.insert(link));
+  learn(known_.links.report(link));
   if (link.reporter_is_beset(member_.layout->node_count()))
     learn(add_seat(known_.beset, member_.overlay().seat_of(link.from)));
 }
