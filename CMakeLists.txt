@@ -10,9 +10,21 @@ project(Latecomer VERSION 0.1.0 LANGUAGES C CXX
 include(CMakeDependentOption)
 option(LATECOMER_BUILD_TOOLS "Build the latecomer command, the benchmarks and the examples" ON)
 cmake_dependent_option(BUILD_TESTING "Build the tests" ON LATECOMER_BUILD_TOOLS OFF)
+# Keeps a warning from being overlooked. Off so that another compiler's new warning cannot stop a
+# user's build. Turn it on while changing the code. No gain was measured, and it has no journal
+# entry.
 option(LATECOMER_WERROR "Treat warnings as errors" OFF)
+# Finds inputs that break a decoder: one flaw showed within seconds (journal/transport.md). Off
+# because it needs Clang and instruments all code, at a cost that was not measured. Turn it on, by
+# the preset `fuzz`, after changing a decoder. CI does. It has no journal entry of its own.
 option(LATECOMER_FUZZ "Build the fuzzers in tests/fuzz; needs Clang" OFF)
+# Finds races in shared memory: in real runs, the one that gave a wrong sum and eight more that were
+# planted. Off because it shrinks the library's limits and hooks every access. Turn it on, by the
+# preset `pauses`, after changing src/shm. CI does. See journal/pauses.md.
 option(LATECOMER_PAUSES "Build the library for tests/pauses, and for no other use" OFF)
+# Finds bad accesses, undefined behaviour and races. Off because it slows the library; neither gain
+# nor cost was measured. Turn it on, by the presets `asan` and `tsan`, to test a change. CI does. It
+# has no journal entry of its own.
 set(LATECOMER_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 
 include(GNUInstallDirs)

@@ -232,6 +232,9 @@ def parse_options():
     common.add_argument("--cases", nargs="+", help="only these, by the names in the progress lines")
     common.add_argument("--only", nargs="+", help="only contenders with these words in their names")
     common.add_argument("--repeats", type=int, default=3, help="[3]")
+    # Saves the tuning runs; that time was not measured. Off because untuned Open MPI was measured
+    # at 5,598 us, and tuned at 3,082. Turn it on only for figures that are not published. See
+    # journal/benchmark-method.md.
     common.add_argument("--untuned", action="store_true", help="a quick look, unfair to the peers")
     common.add_argument("--check", choices=("due", "fit", "all"), default="fit",
                         help="how much of its result each rank reads, as for bench [fit]")

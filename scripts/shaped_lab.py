@@ -199,6 +199,9 @@ def add_link_options(parser):
     parser.add_argument("--queue-kib", type=int, default=8192,
                         help="in front of each link; more is dropped [8192]")
     parser.add_argument("--mtu", type=int, default=9000, help="[9000]")
+    # Plays a hypervisor's rate cap without machines. Measured so on 8 nodes, pacing at the link's
+    # rate took 131 ms, and the build before it 170 to 210. Off because an ordinary link holds its
+    # sender back. Turn it on to test pacing against drops. See journal/dropping-queues.md.
     parser.add_argument("--hidden", action="store_true", help="no queue holds a sender back")
 
 

@@ -134,6 +134,9 @@ int main(int argc, char** argv) {
   lc::bench::BenchOptions options;
   options.play.baseline = PEER_NAME;
   options.play.buffers = lc::workload::Buffers::kPrivate;
+  // Can save MPI a copy. Measured in single runs: 3,644 us against 3,796 on Open MPI, and 3,819
+  // against 4,129 on MPICH. Off because it is one of the settings that compare.py tries, and keeps
+  // where it pays. Turn it on to repeat such a run. See journal/benchmark-method.md.
   bool in_place = false;
   uint32_t finalize_ms = 5000;
   CLI::App app("`latecomer bench` over MPI. Overlapped order uses its nonblocking calls.");

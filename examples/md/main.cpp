@@ -19,7 +19,12 @@ struct Options {
   uint64_t report_every = 50;
   std::string checkpoint_file;
   uint64_t checkpoint_every = 50;
+  // Gets lost ranks back. Measured on 5 namespaces, a kill cost 1.35 s in the median. Off because
+  // without restarts a dead rank is waited for in vain. Set it with `latecomer run --max-restarts`.
+  // See journal/full-size-again.md.
   double rejoin_s = 0;
+  // Off as it is in the library: see lc_wait_local in latecomer.h, and journal/local-completion.md.
+  // Its gain in this program was not measured. Turn it on to see how a step is rolled back.
   bool local_completion = false;
   unsigned late_us = 0;
   std::vector<std::string> crashes;  // Each as RANK@STEP, by the rank at the start. Once only.

@@ -12,6 +12,10 @@ struct CalibrateOptions {
   std::string out;
   double seconds = 6;
   double stall_seconds = 30;
+  // --stack: writes a [stack] even if no probe has seen one (sim/machine.hpp has its gain). Off
+  // because a stack is looked for anyway, and measuring it takes time. Turn it on if a known tunnel
+  // is missed. No gain of the flag was measured, and only the model has a journal entry:
+  // journal/tunnelled-machines.md.
   bool stack = false;
 };
 

@@ -23,6 +23,10 @@ struct WorkloadOptions {
   std::string data;
   double time_scale = 1;
   Disturbance disturbance;
+  // --aligned: keeps a large job from meeting a recording's worst moments in every step, which made
+  // a modelled step of `droplet` 43 ms where its median is 8. No gain was measured. Off because it
+  // errs too, putting a late rank in most nodes. Turn it on if the program's slow steps come on all
+  // ranks at once. See journal/traces.md.
   bool aligned = false;
 };
 

@@ -24,10 +24,18 @@ struct Options {
   std::vector<std::string> command;
   uint32_t ranks = 1;
   uint32_t emulated_nodes = 1;
-  uint32_t launcher = 0;      // --node
-  uint32_t launchers = 1;     // --nodes
-  std::string rendezvous;     // HOST:PORT
-  uint32_t max_restarts = 0;  // Of each rank.
+  uint32_t launcher = 0;   // --node
+  uint32_t launchers = 1;  // --nodes
+  std::string rendezvous;  // HOST:PORT
+  // --max-restarts, of each rank: a job can get its dead ranks back. Measured once on 16 machines,
+  // all had a new communicator 0.10 s after a kill. Off because the program must rejoin and restore
+  // its state, and a job on several machines can then not shrink below half. Turn it on for a
+  // program that does so. See journal/full-size-again.md.
+  uint32_t max_restarts = 0;
+  // --replacement: keeps new machines from running as a second job beside one that is cut off.
+  // There is no gain in time to measure. Off because such a launcher can never start a job. Always
+  // pass it on a machine that takes a lost one's place. See
+  // journal/bugs/replacements-start-a-second-job.md.
   bool replacement = false;
   Binding binding = Binding::kShare;
   Labels labels = Labels::kOthers;

@@ -25,6 +25,10 @@ struct Rate {
 };
 
 // How often stalls of one length happen to one machine, or to one path (stalls.hpp).
+// With them, shared cores and varying links, a blind prediction was 7% off the measured exposed
+// time on 32 machines, and 28% on 128. Their own gain was not measured. There are none unless the
+// file has them, since each cluster has its own. Take them from `calibrate` for virtual machines.
+// See journal/stalls-and-shared-cores.md.
 struct StallRate {
   static constexpr double kMostShareOfTime = 0.5;
 
@@ -46,7 +50,10 @@ struct FabricFigures {
   Duration cross_leaf_latency{0};
   Duration jitter{0};  // The mean of an exponential delay added to each message.
   uint64_t port_buffer_bytes = 0;
-  // If set, a receiver's full port loses packets, which are sent again after this long.
+  // If set, a receiver's full port loses packets, which are sent again after this long. With this
+  // and the next, the model gave 178 ms for capped links where 172 to 205 were measured. Both are
+  // off because the usual fabric is lossless. Set this for switches that drop, and both for a
+  // hypervisor's rate cap. See journal/dropping-queues.md.
   Duration resend_time{0};
   // If set, a card takes all that it is given, and loses what does not fit a queue of this size.
   uint64_t hidden_buffer_bytes = 0;
@@ -64,8 +71,12 @@ struct StackFigures {
   double byte_cpu_ns = 0;
   double cores = 1;  // How many the stack can keep busy.
   // The nodes have the figures of a list in turn.
-  std::vector<double> slowdowns;          // Of all work on the cores.
-  Duration quota_period{0};               // Zero without a quota (quota.hpp).
+  std::vector<double> slowdowns;  // Of all work on the cores.
+  // Zero without a quota (quota.hpp). It plays freezes like those measured on busy virtual
+  // machines: 25 to 40 ms, ten times a second. Its own gain in accuracy was not measured. Off
+  // because not every machine has a quota. Set it if `calibrate` finds one. See
+  // journal/tunnelled-machines.md.
+  Duration quota_period{0};
   std::vector<double> hypervisor_shares;  // What else the quota is charged, for the stack's time.
 };
 
@@ -74,8 +85,11 @@ inline constexpr double kUsualChecksumGbyte = 40;
 struct HostFigures {
   uint32_t cores = 1;
   Rate core_copy;
-  Rate memory;                        // Reads plus writes.
-  std::optional<Rate> common_memory;  // Likewise, of all nodes together if they are one machine.
+  Rate memory;  // Reads plus writes.
+  // Likewise, of all nodes together if they are one machine. Measured, a node copied 52 GB/s alone
+  // and 23 while all three did; with the 23 alone the model overstated a gain. Off because real
+  // nodes each have a memory. Set it for emulated ones. See journal/rig.md.
+  std::optional<Rate> common_memory;
   Duration message_cpu{0};
   double byte_cpu_ns = 0;  // Like message_cpu, for each byte of a message.
   double checksum_ns = 0;  // For each byte of a payload.
@@ -84,6 +98,9 @@ struct HostFigures {
   Duration jitter{0};    // The mean of an exponential delay added to each rank's compute.
   Duration wake_cpu{0};  // The core time that it takes to sleep and be woken.
   std::vector<StallRate> stalls;
+  // Charges the packets to the cores. Without it, the model had the fixed grid with a late rank
+  // 152% slower than measured on 32 virtual machines. Off because a card with offloads does that
+  // work. Add it for a tunnel, or a card without them. See journal/tunnelled-machines.md.
   std::optional<StackFigures> stack;
 
   // As into a socket. Otherwise the card reads them by itself.

@@ -34,7 +34,10 @@ struct Scenario {
   // Another value draws the machine's stalls, jitter and paths anew, for the same workload.
   uint64_t noise_seed = 0;
   uint32_t train_packets = 4;
-  // The library's schedule with plain additions, to show what exactness buys and costs.
+  // The library's schedule with plain additions, to show what exactness buys and costs. Modelled, a
+  // calm step of 2,048 ranks took 1,123 us, not 1,146 (journal/background-work.md). Off because
+  // four runs then gave four results (journal/three-failures.md). Turn it on only for that
+  // comparison.
   bool plain_sums = false;
   std::vector<Fault> faults;
   Duration timeout = std::chrono::seconds(2);  // As LATECOMER_TIMEOUT.

@@ -40,17 +40,29 @@ enum class Compute : uint8_t {
 };
 
 struct PlayOptions {
-  std::string baseline;  // One of baselines/baselines.hpp; empty for the library itself.
+  // One of baselines/baselines.hpp; empty for the library itself. Modelled, the fixed grid takes
+  // `karsvik` 1,806 us, and the library 1,947 (journal/what-the-fixes-cost.md). Off because all but
+  // grid-agreed give up exact sums and the agreement. Name one only to compare. See
+  // journal/baselines.md.
+  std::string baseline;
   Buffers buffers = Buffers::kShared;
   Order order = Order::kOverlapped;
+  // kLocal is off as it is in the library: lc_wait_local in latecomer.h has the gain and the
+  // reason. Choose it to play a program that can roll back. See journal/background-work.md.
   Completion completion = Completion::kAgreed;
   // The program finishes its vector, and uses the sum, in so many parts, each a call of its own. It
   // starts each but the last before the end of its compute, and waits for them one by one. Between
   // two starts, and between two waits, it does `part_work` of that compute.
+  // Modelled with one engine, quarters took 1,822 us against 1,812 whole, and 1,484 against 1,573
+  // with messages at half the cost. No gain was measured. So it is off; try it where a node has
+  // time to spare for messages. See journal/ordinary-programs.md.
   uint32_t parts = 1;
   std::optional<Duration> chosen_part_work;
-  std::string pacing;                    // As LATECOMER_PACING; empty for the default.
-  std::optional<Duration> victim_pause;  // Between the calls of a second communicator, if any.
+  std::string pacing;  // As LATECOMER_PACING; empty for the default.
+  // Between the calls of a second communicator, if any. It gains no time, but shows how the step
+  // delays a bystander: modelled, a p99 of 92 us paced and 156 unpaced. Off because its calls
+  // disturb the step. Turn it on to judge pacing. See journal/three-failures.md.
+  std::optional<Duration> victim_pause;
   bool json = false;
   bool order_given = false;  // On the command line.
   bool buffers_given = false;
