@@ -25,7 +25,6 @@ class SlowNetwork(unittest.TestCase):
 
 
 class Isolated(unittest.TestCase):
-    @expected_to_fail
     def test_a_node_whose_links_have_all_died_is_not_blamed(self):
         output = run(BIN.parent / "tests/fault_sim", "--like", 9200900825, "--seeds", 100,
                      "--most-failures", 100).stdout

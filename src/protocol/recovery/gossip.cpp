@@ -9,11 +9,15 @@ namespace {
 constexpr uint32_t kMaxUnanswered = 4;
 // Were every node isolated, the committee would get about this many datagrams in each interval.
 constexpr uint32_t kCommitteeBudget = 1024;
+constexpr size_t kStrandedAtOnce = 4;
 
 }  // namespace
 
 Gossip::Gossip(const Membership& member, const Timing& timing)
-    : member_(member), far_slow_gap_(300 * timing.unit), committee_turn_(member.node()) {
+    : member_(member),
+      far_slow_gap_(300 * timing.unit),
+      committee_turn_(member.node()),
+      stranded_turn_(member.node()) {
   const Overlay overlay = member.overlay();
   const auto link_to = [&](NodeId node) {
     return Link{node, static_cast<uint16_t>(mix(member.self, node))};
@@ -78,6 +82,24 @@ Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<
     committee_due_at_ = now + repeat_gap_;
   }
   return next;
+}
+
+void Gossip::collect_stranded(const RankSet& present, Time now, std::vector<Rank>& due) {
+  if (now < stranded_due_at_) return;
+  stranded_due_at_ = now + far_slow_gap_ / 4;
+  const Layout& layout = *member_.layout;
+  const auto is_absent = [&](NodeId node) {
+    return std::ranges::none_of(layout.ranks_on(node),
+                                [&](Rank rank) { return present.contains(rank); });
+  };
+  const size_t full = due.size() + kStrandedAtOnce;
+  for (uint32_t i = 0; i < layout.node_count() && due.size() < full; ++i) {
+    const NodeId node = ++stranded_turn_ % layout.node_count();
+    if (!is_absent(node) || !std::ranges::all_of(member_.overlay().links(node), is_absent))
+      continue;
+    const std::span<const Rank> ranks = layout.ranks_on(node);
+    due.push_back(ranks[stranded_turn_ / layout.node_count() % ranks.size()]);
+  }
 }
 
 Time Gossip::due_at(const Link& link, uint64_t version) const {

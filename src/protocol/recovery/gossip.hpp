@@ -28,6 +28,8 @@ class Gossip {
   // Adds the ranks that are due to be told. `version` rises with every change of the RecoveryState.
   // A node that is `isolated` goes beyond its links, to the committee. Returns when to ask again.
   Time collect_due(uint64_t version, bool isolated, Time now, std::vector<Rank>& due);
+  // Adds a few of the absent nodes whose links are all absent too, since gossip cannot reach those.
+  void collect_stranded(const RankSet& present, Time now, std::vector<Rank>& due);
 
  private:
   struct Link {
@@ -54,6 +56,8 @@ class Gossip {
   Duration far_slow_gap_;
   Time committee_due_at_{0};
   uint32_t committee_turn_;
+  Time stranded_due_at_{0};
+  uint32_t stranded_turn_;
 };
 
 }  // namespace lc::protocol::recovery

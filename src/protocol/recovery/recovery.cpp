@@ -321,6 +321,9 @@ Time Recovery::gossip_for_node(Time now) {
                             ? give_up_at() - now < timing_.roll_call
                             : age >= timing_.isolation;
   const Time next = gossip_.collect_due(version_, isolated, now, due);
+  const bool has_seat = member_.overlay().seat_of(member_.node()) != 0;
+  if (has_seat && known_.present.contains(member_.self) && age >= timing_.isolation)
+    gossip_.collect_stranded(known_.present, now, due);
   send(due, true);
   return next;
 }
