@@ -8,7 +8,7 @@ A reviewer who had not written the code made this check, with the recorder and c
 scenarios that were not kept. It ran on one 32-core virtual machine, which other work kept at a load of 30 to 240.
 
 ## What is promised
-[The list](../tests/faults/README.md#what-is-promised-and-what-tests-it) still holds the four promises and the eight invariants. These are new since 4f2490f:
+[The list](../tests/promises.md) still holds the four promises and the eight invariants. These are new since 4f2490f:
 
 | Promise | Checked here |
 |---|---|

@@ -8,7 +8,7 @@ A reviewer who had not written the code made this check, with the recorder and c
 It ran on one 32-core virtual machine, which other work kept at a load of 60 to 330.
 
 ## What is promised
-[The list](../tests/faults/README.md#what-is-promised-and-what-tests-it) still holds the four promises and the eight invariants, which have not changed since b87bcef. These are new:
+[The list](../tests/promises.md) still holds the four promises and the eight invariants, which have not changed since b87bcef. These are new:
 
 | Promise | Checked here |
 |---|---|

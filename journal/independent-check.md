@@ -3,7 +3,7 @@
 **Decision.** The promises are checked from outside, through the public API, by a reviewer who has not written the code. The check is repeated after each round's last fixes.
 
 A reviewer who had not seen the implementation listed the promises from the user's words and our
-documents, and tested them through the public API ([the list](../tests/faults/README.md)). The code
+documents, and tested them through the public API ([the list](../tests/promises.md)). The code
 was opened only to explain a failure already in hand. Everything ran on one 32-core virtual machine
 (AMD EPYC, AVX-512), which other work kept at a load of 20 to 250.
 
@@ -420,7 +420,7 @@ This reviewer wrote none of the library or its tests, and changed none. At 736b0
 This reviewer wrote none of the library. Runs were made from d21f7c1 to 579d822 as the code changed, four to eleven jobs at a time on 4 cores, with the machine at a load of 30 to 75.
 **In 877 jobs with 1,478 faults there was no wrong value, ready or successful, no late error and no false alarm. Three jobs all but hung, for one cause, which is the library's.**
 
-The promises are [those listed](../tests/faults/README.md): the user's four, the eight details, local completion, passing faults of TCP, the same error after a pause, and `ulimit`.
+The promises are [those listed](../tests/promises.md): the user's four, the eight details, local completion, passing faults of TCP, the same error after a pause, and `ulimit`.
 Forking, failed allocations and the naming of a damaged link are left to `tests/runtime` and `tests/net`.
 
 **What the tests lacked.** The client's sums never cancelled, tied or held zeros, and local completion met neither resets nor damage. In 57 jobs of the newest scenarios only 3 calls failed after being ready.

@@ -1,4 +1,4 @@
-"""What the documents promise beyond the eight invariants. README.md says where each is made."""
+"""What the documents promise beyond the eight invariants. ../promises.md says where each is made."""
 
 import re
 
