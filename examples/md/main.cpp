@@ -30,13 +30,6 @@ struct Options {
   std::vector<std::string> crashes;  // Each as RANK@STEP, by the rank at the start. Once only.
 };
 
-// FNV-1a, so that two runs can be compared by eye.
-uint64_t fingerprint(std::span<const std::byte> bytes) {
-  uint64_t hash = 0xcbf29ce484222325;
-  for (const std::byte byte : bytes) hash = (hash ^ static_cast<uint8_t>(byte)) * 0x100000001b3;
-  return hash;
-}
-
 // What a rank keeps from one communicator to the next. A restarted one begins with the crystal.
 struct Progress {
   Snapshot latest;
@@ -99,6 +92,7 @@ void run_to_the_end(Communicator& comm, const Options& options, int first_rank,
     std::printf("%" PRIu64 " atoms on %d ranks, from step %" PRIu64 "\n", options.model.atoms(),
                 comm.size(), simulation.step());
   }
+  if (simulation.step() > options.steps) throw std::runtime_error("the checkpoint is past --steps");
   while (simulation.step() < options.steps) {
     simulation.compute();
     misbehave(options, first_rank, simulation.step());

@@ -7,7 +7,6 @@
 #include <fstream>
 #include <memory>
 #include <random>
-#include <span>
 
 namespace md {
 namespace {
@@ -47,6 +46,10 @@ void read(std::istream& in, std::span<T> items) {
   in.read(reinterpret_cast<char*>(items.data()), items.size_bytes());
 }
 
+uint64_t checksum(const Snapshot& snapshot) {
+  return fingerprint(std::as_bytes(std::span(snapshot.atoms))) ^ snapshot.step;
+}
+
 // Nodes may share a file system, and one that was paused may wake with an old draft at any point.
 // A lock would let it hold up the rest. So each writer makes its draft, removes all drafts of other
 // steps, looks at the file, and only then renames. Of two writers, either one has lost its draft
@@ -62,6 +65,7 @@ bool try_to_save(const Snapshot& snapshot, const Model& model, const std::filesy
   out.write<Model>({&model, 1});
   out.write<uint64_t>({&snapshot.step, 1});
   out.write<Atom>(snapshot.atoms);
+  out.write<uint64_t>(std::array{checksum(snapshot)});
   out.sync();
 
   for (const auto& entry : std::filesystem::directory_iterator(file.parent_path())) {
@@ -82,6 +86,12 @@ bool try_to_save(const Snapshot& snapshot, const Model& model, const std::filesy
 }  // namespace
 
 double Model::box_edge() const { return lattice_cells * kLatticeConstant; }
+
+uint64_t fingerprint(std::span<const std::byte> bytes) {
+  uint64_t hash = 0xcbf29ce484222325;
+  for (const std::byte byte : bytes) hash = (hash ^ static_cast<uint8_t>(byte)) * 0x100000001b3;
+  return hash;
+}
 
 Snapshot crystal(const Model& model) {
   const uint64_t n = model.lattice_cells;
@@ -117,9 +127,12 @@ std::optional<Snapshot> load(const Model& model, const std::filesystem::path& fi
   read<Model>(in, {&saved_model, 1});
   read<uint64_t>(in, {&snapshot.step, 1});
   read<Atom>(in, snapshot.atoms);
+  uint64_t saved_checksum = 0;
+  read<uint64_t>(in, {&saved_checksum, 1});
   if (!in || saved_model != model) {
     throw std::runtime_error(file.string() + " is not a checkpoint of this model");
   }
+  if (saved_checksum != checksum(snapshot)) throw std::runtime_error(file.string() + " is damaged");
   return snapshot;
 }
 

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <vector>
 
 namespace md {
@@ -33,6 +34,9 @@ struct Snapshot {
   uint64_t step = 0;
   std::vector<Atom> atoms;  // By id.
 };
+
+// FNV-1a, so that two runs can be compared by eye, and damage to a file shows.
+uint64_t fingerprint(std::span<const std::byte> bytes);
 
 // A face-centred cubic crystal with random velocities, about to melt.
 Snapshot crystal(const Model& model);

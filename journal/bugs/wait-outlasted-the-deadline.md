@@ -17,4 +17,4 @@ An independent tester of [the deadline](busy-link-delays-the-error.md) found the
 **Cost.** A few more datagrams when a rank gives up.
 
 **Still open.** A node that a second cut isolates before the alarm has reached it counts its 2 s from that cut, since it cannot have heard of the first
-(`faults.nor_does_one_that_cuts_a_survivor_off_before_the_alarm`). And in a simulated job, a healthy rank was blamed beside a node whose links had all died (`recovery.Isolated`).
+(`faults.nor_does_one_that_cuts_a_survivor_off_before_the_alarm`).

@@ -5,6 +5,7 @@
 **Cause.** A verdict keeps only 32 links. Data goes through the witnesses, so most of those links ended at a healthy one, which then seemed the worst off.
 
 **Fix.** A node counts only the broken links to the eight nodes that it has surveyed, which are spread evenly. If not all links could be kept, those that miss most of their eight go first.
+A link that was given up carries that count too, or the node that raised the alarm would be overlooked.
 
 **Test.** `faults.a_majority_goes_on_without_a_large_rack_that_has_lost_tcp` and `Blame.AWitnessIsNotBlamedForItsManyLinksToARack`.
 

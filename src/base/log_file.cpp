@@ -45,7 +45,7 @@ bool LogLosses::any() const { return ::lseek(file_.get(), 0, SEEK_END) > 0; }
 
 // `exit` writes out the last rows of a stream that is still open, and would not say if that failed.
 // So the stream's writes are our own.
-LogFile::LogFile(std::string path, std::string_view head)
+LogFile::LogFile(std::string path, std::string_view head, Need need)
     : path_(std::move(path)), losses_(open_launchers_losses()) {
   ::unlink(path_.c_str());
   fd_ = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
@@ -54,18 +54,21 @@ LogFile::LogFile(std::string path, std::string_view head)
     if (!file.failed_ && !write_all(file.fd_, {text, bytes})) file.fail();
     return bytes;
   };
-  if (fd_ >= 0 && write_all(fd_, head)) file_ = ::fopencookie(this, "w", {.write = write_out});
+  const bool begun = fd_ >= 0 && write_all(fd_, head);
+  if (!begun && need == Need::kOptional) fail();
+  if (begun || failed_) file_ = ::fopencookie(this, "w", {.write = write_out});
   if (file_ == nullptr) {
     const int error = errno;
     if (fd_ >= 0) ::close(fd_);
     errno = error;
     throw_errno(LC_ERR_RESOURCE, "write " + path_);
   }
-  note_owned(fd_, true);
+  if (fd_ >= 0) note_owned(fd_, true);
 }
 
 LogFile::~LogFile() {
   std::fclose(file_);
+  if (fd_ < 0) return;
   note_owned(fd_, false);
   if (::close(fd_) != 0) fail();
 }

@@ -25,9 +25,11 @@ class LogLosses {
 // A buffered file that a forked child does not flush into when it exits. Thread-safe.
 class LogFile {
  public:
-  // Replaces whatever has that name, and never writes through a link. Throws unless `head` can be
-  // written.
-  LogFile(std::string path, std::string_view head);
+  enum class Need { kRequired, kOptional };
+
+  // Replaces whatever has that name, and never writes through a link. If it is required, this
+  // throws unless `head` can be written.
+  LogFile(std::string path, std::string_view head, Need need = Need::kRequired);
   LogFile(const LogFile&) = delete;
   ~LogFile();
 

@@ -42,8 +42,9 @@ struct CardRecord {
   std::string host;  // From each node's lowest rank.
 
   auto fields() {
-    return std::tie(card.control.ip, card.control.port, card.safe_datagram_bytes, card.pid,
-                    card.heap_fd, card.world_fd, card.doorbell_fd, transport, host);
+    return std::tie(card.control.ip, card.control.port, card.safe_datagram_bytes,
+                    card.rejoins_at_ms, card.pid, card.heap_fd, card.world_fd, card.doorbell_fd,
+                    transport, host);
   }
 };
 

@@ -85,6 +85,8 @@ bool can_rejoin() { return environment_value(kRejoinFdVariable).has_value(); }
 
 bool is_restartable() { return environment_value(kRestartableVariable).has_value(); }
 
+bool was_restarted() { return environment_value("LATECOMER_RESTART_COUNT").value_or("0") != "0"; }
+
 bool takes_replacements() { return environment_value(kRestartableVariable).value_or("1") != "1"; }
 
 RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings) {

@@ -17,6 +17,7 @@ inline constexpr const char* kRestartableVariable = "LATECOMER_INTERNAL_RESTARTA
 
 bool can_rejoin();
 bool is_restartable();
+bool was_restarted();
 // If so, the job may go on with other machines in the places of any that seem lost.
 bool takes_replacements();
 

@@ -13,6 +13,7 @@ struct BusinessCard {
   net::TransportAddress transport;
   net::Endpoint control;             // Its DatagramSocket...
   uint32_t safe_datagram_bytes = 0;  // ...and that socket's safe_bytes.
+  uint64_t rejoins_at_ms = 0;  // By its wall clock. Zero unless it has been in the job before.
   // These mean something only on its own node, where /proc/PID/fd opens them.
   int32_t pid = 0;
   ExportedFd heap_fd;      // Its library buffers.

@@ -33,6 +33,8 @@ bool InterceptedCall::accept(int64_t bytes) {
   if (!require(chosen == Disposition::kTaken, chosen)) return false;
   if (!require(comm().disposition() == Disposition::kTaken, comm().disposition())) return false;
   count(Disposition::kTaken);
+  // As MPI's own call would. The rank that comes last never waits, and so never gets to the hook.
+  session_->keep_mpi_moving();
   if (const Duration waited = wait_clock.take(); waited > Duration(0)) {
     const MaskedFloatTraps masked;
     lc_note_wait(session_->world(), std::chrono::duration<double>(waited).count());

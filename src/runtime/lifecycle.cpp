@@ -158,8 +158,8 @@ std::unique_ptr<Communicator> join_job(const lc_config& config) {
   const auto connect = [&] {
     return exchange ? std::move(exchange) : bootstrap::find_exchange(config, settings);
   };
-  auto world =
-      open_world(std::make_shared<Process>(config, settings, settings.startup_timeout, connect));
+  auto world = open_world(std::make_shared<Process>(config, settings, settings.startup_timeout,
+                                                    /*rejoins=*/false, connect));
   pass_first_barrier(*world);
   return world;
 }

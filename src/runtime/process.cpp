@@ -22,6 +22,10 @@ Fd create_doorbell() {
   return import_fd(::getpid(), export_fd(reading));
 }
 
+uint64_t wall_clock_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
 Fd import_at_start(JobRank owner, pid_t pid, ExportedFd exported) {
   try {
     return import_fd(pid, exported);
@@ -55,7 +59,7 @@ protocol::Tuning tuning_from(const Settings& settings) {
 
 }  // namespace
 
-Process::Process(const lc_config& config, Settings settings, Duration startup_timeout,
+Process::Process(const lc_config& config, Settings settings, Duration startup_timeout, bool rejoins,
                  const std::function<std::unique_ptr<bootstrap::Exchange>()>& connect)
     : config_(config),
       given_settings_(settings),
@@ -63,7 +67,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       tuning_(tuning_from(settings_)) {
   bootstrap::Discovery discovery(connect(), settings_);
   settings_.startup_timeout = startup_timeout;
-  auto [transport, heap_file, doorbell] = join(discovery);
+  auto [transport, heap_file, doorbell] = join(discovery, rejoins);
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];
@@ -80,8 +84,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   core_budget_ = CoreBudget::of(roster_);
   heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks));
   heap_at_fork_ = std::make_shared<HeapAtFork>(*heap_);
-  paths_ = std::make_unique<shm::PathLog>(settings_.paths_dir, roster_.self);
-  if (!settings_.trace_dir.empty()) trace_ = std::make_unique<Trace>(settings_.trace_dir, roster_);
+  open_recordings();
   summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0,
                                                    roster_.hosts.size() > 1 ? transport_text_ : "");
   engine_ = std::make_unique<ProgressEngine>(
@@ -90,7 +93,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       std::move(transport));
 }
 
-Process::Offered Process::join(bootstrap::Discovery& discovery) {
+Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins) {
   try {
     const uint32_t ip = discovery.local_ip();
     world_file_ = shm::create_shared_file("latecomer-comm");
@@ -99,8 +102,9 @@ Process::Offered Process::join(bootstrap::Discovery& discovery) {
     Fd heap_file = shm::create_shared_file("latecomer-heap");
     Fd doorbell = create_doorbell();
     roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
-                              control_socket_->safe_bytes(bootstrap::mtu_at(ip)), ::getpid(),
-                              export_fd(heap_file), export_fd(world_file_), export_fd(doorbell)});
+                              control_socket_->safe_bytes(bootstrap::mtu_at(ip)),
+                              rejoins ? wall_clock_ms() : 0, ::getpid(), export_fd(heap_file),
+                              export_fd(world_file_), export_fd(doorbell)});
     return {std::move(transport), std::move(heap_file), std::move(doorbell)};
   } catch (const std::exception&) {
     discovery.withdraw();
@@ -130,6 +134,21 @@ void Process::open_local_processes() {
                                        import_at_start(rank, card.pid, card.heap_fd),
                                        import_at_start(rank, card.pid, card.doorbell_fd)));
   }
+}
+
+// Steps are matched between ranks by counting, so each world has files of its own. Only the first
+// may fail for want of them: later, the job's state is at stake.
+void Process::open_recordings() {
+  const uint64_t rejoined_at_ms =
+      std::ranges::max(roster_.cards, {}, &bootstrap::BusinessCard::rejoins_at_ms).rejoins_at_ms;
+  const auto need = rejoined_at_ms == 0 ? LogFile::Need::kRequired : LogFile::Need::kOptional;
+  const auto of_this_world = [&](const std::string& directory) {
+    if (directory.empty() || rejoined_at_ms == 0) return directory;
+    return fmt::format("{}/rejoined-{}", directory, rejoined_at_ms);
+  };
+  paths_ = std::make_unique<shm::PathLog>(of_this_world(settings_.paths_dir), roster_.self, need);
+  if (!settings_.trace_dir.empty())
+    trace_ = std::make_unique<Trace>(of_this_world(settings_.trace_dir), roster_, need);
 }
 
 void Process::keep_heap_until_exit() const {

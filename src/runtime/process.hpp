@@ -17,8 +17,8 @@ namespace lc::runtime {
 class Process {
  public:
   // Meets the other ranks through what `connect` returns. Until the first collective, they have
-  // `startup_timeout` to be heard from.
-  Process(const lc_config& config, Settings settings, Duration startup_timeout,
+  // `startup_timeout` to be heard from. It `rejoins` if it has been in this job before.
+  Process(const lc_config& config, Settings settings, Duration startup_timeout, bool rejoins,
           const std::function<std::unique_ptr<bootstrap::Exchange>()>& connect);
 
   // In a forked child, which may use none of this but the heap.
@@ -64,9 +64,10 @@ class Process {
     Fd doorbell;
   };
 
-  Offered join(bootstrap::Discovery& discovery);
+  Offered join(bootstrap::Discovery& discovery, bool rejoins);
   std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);
   void open_local_processes();
+  void open_recordings();
 
   // In order of dependence.
   ForkGuard fork_guard_;

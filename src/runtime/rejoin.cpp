@@ -12,10 +12,11 @@ namespace {
 
 // `superseded` is set if some rank may hold the new world, even though this one does not.
 std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& settings,
-                                       bootstrap::RejoinTry attempt,
+                                       bootstrap::RejoinTry attempt, bool rejoins,
                                        std::atomic<bool>& superseded) {
   const auto connect = [&] { return std::move(attempt.exchange); };
-  auto world = open_world(std::make_shared<Process>(config, settings, attempt.time_limit, connect));
+  auto world =
+      open_world(std::make_shared<Process>(config, settings, attempt.time_limit, rejoins, connect));
   const bool was_superseded = superseded.exchange(true);
   try {
     pass_first_barrier(*world);
@@ -27,7 +28,8 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
 }
 
 std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
-                                        const Time deadline, std::atomic<bool>& superseded) {
+                                        const Time deadline, bool rejoins,
+                                        std::atomic<bool>& superseded) {
   uint32_t slow_tries = 0;
   for (Time wait_until = deadline;;) {
     const bool is_last = monotonic_now() >= deadline;
@@ -35,7 +37,7 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
     const Time slow_from = monotonic_now() + attempt.time_limit / 2;
     std::unique_ptr<Communicator> world;
     try {
-      world = try_once(config, settings, std::move(attempt), superseded);
+      world = try_once(config, settings, std::move(attempt), rejoins, superseded);
     } catch (const bootstrap::Interrupted&) {
       if (is_last) throw;
     }
@@ -52,7 +54,7 @@ std::unique_ptr<Communicator> join_restartable_job(const lc_config& config) {
   const Settings settings = load_settings(config);
   std::atomic<bool> nothing_to_supersede = false;
   return try_until(config, settings, monotonic_now() + settings.startup_timeout,
-                   nothing_to_supersede);
+                   bootstrap::was_restarted(), nothing_to_supersede);
 }
 
 std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) {
@@ -68,7 +70,8 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   const Settings& settings = old.given_settings();
   if (time_limit == Duration(0)) time_limit = settings.startup_timeout;
   try {
-    return try_until(old.config(), settings, monotonic_now() + time_limit, old.superseded());
+    return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
+                     old.superseded());
   } catch (const bootstrap::RanksMissing& missing) {
     failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
     throw;

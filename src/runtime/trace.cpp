@@ -40,7 +40,7 @@ const char* allreduce_name(const Request& request, bool blocking) {
 
 }  // namespace
 
-Trace::Trace(const std::string& directory, const bootstrap::Roster& roster)
+Trace::Trace(const std::string& directory, const bootstrap::Roster& roster, LogFile::Need need)
     : job_ranks_(roster.cards.size()), left_at_(monotonic_now()) {
   std::error_code left_to_fopen;
   std::filesystem::create_directories(directory, left_to_fopen);
@@ -48,10 +48,11 @@ Trace::Trace(const std::string& directory, const bootstrap::Roster& roster)
     const LogFile keys(
         directory + "/trace.toml",
         fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(), job_ranks_,
-                    std::ranges::count(roster.node_of, 0)));
+                    std::ranges::count(roster.node_of, 0)),
+        need);
   }
   file_.emplace(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)),
-                "busy_ns,call,bytes\n");
+                "busy_ns,call,bytes\n", need);
 }
 
 void Trace::note_wait(Duration time) {
@@ -82,7 +83,8 @@ void Trace::note(const Request& request, size_t ranks, bool blocking) {
   const std::string row = fmt::format("{},{},{}\n", busy_.count(),
                                       is_halo ? "halo" : allreduce_name(request, blocking), bytes);
   file_->write(row);
-  if (++rows_ % kRowsInAWrite == 0) file_->flush();
+  // The first rows go at once, or an early crash would leave no step.
+  if (++rows_ < kRowsInAWrite || rows_ % kRowsInAWrite == 0) file_->flush();
 }
 
 }  // namespace lc::runtime

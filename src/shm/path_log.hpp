@@ -22,7 +22,8 @@ class PathLog {
   };
 
   // Records nothing if `directory` is empty.
-  PathLog(const std::string& directory, JobRank self);
+  PathLog(const std::string& directory, JobRank self,
+          LogFile::Need need = LogFile::Need::kRequired);
 
   bool enabled() const { return file_ != nullptr; }
   void record(const Event& event) {

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -20,16 +21,16 @@ class Checkpoint(ProgramTest):
         self.calls = re.findall(r"disk: (.*)", run(*self.md(2)).stderr)
         self.assertIn("rename", self.calls)
 
-    def md(self, steps, *settings):
+    def md(self, steps, *settings, file=None):
         return ["env", f"LD_PRELOAD={self.faults}", *settings, BIN / "example-md", "--lattice", "4",
-                "--steps", str(steps), "--checkpoint-every", "1", "--checkpoint", self.file]
+                "--steps", str(steps), "--checkpoint-every", "1", "--checkpoint", file or self.file]
 
     def start_from_step_1(self):
         self.file = Path(tempfile.mkdtemp(dir=self.scratch), "liquid")
         self.output_of(run(*self.md(1)))
 
     def saved_step(self):
-        return int(re.search(r"from step (\d+)", self.output_of(run(*self.md(0))))[1])
+        return int(re.search(r"from step (\d+)", self.output_of(run(*self.md(4, file=shutil.copy(self.file, self.scratch)))))[1])
 
     def each_fault(self, *settings):
         """Yields the command for step 2, and the step that its fault must leave on the disk."""
@@ -53,6 +54,19 @@ class Checkpoint(ProgramTest):
 
     def test_is_on_the_disk_before_it_replaces_the_last(self):
         self.assertEqual(self.calls[-3:], ["sync file", "rename", "sync folder"])
+
+    def test_is_refused_if_one_bit_has_changed(self):
+        intact = self.file.read_bytes()
+        for place in (24, len(intact) // 2, len(intact) - 1):  # The first is in the step.
+            self.file.write_bytes(intact[:place] + bytes([intact[place] ^ 1]) + intact[place + 1:])
+            finished = run(*self.md(4))
+            self.assertEqual(finished.returncode, 1)
+            self.assertIn("is damaged", finished.stderr)
+
+    def test_is_not_passed_off_as_an_earlier_step(self):
+        finished = run(*self.md(1))
+        self.assertEqual(finished.returncode, 1)
+        self.assertNotIn("final state", finished.stdout)
 
     def test_survives_a_kill(self):
         for command, step in self.each_fault(f"FAULT_SIGNAL={signal.SIGKILL:d}"):

@@ -1,5 +1,7 @@
 // With an error handler set, the shim makes these calls by polling. They must still act as MPI's.
 
+#include <thread>
+
 #include "mpi/job.hpp"
 
 namespace lc::test {
@@ -90,6 +92,26 @@ TEST_F(PointToPoint, ABufferedSendHasTheRoomOfOneThatWasReceivedBeforeABarrier) 
   void* detached = nullptr;
   int bytes = 0;
   MPI_Buffer_detach(&detached, &bytes);
+}
+
+TEST_F(PointToPoint, ATransferMovesOnARankThatNeverWaitsForItsSums) {
+  std::vector<double> message(20'000);
+  MPI_Request transfer = MPI_REQUEST_NULL;
+  if (rank == 1) MPI_Irecv(message.data(), message.size(), MPI_DOUBLE, 0, 0, comm, &transfer);
+  double sent = telltale_sum(comm) * 0;
+  for (int step = 0; step < 100 && sent == 0; ++step) {
+    if (rank == 0 && step == 2)
+      MPI_Issend(message.data(), message.size(), MPI_DOUBLE, 1, 0, comm, &transfer);
+    int done = 0;
+    if (rank == 0 && step >= 2) MPI_Test(&transfer, &done, MPI_STATUS_IGNORE);
+    sent = done;
+    MPI_Request sum = MPI_REQUEST_NULL;
+    MPI_Iallreduce(MPI_IN_PLACE, &sent, 1, MPI_DOUBLE, MPI_SUM, comm, &sum);
+    if (rank == 1) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    MPI_Wait(&sum, MPI_STATUS_IGNORE);
+  }
+  EXPECT_EQ(sent, 1);
+  MPI_Wait(&transfer, MPI_STATUS_IGNORE);
 }
 
 TEST_F(PointToPoint, AWaitTakesManyRequestsOfMixedKinds) {

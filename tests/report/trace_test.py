@@ -56,6 +56,34 @@ class Trace(ProgramTest):
         keys, _ = self.replay(trace)
         self.assertEqual((keys["order"], keys["buffers"]), ("blocking", "private"))
 
+    def record_md(self, *options, trace, before="true"):
+        return run("env", f"LATECOMER_TRACE={trace}", LATECOMER, "run", "-n", 2, "--max-restarts", 1, "--", "sh", "-c",
+                   f'{before}; exec "$@"', "-", BIN / "example-md", "--lattice", 5, "--steps", 30, "--checkpoint-every", 1,
+                   "--rejoin", 60, *options)
+
+    def test_steps_before_an_early_crash_are_kept_and_so_are_those_after_the_rejoin(self):
+        trace = self.scratch / "trace"
+        self.output_of(self.record_md("--crash", "1@10", trace=trace))
+        later = max(trace.glob("rejoined-*"))
+        self.assertGreater(self.replay(trace)[0]["steps"], 5)
+        self.assertLess(self.replay(trace)[0]["steps"], 15)
+        self.assertGreater(self.replay(later)[0]["steps"], 15)
+
+    def test_a_recording_that_cannot_go_on_does_not_fail_a_rejoin(self):
+        trace = self.scratch / "trace"
+        spoil = f'[ "${{LATECOMER_RESTART_COUNT:-0}}" = 0 ] || {{ rm -r {trace}; touch {trace}; }}'
+        finished = self.record_md("--crash", "1@10", trace=trace, before=spoil)
+        self.assertIn("on 2 ranks, from step 10", finished.stdout)
+        self.assertIn("final state", finished.stdout)
+        self.assertIn("cut short", finished.stderr)
+        self.assertEqual(finished.returncode, 1)
+
+    def test_a_row_that_a_full_disk_has_cut_short_is_left_out(self):
+        trace = self.write_trace([(us, 800) for us in (0, 500, 1000)])
+        with open(trace / "calls-0.csv", "a") as file:
+            file.write("1500000,allred")
+        self.assertEqual(self.replay(trace)[0]["steps"], 2)
+
     def write_trace(self, *calls):
         trace = self.scratch / "written"
         trace.mkdir()

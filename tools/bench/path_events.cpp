@@ -25,7 +25,7 @@ constexpr std::string_view kReceived = "received_";
 // The library is still writing, so whatever comes after `until` may end in half a row.
 template <typename Visit>
 void for_each_row(const std::string& path, Time until, const Visit& visit) {
-  for (CsvReader csv(path, kHeader); csv.next();) {
+  for (CsvReader csv(path, kHeader, CsvReader::Source::kRecording); csv.next();) {
     const Time at(static_cast<int64_t>(csv.number(kTime, 0x1p62)));
     if (at > until) return;
     visit(csv, at, csv.text(kComm) + ':' + csv.text(kSeq));

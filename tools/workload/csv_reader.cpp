@@ -37,8 +37,8 @@ std::optional<Number> parse(const std::string& text) {
 
 }  // namespace
 
-CsvReader::CsvReader(std::filesystem::path path, std::string_view header)
-    : path_(std::move(path)), file_(path_) {
+CsvReader::CsvReader(std::filesystem::path path, std::string_view header, Source source)
+    : path_(std::move(path)), file_(path_), source_(source) {
   if (!file_) throw_errno(LC_ERR_ARGUMENT, "read " + path_.string());
   split(header, columns_);
   std::string line;
@@ -50,7 +50,7 @@ CsvReader::CsvReader(std::filesystem::path path, std::string_view header)
 bool CsvReader::next() {
   for (std::string line; std::getline(file_, line);) {
     ++line_number_;
-    if (trimmed(line).empty()) continue;
+    if (trimmed(line).empty() || (file_.eof() && source_ == Source::kRecording)) continue;
     split(line, fields_);
     if (fields_.size() != columns_.size()) {
       fail(fmt::format("expected {} fields, found {}", columns_.size(), fields_.size()));

@@ -10,8 +10,11 @@ namespace lc::workload {
 // Reads a table of numbers row by row. Every error is an lc::Error naming the file and line.
 class CsvReader {
  public:
+  // A recording may end in the middle of a row, which is then left out.
+  enum class Source { kAuthor, kRecording };
+
   // The first line must be `header`.
-  CsvReader(std::filesystem::path path, std::string_view header);
+  CsvReader(std::filesystem::path path, std::string_view header, Source source = Source::kAuthor);
 
   // Moves to the next row that is not blank; false at the end.
   bool next();
@@ -25,6 +28,7 @@ class CsvReader {
  private:
   std::filesystem::path path_;
   std::ifstream file_;
+  Source source_;
   size_t line_number_ = 1;
   std::vector<std::string> columns_;
   std::vector<std::string> fields_;

@@ -32,7 +32,8 @@ struct TracedCall {
 
 std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
   std::vector<TracedCall> calls;
-  for (CsvReader csv(folder / fmt::format("calls-{}.csv", rank), "busy_ns,call,bytes");
+  for (CsvReader csv(folder / fmt::format("calls-{}.csv", rank), "busy_ns,call,bytes",
+                     CsvReader::Source::kRecording);
        csv.next();) {
     const Duration busy(static_cast<int64_t>(csv.number(0, kMaxTimeUs * 1000)));
     if (!calls.empty() && busy < calls.back().busy) csv.fail("busy_ns must not fall");

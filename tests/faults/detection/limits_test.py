@@ -20,12 +20,19 @@ def set_round_trip(network, seconds):
     network.delay(network.everyone, network.everyone, seconds / 2)
 
 
+def promise_errors_in_time(job, fault_at, within_s=2):
+    """Only lateness is excused, and not a hang."""
+    wait_until(lambda: job.all_have("error", job.ranks()), fault_at + 40)
+    assert job.all_have("error", job.ranks()), "the job hangs"
+    job.promise_errors(job.ranks(), fault_at, within_s)
+
+
 class CutOfTcp(unittest.TestCase):
     def play(self, round_trip_s, within_s):
         with Job([1] * 3, summing(4096)) as job:
             set_round_trip(job.network, round_trip_s)
             job.warm_up()
-            job.promise_errors(job.ranks(), job.network.cut_off([2], protocol=IPPROTO_TCP), within_s)
+            promise_errors_in_time(job, job.network.cut_off([2], protocol=IPPROTO_TCP), within_s)
 
     @expected_to_fail
     def test_a_cut_of_tcp_at_a_round_trip_of_400_ms_is_reported_in_time(self):
@@ -151,6 +158,8 @@ class ManyNodes(unittest.TestCase):
                 raise SpoiledSetUp(f"there is no verdict to shrink by: {why}") from why
             began_at = job.go()
             for error in wait_until(lambda: job.events("error", began_at), began_at + 4):
+                if not (error.agreed and set(error.blamed) <= {6, 7, 8}):  # Node 12 is now rank 7.
+                    raise SpoiledSetUp(f"this error is not about the gaps: {error.text}")
                 promise(False, f"rank {error.rank} had an error: {error.text}")
 
     @expected_to_fail

@@ -1,4 +1,5 @@
-// The invariants of docs/guarantees.md, from its words alone: nothing here looks into the protocol.
+// The invariants of docs/guarantees.md, from its words alone. Of the protocol they use only the
+// time at which each rank heard the alarm.
 
 #include <fmt/ranges.h>
 
@@ -253,7 +254,8 @@ class Checker {
              strike.ends_at() > gave_up_at - kTimeout;
     };
     const auto came_late = [&](const Strike& strike) {
-      return strike.at < gave_up_at && strike.at > gave_up_at - kTimeForAVerdict;
+      return strike.at < gave_up_at && strike.at > gave_up_at - kTimeForAVerdict &&
+             strike.ends_at() > gave_up_at - kTimeForAVerdict / 2;
     };
     return std::ranges::any_of(history_.strikes, began_the_trouble) &&
            std::ranges::any_of(history_.strikes, came_late);
