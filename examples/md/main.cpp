@@ -43,7 +43,8 @@ bool leads_node(const Communicator& comm) {
 // Ranks need not agree on whether the last snapshot succeeded. If it did anywhere, it is right, so
 // all go on from the newest that any of them has, in memory or on its node's disk.
 void share_newest_snapshot(Communicator& comm, const Options& options, Snapshot& own) {
-  if (leads_node(comm)) {
+  if (leads_node(comm) && !options.checkpoint_file.empty()) {
+    remove_drafts(options.checkpoint_file);
     std::optional<Snapshot> saved = load(options.model, options.checkpoint_file);
     if (saved && saved->step > own.step) own = std::move(*saved);
   }

@@ -50,6 +50,14 @@ uint64_t checksum(const Snapshot& snapshot) {
   return fingerprint(std::as_bytes(std::span(snapshot.atoms))) ^ snapshot.step;
 }
 
+void remove_drafts_but(const std::filesystem::path& file, const std::string& kept) {
+  for (const auto& entry : std::filesystem::directory_iterator(file.parent_path())) {
+    const std::string name = entry.path();
+    const bool is_kept = !kept.empty() && name.starts_with(kept);
+    if (name.starts_with(file.string() + ".draft-") && !is_kept) std::filesystem::remove(name);
+  }
+}
+
 // Nodes may share a file system, and one that was paused may wake with an old draft at any point.
 // A lock would let it hold up the rest. So each writer makes its draft, removes all drafts of other
 // steps, looks at the file, and only then renames. Of two writers, either one has lost its draft
@@ -57,8 +65,7 @@ uint64_t checksum(const Snapshot& snapshot) {
 //
 // Returns false if the draft was lost.
 bool try_to_save(const Snapshot& snapshot, const Model& model, const std::filesystem::path& file) {
-  const std::string of_any_step = file.string() + ".draft-";
-  const std::string of_this_step = of_any_step + std::to_string(snapshot.step) + "-";
+  const std::string of_this_step = file.string() + ".draft-" + std::to_string(snapshot.step) + "-";
   const std::string draft = of_this_step + std::to_string(std::random_device()());
   OpenFile out(draft, O_WRONLY | O_CREAT | O_EXCL);
   const std::unique_ptr<const char, int (*)(const char*)> unless_renamed(draft.c_str(), ::unlink);
@@ -68,12 +75,7 @@ bool try_to_save(const Snapshot& snapshot, const Model& model, const std::filesy
   out.write<uint64_t>(std::array{checksum(snapshot)});
   out.sync();
 
-  for (const auto& entry : std::filesystem::directory_iterator(file.parent_path())) {
-    const std::string name = entry.path();
-    if (name.starts_with(of_any_step) && !name.starts_with(of_this_step)) {
-      std::filesystem::remove(name);
-    }
-  }
+  remove_drafts_but(file, of_this_step);
   const std::optional<Snapshot> saved = load(model, file);
   if (saved && saved->step >= snapshot.step) return true;
   std::error_code error;
@@ -118,6 +120,8 @@ void save(const Snapshot& snapshot, const Model& model, const std::filesystem::p
   }
   OpenFile(folder, O_RDONLY).sync();
 }
+
+void remove_drafts(const std::filesystem::path& file) { remove_drafts_but(absolute(file), ""); }
 
 std::optional<Snapshot> load(const Model& model, const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return std::nullopt;

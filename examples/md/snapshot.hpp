@@ -44,6 +44,8 @@ Snapshot crystal(const Model& model);
 // Once it returns, the disk has this checkpoint or a later one. A crash or an error before that
 // leaves the old one. The file never goes back, however many nodes write to it.
 void save(const Snapshot& snapshot, const Model& model, const std::filesystem::path& file);
+// Gives back the room of those that killed writers have left. A live writer begins again.
+void remove_drafts(const std::filesystem::path& file);
 // Nothing if there is no such file. Throws if it is damaged or of another model.
 std::optional<Snapshot> load(const Model& model, const std::filesystem::path& file);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/host_memory.hpp"
@@ -33,6 +34,26 @@ MPI_Datatype anchored(const Elements& elements, const void* anchor) {
   PMPI_Type_create_hindexed_block(1, elements.count, &offset, elements.datatype, &datatype);
   PMPI_Type_commit(&datatype);
   return datatype;
+}
+
+// Frees the datatype. Returns whether all of it was packed.
+bool pack(const void* anchor, MPI_Datatype datatype, std::span<std::byte> packed) {
+  int position = 0;
+  PMPI_Pack(anchor, 1, datatype, packed.data(), packed.size(), &position, MPI_COMM_SELF);
+  PMPI_Type_free(&datatype);
+  return std::cmp_equal(position, packed.size());
+}
+
+// Takes the datatype, and adds the anchor's second byte to it, which borders on nobody else's.
+MPI_Datatype with_a_gap(MPI_Datatype datatype) {
+  const int counts[] = {1, 1};
+  const MPI_Aint offsets[] = {0, 1};
+  const MPI_Datatype parts[] = {datatype, MPI_BYTE};
+  MPI_Datatype longer = MPI_DATATYPE_NULL;
+  PMPI_Type_create_struct(2, counts, offsets, parts, &longer);
+  PMPI_Type_commit(&longer);
+  PMPI_Type_free(&datatype);
+  return longer;
 }
 
 }  // namespace
@@ -74,12 +95,13 @@ std::span<std::byte> Staging::allocate(int64_t bytes) {
 
 const void* Staging::source(const Elements& elements) {
   if (is_plain(elements)) return elements.address;
-  const std::span<std::byte> packed = allocate(elements.bytes());
-  MPI_Datatype datatype = anchored(elements, this);
-  int position = 0;
-  PMPI_Pack(this, 1, datatype, packed.data(), packed.size(), &position, MPI_COMM_SELF);
-  PMPI_Type_free(&datatype);
-  return packed.data();
+  std::span<std::byte> packed = allocate(elements.bytes());
+  if (pack(this, anchored(elements, this), packed)) return packed.data();
+  // MPICH 4.0 can stop short of the end of a derived datatype that has no gaps.
+  copies_.pop_back();
+  packed = allocate(elements.bytes() + 1);
+  if (pack(this, with_a_gap(anchored(elements, this)), packed)) return packed.data();
+  throw Error(LC_ERR_RESOURCE, "MPI has packed only part of a derived datatype");
 }
 
 void* Staging::target(const Elements& elements) {

@@ -207,6 +207,10 @@ class FortranOpenBugs(FortranTest):
     def test_a_function_result_numbered_from_0_is_accepted(self):
         promise("refused for its bounds" not in self.printed, "it was taken for the compiler's copy")
 
+    @expected_to_fail
+    def test_a_transposed_input_is_accepted(self):
+        promise("refused for its order" not in self.printed, "it was taken for an array with gaps")
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -75,6 +75,13 @@ class Checkpoint(ProgramTest):
             self.output_of(run(*self.md(3)))
             self.assert_no_draft_is_left()
 
+    def test_the_draft_of_a_killed_writer_is_gone_before_the_next_needs_its_room(self):
+        self.start_from_step_1()
+        run(*self.md(2, "FAULT_AT=2", f"FAULT_SIGNAL={signal.SIGKILL:d}"))
+        self.assertEqual(len(list(self.file.parent.iterdir())), 2)
+        self.assertIn("No space left", run(*self.md(2, "FAULT_AT=0")).stderr)
+        self.assert_no_draft_is_left()
+
     def test_survives_a_full_disk(self):
         for command, step in self.each_fault():
             finished = run(*command)

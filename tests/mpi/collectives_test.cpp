@@ -341,6 +341,20 @@ TEST_F(Collectives, AllocatedMemoryIsEachRanksOwnAndCanBeReduced) {
   EXPECT_EQ(MPI_Free_mem(data), MPI_SUCCESS);
 }
 
+// MPICH 4.0 packs a length that depends on the datatype's handle.
+TEST_F(Collectives, ADerivedDatatypeWithoutGapsArrivesWholeAmongManyOthers) {
+  std::vector<MPI_Datatype> held(2'000);
+  for (size_t i = 0; i < held.size(); ++i) {
+    MPI_Type_contiguous(2, MPI_DOUBLE, &held[i]);
+    if (i % 100 != 0) continue;
+    MPI_Type_commit(&held[i]);
+    std::vector<double> data(8'192, rank == 0 ? 0.1 : -1);
+    MPI_Bcast(data.data(), data.size() / 2, held[i], 0, comm);
+    EXPECT_EQ(std::ranges::count(data, 0.1), data.size()) << i;
+  }
+  for (MPI_Datatype& datatype : held) MPI_Type_free(&datatype);
+}
+
 // ROMIO calls the PMPI_ functions, and so the shim, from inside MPI.
 TEST_F(Collectives, FilesCanBeWrittenCollectively) {
   MPI_File file = MPI_FILE_NULL;

@@ -1,9 +1,15 @@
 """LATECOMER_TRACE, from a running program to a workload of another size."""
 
 import csv
+import os
+import signal
+import subprocess
+import threading
 import tomllib
 import unittest
+from pathlib import Path
 
+from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 SHIM = BIN.parent / "lib/liblatecomer-openmpi.so"
@@ -118,6 +124,24 @@ class Trace(ProgramTest):
     def test_says_so_if_the_program_had_no_steps(self):
         finished = run(LATECOMER, "workload", self.write_trace([(0, 8)]), self.scratch / "out")
         self.assertIn("rank 0 has no step", finished.stderr)
+
+
+class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_a_stalled_disk_delays_no_error(self):
+        hook, ends = self.scratch / "stalled.so", self.scratch / "ends"
+        self.output_of(run("cc", "-shared", "-fPIC", Path(__file__).with_name("stalled_disk.c"), "-o", hook))
+        ranks = (f'[ $RANK = 1 ] && echo "pid $$" >&2 || export LD_PRELOAD={hook} STALL_ENDS={ends}; '
+                 f"LATECOMER_TRACE={self.scratch}/trace exec {BIN}/example-md --lattice 5 --steps 2000")
+        job = self.enterContext(subprocess.Popen([LATECOMER, "run", "-n", "2", "--", "sh", "-c", ranks],
+                                                 stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(ends.touch)
+        victim = int(job.stderr.readline().split()[-1])
+        self.assertIn("stalled", job.stderr.readline())
+        os.kill(victim, signal.SIGKILL)
+        threading.Timer(2.5, ends.touch).start()
+        self.assertTrue(any("lost rank 1" in line for line in job.stderr))
+        promise(not ends.exists(), "the survivor had its error only when the disk was back")
 
 
 if __name__ == "__main__":
