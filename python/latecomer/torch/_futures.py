@@ -17,8 +17,8 @@ from typing import Any, Callable
 import torch
 
 from .._errors import Error
-from ._order import Order, Turn, note_failed_callback
-from ._place import Origin, Place
+from ._order import POLL_S, Order, Turn, is_a_groups_thread, note_failed_callback, wait_at
+from ._place import Origin, Place, program
 
 Callback = Callable[[Any], Any]
 
@@ -27,7 +27,7 @@ _plain_add_done_callback = torch._C.Future.add_done_callback
 _plain_wait = torch._C.Future.wait
 _plain_collect_all = torch._C._collect_all
 
-_POLL_S = 0.001
+_PATIENCE_S = 3
 
 
 class _Thread(threading.local):
@@ -45,49 +45,56 @@ def belonging_to(order: Order | None, future: Any) -> Any:
     return future
 
 
-def next_place(order: Order, rank: int) -> tuple[Place, str | None]:
+def position() -> tuple[int, ...]:
+    return _thread.origin.position if _thread.origin else ()
+
+
+def next_place(order: Order) -> tuple[Place, str | None]:
     """For a collective that this thread is about to issue in that group, with its label."""
     origin = _thread.origin
     if origin is None:
-        return Place(None), None
-    kind = origin.next_kind(order)
-    label = None if origin.home == order.birth_ns else kind
-    if label and origin.home and _wait_for_other_groups(origin) and not origin.is_older_than(order):
-        label = "a callback of another group"  # These keep the order of the text, whatever their functions.
-    if origin.passes_its_own_kind(order):
-        label = f"refused by rank {rank}"
-    return Place(kind), label
-
-
-def _wait_for_other_groups(origin: Origin) -> bool:
-    """For their callbacks above this one. Returns whether it is the program's, and has passed none."""
+        program.issued[order.birth_ns] += 1
+        return Place(), None
+    if origin.home in (order.birth_ns, None):
+        place = origin.next_place(order, insists=False)
+        return place, None if origin.home else place.kind
     # One that has overtaken another of its own group must not wait for those that wait for it.
     first = min(each.position for each in [origin, *list(_waiting.values())] if each.home == origin.home)
-    while any(each.home not in (None, origin.home) and each.position < first for each in list(_waiting.values())):
-        time.sleep(_POLL_S)
-    return first == origin.position and len(first) == 1
+    place = origin.next_place(order, insists=not _wait_for_other_groups(origin.home, first))
+    if first == origin.position and len(first) == 1 and not origin.is_older_than(order):
+        return place, "a callback of another group"  # These keep the order of the text, whatever their functions.
+    return place, place.kind
+
+
+def _wait_for_other_groups(home: int | None, first: tuple[int, ...]) -> bool:
+    """For their callbacks above that position. It may give up, since they may in turn be waiting for this one."""
+    limit_s = time.monotonic() + _PATIENCE_S
+    while any(each.home not in (None, home) and each.position < first for each in list(_waiting.values())):
+        if time.monotonic() > limit_s:
+            return False
+        time.sleep(POLL_S)
+    return True
 
 
 def _call(callback: Callback, future: Any, origin: Origin) -> Any:
     outer, _thread.origin = _thread.origin, origin
-    origin.note_start(is_within_another=outer is not None)
-    has_failed = False
+    origin.note_start()
     try:
-        return callback(future)
+        result = callback(future)
     except BaseException:
-        has_failed = True
-        note_failed_callback(origin.birth_ns, has_run=future.done())
+        note_failed_callback()
         raise
     finally:
         _thread.origin = outer
-        origin.note_end(has_failed)
+    origin.note_return()
+    return result
 
 
 class _CallbackTurn(Turn):
     is_callback = True
 
     def __init__(self, order: Order, future: Any, callback: Callback, origin: Origin) -> None:
-        super().__init__()
+        super().__init__(origin.position)
         self._order, self._arguments = order, (callback, future, origin)
         self.trigger: torch.futures.Future = torch.futures.Future()
 
@@ -99,6 +106,9 @@ class _CallbackTurn(Turn):
         finally:
             del _waiting[self]
             self._order.callback_has_returned()
+
+    def can_end(self) -> bool:
+        return self._arguments[1].done()
 
     def end(self, order: Order) -> None:
         self.trigger.set_result(None)
@@ -117,7 +127,6 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
     origin = Origin(callback, order, _thread.origin)
     if not order or order.is_own_thread() or (future.done() and order.is_idle()):
         child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
-        origin.adding_thread = threading.get_ident()
         return belonging_to(order, child)
     turn = _CallbackTurn(order, future, callback, origin)
     child = plain(turn.trigger, turn.run)
@@ -129,6 +138,12 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
 def _wait(future: Any) -> Any:
     if order := _order_of.get(future):
         order.advance_until(future.done)
+    if is_a_groups_thread() and not future.done():
+        gate = threading.Lock()
+        gate.acquire()
+        _plain_add_done_callback(future, lambda _: gate.release())
+        while not (future.done() or wait_at(gate, POLL_S)):
+            pass
     return _plain_wait(future)
 
 

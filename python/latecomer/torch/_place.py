@@ -1,13 +1,12 @@
 """Makes it an error if ranks that have left the order of the text (_order.py) pair the wrong collectives.
 
-A collective's *kind* says which functions' callbacks it comes from. Each rank issues those of one kind
-in the order of the text: one that would pass an unfinished or failed callback of its kind is refused.
-And wherever a rank cannot vouch for the order of different kinds, all ranks must have the same kind.
-So the n-th of a kind meets the n-th of that kind. Callbacks are never counted, so it does not matter
-how many a rank adds that issue nothing.
+A collective's *kind* says which functions' callbacks it comes from. Wherever a rank cannot vouch for the
+order of different kinds, all ranks must have the same kind. Within a kind the n-th meets the n-th, unless
+some rank *passes* an earlier callback, one that has failed or has not returned. Then all ranks must also
+have the same *number*, which says where in the text the callback was added.
 
-The program's own collectives have no callback to be known by. After a callback has raised, the next of
-them must come from the same line on all ranks.
+Nothing tells what a passed callback would have issued. So one that only some ranks have added can make
+the numbers of the same callback differ, or those of different ones equal.
 """
 
 from __future__ import annotations
@@ -17,7 +16,6 @@ import ctypes
 import functools
 import hashlib
 import itertools
-import sys
 import threading
 import time
 import weakref
@@ -32,17 +30,36 @@ from ._order import Order
 _ANY = -(1 << 62)
 _MAXIMUM_OF_SIX = reduction("int64", 6, "max")
 
-_numbers = itertools.count()
-# By the function of the outermost callback. One whose future has been dropped can never run.
-_unfinished: dict[str, weakref.WeakValueDictionary[int, Origin]] = collections.defaultdict(
-    weakref.WeakValueDictionary)
-_failed: list[Origin] = []  # Keeps them unfinished for good: on other ranks they may issue at any time.
+_lock = threading.RLock()
+_positions = itertools.count()
+_unfinished: dict[str, dict[Origin, None]] = collections.defaultdict(dict)  # By the outermost function.
 
 
-class Origin:
-    """A callback, from the line that adds it. Groups go by their births, so as not to be kept alive."""
+class _Siblings:
+    """The callbacks of one function that one text has added."""
+
+    def __init__(self) -> None:
+        self.alive: weakref.WeakSet[Origin] = weakref.WeakSet()
+        self.added = 0
+        self.active: collections.Counter[int | None] = collections.Counter()  # By their futures' groups.
+
+
+class Text:
+    """The program's, or a callback's. Groups go by their births, so as not to be kept alive."""
+
+    def __init__(self) -> None:
+        self.issued: collections.Counter[int | None] = collections.Counter()  # Collectives, by group.
+        self.callbacks: dict[str, _Siblings] = collections.defaultdict(_Siblings)
+
+
+program = Text()
+
+
+class Origin(Text):
+    """A callback, from the line that adds it. It is *active* once it has issued a collective or added a callback."""
 
     def __init__(self, callback: Any, order: Order | None, outer: Origin | None) -> None:
+        super().__init__()
         while isinstance(callback, functools.partial):
             callback = callback.func
         code = getattr(callback, "__code__", None)
@@ -50,76 +67,84 @@ class Origin:
         self._outers: tuple[Origin, ...] = (*outer._outers, outer) if outer else ()
         self._group = order and order.birth_ns
         self.home = self._group if not outer or outer.home == self._group else None  # Whose order times it.
-        self.position: tuple[int, ...] = (*(outer.position if outer else ()), next(_numbers))  # In the text.
         self.birth_ns: int = outer.birth_ns if outer else time.monotonic_ns()
-        self._issued: collections.Counter[int] = collections.Counter()  # By group.
-        self._has_failed = False
-        self._is_loose = not (order or outer)  # It has no turn, the program has added it, and it has not started.
-        self._family: Any = outer._family if outer else _unfinished[self._function]
-        self._family[self.position[-1]] = self
-        self.adding_thread: int | None = None  # Set once its line has been passed.
+        self._adding_thread, self._added_since = threading.get_ident(), 0
+        self._is_active = False
+        with _lock:
+            if outer:
+                outer._become_active()
+            self.position: tuple[int, ...] = (*(outer.position if outer else ()), next(_positions))  # In the text.
+            self._issued_before = dict((outer or program).issued)
+            self._siblings = (outer or program).callbacks[self._function]
+            self._siblings.alive.add(self)
+            self._siblings.added += 1
+            self._index, self._active_before = self._siblings.added, self._siblings.active.copy()
+            self._family: dict[Origin, None] = outer._family if outer else _unfinished[self._function]
+            self._family[self] = None
 
-    def note_start(self, is_within_another: bool) -> None:
-        """If the program itself ends a future of its own, the text says that the callback runs there.
-        That is another kind, and so is each way to pass others."""
-        if self._is_loose and self.adding_thread == threading.get_ident() and not is_within_another:
-            waiting = [each.position < self.position for each in self._relatives() if each._is_loose]
-            self._function += f" by hand {any(waiting) and (sum(waiting), len(waiting))}"
-        self._is_loose = False
+    def note_start(self) -> None:
+        if self._adding_thread == threading.get_ident():  # On any other this would depend on timing.
+            self._added_since = self._siblings.added - self._index
 
-    def note_end(self, has_failed: bool) -> None:
-        self._has_failed = has_failed
-        if has_failed:
-            _failed.append(self)
-        else:
-            del self._family[self.position[-1]]
+    def note_return(self) -> None:
+        """One that fails stays unfinished for good: on other ranks it may issue at any time."""
+        with _lock:
+            del self._family[self]
 
     def is_older_than(self, order: Order) -> bool:
         return self.birth_ns < order.birth_ns
 
-    def next_kind(self, order: Order) -> str:
-        self._issued[order.birth_ns] += 1
-        return repr((self._path(order), self._issued[order.birth_ns]))
+    def next_place(self, order: Order, insists: bool) -> Place:
+        with _lock:
+            self._become_active()
+            self.issued[order.birth_ns] += 1
+            kind = repr((self._path(order), self.issued[order.birth_ns]))
+            number = repr([each._number(order.birth_ns) for each in (*self._outers, self)])
+            return Place(kind, number, insists, self._passes_its_own_kind(order))
 
-    def passes_its_own_kind(self, order: Order) -> bool:
-        """What follows a callback's first collective is of other kinds, so from then on it may fail."""
+    def _become_active(self) -> None:
+        if not self._is_active:
+            self._is_active = True
+            self._siblings.active[self._group] += 1
+            for each in self._siblings.alive:
+                each._active_before[self._group] += each._index > self._index
+
+    def _number(self, group: int) -> tuple[int, ...]:
+        """Leaves out the siblings that have returned without being active, since any rank may have more of those."""
+        undecided = collections.Counter(each._group for each in self._siblings.alive
+                                        if each._index < self._index and not each._is_active and each in self._family)
+        earlier = sum(count for its_group, count in (self._active_before + undecided).items()
+                      if (its_group == group) == (self._group == group))
+        return earlier, self._added_since, self._issued_before.get(group, 0), self._issued_before.get(self._group, 0)
+
+    def _passes_its_own_kind(self, order: Order) -> bool:
         own = self._path(order)
-        for other in self._relatives():
-            if other.position < self.position and other not in self._outers:
-                path = other._path(order)
-                is_spent = other._has_failed and path == own and other._issued[order.birth_ns]
-                if path == own[:len(path)] and not is_spent:
-                    return True
-        return False
+        paths = (each._path(order) for each in self._family
+                 if each.position < self.position and each not in self._outers)
+        return any(path == own[:len(path)] for path in paths)
 
     def _path(self, order: Order) -> list[object]:
         """One function may serve several groups, also after it has failed in an earlier one."""
         return [(each._function, each._group == order.birth_ns, each.is_older_than(order))
                 for each in (*self._outers, self)]
 
-    def _relatives(self) -> list[Origin]:
-        return [each for reference in self._family.valuerefs() if (each := reference())]
 
-
-def _lines_of_the_stack() -> int:
-    lines, frame = [], sys._getframe()
-    while frame := frame.f_back:
-        lines.append(frame.f_lineno or 0)
-    return hash(tuple(lines)) >> 4
+def _word(text: str) -> int:
+    return int(hashlib.sha256(text.encode()).hexdigest()[:15], 16) if text else 0
 
 
 class Place:
     """Is compared by a maximum, since unlike a label it counts only if some rank *insists* on it.
-    Otherwise one rank may issue from a callback what another issues itself."""
+    Otherwise one rank may issue from a callback what another issues itself. The program's own has no kind."""
 
-    def __init__(self, kind: str | None) -> None:
-        self.is_the_programs = kind is None
-        self._kind = int(hashlib.sha256(kind.encode()).hexdigest()[:15], 16) if kind else 0
-        self._line = self._kind or _lines_of_the_stack()
+    def __init__(self, kind: str = "", number: str = "", insists: bool = False, passes: bool = False) -> None:
+        self.kind, self._number, self._insists, self._passes = kind, number, insists, passes
 
-    def start_comparison(self, comm: Handle, insists_on_kind: bool, insists_on_line: bool) -> Request[None]:
-        kinds = (self._kind, -self._kind) if self._kind or insists_on_kind else (_ANY, _ANY)
-        self._words = (ctypes.c_int64 * 6)(insists_on_kind, *kinds, insists_on_line, self._line, -self._line)
+    def start_comparison(self, comm: Handle, insists: bool) -> Request[None]:
+        insists |= self._insists
+        kind, number = _word(self.kind), _word(self.kind + self._number)
+        kinds = (kind, -kind) if kind or insists else (_ANY, _ANY)
+        self._words = (ctypes.c_int64 * 6)(insists, *kinds, self._passes, number, -number)
         address = ctypes.addressof(self._words)
         return comm.start_comparison(lib.lc_iallreduce, (address, address, *_MAXIMUM_OF_SIX), self._words)
 

@@ -69,7 +69,7 @@ class _CollectiveTurn(Turn):
     """The requests of one collective, and the steps that put their outputs in place."""
 
     def __init__(self, call: Collective, outputs: list[torch.Tensor]) -> None:
-        super().__init__()
+        super().__init__(_futures.position())
         self._call, self._outputs = call, outputs
         self._requests: list[Request[None]] = []
         self._lock = threading.RLock()
@@ -88,6 +88,12 @@ class _CollectiveTurn(Turn):
             self.error = Error("the collective was interrupted as it started")
             raise
 
+    def can_end(self) -> bool:
+        try:
+            return not self._requests or self._requests[-1].test(0)
+        except Exception:  # end() will meet it again.
+            return True
+
     def end(self, order: Order) -> None:
         try:
             self._complete(order)
@@ -95,7 +101,7 @@ class _CollectiveTurn(Turn):
             self.error = error
         self._requests.clear()
         del self._call
-        order.collective_has_ended(has_failed=self.error is not None)
+        order.collective_has_ended()
         with self._lock:
             self.has_outcome, trigger = True, self._trigger
         if trigger is not None:
