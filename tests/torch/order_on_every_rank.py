@@ -169,8 +169,7 @@ class Order(Test):
                                            for value, cause in enumerate(causes)]).wait()
         for cause in causes[::-1] if RANK == 0 else causes:
             cause.set_result(None)
-        for future in futures:
-            self.assertRaisesRegex(RuntimeError, "the calls differ", future.wait().wait)
+        self.assert_all_fail(*(future.wait() for future in futures))
 
     def test_nor_the_place_of_the_one_that_added_them(self):
         def outer(_):

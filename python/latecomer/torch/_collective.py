@@ -101,7 +101,7 @@ class Collective:
             self._comm.refuse(self.refusal)
             return []
         self._make_copies()
-        comparison = self.place.start_comparison(self._comm, order.next_must_insist(is_the_programs=not self.place.kind))
+        comparison = self.place.start_comparison(self._comm, *order.next_must_insist(not self.place.kind))
         self._comm.compare(" ".join(filter(None, self.labels)) or None)
         return [comparison, *(self._comm.start(*call, lambda: None) for call in self._calls)]
 

@@ -18,7 +18,7 @@ import torch
 
 from .._errors import Error
 from ._order import POLL_S, Order, Turn, is_a_groups_thread, note_failed_callback, wait_at
-from ._place import Origin, Place, program
+from ._place import Origin, Place, issued_by_the_program
 
 Callback = Callable[[Any], Any]
 
@@ -49,18 +49,18 @@ def position() -> tuple[int, ...]:
     return _thread.origin.position if _thread.origin else ()
 
 
-def next_place(order: Order) -> tuple[Place, str | None]:
+def next_place(order: Order, rank: int) -> tuple[Place, str | None]:
     """For a collective that this thread is about to issue in that group, with its label."""
     origin = _thread.origin
     if origin is None:
-        program.issued[order.birth_ns] += 1
+        issued_by_the_program[order.birth_ns] += 1
         return Place(), None
     if origin.home in (order.birth_ns, None):
-        place = origin.next_place(order, insists=False)
+        place = origin.next_place(order, rank, insists=False)
         return place, None if origin.home else place.kind
     # One that has overtaken another of its own group must not wait for those that wait for it.
     first = min(each.position for each in [origin, *list(_waiting.values())] if each.home == origin.home)
-    place = origin.next_place(order, insists=not _wait_for_other_groups(origin.home, first))
+    place = origin.next_place(order, rank, insists=not _wait_for_other_groups(origin.home, first))
     if first == origin.position and len(first) == 1 and not origin.is_older_than(order):
         return place, "a callback of another group"  # These keep the order of the text, whatever their functions.
     return place, place.kind
@@ -78,16 +78,17 @@ def _wait_for_other_groups(home: int | None, first: tuple[int, ...]) -> bool:
 
 def _call(callback: Callback, future: Any, origin: Origin) -> Any:
     outer, _thread.origin = _thread.origin, origin
-    origin.note_start()
+    origin.note_start(is_within_another=outer is not None)
+    has_failed = False
     try:
-        result = callback(future)
+        return callback(future)
     except BaseException:
+        has_failed = True
         note_failed_callback()
         raise
     finally:
         _thread.origin = outer
-    origin.note_return()
-    return result
+        origin.note_end(has_failed)
 
 
 class _CallbackTurn(Turn):
@@ -124,7 +125,7 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
         order.advance_until(future.done)
         if order.is_own_thread() and not future.done():  # It is the running callback's own.
             order = None
-    origin = Origin(callback, order, _thread.origin)
+    origin = Origin(callback, future, order, _thread.origin)
     if not order or order.is_own_thread() or (future.done() and order.is_idle()):
         child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
         return belonging_to(order, child)

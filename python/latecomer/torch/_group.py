@@ -245,7 +245,7 @@ class ProcessGroup(dist.ProcessGroup):
         self._point_to_point.gloo().monitored_barrier(timeout, wait_all_ranks)
 
     def _add(self, call: Collective, outputs: Tensors) -> Work:
-        call.place, label = next_place(self._order)
+        call.place, label = next_place(self._order, self.rank())
         call.labels.append(label)
         work = Work(self._order, call, list(outputs))
         if getattr(work.exception(), "status", None) == "argument":  # The library has refused it.

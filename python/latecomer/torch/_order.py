@@ -43,7 +43,7 @@ _this_thread = _Thread()
 def note_failed_callback() -> None:
     """On other ranks it may go on, to any group, and issue its collectives behind any number of later ones."""
     for order in list(_orders):
-        order._may_lack_collectives = True
+        order._may_lack_collectives = order._has_just_had_a_failure = True
 
 
 def is_a_groups_thread() -> bool:
@@ -94,7 +94,7 @@ class Order:
         self._position: tuple[int, ...] = ()  # Of the turn that is being ended.
         self._in_callback_since_s = math.inf  # Unless that is waiting for a collective of this group.
         self._is_out_of_order = False  # A callback has brought turns forward.
-        self._may_lack_collectives = False
+        self._may_lack_collectives = self._has_just_had_a_failure = False
         self._places_have_differed = False
         self._finishing = False
         self._is_over = False  # Its thread ends no more turns, so whoever adds one must.
@@ -163,11 +163,11 @@ class Order:
                 error.status, error.cause = "failed", "mismatch"
             raise error
 
-    def next_must_insist(self, is_the_programs: bool) -> bool:
-        """On its kind. One of the program's own, in its turn, restores the order."""
-        insists = self._is_out_of_order or self._may_lack_collectives
+    def next_must_insist(self, is_the_programs: bool) -> tuple[bool, bool]:
+        """On its kind, and that the programs' own do not pass for it. One of those, in its turn, restores the order."""
+        insists = self._is_out_of_order or self._may_lack_collectives, self._has_just_had_a_failure
         if is_the_programs and not self._running_callbacks:
-            self._is_out_of_order = False
+            self._is_out_of_order = self._has_just_had_a_failure = False
         return insists
 
     def require_same_places(self, differ: bool) -> None:
