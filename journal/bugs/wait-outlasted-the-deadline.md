@@ -12,7 +12,7 @@ An independent tester of [the deadline](busy-link-delays-the-error.md) found the
 **Fix.** No wait for a peer outlasts the deadline. Only the lag of the heartbeat that the silence follows counts. The first rank of a node to give up says so itself. The shim waits 80 ms.
 
 **Test.** `Deadline.NobodyBehindAQueueWaitsForAPeerBeyondIt`, `Supervisor.AQueueThatIsGoneTakesNoTimeFromAVerdict`, `RollCall.ARankThatGivesUpSaysSoIfItsRepresentativeCannot`, and
-`test_so_it_does_in_time_without_a_quorum` in `tests/mpi/whole_step_test.py`.
+`test_one_sided_calls_return_it_in_time_without_a_quorum` in `tests/mpi/whole_step_test.py`.
 
 **Cost.** A few more datagrams when a rank gives up.
 

@@ -86,7 +86,10 @@ class Communicator:
     def __enter__(self) -> Communicator:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, _: object) -> None:
+        # The exit frees all communicators at once. Freeing this one could wait for a rank that waits in another.
+        if isinstance(error, SystemExit) and error.code in (0, None):
+            return
         # The other ranks cannot know of an exception, and must not wait for this one.
         if kind and self._handle.is_open:
             self.abort()

@@ -89,6 +89,14 @@ LC_WRAP(Win_free, 1) {
   return Windows::instance().free(a0, [&] { return LC_FORWARD(Win_free, 1); });
 }
 
+#if MPI_VERSION >= 4
+LC_INTERPOSE(Parrived, MPI_Request request, int partition, int* done) {
+  const int code = LC_REAL(Parrived)(request, partition, done);
+  return code != MPI_SUCCESS || *done != 0 ? code
+                                           : LossAlarm::instance().raise_if_untold(MPI_COMM_WORLD);
+}
+#endif
+
 LC_INTERPOSE(Win_test, MPI_Win window, int* done) {
   const int code = lc::mpi::look_twice(done, [&] { return LC_REAL(Win_test)(window, done); });
   return code != MPI_SUCCESS || *done != 0 ? code

@@ -52,7 +52,23 @@ std::optional<Directory> decode(ByteView bytes) {
   return sound ? decoded : std::nullopt;
 }
 
+// Zero if there is none.
+uint64_t directory_offset(int fd, uint32_t generation) {
+  using Index = shm::CommFile::Index;
+  if (generation >= shm::CommFile::kGenerations) return 0;
+  const size_t entry = offsetof(Index, generations) + generation * sizeof(Index::Generation) +
+                       offsetof(Index::Generation, directory);
+  uint64_t offset = 0;
+  return ::pread(fd, &offset, sizeof offset, entry) == sizeof offset ? offset : 0;
+}
+
 }  // namespace
+
+uint32_t latest_generation(int fd) {
+  uint32_t generation = 0;
+  while (directory_offset(fd, generation + 1) != 0) ++generation;
+  return generation;
+}
 
 void publish(Directory directory, CommMemory& memory) {
   directory.places = places_in(memory);
@@ -66,13 +82,8 @@ void publish(Directory directory, CommMemory& memory) {
 }
 
 std::optional<Directory> read_directory(int fd, uint32_t generation) {
-  using Index = shm::CommFile::Index;
-  if (generation >= shm::CommFile::kGenerations) return std::nullopt;
-  const size_t entry = offsetof(Index, generations) + generation * sizeof(Index::Generation) +
-                       offsetof(Index::Generation, directory);
-  uint64_t offset = 0;
-  if (::pread(fd, &offset, sizeof offset, entry) != sizeof offset || offset == 0)
-    return std::nullopt;
+  const uint64_t offset = directory_offset(fd, generation);
+  if (offset == 0) return std::nullopt;
   Seal seal{};
   if (::pread(fd, &seal, sizeof seal, offset) != sizeof seal) return std::nullopt;
   if (seal.format != format() || seal.bytes > kMostBytes) return std::nullopt;

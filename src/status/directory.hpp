@@ -48,4 +48,8 @@ void publish(Directory directory, shm::CommMemory& memory);
 // Nothing if there is none, or if it is another version's.
 std::optional<Directory> read_directory(int fd, uint32_t generation);
 
+// A communicator that has been shrunk lives on in the next generation of its file. Earlier ones may
+// have been freed.
+uint32_t latest_generation(int fd);
+
 }  // namespace lc::status

@@ -21,6 +21,9 @@ static MPI_Comm side, bridge;
 static MPI_Win window;
 static MPI_File file;
 static int exposed;
+#if MPI_VERSION >= 4
+static MPI_Request partitioned;
+#endif
 
 static void prepare(int rank, int victim, const char* calls) {
   const MPI_Comm world = MPI_COMM_WORLD;
@@ -40,6 +43,12 @@ static void prepare(int rank, int victim, const char* calls) {
     *base = 0;
     MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
   }
+#if MPI_VERSION >= 4
+  if (strstr(calls, "parrived") && rank == 0) {
+    MPI_Precv_init(&exposed, 1, 1, MPI_INT, victim, 0, world, MPI_INFO_NULL, &partitioned);
+    MPI_Start(&partitioned);
+  }
+#endif
   if (strstr(calls, "fence"))
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, world, &window);
   if (strstr(calls, "file"))
@@ -124,6 +133,10 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "accept")) return MPI_Comm_accept("", MPI_INFO_NULL, victim, world, &bridge);
   while (!strcmp(call, "iprobe") && code == MPI_SUCCESS)
     code = MPI_Iprobe(victim, 0, world, &done, &status);
+#if MPI_VERSION >= 4
+  while (!strcmp(call, "parrived") && code == MPI_SUCCESS)
+    code = MPI_Parrived(partitioned, 0, &done);
+#endif
   if (code != MPI_SUCCESS) return code;
 
   static int late;

@@ -107,7 +107,13 @@ class Errors(FrozenJob):
         (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
         self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
-    def test_so_it_does_in_time_without_a_quorum(self):
+    def test_and_so_does_a_loop_that_waits_for_a_partition(self):
+        calls = "parrived" if self.mpi == "mpich" else "iprobe"  # Open MPI 4 has no partitions.
+        stopped_at = self.freeze(3, 3, "return", f"{calls},nothing,nothing", [2])
+        (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
+        self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
+    def test_one_sided_calls_return_it_in_time_without_a_quorum(self):
         stopped_at = self.freeze(3, 3, "return", "fetch,nothing,nothing", [1, 2])
         (_, found), = self.await_lines(r"returned 0 (\S+) ", 1)
         self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)

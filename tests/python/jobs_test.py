@@ -116,6 +116,15 @@ class Failures(ProgramTest):
                     print(error.cause)""")
             self.assertEqual(finished.stdout.count(verdict), 2, finished)
 
+    def test_an_exit_with_code_0_from_a_with_block_fails_nobody(self):
+        output = self.output_of(run_ranks("""
+            with comm, comm.dup() as side:
+                total = side.allreduce(comm.rank)
+                if comm.rank != 0:
+                    sys.exit(0)
+            print("sum", total)"""))
+        self.assertIn("sum 3", output)
+
     def test_a_rank_that_exits_early_is_named(self):
         for leaver in 0, 2:  # One shares its node, and one is alone on it.
             finished = run_ranks(f"""

@@ -132,15 +132,15 @@ class OpenBugs(ProgramTest):
         hook, ends = self.scratch / "stalled.so", self.scratch / "ends"
         self.output_of(run("cc", "-shared", "-fPIC", Path(__file__).with_name("stalled_disk.c"), "-o", hook))
         ranks = (f'[ $RANK = 1 ] && echo "pid $$" >&2 || export LD_PRELOAD={hook} STALL_ENDS={ends}; '
-                 f"LATECOMER_TRACE={self.scratch}/trace exec {BIN}/example-md --lattice 5 --steps 2000")
+                 f"LATECOMER_TRACE={self.scratch}/trace exec {BIN}/example-md --lattice 5 --steps 1000")
         job = self.enterContext(subprocess.Popen([LATECOMER, "run", "-n", "2", "--", "sh", "-c", ranks],
-                                                 stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True))
+                                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
         self.addCleanup(ends.touch)
-        victim = int(job.stderr.readline().split()[-1])
-        self.assertIn("stalled", job.stderr.readline())
+        victim = int(next(line for line in job.stdout if line.startswith("pid")).split()[-1])
+        self.assertTrue(any("stalled" in line for line in job.stdout))
         os.kill(victim, signal.SIGKILL)
         threading.Timer(2.5, ends.touch).start()
-        self.assertTrue(any("lost rank 1" in line for line in job.stderr))
+        self.assertTrue(any("lost rank 1" in line for line in job.stdout))
         promise(not ends.exists(), "the survivor had its error only when the disk was back")
 
 

@@ -18,6 +18,7 @@ struct Options {
   std::vector<int> held;
   std::string until;
   bool lose_last = false;
+  bool free_failed = false;
   bool local = false;
 };
 
@@ -65,13 +66,16 @@ int main(int argc, char** argv) {
   app.add_option("--held", options.held, "These ranks stay out of the last allreduce...");
   app.add_option("--until", options.until, "...until this file exists");
   app.add_flag("--lose-last", options.lose_last, "Work on a copy that is shrunk by the last rank");
+  app.add_flag("--free-failed", options.free_failed, "And free the copy that has failed");
   app.add_flag("--local", options.local, "Wait for local completion first");
   CLI11_PARSE(app, argc, argv);
 
   latecomer::Communicator world = latecomer::Communicator::init();
   if (options.lose_last) {
-    latecomer::Communicator copy = world.dup();
-    if (auto survivors = without_last_rank(copy)) run(*survivors, options);
+    std::optional<latecomer::Communicator> copy = world.dup();
+    auto survivors = without_last_rank(*copy);
+    if (options.free_failed) copy.reset();
+    if (survivors) run(*survivors, options);
   } else {
     run(world, options);
   }

@@ -125,6 +125,10 @@ class Stuck(StatusTest):
         self.assertFalse(self.when_waiting_for(job, [2], 3)["failed"])
         self.assertEqual(sorted(some["ranks"] for some in self.communicators(job.pid)), [3, 4])
 
+    def test_and_is_found_after_that_one_has_been_freed(self):
+        job = self.hold(4, 1, [2], "--lose-last", "--free-failed", working=3)
+        self.assertEqual(sorted(some["ranks"] for some in self.communicators(job.pid)), [3, 4])
+
 
 class Finding(StatusTest):
     def test_jobs_are_found_and_told_apart(self):

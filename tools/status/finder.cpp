@@ -38,16 +38,6 @@ bool is_a_ranks_file(const fs::path& link) {
          (fs::symlink_status(link, gone).permissions() & fs::perms::owner_write) != fs::perms::none;
 }
 
-// A communicator that has been shrunk lives on in the next generation of its file.
-std::optional<NodeView> latest_view(const std::shared_ptr<Fd>& file) {
-  std::optional<NodeView> latest;
-  for (uint32_t generation = 0;; ++generation) {
-    std::optional<NodeView> view = NodeView::open(file, generation);
-    if (!view) return latest;
-    latest = std::move(view);
-  }
-}
-
 std::optional<uid_t> owner_of(pid_t pid) {
   struct stat facts {};
   if (::stat(fmt::format("/proc/{}", pid).c_str(), &facts) != 0) return std::nullopt;
@@ -95,7 +85,8 @@ class Finder {
   // Every local rank holds the same file.
   std::optional<uint64_t> job_of(ino_t inode, const std::shared_ptr<Fd>& file) {
     const auto [known, added] = job_by_inode_.try_emplace(inode);
-    std::optional<NodeView> view = added ? latest_view(file) : std::nullopt;
+    std::optional<NodeView> view =
+        added ? NodeView::open(file, latest_generation(file->get())) : std::nullopt;
     if (!view) return known->second;
     const Directory& directory = view->directory();
     known->second = directory.head.job;
