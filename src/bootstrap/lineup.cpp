@@ -68,6 +68,13 @@ bool keeps_rank_numbers(Launchers chosen) {
          });
 }
 
+bool keeps_commands(Launchers chosen) {
+  const uint64_t commands = sum_of_commands(chosen);
+  return std::ranges::all_of(chosen, [&](const Presence* launcher) {
+    return !is_numbered(*launcher) || launcher->job_commands == commands;
+  });
+}
+
 Selection choose(Launchers launchers, uint64_t job) {
   Selection selection{.chosen = std::vector<const Presence*>(launchers.front()->join.members),
                       .job = job};
@@ -76,7 +83,8 @@ Selection choose(Launchers launchers, uint64_t job) {
     if (launcher->job == job && launcher->generation > newest->generation) newest = launcher;
   }
   for (const Presence* launcher : launchers) {
-    if (is_numbered(*launcher) ? launcher->job != job : !newest->replaceable) continue;
+    if (!may_belong_to(*launcher, job)) continue;
+    if (!is_numbered(*launcher) && !newest->replaceable) continue;
     const Presence*& place = selection.chosen[launcher->join.member];
     if (was_replaced(*launcher, *newest)) {
       selection.refused.emplace_back(
@@ -93,11 +101,13 @@ Selection select_for(Launchers launchers, uint64_t job) {
   const Launchers chosen = selection.chosen;
   if (std::ranges::count(chosen, nullptr) > 0) return selection;
   const auto newcomers = std::ranges::count(chosen, 0U, &Presence::job);
-  if (!keeps_rank_numbers(chosen)) {
+  if (!keeps_rank_numbers(chosen) || !keeps_commands(chosen)) {
     for (const Presence* launcher : chosen) {
       if (is_numbered(*launcher)) continue;
       selection.refused.emplace_back(
-          launcher, "a replacement must start as many ranks as the machine that it replaces");
+          launcher,
+          "a replacement must start as many ranks as the machine that it replaces, "
+          "with the same program and arguments");
     }
   } else if (!keeps_every_majority(chosen)) {
     selection.lacks_majority = true;
@@ -112,9 +122,9 @@ Selection select_for(Launchers launchers, uint64_t job) {
 }  // namespace
 
 Selection select_launchers(Launchers launchers) {
-  if (is_numbered(*launchers.front())) return select_for(launchers, launchers.front()->job);
-  // A new host cannot know whether it starts a job or replaces its first machine. What is left of
-  // an earlier job at this address must not keep a new one from starting.
+  const Presence& host = *launchers.front();
+  if (is_numbered(host) || host.only_replaces == 0) return select_for(launchers, host.job);
+  // A replacement does not know its job, and what is left of an earlier one may be calling too.
   std::set<uint64_t, std::greater<>> jobs{0};
   for (const Presence* launcher : launchers) jobs.insert(launcher->job);
   const auto absent = [](const Selection& each) {
@@ -127,6 +137,12 @@ Selection select_launchers(Launchers launchers) {
     if (!best || absent(selection) < absent(*best)) best = std::move(selection);
   }
   return *best;
+}
+
+uint64_t sum_of_commands(Launchers chosen) {
+  uint64_t sum = 0;
+  for (const Presence* each : chosen) sum += each->command;
+  return sum;
 }
 
 Lineup lineup_of(Launchers chosen) {

@@ -11,8 +11,9 @@
 // This is dynamic voting, as by Yeger Lotem, Keidar and Dolev (1997). Shrinking follows the same
 // rule, so that a shrunk communicator and a rejoined one always share a launcher too.
 //
-// Launchers that remember no lineup found a new job, unless one of them knows that it is a
-// replacement: from its command line, or because a job has given it its numbers.
+// A new launcher either founds a job or replaces a machine, as its command line says, and never
+// does the other: the next job may have the address, the secret and the command of this one. A
+// replacement may be meant for another job too, so it must run what its predecessor ran.
 
 #include "bootstrap/messages.hpp"
 
@@ -26,6 +27,11 @@ constexpr bool is_majority(uint64_t ranks, uint64_t job_ranks, bool with_rank_ze
 inline bool is_numbered(const Presence& launcher) { return launcher.job != 0; }
 inline bool is_ready(const Presence& launcher) {
   return launcher.waiting.size() == launcher.join.ranks;
+}
+
+// Zero stands for a job that is yet to be founded.
+inline bool may_belong_to(const Presence& launcher, uint64_t job) {
+  return launcher.job == job || (!is_numbered(launcher) && launcher.only_replaces != 0);
 }
 
 struct Selection {
@@ -45,6 +51,8 @@ struct Selection {
 // The first of `launchers` is the host. Others that claim a member's place are passed over: a
 // second machine may be needed yet, and one of another job is none of our business.
 Selection select_launchers(std::span<const Presence* const> launchers);
+
+uint64_t sum_of_commands(std::span<const Presence* const> chosen);
 
 // Of launchers that are all numbered.
 Lineup lineup_of(std::span<const Presence* const> chosen);

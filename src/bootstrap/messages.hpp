@@ -117,17 +117,19 @@ struct Presence {
   Join join;
   uint64_t launcher = 0;         // Zero for one that started the job.
   uint8_t replaceable = 0;       // Whether the job takes replacements.
-  uint8_t only_replaces = 0;     // It has been told that the job exists, so it founds none.
+  uint8_t only_replaces = 0;     // Otherwise it only founds a job.
+  uint64_t command = 0;          // A hash of its place and of what its ranks run.
   uint64_t job = 0;              // Zero until it has been given...
   JobRank first_rank = 0;        // ...these...
   uint32_t job_ranks = 0;        // ...numbers.
+  uint64_t job_commands = 0;     // The sum of the founders' `command`.
   uint64_t generation = 0;       // Of its latest successful try.
   std::vector<Lineup> lineups;   // That try's, and those of the tries since.
   std::vector<JobRank> waiting;  // Its ranks that have asked to rejoin.
 
   auto fields() {
-    return std::tie(join, launcher, replaceable, only_replaces, job, first_rank, job_ranks,
-                    generation, lineups, waiting);
+    return std::tie(join, launcher, replaceable, only_replaces, command, job, first_rank, job_ranks,
+                    job_commands, generation, lineups, waiting);
   }
 };
 
@@ -145,8 +147,9 @@ struct Admission {
   uint64_t job = 0;
   uint64_t generation = 0;  // Zero for a replacement that is only being given its numbers.
   Lineup lineup;
+  uint64_t job_commands = 0;  // With a launcher's numbers.
 
-  auto fields() { return std::tie(job, generation, lineup); }
+  auto fields() { return std::tie(job, generation, lineup, job_commands); }
 };
 
 // From a launcher to a rank that has asked to rejoin: all have, so start-up begins.

@@ -38,6 +38,13 @@ net::Endpoint address_of(const Rendezvous& rendezvous) {
   return {net::resolve_host(rendezvous.address.host), rendezvous.address.port};
 }
 
+uint64_t hash_of(uint32_t member, std::span<const std::string> command) {
+  std::string text = std::to_string(member);
+  for (const std::string& word : command) text += '\0' + word;
+  return WireReader(net::compute_mac({}, "command", {std::as_bytes(std::span(text))}))
+      .get<uint64_t>();
+}
+
 // A new connection each time, because the kernel's own retries back off during an outage.
 Link call(net::Endpoint address, const net::JobKey& key, Duration time_limit) {
   net::Connecting attempt = connect_once(address, monotonic_now() + time_limit);
@@ -51,7 +58,8 @@ Link call(net::Endpoint address, const net::JobKey& key, Duration time_limit) {
 
 }  // namespace
 
-RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces)
+RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces,
+                                   std::span<const std::string> command)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
       address_(address_of(rendezvous_)),
@@ -60,7 +68,8 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
       own_{.join = join_of(rendezvous_),
            .launcher = random_id(),
            .replaceable = 1,
-           .only_replaces = only_replaces} {
+           .only_replaces = only_replaces,
+           .command = hash_of(rendezvous_.member, command)} {
   if (rendezvous_.member == 0 && rendezvous_.members > 1) {
     warn_if_open_to_all(rendezvous_, settings_, "whenever the job is forming or rejoining");
   }
@@ -75,6 +84,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
     own_.generation = answer->admission.generation;
     own_.lineups = {Lineup()};
   }
+  own_.job_commands = answer->admission.job_commands;
   set_numbers(answer->admission.job, std::move(answer->joined.welcome));
 }
 
@@ -115,7 +125,7 @@ void RejoinRendezvous::note_success() {
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& ranks,
                                                                  Duration time_limit) {
   if (rendezvous_.member != 0) return visit_host(ranks, time_limit);
-  RejoinHost host(port_, key_, settings_, own_);
+  RejoinHost host(port_, founders_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
   if (!joined) return std::nullopt;
   return Answer{host.admission(), std::move(*joined)};
@@ -163,7 +173,10 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
     std::optional<Message> message = host.await_message(monotonic_now() + kRejoinPollPeriod);
     if (!message) continue;
     heard_at = monotonic_now();
-    if (const auto* attendance = std::get_if<Attendance>(&*message)) ranks.inform(*attendance);
+    if (const auto* attendance = std::get_if<Attendance>(&*message)) {
+      ranks.inform(attendance->from_host ? *attendance
+                                         : attendance_without_host(attendance->obstacle));
+    }
     if (const auto* refusal = std::get_if<Failure>(&*message)) throw Refused(refusal->reason);
     if (auto* admitted = std::get_if<Admission>(&*message)) admission = std::move(*admitted);
     if (auto* welcome = std::get_if<Welcome>(&*message); welcome != nullptr && admission) {

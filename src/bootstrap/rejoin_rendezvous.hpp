@@ -9,9 +9,10 @@
 // for a hang-up. Only when every rank is waiting does the host send an Admission and a Welcome, and
 // what follows is a *try*: it has a time limit, and if it fails everyone comes back here.
 //
-// A launcher that has just been started does not know its ranks' numbers, and may not know whether
-// it is a replacement. It comes once for those numbers, starts its ranks, and comes again like the
-// others.
+// A launcher that has just been started does not know its ranks' numbers. It comes once for those
+// numbers, starts its ranks, and comes again like the others.
+
+#include <set>
 
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
@@ -50,7 +51,8 @@ class RejoinRendezvous {
  public:
   // For a job whose machines can be replaced. Waits for this launcher's numbers, and throws
   // LC_ERR_STARTUP if they do not come within the start-up timeout.
-  RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces);
+  RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces,
+                   std::span<const std::string> command);
   // For one that `form_tree` has started, and that goes on with the same launchers or not at all.
   // They meet again under a key from their first meeting, which keeps out others even if there is
   // no secret.
@@ -83,6 +85,7 @@ class RejoinRendezvous {
   Settings settings_;
   net::Endpoint address_;
   KeptPort port_;
+  std::set<uint64_t> founders_;  // For the host.
   net::JobKey key_;
   Welcome first_;
   Presence own_;

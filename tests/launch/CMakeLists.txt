@@ -30,6 +30,7 @@ endforeach()
 
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(launch open_bugs_test.py ReplacementOpenBugs)
-  set_property(TEST launch.ReplacementOpenBugs APPEND PROPERTY LABELS open-bugs)
+  lc_program_tests(launch open_bugs_test.py NextJobOpenBugs ReplacementOpenBugs)
+  set_property(TEST launch.NextJobOpenBugs launch.ReplacementOpenBugs
+               APPEND PROPERTY LABELS open-bugs)
 endif()

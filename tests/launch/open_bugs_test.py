@@ -15,6 +15,24 @@ done
 wait
 """
 
+# Machine 1 has dropped out of the first job before it could call, and has gone on to the second.
+TWO_JOBS = """
+ip link set lo up
+export LATECOMER_SECRET=ours LATECOMER_STARTUP_TIMEOUT=60
+"$0" run -n 1 --node 0 --nodes 2 --rendezvous 127.0.0.1:29500 -- echo first &
+"$0" run -n 1 --node 1 --nodes 2 --rendezvous 127.0.0.1:29500 -- echo second
+wait
+"""
+
+
+class NextJobOpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_machines_of_two_jobs_with_one_address_and_secret_form_none(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        output = run("unshare", "--net", "sh", "-c", TWO_JOBS, LATECOMER).stdout
+        promise(sorted(output.split()) != ["[1]", "first", "second"], "they ran as one job")
+
 
 class ReplacementOpenBugs(ProgramTest):
     @expected_to_fail

@@ -109,6 +109,20 @@ TEST(Launchers, WithoutRestartsRejoinOnlyThoseThatTheyFirstMet) {
   EXPECT_EQ(stranger.state(), Link::State::kRefused) << host.err();
 }
 
+TEST(Launchers, AFounderThatHasMissedItsAdmissionGetsAnother) {
+  Job job;
+  job.launcher(0, 2, "-n 1 --max-restarts 1 " + kMeet, kPatient + "LATECOMER_TIMEOUT=60");
+  const auto is_admitted = [&] {
+    Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret(""), soon(), "the job");
+    link.send(Attach{1});
+    link.send(Presence{.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1});
+    const std::optional<Message> answer = link.await_message(soon());
+    return answer && std::holds_alternative<Admission>(*answer);
+  };
+  ASSERT_TRUE(eventually(is_admitted));
+  EXPECT_TRUE(eventually(is_admitted));
+}
+
 TEST(Rendezvous, AnImpostorCannotMakeACallerHoldALongFrame) {
   int ends[2];
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), 0);

@@ -77,6 +77,46 @@ TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
   EXPECT_EQ(host.wait(), 0);
 }
 
+// Has lost one of its three machines, for which the others wait.
+class JobWithAVacancy : public ::testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    for (const int node : {0, 1, 2}) {
+      if (node != GetParam()) survivors_.push_back(&job_.launcher(node, 3, rest_ + " 2", patient_));
+    }
+    ASSERT_EQ(job_.launcher(GetParam(), 3, rest_, patient_).wait(), 0);
+  }
+
+  void expect_a_replacement_to_be_taken() {
+    EXPECT_EQ(job_.launcher(GetParam(), 3, "--replacement " + rest_, patient_).wait(), 0);
+    for (Command* survivor : survivors_) EXPECT_EQ(survivor->wait(), 0) << survivor->err();
+  }
+
+  Job job_;
+  const std::string rest_ = "-n 1 --max-restarts 1 " + kMeet;
+  const std::string patient_ = kPatient + "LATECOMER_TIMEOUT=60";
+  std::vector<Command*> survivors_;
+};
+
+TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJobThoughItHasTheSameCommand) {
+  // On a busy machine, it may give up before it has been heard.
+  ASSERT_TRUE(eventually([&] {
+    Command& next = job_.launcher(GetParam(), 3, rest_, "LATECOMER_STARTUP_TIMEOUT=0.5");
+    return next.wait() == 0 || next.err().find("belongs to another job") != std::string::npos;
+  }));
+  ASSERT_EQ(survivors_.front()->lines().size(), 1);
+  expect_a_replacement_to_be_taken();
+}
+
+TEST_P(JobWithAVacancy, TakesNoReplacementThatRunsSomethingElse) {
+  Command& other = job_.launcher(GetParam(), 3, "--replacement " + rest_ + " 1", patient_);
+  ASSERT_GT(other.wait(), 0);
+  EXPECT_THAT(other.err(), HasSubstr("the same program and arguments"));
+  expect_a_replacement_to_be_taken();
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, JobWithAVacancy, ::testing::Values(0, 2));
+
 TEST(Restarts, MachinesThatDoNotComeAreNamedByTheFirst) {
   Job job;
   job.launcher(0, 3, "-n 1 --max-restarts 1 -- true", "LATECOMER_STARTUP_TIMEOUT=2");

@@ -53,7 +53,8 @@ MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
     rendezvous.address = *address;
   }
-  if (options.max_restarts > 0) return {{rendezvous, settings, options.replacement}};
+  if (options.max_restarts > 0)
+    return {{rendezvous, settings, options.replacement, options.command}};
   bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
   return {{rendezvous, settings, std::move(joined.welcome), std::move(joined.port)},
           std::move(joined.tree)};
