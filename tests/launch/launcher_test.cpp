@@ -140,6 +140,15 @@ TEST(Launcher, SignalsArePassedOn) {
   EXPECT_THAT(job.lines(), ElementsAre("ready", "ready", "usr1", "usr1", "term", "term"));
 }
 
+TEST(Launcher, AProgramKeepsItsGraceWhenTheSignalHasEndedItsScript) {
+  Command job("exec " + kRun + R"(-n 1 --grace 1000 sh -c 'sh -c "$0"; true' '
+      trap "sleep 0.3; echo saved; exit" TERM; echo ready; while :; do sleep 0.05; done')");
+  ASSERT_TRUE(await_lines(job, 1));
+  ::kill(job.pid(), SIGTERM);
+  EXPECT_EQ(job.wait(), 128 + SIGTERM);
+  EXPECT_THAT(job.lines(), ElementsAre("ready", "saved"));
+}
+
 TEST(Launcher, RanksThatIgnoreASignalAreKilled) {
   Command job("exec " + kRun + "-n 2 --grace 0.1 sh -c 'trap \"\" INT; echo ready; sleep 1000'");
   ASSERT_TRUE(await_lines(job, 2));
@@ -170,8 +179,9 @@ TEST(Launcher, RankZeroHasTheTerminalAndOnlyASecondCtrlCKills) {
 }
 
 TEST(Launcher, LeavesNoDaemonBehind) {
-  Command job(kRun + "-n 2 --label none sh -c 'env -i setsid sleep 1000 & echo $!'");
+  Command job(kRun + "-n 2 --grace 0.2 --label none sh -c 'env -i setsid sleep 1000 & echo $!'");
   ASSERT_EQ(job.wait(), 0);
+  EXPECT_THAT(job.err(), HasSubstr("killing what has outlived the ranks"));
   EXPECT_THAT(job.lines(), AllOf(SizeIs(2), Each(Truly(is_gone))));
 }
 

@@ -69,6 +69,21 @@ TEST_F(Output, ReachesAReaderThatIsTheLaunchersOwnChild) {
   EXPECT_TRUE(eventually([&] { return first_line_of("log") == "1 2 3"; }));
 }
 
+TEST_F(Output, PassesThroughAFilterThatOutlivesItsRank) {
+  Command job = start(kRun + "-n 1 --grace 1000 bash -c 'exec > >(sleep 0.3; cat); seq 2'");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "1\n2\n");
+}
+
+TEST_F(Output, InAFilterThatOutlivesTheGraceFailsTheJob) {
+  // The rank ends only when the filter has its pipe, and has closed the other end.
+  Command job = start(kRun +
+                      "-n 1 --grace 0.1 bash -c 'mkfifo up; exec > >(echo >up; exec sleep 1000); "
+                      "read <up; echo result'");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
+}
+
 TEST_F(Output, OfEveryCommandThatIsLostFailsIt) {
   ASSERT_EQ(start(workload_ + latecomer_ + "sim w --machine karsvik --record r.json").wait(), 0);
   const Command running =

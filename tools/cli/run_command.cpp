@@ -57,17 +57,18 @@ void add_process_options(CLI::App& command, launch::Options& options) {
              {{"others", Labels::kOthers}, {"all", Labels::kAll}, {"none", Labels::kNone}},
              "Whose lines begin with [RANK]; by default, all but rank 0's");
   command.add_option("--max-restarts", options.max_restarts,
-                     "Start each rank that fails again, this many times at most; also lets another "
-                     "machine take a lost one's --node");
+                     "Start each rank that fails again, this many times at most; also lets a "
+                     "--replacement take a lost one's --node");
   command.add_flag("--replacement", options.replacement,
                    "This machine takes a lost one's --node, and must never start a new job");
   const auto set_grace = [&options](double seconds) {
     options.grace = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
   };
   command
-      .add_option_function<double>("--grace", set_grace,
-                                   "Before killing ranks that outlast a signal, or that are left "
-                                   "stopped when the rest have ended (default 10)")
+      .add_option_function<double>(
+          "--grace", set_grace,
+          "Before killing what outlasts a signal or the last rank, or ranks "
+          "left stopped when the rest have ended (default 10)")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.0, 1e9).description(""));
 }

@@ -82,17 +82,15 @@ class Launcher {
       allgather_.fail(fmt::format("node {} ({}) {}", options_.launcher, host_, error.what()));
       throw;
     }
-    while (!running_.empty()) {
-      bootstrap::await_events({signals_.fd(), allgather_.fd(), pmi_.fd()}, POLLIN,
-                              shutdown_.next_timer());
-      handle_events(monotonic_now());
-    }
+    while (!running_.empty()) await_events();
+    shutdown_.handle_last_rank_ended(monotonic_now());
+    while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reaper_.sweep();
     if (exit_statuses_.failures() > failures_told_)
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
-    const bool all_written = relay_.finish() && !log_losses_.any();
+    const bool all_written = relay_.finish() && !log_losses_.any() && !shutdown_.cut_output_short();
     const int code = exit_statuses_.exit_code(shutdown_.abort_code());
     return code == 0 && !all_written ? EXIT_FAILURE : code;
   }
@@ -156,6 +154,12 @@ class Launcher {
   void say(const std::string& text) const {
     const std::string line = text + "\n";
     std::ignore = ::write(voice_.get(), line.data(), line.size());
+  }
+
+  void await_events() {
+    bootstrap::await_events({signals_.fd(), allgather_.fd(), pmi_.fd()}, POLLIN,
+                            shutdown_.next_timer());
+    handle_events(monotonic_now());
   }
 
   void handle_events(Time now) {

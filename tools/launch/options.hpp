@@ -39,7 +39,8 @@ struct Options {
   bool replacement = false;
   Binding binding = Binding::kShare;
   Labels labels = Labels::kOthers;
-  // How long ranks get to end after a signal, or to be resumed when only stopped ones are left.
+  // How long the job's processes get to end after a signal or after the last rank, or to be resumed
+  // when only stopped ranks are left.
   Duration grace = std::chrono::seconds(10);
 };
 

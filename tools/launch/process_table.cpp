@@ -1,11 +1,16 @@
 #include "launch/process_table.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 
 #include "base/environment.hpp"
+#include "launch/child_process.hpp"
 
 namespace lc::launch {
 
@@ -53,6 +58,25 @@ bool ProcessTable::stopped_within(pid_t ancestor) const {
     return processes_.contains(pid) && processes_.at(pid).state == 'T';
   };
   return stopped(ancestor) || std::ranges::any_of(descendants(ancestor), stopped);
+}
+
+std::string name_of(pid_t pid) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", pid)), name);
+  return name;
+}
+
+bool is_draining_a_pipe(pid_t pid) {
+  const std::string input = fmt::format("/proc/{}/fd/0", pid);
+  std::error_code ignored;
+  const std::filesystem::path target = std::filesystem::read_symlink(input, ignored);
+  if (!target.native().starts_with("pipe:") ||
+      target == std::filesystem::read_symlink("/proc/self/fd/0", ignored)) {
+    return false;
+  }
+  const Fd pipe(::open(input.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  pollfd hang_up{.fd = pipe.get()};
+  return ::poll(&hang_up, 1, 0) > 0;
 }
 
 }  // namespace lc::launch

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 namespace lc::launch {
@@ -35,5 +36,9 @@ class ProcessTable {
   std::map<pid_t, Process> processes_;
   std::multimap<pid_t, pid_t> children_;
 };
+
+std::string name_of(pid_t pid);
+// Whether its standard input is a pipe that nobody can write to any more, and is not ours.
+bool is_draining_a_pipe(pid_t pid);
 
 }  // namespace lc::launch

@@ -106,9 +106,14 @@ void Reaper::watch_launcher(int lifeline) const {
   ::_exit(EXIT_SUCCESS);
 }
 
-bool Reaper::signal(int number) const {
+std::vector<pid_t> Reaper::processes() const {
   std::vector<pid_t> job = ProcessTable().descendants(::getpid(), spared_);
   std::erase(job, pid_);
+  return job;
+}
+
+bool Reaper::signal(int number) const {
+  const std::vector<pid_t> job = processes();
   for (const pid_t pid : job) ::kill(pid, number);
   return !job.empty();
 }

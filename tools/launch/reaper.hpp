@@ -27,7 +27,9 @@ class Reaper {
   // Every rank must start so.
   void mark(JobRank rank, ProcessSpec& spec) const;
 
-  // To all of the job's processes. Returns whether there were any.
+  // The job's. The last of them to end is our child by then, so a SIGCHLD tells of it.
+  std::vector<pid_t> processes() const;
+  // To all of them. Returns whether there were any.
   bool signal(int number) const;
   // Kills what a rank that has ended may have left running, as when it was a script.
   void kill_remains(JobRank rank) const;

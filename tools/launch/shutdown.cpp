@@ -1,6 +1,9 @@
 #include "launch/shutdown.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <set>
 
 #include "bootstrap/rank_list.hpp"
 #include "launch/process_table.hpp"
@@ -35,10 +38,25 @@ void Shutdown::handle_timers(Time now) {
     check_at_ = now + check_period();
     if (!begun_) check_for_stopped_ranks(now);
   }
-  if (now >= kill_at_) {
-    kill_at_ = kNever;
-    reaper_.signal(SIGKILL);
+  if (now >= kill_at_) kill();
+}
+
+void Shutdown::kill() {
+  if (running_.empty() && !has_killed_) report_remains();
+  kill_at_ = kNever;
+  has_killed_ = true;
+  reaper_.signal(SIGKILL);
+}
+
+void Shutdown::report_remains() {
+  std::set<std::string> names;
+  for (const pid_t pid : reaper_.processes()) {
+    names.insert(name_of(pid));
+    cut_output_short_ |= is_draining_a_pipe(pid);
   }
+  if (names.empty()) return;
+  say_(fmt::format("killing what has outlived the ranks and --grace: {}{}", fmt::join(names, ", "),
+                   cut_output_short_ ? "; output may be cut short" : ""));
 }
 
 void Shutdown::begin(Time kill_at) {
@@ -68,7 +86,7 @@ void Shutdown::check_for_stopped_ranks(Time now) {
   for (const auto& [pid, rank] : running_) ranks.push_back(rank);
   std::ranges::sort(ranks);
   say_("killing what was left stopped: " + bootstrap::name_all("rank", ranks));
-  reaper_.signal(SIGKILL);
+  kill();
   begin(kNever);
 }
 

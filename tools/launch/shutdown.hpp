@@ -10,6 +10,9 @@ namespace lc::launch {
 
 // Decides when ranks are made to end: after a signal, after an MPI abort, or when all that remain
 // of a job are stopped. A rank's failure is no reason, because the survivors may go on without it.
+//
+// The grace is for all of the job's processes, and begins at the latest when the last rank ends. A
+// rank may be a script, whose program is still saving its state, or whose filter is still writing.
 class Shutdown {
  public:
   using Ranks = std::map<pid_t, JobRank>;
@@ -22,16 +25,22 @@ class Shutdown {
   // These two may be repeated.
   void handle_abort(const bootstrap::Abort& abort, Time now);
   void handle_rank_ended_somewhere(Time now);
+  void handle_last_rank_ended(Time now) { kill_at_ = std::min(kill_at_, now + grace_); }
 
   Time next_timer() const { return std::min({abort_at_, check_at_, kill_at_}); }
   void handle_timers(Time now);
 
   bool begun() const { return begun_; }
+  bool has_killed() const { return has_killed_; }
+  // Whether a filter that had outlived the ranks was among the killed.
+  bool cut_output_short() const { return cut_output_short_; }
   // If it was an abort that began it.
   std::optional<int> abort_code() const { return abort_code_; }
 
  private:
   void begin(Time kill_at);
+  void kill();
+  void report_remains();
   Duration check_period() const;
   void check_for_stopped_ranks(Time now);
 
@@ -40,6 +49,8 @@ class Shutdown {
   Duration grace_;
   Voice say_;
   bool begun_ = false;
+  bool has_killed_ = false;
+  bool cut_output_short_ = false;
   std::optional<bootstrap::Abort> abort_;
   std::optional<int> abort_code_;
   Time abort_at_ = kNever;

@@ -1,0 +1,17 @@
+# What a rank's script had started got no grace
+
+**Showed.** After SIGTERM, a program below a wrapper script was killed within 70 ms, in the middle of its checkpoint. And a script's output filter
+(`> >(xz > log)`) was killed before it had drained, with exit code 0. An independent tester of the operator's tools found both.
+
+**Cause.** The launcher killed all its descendants as soon as its own children had ended.
+
+**Fix.** The grace is for all of the job's processes, and begins with a signal or with the last rank's end, whichever is first. The launcher ends when they
+are gone, and names what it has to kill. If one of those reads a pipe whose writers have ended, it is a filter that had not finished, and the exit code is 1.
+
+**What failed.** Waiting only for those that hold the ranks' output would miss a filter that writes to a file. Before a restart, what the rank has left is still
+killed at once, its filter too: the old program may be among it, and the others are waiting.
+
+**Test.** `launch.Launcher.AProgramKeepsItsGraceWhenTheSignalHasEndedItsScript`, `launch.Output.PassesThroughAFilterThatOutlivesItsRank` and
+`InAFilterThatOutlivesTheGraceFailsTheJob`.
+
+**Cost.** A job that leaves a daemon running ends `--grace` seconds later. Every launcher reads `/proc` once as it ends.
