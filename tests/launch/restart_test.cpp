@@ -100,11 +100,13 @@ class JobWithAVacancy : public ::testing::TestWithParam<int> {
 
 TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJobThoughItHasTheSameCommand) {
   // On a busy machine, it may give up before it has been heard.
+  int code = 0;
   ASSERT_TRUE(eventually([&] {
     Command& next = job_.launcher(GetParam(), 3, rest_, "LATECOMER_STARTUP_TIMEOUT=0.5");
-    return next.wait() == 0 || next.err().find("belongs to another job") != std::string::npos;
+    code = next.wait();
+    return code == 0 || next.err().find("belongs to another job") != std::string::npos;
   }));
-  ASSERT_EQ(survivors_.front()->lines().size(), 1);
+  ASSERT_GT(code, 0);
   expect_a_replacement_to_be_taken();
 }
 
