@@ -11,12 +11,18 @@
 #include "base/environment.hpp"
 #include "base/error.hpp"
 #include "base/exported_fd.hpp"
+#include "base/limits.hpp"
 
 namespace lc {
 namespace {
 
 bool write_all(int fd, std::string_view text) {
   while (!text.empty()) {
+    // A write that crosses `ulimit -f` is only cut short, but one that begins there is a SIGXFSZ.
+    if (static_cast<uint64_t>(::lseek(fd, 0, SEEK_CUR)) >= file_size_limit_bytes()) {
+      errno = EFBIG;
+      return false;
+    }
     const ssize_t count = ::write(fd, text.data(), text.size());
     if (count < 0 && errno != EINTR) return false;
     if (count > 0) text.remove_prefix(count);

@@ -2,7 +2,6 @@
 
 #include <sys/resource.h>
 
-#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -44,6 +43,12 @@ TEST_F(Output, OfRanksThatIsLostFailsTheJob) {
   EXPECT_THAT(job.err(), HasSubstr("cannot write the ranks' standard output: No space left"));
   EXPECT_EQ(start(kRun + "-n 2 sh -c 'echo warning >&2' 2>/dev/full").wait(), 1);
   EXPECT_EQ(start(kRun + "-n 1 sh -c 'echo result; exit 7' >/dev/full").wait(), 7);
+}
+
+TEST_F(Output, BeyondTheLimitOnFileSizeFailsTheJobButKillsNoLauncher) {
+  Command job = start("truncate -s 1M log && ulimit -f 100 && " + kRun + "-n 2 echo result >>log");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("cannot write the ranks' standard output: File too large"));
 }
 
 TEST_F(Output, ToAClosedStreamFailsTheJobButStopsNoRank) {
@@ -128,7 +133,6 @@ TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
 void exit_with_rows_that_do_not_fit(const std::string& path) {
   const rlimit small{1000, 1000};
   ::setrlimit(RLIMIT_FSIZE, &small);
-  std::signal(SIGXFSZ, SIG_IGN);
   LogFile file(path, "head\n");
   file.write(std::string(2000, 'x'));
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)

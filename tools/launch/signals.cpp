@@ -18,7 +18,8 @@ Signals::Signals() {
     }
   }
   sigset_t blocked = caught_;
-  sigaddset(&blocked, SIGPIPE);  // For good: a write fails instead.
+  // For good: a write fails instead.
+  for (const int number : {SIGPIPE, SIGXFSZ}) sigaddset(&blocked, number);
   ::pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
   fd_ = Fd(::signalfd(-1, &caught_, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!fd_) throw_errno(LC_ERR_RESOURCE, "open a descriptor for signals");
