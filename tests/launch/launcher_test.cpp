@@ -178,6 +178,18 @@ TEST(Launcher, RankZeroHasTheTerminalAndOnlyASecondCtrlCKills) {
   }));
 }
 
+TEST(Launcher, CtrlCReachesARankInAProcessGroupOfItsOwn) {
+  const Fd keyboard(::posix_openpt(O_RDWR | O_NOCTTY | O_CLOEXEC));
+  ASSERT_EQ(::unlockpt(keyboard.get()), 0);
+  Command job(
+      fmt::format("exec setsid --wait --ctty {} -n 1 --grace 20 setsid sh -c 'trap \"exit 7\" INT; "
+                  "echo ready; while :; do sleep 0.05; done' <>{}",
+                  kRun, ::ptsname(keyboard.get())));
+  ASSERT_TRUE(await_lines(job, 1));
+  ASSERT_EQ(::write(keyboard.get(), "\003", 1), 1);
+  EXPECT_EQ(job.wait(), 7);
+}
+
 TEST(Launcher, LeavesNoDaemonBehind) {
   Command job(kRun + "-n 2 --grace 0.2 --label none sh -c 'env -i setsid sleep 1000 & echo $!'");
   ASSERT_EQ(job.wait(), 0);

@@ -1,6 +1,7 @@
 #include "launch/shutdown.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -11,7 +12,10 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
-  if (!signal.from_terminal) reaper_.signal(signal.number);
+  for (const pid_t pid : reaper_.processes()) {
+    // The terminal has sent it to our process group, but `timeout`, for one, makes its own.
+    if (!signal.from_terminal || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
+  }
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
   const bool second_ctrl_c = begun_ && signal.from_terminal;
   begin(second_ctrl_c ? now : now + grace_);
