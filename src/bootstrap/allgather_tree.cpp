@@ -57,6 +57,7 @@ void AllgatherTree::listen_to(int fd) {
   if (peer.link.state() == Link::State::kOpen) return;
 
   const Kind kind = peer.kind;
+  if (kind != Kind::kLeaf && !peer.said_goodbye) has_lost_a_neighbour_ = true;
   peers_.erase(found);
   // The launcher reports a leaf's end itself, and knows better how it came about.
   if (kind == Kind::kLeaf) return;
@@ -76,6 +77,8 @@ void AllgatherTree::handle(Peer& from, Message message) {
     fail(failure->reason);
   } else if (const auto* order = std::get_if<Abort>(&message)) {
     abort(*order);
+  } else if (std::holds_alternative<Goodbye>(message)) {
+    from.said_goodbye = true;
   } else if (!std::holds_alternative<Presence>(message)) {  // That may have crossed the Welcome.
     fail(self_ + " received a message that has no place in start-up");
   }
@@ -144,6 +147,12 @@ void AllgatherTree::abort(const Abort& abort) {
   abort_ = abort;
   for (auto& [fd, peer] : peers_) {
     if (peer.kind != Kind::kLeaf) peer.link.send(abort);
+  }
+}
+
+void AllgatherTree::say_goodbye() {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind != Kind::kLeaf) peer.link.send(Goodbye{});
   }
 }
 

@@ -49,6 +49,10 @@ class AllgatherTree {
   void abort(const Abort& abort);
   const std::optional<Abort>& aborted() const { return abort_; }
 
+  void say_goodbye();
+  // Whether a parent or a child has hung up without that.
+  bool has_lost_a_neighbour() const { return has_lost_a_neighbour_; }
+
  private:
   enum class Kind { kParent, kChild, kLeaf };
 
@@ -56,6 +60,7 @@ class AllgatherTree {
     Link link;
     Kind kind;
     bool waiting = false;  // Has contributed to the current round.
+    bool said_goodbye = false;
   };
 
   void add(Link link, Kind kind);
@@ -71,6 +76,7 @@ class AllgatherTree {
   Time deadline_;
   bool in_last_round_ = false;
   bool finished_ = false;
+  bool has_lost_a_neighbour_ = false;
   ChangeWatcher watcher_;
   std::map<int, Peer> peers_;         // By descriptor.
   std::map<JobRank, Bytes> records_;  // At the root: the current round so far.

@@ -160,7 +160,13 @@ struct Proceed {
   auto fields() { return std::tie(route_ip, time_limit_ms); }
 };
 
+// From a launcher to its neighbours: it has seen all its ranks end, and has said what there is to
+// say.
+struct Goodbye {
+  auto fields() { return std::tie(); }
+};
+
 using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
-                             Attendance, Admission, Proceed>;
+                             Attendance, Admission, Proceed, Goodbye>;
 
 }  // namespace lc::bootstrap

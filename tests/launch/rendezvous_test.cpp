@@ -154,6 +154,30 @@ TEST(Launchers, ALostLauncherFailsTheStartAtOnce) {
   EXPECT_THAT(survivor.err(), HasSubstr("the job cannot form"));
 }
 
+// Begins a session of PMI, as MPI_Init does.
+const std::string kBeginMpi = "echo cmd=init >&$PMI_FD; read answer <&$PMI_FD; echo up; ";
+
+TEST(Launchers, ALostLauncherEndsAnMpiJob) {
+  Job job;
+  const std::string rest = "-n 1 bash -c '" + kBeginMpi + "exec sleep 1000'";
+  Command& survivor = job.launcher(0, 2, rest, "LATECOMER_TIMEOUT=0.5");
+  const Command& victim = job.launcher(1, 2, rest);
+  ASSERT_TRUE(eventually([&] { return !survivor.out().empty() && !victim.out().empty(); }));
+  ::kill(victim.pid(), SIGKILL);
+  EXPECT_EQ(survivor.wait(), 1);
+  EXPECT_THAT(survivor.err(), HasSubstr("has lost another machine's launcher"));
+}
+
+TEST(Launchers, OneThatLeavesInGoodOrderEndsNoMpiJob) {
+  Job job;
+  job.launcher(
+      0, 2,
+      "-n 1 bash -c '" + kBeginMpi + "sleep 2; echo cmd=finalize >&$PMI_FD; read answer <&$PMI_FD'",
+      "LATECOMER_TIMEOUT=0.5");
+  job.launcher(1, 2, "-n 1 true");
+  job.expect_success();
+}
+
 TEST(Launchers, ANodeThatIsLeftStoppedIsKilled) {
   Job job;
   job.launcher(0, 2, "-n 1 true");

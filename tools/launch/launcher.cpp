@@ -83,6 +83,7 @@ class Launcher {
       throw;
     }
     while (!running_.empty()) await_events();
+    allgather_.say_goodbye();
     shutdown_.handle_last_rank_ended(monotonic_now());
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reaper_.sweep();
@@ -171,6 +172,9 @@ class Launcher {
     pmi_.service();
     if (allgather_.failure() && options_.max_restarts == 0)
       shutdown_.handle_rank_ended_somewhere(now);
+    if (allgather_.has_lost_a_neighbour() && pmi_.any_in_session()) {
+      end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
+    }
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
     shutdown_.handle_timers(now);
   }
@@ -198,12 +202,14 @@ class Launcher {
     }
     exit_statuses_.record(rank, status, shutdown_.begun());
     allgather_.fail(report);
-    // MPI's survivors would wait for ever. Any that use Latecomer first get time to report it.
-    if (pmi_.in_session(rank)) {
-      const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
-      allgather_.abort({std::max(exit_code_of(status), EXIT_FAILURE),
-                        static_cast<uint32_t>(delay / 1ms), report + " before MPI_Finalize"});
-    }
+    if (pmi_.in_session(rank)) end_mpi_job(std::max(exit_code_of(status), EXIT_FAILURE), report);
+  }
+
+  // MPI's survivors would wait for ever. Any that use Latecomer first get time to report the loss.
+  void end_mpi_job(int exit_code, const std::string& loss) {
+    const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
+    allgather_.abort(
+        {exit_code, static_cast<uint32_t>(delay / 1ms), loss + " before MPI_Finalize"});
   }
 
   // A rank that has given up waiting for the others is not restarted, to wait for them again.

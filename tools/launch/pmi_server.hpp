@@ -27,6 +27,7 @@ class PmiServer {
 
   // Whether the rank has begun a session and not ended it: its peers will then wait for it.
   bool in_session(JobRank rank) const { return sessions_.contains(rank); }
+  bool any_in_session() const { return !sessions_.empty(); }
 
  private:
   struct Entry {
