@@ -2,7 +2,6 @@
 
 #include <sys/resource.h>
 
-#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -46,6 +45,12 @@ TEST_F(Output, OfRanksThatIsLostFailsTheJob) {
   EXPECT_EQ(start(kRun + "-n 1 sh -c 'echo result; exit 7' >/dev/full").wait(), 7);
 }
 
+TEST_F(Output, BeyondTheLimitOnFileSizeFailsTheJobButKillsNoLauncher) {
+  Command job = start("truncate -s 1M log && ulimit -f 100 && " + kRun + "-n 2 echo result >>log");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("cannot write the ranks' standard output: File too large"));
+}
+
 TEST_F(Output, ToAClosedStreamFailsTheJobButStopsNoRank) {
   Command job = start(kRun + "-n 2 sh -c 'seq 100000 && echo finished >&2' >&-");
   EXPECT_EQ(job.wait(), 1);
@@ -67,6 +72,21 @@ TEST_F(Output, ReachesAReaderThatIsTheLaunchersOwnChild) {
       kRun));
   EXPECT_EQ(job.wait(), 143);
   EXPECT_TRUE(eventually([&] { return first_line_of("log") == "1 2 3"; }));
+}
+
+TEST_F(Output, PassesThroughAFilterThatOutlivesItsRank) {
+  Command job = start(kRun + "-n 1 --grace 1000 bash -c 'exec > >(sleep 0.3; cat); seq 2'");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "1\n2\n");
+}
+
+TEST_F(Output, InAFilterThatOutlivesTheGraceFailsTheJob) {
+  // The rank ends only when the filter has its pipe, and has closed the other end.
+  Command job = start(kRun +
+                      "-n 1 --grace 0.1 bash -c 'mkfifo up; exec > >(echo >up; exec sleep 1000); "
+                      "read <up; echo result'");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
 }
 
 TEST_F(Output, OfEveryCommandThatIsLostFailsIt) {
@@ -113,7 +133,6 @@ TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
 void exit_with_rows_that_do_not_fit(const std::string& path) {
   const rlimit small{1000, 1000};
   ::setrlimit(RLIMIT_FSIZE, &small);
-  std::signal(SIGXFSZ, SIG_IGN);
   LogFile file(path, "head\n");
   file.write(std::string(2000, 'x'));
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)

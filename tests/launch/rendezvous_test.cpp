@@ -109,6 +109,20 @@ TEST(Launchers, WithoutRestartsRejoinOnlyThoseThatTheyFirstMet) {
   EXPECT_EQ(stranger.state(), Link::State::kRefused) << host.err();
 }
 
+TEST(Launchers, AFounderThatHasMissedItsAdmissionGetsAnother) {
+  Job job;
+  job.launcher(0, 2, "-n 1 --max-restarts 1 " + kMeet, kPatient + "LATECOMER_TIMEOUT=60");
+  const auto is_admitted = [&] {
+    Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret(""), soon(), "the job");
+    link.send(Attach{1});
+    link.send(Presence{.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1});
+    const std::optional<Message> answer = link.await_message(soon());
+    return answer && std::holds_alternative<Admission>(*answer);
+  };
+  ASSERT_TRUE(eventually(is_admitted));
+  EXPECT_TRUE(eventually(is_admitted));
+}
+
 TEST(Rendezvous, AnImpostorCannotMakeACallerHoldALongFrame) {
   int ends[2];
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), 0);
@@ -138,6 +152,30 @@ TEST(Launchers, ALostLauncherFailsTheStartAtOnce) {
   ::kill(victim.pid(), SIGKILL);
   EXPECT_GT(survivor.wait(), 0);
   EXPECT_THAT(survivor.err(), HasSubstr("the job cannot form"));
+}
+
+// Begins a session of PMI, as MPI_Init does.
+const std::string kBeginMpi = "echo cmd=init >&$PMI_FD; read answer <&$PMI_FD; echo up; ";
+
+TEST(Launchers, ALostLauncherEndsAnMpiJob) {
+  Job job;
+  const std::string rest = "-n 1 bash -c '" + kBeginMpi + "exec sleep 1000'";
+  Command& survivor = job.launcher(0, 2, rest, "LATECOMER_TIMEOUT=0.5");
+  const Command& victim = job.launcher(1, 2, rest);
+  ASSERT_TRUE(eventually([&] { return !survivor.out().empty() && !victim.out().empty(); }));
+  ::kill(victim.pid(), SIGKILL);
+  EXPECT_EQ(survivor.wait(), 1);
+  EXPECT_THAT(survivor.err(), HasSubstr("has lost another machine's launcher"));
+}
+
+TEST(Launchers, OneThatLeavesInGoodOrderEndsNoMpiJob) {
+  Job job;
+  job.launcher(
+      0, 2,
+      "-n 1 bash -c '" + kBeginMpi + "sleep 2; echo cmd=finalize >&$PMI_FD; read answer <&$PMI_FD'",
+      "LATECOMER_TIMEOUT=0.5");
+  job.launcher(1, 2, "-n 1 true");
+  job.expect_success();
 }
 
 TEST(Launchers, ANodeThatIsLeftStoppedIsKilled) {

@@ -53,7 +53,8 @@ MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
     rendezvous.address = *address;
   }
-  if (options.max_restarts > 0) return {{rendezvous, settings, options.replacement}};
+  if (options.max_restarts > 0)
+    return {{rendezvous, settings, options.replacement, options.command}};
   bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
   return {{rendezvous, settings, std::move(joined.welcome), std::move(joined.port)},
           std::move(joined.tree)};
@@ -81,17 +82,16 @@ class Launcher {
       allgather_.fail(fmt::format("node {} ({}) {}", options_.launcher, host_, error.what()));
       throw;
     }
-    while (!running_.empty()) {
-      bootstrap::await_events({signals_.fd(), allgather_.fd(), pmi_.fd()}, POLLIN,
-                              shutdown_.next_timer());
-      handle_events(monotonic_now());
-    }
+    while (!running_.empty()) await_events();
+    allgather_.say_goodbye();
+    shutdown_.handle_last_rank_ended(monotonic_now());
+    while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reaper_.sweep();
     if (exit_statuses_.failures() > failures_told_)
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
-    const bool all_written = relay_.finish() && !log_losses_.any();
+    const bool all_written = relay_.finish() && !log_losses_.any() && !shutdown_.cut_output_short();
     const int code = exit_statuses_.exit_code(shutdown_.abort_code());
     return code == 0 && !all_written ? EXIT_FAILURE : code;
   }
@@ -157,6 +157,12 @@ class Launcher {
     std::ignore = ::write(voice_.get(), line.data(), line.size());
   }
 
+  void await_events() {
+    bootstrap::await_events({signals_.fd(), allgather_.fd(), pmi_.fd()}, POLLIN,
+                            shutdown_.next_timer());
+    handle_events(monotonic_now());
+  }
+
   void handle_events(Time now) {
     allgather_.service();
     // One at a time: passing a signal on is slow, and a stream of them must not hold up the rest.
@@ -166,6 +172,9 @@ class Launcher {
     pmi_.service();
     if (allgather_.failure() && options_.max_restarts == 0)
       shutdown_.handle_rank_ended_somewhere(now);
+    if (allgather_.has_lost_a_neighbour() && pmi_.any_in_session()) {
+      end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
+    }
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
     shutdown_.handle_timers(now);
   }
@@ -193,12 +202,14 @@ class Launcher {
     }
     exit_statuses_.record(rank, status, shutdown_.begun());
     allgather_.fail(report);
-    // MPI's survivors would wait for ever. Any that use Latecomer first get time to report it.
-    if (pmi_.in_session(rank)) {
-      const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
-      allgather_.abort({std::max(exit_code_of(status), EXIT_FAILURE),
-                        static_cast<uint32_t>(delay / 1ms), report + " before MPI_Finalize"});
-    }
+    if (pmi_.in_session(rank)) end_mpi_job(std::max(exit_code_of(status), EXIT_FAILURE), report);
+  }
+
+  // MPI's survivors would wait for ever. Any that use Latecomer first get time to report the loss.
+  void end_mpi_job(int exit_code, const std::string& loss) {
+    const auto delay = std::min<Duration>(settings_.timeout + 1s, 24h);
+    allgather_.abort(
+        {exit_code, static_cast<uint32_t>(delay / 1ms), loss + " before MPI_Finalize"});
   }
 
   // A rank that has given up waiting for the others is not restarted, to wait for them again.

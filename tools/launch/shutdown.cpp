@@ -1,6 +1,10 @@
 #include "launch/shutdown.hpp"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <set>
 
 #include "bootstrap/rank_list.hpp"
 #include "launch/process_table.hpp"
@@ -8,7 +12,10 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
-  if (!signal.from_terminal) reaper_.signal(signal.number);
+  for (const pid_t pid : reaper_.processes()) {
+    // The terminal has sent it to our process group, but `timeout`, for one, makes its own.
+    if (!signal.from_terminal || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
+  }
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
   const bool second_ctrl_c = begun_ && signal.from_terminal;
   begin(second_ctrl_c ? now : now + grace_);
@@ -35,10 +42,25 @@ void Shutdown::handle_timers(Time now) {
     check_at_ = now + check_period();
     if (!begun_) check_for_stopped_ranks(now);
   }
-  if (now >= kill_at_) {
-    kill_at_ = kNever;
-    reaper_.signal(SIGKILL);
+  if (now >= kill_at_) kill();
+}
+
+void Shutdown::kill() {
+  if (running_.empty() && !has_killed_) report_remains();
+  kill_at_ = kNever;
+  has_killed_ = true;
+  reaper_.signal(SIGKILL);
+}
+
+void Shutdown::report_remains() {
+  std::set<std::string> names;
+  for (const pid_t pid : reaper_.processes()) {
+    names.insert(name_of(pid));
+    cut_output_short_ |= is_draining_a_pipe(pid);
   }
+  if (names.empty()) return;
+  say_(fmt::format("killing what has outlived the ranks and --grace: {}{}", fmt::join(names, ", "),
+                   cut_output_short_ ? "; output may be cut short" : ""));
 }
 
 void Shutdown::begin(Time kill_at) {
@@ -68,7 +90,7 @@ void Shutdown::check_for_stopped_ranks(Time now) {
   for (const auto& [pid, rank] : running_) ranks.push_back(rank);
   std::ranges::sort(ranks);
   say_("killing what was left stopped: " + bootstrap::name_all("rank", ranks));
-  reaper_.signal(SIGKILL);
+  kill();
   begin(kNever);
 }
 
