@@ -136,7 +136,7 @@ class OpenBugs(ProgramTest):
         job = self.enterContext(subprocess.Popen([LATECOMER, "run", "-n", "2", "--", "sh", "-c", ranks],
                                                  stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
         self.addCleanup(ends.touch)
-        victim = int(next(line for line in job.stdout if line.startswith("pid")).split()[-1])
+        victim = int(next(line for line in job.stdout if "pid " in line).split()[-1])
         self.assertTrue(any("stalled" in line for line in job.stdout))
         os.kill(victim, signal.SIGKILL)
         threading.Timer(2.5, ends.touch).start()
