@@ -92,6 +92,7 @@ class TcpChannel {
     Duration silence{0};      // And for how long.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;
+    bool may_flood = false;   // If it is silent: its connection must end now.
     bool needs_ping = false;  // To show what that time is.
   };
   // To be called every kStallCheckPeriod while it needs checks.

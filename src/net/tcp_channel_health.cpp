@@ -17,6 +17,8 @@ namespace {
 // Of IP and TCP, with timestamps.
 constexpr uint32_t kUsualHeaderBytes = 52;
 constexpr uint32_t kJumboFrameBytes = 9000;
+// Half of what the kernel sends as one packet on a quick path.
+constexpr uint64_t kLargeWindowBytes = 32 * kKiB;
 
 tcp_info tcp_info_of(int socket) {
   tcp_info info{};
@@ -35,6 +37,16 @@ bool awaits_answer(const tcp_info& info) { return info.tcpi_unacked > 0 || info.
 
 bool is_window_closed(const tcp_info& info) {
   return info.tcpi_unacked == 0 && info.tcpi_backoff > 0;
+}
+
+// A link that has just slowed down may have this connection's whole window in its queue. Each late
+// answer then has the kernel fill the room that came free, so that no heartbeat finds any. Only
+// closing stops that at once: see SendThrottle for a queue that delivers often enough to be seen.
+// A path that was slow before has no such window, and would take long to dial again.
+bool may_flood(int socket, const tcp_info& info) {
+  return std::chrono::microseconds(info.tcpi_rtt) < kStallCheckPeriod &&
+         queued_in_kernel(socket, SIOCOUTQ) >=
+             queued_in_kernel(socket, SIOCOUTQNSD) + kLargeWindowBytes;
 }
 
 }  // namespace
@@ -84,6 +96,7 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   if (losing && pinged_at_ >= now - health.silence) usual = std::min(usual, 2 * ping_trip_);
   health.silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
                              : clock_.is_silent(now, usual) && awaits_answer(info);
+  health.may_flood = health.silent && !end_to_end && may_flood(socket(), info);
   health.needs_ping = losing && !health.silent;
   return health;
 }

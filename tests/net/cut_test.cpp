@@ -82,6 +82,43 @@ TEST_P(Cut, IsSilenceButALongQueueIsNot) {
   EXPECT_LE(monotonic_now() - sent, 1s);
 }
 
+// The silence may be a queue of its own packets, which the kernel would keep full by itself.
+TEST_P(Cut, OfALargeWindowLeavesTheKernelNothingToSend) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP replaces connections";
+  start();
+  const Frame sent{0, {}, pattern(256 * kKiB, 1)};
+  for (int i = 0; i < 32; ++i) a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
+  ASSERT_TRUE(run_until([&] { return b->frames.size() == 32 && a->transport->drained(); }));
+  b->frames.clear();
+  a->stalls.clear();
+
+  drop("input");
+  a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
+  ASSERT_TRUE(run_until([&] { return a->stalls.size() >= 6; }));
+  a->paused = true;
+  heal();
+  run_for(1500ms);
+  EXPECT_EQ(b->frames.size(), 0);
+
+  a->paused = false;
+  ASSERT_TRUE(run_until([&] { return !b->frames.empty() && a->transport->drained(); }));
+  EXPECT_TRUE(b->frames == std::vector{sent});
+  EXPECT_THAT(a->losses, IsEmpty());
+}
+
+// Among heavy loss, the old connection often recovers before a dial gets through.
+TEST_P(Cut, OfASmallWindowIsOutlastedWithoutANewConnection) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP replaces connections";
+  start();
+  connect(*a, *b, 1);
+  drop("input");
+  a->transport->send(1, Lane::kBulk, pattern(8, 1), {});
+  ASSERT_TRUE(run_until([&] { return a->stalls.size() >= 6; }));
+  a->paused = true;
+  heal();
+  EXPECT_TRUE(run_until([&] { return !b->frames.empty(); }));
+}
+
 TEST_P(Cut, BeforeConnectingIsAStall) {
   start();
   expect_stall_then_delivery("input");
