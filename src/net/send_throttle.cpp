@@ -88,8 +88,9 @@ uint64_t SendThrottle::rate_since(const Mark& oldest, Time now) const {
 // find no room in it at all.
 bool SendThrottle::shows_queue(const Sample& sample, const Mark& oldest, Time now) {
   const Duration age = now - oldest.at;
-  const bool narrowed = age > 0s && sample.round_trip > kShortRoundTrip &&
-                        oldest.round_trip < kShortRoundTrip &&
+  // The smoothed round trip needs several answers to rise, and each may be for 64 KiB.
+  const bool slow = age > kStallCheckPeriod * 3 / 2 || sample.round_trip > kShortRoundTrip;
+  const bool narrowed = age > 0s && slow && oldest.round_trip < kShortRoundTrip &&
                         sample.in_flight_bytes > kSamplesToDrain * sample.delivered_bytes;
   return narrowed || std::min(sample.round_trip, 2 * age) >= kLongRoundTrip;
 }

@@ -90,6 +90,20 @@ TEST(SendThrottle, KeepsTheQueueOfANarrowedLinkShortAndLetsGoWhenItWidens) {
   EXPECT_FALSE(path.limited());
 }
 
+// 5 Mbit/s in packets of 64 KiB. Each answer moves TCP's round trip only an eighth of the way.
+TEST(SendThrottle, BeginsAtTheSecondAnswerFromALinkThatPassesLargePackets) {
+  constexpr uint64_t kPacketBytes = 64 * kKiB;
+  SendThrottle throttle;
+  Duration round_trip = 100us;
+  for (int check = 0; check <= 4; ++check) {
+    const Time now = check * kStallCheckPeriod;
+    const bool answered = check % 2 == 0;
+    if (answered) round_trip += (now - round_trip) / 8;
+    throttle.observe(now, {answered ? kPacketBytes : 0, 10 * kPacketBytes, round_trip});
+  }
+  EXPECT_TRUE(throttle.limit_bytes_per_s());
+}
+
 TEST(SendThrottle, DoesNotYieldForLongToOtherPeoplesQueue) {
   Path path;
   path.link_bytes_per_s = 1e6;
