@@ -15,5 +15,5 @@ a pause that the rank's own node sees, take no longer. Heartbeats are 8 bytes lo
 
 **What failed.** The first heartbeat through a new queue showed a long round trip, and so cut short the wait for the others. The limit no longer falls while a peer is overdue.
 
-**Still open.** A queue of 2 s that the job's own bytes fill at once still evicts (`faults.a_queue_of_the_jobs_own_bytes_evicts_nobody`). So can a full queue of 1 s at 2 Mbit/s, which drops all heartbeats for 1.6 s. Data arrives meanwhile, but no heartbeat. A stopped node whose kernel goes on sending
-looks the same, and must be reported within 2 s (`Supervisor.DataFromAStoppedPeersKernelDelaysNoErrorBeyondTheTimeout`).
+**Still open.** A queue of 2 s that the job's own bytes fill at once still evicts (`faults.a_queue_of_the_jobs_own_bytes_evicts_nobody`).
+[The page on the job's own bytes](own-bytes-keep-a-queue-full.md) has the attempts, and the fix for a shorter queue that dropped all heartbeats.
