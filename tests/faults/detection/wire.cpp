@@ -3,8 +3,9 @@
 //   wire DESCRIPTOR...
 //
 // It passes IPv4 packets between those TUN devices, one for each node. The last byte of a node's
-// address is its number plus one. Each line of the input is a `Rule`, which is answered with "ok"
-// once it is in force, or "clear". It ends with its input. wired_network.py drives it.
+// address is its number plus one. Each line of the input is a `Rule` or "clear". The answer is "ok"
+// once it is in force, or else why it is refused. It ends with its input. wired_network.py drives
+// it.
 
 #include <netinet/in.h>
 #include <poll.h>
@@ -29,6 +30,7 @@ constexpr size_t kProtocolAt = 9;
 constexpr size_t kAddressesAt = 12;
 constexpr size_t kHeaderBytes = 20;
 
+constexpr size_t kMaskBits = 32;
 constexpr int kMostPacketsAtOnce = 64;
 constexpr double kShortestSleepS = 2e-4;
 constexpr double kLongestSleepS = 0.5;
@@ -42,8 +44,8 @@ struct Rule {
   double free_at = 0;  // When a link has sent its queue, or cross traffic its last packet.
 
   bool matches(const Packet& packet, size_t from, size_t to) const {
-    return (senders >> from & 1) && (receivers >> to & 1) && packet.size() >= bytes &&
-           (protocol == 0 || protocol == packet[kProtocolAt]);
+    return std::max(from, to) < kMaskBits && (senders >> from & 1) && (receivers >> to & 1) &&
+           packet.size() >= bytes && (protocol == 0 || protocol == packet[kProtocolAt]);
   }
 };
 
@@ -101,8 +103,14 @@ class Wire {
 
   void obey(const std::string& line, double now) {
     Rule rule{.free_at = now};
-    std::istringstream(line) >> rule.kind >> rule.senders >> rule.receivers >> rule.protocol >>
-        rule.bytes >> rule.chance >> rule.bytes_per_s >> rule.seconds;
+    std::istringstream words(line);
+    words >> rule.kind >> rule.senders >> rule.receivers >> rule.protocol >> rule.bytes >>
+        rule.chance >> rule.bytes_per_s >> rule.seconds;
+    if (!words) {  // As when a mask overflows.
+      std::cout << "malformed, or names a node beyond the first " << kMaskBits << '\n'
+                << std::flush;
+      return;
+    }
     rules_.push_back(rule);
     if (rule.kind == "clear") rules_.clear();
     if (rule.kind == "cross_traffic") {

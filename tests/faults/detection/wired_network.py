@@ -97,6 +97,6 @@ class WiredNetwork(contextlib.ExitStack):
         masks = [sum(1 << node for node in nodes) for nodes in (senders, receivers)]
         print(kind, *masks, int(protocol), size, chance, mbit_per_s * 1e6 / 8, seconds,
               file=self._wire.stdin, flush=True)
-        if self._wire.stdout.readline() != "ok\n":
-            raise OSError("the wire has ended")
+        if (answer := self._wire.stdout.readline()) != "ok\n":
+            raise OSError(f"the wire refuses the fault: {answer.strip()}" if answer else "the wire has ended")
         return monotonic()
