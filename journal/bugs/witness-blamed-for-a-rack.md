@@ -11,5 +11,4 @@ A link that was given up carries that count too, or the node that raised the ala
 
 **Cost.** None that we know of.
 
-**Still open.** If exactly half of 16 nodes lose TCP, the surveys show no smaller side, and not all of the half with node 0 may go on
-(`faults.half_of_a_large_job_goes_on_without_the_half_that_has_lost_tcp`).
+**What failed.** Eight samples were not enough for halves, or for large or scattered minorities. [The survey now goes to the committee](wrong-side-of-a-split-blamed.md).

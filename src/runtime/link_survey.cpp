@@ -1,6 +1,6 @@
 #include "runtime/link_survey.hpp"
 
-#include "protocol/recovery/broken_links.hpp"
+#include "protocol/recovery/overlay.hpp"
 
 namespace lc::runtime {
 
@@ -21,10 +21,12 @@ bool LinkSurvey::is_request(ByteView head) { return std::ranges::equal(head, kRe
 void LinkSurvey::conduct(const Group& group, net::Transport& transport, Time now) {
   if (now < due_at_) return;
   due_at_ = now + timeout_ / 2;
-  const uint32_t nodes = group.layout().node_count();
-  for (uint32_t index = 0; index < protocol::recovery::nodes_surveyed(nodes); ++index) {
-    const NodeId node = protocol::recovery::surveyed_node(group.info.node(), index, nodes);
-    transport.send(group.engine_of(node), net::Lane::kControl, kProbe, {});
+  const protocol::recovery::Overlay overlay(group.layout().node_count(),
+                                            protocol::recovery::kCommitteeSeats);
+  for (uint32_t seat = 0; seat < overlay.seat_count(); ++seat) {
+    const NodeId node = overlay.node_at(seat);
+    if (node != group.info.node())
+      transport.send(group.engine_of(node), net::Lane::kControl, kProbe, {});
   }
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-// When data is held up for long, both ends of the link send a frame to a few nodes all over the
-// job. The transport then reports which of those stall too, and that tells the verdict which end is
-// cut off (protocol/recovery/broken_links.hpp). The far end may have nothing to send, and so not
-// know of the stall. It is asked over the express lane, which may work when the others do not.
+// When data is held up for long, both ends of the link send a frame to each seat of the
+// committee. The transport then reports which of those stall too, and that tells the verdict which
+// end is cut off (protocol/recovery/broken_links.hpp). The far end may have nothing to send, and so
+// not know of the stall. It is asked over the express lane, which may work when the others do not.
 
 #include "net/transport.hpp"
 #include "runtime/group.hpp"

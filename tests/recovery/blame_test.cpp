@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <random>
 
 #include "protocol/detection/quiet_peers.hpp"
 #include "protocol/recovery/coordinator.hpp"
@@ -37,11 +38,30 @@ struct Roll {
   }
 
   void miss(NodeId from, const std::vector<NodeId>& nodes, BrokenLink::Sign sign = kQuiet) {
+    const Overlay overlay = member.overlay();
+    Seats missed = 0;
+    for (const NodeId to : nodes) missed |= to != from ? overlay.seat_of(to) : 0;
+    const auto standing =
+        overlay.is_majority(missed) ? BrokenLink::Standing::kBeset : BrokenLink::Standing::kUnknown;
     for (const NodeId to : nodes) {
-      if (to != from) known.links.insert({sign, static_cast<uint8_t>(nodes.size()), from, to});
+      if (to != from)
+        known.report({sign, static_cast<uint8_t>(nodes.size()), from, to, standing},
+                     overlay.seat_of(from));
     }
-    if (2 * nodes.size() > nodes_surveyed(member.layout->node_count()))
-      known.beset |= member.overlay().seat_of(from);
+  }
+
+  // Its data to `stuck` has stood still for a second, and that to `quiet` has just stalled.
+  void observe(NodeId node, const std::vector<NodeId>& stuck, const std::vector<NodeId>& quiet) {
+    std::vector<JobRank> members(member.layout->rank_count());
+    std::iota(members.begin(), members.end(), 0);
+    QuietPeers peers;
+    for (Time now{}; now <= Time(1s); now += 250ms) {
+      for (const NodeId other : stuck) peers.note(2 * other, now);
+    }
+    for (const NodeId other : quiet) peers.note(2 * other, Time(1s));
+    for (const BrokenLink& link :
+         peers.links({1, 2 * node, member.layout, members}, Timing(2s, 60s), false, true, Time(1s)))
+      known.report(link, member.overlay().seat_of(node));
   }
 
   std::optional<Verdict> verdict() const {
@@ -61,6 +81,54 @@ std::vector<uint32_t> range(uint32_t first, uint32_t end) {
   std::iota(numbers.begin(), numbers.end(), first);
   return numbers;
 }
+
+std::vector<NodeId> seats_of(const Overlay& overlay) {
+  std::vector<NodeId> nodes = range(0, overlay.seat_count());
+  for (NodeId& node : nodes) node = overlay.node_at(node);
+  return nodes;
+}
+
+// No data passes between the nodes that are `cut_off` and the others.
+struct Split {
+  // Each size is as likely as any other. The side with a majority of the seats is not cut off.
+  Split(uint32_t nodes, std::mt19937& random) : roll(nodes), cut_off(nodes) {
+    std::vector<NodeId> order = range(0, nodes);
+    std::ranges::shuffle(order, random);
+    order.resize(1 + random() % (nodes / 2));
+    Seats seats = 0;
+    for (const NodeId node : order) {
+      cut_off[node] = true;
+      seats |= roll.member.overlay().seat_of(node);
+    }
+    if (roll.member.overlay().is_majority(seats)) cut_off.flip();
+  }
+
+  std::vector<NodeId> across(NodeId from, std::vector<NodeId> nodes) const {
+    std::erase_if(nodes, [&](NodeId node) { return cut_off[node] == cut_off[from]; });
+    return nodes;
+  }
+
+  // Some nodes send to one node, and some to all. Only the ends of those links survey.
+  void stall(std::mt19937& random) {
+    const std::vector<NodeId> all = range(0, cut_off.size());
+    std::map<NodeId, std::vector<NodeId>> stuck;
+    for (uint32_t senders = 1 + random() % all.size(); senders > 0; --senders) {
+      const NodeId from = random() % all.size();
+      std::vector<NodeId> far = across(from, all);
+      if (random() % 8 != 0) far = {far[random() % far.size()]};
+      if (stuck.empty() || random() % 8 == 0) roll.alarm(kCut, from, far.front());
+      for (const NodeId to : far) {
+        stuck[from].push_back(to);
+        stuck.try_emplace(to);
+      }
+    }
+    for (const auto& [node, peers] : stuck)
+      roll.observe(node, peers, across(node, seats_of(roll.member.overlay())));
+  }
+
+  Roll roll;
+  std::vector<bool> cut_off;
+};
 
 TEST(Blame, ANodeThatIsCutFromManyGoesBeforeTheOneThatItAccuses) {
   Roll roll(48);
@@ -107,27 +175,28 @@ TEST(Blame, ARackGoesAtOnceThoughNotAllItsLinksAreKept) {
 
 // Data goes through the witnesses, so most of the links that are kept end at one of those.
 TEST(Blame, AWitnessIsNotBlamedForItsManyLinksToARack) {
-  const Timing timing(2s, 60s);
   for (const uint32_t nodes : {12, 24, 100}) {
     Roll roll(nodes);
-    const std::vector<JobRank> members = range(0, 2 * nodes);
     const std::vector<NodeId> rack = range(1, 1 + nodes * 5 / 12);
     const auto in_rack = [&](NodeId node) { return std::ranges::count(rack, node) > 0; };
     roll.alarm(kCut, 1, 0);
     for (const NodeId node : range(0, nodes)) {
-      const Membership member{1, 2 * node, roll.member.layout, members};
-      QuietPeers quiet;
-      const auto tries = [&](NodeId other) {
-        if (in_rack(other) != in_rack(node)) quiet.note(2 * other, Time(0));
-      };
-      for (const NodeId other : range(0, node == 0 ? nodes : 1)) tries(other);
-      for (const uint32_t index : range(0, 8)) tries(surveyed_node(node, index, nodes));
-      for (const BrokenLink& link : quiet.links(member, timing, false, true, Time(0))) {
-        roll.known.links.report(link);
-        if (link.reporter_is_beset(nodes)) roll.known.beset |= member.overlay().seat_of(node);
-      }
+      std::vector<NodeId> tried = node == 0 ? range(0, nodes) : seats_of(roll.member.overlay());
+      std::erase_if(tried, [&](NodeId other) { return in_rack(other) == in_rack(node); });
+      roll.observe(node, {}, tried);
     }
     EXPECT_THAT(roll.blamed(), ElementsAre(2, 3)) << nodes;
+  }
+}
+
+TEST(Blame, OfAnySplitOnlyTheSideWithoutAMajorityGoes) {
+  for (uint32_t seed = 0; seed < 3000; ++seed) {
+    std::mt19937 random(seed);
+    Split split(2 + random() % (seed % 20 == 0 ? 200 : 40), random);
+    split.stall(random);
+    const std::vector<Rank> blamed = split.roll.blamed();
+    ASSERT_FALSE(blamed.empty()) << "seed " << seed;
+    for (const Rank rank : blamed) ASSERT_TRUE(split.cut_off[rank / 2]) << "seed " << seed;
   }
 }
 
@@ -145,7 +214,7 @@ TEST(Blame, NobodyGoesIfNoMajorityWouldBeLeft) {
   for (const uint32_t nodes : {3, 8, 1000}) {
     Roll roll(nodes);
     roll.alarm(kCut, 1, 0);
-    for (const NodeId node : range(0, nodes)) roll.miss(node, range(0, std::min(nodes, 9U)));
+    for (const NodeId node : range(0, nodes)) roll.miss(node, seats_of(roll.member.overlay()));
     EXPECT_THAT(roll.blamed(), IsEmpty());
     roll.member.retried_after = 7;
     EXPECT_TRUE(roll.verdict().value().binding);

@@ -33,9 +33,11 @@ RecoveryState some_state(Dice& dice) {
   for (const NodeId node : some_ranks(dice, 60, dice.one_of({0, 10, 80}))) {
     const auto sign = static_cast<BrokenLink::Sign>(dice.below(5));
     const NodeId other = sign == BrokenLink::Sign::kAway ? node : node + 1 + dice.below(2);
-    k.links.insert({sign, static_cast<uint8_t>(dice.below(3)), node, other});
+    k.links.insert({sign, static_cast<uint8_t>(dice.below(3)), node, other,
+                    static_cast<BrokenLink::Standing>(dice.below(3))});
   }
   k.beset = dice.below(8);
+  k.some_node_is_beset = k.beset != 0;
   k.complain({dice.one_of({LC_CAUSE_LOST, LC_CAUSE_ABORTED}), some_ranks(dice, 3, 50), "why"});
   k.ballot = dice.below(4);
   k.promised = dice.below(8);

@@ -1,5 +1,7 @@
 #include "protocol/detection/quiet_peers.hpp"
 
+#include <bit>
+
 namespace lc::protocol::recovery {
 
 namespace {
@@ -7,13 +9,12 @@ namespace {
 // The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
 constexpr Duration kMemory = std::chrono::milliseconds(300);
 
-// The others do not count, or a node that talks to many would seem the worst off.
-size_t count_surveyed(const Membership& member, const std::map<NodeId, bool>& quiet) {
-  const uint32_t nodes = member.layout->node_count();
-  size_t count = 0;
-  for (uint32_t index = 0; index < nodes_surveyed(nodes); ++index)
-    count += quiet.count(surveyed_node(member.node(), index, nodes));
-  return count;
+// A node cannot tell that a link works, only that it has not stalled. But once a link is stuck, its
+// survey has had the time to stall.
+BrokenLink::Standing standing_of(Seats missed, bool survey_is_over, const Overlay& overlay) {
+  using enum BrokenLink::Standing;
+  if (overlay.is_majority(missed)) return kBeset;
+  return survey_is_over ? kReachesMajority : kUnknown;
 }
 
 }  // namespace
@@ -34,13 +35,22 @@ std::vector<BrokenLink> QuietPeers::links(const Membership& member, const Timing
     is_stuck[member.layout->node_of(*rank)] |=
         !behind_queue && spell.latest - spell.first >= timing.silence;
   }
-  const size_t missed = is_surveyed ? count_surveyed(member, is_stuck) : is_stuck.size();
-  const auto total = static_cast<uint8_t>(std::min<size_t>(missed, UINT8_MAX));
+  const Overlay overlay = member.overlay();
+  Seats missed = 0;
+  bool survey_is_over = false;
+  for (const auto& [node, stuck] : is_stuck) {
+    missed |= overlay.seat_of(node);
+    survey_is_over |= is_surveyed && stuck;
+  }
+  const BrokenLink::Standing standing = standing_of(missed, survey_is_over, overlay);
+  // The others do not count, or a node that talks to many would seem the worst off.
+  const size_t count = is_surveyed ? std::popcount(missed) : is_stuck.size();
+  const auto total = static_cast<uint8_t>(std::min<size_t>(count, UINT8_MAX));
   std::vector<BrokenLink> links;
   links.reserve(is_stuck.size());
   for (const auto& [node, stuck] : is_stuck) {
     using enum BrokenLink::Sign;
-    links.push_back({stuck ? kStuck : kQuiet, total, member.node(), node});
+    links.push_back({stuck ? kStuck : kQuiet, total, member.node(), node, standing});
   }
   return links;
 }

@@ -10,24 +10,26 @@ Complaint restate(const Complaint& first, std::vector<Rank> blamed, std::string 
   return {LC_CAUSE_LOST, std::move(blamed), std::move(why)};
 }
 
-// If not all links could be kept, the seats speak for the rest.
+// In a split, the beset seats speak for the links that were not kept. The other ends of their
+// quiet links are on the larger side, whichever end the cover has taken.
 bool leaves_majority(const BrokenLinks::Cover& cover, const RecoveryState& known,
                      const Overlay& overlay) {
   Seats left = (Seats{1} << overlay.seat_count()) - 1;
-  for (const NodeId node : cover.nodes) left &= ~overlay.seat_of(node);
-  return overlay.is_majority(known.links.is_full() ? left & ~known.beset : left);
+  for (const NodeId node : known.some_node_is_beset ? cover.blamed : cover.nodes)
+    left &= ~overlay.seat_of(node);
+  return overlay.is_majority(left & ~known.beset);
 }
 
-// If not all links could be kept, those that were may well meet at a healthy node that talks to
-// many. Only the surveys then tell which side is the smaller.
-std::set<NodeId> first_to_go(const RecoveryState& known, const Membership& member) {
-  if (!known.links.is_full()) return {};
-  std::set<NodeId> nodes = known.links.beset_reporters(member.layout->node_count());
-  const Overlay overlay = member.overlay();
+// Empty unless the job is split. If it is not, a node that reaches a majority may still be the one
+// that explains the most. And a few silent links need no sides: they are all known.
+BrokenLinks::Standings sides(const RecoveryState& known, const Overlay& overlay) {
+  if (!known.some_node_is_beset || !(known.links.has_cut() || known.links.is_full())) return {};
+  BrokenLinks::Standings standings = known.links.standings();
   for (uint32_t seat = 0; seat < overlay.seat_count(); ++seat) {
-    if ((known.beset >> seat & 1) != 0) nodes.insert(overlay.node_at(seat));
+    if ((known.beset >> seat & 1) != 0)
+      standings[overlay.node_at(seat)] = BrokenLink::Standing::kBeset;
   }
-  return nodes;
+  return standings;
 }
 
 // Nothing if the complaint is not about a link.
@@ -36,13 +38,13 @@ std::optional<std::vector<NodeId>> nodes_at_fault(const RecoveryState& known,
   if (known.complaint.blamed.empty()) return std::nullopt;
   const NodeId suspect = member.layout->node_of(known.complaint.blamed.front());
   if (!known.links.explains(suspect)) return std::nullopt;
-  const std::set<NodeId> beset = first_to_go(known, member);
-  BrokenLinks::Cover cover = known.links.cover(suspect, beset);
+  const BrokenLinks::Standings standings = sides(known, member.overlay());
+  BrokenLinks::Cover cover = known.links.cover(suspect, standings);
   // Silence alone may be over by now, so it costs one node at a time.
   if (!known.links.has_cut()) return {{cover.blamed.front()}};
   // As in the quorum, node 0 breaks a tie between two halves.
   if (!leaves_majority(cover, known, member.overlay()))
-    cover = known.links.cover(suspect, beset, 0);
+    cover = known.links.cover(suspect, standings, 0);
   if (!leaves_majority(cover, known, member.overlay())) cover = {};
   return cover.blamed;
 }

@@ -1,8 +1,9 @@
 #pragma once
 
 // Whom a verdict names. Those who missed the roll call are to blame. If nobody did, a rank has come
-// back or links are broken, and it is the fewest nodes that explain those links. If that would
-// leave no majority, the fault is the network's, and it is nobody.
+// back or links are broken, and it is the fewest nodes that explain those links, or the side of a
+// split that has no majority. If that would leave no majority, the fault is the network's, and it
+// is nobody.
 
 #include "protocol/recovery/membership.hpp"
 

@@ -1,7 +1,7 @@
 #include "protocol/recovery/broken_links.hpp"
 
 #include <algorithm>
-#include <map>
+#include <set>
 #include <tuple>
 
 namespace lc::protocol::recovery {
@@ -9,11 +9,12 @@ namespace lc::protocol::recovery {
 namespace {
 
 using Sign = BrokenLink::Sign;
+using Standing = BrokenLink::Standing;
 
 // A total order, so that merging is commutative.
 bool weighs_more(const BrokenLink& a, const BrokenLink& b) {
-  return std::tie(a.sign, b.reporters_total, a.from, a.to) <
-         std::tie(b.sign, a.reporters_total, b.from, b.to);
+  return std::tie(a.sign, b.standing, b.reporters_total, a.from, a.to) <
+         std::tie(b.sign, a.standing, a.reporters_total, b.from, b.to);
 }
 
 bool ends_at(const BrokenLink& link, NodeId node) { return link.from == node || link.to == node; }
@@ -29,6 +30,12 @@ std::map<NodeId, int> count_unlisted(const std::vector<BrokenLink>& links) {
   return counts;
 }
 
+int precedence(NodeId node, const BrokenLinks::Standings& standings) {
+  const auto found = standings.find(node);
+  if (found == standings.end()) return 0;
+  return found->second == Standing::kBeset ? 1 : -1;
+}
+
 }  // namespace
 
 bool BrokenLinks::report(BrokenLink link) {
@@ -36,6 +43,7 @@ bool BrokenLinks::report(BrokenLink link) {
     if (each.from != link.from || each.to != link.to) continue;
     link.sign = std::min(link.sign, each.sign);
     link.reporters_total = std::max(link.reporters_total, each.reporters_total);
+    link.standing = std::max(link.standing, each.standing);
   }
   return insert(link);
 }
@@ -81,15 +89,16 @@ bool BrokenLinks::has_report_from(NodeId node) const {
   return std::ranges::count(unexplained(), node, &BrokenLink::from) > 0;
 }
 
-std::set<NodeId> BrokenLinks::beset_reporters(uint32_t node_count) const {
-  std::set<NodeId> nodes;
+BrokenLinks::Standings BrokenLinks::standings() const {
+  Standings standings;
   for (const BrokenLink& link : links_) {
-    if (link.reporter_is_beset(node_count)) nodes.insert(link.from);
+    if (link.standing != Standing::kUnknown)
+      standings[link.from] = std::max(standings[link.from], link.standing);
   }
-  return nodes;
+  return standings;
 }
 
-BrokenLinks::Cover BrokenLinks::cover(NodeId suspect, const std::set<NodeId>& beset,
+BrokenLinks::Cover BrokenLinks::cover(NodeId suspect, const Standings& standings,
                                       std::optional<NodeId> spared) const {
   const Sign least_to_blame = has_cut() ? Sign::kStuck : Sign::kSuspected;
   std::map<NodeId, int> unlisted = count_unlisted(links_);
@@ -102,7 +111,7 @@ BrokenLinks::Cover BrokenLinks::cover(NodeId suspect, const std::set<NodeId>& be
     }
     const auto badness = [&](const auto& entry) {
       const auto& [node, ends] = entry;
-      return std::tuple(spared && ends.contains(*spared), beset.contains(node),
+      return std::tuple(spared && ends.contains(*spared), precedence(node, standings),
                         std::ssize(ends) + unlisted[node], node == suspect,
                         std::ranges::count(open, node, &BrokenLink::to), node);
     };
@@ -125,7 +134,8 @@ bool BrokenLinks::fits(uint32_t node_count) const {
 void BrokenLinks::encode(WireWriter& out) const {
   out.put(static_cast<uint8_t>(links_.size()));
   for (const BrokenLink& link : links_)
-    out.put(static_cast<uint8_t>(link.sign), link.reporters_total, link.from, link.to);
+    out.put(static_cast<uint8_t>(link.sign), link.reporters_total, link.from, link.to,
+            static_cast<uint8_t>(link.standing));
 }
 
 std::optional<BrokenLinks> BrokenLinks::decode(WireReader& in) {
@@ -134,6 +144,8 @@ std::optional<BrokenLinks> BrokenLinks::decode(WireReader& in) {
   for (uint32_t i = 0; i < count; ++i) {
     BrokenLink link{static_cast<Sign>(in.get<uint8_t>())};
     in.get_into(link.reporters_total, link.from, link.to);
+    link.standing = static_cast<Standing>(in.get<uint8_t>());
+    if (link.standing > Standing::kBeset) return std::nullopt;
     if (link.sign > Sign::kQuiet || (link.sign == Sign::kAway) != (link.from == link.to))
       return std::nullopt;
     links.insert(link);

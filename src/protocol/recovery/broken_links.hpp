@@ -4,30 +4,28 @@
 // roll call.
 //
 // One dead link does not tell which of its ends is at fault. So a node whose data is held up tries
-// third nodes too (runtime/link_survey.hpp), and every rank answers the roll call with the peers
-// that it cannot reach. The nodes at fault are a least *cover* of those links: few nodes that
-// include an end of each. It is found greedily, which is exact while the faulty nodes have more bad
-// links than any of the others.
+// the committee's seats too (runtime/link_survey.hpp), and every rank answers the roll call with
+// the peers that it cannot reach. The nodes at fault are a least *cover* of those links: few nodes
+// that include an end of each. It is found greedily, which is exact while the faulty nodes have
+// more bad links than any of the others.
+//
+// The nodes of a large rack have not, and only a few of their links are known. But all nodes try
+// the same seats, so in a split each finds out its own side: one that misses a majority of the
+// seats is *beset*. A broken link leads from one side to the other. So if its reporter is beset,
+// that goes, and if its reporter reaches a majority, the far end goes.
 //
 // A link that is merely quiet may be congested. It helps to choose between two ends, but never gets
 // a node blamed by itself.
 
 #include <algorithm>
+#include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/wire.hpp"
 #include "protocol/core/layout.hpp"
 
 namespace lc::protocol::recovery {
-
-// How many others a node tries.
-constexpr uint32_t nodes_surveyed(uint32_t node_count) { return std::min(node_count - 1, 8U); }
-// They are spread evenly, so that the share of them that it misses is about that of the whole job.
-constexpr NodeId surveyed_node(NodeId from, uint32_t index, uint32_t node_count) {
-  return (from + (index + 1) * node_count / (nodes_surveyed(node_count) + 1)) % node_count;
-}
 
 struct BrokenLink {
   // The weightiest first.
@@ -39,14 +37,15 @@ struct BrokenLink {
     kQuiet,
   };
 
+  // What `from` has found out about itself. A later one overrules an earlier one.
+  enum class Standing : uint8_t { kUnknown, kReachesMajority, kBeset };
+
   Sign sign;
-  uint8_t reporters_total;  // How many of the nodes that it has surveyed `from` misses.
+  uint8_t reporters_total;  // How many of the seats `from` misses.
   NodeId from;
   NodeId to;
+  Standing standing = Standing::kUnknown;
 
-  bool reporter_is_beset(uint32_t node_count) const {
-    return 2 * reporters_total > nodes_surveyed(node_count);
-  }
   bool operator==(const BrokenLink&) const = default;
 };
 
@@ -54,10 +53,10 @@ struct BrokenLink {
 class BrokenLinks {
  public:
   static constexpr size_t kMostKept = 32;
-  static constexpr size_t kMostBytes = 1 + kMostKept * (2 + 2 * sizeof(NodeId));
+  static constexpr size_t kMostBytes = 1 + kMostKept * (3 + 2 * sizeof(NodeId));
 
   // These return whether anything changed. A node's `report` never weakens its earlier one of the
-  // same link, and brings that one's total up to date.
+  // same link, and brings that one's total and standing up to date.
   bool report(BrokenLink link);
   bool insert(const BrokenLink& link);
   bool insert(const BrokenLinks& others);
@@ -66,16 +65,17 @@ class BrokenLinks {
   // Whether an alarm that names `node` is about a link, and not about a rank that was away.
   bool explains(NodeId node) const;
   bool has_report_from(NodeId node) const;
-  std::set<NodeId> beset_reporters(uint32_t node_count) const;
+  // Of those reporters that know theirs.
+  using Standings = std::map<NodeId, BrokenLink::Standing>;
+  Standings standings() const;
 
   struct Cover {
     std::vector<NodeId> nodes;   // The worst first.
     std::vector<NodeId> blamed;  // Those of them that have more than quiet links.
   };
   // Ties go against `suspect`, and then against the end that was reported. `spared` is left out,
-  // so the far ends of its links go first. The `beset` go next.
-  Cover cover(NodeId suspect, const std::set<NodeId>& beset,
-              std::optional<NodeId> spared = {}) const;
+  // so the far ends of its links go first. The beset go next, and those that reach a majority last.
+  Cover cover(NodeId suspect, const Standings& standings, std::optional<NodeId> spared = {}) const;
 
   bool fits(uint32_t node_count) const;
   void encode(WireWriter& out) const;

@@ -72,10 +72,7 @@ void Recovery::accuse(Side neighbour) {
 }
 
 void Recovery::report(const BrokenLink& link) {
-  if (known_.proposed != 0) return;
-  learn(known_.links.report(link));
-  if (link.reporter_is_beset(member_.layout->node_count()))
-    learn(add_seat(known_.beset, member_.overlay().seat_of(link.from)));
+  learn(known_.report(link, member_.overlay().seat_of(link.from)));
 }
 
 void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {

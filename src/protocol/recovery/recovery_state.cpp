@@ -71,6 +71,7 @@ bool RecoveryState::merge(const RecoveryState& other) {
   learned |= next.proposed == 0 && next.accusations.insert(other.accusations);
   learned |= next.proposed == 0 && next.links.insert(other.links);
   learned |= next.proposed == 0 && assign(next.beset, beset | other.beset);
+  learned |= next.proposed == 0 && lift(next.some_node_is_beset, other.some_node_is_beset);
   learned |= next.complain(other.complaint);
   *this = std::move(next);
   return learned;
@@ -82,6 +83,14 @@ bool RecoveryState::complain(const Complaint& other) {
   return true;
 }
 
+bool RecoveryState::report(const BrokenLink& link, Seats reporters_seat) {
+  if (proposed != 0) return false;
+  bool learned = links.report(link);
+  if (link.standing != BrokenLink::Standing::kBeset) return learned;
+  learned |= assign(beset, beset | reporters_seat);
+  return lift(some_node_is_beset, true) || learned;
+}
+
 void RecoveryState::propose(Ballot in_ballot, Verdict verdict) {
   proposed = in_ballot;
   proposal = std::move(verdict);
@@ -90,6 +99,7 @@ void RecoveryState::propose(Ballot in_ballot, Verdict verdict) {
   accusations = {};
   links = {};
   beset = 0;
+  some_node_is_beset = false;
   complaint = {LC_CAUSE_NONE};
 }
 

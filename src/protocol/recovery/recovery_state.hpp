@@ -59,11 +59,12 @@ struct RecoveryState {
   Seq abandoned_after = kUnbounded;
 
   Seats awake = 0;  // Frozen, and so taking part.
-  // These five are dropped once there is a proposal, as no new one will be made up.
+  // These six are dropped once there is a proposal, as no new one will be made up.
   RankSet present;  // Ranks that have heard from a majority of the seats.
   Accusations accusations;
   BrokenLinks links;
-  Seats beset = 0;  // They miss most of the nodes that they have tried.
+  Seats beset = 0;                  // They miss a majority of the seats.
+  bool some_node_is_beset = false;  // With or without a seat.
   Complaint complaint{LC_CAUSE_NONE};
 
   Ballot ballot = 0;
@@ -76,6 +77,7 @@ struct RecoveryState {
   // Each returns whether anything was learned, and changes nothing if it throws.
   bool merge(const RecoveryState& other);
   bool complain(const Complaint& other);
+  bool report(const BrokenLink& link, Seats reporters_seat);
 
   void propose(Ballot in_ballot, Verdict verdict);
 

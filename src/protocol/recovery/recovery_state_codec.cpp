@@ -13,6 +13,7 @@ enum Flag : uint8_t {
   kDecided = 8,
   kBinding = 16,
   kSomeNodeLags = 32,
+  kSomeNodeIsBeset = 64,
 };
 
 void put_complaint(WireWriter& out, const Complaint& complaint) {
@@ -59,7 +60,8 @@ void RecoveryState::encode(WireWriter& out, bool with_results) const {
   const std::span sent(results.data(), with_results ? results.size() : 0);
   const uint8_t flags = (voted ? kVoted : 0) | (ended ? kEnded : 0) | (urgent ? kUrgent : 0) |
                         (decided ? kDecided : 0) | (proposal.binding ? kBinding : 0) |
-                        (some_node_lags ? kSomeNodeLags : 0);
+                        (some_node_lags ? kSomeNodeLags : 0) |
+                        (some_node_is_beset ? kSomeNodeIsBeset : 0);
   out.put(flags, committed, ceiling, abandoned_after, voted.value_or(0), results_end, awake, ballot,
           promised, proposed, static_cast<uint8_t>(sent.size()));
   for (const Bytes& result : sent) {
@@ -99,6 +101,7 @@ std::optional<RecoveryState> RecoveryState::decode(WireReader& in) {
     std::optional<Accusations> accused = Accusations::decode(in);
     std::optional<BrokenLinks> links = BrokenLinks::decode(in);
     in.get_into(k.beset);
+    k.some_node_is_beset = (flags & kSomeNodeIsBeset) != 0;
     if (!roll || !accused || !links || !get_complaint(in, k.complaint)) return std::nullopt;
     k.present = std::move(*roll);
     k.accusations = std::move(*accused);

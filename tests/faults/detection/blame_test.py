@@ -51,7 +51,6 @@ class BrokenLinks(unittest.TestCase):
     def test_a_majority_goes_on_without_a_large_rack_that_has_lost_tcp(self):
         self.promise_the_rest_go_on(12, range(5))
 
-    @expected_to_fail
     def test_half_of_a_large_job_goes_on_without_the_half_that_has_lost_tcp(self):
         self.promise_the_rest_go_on(16, range(8, 16))
 
