@@ -4,8 +4,10 @@
 
 **Cause.** Every exception aborted the communicator, and `SystemExit` is one.
 
-**Fix.** An exit with code 0 leaves the communicator to be freed at exit, as it would be without the block. Freeing it on the spot could wait for a rank that waits in another communicator.
+**Fix.** An exit with code 0 leaves the block as a `return` does.
 
-**Test.** `test_an_exit_with_code_0_from_a_with_block_fails_nobody` in `tests/python/jobs_test.py`.
+**What failed.** At first it left the communicator to be freed at exit. Another tester found that this hung if a collective followed in `finally`, and did not work under `multiprocessing`.
 
-**Cost.** A program that catches the `SystemExit` keeps the communicator open.
+**Test.** `test_an_exit_with_code_0_from_a_with_block_fails_nobody` and the next in `tests/python/jobs_test.py`.
+
+**Cost.** A rank that exits early in this way waits to free the communicator, as one that returns would, while the others wait for it in another.

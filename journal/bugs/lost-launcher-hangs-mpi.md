@@ -9,4 +9,6 @@
 
 **Test.** `launch.Launchers.ALostLauncherEndsAnMpiJob` and `OneThatLeavesInGoodOrderEndsNoMpiJob`.
 
-**Cost.** One more message. A connection between launchers that is reset now ends an MPI job.
+**What failed.** At first a reset counted as a death too, and another tester ended a healthy job with one. Only a connection that its other end has closed counts now (`AResetOfTheirConnectionEndsNoMpiJob`).
+
+**Cost.** One more message. After a reset, a launcher's death goes unnoticed as before.

@@ -87,9 +87,8 @@ class Communicator:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, _: object) -> None:
-        # The exit frees all communicators at once. Freeing this one could wait for a rank that waits in another.
         if isinstance(error, SystemExit) and error.code in (0, None):
-            return
+            kind = None  # That leaves the block in good order, as a `return` does.
         # The other ranks cannot know of an exception, and must not wait for this one.
         if kind and self._handle.is_open:
             self.abort()

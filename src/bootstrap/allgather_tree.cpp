@@ -57,7 +57,8 @@ void AllgatherTree::listen_to(int fd) {
   if (peer.link.state() == Link::State::kOpen) return;
 
   const Kind kind = peer.kind;
-  if (kind != Kind::kLeaf && !peer.said_goodbye) has_lost_a_neighbour_ = true;
+  if (kind != Kind::kLeaf && !peer.said_goodbye && !peer.link.was_reset())
+    has_lost_a_neighbour_ = true;
   peers_.erase(found);
   // The launcher reports a leaf's end itself, and knows better how it came about.
   if (kind == Kind::kLeaf) return;

@@ -48,6 +48,7 @@ void Link::write_some() {
     const ssize_t count = net::send_some(fd(), ByteView(outgoing_).subspan(written_bytes_));
     if (count < 0 && errno == EAGAIN) return;
     // The next read sees the error too, and first gets the other end's last messages.
+    was_reset_ |= count < 0;
     if (count < 0) break;
     written_bytes_ += count;
   }
@@ -71,6 +72,7 @@ bool Link::read_some() {
   incoming_.erase(incoming_.begin(), incoming_.begin() + std::exchange(consumed_bytes_, 0));
   std::array<std::byte, 16 * kKiB> chunk;
   const ssize_t count = ::recv(fd(), chunk.data(), chunk.size(), MSG_DONTWAIT);
+  was_reset_ |= count < 0 && errno != EAGAIN;
   if (count == 0 || (count < 0 && errno != EAGAIN)) state_ = State::kClosed;
   if (count <= 0) return false;
   incoming_.insert(incoming_.end(), chunk.begin(), chunk.begin() + count);

@@ -27,6 +27,8 @@ class Link {
   int fd() const { return socket_.get(); }
   // Changes only in `receive`, after every message that did arrive has been returned.
   State state() const { return state_; }
+  // The network can do that while both ends live. A process that dies with nothing unread closes.
+  bool was_reset() const { return was_reset_; }
 
   // A caller must wait for this before it sends.
   bool await_greeting(Time deadline);
@@ -49,6 +51,7 @@ class Link {
   Fd socket_;
   std::optional<Cipher> cipher_;
   State state_ = State::kOpen;
+  bool was_reset_ = false;
   bool trusted_ = true;  // May send long frames. A stranger can make us hold only a short one.
   Bytes incoming_;
   size_t consumed_bytes_ = 0;  // Of `incoming_`.

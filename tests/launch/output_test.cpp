@@ -80,6 +80,14 @@ TEST_F(Output, PassesThroughAFilterThatOutlivesItsRank) {
   EXPECT_EQ(job.out(), "1\n2\n");
 }
 
+TEST_F(Output, PassesThroughAFilterWhosePipeAMonitorHoldsOpen) {
+  Command job = start(kRun +
+                      "-n 1 --grace 2 bash -c 'mkfifo up; exec > >(echo >up; exec tac); read <up; "
+                      "sleep 1000 </dev/null & seq 2'");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "2\n1\n");
+}
+
 TEST_F(Output, InAFilterThatOutlivesTheGraceFailsTheJob) {
   // The rank ends only when the filter has its pipe, and has closed the other end.
   Command job = start(kRun +

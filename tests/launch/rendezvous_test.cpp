@@ -168,6 +168,31 @@ TEST(Launchers, ALostLauncherEndsAnMpiJob) {
   EXPECT_THAT(survivor.err(), HasSubstr("has lost another machine's launcher"));
 }
 
+TEST(Launchers, AResetOfTheirConnectionEndsNoMpiJob) {
+  Job job;
+  const std::string rest =
+      "-n 1 bash -c '" + kBeginMpi + "sleep 3; echo cmd=finalize >&$PMI_FD; read answer <&$PMI_FD'";
+  const Command& host = job.launcher(0, 2, rest, "LATECOMER_TIMEOUT=0.5");
+  const Command& other = job.launcher(1, 2, rest, "LATECOMER_TIMEOUT=0.5");
+  ASSERT_TRUE(eventually([&] { return !host.out().empty() && !other.out().empty(); }));
+  Command reset(fmt::format("ss --kill --no-header --tcp dport = :{}", job.port()));
+  reset.wait();
+  job.expect_success();
+  if (reset.out().empty()) GTEST_SKIP() << "needs root, and a kernel that can reset a connection";
+}
+
+TEST(Launchers, AnMpiProgramBelowAScriptGetsItsSignalOnce) {
+  Job job;
+  Command& launcher = job.launcher(0, 1, "-n 1 --grace 1000 bash -c '" + kBeginMpi + R"(
+      sh -c "$0"; true' 'trap "trap - TERM; sleep 2; echo saved; exit" TERM; echo ready
+                         while :; do sleep 0.05; done')",
+                                   "LATECOMER_TIMEOUT=0.5");
+  ASSERT_TRUE(eventually([&] { return launcher.lines().size() == 2; }));
+  ::kill(launcher.pid(), SIGTERM);
+  launcher.wait();
+  EXPECT_THAT(launcher.out(), HasSubstr("saved"));
+}
+
 TEST(Launchers, OneThatLeavesInGoodOrderEndsNoMpiJob) {
   Job job;
   job.launcher(

@@ -125,6 +125,15 @@ class Failures(ProgramTest):
             print("sum", total)"""))
         self.assertIn("sum 3", output)
 
+    def test_and_frees_the_communicator_before_what_follows(self):
+        self.output_of(run_ranks("""
+            try:
+                with comm.dup() as side:
+                    if side.rank != 0:
+                        sys.exit(0)
+            finally:
+                comm.barrier()"""))
+
     def test_a_rank_that_exits_early_is_named(self):
         for leaver in 0, 2:  # One shares its node, and one is alone on it.
             finished = run_ranks(f"""

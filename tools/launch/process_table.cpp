@@ -66,14 +66,16 @@ std::string name_of(pid_t pid) {
   return name;
 }
 
-bool is_draining_a_pipe(pid_t pid) {
-  const std::string input = fmt::format("/proc/{}/fd/0", pid);
+bool reads_a_pipe(pid_t pid) {
   std::error_code ignored;
-  const std::filesystem::path target = std::filesystem::read_symlink(input, ignored);
-  if (!target.native().starts_with("pipe:") ||
-      target == std::filesystem::read_symlink("/proc/self/fd/0", ignored)) {
-    return false;
-  }
+  const auto target = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", pid), ignored);
+  return target.native().starts_with("pipe:") &&
+         target != std::filesystem::read_symlink("/proc/self/fd/0", ignored);
+}
+
+bool is_draining_a_pipe(pid_t pid) {
+  if (!reads_a_pipe(pid)) return false;
+  const std::string input = fmt::format("/proc/{}/fd/0", pid);
   const Fd pipe(::open(input.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   pollfd hang_up{.fd = pipe.get()};
   return ::poll(&hang_up, 1, 0) > 0;

@@ -38,7 +38,9 @@ class ProcessTable {
 };
 
 std::string name_of(pid_t pid);
-// Whether its standard input is a pipe that nobody can write to any more, and is not ours.
+// Whether its standard input is a pipe, and is not ours.
+bool reads_a_pipe(pid_t pid);
+// And nobody can write to that any more.
 bool is_draining_a_pipe(pid_t pid);
 
 }  // namespace lc::launch

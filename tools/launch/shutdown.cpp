@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "bootstrap/rank_list.hpp"
 #include "launch/process_table.hpp"
@@ -22,7 +23,7 @@ void Shutdown::handle_signal(Signals::Signal signal, Time now) {
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {
-  if (abort_) return;
+  if (abort_ || begun_) return;
   abort_ = abort;
   abort_at_ = now + std::chrono::milliseconds(abort.delay_ms);
 }
@@ -42,19 +43,33 @@ void Shutdown::handle_timers(Time now) {
     check_at_ = now + check_period();
     if (!begun_) check_for_stopped_ranks(now);
   }
-  if (now >= kill_at_) kill();
+  if (now < kill_at_) return;
+  if (running_.empty() && !begun_ && !std::exchange(has_freed_filters_, true) && free_filters()) {
+    kill_at_ = now + grace_;
+  } else {
+    kill();
+  }
+}
+
+// A filter cannot finish while something else that the script has left holds its pipe open.
+bool Shutdown::free_filters() {
+  std::vector<pid_t> others = reaper_.processes();
+  if (std::erase_if(others, reads_a_pipe) == 0 || others.empty()) return false;
+  report_remains(others);
+  for (const pid_t pid : others) ::kill(pid, SIGKILL);
+  return true;
 }
 
 void Shutdown::kill() {
-  if (running_.empty() && !has_killed_) report_remains();
+  if (running_.empty() && !has_killed_) report_remains(reaper_.processes());
   kill_at_ = kNever;
   has_killed_ = true;
   reaper_.signal(SIGKILL);
 }
 
-void Shutdown::report_remains() {
+void Shutdown::report_remains(const std::vector<pid_t>& remains) {
   std::set<std::string> names;
-  for (const pid_t pid : reaper_.processes()) {
+  for (const pid_t pid : remains) {
     names.insert(name_of(pid));
     cut_output_short_ |= is_draining_a_pipe(pid);
   }

@@ -40,7 +40,8 @@ class Shutdown {
  private:
   void begin(Time kill_at);
   void kill();
-  void report_remains();
+  bool free_filters();
+  void report_remains(const std::vector<pid_t>& remains);
   Duration check_period() const;
   void check_for_stopped_ranks(Time now);
 
@@ -50,6 +51,7 @@ class Shutdown {
   Voice say_;
   bool begun_ = false;
   bool has_killed_ = false;
+  bool has_freed_filters_ = false;
   bool cut_output_short_ = false;
   std::optional<bootstrap::Abort> abort_;
   std::optional<int> abort_code_;

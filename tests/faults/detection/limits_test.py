@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import mmap
 import os
 import signal
 import unittest
@@ -12,7 +13,7 @@ from broken_paths_test import PROXIED_PORTS, start_proxy
 from busy_cores_test import spin
 from lost_ranks_test import sum_on_last_of
 from open_bugs import BrokenPromise, SpoiledSetUp, expected_to_fail, promise
-from rank import lc, libc, summing
+from rank import Block, lc, libc, summing
 from wired_job import Job, promise_blame, wait_until
 
 
@@ -81,6 +82,27 @@ class OverloadByTinyPackets(unittest.TestCase):
     def test_an_overload_by_packets_of_64_bytes_evicts_nobody(self):
         with self.overloaded_job(64, mbit_per_s=2, load=1.5) as job:
             job.promise_no_error(5)
+
+
+class HugeHalo(unittest.TestCase):
+    @expected_to_fail
+    def test_a_kill_during_a_halo_of_gigabytes_is_reported_in_time(self):
+        def program(me):
+            me.sums(steps=3)
+            length, one = 4 << 30, ctypes.c_size_t(1)
+            pages = [mmap.mmap(-1, length, mmap.MAP_PRIVATE) for _ in range(2)]
+            send, receive = (Block(1 - me.rank, ctypes.addressof(ctypes.c_char.from_buffer(each)), length)
+                             for each in pages)
+            me.say("ready")
+            if me.rank == 0:
+                me.check(lc.lc_halo(me.world, ctypes.byref(send), one, ctypes.byref(receive), one), me.world)
+
+        if os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE < 16 << 30:
+            self.skipTest("needs 16 GiB")
+        with Job([1, 1], program) as job:
+            job.start()
+            job.await_set_up(lambda: job.all_have("ready", job.ranks()))
+            job.promise_errors([0], job.kill([1]))
 
 
 class BeforeTheFirstHeartbeat(unittest.TestCase):
@@ -161,6 +183,14 @@ class ManyNodes(unittest.TestCase):
                 if not (error.agreed and set(error.blamed) <= {6, 7, 8}):  # Node 12 is now rank 7.
                     raise SpoiledSetUp(f"this error is not about the gaps: {error.text}")
                 promise(False, f"rank {error.rank} had an error: {error.text}")
+
+    @expected_to_fail
+    def test_a_sudden_queue_between_halves_on_too_few_cores_evicts_nobody(self):
+        self.keep_to(slice(4, 6) if len(os.sched_getaffinity(0)) > 5 else slice(2))
+        with Job([1] * 16, summing(4096)) as job:
+            job.warm_up(0.3)
+            job.network.queue(list(range(8)), list(range(8, 16)), 1, 10)
+            job.promise_no_error(5)
 
     @expected_to_fail
     def test_many_communicators_on_overloaded_cores_get_a_verdict(self):

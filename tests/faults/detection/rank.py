@@ -19,7 +19,7 @@ class _Failure(ctypes.Structure):
                 ("agreed", ctypes.c_int), ("ranks", ctypes.POINTER(ctypes.c_int)), ("count", ctypes.c_size_t)]
 
 
-class _Block(ctypes.Structure):
+class Block(ctypes.Structure):
     _fields_ = [("peer", ctypes.c_int), ("data", ctypes.c_void_p), ("bytes", ctypes.c_uint64)]
 
 
@@ -77,7 +77,7 @@ class Rank:
         size = lc.lc_comm_size(self.world)
         left, right = (self.rank - 1) % size, (self.rank + 1) % size
         border, ghosts = (ctypes.create_string_buffer(bytes([fill]) * length, length) for fill in (self.rank, 255))
-        send, receive = _Block(right, ctypes.addressof(border), length), _Block(left, ctypes.addressof(ghosts), length)
+        send, receive = Block(right, ctypes.addressof(border), length), Block(left, ctypes.addressof(ghosts), length)
         one = ctypes.c_size_t(1)
         if not self.check(lc.lc_halo(self.world, ctypes.byref(send), one, ctypes.byref(receive), one), self.world):
             return False
