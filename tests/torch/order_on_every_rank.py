@@ -169,7 +169,8 @@ class Order(Test):
                                            for value, cause in enumerate(causes)]).wait()
         for cause in causes[::-1] if RANK == 0 else causes:
             cause.set_result(None)
-        self.assert_all_fail(*(future.wait() for future in futures))
+        for future in futures:
+            self.assertRaisesRegex(RuntimeError, "the calls differ", future.wait().wait)
 
     def test_nor_the_place_of_the_one_that_added_them(self):
         def outer(_):

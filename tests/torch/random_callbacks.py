@@ -2,15 +2,12 @@
 
 Every sum must be right or an error, and if one rank has an error, all must. Programs whose callbacks
 keep to their group and to the order of the text must have none. The ranks differ in their delays, and in
-whether a callback waits for a later collective, fails, or is there at all. All callbacks are of one
-function, also the spare ones that only some ranks add.
+whether a callback waits for a later collective, fails, or is there at all.
 """
 
-import faulthandler
 import itertools
 import random
 import sys
-import threading
 import time
 
 import torch
@@ -21,28 +18,25 @@ import latecomer.torch  # noqa: F401
 torch.set_num_threads(1)
 dist.init_process_group("latecomer")
 RANK, SIZE = dist.get_rank(), dist.get_world_size()
-GROUPS = range(3)
-ODDITIES = [(), ("later",), ("later", "fail"), ("later", "other"), ("fail",), ("fail", "other"),
-            ("later", "fail", "other"), ("thread", "other"), ("thread", "fail", "other")]
 
 
 class Program:
     def __init__(self, seed):
         self.shared, self.own = random.Random(seed), random.Random(f"{seed} {RANK}")
-        self.oddities = ODDITIES[seed % len(ODDITIES)]
-        self.rate = self.shared.choice((0.02, 0.05, 0.2, 0.6))  # The first error hides all that follows it.
-        self.groups = [dist.new_group(pg_options={"point_to_point": False}) for _ in GROUPS]
+        self.oddities = [(), ("later",), ("later", "fail"), ("later", "other")][seed % 4]
+        self.rate = self.shared.choice((0.05, 0.2, 0.6))  # The first error hides all that follows it.
+        self.groups = [dist.new_group(pg_options={"point_to_point": False}) for _ in range(2)]
         self.values = itertools.count(1)
-        self.sums, self.callbacks, self.latest = [], [], [None for _ in GROUPS]
+        self.sums, self.callbacks, self.latest = [], [], [None, None]
 
     def plan(self, depth, home):
         """Steps, each a value to sum, its group, an oddity of this rank, and the steps of its callback."""
         steps = []
         for _ in range(self.shared.randint(1, 2) if depth else 8):
-            group = home if depth and "other" not in self.oddities else self.shared.choice((0, 0, 0, *GROUPS))
+            group = home if depth and "other" not in self.oddities else int(self.shared.random() < 0.25)
             inner = self.plan(depth + 1, group) if self.shared.random() < (0.5, 0.3, 0)[depth] else None
             oddity = self.own.choice(("later", "later", "fail") if self.own.random() < self.rate
-                                     else ("wait", "log", "sleep", "spare", None, None))
+                                     else ("wait", "log", "sleep", None, None, None))
             steps.append((next(self.values), group, oddity, inner))
         return steps
 
@@ -65,32 +59,19 @@ class Program:
                 self.latest[group] = work
             if oddity == "log":
                 work.get_future().add_done_callback(lambda _: None)
-            # Two groups could wait for each other, also for what a failed callback has left out.
-            if oddity == "wait" and "other" not in self.oddities and not (group and "fail" in self.oddities):
+            if oddity == "wait" and "other" not in self.oddities:  # Two groups could wait for each other.
                 succeeds(work)
-            if oddity == "spare":
-                self.add(work, None, group)
             if inner:
-                self.add(work, inner, group, by_thread="thread" in self.oddities and value % 2)
-
-    def add(self, work, steps, group, by_thread=False):
-        future = work.get_future()
-        if by_thread or (not steps and "thread" in self.oddities):
-            future = torch.futures.Future()
-            threading.Timer(self.own.choice((0, 0.001, 0.004)), future.set_result, [None]).start()
-        fails = not steps and "fail" in self.oddities and self.own.random() < self.rate
-        self.callbacks.append(future.then(lambda _: 1 / 0 if fails else self.play(steps or (), group)))
+                self.callbacks.append(work.get_future().then(lambda _, args=(inner, group): self.play(*args)))
 
     def outcome(self):
         """The wrong sums, and whether any sum has failed."""
         self.play(self.plan(0, None))
-        # The others would wait until the timeout for a rank whose callback has failed, and that issues
-        # nothing more. What they wait for may come before the first of these rounds, or after it.
-        for _ in range(2):
-            for group in GROUPS:
-                self.start(next(self.values), group)
-            for future in self.callbacks:  # It grows meanwhile.
-                succeeds(future)
+        # The others would wait for good for a rank whose callback has failed, and that issues nothing more.
+        for group in 0, 1:
+            self.start(next(self.values), group)
+        for future in self.callbacks:  # It grows meanwhile.
+            succeeds(future)
         ended = [(value, work.result()[0].tolist()) for value, work in self.sums if succeeds(work)]
         for group in self.groups:
             dist.destroy_process_group(group)
@@ -107,7 +88,6 @@ def succeeds(waitable):
 
 failed = 0
 for seed in range(int(sys.argv[1]), int(sys.argv[2])):
-    faulthandler.dump_traceback_later(60, exit=True)
     program = Program(seed)
     wrong, has_error = program.outcome()
     dist.all_reduce(errors := torch.tensor(int(has_error)))

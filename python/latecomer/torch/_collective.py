@@ -16,7 +16,6 @@ from .._labels import Block, halo_arguments
 from .._lifetime import Handle
 from .._native import lib
 from .._request import Request
-from ._order import Order
 from ._place import Place
 
 Blocks = Iterable[Tuple[int, Tensor]]
@@ -92,16 +91,17 @@ class Collective:
         self._calls: list[tuple[Any, tuple[Any, ...], object]] = []
         self._copies: list[tuple[Tensor, Tensor]] = []  # Made in its turn, since a callback may write until then.
         self.labels: list[str | None] = []  # What the ranks must have alike, and the library is not told.
-        self.place: Place | None = None  # Only a refused one has none.
+        self.callback_name: str | None = None  # Of the one that has asked for it.
+        self.insists = False  # On that place, even if this rank has kept the order.
         self.refusal: Exception | None = None
         self.steps: list[Callable[[], object]] = []  # To be run in order once all have succeeded.
 
-    def issue(self, order: Order) -> list[Request[None]]:
+    def issue(self, place: Place) -> list[Request[None]]:
         if self.refusal:
             self._comm.refuse(self.refusal)
             return []
         self._make_copies()
-        comparison = self.place.start_comparison(self._comm, *order.next_must_insist(not self.place.kind))
+        comparison = place.start_comparison(self._comm)
         self._comm.compare(" ".join(filter(None, self.labels)) or None)
         return [comparison, *(self._comm.start(*call, lambda: None) for call in self._calls)]
 

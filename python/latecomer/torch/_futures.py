@@ -4,21 +4,25 @@ PyTorch runs a callback on the thread that ends the future, or on the caller's i
 so timing would decide when it runs. A future that can carry an error to C++ cannot be of a class of
 ours. So the methods of PyTorch's own class are replaced.
 
-A callback has a turn in one group only. What it issues in another is labelled (see _place.py).
+A callback has a turn in one group only. What it issues in another is labelled, so that it can match
+only what the same callback issues on the other ranks: any other order is a mismatch.
 """
 
 from __future__ import annotations
 
+import collections
+import functools
+import hashlib
+import itertools
 import threading
 import time
 import weakref
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 import torch
 
 from .._errors import Error
-from ._order import POLL_S, Order, Turn, is_a_groups_thread, note_failed_callback, wait_at
-from ._place import Origin, Place, issued_by_the_program
+from ._order import Order, Turn, note_failed_callback
 
 Callback = Callable[[Any], Any]
 
@@ -27,16 +31,81 @@ _plain_add_done_callback = torch._C.Future.add_done_callback
 _plain_wait = torch._C.Future.wait
 _plain_collect_all = torch._C._collect_all
 
-_PATIENCE_S = 3
+_POLL_S = 0.001
+
+
+def _hash(*parts: object) -> str:
+    return hashlib.sha256(repr(parts).encode()).hexdigest()
+
+
+class _Name:
+    """The same on all ranks, and no other callback's."""
+
+    def __init__(self, text: str = "", parent: _Name | None = None, function: str = "", count: int = 0) -> None:
+        self.text, self._parent, self._function, self._count = text, parent, function, count
+        self._counts: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
+        self._issued: dict[int, int] = collections.defaultdict(int)  # Collectives, by their group's birth.
+        self._unreturned: dict[_Name, None] = {}  # Of the callbacks that it has added: running, or failed.
+        self._thread: int | None = None
+        self._has_failed = False
+
+    def next_for(self, callback: Callback) -> _Name:
+        """Each function is counted by itself, since a rank may add others that the rest do not."""
+        while isinstance(callback, functools.partial):
+            callback = callback.func
+        code = getattr(callback, "__code__", None)
+        function = f"{code.co_name}:{code.co_firstlineno}" if code else type(callback).__name__
+        count = next(self._counts[function])
+        return _Name(_hash(self.text, function, count), self, function, count)
+
+    def note_start(self) -> None:
+        self._thread = threading.get_ident()
+        if self._parent:
+            self._parent._unreturned[self] = None
+
+    def note_end(self, has_failed: bool) -> None:
+        self._has_failed = has_failed
+        if self._parent and not has_failed:
+            del self._parent._unreturned[self]
+
+    def next_place(self, order: Order) -> str:
+        """Of a collective. The text alone would pass for that of an earlier callback, on a rank that
+        has one more of the same function. So this also says how many earlier ones were skipped."""
+        self._issued[order.birth_ns] += 1
+        skipped, name = [], self
+        while name._parent:
+            skipped.append(sum(name._skips(each, order) for each in list(name._parent._unreturned)))
+            name = name._parent
+        return _hash(self.text, self._issued[order.birth_ns], skipped)
+
+    def _skips(self, other: _Name, order: Order) -> bool:
+        """One that merely runs on another thread does not count, since that depends on timing."""
+        return (other._function == self._function and other._count < self._count
+                and order.birth_ns not in other._issued and (other._has_failed or other._thread == self._thread))
+
+
+class _Origin:
+    """Where in the program a callback was added."""
+
+    def __init__(self, order: Order | None, number: int, name: _Name, name_in_group: _Name) -> None:
+        self.order = order  # None if no one group's order says when it runs.
+        self.number = number  # Rises with each that the program itself adds.
+        self.name = name
+        self.name_in_group = name_in_group  # Some ranks may have used the function in other groups too.
+        self.label = name.text  # For what it issues outside that group.
+        self.birth_ns = time.monotonic_ns()
 
 
 class _Thread(threading.local):
-    origin: Origin | None = None  # Of the callback that is running.
+    origin: _Origin | None = None  # Of the callback that is running.
 
 
 _thread = _Thread()
 _order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
-_waiting: dict[_CallbackTurn, Origin] = {}  # Those that have not returned.
+_waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
+_numbers = itertools.count()
+_program = _Name()
+_program_in: weakref.WeakKeyDictionary[Order, _Name] = weakref.WeakKeyDictionary()
 
 
 def belonging_to(order: Order | None, future: Any) -> Any:
@@ -45,40 +114,33 @@ def belonging_to(order: Order | None, future: Any) -> Any:
     return future
 
 
-def position() -> tuple[int, ...]:
-    return _thread.origin.position if _thread.origin else ()
-
-
-def next_place(order: Order, rank: int) -> tuple[Place, str | None]:
-    """For a collective that this thread is about to issue in that group, with its label."""
+def place_in_running_callback(order: Order) -> str | None:
     origin = _thread.origin
-    if origin is None:
-        issued_by_the_program[order.birth_ns] += 1
-        return Place(), None
-    if origin.home in (order.birth_ns, None):
-        place = origin.next_place(order, rank, insists=False)
-        return place, None if origin.home else place.kind
-    # One that has overtaken another of its own group must not wait for those that wait for it.
-    first = min(each.position for each in [origin, *list(_waiting.values())] if each.home == origin.home)
-    place = origin.next_place(order, rank, insists=not _wait_for_other_groups(origin.home, first))
-    if first == origin.position and len(first) == 1 and not origin.is_older_than(order):
-        return place, "a callback of another group"  # These keep the order of the text, whatever their functions.
-    return place, place.kind
+    return origin and (origin.name_in_group if origin.order is order else origin.name).next_place(order)
 
 
-def _wait_for_other_groups(home: int | None, first: tuple[int, ...]) -> bool:
-    """For their callbacks above that position. It may give up, since they may in turn be waiting for this one."""
-    limit_s = time.monotonic() + _PATIENCE_S
-    while any(each.home not in (None, home) and each.position < first for each in list(_waiting.values())):
-        if time.monotonic() > limit_s:
-            return False
-        time.sleep(POLL_S)
-    return True
+def running_callback_is_older_than(order: Order) -> bool:
+    """On another rank it may then have failed before there was a group to tell."""
+    return _thread.origin is not None and _thread.origin.birth_ns < order.birth_ns
 
 
-def _call(callback: Callback, future: Any, origin: Origin) -> Any:
+def label_for(order: Order) -> str | None:
+    """For a collective that this thread is about to issue in that group."""
+    origin = _thread.origin
+    if origin is None or origin.order is order:
+        return None
+    if origin.order is None:
+        return origin.label
+    # One that has overtaken another of its own group must neither pass for it, nor wait for those that wait for it.
+    first = min(each.number for each in [origin, *list(_waiting.values())] if each.order is origin.order)
+    while any(each.order not in (None, origin.order) and each.number < first for each in list(_waiting.values())):
+        time.sleep(_POLL_S)
+    return origin.name.text if first < origin.number else origin.label
+
+
+def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
     outer, _thread.origin = _thread.origin, origin
-    origin.note_start(is_within_another=outer is not None)
+    origin.name.note_start(), origin.name_in_group.note_start()
     has_failed = False
     try:
         return callback(future)
@@ -88,14 +150,14 @@ def _call(callback: Callback, future: Any, origin: Origin) -> Any:
         raise
     finally:
         _thread.origin = outer
-        origin.note_end(has_failed)
+        origin.name.note_end(has_failed), origin.name_in_group.note_end(has_failed)
 
 
 class _CallbackTurn(Turn):
     is_callback = True
 
-    def __init__(self, order: Order, future: Any, callback: Callback, origin: Origin) -> None:
-        super().__init__(origin.position)
+    def __init__(self, order: Order, future: Any, callback: Callback, origin: _Origin) -> None:
+        super().__init__()
         self._order, self._arguments = order, (callback, future, origin)
         self.trigger: torch.futures.Future = torch.futures.Future()
 
@@ -108,9 +170,6 @@ class _CallbackTurn(Turn):
             del _waiting[self]
             self._order.callback_has_returned()
 
-    def can_end(self) -> bool:
-        return self._arguments[1].done()
-
     def end(self, order: Order) -> None:
         self.trigger.set_result(None)
 
@@ -119,13 +178,24 @@ class _CallbackTurn(Turn):
         raise Error("a callback cannot run, because the one before it waits for a later collective")
 
 
+def _origin_of(callback: Callback, order: Order | None) -> _Origin:
+    if outer := _thread.origin:
+        return _Origin(order if outer.order is order else None, outer.number,
+                       outer.name.next_for(callback), outer.name_in_group.next_for(callback))
+    in_group = _program_in.setdefault(order, _Name("in a group")).next_for(callback) if order else _Name()
+    origin = _Origin(order, next(_numbers), _program.next_for(callback), in_group)
+    if order:  # These share a label, since ranks may be in different groups. They go by their numbers.
+        origin.label = "a callback of another group"
+    return origin
+
+
 def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callback) -> Any:
     order = _order_of.get(future)
     if order:
         order.advance_until(future.done)
         if order.is_own_thread() and not future.done():  # It is the running callback's own.
             order = None
-    origin = Origin(callback, future, order, _thread.origin)
+    origin = _origin_of(callback, order)
     if not order or order.is_own_thread() or (future.done() and order.is_idle()):
         child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
         return belonging_to(order, child)
@@ -139,12 +209,6 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
 def _wait(future: Any) -> Any:
     if order := _order_of.get(future):
         order.advance_until(future.done)
-    if is_a_groups_thread() and not future.done():
-        gate = threading.Lock()
-        gate.acquire()
-        _plain_add_done_callback(future, lambda _: gate.release())
-        while not (future.done() or wait_at(gate, POLL_S)):
-            pass
     return _plain_wait(future)
 
 

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from .._communicator import Communicator
 from ._collective import Collective, check, require, size_bytes
-from ._futures import next_place
+from ._futures import label_for, place_in_running_callback, running_callback_is_older_than
 from ._order import Order
 from ._point_to_point import PointToPoint, Transfer
 from ._work import Work
@@ -245,8 +245,9 @@ class ProcessGroup(dist.ProcessGroup):
         self._point_to_point.gloo().monitored_barrier(timeout, wait_all_ranks)
 
     def _add(self, call: Collective, outputs: Tensors) -> Work:
-        call.place, label = next_place(self._order, self.rank())
-        call.labels.append(label)
+        call.labels.append(label_for(self._order))
+        call.callback_name = place_in_running_callback(self._order)
+        call.insists = running_callback_is_older_than(self._order)
         work = Work(self._order, call, list(outputs))
         if getattr(work.exception(), "status", None) == "argument":  # The library has refused it.
             work.result()

@@ -5,8 +5,7 @@ asks for it. One thread ends the turns, one after the other. A callback may issu
 own, so those behind it are held back until it has returned. The order is thus the one that the
 program would have if every `then` waited and ran its callback on the spot, but no such line waits.
 A callback that waits for the program to get past a later collective cannot be ordered so. After the
-group's timeout it fails the group. A callback that another has added is *nested*: its turns belong within
-that one's, even if it runs on another group's thread.
+group's timeout it fails the group.
 
 Two things disturb that order, perhaps on some ranks only: a callback that waits for a later turn, and
 one that fails before it has issued all its collectives. The ranks then compare places (_place.py).
@@ -28,52 +27,26 @@ from .._lifetime import Handle, abort_after_uncaught_exception
 from .._native import lib
 
 _WATCH_S = 1
-POLL_S = 0.001
 
 _orders: set[Order] = set()
-
-
-class _Thread(threading.local):
-    order: Order | None = None  # Whose thread this is.
-
-
-_this_thread = _Thread()
 
 
 def note_failed_callback() -> None:
     """On other ranks it may go on, to any group, and issue its collectives behind any number of later ones."""
     for order in list(_orders):
-        order._may_lack_collectives = order._has_just_had_a_failure = True
-
-
-def is_a_groups_thread() -> bool:
-    return _this_thread.order is not None
-
-
-def wait_at(gate: threading.Lock, timeout_s: float) -> bool:
-    """For a while. A callback must go on ending its nested turns, since it may be waiting for those."""
-    if order := _this_thread.order:
-        timeout_s = 0 if order._end_nested() else min(timeout_s, POLL_S)
-    if is_open := gate.acquire(timeout=timeout_s):
-        gate.release()
-    return is_open
+        order._may_lack_collectives = True
 
 
 class Turn:
     is_callback = False
 
-    def __init__(self, position: tuple[int, ...]) -> None:
-        self.position = position  # Of the callback that it is, or comes from. It starts with those of the outer ones.
+    def __init__(self) -> None:
         self.has_ended = False
         self.gate = threading.Lock()  # Opens then. Ctrl-C can leave an Event locked for good.
         self.gate.acquire()
 
     def issue(self, order: Order) -> None:
         """Waits for nothing, and raises nothing."""
-
-    def can_end(self) -> bool:
-        """Without waiting for other ranks."""
-        return True
 
     def end(self, order: Order) -> None:
         """Called once all earlier turns have ended. Raises nothing."""
@@ -91,10 +64,9 @@ class Order:
         self._held: collections.deque[Turn] = collections.deque()  # From the first callback on.
         self._open_collectives = 0  # Issued, and without an outcome.
         self._running_callbacks = 0  # More than one if a callback waits for a later turn.
-        self._position: tuple[int, ...] = ()  # Of the turn that is being ended.
         self._in_callback_since_s = math.inf  # Unless that is waiting for a collective of this group.
         self._is_out_of_order = False  # A callback has brought turns forward.
-        self._may_lack_collectives = self._has_just_had_a_failure = False
+        self._may_lack_collectives = False
         self._places_have_differed = False
         self._finishing = False
         self._is_over = False  # Its thread ends no more turns, so whoever adds one must.
@@ -149,7 +121,8 @@ class Order:
         self.advance_until(lambda: turn.has_ended)
         limit_s = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
         while not turn.has_ended and (left_s := limit_s - time.monotonic()) > 0:
-            wait_at(turn.gate, min(left_s, TURN_S))
+            if turn.gate.acquire(timeout=min(left_s, TURN_S)):
+                turn.gate.release()
         return turn.has_ended
 
     def turn_s(self) -> float:
@@ -163,11 +136,11 @@ class Order:
                 error.status, error.cause = "failed", "mismatch"
             raise error
 
-    def next_must_insist(self, is_the_programs: bool) -> tuple[bool, bool]:
-        """On its kind, and that the programs' own do not pass for it. One of those, in its turn, restores the order."""
-        insists = self._is_out_of_order or self._may_lack_collectives, self._has_just_had_a_failure
+    def next_must_insist(self, is_the_programs: bool) -> bool:
+        """For each collective as it is issued. One of the program's own, in its turn, restores the order."""
+        insists = self._is_out_of_order or self._may_lack_collectives
         if is_the_programs and not self._running_callbacks:
-            self._is_out_of_order = self._has_just_had_a_failure = False
+            self._is_out_of_order = False
         return insists
 
     def require_same_places(self, differ: bool) -> None:
@@ -175,7 +148,7 @@ class Order:
         if differ:
             self._places_have_differed = True
             self._stopped_because = ("the calls differ: ranks have issued this collective from different places, "
-                                     "after a callback failed, was passed or waited for a later collective")
+                                     "after a callback failed or waited for a later collective")
             self._comm.use_if_there(lib.lc_comm_abort)
         if self._places_have_differed:
             self.require_running()
@@ -187,7 +160,6 @@ class Order:
 
     def _issue(self, turn: Turn) -> None:
         self._open_collectives += not turn.is_callback
-        self._running_callbacks += turn.is_callback
         self._issued.append(turn)
         turn.issue(self)
 
@@ -196,32 +168,19 @@ class Order:
             if self._held and not self._issued:
                 if self._running_callbacks:
                     self._is_out_of_order = True
+                self._running_callbacks += self._held[0].is_callback
                 self._issue(self._held.popleft())
             if not self._issued:
                 return False
             turn = self._issued.popleft()
         self._in_callback_since_s = time.monotonic() if turn.is_callback else math.inf
-        outer, self._position = self._position, turn.position
         turn.end(self)
-        self._position = outer
         self._in_callback_since_s = time.monotonic() if self._running_callbacks else math.inf
         turn.has_ended = True
         turn.gate.release()
         return True
 
-    def _end_nested(self) -> bool:
-        """Ends a turn that belongs within the running callback's, if one needs no waiting."""
-        with self._lock:
-            depth = len(self._position)
-            nested = next((each for each in self._held if depth and each.position[:depth] == self._position), None)
-            if nested and (not nested.is_callback or (not self._issued and nested.can_end())):
-                self._held.remove(nested)
-                self._issue(nested)
-            first = self._issued[0] if self._issued else None
-        return first is not None and first.can_end() and self._end_next()
-
     def _run(self) -> None:
-        _this_thread.order = self
         while self._wait_for_a_turn():
             self._end_next()
         if self in _orders:

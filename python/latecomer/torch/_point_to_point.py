@@ -13,9 +13,7 @@ from torch import Tensor
 
 from .._errors import Error
 
-# Gloo connects every two ranks before the first message, so large groups must ask for it, with
-# pg_options={"point_to_point": True}. That gains send and recv, and no speed; its cost was not
-# measured. Ask only if the program uses them. See journal/pytorch-groups.md.
+# Gloo connects every two ranks before the first message, so large groups must ask for it.
 _MOST_RANKS_UNASKED = 128
 # Where Gloo cannot connect, a program that never sends must still be able to start.
 _TIME_TO_CONNECT = timedelta(seconds=30)

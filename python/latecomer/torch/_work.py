@@ -15,6 +15,7 @@ from .._request import Request, wait_all
 from . import _futures
 from ._collective import Collective
 from ._order import Order, Turn
+from ._place import Place
 
 # PyTorch 1 forgets the Python half of a Work that only C++ refers to, and its wait() then never ends.
 _FORGETS_WORKS = torch.__version__.startswith("1.")
@@ -69,7 +70,7 @@ class _CollectiveTurn(Turn):
     """The requests of one collective, and the steps that put their outputs in place."""
 
     def __init__(self, call: Collective, outputs: list[torch.Tensor]) -> None:
-        super().__init__(_futures.position())
+        super().__init__()
         self._call, self._outputs = call, outputs
         self._requests: list[Request[None]] = []
         self._lock = threading.RLock()
@@ -81,18 +82,14 @@ class _CollectiveTurn(Turn):
     def issue(self, order: Order) -> None:
         try:
             order.require_running()
-            self._requests = self._call.issue(order)
+            name = self._call.callback_name
+            self._place = Place(name, order.next_must_insist(is_the_programs=name is None) or self._call.insists)
+            self._requests = self._call.issue(self._place)
         except Exception as error:
             self.error = error
         except BaseException:
             self.error = Error("the collective was interrupted as it started")
             raise
-
-    def can_end(self) -> bool:
-        try:
-            return not self._requests or self._requests[-1].test(0)
-        except Exception:  # end() will meet it again.
-            return True
 
     def end(self, order: Order) -> None:
         try:
@@ -128,7 +125,7 @@ class _CollectiveTurn(Turn):
         while self._requests and not self._requests[-1].test(order.turn_s()):
             order.require_running()
         wait_all(self._requests)
-        order.require_same_places(self._call.place is not None and self._call.place.differs())
+        order.require_same_places(self._place.differs())
         with torch.inference_mode():  # In which even the tensors of that mode may be written.
             for step in self._call.steps:
                 step()
