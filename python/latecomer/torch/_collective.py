@@ -93,6 +93,7 @@ class Collective:
         self.labels: list[str | None] = []  # What the ranks must have alike, and the library is not told.
         self.callback_name: str | None = None  # Of the one that has asked for it.
         self.insists = False  # On that place, even if this rank has kept the order.
+        self.callbacks_added: str | None = None  # A digest of those since the program's last collective.
         self.refusal: Exception | None = None
         self.steps: list[Callable[[], object]] = []  # To be run in order once all have succeeded.
 

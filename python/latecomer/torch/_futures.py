@@ -42,7 +42,7 @@ class _Name:
     """The same on all ranks, and no other callback's."""
 
     def __init__(self, text: str = "", parent: _Name | None = None, function: str = "", count: int = 0) -> None:
-        self.text, self._parent, self._function, self._count = text, parent, function, count
+        self.text, self._parent, self.function, self._count = text, parent, function, count
         self._counts: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
         self._issued: dict[int, int] = collections.defaultdict(int)  # Collectives, by their group's birth.
         self._unreturned: dict[_Name, None] = {}  # Of the callbacks that it has added: running, or failed.
@@ -80,7 +80,7 @@ class _Name:
 
     def _skips(self, other: _Name, order: Order) -> bool:
         """One that merely runs on another thread does not count, since that depends on timing."""
-        return (other._function == self._function and other._count < self._count
+        return (other.function == self.function and other._count < self._count
                 and order.birth_ns not in other._issued and (other._has_failed or other._thread == self._thread))
 
 
@@ -106,6 +106,7 @@ _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
 _numbers = itertools.count()
 _program = _Name()
 _program_in: weakref.WeakKeyDictionary[Order, _Name] = weakref.WeakKeyDictionary()
+_added_in: weakref.WeakKeyDictionary[Order, str] = weakref.WeakKeyDictionary()
 
 
 def belonging_to(order: Order | None, future: Any) -> Any:
@@ -122,6 +123,11 @@ def place_in_running_callback(order: Order) -> str | None:
 def running_callback_is_older_than(order: Order) -> bool:
     """On another rank it may then have failed before there was a group to tell."""
     return _thread.origin is not None and _thread.origin.birth_ns < order.birth_ns
+
+
+def callbacks_added_before(order: Order) -> str | None:
+    """For a collective of the program's own: a digest of the functions that it has added there since its last."""
+    return None if _thread.origin else _hash(_added_in.pop(order, ""))
 
 
 def label_for(order: Order) -> str | None:
@@ -147,6 +153,8 @@ def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
     except BaseException:
         has_failed = True
         note_failed_callback()
+        if origin.order and future.done():  # Otherwise we have refused it, and it has not run.
+            origin.order.follows_failure = True
         raise
     finally:
         _thread.origin = outer
@@ -186,6 +194,7 @@ def _origin_of(callback: Callback, order: Order | None) -> _Origin:
     origin = _Origin(order, next(_numbers), _program.next_for(callback), in_group)
     if order:  # These share a label, since ranks may be in different groups. They go by their numbers.
         origin.label = "a callback of another group"
+        _added_in[order] = _hash(_added_in.get(order), in_group.function)
     return origin
 
 

@@ -67,6 +67,7 @@ class Order:
         self._in_callback_since_s = math.inf  # Unless that is waiting for a collective of this group.
         self._is_out_of_order = False  # A callback has brought turns forward.
         self._may_lack_collectives = False
+        self.follows_failure = False  # One of its own callbacks has raised since the program's last collective.
         self._places_have_differed = False
         self._finishing = False
         self._is_over = False  # Its thread ends no more turns, so whoever adds one must.
@@ -140,7 +141,7 @@ class Order:
         """For each collective as it is issued. One of the program's own, in its turn, restores the order."""
         insists = self._is_out_of_order or self._may_lack_collectives
         if is_the_programs and not self._running_callbacks:
-            self._is_out_of_order = False
+            self._is_out_of_order = self.follows_failure = False
         return insists
 
     def require_same_places(self, differ: bool) -> None:

@@ -82,8 +82,9 @@ class _CollectiveTurn(Turn):
     def issue(self, order: Order) -> None:
         try:
             order.require_running()
-            name = self._call.callback_name
-            self._place = Place(name, order.next_must_insist(is_the_programs=name is None) or self._call.insists)
+            name, follows_failure = self._call.callback_name, order.follows_failure
+            insists = order.next_must_insist(is_the_programs=name is None) or self._call.insists
+            self._place = Place(name, insists, self._call.callbacks_added, follows_failure)
             self._requests = self._call.issue(self._place)
         except Exception as error:
             self.error = error
