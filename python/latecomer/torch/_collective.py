@@ -94,6 +94,7 @@ class Collective:
         self.callback_name: str | None = None  # Of the one that has asked for it.
         self.insists = False  # On that place, even if this rank has kept the order.
         self.callbacks_added: str | None = None  # A digest of those since the program's last collective.
+        self.passes = False  # An earlier callback, so that its name may be another's on other ranks.
         self.refusal: Exception | None = None
         self.steps: list[Callable[[], object]] = []  # To be run in order once all have succeeded.
 

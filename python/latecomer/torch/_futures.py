@@ -46,6 +46,7 @@ class _Name:
         self._counts: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
         self._issued: dict[int, int] = collections.defaultdict(int)  # Collectives, by their group's birth.
         self._unreturned: dict[_Name, None] = {}  # Of the callbacks that it has added: running, or failed.
+        self._unstarted: dict[_Name, None] = {}  # Of those that it has added to the program's own futures.
         self._thread: int | None = None
         self._has_failed = False
 
@@ -58,10 +59,19 @@ class _Name:
         count = next(self._counts[function])
         return _Name(_hash(self.text, function, count), self, function, count)
 
+    def note_unordered(self) -> None:
+        self._parent._unstarted[self] = None
+
+    def passes_another(self) -> bool:
+        """Whether it, or one that has added it, has started before an unordered earlier one of its function."""
+        return self._parent is not None and (self._parent.passes_another() or any(
+            each.function == self.function and each._count < self._count for each in list(self._parent._unstarted)))
+
     def note_start(self) -> None:
         self._thread = threading.get_ident()
         if self._parent:
             self._parent._unreturned[self] = None
+            self._parent._unstarted.pop(self, None)
 
     def note_end(self, has_failed: bool) -> None:
         self._has_failed = has_failed
@@ -102,6 +112,7 @@ class _Thread(threading.local):
 
 _thread = _Thread()
 _order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
+_of_no_one_group: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures that still depend on collectives alone.
 _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
 _numbers = itertools.count()
 _program = _Name()
@@ -123,6 +134,11 @@ def place_in_running_callback(order: Order) -> str | None:
 def running_callback_is_older_than(order: Order) -> bool:
     """On another rank it may then have failed before there was a group to tell."""
     return _thread.origin is not None and _thread.origin.birth_ns < order.birth_ns
+
+
+def running_callback_passes_another() -> bool:
+    origin = _thread.origin
+    return origin is not None and origin.order is None and origin.name.passes_another()
 
 
 def callbacks_added_before(order: Order) -> str | None:
@@ -198,6 +214,16 @@ def _origin_of(callback: Callback, order: Order | None) -> _Origin:
     return origin
 
 
+def _is_of_collectives(future: Any) -> bool:
+    return future in _order_of or future in _of_no_one_group
+
+
+def _derived(order: Order | None, future: Any, *causes: Any) -> Any:
+    if not order and future is not None and all(map(_is_of_collectives, causes)):
+        _of_no_one_group.add(future)
+    return belonging_to(order, future)
+
+
 def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callback) -> Any:
     order = _order_of.get(future)
     if order:
@@ -205,9 +231,11 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
         if order.is_own_thread() and not future.done():  # It is the running callback's own.
             order = None
     origin = _origin_of(callback, order)
+    if not _is_of_collectives(future):
+        origin.name.note_unordered()
     if not order or order.is_own_thread() or (future.done() and order.is_idle()):
         child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
-        return belonging_to(order, child)
+        return _derived(order, child, future)
     turn = _CallbackTurn(order, future, callback, origin)
     child = plain(turn.trigger, turn.run)
     _waiting[turn] = origin
@@ -224,7 +252,7 @@ def _wait(future: Any) -> Any:
 def _collect_all(futures: list[Any]) -> Any:
     collected = _plain_collect_all(futures)
     orders = {_order_of.get(future) for future in futures}
-    return belonging_to(orders.pop() if len(orders) == 1 else None, collected)
+    return _derived(orders.pop() if len(orders) == 1 else None, collected, *futures)
 
 
 def give_callbacks_turns() -> None:

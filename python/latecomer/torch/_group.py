@@ -12,7 +12,8 @@ from torch import Tensor
 
 from .._communicator import Communicator
 from ._collective import Collective, check, require, size_bytes
-from ._futures import callbacks_added_before, label_for, place_in_running_callback, running_callback_is_older_than
+from ._futures import (callbacks_added_before, label_for, place_in_running_callback, running_callback_is_older_than,
+                       running_callback_passes_another)
 from ._order import Order
 from ._point_to_point import PointToPoint, Transfer
 from ._work import Work
@@ -249,6 +250,7 @@ class ProcessGroup(dist.ProcessGroup):
         call.callback_name = place_in_running_callback(self._order)
         call.insists = running_callback_is_older_than(self._order)
         call.callbacks_added = callbacks_added_before(self._order)
+        call.passes = running_callback_passes_another()
         work = Work(self._order, call, list(outputs))
         if getattr(work.exception(), "status", None) == "argument":  # The library has refused it.
             work.result()

@@ -27,6 +27,8 @@ from .._lifetime import Handle, abort_after_uncaught_exception
 from .._native import lib
 
 _WATCH_S = 1
+_PASSED = ("the calls differ, or may: a callback has issued this collective before an earlier one of the same "
+           "function has started. End your own futures in the order of their callbacks, and drop none")
 
 _orders: set[Order] = set()
 
@@ -144,12 +146,12 @@ class Order:
             self._is_out_of_order = self.follows_failure = False
         return insists
 
-    def require_same_places(self, differ: bool) -> None:
+    def require_same_places(self, differ: bool, anyone_passes: bool) -> None:
         """Later collectives fail as well, even those that the library has completed."""
-        if differ:
+        if differ or anyone_passes:
             self._places_have_differed = True
             self._stopped_because = ("the calls differ: ranks have issued this collective from different places, "
-                                     "after a callback failed or waited for a later collective")
+                                     "after a callback failed or waited for a later collective" if differ else _PASSED)
             self._comm.use_if_there(lib.lc_comm_abort)
         if self._places_have_differed:
             self.require_running()

@@ -84,7 +84,7 @@ class _CollectiveTurn(Turn):
             order.require_running()
             name, follows_failure = self._call.callback_name, order.follows_failure
             insists = order.next_must_insist(is_the_programs=name is None) or self._call.insists
-            self._place = Place(name, insists, self._call.callbacks_added, follows_failure)
+            self._place = Place(name, insists, self._call.callbacks_added, follows_failure, self._call.passes)
             self._requests = self._call.issue(self._place)
         except Exception as error:
             self.error = error
@@ -126,7 +126,7 @@ class _CollectiveTurn(Turn):
         while self._requests and not self._requests[-1].test(order.turn_s()):
             order.require_running()
         wait_all(self._requests)
-        order.require_same_places(self._place.differs())
+        order.require_same_places(self._place.differs(), self._place.anyone_passes())
         with torch.inference_mode():  # In which even the tensors of that mode may be written.
             for step in self._call.steps:
                 step()
