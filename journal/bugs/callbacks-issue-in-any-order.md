@@ -1,44 +1,46 @@
 # PowerSGD gave the ranks different gradients
 
 **Showed.** With PyTorch's own hook and several buckets, unrelated tensors of one size were summed, with no error. A callback that waited
-for a second future hung. Independent testers then found holes in seven forms of the fix, in the last also refused programs and two deadlocks.
+for a second future hung. Independent testers then found holes in each form of the fix.
 
 **Cause.** Callbacks issued collectives from the group's thread while the backward pass issued others. That thread was also the only one
 that could end a future.
 
-**Fix.** It has two parts.
+**Fix.**
 
 - *Order* (`torch/_order.py`). A callback takes a turn in the group's queue at the line that adds it, and later collectives are held back until it has
-  returned. Inputs are read in their turn. A callback that waits for another group goes on ending the turns that are nested in its own. One that uses
-  another group waits for the earlier callbacks of third groups, but for 3 s at most, since those may be waiting for it.
+  returned. Inputs are read in their turn. One that uses another group waits for the earlier callbacks of other groups.
 - *Comparison* (`torch/_place.py`). Failures, waits for later collectives and the program's own futures can upset that order. So each collective is preceded by
-  a maximum of nine integers. Where a rank cannot vouch for the order, all must issue from the same functions. Where it passes an earlier callback of the
-  same function, all must also have added theirs after as many collectives. A pass that this does not tell apart is refused, unless the program itself has chosen it.
+  a maximum of seven integers. Where a rank cannot vouch for the order, all must issue from the same callback, known by its function and that function's count.
+- *Two refusals,* for wrong sums that an independent tester showed. After a callback has raised, the ranks must have added the same callbacks in its group, or one could
+  issue itself what another has left out. And no collective may pass an unstarted callback of its function on a future of the program's own, since a spare one shifts the counts.
 
-**Test.** `Order` and `Hooks` in `tests/torch/order_on_every_rank.py`, `places_on_every_rank.py`, `torch.Exits`, and the random programs of `random_callbacks.py`.
-Those show wrong sums and errors on only some ranks. They do not show false refusals of programs with oddities, and their closing rounds keep clear of the open wait below.
+**Test.** `order_on_every_rank.py`, `places_on_every_rank.py`, the testers' programs in `callbacks_on_every_rank.py`, `torch.Exits`, and the random programs of
+`random_callbacks.py`. Those show wrong sums and errors on only some ranks, but not false refusals of programs with oddities.
 
 **Cost.** With a Python hook, one bucket is in flight at a time, still beside the backward pass. A step of four layers of 1,024 x 1,024 with
 the FP16 hook and 4 ranks went from 49-53 to 50-55 ms on one node, and from 54-62 to 60-62 ms on two emulated ones. With 2 ranks on a busy machine, a comparison of
-three integers took a sum of one number from 53-61 to 55-87 µs on one node, and from 95-111 to 91-170 µs on two emulated ones. The later forms were not timed.
-A sparse sum pays a barrier. A callback cannot wait for the program to pass a later collective of its group, and one behind a logger of a third group may lose 3 s.
+three integers took a sum of one number from 53-61 to 55-87 µs on one node, and from 95-111 to 91-170 µs on two emulated ones. Seven were not timed.
+A sparse sum pays a barrier. A callback cannot wait for the program to pass a later collective of its group. The two refusals also stop the correct programs below.
 
-**What failed.**
+**What failed.** Two redesigns that did without the counts were undone. An independent tester of each found new wrong sums and refused programs.
 
-- *Counting a function's callbacks.* A spare one on some ranks, which issues nothing, shifts the count and hides a race or a failure. Leaving out those that
-  have returned was not enough: a random program with 2 ranks still gave a wrong sum.
-- *Making a future that is ended by hand another kind.* Callbacks of the two kinds then passed each other unseen, and a future that had ended early on one rank was a mismatch.
-- *Comparing lines of the program after a failure.* A failed logger then broke ZeRO's checkpoints, `join` and any branch on the rank, and a loop escaped it all the same.
-- *Taking a callback to be gone with its future.* PyTorch keeps it alive, so we watch the future itself.
-- Rejected by argument: one queue for all groups deadlocks ranks that use two groups in different orders. Failing the group whenever a callback raises on only some ranks
-  would close the first and the fourth case below, but a logger's error would end a correct job.
+- *Callbacks of one function keep their order, and futures that are ended by hand are another kind* (02997a51). The two kinds passed each other unseen.
+  Comparing the program's lines after a failure broke ZeRO's checkpoints and `join`, and a hook could no longer raise on all ranks to skip a step.
+- *A callback is known by the collectives before its line, and waits 3 s at most for other groups* (up to 83deb6cf). Those counts differ between the subgroups
+  of a grid, so one late or killed rank gave a wrong sum, and lateness alone a mismatch. Its cure for the nested deadlock below rests on the same bookkeeping, and went with it.
+- Rejected by argument: one queue for all groups deadlocks ranks that use two groups in different orders.
 
-**Still open,** and shown by `torch.OpenBugs`. In the first three, each rank sees just what it would in another program that needs the opposite answer.
+**Still open,** and shown by `torch.OpenCallbacks` and `torch.OpenBugs`.
 
-- A callback raises on one rank before its collective, and another rank issues that outside any callback: a wrong sum. It looks like a failed logger.
-- Ranks add different spare callbacks of one function, and also end their own futures by hand in different orders: a wrong sum. It looks like the same order on all.
-  Both of these programs are wrong on any back end and with any timing.
-- Threads end the futures of one function out of order, with no collective between the lines that added the callbacks, or one of those that will issue nothing is
-  unfinished on some ranks: a mismatch in a correct program. It looks like a race beside a spare callback, and we prefer the error to that wrong sum.
-- A rank whose callback left out a collective may wait in another group for those that wait for it, until the timeout.
-- A collective that still stands behind a callback at exit is never made, and the others get an error. Waiting for it would also keep a rank that exits with an error.
+- Two wrong sums, in programs that are wrong on any back end. Every rank sees just what it would in a correct program that `places_on_every_rank.py` requires to succeed,
+  so only refusing that program too would close them.
+  - A callback fails before its collective, while on another rank it leaves that to the program. It looks like a logger that fails on one rank.
+  - A callback passes one of its function that runs on another thread, and other ranks have a spare one. It looks like a slow callback that will issue nothing.
+    The same holds for nested callbacks of different groups that race in a third.
+- Correct programs that get a mismatch: own futures that are dropped or ended out of order, a spare callback of a function that issues in another group,
+  and a logger that raises and that only some ranks have added.
+- Deadlocks until the timeout: a callback waits for one of another group that uses its own; a callback that uses another group waits for an unrelated one of a third,
+  as when two threads train a model each with such a hook; a rank whose callback left out a collective waits in another group for those that wait for it.
+- At exit, a collective that still stands behind a callback is never made, and the others get an error. Waiting for it would also keep a rank that exits with an error.
+  An `atexit` handler that is older than the import finds its groups stopped, as an independent tester of the bindings saw.

@@ -53,6 +53,27 @@ class Collectives(ProgramTest):
         self.output_of(finished)
         self.assertEqual(finished.stderr.count("OK"), 3)
 
+    def test_programs_with_failing_late_and_spare_callbacks(self):
+        finished = run_job(4, 2, *PYTHON, HERE / "callbacks_on_every_rank.py")
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("OK"), 4)
+
+    def test_racing_callbacks_are_told_apart_though_one_rank_has_one_more_of_their_function(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            def add(value):
+                cause = torch.futures.Future()
+                return cause, cause.then(lambda _: (dist.all_reduce(own := torch.tensor(value)), own.item())[1])
+            if rank == 0:
+                add(0)
+            cause, total = [add(1), add(10)][rank]
+            cause.set_result(None)
+            try:
+                print("sum", total.wait())
+            except RuntimeError:
+                print("failed")""")))
+        self.assertRegex(output, "sum 11|failed")
+        promise("sum" not in output, "different collectives were summed with each other")
+
     def test_random_programs_of_callbacks_give_right_sums_or_errors_on_every_rank(self):
         finished = run_job(3, 1, *PYTHON, HERE / "random_callbacks.py", 0, 16)
         self.assertEqual(self.output_of(finished).count("OK"), 3)
@@ -261,21 +282,14 @@ class OpenBugs(ProgramTest):
         self.output_of(finished)
 
     @expected_to_fail
-    def test_racing_callbacks_are_told_apart_though_one_rank_has_one_more_of_their_function(self):
-        output = self.output_of(run_job(2, 1, *program("""
-            def add(value):
-                cause = torch.futures.Future()
-                return cause, cause.then(lambda _: (dist.all_reduce(own := torch.tensor(value)), own.item())[1])
-            if rank == 0:
-                add(0)
-            cause, total = [add(1), add(10)][rank]
-            cause.set_result(None)
-            try:
-                print("sum", total.wait())
-            except RuntimeError:
-                print("failed")""")))
-        self.assertRegex(output, "sum 11|failed")
-        promise("sum" not in output, "different collectives were summed with each other")
+    def test_an_exit_handler_that_is_older_than_the_import_may_issue_a_collective(self):
+        finished = run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
+            import atexit
+            atexit.register(lambda: print("ended with", dist.barrier()))
+            import torch.distributed as dist, latecomer.torch
+            dist.init_process_group("latecomer")"""))
+        promise("the program is exiting" not in finished.stderr, "the group had been stopped")
+        self.assertEqual(self.output_of(finished).count("ended with"), 2)
 
     @expected_to_fail
     def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):

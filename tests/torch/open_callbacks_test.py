@@ -1,0 +1,105 @@
+"""What is still wrong with the order of callbacks: see journal/bugs/callbacks-issue-in-any-order.md."""
+
+import unittest
+
+from jobs_test import program, setUpModule  # noqa: F401
+from open_bugs import expected_to_fail, promise
+from programs import ProgramTest, run_job
+
+HELPERS = """
+            def start(group=None):
+                return dist.barrier(group, async_op=True).get_future()
+            def total(value, group=None):
+                dist.all_reduce(own := torch.tensor(value), group=group)
+                return own.item()
+            def add(action):
+                return (cause := torch.futures.Future()), cause.then(lambda _: action())
+            def impatient_groups(count):
+                return [dist.new_group(timeout=datetime.timedelta(seconds=2)) for _ in range(count)]
+            def show(action):
+                try:
+                    print("sum", action(), flush=True)
+                except RuntimeError as error:
+                    print("failed", error, flush=True)"""
+
+
+class OpenCallbacks(ProgramTest):
+    def outcome(self, script):
+        output = self.output_of(run_job(2, 1, *program(HELPERS + script)))
+        self.assertRegex(output, "sum|failed")
+        return output
+
+    def promise_no_wrong_sum(self, script):
+        promise("sum 11" not in self.outcome(script), "different collectives were summed with each other")
+
+    def promise_success(self, script):
+        promise("failed" not in self.outcome(script), "a correct program has failed")
+
+    @expected_to_fail
+    def test_a_failed_callback_is_noticed_though_on_another_rank_it_leaves_its_collective_to_the_program(self):
+        self.promise_no_wrong_sum("""
+            start().then(lambda _: rank or 1 / 0 and total(1))
+            show(lambda: total([10, 1][rank]))  # Rank 1 would come here again, with 10.""")
+
+    @expected_to_fail
+    def test_a_spare_callback_does_not_hide_that_one_on_another_thread_has_been_passed(self):
+        self.promise_no_wrong_sum("""
+            has_started, has_summed = threading.Event(), threading.Event()
+            first = add(lambda: has_started.set() or rank and has_summed.wait())  # Rank 1's would then sum 1.
+            threading.Thread(target=first[0].set_result, args=[None]).start()
+            (has_started if rank else first[1]).wait()
+            cause, future = add(lambda: total([1, 10][rank]))
+            cause.set_result(None), has_summed.set(), show(future.wait)""")
+
+    @expected_to_fail
+    def test_the_program_may_drop_its_own_futures_or_end_them_in_another_order(self):
+        self.promise_success("""
+            _, (cause, future) = add(lambda: total(10)), add(lambda: total(1))
+            cause.set_result(None), show(future.wait)""")
+
+    @expected_to_fail
+    def test_one_rank_may_use_a_function_for_one_more_callback_that_issues_nothing(self):
+        self.promise_success("""
+            for action in [int, lambda: total(1)][rank:]:
+                cause, future = add(action)
+                cause.set_result(None)
+            show(future.wait)""")
+
+    @expected_to_fail
+    def test_a_logger_that_only_one_rank_has_added_may_fail(self):
+        self.promise_success("""
+            first = start()
+            if rank == 0:
+                first.then(lambda _: 1 / 0)
+            show(lambda: total(1))""")
+
+    @expected_to_fail
+    def test_a_callback_may_wait_for_one_of_another_group_that_uses_its_own(self):
+        self.promise_success("""
+            def late(group, callback):  # So that rank 0's callback cannot run within its line.
+                time.sleep(0.3 * rank)
+                return start(group).then(callback)
+            one, other = impatient_groups(2)
+            show(late(one, lambda _: late(other, lambda _: total(1, one)).wait()).wait)""")
+
+    @expected_to_fail
+    def test_a_callback_that_uses_another_group_does_not_wait_for_a_logger_of_a_third(self):
+        self.promise_success("""
+            one, other, third = impatient_groups(3)
+            if rank == 0:
+                start(third).then(lambda _: None)
+            show(start(one).then(lambda _: total(1, other)).wait)
+            if rank == 1:
+                show(start(third).wait)""")
+
+    @expected_to_fail
+    def test_ranks_do_not_wait_for_each_other_in_two_groups_after_a_callback_has_failed(self):
+        output = self.outcome("""
+            one, other = impatient_groups(2)
+            future = start(one).then(lambda _: 1 / rank and total(1, one))
+            show(lambda: (rank and future.wait(), total(1, other)))""")
+        promise("in vain" not in output, "only the timeout ended the wait")
+
+
+if __name__ == "__main__":
+    unittest.main()
