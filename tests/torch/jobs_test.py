@@ -162,6 +162,25 @@ class Training(ProgramTest):
 
 
 class Failures(ProgramTest):
+    def test_a_killed_rank_does_not_let_callbacks_of_two_groups_swap_in_a_third(self):
+        output = run_job(4, 1, *program("""
+            rows, columns = ([dist.new_group(each) for each in side] for side in [([0, 1], [2, 3]), ([0, 2], [1, 3])])
+            diagonal = dist.new_group([0, 3])
+            if rank < 2:  # So that the rows differ in their counts.
+                dist.barrier(rows[0])
+            dist.barrier()
+            if rank == 1:
+                time.sleep(0.3), os.kill(os.getpid(), signal.SIGKILL)
+            for future in [dist.barrier(group, async_op=True).get_future().then(
+                    lambda done: (done.value(), rank == 2 or dist.barrier(diagonal)))
+                    for group in (rows[rank // 2], columns[rank % 2])]:
+                try:
+                    future.wait(), rank == 2 or print("passed", flush=True)
+                except RuntimeError:
+                    rank == 2 or print("failed", flush=True)""")).stdout
+        self.assertNotIn("passed", output)
+        self.assertIn("failed", output)
+
     def test_a_killed_worker_is_named_by_the_backward_pass_within_two_seconds(self):
         for victim in 0, 2:  # One has the store and shares its node, and one is alone on its node.
             finished = run_job(3, 2, *program(f"""

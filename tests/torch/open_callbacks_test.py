@@ -15,7 +15,8 @@ HELPERS = """
             def add(action):
                 return (cause := torch.futures.Future()), cause.then(lambda _: action())
             def impatient_groups(count):
-                return [dist.new_group(timeout=datetime.timedelta(seconds=2)) for _ in range(count)]
+                dist.barrier()
+                return [dist.new_group(timeout=datetime.timedelta(seconds=3)) for _ in range(count)]
             def show(action):
                 try:
                     print("sum", action(), flush=True)
