@@ -53,6 +53,11 @@ class Collectives(ProgramTest):
         self.output_of(finished)
         self.assertEqual(finished.stderr.count("OK"), 3)
 
+    def test_programs_with_failing_late_and_spare_callbacks(self):
+        finished = run_job(4, 2, *PYTHON, HERE / "callbacks_on_every_rank.py")
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("OK"), 4)
+
     def test_racing_callbacks_are_told_apart_though_one_rank_has_one_more_of_their_function(self):
         output = self.output_of(run_job(2, 1, *program("""
             def add(value):
@@ -70,7 +75,7 @@ class Collectives(ProgramTest):
         promise("sum" not in output, "different collectives were summed with each other")
 
     def test_random_programs_of_callbacks_give_right_sums_or_errors_on_every_rank(self):
-        finished = run_job(3, 1, *PYTHON, HERE / "random_callbacks.py", 0, 27)
+        finished = run_job(3, 1, *PYTHON, HERE / "random_callbacks.py", 0, 16)
         self.assertEqual(self.output_of(finished).count("OK"), 3)
 
 
@@ -157,6 +162,25 @@ class Training(ProgramTest):
 
 
 class Failures(ProgramTest):
+    def test_a_killed_rank_does_not_let_callbacks_of_two_groups_swap_in_a_third(self):
+        output = run_job(4, 1, *program("""
+            rows, columns = ([dist.new_group(each) for each in side] for side in [([0, 1], [2, 3]), ([0, 2], [1, 3])])
+            diagonal = dist.new_group([0, 3])
+            if rank < 2:  # So that the rows differ in their counts.
+                dist.barrier(rows[0])
+            dist.barrier()
+            if rank == 1:
+                time.sleep(0.3), os.kill(os.getpid(), signal.SIGKILL)
+            for future in [dist.barrier(group, async_op=True).get_future().then(
+                    lambda done: (done.value(), rank == 2 or dist.barrier(diagonal)))
+                    for group in (rows[rank // 2], columns[rank % 2])]:
+                try:
+                    future.wait(), rank == 2 or print("passed", flush=True)
+                except RuntimeError:
+                    rank == 2 or print("failed", flush=True)""")).stdout
+        self.assertNotIn("passed", output)
+        self.assertIn("failed", output)
+
     def test_a_killed_worker_is_named_by_the_backward_pass_within_two_seconds(self):
         for victim in 0, 2:  # One has the store and shares its node, and one is alone on its node.
             finished = run_job(3, 2, *program(f"""
@@ -277,74 +301,14 @@ class OpenBugs(ProgramTest):
         self.output_of(finished)
 
     @expected_to_fail
-    def test_a_failed_callback_is_noticed_though_another_rank_issues_its_collective_itself(self):
-        output = self.output_of(run_job(2, 1, *program("""
-            first = dist.barrier(async_op=True).get_future()
-            if rank == 0:
-                first.then(lambda _: 1 / 0 and dist.all_reduce(torch.tensor(1)))
-            try:
-                dist.all_reduce(own := torch.tensor([10, 1][rank]))  # Rank 1 would come here again, with 10.
-                print("sum", own.item())
-            except RuntimeError:
-                print("failed")""")))
-        self.assertRegex(output, "sum 11|failed")
-        promise("sum" not in output, "different collectives were summed with each other")
-
-    def outcome_of_callbacks(self, script):
-        """add() gives a future of the program's a callback that sums a value, if that is not zero."""
-        return self.output_of(run_job(2, 1, *program("""
-            def add(value, first=lambda: None):
-                cause, own = torch.futures.Future(), torch.tensor(value)
-                return cause, cause.then(lambda _: (first(), value and dist.all_reduce(own), own.item())[2])
-            def end(cause, total):
-                cause.set_result(None)
-                try:
-                    print("sum", total.wait())
-                except RuntimeError:
-                    print("failed")""" + script)))
-
-    @expected_to_fail
-    def test_futures_ended_by_hand_cannot_swap_though_the_ranks_have_different_spare_ones(self):
-        output = self.outcome_of_callbacks("""
-            added = [add(value) for value in [(0, 1, 10), (1, 10, 0)][rank]]
-            end(*added[1])""")
-        self.assertRegex(output, "sum 11|failed")
-        promise("sum" not in output, "different collectives were summed with each other")
-
-    @expected_to_fail
-    def test_a_callback_may_pass_one_of_its_function_that_will_issue_nothing_on_one_rank_only(self):
-        output = self.outcome_of_callbacks("""
-            has_started, has_summed = threading.Event(), threading.Event()
-            spare, added = add(0, lambda: has_started.set() or rank or has_summed.wait()), add(1)
-            threading.Thread(target=spare[0].set_result, args=[None]).start()
-            (spare[1] if rank else has_started).wait()
-            end(*added)
-            has_summed.set()
-            spare[1].wait()""")
-        self.assertRegex(output, "sum 2|failed")
-        promise("failed" not in output, "a correct program was refused")
-
-    @expected_to_fail
-    def test_threads_may_end_the_futures_of_one_function_in_another_order(self):
-        output = self.outcome_of_callbacks("""
-            for added in [add(1), add(1)][::-1]:
-                (thread := threading.Thread(target=end, args=added)).start(), thread.join()""")
-        self.assertRegex(output, "sum 2|failed")
-        promise("failed" not in output, "a correct program was refused")
-
-    @expected_to_fail
-    def test_ranks_do_not_wait_for_each_other_in_two_groups_after_a_callback_has_failed(self):
-        output = self.output_of(run_job(2, 1, *program("""
-            one, other = (dist.new_group(timeout=datetime.timedelta(seconds=3)) for _ in range(2))
-            done = dist.barrier(one, async_op=True).get_future().then(lambda _: 1 / rank and dist.barrier(one))
-            try:
-                if rank == 1:
-                    done.wait()
-                dist.barrier(other)
-            except RuntimeError as error:
-                print("failed", error)""")))
-        self.assertIn("failed", output)
-        promise("in vain" not in output, "only the timeout ended the wait")
+    def test_an_exit_handler_that_is_older_than_the_import_may_issue_a_collective(self):
+        finished = run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
+            import atexit
+            atexit.register(lambda: print("ended with", dist.barrier()))
+            import torch.distributed as dist, latecomer.torch
+            dist.init_process_group("latecomer")"""))
+        promise("the program is exiting" not in finished.stderr, "the group had been stopped")
+        self.assertEqual(self.output_of(finished).count("ended with"), 2)
 
     @expected_to_fail
     def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):
