@@ -9,7 +9,7 @@ thousands it kept the watchdogs from finishing in time.
 **Fix.** All of it now goes through one `Courier` a process (`protocol/recovery/courier.hpp`).
 
 - Messages to one peer share datagrams, each written as its difference from the one before.
-- A silent peer gets only what one communicator would send. The rest is withheld until it answers.
+- A silent peer gets only what one communicator would send. The rest is withheld until it answers, except for [short alarms](alarms-withheld-by-a-deaf-node.md).
 - Its verdicts come first from its two neighbours, and from the others at their last try.
 - Results are left out for a rank that has shown that it holds them, or if they are over 2 s old. One that lacks them after all takes only the alarm, and its
   own gossip then fetches them. The last try has them all.

@@ -61,6 +61,19 @@ TEST(Courier, AllCommunicatorsAreVouchedForRoundADeadLink) {
   for (size_t comm = 0; comm < 100; ++comm) ASSERT_FALSE(job.ledger_of(0, comm).frozen());
 }
 
+// To that node all peers are silent, and none will ever answer.
+TEST(Courier, EveryAlarmOfANodeThatCanOnlySendGetsOut) {
+  using Size = std::tuple<JobRank, size_t, size_t>;
+  for (const auto& [nodes, comms, result_bytes] :
+       {Size(4, 2, 8), Size(5, 12, 1000), Size(4, 300, 0), Size(16, 8, 8)}) {
+    SCOPED_TRACE(testing::Message() << nodes << " nodes, " << comms << " communicators");
+    NarrowJob job(nodes, comms, result_bytes, 0);
+    job.drops = [](JobRank, JobRank to, size_t bytes) { return to == 2 || bytes > 576; };
+    job.run(1600ms);
+    for (const JobRank rank : {0, 1, 3}) EXPECT_EQ(job.verdicts_at(rank, 2), comms);
+  }
+}
+
 TEST(Courier, APausedProcessHasRoomForEveryVerdict) {
   using Size = std::tuple<JobRank, size_t, size_t>;
   for (const auto& [nodes, comms, result_bytes] :

@@ -73,6 +73,16 @@ void Courier::deliver(JobRank to, std::span<const Letter> letters) {
             : pack(messages_of(some), bundled ? kLongestBundleBytes : 0);
     transmit(to, datagrams, which == Try::kLast);
   }
+  if (silent) send_alarms(to, letters);
+}
+
+// They are short, since this process may be unable to hear the answer to a Receipt.
+void Courier::send_alarms(JobRank to, std::span<const Letter> letters) {
+  std::vector<ByteView> alarms;
+  for (const Letter& letter : letters) {
+    if (letter.which == Try::kAlarm) alarms.emplace_back(letter.message);
+  }
+  transmit(to, pack(alarms, kPartBytes), false);
 }
 
 // The speaker keeps its place for as long as it has something to say.

@@ -6,7 +6,8 @@
 //
 // A silent peer may be paused, and its socket must keep room for the verdicts. So it gets only what
 // one communicator, its *speaker*, would send by itself. What the others last said is withheld
-// until the peer answers. Of long datagrams, it gets only the first few.
+// until the peer answers. Of long datagrams, it gets only the first few. But it may be this process
+// that hears nothing, so every communicator can get a short *alarm* through.
 //
 // Nothing depends on a datagram over kShortDatagramBytes, since a path may lose all long packets. A
 // long one goes whole, which is cheapest and least often lost, but a short Receipt follows it. A
@@ -23,7 +24,8 @@ namespace lc::protocol::recovery {
 class Courier {
  public:
   // A final state is never withheld at its first or last try. The last cannot wait for a Receipt.
-  enum class Try : uint8_t { kOneOfMany, kFirst, kLast };
+  // An alarm stands in for the kOneOfMany that it accompanies, and goes only to a silent peer.
+  enum class Try : uint8_t { kOneOfMany, kFirst, kLast, kAlarm };
 
   Courier(const Timing& timing, const RunningClock& clock, DatagramSink& sink)
       : timing_(timing), clock_(clock), sink_(sink) {}
@@ -62,6 +64,7 @@ class Courier {
 
   void deliver(JobRank to, std::span<const Letter> letters);
   std::vector<Bytes> ration(JobRank to, std::vector<const Letter*> letters, bool bundled);
+  void send_alarms(JobRank to, std::span<const Letter> letters);
   void withhold(JobRank to, std::span<const Letter* const> letters);
   void transmit(JobRank to, std::span<const Bytes> datagrams, bool is_last_try);
   void send_parts(JobRank to, const Bytes& datagram);

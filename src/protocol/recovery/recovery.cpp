@@ -325,7 +325,25 @@ Time Recovery::gossip_for_node(Time now) {
   if (has_seat && known_.present.contains(member_.self) && age >= timing_.isolation)
     gossip_.collect_stranded(known_.present, now, due);
   send(due, true);
+  if (age >= timing_.unanswered_alarm && !member_.overlay().is_majority(known_.awake))
+    send_alarms(due);
   return next;
+}
+
+// The Courier may be waiting for an answer that this node cannot hear. Paused ranks have little
+// room, so each is told only once, and again for each of this node's two accusations.
+void Recovery::send_alarms(std::span<const Rank> ranks) {
+  const auto accused = static_cast<int>(std::ranges::count_if(kSides, [&](Side side) {
+    return known_.accusations.contains(member_.neighbour(side), opposite(side));
+  }));
+  for (const Rank rank : ranks) {
+    const auto [entry, is_first] = alarmed_.try_emplace(rank, accused);
+    if (!is_first && std::exchange(entry->second, accused) == accused) continue;
+    courier_.send(member_.members[rank], member_.id,
+                  encode_gossip(/*wants_reply=*/true, /*archived=*/false, member_.id,
+                                encode(known_, false), deadline_.age()),
+                  Courier::Try::kAlarm);
+  }
 }
 
 // Results are most of a state, and are left out for a rank that seems to have them. If it has

@@ -71,6 +71,8 @@ class Recovery {
   std::vector<Rank> ranks_to_wake(Time now);
   Time gossip_for_node(Time now);
   void send(std::span<const Rank> ranks, bool wants_reply);
+  void send_alarms(std::span<const Rank> ranks);
+
   const Membership& member_;
   const Timing& timing_;
   Courier& courier_;
@@ -90,6 +92,7 @@ class Recovery {
   RankSet withdrawn_;           // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
   std::map<Rank, Seq> results_held_;  // The `results_end` that each has last told of.
+  std::map<Rank, int> alarmed_;       // How many neighbours this node had accused by then.
   Seq settled_ = 0;
   std::set<NodeId> informed_;  // Nodes that know how it ended.
 

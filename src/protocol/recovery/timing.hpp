@@ -58,6 +58,8 @@ struct Timing {
   // those paths must be opened first they help little, and a thousand openings at once would delay
   // the ballot.
   Duration isolation = (path_setup > Duration(0) ? 300 : 100) * unit;
+  // A node that has heard from no majority for this long may be unable to receive.
+  Duration unanswered_alarm = 20 * unit;
   // Before a ballot that has its promises but no proposal is replaced. It follows the round trip,
   // between these two.
   Duration stalled_ballot = 80 * unit;
