@@ -273,6 +273,23 @@ TEST(RollCall, ANodeBehindAQueueIsNotBlamedAndHasTheVerdictInTime) {
   }
 }
 
+// Only one of the dead ranks is a suspect, so the roll call takes its full time.
+TEST(RollCall, NorDoesItTakeTheBallotAway) {
+  for (const Duration queue : {400ms, 600ms, 800ms, 900ms, 1000ms}) {
+    SCOPED_TRACE(queue / 1ms);
+    QueuedJob job(1ms);
+    build_queue(job, 4, queue);
+    job.stop({12, 13});
+    job.lose_connection(12);
+    job.run(1200ms);
+    EXPECT_THAT(job.blamed_by(0), ElementsAre(12, 13));
+    job.run(700ms);
+    if (queue <= 600ms) {
+      EXPECT_THAT(job.blamed_by(29), ElementsAre(12, 13));
+    }
+  }
+}
+
 // Rank 13 becomes its node's first, and so expects heartbeats that went to rank 12 before.
 TEST(RollCall, NorInTheShrinkThatItJoinsLate) {
   QueuedJob job(1ms);

@@ -80,12 +80,20 @@ void Coordinator::restart_timers() {
   awaited_ballot_.reset();
 }
 
+// Acceptors open ballots before other nodes do. One behind a queue leaves that to the rest, if it
+// needs them at all: it cannot see their ballot yet, and would wait long for its own promises.
+bool Coordinator::goes_first() const {
+  const Seats seat = member_.overlay().seat_of(member_.node());
+  return seat != 0 && (member_.overlay().is_majority(seat) ||
+                       member_.board().link().lag.load() < timing_.lagging);
+}
+
 // A ballot opens early only once the recovery is urgent, or its promises could be stale when used.
 // Another acceptor must have been heard from too, since a node that cannot receive could not use
 // them.
 bool Coordinator::may_open_early(const RecoveryState& known) const {
   const Seats seat = member_.overlay().seat_of(member_.node());
-  return known.ballot == 0 && known.urgent && seat != 0 && known.awake != seat;
+  return known.ballot == 0 && known.urgent && known.awake != seat && goes_first();
 }
 
 bool Coordinator::roll_is_complete(const RecoveryState& known) const {
@@ -111,7 +119,7 @@ bool Coordinator::ballot_due(const RecoveryState& known, Time now) {
   if (known.ballot != 0 && !stuck) return false;
   if (std::exchange(awaited_ballot_, known.ballot) != known.ballot) awaited_since_ = now;
 
-  Duration wait = overlay.seat_of(member_.node()) != 0 ? Duration(0) : 2 * timing_.stalled_ballot;
+  Duration wait = goes_first() ? Duration(0) : 2 * timing_.stalled_ballot;
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
   const Rank owner = owner_of(known.ballot);
   if (stuck && (!in_first_round(known) || known.present.contains(owner))) {

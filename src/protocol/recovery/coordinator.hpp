@@ -29,6 +29,7 @@ class Coordinator {
   void restart_timers();
 
  private:
+  bool goes_first() const;
   bool may_open_early(const RecoveryState& known) const;
   bool roll_is_complete(const RecoveryState& known) const;
   bool ready(const RecoveryState& known, Time now, Time deadline) const;

@@ -64,6 +64,8 @@ struct Timing {
   // between these two.
   Duration stalled_ballot = 80 * unit;
   Duration longest_stalled_ballot = 500 * unit;
+  // A node whose news is this old could not finish a ballot of its own in time.
+  Duration lagging = 250 * unit;
   // A recovery is *urgent* once the trouble is `silence` old. The roll call counts from there.
   Duration roll_call = 350 * unit;
   // It is cut short, down to this, to leave as long again for the ballot before the deadline.
