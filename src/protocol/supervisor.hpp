@@ -148,6 +148,7 @@ class Supervisor {
   void enforce_deadline(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  void probe_through_relays(Watched& watched, Rank peer, Duration silence, Time now);
   Detector::Silence measure_silence(const Membership& member, Rank peer, Detector::Contact contact,
                                     Time now);
   Duration time_left(Watched& watched, Rank peer, const Detector::Silence& silence, Time now);

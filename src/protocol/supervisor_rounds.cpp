@@ -187,6 +187,8 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Time since = last_sign_of_life(watched, peer, silence, now);
   if (now - since >= timing_.indirect) watched.silent_since = std::min(watched.silent_since, since);
   if (left <= Duration(0)) suspect(watched, peer, silence, since);
+  if (left > Duration(0) && left <= timing_.silence_on_busy_link)
+    probe_through_relays(watched, peer, silence, now);
   if (left <= Duration(0) || found.since_sent() < timing_.overdue ||
       left > timing_.silence_on_busy_link)
     return silence;
@@ -197,10 +199,22 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
       silence < timing_.silence || ingress_.is_behind_queue(clock_.to_real(now));
   const Duration gap = may_be_lossy ? timing_.probe : timing_.heartbeat;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
-  if (silence >= timing_.indirect && !member.is_local(peer) && !watched.recovery) {
-    watched.indirect_probes.probe(member, peer, timing_, courier_, now);
-  }
   return silence;
+}
+
+// The answer takes two round trips, and must be back before patience ends. So on a slow network the
+// probes start sooner, and the rounds are close enough not to miss that moment.
+void Supervisor::probe_through_relays(Watched& watched, Rank peer, Duration silence, Time now) {
+  const Membership& member = watched.member;
+  if (member.is_local(peer) || watched.recovery) return;
+  const Duration needed = 2 * detector_.path_to(member.members[peer]).round_trip();
+  const Duration from =
+      std::clamp(watched.patience - needed - timing_.heartbeat, timing_.overdue, timing_.indirect);
+  if (silence >= from) {
+    watched.indirect_probes.probe(member, peer, timing_, courier_, now);
+  } else if (from < timing_.indirect) {
+    round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, from - silence));
+  }
 }
 
 Detector::Silence Supervisor::measure_silence(const Membership& member, Rank peer,

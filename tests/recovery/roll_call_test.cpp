@@ -86,6 +86,7 @@ class QueuedJob {
   std::set<Rank> stopped;
   std::set<Rank> awaiting_a_core;  // As the kernel tells it.
   std::optional<NodeId> deaf;
+  std::set<NodeId> dead_link;            // Its two ends.
   std::optional<NodeId> busy;            // Data keeps arriving there.
   std::vector<Duration> delays_to;       // By rank, from other nodes.
   std::map<Rank, Duration> delays_from;  // On top of that.
@@ -109,6 +110,7 @@ class QueuedJob {
       }
       const bool remote = to / kRanksPerNode != self / kRanksPerNode;
       if (remote && to / kRanksPerNode == job.deaf) return;
+      if (job.dead_link == std::set{self / kRanksPerNode, to / kRanksPerNode}) return;
       job.processes_[to].socket.emplace(
           job.now_ + (remote ? job.delays_to[to] + job.delays_from[self] : 0s),
           std::pair(self, Bytes(datagram.begin(), datagram.end())));
@@ -363,6 +365,16 @@ TEST(Silence, HeartbeatsThatKeepArrivingCountHoweverOld) {
   build_queue(job, 3, 2500ms);
   job.run(3s);
   EXPECT_FALSE(job.has_error(0));
+}
+
+TEST(Silence, ADeadLinkIsVouchedForInTimeOnASlowNetwork) {
+  for (const Duration delay : {80ms, 100ms, 120ms}) {
+    QueuedJob job(delay);
+    job.run(1s);
+    job.dead_link = {1, 2};
+    job.run(3s);
+    EXPECT_FALSE(job.has_error(0)) << delay / 1ms;
+  }
 }
 
 TEST(Deadline, ItCountsFromWhenTheLastHeartbeatWasSent) {

@@ -32,7 +32,7 @@ struct Timing {
   Duration longest_silence = 1350 * unit;
   // ...and at least enough to outlast a harmless pause or cut, and a few lost heartbeats.
   Duration shortest_silence = 650 * unit;
-  Duration indirect = 250 * unit;  // From here on, it is probed through other nodes as well.
+  Duration indirect = 250 * unit;  // By then, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
   // The least time for a NodeProbe, which starts with the indirect probes.
   Duration shortest_node_probe = 450 * unit;
