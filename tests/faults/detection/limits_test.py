@@ -42,6 +42,39 @@ class CutOfTcp(unittest.TestCase):
     def test_a_cut_of_tcp_at_a_round_trip_of_600_ms_is_not_taken_for_a_queue(self):
         self.play(0.6, within_s=6)  # Time enough for an error that is only late, as above.
 
+    @expected_to_fail
+    def test_a_cut_of_tcp_at_a_round_trip_of_180_ms_ends_in_a_verdict(self):
+        with Job([1] * 8, summing(4096)) as job:
+            set_round_trip(job.network, 0.18)
+            job.warm_up()
+            cut_at = job.network.cut_off([2], protocol=IPPROTO_TCP)
+            promise_blame(job.promise_errors(job.ranks(but=[2]), cut_at), [2])
+
+    @expected_to_fail
+    def test_a_cut_of_tcp_is_reported_within_a_timeout_of_500_ms(self):
+        with Job([1] * 4, TIMEOUT="0.5s") as job:
+            job.warm_up()
+            promise_errors_in_time(job, job.network.cut_off([2], protocol=IPPROTO_TCP), within_s=0.5)
+
+
+class DeadLink(unittest.TestCase):
+    @expected_to_fail
+    def test_an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody(self):
+        def program(me):
+            me.say("step")
+            me.await_go()
+            me.sums()
+
+        with Job([1] * 3, program) as job:
+            set_round_trip(job.network, 0.32)
+            job.warm_up()
+            job.network.drop([0], [2])
+            job.network.drop([2], [0])
+            sleep(1.5)
+            job.network.heal()
+            job.go()
+            job.promise_progress()
+
 
 class StuckProxy(unittest.TestCase):
     def play(self, worsen):
