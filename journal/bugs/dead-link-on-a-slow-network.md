@@ -11,8 +11,12 @@ their answer takes four delays.
 
 **Cost.** Where a round trip takes over 160 ms, the watchdog wakes twice as often, and a paused peer gets a few more probes.
 
-**Still open.** From about 120 ms one way, the answer is late all the same (`faults.an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody`). More patience would take
+**Still open.** Beyond 120 ms one way, the answer is late all the same (`faults.an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody`). More patience would take
 the time that a verdict needs there, so it was not tried. Probing all the time would reach about 150 ms.
+
+From 90 ms, a link that dies within 2 s of its last data still ends the job, for another reason (`faults.a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody`).
+By reading: the transport's late acknowledgement falls silent, the connection is replaced, and `TcpChannel::check` reports a stall for any channel
+that is down, with data or without. The way round then takes longer than a stall may last. To try: report none for data that the peer's kernel had acknowledged.
 
 The same tester found two limits of a cut of TCP alone. No fix has been tried for either.
 

@@ -58,22 +58,29 @@ class CutOfTcp(unittest.TestCase):
 
 
 class DeadLink(unittest.TestCase):
-    @expected_to_fail
-    def test_an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody(self):
+    def play(self, round_trip_s, idle_s, dead_s):
         def program(me):
             me.say("step")
             me.await_go()
             me.sums()
 
         with Job([1] * 3, program) as job:
-            set_round_trip(job.network, 0.32)
-            job.warm_up()
+            set_round_trip(job.network, round_trip_s)
+            job.warm_up(idle_s)
             job.network.drop([0], [2])
             job.network.drop([2], [0])
-            sleep(1.5)
+            sleep(dead_s)
             job.network.heal()
             job.go()
             job.promise_progress()
+
+    @expected_to_fail
+    def test_an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody(self):
+        self.play(0.32, idle_s=1, dead_s=1.5)
+
+    @expected_to_fail
+    def test_a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody(self):
+        self.play(0.2, idle_s=0.4, dead_s=5.5)
 
 
 class StuckProxy(unittest.TestCase):
