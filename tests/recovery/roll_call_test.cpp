@@ -86,6 +86,7 @@ class QueuedJob {
   std::set<Rank> stopped;
   std::set<Rank> awaiting_a_core;  // As the kernel tells it.
   std::optional<NodeId> deaf;
+  std::set<NodeId> dead_link;            // Its two ends.
   std::optional<NodeId> busy;            // Data keeps arriving there.
   std::vector<Duration> delays_to;       // By rank, from other nodes.
   std::map<Rank, Duration> delays_from;  // On top of that.
@@ -109,6 +110,7 @@ class QueuedJob {
       }
       const bool remote = to / kRanksPerNode != self / kRanksPerNode;
       if (remote && to / kRanksPerNode == job.deaf) return;
+      if (job.dead_link == std::set{self / kRanksPerNode, to / kRanksPerNode}) return;
       job.processes_[to].socket.emplace(
           job.now_ + (remote ? job.delays_to[to] + job.delays_from[self] : 0s),
           std::pair(self, Bytes(datagram.begin(), datagram.end())));
@@ -273,6 +275,23 @@ TEST(RollCall, ANodeBehindAQueueIsNotBlamedAndHasTheVerdictInTime) {
   }
 }
 
+// Only one of the dead ranks is a suspect, so the roll call takes its full time.
+TEST(RollCall, NorDoesItTakeTheBallotAway) {
+  for (const Duration queue : {400ms, 600ms, 800ms, 900ms, 1000ms}) {
+    SCOPED_TRACE(queue / 1ms);
+    QueuedJob job(1ms);
+    build_queue(job, 4, queue);
+    job.stop({12, 13});
+    job.lose_connection(12);
+    job.run(1200ms);
+    EXPECT_THAT(job.blamed_by(0), ElementsAre(12, 13));
+    job.run(700ms);
+    if (queue <= 600ms) {
+      EXPECT_THAT(job.blamed_by(29), ElementsAre(12, 13));
+    }
+  }
+}
+
 // Rank 13 becomes its node's first, and so expects heartbeats that went to rank 12 before.
 TEST(RollCall, NorInTheShrinkThatItJoinsLate) {
   QueuedJob job(1ms);
@@ -346,6 +365,16 @@ TEST(Silence, HeartbeatsThatKeepArrivingCountHoweverOld) {
   build_queue(job, 3, 2500ms);
   job.run(3s);
   EXPECT_FALSE(job.has_error(0));
+}
+
+TEST(Silence, ADeadLinkIsVouchedForInTimeOnASlowNetwork) {
+  for (const Duration delay : {80ms, 100ms, 120ms}) {
+    QueuedJob job(delay);
+    job.run(1s);
+    job.dead_link = {1, 2};
+    job.run(3s);
+    EXPECT_FALSE(job.has_error(0)) << delay / 1ms;
+  }
 }
 
 TEST(Deadline, ItCountsFromWhenTheLastHeartbeatWasSent) {

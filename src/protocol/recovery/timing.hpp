@@ -32,7 +32,7 @@ struct Timing {
   Duration longest_silence = 1350 * unit;
   // ...and at least enough to outlast a harmless pause or cut, and a few lost heartbeats.
   Duration shortest_silence = 650 * unit;
-  Duration indirect = 250 * unit;  // From here on, it is probed through other nodes as well.
+  Duration indirect = 250 * unit;  // By then, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
   // The least time for a NodeProbe, which starts with the indirect probes.
   Duration shortest_node_probe = 450 * unit;
@@ -58,10 +58,14 @@ struct Timing {
   // those paths must be opened first they help little, and a thousand openings at once would delay
   // the ballot.
   Duration isolation = (path_setup > Duration(0) ? 300 : 100) * unit;
+  // A node that has heard from no majority for this long may be unable to receive.
+  Duration unanswered_alarm = 20 * unit;
   // Before a ballot that has its promises but no proposal is replaced. It follows the round trip,
   // between these two.
   Duration stalled_ballot = 80 * unit;
   Duration longest_stalled_ballot = 500 * unit;
+  // A node whose news is this old could not finish a ballot of its own in time.
+  Duration lagging = 250 * unit;
   // A recovery is *urgent* once the trouble is `silence` old. The roll call counts from there.
   Duration roll_call = 350 * unit;
   // It is cut short, down to this, to leave as long again for the ballot before the deadline.
