@@ -5,18 +5,18 @@ launcher of the second took its place. All ranks got `LC_OK` with sums that mixe
 
 **Cause.** A job took any new launcher that had its secret for a replacement.
 
-**Fix.** A launcher either founds a job or, with `--replacement`, replaces a machine, and never does the other. That holds for node 0 too. One of
-the next job waits for its own, and if it waits in vain, both sides name the option. A replacement that was meant for another job may still be
-waiting, so it must also have the program and arguments of the machine that it replaces. A founder whose admission was lost on the way
-is remembered by node 0, and comes in as before. Restarted ranks were never at risk: they come through their own launcher.
+**Fix.** A job remembers a hash of each founder's program and arguments, and a new launcher takes a place only with the same. That holds for
+node 0 too. Any other waits for a new job, or is refused if it has `--replacement`. Restarted ranks were never at risk: they come through their own launcher.
 
-**What failed.** A job that has not formed yet cannot be protected so. If a machine drops out of the first job before it has called, its launcher of the
-second is a founder like the others. With the same command, the machines see exactly what they see in a good start, so no rule can tell. Asking for
-equal commands would catch the rest, but would refuse every job whose machines have arguments of their own, and those look just the same. The
-same goes for a replacement that has the very command of another job. Such jobs need a port or a secret each.
+**What failed.** Two cases are left, and such jobs need a port or a secret each.
 
-**Test.** `launch.Restarts/JobWithAVacancy.*`, `bootstrap.Launchers.ThoseOfTheNextJobTakeNoPlaceInThisOne`,
-`launch.Launchers.AFounderThatHasMissedItsAdmissionGetsAnother`. `launch.NextJobOpenBugs` shows what is left.
+- The next job has the very same command, and differs only in its files or environment. Running the lost machine's command again is how it is
+  replaced, so the job sees the same in both cases, and no rule can tell. Nor can files and environment be compared: they differ between machines anyway.
+  We tried to require `--replacement`, and undid that. It took away a documented use on which scripts rely, and fault tests had to be changed to pass.
+- The first job has not formed yet. If a machine drops out before it has called, its launcher of the second is a founder like the others. Asking
+  founders for equal commands would refuse every job whose machines have arguments of their own.
 
-**Cost.** The lost machine's command no longer takes its place without the option, so the fault tests now pass it. 16 bytes in a launcher's
-Presence and 8 in an Admission. Start-up's version is now 3.
+**Test.** `launch.Restarts/JobWithAVacancy.*`, `bootstrap.Launchers.ThoseOfTheNextJobTakeNoPlaceInThisOne`. `launch.NextJobOpenBugs` shows what is left.
+
+**Cost.** A replacement must spell its program and arguments as its predecessor did. A launcher's Presence carries the hashes: 24 bytes, and
+12 more for each machine whose command differs from the one before. Start-up's version is now 3.

@@ -68,11 +68,11 @@ bool keeps_rank_numbers(Launchers chosen) {
          });
 }
 
-bool keeps_commands(Launchers chosen) {
-  const uint64_t commands = sum_of_commands(chosen);
-  return std::ranges::all_of(chosen, [&](const Presence* launcher) {
-    return !is_numbered(*launcher) || launcher->job_commands == commands;
-  });
+// A job that is yet to be founded takes any.
+bool has_command_in(const Commands& commands, const Presence& launcher) {
+  const auto next =
+      std::ranges::upper_bound(commands, launcher.join.member, {}, &CommandRun::first_member);
+  return next == commands.begin() || std::prev(next)->command == launcher.command;
 }
 
 Selection choose(Launchers launchers, uint64_t job) {
@@ -80,10 +80,12 @@ Selection choose(Launchers launchers, uint64_t job) {
                       .job = job};
   const Presence* newest = launchers.front();
   for (const Presence* launcher : launchers) {
-    if (launcher->job == job && launcher->generation > newest->generation) newest = launcher;
+    if (launcher->job != job) continue;
+    if (launcher->generation > newest->generation) newest = launcher;
+    if (selection.commands.empty()) selection.commands = launcher->job_commands;
   }
   for (const Presence* launcher : launchers) {
-    if (!may_belong_to(*launcher, job)) continue;
+    if (!may_belong_to(*launcher, selection)) continue;
     if (!is_numbered(*launcher) && !newest->replaceable) continue;
     const Presence*& place = selection.chosen[launcher->join.member];
     if (was_replaced(*launcher, *newest)) {
@@ -101,13 +103,17 @@ Selection select_for(Launchers launchers, uint64_t job) {
   const Launchers chosen = selection.chosen;
   if (std::ranges::count(chosen, nullptr) > 0) return selection;
   const auto newcomers = std::ranges::count(chosen, 0U, &Presence::job);
-  if (!keeps_rank_numbers(chosen) || !keeps_commands(chosen)) {
+  const auto stranger = std::ranges::find_if_not(
+      chosen, [&](const Presence* each) { return has_command_in(selection.commands, *each); });
+  if (stranger != chosen.end()) {
+    selection.refused.emplace_back(
+        *stranger,
+        "a replacement must run the same program and arguments as the machine that it replaces");
+  } else if (!keeps_rank_numbers(chosen)) {
     for (const Presence* launcher : chosen) {
       if (is_numbered(*launcher)) continue;
       selection.refused.emplace_back(
-          launcher,
-          "a replacement must start as many ranks as the machine that it replaces, "
-          "with the same program and arguments");
+          launcher, "a replacement must start as many ranks as the machine that it replaces");
     }
   } else if (!keeps_every_majority(chosen)) {
     selection.lacks_majority = true;
@@ -121,10 +127,15 @@ Selection select_for(Launchers launchers, uint64_t job) {
 
 }  // namespace
 
+bool may_belong_to(const Presence& launcher, const Selection& selection) {
+  if (is_numbered(launcher)) return launcher.job == selection.job;
+  return launcher.only_replaces != 0 || has_command_in(selection.commands, launcher);
+}
+
 Selection select_launchers(Launchers launchers) {
-  const Presence& host = *launchers.front();
-  if (is_numbered(host) || host.only_replaces == 0) return select_for(launchers, host.job);
-  // A replacement does not know its job, and what is left of an earlier one may be calling too.
+  if (is_numbered(*launchers.front())) return select_for(launchers, launchers.front()->job);
+  // A new host cannot know whether it starts a job or replaces its first machine. What is left of
+  // an earlier job at this address must not keep a new one from starting.
   std::set<uint64_t, std::greater<>> jobs{0};
   for (const Presence* launcher : launchers) jobs.insert(launcher->job);
   const auto absent = [](const Selection& each) {
@@ -133,16 +144,21 @@ Selection select_launchers(Launchers launchers) {
   std::optional<Selection> best;
   for (const uint64_t job : jobs) {
     Selection selection = select_for(launchers, job);
+    if (!may_belong_to(*launchers.front(), selection)) continue;
     if (selection.step != Selection::Step::kWait) return selection;
     if (!best || absent(selection) < absent(*best)) best = std::move(selection);
   }
   return *best;
 }
 
-uint64_t sum_of_commands(Launchers chosen) {
-  uint64_t sum = 0;
-  for (const Presence* each : chosen) sum += each->command;
-  return sum;
+Commands commands_of(Launchers chosen) {
+  Commands commands;
+  for (const Presence* each : chosen) {
+    if (commands.empty() || commands.back().command != each->command) {
+      commands.push_back({each->command, each->join.member});
+    }
+  }
+  return commands;
 }
 
 Lineup lineup_of(Launchers chosen) {

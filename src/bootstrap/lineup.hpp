@@ -11,9 +11,11 @@
 // This is dynamic voting, as by Yeger Lotem, Keidar and Dolev (1997). Shrinking follows the same
 // rule, so that a shrunk communicator and a rejoined one always share a launcher too.
 //
-// A new launcher either founds a job or replaces a machine, as its command line says, and never
-// does the other: the next job may have the address, the secret and the command of this one. A
-// replacement may be meant for another job too, so it must run what its predecessor ran.
+// Launchers that remember no lineup found a new job, unless one of them knows that it is a
+// replacement: from its command line, or because a job has given it its numbers.
+//
+// The next job may have the address and the secret of this one. So a new launcher takes a place
+// only if it runs what the founder in that place ran.
 
 #include "bootstrap/messages.hpp"
 
@@ -29,11 +31,6 @@ inline bool is_ready(const Presence& launcher) {
   return launcher.waiting.size() == launcher.join.ranks;
 }
 
-// Zero stands for a job that is yet to be founded.
-inline bool may_belong_to(const Presence& launcher, uint64_t job) {
-  return launcher.job == job || (!is_numbered(launcher) && launcher.only_replaces != 0);
-}
-
 struct Selection {
   enum class Step {
     kWait,
@@ -45,14 +42,18 @@ struct Selection {
   std::vector<const Presence*> chosen;  // By member. Null if nobody has come for it.
   std::vector<std::pair<const Presence*, std::string>> refused;  // For good, and why.
   uint64_t job = 0;                                              // Zero if it is a new one.
+  Commands commands;                                             // The job's.
   bool lacks_majority = false;
 };
+
+// One that has been told to replace a machine may, until it is refused.
+bool may_belong_to(const Presence& launcher, const Selection& selection);
 
 // The first of `launchers` is the host. Others that claim a member's place are passed over: a
 // second machine may be needed yet, and one of another job is none of our business.
 Selection select_launchers(std::span<const Presence* const> launchers);
 
-uint64_t sum_of_commands(std::span<const Presence* const> chosen);
+Commands commands_of(std::span<const Presence* const> chosen);
 
 // Of launchers that are all numbered.
 Lineup lineup_of(std::span<const Presence* const> chosen);

@@ -112,17 +112,27 @@ struct Replacement {
 // By member. See lineup.hpp.
 using Lineup = std::vector<Replacement>;
 
+// The members from `first_member` up to the next run's have this Presence::command.
+struct CommandRun {
+  uint64_t command = 0;
+  uint32_t first_member = 0;
+
+  auto fields() { return std::tie(command, first_member); }
+};
+
+using Commands = std::vector<CommandRun>;
+
 // What a member tells the host of a rejoin, again and again.
 struct Presence {
   Join join;
   uint64_t launcher = 0;         // Zero for one that started the job.
   uint8_t replaceable = 0;       // Whether the job takes replacements.
-  uint8_t only_replaces = 0;     // Otherwise it only founds a job.
-  uint64_t command = 0;          // A hash of its place and of what its ranks run.
+  uint8_t only_replaces = 0;     // It has been told that the job exists, so it founds none.
+  uint64_t command = 0;          // A hash of what its ranks run.
   uint64_t job = 0;              // Zero until it has been given...
   JobRank first_rank = 0;        // ...these...
   uint32_t job_ranks = 0;        // ...numbers.
-  uint64_t job_commands = 0;     // The sum of the founders' `command`.
+  Commands job_commands;         // Those of the founders.
   uint64_t generation = 0;       // Of its latest successful try.
   std::vector<Lineup> lineups;   // That try's, and those of the tries since.
   std::vector<JobRank> waiting;  // Its ranks that have asked to rejoin.
@@ -147,7 +157,7 @@ struct Admission {
   uint64_t job = 0;
   uint64_t generation = 0;  // Zero for a replacement that is only being given its numbers.
   Lineup lineup;
-  uint64_t job_commands = 0;  // With a launcher's numbers.
+  Commands job_commands;  // With a launcher's numbers.
 
   auto fields() { return std::tie(job, generation, lineup, job_commands); }
 };

@@ -15,7 +15,7 @@ namespace lc::bootstrap {
 namespace {
 
 constexpr const char* kOfAnotherJob =
-    "belongs to another job (a machine that takes a lost one's place needs --replacement)";
+    "belongs to another job, or has another program or other arguments";
 
 std::vector<Join> joins_of(const Selection& selection) {
   std::vector<Join> joins;
@@ -42,10 +42,9 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
 
 uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
 
-RejoinHost::RejoinHost(KeptPort& port, std::set<uint64_t>& founders, const net::JobKey& key,
-                       const Settings& settings, Presence own)
+RejoinHost::RejoinHost(KeptPort& port, const net::JobKey& key, const Settings& settings,
+                       Presence own)
     : port_(port),
-      founders_(founders),
       longest_silence_(longest_silence(own.join.members, settings)),
       own_(std::move(own)) {
   if (port_) listener_.emplace(port_.listen(), key, own_.join.members);
@@ -70,7 +69,7 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     const Attendance for_others{.obstacle = fmt::format("it {}", kOfAnotherJob)};
     for (auto& [client, visitor] : visitors_) {
       if (std::exchange(visitor.answered, true)) continue;
-      const bool is_ours = may_belong_to(visitor.presence, selection.job);
+      const bool is_ours = may_belong_to(visitor.presence, selection);
       listener_->link(client).send(is_ours ? attendance : for_others);
     }
     if (monotonic_now() < due_at) continue;
@@ -102,8 +101,6 @@ void RejoinHost::note(Listener::ClientId client, Presence presence) {
   if (std::string objection = objection_to(presence, own_); !objection.empty()) {
     return dismiss(client, {Failure{std::move(objection)}});
   }
-  // A founder that has missed its Admission comes in as a replacement for itself.
-  if (founders_.contains(presence.launcher)) presence.only_replaces = 1;
   const auto name = [](const Presence& of) {
     return std::tie(of.job, of.join.member, of.launcher);
   };
@@ -153,7 +150,7 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
   if (!absent.empty()) {
     attendance.obstacle = name_all("node", absent) + " did not come to the rendezvous";
     const auto is_ours = [&](const auto& each) {
-      return may_belong_to(each.second.presence, selection.job);
+      return may_belong_to(each.second.presence, selection);
     };
     if (!std::ranges::all_of(visitors_, is_ours)) {
       attendance.obstacle += fmt::format(", and a caller {}", kOfAnotherJob);
@@ -170,11 +167,10 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
   const bool is_new_job = selection.job == 0;
   admission_ = {.job = is_new_job ? random_id() : selection.job,
                 .generation = is_new_job ? 1U : 0,
-                .job_commands = sum_of_commands(selection.chosen)};
+                .job_commands = commands_of(selection.chosen)};
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
   for (const auto& [client, member] : clients_of(selection.chosen)) {
     if (is_numbered(visitors_.at(client).presence)) continue;
-    if (is_new_job) founders_.insert(visitors_.at(client).presence.launcher);
     dismiss(client, {admission_, welcomes[member]});
   }
   if (is_numbered(own_)) return std::nullopt;

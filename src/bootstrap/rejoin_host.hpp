@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "bootstrap/lineup.hpp"
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rejoin_rendezvous.hpp"
@@ -14,9 +12,7 @@ uint64_t random_id();
 // Member 0's side of one visit to a RejoinRendezvous. A lone member opens no socket.
 class RejoinHost {
  public:
-  // `port` and `founders`, the launchers that this one has founded its job with, outlast the visit.
-  RejoinHost(KeptPort& port, std::set<uint64_t>& founders, const net::JobKey& key,
-             const Settings& settings, Presence own);
+  RejoinHost(KeptPort& port, const net::JobKey& key, const Settings& settings, Presence own);
   ~RejoinHost();
 
   // Returns once the host itself is admitted, or with nothing if `ranks` leave first.
@@ -43,7 +39,6 @@ class RejoinHost {
       std::span<const Presence* const> launchers) const;
 
   KeptPort& port_;
-  std::set<uint64_t>& founders_;
   Duration longest_silence_;
   Presence own_;
   std::optional<Listener> listener_;

@@ -38,8 +38,8 @@ net::Endpoint address_of(const Rendezvous& rendezvous) {
   return {net::resolve_host(rendezvous.address.host), rendezvous.address.port};
 }
 
-uint64_t hash_of(uint32_t member, std::span<const std::string> command) {
-  std::string text = std::to_string(member);
+uint64_t hash_of(std::span<const std::string> command) {
+  std::string text;
   for (const std::string& word : command) text += '\0' + word;
   return WireReader(net::compute_mac({}, "command", {std::as_bytes(std::span(text))}))
       .get<uint64_t>();
@@ -69,7 +69,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
            .launcher = random_id(),
            .replaceable = 1,
            .only_replaces = only_replaces,
-           .command = hash_of(rendezvous_.member, command)} {
+           .command = hash_of(command)} {
   if (rendezvous_.member == 0 && rendezvous_.members > 1) {
     warn_if_open_to_all(rendezvous_, settings_, "whenever the job is forming or rejoining");
   }
@@ -125,7 +125,7 @@ void RejoinRendezvous::note_success() {
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& ranks,
                                                                  Duration time_limit) {
   if (rendezvous_.member != 0) return visit_host(ranks, time_limit);
-  RejoinHost host(port_, founders_, key_, settings_, own_);
+  RejoinHost host(port_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
   if (!joined) return std::nullopt;
   return Answer{host.admission(), std::move(*joined)};

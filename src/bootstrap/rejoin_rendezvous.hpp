@@ -9,10 +9,9 @@
 // for a hang-up. Only when every rank is waiting does the host send an Admission and a Welcome, and
 // what follows is a *try*: it has a time limit, and if it fails everyone comes back here.
 //
-// A launcher that has just been started does not know its ranks' numbers. It comes once for those
-// numbers, starts its ranks, and comes again like the others.
-
-#include <set>
+// A launcher that has just been started does not know its ranks' numbers, and may not know whether
+// it is a replacement. It comes once for those numbers, starts its ranks, and comes again like the
+// others.
 
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
@@ -85,7 +84,6 @@ class RejoinRendezvous {
   Settings settings_;
   net::Endpoint address_;
   KeptPort port_;
-  std::set<uint64_t> founders_;  // For the host.
   net::JobKey key_;
   Welcome first_;
   Presence own_;

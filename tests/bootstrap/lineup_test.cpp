@@ -19,12 +19,6 @@ Presence newcomer(uint32_t member, uint32_t members, uint64_t launcher) {
   return {.join = {member, members, kRanksEach, 1}, .launcher = launcher, .replaceable = 1};
 }
 
-Presence spare(uint32_t member, uint32_t members, uint64_t launcher) {
-  Presence presence = newcomer(member, members, launcher);
-  presence.only_replaces = 1;
-  return presence;
-}
-
 // It has been numbered, and its ranks are waiting.
 Presence replacement(uint32_t member, uint32_t members, uint64_t launcher) {
   Presence presence = newcomer(member, members, launcher);
@@ -63,10 +57,10 @@ TEST_F(Launchers, TryOnlyWhenEveryRankIsWaiting) {
 }
 
 TEST_F(Launchers, OfExactlyHalfThoseWithRankZeroGoOn) {
-  EXPECT_EQ(select({founder(0, 2), spare(1, 2, 5)}).step, Step::kNumber);
-  EXPECT_EQ(select({spare(0, 2, 5), founder(1, 2)}).step, Step::kWait);
+  EXPECT_EQ(select({founder(0, 2), newcomer(1, 2, 5)}).step, Step::kNumber);
+  EXPECT_EQ(select({newcomer(0, 2, 5), founder(1, 2)}).step, Step::kWait);
   EXPECT_TRUE(select({replacement(0, 2, 5), founder(1, 2)}).lacks_majority);
-  EXPECT_EQ(select({spare(0, 3, 5), founder(1, 3), founder(2, 3)}).job, kJob);
+  EXPECT_EQ(select({newcomer(0, 3, 5), founder(1, 3), founder(2, 3)}).job, kJob);
 }
 
 TEST_F(Launchers, AMachineThatIsBackInTimeKeepsItsPlace) {
@@ -86,7 +80,7 @@ TEST_F(Launchers, OneThatIsBackTooLateIsRefused) {
 }
 
 TEST_F(Launchers, AReplacementOfAnotherSizeIsRefused) {
-  Presence larger = spare(2, 3, 5);
+  Presence larger = newcomer(2, 3, 5);
   ++larger.join.ranks;
   EXPECT_EQ(select({founder(0, 3), founder(1, 3), larger}).refused.size(), 1);
 }
@@ -95,7 +89,7 @@ TEST_F(Launchers, AJobWithoutRestartsTakesNoNewHost) {
   Presence first = founder(1, 3);
   Presence second = founder(2, 3);
   first.replaceable = second.replaceable = 0;
-  EXPECT_EQ(select({spare(0, 3, 5), first, second}).step, Step::kWait);
+  EXPECT_EQ(select({newcomer(0, 3, 5), first, second}).step, Step::kWait);
 }
 
 TEST_F(Launchers, WhatIsLeftOfAnEarlierJobDoesNotKeepANewOneFromStarting) {
@@ -105,22 +99,38 @@ TEST_F(Launchers, WhatIsLeftOfAnEarlierJobDoesNotKeepANewOneFromStarting) {
   EXPECT_EQ(selection.job, 0);
 }
 
+// In a job whose last member has arguments of its own.
+Presence running(uint64_t command, Presence launcher) {
+  launcher.command = command;
+  if (is_numbered(launcher)) launcher.job_commands = {{10, 0}, {11, 2}};
+  return launcher;
+}
+
 TEST_F(Launchers, ThoseOfTheNextJobTakeNoPlaceInThisOne) {
-  EXPECT_EQ(select({founder(0, 3), founder(1, 3), newcomer(2, 3, 5)}).step, Step::kWait);
-  EXPECT_EQ(select({newcomer(0, 3, 5), founder(1, 3), founder(2, 3)}).step, Step::kWait);
+  const Presence first = running(10, founder(0, 3));
+  const Presence second = running(10, founder(1, 3));
+  const Presence last = running(11, founder(2, 3));
+  const Presence next = running(10, newcomer(2, 3, 5));
+  EXPECT_EQ(select({first, second, next}).step, Step::kWait);
+  EXPECT_TRUE(select({first, second, next}).refused.empty());
+  EXPECT_EQ(select({running(11, newcomer(0, 3, 5)), second, last}).step, Step::kWait);
+  EXPECT_EQ(select({running(10, newcomer(0, 3, 5)), second, last}).step, Step::kNumber);
+  const Selection selection = select({first, second, next, running(11, newcomer(2, 3, 6))});
+  EXPECT_EQ(selection.step, Step::kNumber);
+  EXPECT_EQ(selection.chosen[2], &here_[3]);
 }
 
 TEST_F(Launchers, ThoseThatAJobHasNumberedDoNotGoOnWithoutIt) {
   EXPECT_EQ(select({replacement(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
   EXPECT_EQ(select({newcomer(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
-  EXPECT_EQ(select({spare(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
 }
 
 TEST_F(Launchers, ASpareFoundsNoJobAndHindersNone) {
-  const Presence early = spare(1, 2, 6);
-  EXPECT_TRUE(select({newcomer(0, 2, 5), early}).lacks_majority);
-  EXPECT_EQ(select({newcomer(0, 2, 5), early, newcomer(1, 2, 7)}).step, Step::kNumber);
-  EXPECT_EQ(select({founder(0, 2), early}).step, Step::kNumber);
+  Presence spare = newcomer(1, 2, 6);
+  spare.only_replaces = 1;
+  EXPECT_TRUE(select({newcomer(0, 2, 5), spare}).lacks_majority);
+  EXPECT_EQ(select({newcomer(0, 2, 5), spare, newcomer(1, 2, 7)}).step, Step::kNumber);
+  EXPECT_EQ(select({founder(0, 2), spare}).step, Step::kNumber);
 }
 
 // Any launchers may meet, with any replacements, and any of them may miss the Admission or the news

@@ -60,14 +60,12 @@ class Job:
                                                "--emulate-nodes", len(self.sizes),
                                                "--max-restarts", self._restarts])]
 
-    def launch_node(self, node, *client_arguments, secret=None, machine=None, restarts=None,
-                    replacement=False):
+    def launch_node(self, node, *client_arguments, secret=None, machine=None, restarts=None):
         """`machine` is that of the lab, by default the one with the node's number."""
         options = ["-n", self.sizes[node], "--node", node, "--nodes", len(self.sizes),
                    "--rendezvous", f"{self.lab.nodes[0].address}:{RENDEZVOUS_PORT}",
                    "--ports", f"{PORTS[0]}-{PORTS[-1]}",
-                   "--max-restarts", self._restarts if restarts is None else restarts,
-                   *["--replacement"] * replacement]
+                   "--max-restarts", self._restarts if restarts is None else restarts]
         return self._launch(node if machine is None else machine, options, client_arguments, secret)
 
     def _launch(self, node, options, client_arguments=(), secret=None):

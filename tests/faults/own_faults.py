@@ -71,7 +71,7 @@ class OwnFaults:
                     reset_connections(start["pid"]) for start in newest_starts(self._folder))
 
     def _replace(self, fault, due):
-        """The launcher dies with its ranks, and its command is run again as a replacement."""
+        """The launcher dies with its ranks, and the same command is run again."""
         entry = {"kind": "kill", "ranks": [start["rank"] for start in newest_starts(self._folder)],
                  "start": time.time()}
         self.launcher.kill()
@@ -79,7 +79,7 @@ class OwnFaults:
         entry["in_effect"] = time.time()
         self._wait_until(due + fault["after_s"])
         entry["replaced"] = time.time()
-        self.launcher = self._launch("--replacement")
+        self.launcher = self._launch()
         return entry
 
     def _signal(self, fault, due):

@@ -58,14 +58,13 @@ class Part:
             call.gather(None, PATIENCE_S)
             return call.release()
 
-    def launch(self, *more_options):
+    def launch(self):
         client = next(path for path in (self.build / "bin/fault_client",
                                         self.build / "tests/fault_client") if path.exists())
         rejoin_s = self.plan.get("rejoin_s", 0)
         # The launcher must not take a long pause for the end of its ranks.
         launcher = machine.launcher(self.build, self.options, self.ranks, self.options.port + 1,
-                                    "--grace", HANG_S, *more_options,
-                                    *["--max-restarts", MOST_RESTARTS] * bool(rejoin_s))
+                                    "--grace", HANG_S, *["--max-restarts", MOST_RESTARTS] * bool(rejoin_s))
         with open(self.folder / "output.txt", "a") as output:
             return subprocess.Popen(
                 ["nice", "-n", str(self._nice - os.nice(0)), *launcher, client, "--history", self.folder,

@@ -4,7 +4,9 @@ import subprocess
 import unittest
 
 from open_bugs import expected_to_fail, promise
-from programs import LATECOMER, ProgramTest, run
+from programs import BIN, LATECOMER, ProgramTest, run
+
+MEET = BIN.parent / "tests/meet"
 
 TWO_MACHINES = """
 ip link set lo up
@@ -24,8 +26,30 @@ export LATECOMER_SECRET=ours LATECOMER_STARTUP_TIMEOUT=60
 wait
 """
 
+# Machine 1's part of the first job ends early. The second job has the same command, but other input.
+SAME_COMMAND = """
+ip link set lo up
+export LATECOMER_SECRET=ours LATECOMER_STARTUP_TIMEOUT=60
+machine() {
+  INPUT=$2 TIMES=$3 "$0" run -n 1 --node $1 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+    --label none -- sh -c '"$0" $TIMES >/dev/null && echo $INPUT' "$meet"
+}
+meet=$1
+machine 0 first 2 &
+machine 1 first 1 && machine 1 second 1
+wait
+"""
+
 
 class NextJobOpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_the_next_job_takes_no_place_though_it_has_the_same_command(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        output = run("unshare", "--net", "sh", "-c", SAME_COMMAND, LATECOMER, MEET).stdout.split()
+        self.assertIn("first", output)
+        promise("second" not in output, "a rank of the second job has met one of the first")
+
     @expected_to_fail
     def test_machines_of_two_jobs_with_one_address_and_secret_form_none(self):
         if run("unshare", "--net", "true").returncode != 0:

@@ -98,11 +98,16 @@ class JobWithAVacancy : public ::testing::TestWithParam<int> {
   std::vector<Command*> survivors_;
 };
 
-TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJobThoughItHasTheSameCommand) {
+TEST_P(JobWithAVacancy, TakesTheLostMachinesCommandWithoutTheOption) {
+  EXPECT_EQ(job_.launcher(GetParam(), 3, rest_, patient_).wait(), 0);
+  for (Command* survivor : survivors_) EXPECT_EQ(survivor->wait(), 0) << survivor->err();
+}
+
+TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJob) {
   // On a busy machine, it may give up before it has been heard.
   int code = 0;
   ASSERT_TRUE(eventually([&] {
-    Command& next = job_.launcher(GetParam(), 3, rest_, "LATECOMER_STARTUP_TIMEOUT=0.5");
+    Command& next = job_.launcher(GetParam(), 3, rest_ + " 1", "LATECOMER_STARTUP_TIMEOUT=0.5");
     code = next.wait();
     return code == 0 || next.err().find("belongs to another job") != std::string::npos;
   }));
