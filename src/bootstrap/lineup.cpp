@@ -25,7 +25,7 @@ bool was_replaced(const Presence& launcher, const Presence& newest) {
 // Ranks that have been running are preferred, because they hold the program's state. A spare
 // that has come early must not keep a founder from its place.
 auto precedence(const Presence& launcher) {
-  return std::tuple(is_ready(launcher), launcher.generation, is_numbered(launcher),
+  return std::tuple(launcher.generation, is_ready(launcher), is_numbered(launcher),
                     launcher.only_replaces == 0);
 }
 
@@ -101,7 +101,7 @@ Selection choose(Launchers launchers, uint64_t job) {
 Selection select_for(Launchers launchers, uint64_t job) {
   Selection selection = choose(launchers, job);
   const Launchers chosen = selection.chosen;
-  if (std::ranges::count(chosen, nullptr) > 0) return selection;
+  if (!std::ranges::all_of(chosen, has_come)) return selection;
   const auto newcomers = std::ranges::count(chosen, 0U, &Presence::job);
   const auto stranger = std::ranges::find_if_not(
       chosen, [&](const Presence* each) { return has_command_in(selection.commands, *each); });
@@ -139,7 +139,7 @@ Selection select_launchers(Launchers launchers) {
   std::set<uint64_t, std::greater<>> jobs{0};
   for (const Presence* launcher : launchers) jobs.insert(launcher->job);
   const auto absent = [](const Selection& each) {
-    return std::ranges::count(each.chosen, nullptr);
+    return std::ranges::count(each.chosen, false, has_come);
   };
   std::optional<Selection> best;
   for (const uint64_t job : jobs) {

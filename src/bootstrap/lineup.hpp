@@ -31,6 +31,11 @@ inline bool is_ready(const Presence& launcher) {
   return launcher.waiting.size() == launcher.join.ranks;
 }
 
+// One that is numbered, but none of whose ranks are waiting, only keeps its place from others.
+inline bool has_come(const Presence* launcher) {
+  return launcher != nullptr && (!is_numbered(*launcher) || !launcher->waiting.empty());
+}
+
 struct Selection {
   enum class Step {
     kWait,

@@ -42,11 +42,13 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
 
 uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
 
-RejoinHost::RejoinHost(KeptPort& port, const net::JobKey& key, const Settings& settings,
-                       Presence own)
+RejoinHost::RejoinHost(KeptPort& port, std::vector<Duration>& vacant_for, const net::JobKey& key,
+                       const Settings& settings, Presence own)
     : port_(port),
+      vacant_for_(vacant_for),
       longest_silence_(longest_silence(own.join.members, settings)),
       own_(std::move(own)) {
+  vacant_for_.resize(own_.join.members);
   if (port_) listener_.emplace(port_.listen(), key, own_.join.members);
 }
 
@@ -59,7 +61,9 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     std::optional<std::vector<JobRank>> waiting = ranks.poll();
     if (!waiting) return std::nullopt;
     own_.waiting = std::move(*waiting);
-    const Selection selection = select();
+    Selection selection = select();
+    note_vacancies(selection);
+    if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
     if (selection.step == Selection::Step::kTry) return admit_all(selection);
     if (selection.step == Selection::Step::kNumber) {
       if (auto joined = number_newcomers(selection)) return joined;
@@ -133,12 +137,33 @@ Selection RejoinHost::select() {
   return select();
 }
 
+void RejoinHost::note_vacancies(const Selection& selection) {
+  const Time now = monotonic_now();
+  // If we have been paused, we have not listened.
+  const Duration listened = std::min(now - std::exchange(noted_at_, now), presence_period(1));
+  for (size_t member = 0; const Presence* launcher : selection.chosen) {
+    const bool is_vacant = selection.job != 0 && (launcher == nullptr || launcher->generation == 0);
+    vacant_for_[member] = is_vacant ? vacant_for_[member] + listened : Duration::zero();
+    ++member;
+  }
+}
+
+// Whether a newcomer would take the place of a machine that may be healthy, and hold the only copy
+// of the program's state. An earlier host has lost its address to us, so it is not waited for.
+bool RejoinHost::is_too_soon(const Selection& selection) const {
+  if (selection.job == 0) return false;
+  return std::ranges::any_of(selection.chosen, [&](const Presence* launcher) {
+    return launcher != nullptr && launcher != &own_ && launcher->generation == 0 &&
+           vacant_for_[launcher->join.member] < shortest_vacancy(own_.join.members);
+  });
+}
+
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
   Attendance attendance{.from_host = 1};
   uint32_t job_ranks = 0;
   std::vector<uint32_t> absent;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
-    if (launcher == nullptr) absent.push_back(member);
+    if (!has_come(launcher)) absent.push_back(member);
     if (launcher != nullptr) job_ranks = std::max(job_ranks, launcher->job_ranks);
     ++member;
   }
@@ -159,6 +184,8 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
     attendance.obstacle =
         "too many machines are replacements: the ones that they replace could "
         "be going on elsewhere";
+  } else if (is_too_soon(selection)) {
+    attendance.obstacle = "a replacement is waiting to see whether the old machine comes";
   }
   return attendance;
 }
@@ -180,6 +207,7 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
 JoinResult RejoinHost::admit_all(const Selection& selection) {
   const Presence* newest = std::ranges::max(selection.chosen, {}, &Presence::generation);
   admission_ = {selection.job, newest->generation + 1, lineup_of(selection.chosen)};
+  std::ranges::fill(vacant_for_, Duration::zero());
   if (!listener_) return {};
   const std::map<Listener::ClientId, uint32_t> members = clients_of(selection.chosen);
   for (const auto& [client, member] : members) listener_->link(client).send(admission_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.hpp"
 #include "bootstrap/lineup.hpp"
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rejoin_rendezvous.hpp"
@@ -12,7 +13,10 @@ uint64_t random_id();
 // Member 0's side of one visit to a RejoinRendezvous. A lone member opens no socket.
 class RejoinHost {
  public:
-  RejoinHost(KeptPort& port, const net::JobKey& key, const Settings& settings, Presence own);
+  // `port` and `vacant_for` outlast the visit. The latter says, by member, for how long we have
+  // listened since the machine that has that place was last here.
+  RejoinHost(KeptPort& port, std::vector<Duration>& vacant_for, const net::JobKey& key,
+             const Settings& settings, Presence own);
   ~RejoinHost();
 
   // Returns once the host itself is admitted, or with nothing if `ranks` leave first.
@@ -31,6 +35,8 @@ class RejoinHost {
   void note(Listener::ClientId client, Presence presence);
   void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
+  void note_vacancies(const Selection& selection);
+  bool is_too_soon(const Selection& selection) const;
   Attendance attendance_at(const Selection& selection) const;
   std::optional<JoinResult> number_newcomers(const Selection& selection);
   JoinResult admit_all(const Selection& selection);
@@ -39,6 +45,8 @@ class RejoinHost {
       std::span<const Presence* const> launchers) const;
 
   KeptPort& port_;
+  std::vector<Duration>& vacant_for_;
+  Time noted_at_ = monotonic_now();
   Duration longest_silence_;
   Presence own_;
   std::optional<Listener> listener_;

@@ -122,10 +122,24 @@ void RejoinRendezvous::note_success() {
   own_.lineups.erase(own_.lineups.begin(), own_.lineups.end() - 1);
 }
 
+Time RejoinRendezvous::next_look_in() const {
+  const bool has_a_place = own_.replaceable != 0 && own_.generation > 0 && rendezvous_.member != 0;
+  return has_a_place ? monotonic_now() + look_in_period(rendezvous_.members) : kNever;
+}
+
+void RejoinRendezvous::keep_place(WaitingRanks& nobody) {
+  try {
+    Link host = call(address_, key_, shortest_vacancy(rendezvous_.members));
+    await_answer(host, nobody);
+  } catch (const Error&) {
+    return;  // It is closed, as it usually is. A refusal is repeated when our ranks ask.
+  }
+}
+
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& ranks,
                                                                  Duration time_limit) {
   if (rendezvous_.member != 0) return visit_host(ranks, time_limit);
-  RejoinHost host(port_, key_, settings_, own_);
+  RejoinHost host(port_, vacant_for_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
   if (!joined) return std::nullopt;
   return Answer{host.admission(), std::move(*joined)};

@@ -12,6 +12,10 @@
 // A launcher that has just been started does not know its ranks' numbers, and may not know whether
 // it is a replacement. It comes once for those numbers, starts its ranks, and comes again like the
 // others.
+//
+// Ranks may hear of a failure late, or compute for long before they ask. So in a job that takes
+// replacements, their launcher looks in by itself, and a place is given away only once it has been
+// vacant for a while. That only picks among lineups which are all safe: see lineup.hpp.
 
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
@@ -45,6 +49,16 @@ constexpr Duration longest_silence(uint32_t members, const Settings& settings) {
   return settings.timeout + 2 * presence_period(members);
 }
 
+// Between two calls of a launcher whose ranks are not waiting.
+constexpr Duration look_in_period(uint32_t members) {
+  return std::chrono::milliseconds(400) + presence_period(members);
+}
+
+// Allows for a lost packet, which TCP sends again after a second.
+constexpr Duration shortest_vacancy(uint32_t members) {
+  return look_in_period(members) + std::chrono::milliseconds(1200);
+}
+
 // One launcher's standing in its job, and its visits to the rendezvous.
 class RejoinRendezvous {
  public:
@@ -68,6 +82,11 @@ class RejoinRendezvous {
   // The latest try has given the ranks all that they need, so they may form a world.
   void note_success();
 
+  // When `keep_place` is due, if no rank asks before.
+  Time next_look_in() const;
+  // If the rendezvous is open, stays there until it closes, or `nobody` leaves.
+  void keep_place(WaitingRanks& nobody);
+
  private:
   struct Answer {
     Admission admission;
@@ -84,6 +103,7 @@ class RejoinRendezvous {
   Settings settings_;
   net::Endpoint address_;
   KeptPort port_;
+  std::vector<Duration> vacant_for_;  // For the host.
   net::JobKey key_;
   Welcome first_;
   Presence own_;

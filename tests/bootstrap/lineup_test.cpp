@@ -69,6 +69,13 @@ TEST_F(Launchers, AMachineThatIsBackInTimeKeepsItsPlace) {
   EXPECT_TRUE(selection.refused.empty());
 }
 
+TEST_F(Launchers, OneWhoseRanksAreBusyKeepsItsPlaceAndLetsNobodyIn) {
+  Presence busy = founder(1, 3);
+  busy.waiting.clear();
+  EXPECT_EQ(select({founder(0, 3), replacement(1, 3, 5), busy, founder(2, 3)}).step, Step::kWait);
+  EXPECT_EQ(select({newcomer(0, 3, 5), busy, founder(2, 3)}).step, Step::kWait);
+}
+
 TEST_F(Launchers, OneThatIsBackTooLateIsRefused) {
   Presence host = founder(0, 2);
   host.generation = 2;

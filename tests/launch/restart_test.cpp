@@ -77,6 +77,19 @@ TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
   EXPECT_EQ(host.wait(), 0);
 }
 
+TEST(Restarts, ASpareTakesNoPlaceOfAMachineThatComputesForLong) {
+  Job job;
+  const std::string rest =
+      "-n 1 --max-restarts 1 --label none -- sh -c '$0 && sleep $BUSY && $0' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 BUSY=";
+  job.launcher(1, 2, "--replacement " + rest, variables + "0");
+  Command& host = job.launcher(0, 2, rest, variables + "0");
+  Command& busy = job.launcher(1, 2, rest, variables + "3");
+  ASSERT_EQ(host.wait(), 0) << host.err();
+  ASSERT_EQ(busy.wait(), 0) << busy.err();
+  EXPECT_EQ(Views().add(host).keys, Views().add(busy).keys);
+}
+
 // Has lost one of its three machines, for which the others wait.
 class JobWithAVacancy : public ::testing::TestWithParam<int> {
  protected:

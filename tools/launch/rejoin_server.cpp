@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <functional>
+
 #include "base/clock.hpp"
 #include "bootstrap/allgather_tree.hpp"
 
@@ -13,6 +15,20 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kMostDoublings = 5;
 constexpr Duration kPauseAfterError = 50ms;
+
+// Stands for ranks that are busy.
+class NobodyWhile : public WaitingRanks {
+ public:
+  explicit NobodyWhile(std::function<bool()> holds) : holds_(std::move(holds)) {}
+
+  std::optional<std::vector<JobRank>> poll() override {
+    return holds_() ? std::optional(std::vector<JobRank>()) : std::nullopt;
+  }
+  void inform(const Attendance&) override {}
+
+ private:
+  std::function<bool()> holds_;
+};
 
 }  // namespace
 
@@ -48,11 +64,11 @@ bool RejoinServer::closed() const {
 
 void RejoinServer::run() {
   while (!stopping_) {
-    if (!poll()) {
-      await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, kNever);
-      continue;
-    }
     try {
+      if (!poll()) {
+        await_request();
+        continue;
+      }
       std::optional<JoinResult> joined = rendezvous_.meet(*this, time_limit());
       if (joined && serve_try(std::move(*joined), time_limit())) rendezvous_.note_success();
     } catch (const Refused& refusal) {
@@ -63,6 +79,14 @@ void RejoinServer::run() {
       std::this_thread::sleep_for(kPauseAfterError);
     }
   }
+}
+
+// May return sooner.
+void RejoinServer::await_request() {
+  if (await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, rendezvous_.next_look_in()))
+    return;
+  NobodyWhile busy([this] { return !stopping_ && !closed() && !poll(); });
+  if (busy.poll()) rendezvous_.keep_place(busy);
 }
 
 std::optional<std::vector<JobRank>> RejoinServer::poll() {

@@ -40,6 +40,7 @@ class RejoinServer : bootstrap::WaitingRanks {
   void inform(const bootstrap::Attendance& attendance) override;
 
   void run();
+  void await_request();
   void take_requests();
   void refuse_requests(const Closure& closure);
   Duration time_limit() const;

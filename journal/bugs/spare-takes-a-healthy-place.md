@@ -1,0 +1,22 @@
+# A waiting replacement took the place of a healthy machine
+
+**Showed.** Two machines ran the MD example, and a `--replacement` for node 1 was waiting. Rank 0 was killed at step 700. Its new process and the
+spare formed a world while node 1, which held the only copy of the state, was still waiting for its error. The run went back to step 0, with no
+message. An independent tester of the operator's tools found it.
+
+**Cause.** A launcher came to the rendezvous only once its own ranks asked, and a place went to whoever was there. Waiting ranks also counted
+for more than having been in the job.
+
+**Fix.** In a job that takes replacements, a launcher calls node 0 every half second, and stays if the rendezvous is open. That keeps its place,
+but starts nothing until its ranks ask. Node 0 gives a place away only after it has listened for 1.7 s without hearing from the machine that
+has it. The clock only picks among lineups that the majority rule allows, so that two sides never both go on does not depend on it.
+
+**What failed.** A wait alone would not do: ranks may compute for any time before they notice a failure. What is left is a machine whose
+*launcher* is frozen or cut off for those 1.7 s while a spare waits. It cannot be told from a lost one, and is replaced, with whatever state only
+it held. The time does not grow with `LATECOMER_TIMEOUT`.
+
+**Test.** `launch.Restarts.ASpareTakesNoPlaceOfAMachineThatComputesForLong`, `bootstrap.Launchers.OneWhoseRanksAreBusyKeepsItsPlaceAndLetsNobodyIn`.
+
+**Cost.** A replacement for any node but 0 comes in up to 1.7 s later, and as much again after a failed try. Node 0's kernel refuses two calls a second
+from each launcher, and at most 500 in all. While node 0 is unreachable, such a call can delay a launcher's exit or its rejoin by 1.7 s. A machine whose ranks hang
+is replaced only once its launcher has been ended.
