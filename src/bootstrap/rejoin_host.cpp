@@ -15,7 +15,7 @@ namespace lc::bootstrap {
 namespace {
 
 constexpr const char* kOfAnotherJob =
-    "belongs to another job (a machine that takes a lost one's place needs --replacement)";
+    "belongs to another job, or has another program or other arguments";
 
 std::vector<Join> joins_of(const Selection& selection) {
   std::vector<Join> joins;
@@ -42,12 +42,13 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
 
 uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
 
-RejoinHost::RejoinHost(KeptPort& port, std::set<uint64_t>& founders, const net::JobKey& key,
+RejoinHost::RejoinHost(KeptPort& port, std::vector<Duration>& vacant_for, const net::JobKey& key,
                        const Settings& settings, Presence own)
     : port_(port),
-      founders_(founders),
+      vacant_for_(vacant_for),
       longest_silence_(longest_silence(own.join.members, settings)),
       own_(std::move(own)) {
+  vacant_for_.resize(own_.join.members);
   if (port_) listener_.emplace(port_.listen(), key, own_.join.members);
 }
 
@@ -60,7 +61,9 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     std::optional<std::vector<JobRank>> waiting = ranks.poll();
     if (!waiting) return std::nullopt;
     own_.waiting = std::move(*waiting);
-    const Selection selection = select();
+    Selection selection = select();
+    note_vacancies(selection);
+    if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
     if (selection.step == Selection::Step::kTry) return admit_all(selection);
     if (selection.step == Selection::Step::kNumber) {
       if (auto joined = number_newcomers(selection)) return joined;
@@ -70,7 +73,7 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     const Attendance for_others{.obstacle = fmt::format("it {}", kOfAnotherJob)};
     for (auto& [client, visitor] : visitors_) {
       if (std::exchange(visitor.answered, true)) continue;
-      const bool is_ours = may_belong_to(visitor.presence, selection.job);
+      const bool is_ours = may_belong_to(visitor.presence, selection);
       listener_->link(client).send(is_ours ? attendance : for_others);
     }
     if (monotonic_now() < due_at) continue;
@@ -102,8 +105,6 @@ void RejoinHost::note(Listener::ClientId client, Presence presence) {
   if (std::string objection = objection_to(presence, own_); !objection.empty()) {
     return dismiss(client, {Failure{std::move(objection)}});
   }
-  // A founder that has missed its Admission comes in as a replacement for itself.
-  if (founders_.contains(presence.launcher)) presence.only_replaces = 1;
   const auto name = [](const Presence& of) {
     return std::tie(of.job, of.join.member, of.launcher);
   };
@@ -136,12 +137,33 @@ Selection RejoinHost::select() {
   return select();
 }
 
+void RejoinHost::note_vacancies(const Selection& selection) {
+  const Time now = monotonic_now();
+  // If we have been paused, we have not listened.
+  const Duration listened = std::min(now - std::exchange(noted_at_, now), presence_period(1));
+  for (size_t member = 0; const Presence* launcher : selection.chosen) {
+    const bool is_vacant = selection.job != 0 && (launcher == nullptr || launcher->generation == 0);
+    vacant_for_[member] = is_vacant ? vacant_for_[member] + listened : Duration::zero();
+    ++member;
+  }
+}
+
+// Whether a newcomer would take the place of a machine that may be healthy, and hold the only copy
+// of the program's state. An earlier host has lost its address to us, so it is not waited for.
+bool RejoinHost::is_too_soon(const Selection& selection) const {
+  if (selection.job == 0) return false;
+  return std::ranges::any_of(selection.chosen, [&](const Presence* launcher) {
+    return launcher != nullptr && launcher != &own_ && launcher->generation == 0 &&
+           vacant_for_[launcher->join.member] < shortest_vacancy(own_.join.members);
+  });
+}
+
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
   Attendance attendance{.from_host = 1};
   uint32_t job_ranks = 0;
   std::vector<uint32_t> absent;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
-    if (launcher == nullptr) absent.push_back(member);
+    if (!has_come(launcher)) absent.push_back(member);
     if (launcher != nullptr) job_ranks = std::max(job_ranks, launcher->job_ranks);
     ++member;
   }
@@ -153,7 +175,7 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
   if (!absent.empty()) {
     attendance.obstacle = name_all("node", absent) + " did not come to the rendezvous";
     const auto is_ours = [&](const auto& each) {
-      return may_belong_to(each.second.presence, selection.job);
+      return may_belong_to(each.second.presence, selection);
     };
     if (!std::ranges::all_of(visitors_, is_ours)) {
       attendance.obstacle += fmt::format(", and a caller {}", kOfAnotherJob);
@@ -162,6 +184,8 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
     attendance.obstacle =
         "too many machines are replacements: the ones that they replace could "
         "be going on elsewhere";
+  } else if (is_too_soon(selection)) {
+    attendance.obstacle = "a replacement is waiting to see whether the old machine comes";
   }
   return attendance;
 }
@@ -170,11 +194,10 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
   const bool is_new_job = selection.job == 0;
   admission_ = {.job = is_new_job ? random_id() : selection.job,
                 .generation = is_new_job ? 1U : 0,
-                .job_commands = sum_of_commands(selection.chosen)};
+                .job_commands = commands_of(selection.chosen)};
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
   for (const auto& [client, member] : clients_of(selection.chosen)) {
     if (is_numbered(visitors_.at(client).presence)) continue;
-    if (is_new_job) founders_.insert(visitors_.at(client).presence.launcher);
     dismiss(client, {admission_, welcomes[member]});
   }
   if (is_numbered(own_)) return std::nullopt;
@@ -184,6 +207,7 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
 JoinResult RejoinHost::admit_all(const Selection& selection) {
   const Presence* newest = std::ranges::max(selection.chosen, {}, &Presence::generation);
   admission_ = {selection.job, newest->generation + 1, lineup_of(selection.chosen)};
+  std::ranges::fill(vacant_for_, Duration::zero());
   if (!listener_) return {};
   const std::map<Listener::ClientId, uint32_t> members = clients_of(selection.chosen);
   for (const auto& [client, member] : members) listener_->link(client).send(admission_);

@@ -38,8 +38,8 @@ net::Endpoint address_of(const Rendezvous& rendezvous) {
   return {net::resolve_host(rendezvous.address.host), rendezvous.address.port};
 }
 
-uint64_t hash_of(uint32_t member, std::span<const std::string> command) {
-  std::string text = std::to_string(member);
+uint64_t hash_of(std::span<const std::string> command) {
+  std::string text;
   for (const std::string& word : command) text += '\0' + word;
   return WireReader(net::compute_mac({}, "command", {std::as_bytes(std::span(text))}))
       .get<uint64_t>();
@@ -69,7 +69,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
            .launcher = random_id(),
            .replaceable = 1,
            .only_replaces = only_replaces,
-           .command = hash_of(rendezvous_.member, command)} {
+           .command = hash_of(command)} {
   if (rendezvous_.member == 0 && rendezvous_.members > 1) {
     warn_if_open_to_all(rendezvous_, settings_, "whenever the job is forming or rejoining");
   }
@@ -122,10 +122,24 @@ void RejoinRendezvous::note_success() {
   own_.lineups.erase(own_.lineups.begin(), own_.lineups.end() - 1);
 }
 
+Time RejoinRendezvous::next_look_in() const {
+  const bool has_a_place = own_.replaceable != 0 && own_.generation > 0 && rendezvous_.member != 0;
+  return has_a_place ? monotonic_now() + look_in_period(rendezvous_.members) : kNever;
+}
+
+void RejoinRendezvous::keep_place(WaitingRanks& nobody) {
+  try {
+    Link host = call(address_, key_, shortest_vacancy(rendezvous_.members));
+    await_answer(host, nobody);
+  } catch (const Error&) {
+    return;  // It is closed, as it usually is. A refusal is repeated when our ranks ask.
+  }
+}
+
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& ranks,
                                                                  Duration time_limit) {
   if (rendezvous_.member != 0) return visit_host(ranks, time_limit);
-  RejoinHost host(port_, founders_, key_, settings_, own_);
+  RejoinHost host(port_, vacant_for_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
   if (!joined) return std::nullopt;
   return Answer{host.admission(), std::move(*joined)};

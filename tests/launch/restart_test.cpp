@@ -77,6 +77,19 @@ TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
   EXPECT_EQ(host.wait(), 0);
 }
 
+TEST(Restarts, ASpareTakesNoPlaceOfAMachineThatComputesForLong) {
+  Job job;
+  const std::string rest =
+      "-n 1 --max-restarts 1 --label none -- sh -c '$0 && sleep $BUSY && $0' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 BUSY=";
+  job.launcher(1, 2, "--replacement " + rest, variables + "0");
+  Command& host = job.launcher(0, 2, rest, variables + "0");
+  Command& busy = job.launcher(1, 2, rest, variables + "3");
+  ASSERT_EQ(host.wait(), 0) << host.err();
+  ASSERT_EQ(busy.wait(), 0) << busy.err();
+  EXPECT_EQ(Views().add(host).keys, Views().add(busy).keys);
+}
+
 // Has lost one of its three machines, for which the others wait.
 class JobWithAVacancy : public ::testing::TestWithParam<int> {
  protected:
@@ -98,11 +111,16 @@ class JobWithAVacancy : public ::testing::TestWithParam<int> {
   std::vector<Command*> survivors_;
 };
 
-TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJobThoughItHasTheSameCommand) {
+TEST_P(JobWithAVacancy, TakesTheLostMachinesCommandWithoutTheOption) {
+  EXPECT_EQ(job_.launcher(GetParam(), 3, rest_, patient_).wait(), 0);
+  for (Command* survivor : survivors_) EXPECT_EQ(survivor->wait(), 0) << survivor->err();
+}
+
+TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJob) {
   // On a busy machine, it may give up before it has been heard.
   int code = 0;
   ASSERT_TRUE(eventually([&] {
-    Command& next = job_.launcher(GetParam(), 3, rest_, "LATECOMER_STARTUP_TIMEOUT=0.5");
+    Command& next = job_.launcher(GetParam(), 3, rest_ + " 1", "LATECOMER_STARTUP_TIMEOUT=0.5");
     code = next.wait();
     return code == 0 || next.err().find("belongs to another job") != std::string::npos;
   }));
