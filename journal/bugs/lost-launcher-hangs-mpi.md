@@ -12,3 +12,5 @@
 **What failed.** At first a reset counted as a death too, and another tester ended a healthy job with one. Only a connection that its other end has closed counts now (`AResetOfTheirConnectionEndsNoMpiJob`).
 
 **Cost.** One more message. After a reset, a launcher's death goes unnoticed as before.
+
+**Still open.** That connection is never made again, so the barrier in `MPI_Finalize` fails after a reset, as it did before this fix (`launch.ResetOpenBugs`).

@@ -72,7 +72,7 @@ class Checkpoint(ProgramTest):
         for command, step in self.each_fault(f"FAULT_SIGNAL={signal.SIGKILL:d}"):
             self.assertEqual(run(*command).returncode, -signal.SIGKILL)
             self.assertEqual(self.saved_step(), step)
-            self.output_of(run(*self.md(3)))
+            self.assertIn(f"from step {step}", self.output_of(run(*self.md(3))))
             self.assert_no_draft_is_left()
 
     def test_the_draft_of_a_killed_writer_is_gone_before_the_next_needs_its_room(self):

@@ -30,7 +30,7 @@ endforeach()
 
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(launch open_bugs_test.py NextJobOpenBugs ReplacementOpenBugs)
-  set_property(TEST launch.NextJobOpenBugs launch.ReplacementOpenBugs
+  lc_program_tests(launch open_bugs_test.py NextJobOpenBugs ReplacementOpenBugs ResetOpenBugs)
+  set_property(TEST launch.NextJobOpenBugs launch.ReplacementOpenBugs launch.ResetOpenBugs
                APPEND PROPERTY LABELS open-bugs)
 endif()

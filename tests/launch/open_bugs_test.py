@@ -41,6 +41,35 @@ wait
 """
 
 
+# Each rank speaks PMI as MPI_Init does, and after the reset as MPI_Finalize does.
+RESET = """
+ip link set lo up
+export LATECOMER_SECRET=ours
+rank='ask() { echo cmd=$1 >&$PMI_FD; read answer <&$PMI_FD; }
+      ask init; touch up$RANK; until [ -e reset ]; do sleep 0.05; done; ask barrier_in; ask finalize; echo finished'
+for node in 0 1; do "$0" run -n 1 --node $node --nodes 2 --rendezvous 127.0.0.1:29500 -- bash -c "$rank" & done
+until [ -e up0 -a -e up1 ]; do sleep 0.05; done
+ss --kill --no-header --tcp dport = :$1
+touch reset
+wait
+rm up0 up1 reset
+"""
+
+
+class ResetOpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_an_mpi_job_ends_well_after_a_reset_between_its_launchers(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+
+        def finished(port):
+            job = run("env", "-C", self.scratch, "unshare", "--net", "sh", "-c", RESET, LATECOMER, port)
+            return job.stdout.count("finished")
+
+        self.assertEqual(finished(9), 2)
+        promise(finished(29500) == 2, "MPI's last barrier failed")
+
+
 class NextJobOpenBugs(ProgramTest):
     @expected_to_fail
     def test_the_next_job_takes_no_place_though_it_has_the_same_command(self):
