@@ -20,6 +20,12 @@ it has 32 KiB in flight. That is the only way that we found to take back what th
 **Cost.** What such a connection had in flight is sent again, and it cannot recover by itself: a dial must get through. A sudden delay of 0.3 s one way left time for 0 to 1 steps of 1 MiB in its first 4 s, against 1 to 2 before (six jobs each).
 We saw no loss of speed after a cut of 0.4 s, among 20% loss, or behind other people's queue of 1 s. Nothing changes on a healthy path.
 
+**What failed.** An independent tester found that the closing evicted a node whose TCP alone became 0.2 s slower, in 14 jobs of 16: no dial was waited for long enough to replace the connection. It now waits for one more
+check, and is spared if a ping has been answered meanwhile (`faults.a_queue_for_tcp_alone_evicts_nobody`). Then none of 12 such jobs failed, but one of at least 60 at 2 Mbit/s did again. The table is from before this change.
+
+The tester also blocked new connections, and then a cut of 0.2 s evicted a node, which it did not before the fix. Closing only after 0.43 s of silence mended that, but 4 of 29 jobs at 2 Mbit/s failed, as many as without the fix.
+We keep the fix, since that case takes two faults and the other takes only congestion (`faults.a_brief_cut_evicts_nobody_while_new_connections_are_blocked`, expected to fail).
+
 ## Still open: a queue of 2 s that fills at once
 In `faults.a_queue_of_the_jobs_own_bytes_evicts_nobody` a node's way out falls to 2 Mbit/s. It sends up to 3.6 MB in the first 0.1 s, of which the queue takes 500 KB, at times nearly all for one peer. The other peers then get nothing for 2 s.
 Every byte that arrives meanwhile left before the first missing heartbeat. So a stamp in the frames would show nothing, and a node that stopped just after its burst looks the same. Twelve jobs of 12 fail.

@@ -175,6 +175,7 @@ class TcpChannel {
   bool needs_checks_ = false;
   StallClock clock_;
   Time pinged_at_ = -kNever / 2;  // Of the latest pong.
+  bool was_silent_ = false;       // At the last check.
   Duration ping_trip_{0};
 };
 

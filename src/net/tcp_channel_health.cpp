@@ -96,7 +96,10 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   if (losing && pinged_at_ >= now - health.silence) usual = std::min(usual, 2 * ping_trip_);
   health.silent = end_to_end ? clock_.is_silent(now, 2 * (usual + kStallCheckPeriod))
                              : clock_.is_silent(now, usual) && awaits_answer(info);
-  health.may_flood = health.silent && !end_to_end && may_flood(socket(), info);
+  // The first check that finds it silent has pings sent. If those get through, so do heartbeats.
+  const bool pings_stall =
+      std::exchange(was_silent_, health.silent) && pinged_at_ < now - health.silence;
+  health.may_flood = health.silent && pings_stall && !end_to_end && may_flood(socket(), info);
   health.needs_ping = losing && !health.silent;
   return health;
 }

@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import unittest
+from socket import IPPROTO_TCP
 from time import sleep
 
 from open_bugs import expected_to_fail
@@ -48,6 +49,25 @@ class Congestion(unittest.TestCase):
             job.warm_up()
             job.network.narrow([3], [0, 1, 2], mbit_per_s=2, queue_s=2)
             self.outlast(job, 10)
+
+    def test_a_queue_for_tcp_alone_evicts_nobody(self):
+        with Job([1] * 2, summing(1 << 19)) as job:
+            job.warm_up()
+            job.network.delay([1], [0], 0.2, protocol=IPPROTO_TCP)
+            self.outlast(job, 3)
+
+    @expected_to_fail
+    def test_a_brief_cut_evicts_nobody_while_new_connections_are_blocked(self):
+        with Job([1] * 2, summing(1 << 19)) as job:
+            job.warm_up()
+            for node in job.network.everyone:
+                job.network.filter(node, "type filter hook input priority 0; tcp flags & (syn|ack) == syn drop")
+            job.stay_healthy(0.3)
+            for _ in range(4):
+                job.network.cut_off([1])
+                sleep(0.2)
+                job.network.heal()
+                job.promise_no_error(2)
 
     def test_a_queued_sender_is_not_blamed_for_anothers_pause(self):
         with Job([2] * 5) as job:
