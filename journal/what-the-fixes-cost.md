@@ -14,7 +14,19 @@ the runs' median steps in us, with their range. No result was wrong. The new bui
 | 16 nodes of one rank, TCP, library buffers | 12,705 (11,754 to 13,986) | 14,464 (14,233 to 14,791) | +14%, presumably [the lone rank's copy](bugs/buffer-reused-after-an-error.md) |
 | 4 nodes, `libfabric:net` | 8,310 (7,934 to 9,236) | 9,240 (9,153 to 9,923) | +11%, presumably [the receiver's copy](bugs/strangers-write-believed.md) |
 
-The time to report a kill, a pause or a cut has not been compared.
+After the fixes of detection and of the transports, at 6462436, three runs each in turn were still level. One node took 3,454 (3,018 to 3,474) before and 3,198 (3,149 to 3,275) after.
+Four nodes over TCP took 5,103 (5,101 to 5,319) and 5,247 (5,139 to 5,549).
+
+The same two builds reported a loss after these times, in seconds to the last survivor's error. The jobs had four nodes of two ranks, in network namespaces. Each figure is the median of nine, with their range.
+
+| | c4d0b85 | with the fixes |
+|---|--:|--:|
+| a rank is killed | 0.20 (0.18 to 0.30) | 0.20 (0.18 to 0.20) |
+| a rank is paused | 0.75 (0.74 to 0.76) | 0.83 (0.74 to 0.85) |
+| a node is paused | 0.75 (0.74 to 0.75) | 1.34 (1.33 to 1.36) |
+| a node is cut off | 0.74 (0.73 to 0.75) | 1.34 (1.33 to 1.35) |
+
+The last two are the price of [outlasting a sudden queue](bugs/sudden-queue-evicts.md).
 
 ## Modelled
 
