@@ -53,6 +53,16 @@ TEST(Courier, HeartbeatsOfManyCommunicatorsAreShort) {
   EXPECT_FALSE(job.ledger_of(0).frozen());
 }
 
+// Their verdicts take about half a second of a real core, which must be left before the deadline.
+TEST(Courier, ThousandsOfCommunicatorsBeginTheirVerdictsSooner) {
+  for (const size_t comms : {1, 3000}) {
+    NarrowJob job(3, comms);
+    job.stopped = {2};
+    job.run(1s);
+    EXPECT_EQ(job.ledger_of(0).frozen(), comms > 1);
+  }
+}
+
 // Most of the relays have had nothing to say to either end.
 TEST(Courier, AllCommunicatorsAreVouchedForRoundADeadLink) {
   NarrowJob job(27, 100);

@@ -32,6 +32,8 @@ struct Timing {
   Duration longest_silence = 1350 * unit;
   // ...and at least enough to outlast a harmless pause or cut, and a few lost heartbeats.
   Duration shortest_silence = 650 * unit;
+  // What a verdict takes of a core, and so of that time, for each of a process's communicators.
+  Duration verdict_work = std::chrono::microseconds(150);
   Duration indirect = 250 * unit;  // By then, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
   // The least time for a NodeProbe, which starts with the indirect probes.
