@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <string_view>
 
@@ -54,7 +55,12 @@ struct Relay {
   Fd launcher;
   Fd process;
   BackgroundThread thread;
+  Relay* earlier = nullptr;
 };
+
+// Never deleted, since MPI may end its session in the very last of the exit handlers. A relay whose
+// thread has ended would otherwise be reported as a leak.
+std::atomic<Relay*> latest_relay = nullptr;
 
 }  // namespace
 
@@ -67,8 +73,9 @@ void relay_begun_session(int session) {
   relay->process = Fd(pair[0]);
   const Fd stand_in(pair[1]);
   relay->thread.start("lc-pmi", [&own = *relay] { own.run(); });
-  // MPI may end its session in the very last of the exit handlers.
-  relay.release()->thread.detach();
+  relay->thread.detach();
+  Relay* const kept = relay.release();
+  kept->earlier = latest_relay.exchange(kept);
   if (::dup2(stand_in.get(), session) < 0)
     throw_errno(LC_ERR_RESOURCE, "relay the connection to the launcher");
 }
