@@ -15,6 +15,9 @@ that could end a future.
 - *Two refusals,* for wrong sums that an independent tester showed. After a callback has raised, the ranks must have added the same callbacks in its group, or one could
   issue itself what another has left out. And no collective may pass an unstarted callback of its function on a future of the program's own, since a spare one shifts the counts.
 
+- *After a tester of those two* (`torch.MendedCallbacks`). A loop of a thousand callbacks overflowed the stack, decorated functions counted as one, and Gloo's futures counted as the program's own, so that
+  lateness was a mismatch. The second refusal now leaves Gloo's out. Two more wrong sums are errors: of a callback that fails after a wait, and of one that passes a slow one on another thread, for which it now waits up to 1 s.
+
 **Test.** `order_on_every_rank.py`, `places_on_every_rank.py`, the testers' programs in `callbacks_on_every_rank.py`, `torch.Exits`, and the random programs of
 `random_callbacks.py`. Those show wrong sums and errors on only some ranks, but not false refusals of programs with oddities.
 
@@ -36,7 +39,7 @@ A sparse sum pays a barrier. A callback cannot wait for the program to pass a la
 - Two wrong sums, in programs that are wrong on any back end. Every rank sees just what it would in a correct program that `places_on_every_rank.py` requires to succeed,
   so only refusing that program too would close them.
   - A callback fails before its collective, while on another rank it leaves that to the program. It looks like a logger that fails on one rank.
-  - A callback passes one of its function that runs on another thread, and other ranks have a spare one. It looks like a slow callback that will issue nothing.
+  - A callback passes one of its function that runs on another thread for over 1 s, or waits for a future of Gloo's, and other ranks have a spare one. It looks like a slow callback that will issue nothing.
     The same holds for nested callbacks of different groups that race in a third.
 - Correct programs that get a mismatch: own futures that are dropped or ended out of order, a spare callback of a function that issues in another group,
   and a logger that raises and that only some ranks have added.

@@ -6,10 +6,10 @@
 **Cause.** The launcher killed all its descendants as soon as its own children had ended.
 
 **Fix.** The grace is for all of the job's processes, and begins with a signal or with the last rank's end, whichever is first. The launcher ends when they
-are gone, and names what it has to kill. If one of those reads a pipe whose writers have ended, it is a filter that had not finished, and the exit code is 1.
+are gone, and names what it has to kill. If one of those reads a pipe, named or not, it is a filter that had not finished, and the exit code is 1.
 
 Another tester found two gaps. A monitor that held a filter's pipe open kept it from finishing, and the log was lost with exit code 0. So what reads no pipe is now killed first, and the rest
-get the grace again. And an MPI program whose script had died of a signal was sent a second one, in its checkpoint. No abort now follows a signal.
+get the grace again. And an MPI program whose script had died of a signal was sent a second one, in its checkpoint. No abort now follows a signal. A third found that a filter on a named pipe was not taken for one (`PassesThroughANamedPipeThatAMonitorHoldsOpen`).
 
 **What failed.** A leftover whose input is a here-document looks like an unfinished filter, and gives exit code 1. We prefer that to losing a log with 0. Waiting only for those that hold the ranks' output would miss a filter that writes to a file. Before a restart, what the rank has left is still
 killed at once, its filter too: the old program may be among it, and the others are waiting.

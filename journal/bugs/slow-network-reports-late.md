@@ -13,3 +13,4 @@ and a ballot may take 0.5 s.
 
 **Still open.** At 200 ms one way among 32 nodes, the verdict takes about all the time there is. Some survivors then give up in doubt while others succeed, and a resumed rank sides with the verdict (`recovery.SlowNetwork`).
 Of that test's 1,000 seeds 8 showed this before and none does now, but `fault_sim --queued 200 --like 88000254` shows it as often as ever. Waiting for the verdict would make the error late.
+At 20 ms with slow wake-ups, one run in 20,000 of `fault_sim --path-setup` also left a rank in doubt as the deadline came (seed 6100005368).

@@ -15,6 +15,9 @@ has it. The clock only picks among lineups that the majority rule allows, so tha
 *launcher* is frozen or cut off for those 1.7 s while a spare waits. It cannot be told from a lost one, and is replaced, with whatever state only
 it held. The time does not grow with `LATECOMER_TIMEOUT`.
 
+Another tester found two holes. The 1.7 s were remembered from one try to the next, though the machine had come back in between: the time for which the rendezvous was closed is now taken off. So tries of under 1.7 s, with long
+gaps, admit no replacement. And a launcher whose ranks had all failed held its place while it waited for their leftovers. It now leaves at once (`NorOfOneThatHasComeBackBetweenTwoTries`, `AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn`).
+
 **Test.** `launch.Restarts.ASpareTakesNoPlaceOfAMachineThatComputesForLong`, `bootstrap.Launchers.OneWhoseRanksAreBusyKeepsItsPlaceAndLetsNobodyIn`.
 
 **Cost.** A replacement for any node but 0 comes in up to 1.7 s later, and as much again after a failed try. Node 0's kernel refuses two calls a second

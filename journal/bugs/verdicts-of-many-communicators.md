@@ -22,8 +22,9 @@ ballot, so the work grows with their number: 28 nodes with 60 communicators, on 
 **What failed.** Dropping what a silent peer is spared, since it would be repeated. Indirect probes go to another relay each time, so most communicators were
 never vouched for, and a dead link raised a false alarm (`recovery.Courier.AllCommunicatorsAreVouchedForRoundADeadLink`).
 
-With [the longer silence](sudden-queue-evicts.md), the test of 3,000 then failed once. Their verdicts take about 0.5 s of a core, and ended 1.61 to 1.95 s after the fault. The silence is now shorter by 0.15 ms for each communicator
-(`Courier.ThousandsOfCommunicatorsBeginTheirVerdictsSooner`). So a process with thousands outlasts only a shorter sudden queue.
+With [the longer silence](sudden-queue-evicts.md), the test of 3,000 then failed once. Their verdicts take about 0.5 s of a core, and ended 1.61 to 1.95 s after the fault. The silence is now shorter by 0.2 ms for each communicator beyond a thousand
+(`Courier.ThousandsOfCommunicatorsBeginTheirVerdictsSooner`). At first it counted all of them, and an independent tester showed that 700 then no longer outlasted a sudden queue of 1.18 s. Thousands still do not
+(`faults.a_sudden_queue_evicts_nobody_among_thousands_of_communicators`, expected to fail).
 
 **Still open.** A paused rank's buffer must hold the fresh results of all communicators, since the survivors cannot ask it which one it lacks. Hundreds, with 1 KiB each, do
 not fit in the usual buffer (`faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`).

@@ -139,8 +139,13 @@ void RejoinRendezvous::keep_place(WaitingRanks& nobody) {
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& ranks,
                                                                  Duration time_limit) {
   if (rendezvous_.member != 0) return visit_host(ranks, time_limit);
+  // A machine may have come back, and called in vain, while the rendezvous was closed.
+  const Duration still_vacant = std::max(
+      shortest_vacancy(rendezvous_.members) - (monotonic_now() - closed_at_), Duration::zero());
+  for (Duration& each : vacant_for_) each = std::min(each, still_vacant);
   RejoinHost host(port_, vacant_for_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
+  closed_at_ = monotonic_now();
   if (!joined) return std::nullopt;
   return Answer{host.admission(), std::move(*joined)};
 }

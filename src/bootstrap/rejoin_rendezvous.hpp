@@ -104,6 +104,7 @@ class RejoinRendezvous {
   net::Endpoint address_;
   KeptPort port_;
   std::vector<Duration> vacant_for_;  // For the host.
+  Time closed_at_{0};
   net::JobKey key_;
   Welcome first_;
   Presence own_;

@@ -115,7 +115,8 @@ void Supervisor::note_paths(Watched& watched) {
     least_lag = std::min(least_lag, path.lag());
     needed = std::max({needed, 4 * path.usual_round_trip(), path.round_trip()});
   }
-  needed += std::ssize(watched_) * timing_.verdict_work;
+  needed +=
+      std::max(std::ssize(watched_) * timing_.verdict_work - timing_.spare_for_work, Duration(0));
   const bool measured = least_lag != kNever;
   if (measured) member.board().link().lag = least_lag;
   const Duration patience =

@@ -88,6 +88,14 @@ TEST_F(Output, PassesThroughAFilterWhosePipeAMonitorHoldsOpen) {
   EXPECT_EQ(job.out(), "2\n1\n");
 }
 
+TEST_F(Output, PassesThroughANamedPipeThatAMonitorHoldsOpen) {
+  Command job = start(kRun +
+                      "-n 1 --grace 2 bash -c 'mkfifo log; tac <log & exec >log; "
+                      "sleep 1000 </dev/null & seq 2'");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "2\n1\n");
+}
+
 TEST_F(Output, InAFilterThatOutlivesTheGraceFailsTheJob) {
   // The rank ends only when the filter has its pipe, and has closed the other end.
   Command job = start(kRun +

@@ -90,6 +90,37 @@ TEST(Restarts, ASpareTakesNoPlaceOfAMachineThatComputesForLong) {
   EXPECT_EQ(Views().add(host).keys, Views().add(busy).keys);
 }
 
+TEST(Restarts, NorOfOneThatHasComeBackBetweenTwoTries) {
+  Job job;
+  const std::string rest =
+      "-n 1 --max-restarts 1 --label none -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(
+      0, 2, rest,
+      variables + "'sleep 1; LATECOMER_STARTUP_TIMEOUT=2.5 $0; echo failed >&2; sleep 3; $0'");
+  Command& busy = job.launcher(1, 2, rest, variables + "'sleep 8; $0'");
+  ASSERT_TRUE(eventually([&] { return !busy.out().empty(); }));
+  ::kill(busy.pid(), SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return host.err().find("failed") != std::string::npos; }));
+  ::kill(busy.pid(), SIGCONT);
+  job.launcher(1, 2, "--replacement " + rest, variables + "true");
+  ASSERT_EQ(host.wait(), 0) << host.err();
+  EXPECT_EQ(Views().add(host).keys.size(), 2);
+  ASSERT_EQ(busy.wait(), 0) << busy.err();
+}
+
+TEST(Restarts, AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn) {
+  Job job;
+  const std::string rest =
+      "-n 1 --max-restarts 1 --grace 1000 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(0, 2, rest, variables + "'$0; $0'");
+  Command& lost = job.launcher(1, 2, rest, variables + "'sleep 1000 & exit 1'");
+  ASSERT_TRUE(eventually([&] { return lost.lines().size() == 2; }));
+  job.launcher(1, 2, "--replacement " + rest, variables + "true");
+  EXPECT_EQ(host.wait(), 0) << host.err();
+}
+
 // Has lost one of its three machines, for which the others wait.
 class JobWithAVacancy : public ::testing::TestWithParam<int> {
  protected:

@@ -55,11 +55,11 @@ TEST(Courier, HeartbeatsOfManyCommunicatorsAreShort) {
 
 // Their verdicts take about half a second of a real core, which must be left before the deadline.
 TEST(Courier, ThousandsOfCommunicatorsBeginTheirVerdictsSooner) {
-  for (const size_t comms : {1, 3000}) {
+  for (const size_t comms : {1, 1000, 3000}) {
     NarrowJob job(3, comms);
     job.stopped = {2};
-    job.run(1s);
-    EXPECT_EQ(job.ledger_of(0).frozen(), comms > 1);
+    job.run(comms > 1000 ? 1000ms : 1200ms);
+    EXPECT_EQ(job.ledger_of(0).frozen(), comms > 1000);
   }
 }
 

@@ -1,4 +1,4 @@
-"""What is still wrong with the order of callbacks: see journal/bugs/callbacks-issue-in-any-order.md."""
+"""What was and is still wrong with the order of callbacks: see journal/bugs/callbacks-issue-in-any-order.md."""
 
 import unittest
 
@@ -24,7 +24,7 @@ HELPERS = """
                     print("failed", error, flush=True)"""
 
 
-class OpenCallbacks(ProgramTest):
+class CallbacksTest(ProgramTest):
     def outcome(self, script):
         output = self.output_of(run_job(2, 1, *program(HELPERS + script)))
         self.assertRegex(output, "sum|failed")
@@ -36,6 +36,68 @@ class OpenCallbacks(ProgramTest):
     def promise_success(self, script):
         promise("failed" not in self.outcome(script), "a correct program has failed")
 
+
+class MendedCallbacks(CallbacksTest):
+    def test_a_slow_callback_on_another_thread_is_not_passed(self):
+        self.promise_no_wrong_sum("""
+            has_started = threading.Event()
+            first = add(lambda: has_started.set() or rank and (time.sleep(0.1), total(1)))
+            threading.Thread(target=first[0].set_result, args=[None], daemon=True).start()
+            (has_started if rank else first[1]).wait()
+            cause, future = add(lambda: total([1, 10][rank]))
+            cause.set_result(None), show(future.wait)""")
+
+    def test_a_callback_that_fails_after_a_wait_is_noticed(self):
+        self.promise_no_wrong_sum("""
+            later = torch.futures.Future()
+            time.sleep(0.3 * rank)
+            first = start()
+            if rank == 0:
+                first.then(lambda _: (later.wait()[0].wait(), 1 / 0, total(1)))
+            later.set_result([start()])
+            show(lambda: total([10, 1][rank]))""")
+
+    def test_each_callback_may_add_the_next_for_long(self):
+        self.promise_success("""
+            causes = []
+            def add_step():
+                cause, future = add(lambda: (total(1), add_step()))
+                causes.append((cause, future))
+            def play():
+                add_step()
+                for step in range(1100):
+                    causes[step][0].set_result(None), causes[step][1].wait()
+            show(play)""")
+
+    def test_decorated_functions_are_told_apart(self):
+        self.promise_success("""
+            @torch.no_grad()
+            def save(_):
+                pass
+            @torch.no_grad()
+            def reduce(_):
+                return total(1)
+            finished, cause = torch.futures.Future(), torch.futures.Future()
+            finished.then(save)
+            future = cause.then(reduce)
+            cause.set_result(None), finished.set_result(None), show(future.wait)""")
+
+    def test_a_late_rank_in_another_back_ends_group_causes_no_mismatch(self):
+        output = self.output_of(run_job(3, 1, *program(HELPERS + """
+            slow, quick = dist.new_group([0, 1, 2], backend="gloo"), dist.new_group([0, 1], backend="gloo")
+            seconds = dist.new_group([0, 1]), dist.new_group([0, 1])
+            def two_levels(first, second):
+                return start(first).then(lambda _: total(1, second))
+            if rank == 2:
+                time.sleep(1), start(slow).wait()
+            else:
+                futures = two_levels(slow, seconds[0]), two_levels(quick, seconds[1])
+                show(lambda: [future.wait() for future in futures])
+            dist.barrier()""")))
+        self.assertEqual(output.count("sum [2, 2]"), 2, output)
+
+
+class OpenCallbacks(CallbacksTest):
     @expected_to_fail
     def test_a_failed_callback_is_noticed_though_on_another_rank_it_leaves_its_collective_to_the_program(self):
         self.promise_no_wrong_sum("""

@@ -84,6 +84,7 @@ class Launcher {
     }
     while (!running_.empty()) await_events();
     allgather_.say_goodbye();
+    rejoin_.close(welcome_.first_rank, name_ + " has no rank left");  // Its place is free at once.
     shutdown_.handle_last_rank_ended(monotonic_now());
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reaper_.sweep();

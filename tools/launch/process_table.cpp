@@ -2,7 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -67,18 +68,11 @@ std::string name_of(pid_t pid) {
 }
 
 bool reads_a_pipe(pid_t pid) {
-  std::error_code ignored;
-  const auto target = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", pid), ignored);
-  return target.native().starts_with("pipe:") &&
-         target != std::filesystem::read_symlink("/proc/self/fd/0", ignored);
-}
-
-bool is_draining_a_pipe(pid_t pid) {
-  if (!reads_a_pipe(pid)) return false;
-  const std::string input = fmt::format("/proc/{}/fd/0", pid);
-  const Fd pipe(::open(input.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  pollfd hang_up{.fd = pipe.get()};
-  return ::poll(&hang_up, 1, 0) > 0;
+  struct stat input {};
+  struct stat ours {};
+  if (::stat(fmt::format("/proc/{}/fd/0", pid).c_str(), &input) != 0) return false;
+  ::fstat(STDIN_FILENO, &ours);
+  return S_ISFIFO(input.st_mode) && (input.st_dev != ours.st_dev || input.st_ino != ours.st_ino);
 }
 
 }  // namespace lc::launch

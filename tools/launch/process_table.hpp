@@ -40,7 +40,5 @@ class ProcessTable {
 std::string name_of(pid_t pid);
 // Whether its standard input is a pipe, and is not ours.
 bool reads_a_pipe(pid_t pid);
-// And nobody can write to that any more.
-bool is_draining_a_pipe(pid_t pid);
 
 }  // namespace lc::launch

@@ -71,7 +71,7 @@ void Shutdown::report_remains(const std::vector<pid_t>& remains) {
   std::set<std::string> names;
   for (const pid_t pid : remains) {
     names.insert(name_of(pid));
-    cut_output_short_ |= is_draining_a_pipe(pid);
+    cut_output_short_ |= reads_a_pipe(pid);
   }
   if (names.empty()) return;
   say_(fmt::format("killing what has outlived the ranks and --grace: {}{}", fmt::join(names, ", "),

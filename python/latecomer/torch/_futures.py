@@ -13,6 +13,7 @@ from __future__ import annotations
 import collections
 import functools
 import hashlib
+import inspect
 import itertools
 import threading
 import time
@@ -32,6 +33,7 @@ _plain_wait = torch._C.Future.wait
 _plain_collect_all = torch._C._collect_all
 
 _POLL_S = 0.001
+_PATIENCE_S = 1
 
 
 def _hash(*parts: object) -> str:
@@ -54,7 +56,7 @@ class _Name:
         """Each function is counted by itself, since a rank may add others that the rest do not."""
         while isinstance(callback, functools.partial):
             callback = callback.func
-        code = getattr(callback, "__code__", None)
+        code = getattr(inspect.unwrap(callback), "__code__", None)
         function = f"{code.co_name}:{code.co_firstlineno}" if code else type(callback).__name__
         count = next(self._counts[function])
         return _Name(_hash(self.text, function, count), self, function, count)
@@ -64,8 +66,22 @@ class _Name:
 
     def passes_another(self) -> bool:
         """Whether it, or one that has added it, has started before an unordered earlier one of its function."""
-        return self._parent is not None and (self._parent.passes_another() or any(
-            each.function == self.function and each._count < self._count for each in list(self._parent._unstarted)))
+        name = self
+        while name._parent:
+            earlier = list(name._parent._unstarted)
+            if any(each.function == name.function and each._count < name._count for each in earlier):
+                return True
+            name = name._parent
+        return False
+
+    def wait_for_earlier(self, order: Order) -> None:
+        """One of its function that runs on another thread may be about to issue there, or may issue nothing."""
+        limit_s = time.monotonic() + _PATIENCE_S
+        while self._parent and order.birth_ns not in self._issued and time.monotonic() < limit_s and any(
+                each.function == self.function and each._count < self._count and not each._has_failed
+                and each._thread != self._thread and order.birth_ns not in each._issued
+                for each in list(self._parent._unreturned)):
+            time.sleep(_POLL_S)
 
     def note_start(self) -> None:
         self._thread = threading.get_ident()
@@ -112,7 +128,7 @@ class _Thread(threading.local):
 
 _thread = _Thread()
 _order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
-_of_no_one_group: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures that still depend on collectives alone.
+_of_the_program: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures that depend on one that the program has made.
 _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
 _numbers = itertools.count()
 _program = _Name()
@@ -152,6 +168,7 @@ def label_for(order: Order) -> str | None:
     if origin is None or origin.order is order:
         return None
     if origin.order is None:
+        origin.name.wait_for_earlier(order)
         return origin.label
     # One that has overtaken another of its own group must neither pass for it, nor wait for those that wait for it.
     first = min(each.number for each in [origin, *list(_waiting.values())] if each.order is origin.order)
@@ -170,7 +187,7 @@ def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
         has_failed = True
         note_failed_callback()
         if origin.order and future.done():  # Otherwise we have refused it, and it has not run.
-            origin.order.follows_failure = True
+            origin.order.note_own_failure()
         raise
     finally:
         _thread.origin = outer
@@ -215,12 +232,12 @@ def _origin_of(callback: Callback, order: Order | None) -> _Origin:
 
 
 def _is_of_collectives(future: Any) -> bool:
-    return future in _order_of or future in _of_no_one_group
+    return not isinstance(future, torch.futures.Future) and future not in _of_the_program
 
 
 def _derived(order: Order | None, future: Any, *causes: Any) -> Any:
-    if not order and future is not None and all(map(_is_of_collectives, causes)):
-        _of_no_one_group.add(future)
+    if not order and future is not None and not all(map(_is_of_collectives, causes)):
+        _of_the_program.add(future)
     return belonging_to(order, future)
 
 

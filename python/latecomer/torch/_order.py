@@ -71,6 +71,8 @@ class Order:
         self._may_lack_collectives = False
         self.follows_failure = False  # One of its own callbacks has raised since the program's last collective.
         self._places_have_differed = False
+        self._failed_after_waiting = False
+        self._carried: str | None = None  # The digest of a collective that a callback has brought forward.
         self._finishing = False
         self._is_over = False  # Its thread ends no more turns, so whoever adds one must.
         self._stopped_because: str | None = None
@@ -138,6 +140,22 @@ class Order:
             if self._places_have_differed:
                 error.status, error.cause = "failed", "mismatch"
             raise error
+
+    def note_own_failure(self) -> None:
+        self.follows_failure = True
+        self._failed_after_waiting |= self._carried is not None
+
+    def added_so_far(self, added: str | None) -> str | None:
+        """The digest to compare. If a callback fails after it has brought a collective forward, that one's is due again."""
+        if added is None:
+            return None
+        if self._running_callbacks:
+            self._carried = self._carried or added
+            return added
+        if self._failed_after_waiting:
+            added = self._carried
+        self._carried, self._failed_after_waiting = None, False
+        return added
 
     def next_must_insist(self, is_the_programs: bool) -> bool:
         """For each collective as it is issued. One of the program's own, in its turn, restores the order."""

@@ -83,8 +83,9 @@ class _CollectiveTurn(Turn):
         try:
             order.require_running()
             name, follows_failure = self._call.callback_name, order.follows_failure
+            added = order.added_so_far(self._call.callbacks_added)
             insists = order.next_must_insist(is_the_programs=name is None) or self._call.insists
-            self._place = Place(name, insists, self._call.callbacks_added, follows_failure, self._call.passes)
+            self._place = Place(name, insists, added, follows_failure, self._call.passes)
             self._requests = self._call.issue(self._place)
         except Exception as error:
             self.error = error

@@ -32,8 +32,10 @@ struct Timing {
   Duration longest_silence = 1350 * unit;
   // ...and at least enough to outlast a harmless pause or cut, and a few lost heartbeats.
   Duration shortest_silence = 650 * unit;
-  // What a verdict takes of a core, and so of that time, for each of a process's communicators.
-  Duration verdict_work = std::chrono::microseconds(150);
+  // What a verdict takes of a core for each of a process's communicators, and how much of that
+  // the longest silence leaves room for.
+  Duration verdict_work = std::chrono::microseconds(200);
+  Duration spare_for_work = 200 * unit;
   Duration indirect = 250 * unit;  // By then, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
   // The least time for a NodeProbe, which starts with the indirect probes.

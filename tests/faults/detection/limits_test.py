@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import resource
 import signal
 import unittest
 from socket import IPPROTO_TCP, IPPROTO_UDP
@@ -122,6 +123,24 @@ class OverloadByTinyPackets(unittest.TestCase):
     def test_an_overload_by_packets_of_64_bytes_evicts_nobody(self):
         with self.overloaded_job(64, mbit_per_s=2, load=1.5) as job:
             job.promise_no_error(5)
+
+
+class Queues(unittest.TestCase):
+    @expected_to_fail
+    def test_a_narrow_link_for_tcp_alone_evicts_nobody(self):
+        with Job([1] * 4, summing(1 << 19)) as job:
+            job.warm_up()
+            job.network.narrow([0, 2, 3], [1], mbit_per_s=1, queue_s=1, protocol=IPPROTO_TCP)
+            job.promise_no_error(5)
+
+    @expected_to_fail
+    def test_a_sudden_queue_evicts_nobody_among_thousands_of_communicators(self):
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        with Job([1] * 3, lambda me: sum_on_last_of(me, min(2000, most_files // 5))) as job:
+            job.warm_up()
+            job.network.queue([2], [0, 1], 1.15, mbit_per_s=100)
+            job.promise_no_error(4)
 
 
 class HugeHalo(unittest.TestCase):

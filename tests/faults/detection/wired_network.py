@@ -68,9 +68,9 @@ class WiredNetwork(contextlib.ExitStack):
         """Delays add up."""
         return self._add("delay", senders, receivers, protocol, seconds=seconds)
 
-    def narrow(self, senders, receivers, mbit_per_s, queue_s):
+    def narrow(self, senders, receivers, mbit_per_s, queue_s, protocol=0):
         """Puts one shared link on those paths, which drops what its queue has no room for."""
-        return self._add("narrow", senders, receivers, mbit_per_s=mbit_per_s, seconds=queue_s)
+        return self._add("narrow", senders, receivers, protocol, mbit_per_s=mbit_per_s, seconds=queue_s)
 
     def cross_traffic(self, sender, receiver, mbit_per_s, packet_bytes=1500, burst_s=0):
         """Another program's packets. The first `burst_s` of them are sent at once."""
