@@ -99,7 +99,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Do they still hold, after pushing, pacing and relief?](independent-check-2.md) | No wrong result in 732 jobs. One lost message, and three limits that the documents had left out. |
 | [And after stripes, relays and one tree?](independent-check-3.md) | No wrong result in 751 jobs. A healthy rank was blamed in two ways, both over libfabric. |
 | [And after the fixes?](independent-check-4.md) | No wrong result in 412 jobs. Late errors, and evictions under congestion, remain. |
-| [And after the fixes of detection?](independent-check-5.md) | No broken promise in 206 jobs. Testers found wrong data under MPICH, and bugs in four fixes. |
+| [And after the fixes of detection?](independent-check-5.md) | No broken promise in 480 jobs. Testers found wrong data under MPICH, and bugs in the fixes. |
 
 ## Other languages and libraries
 

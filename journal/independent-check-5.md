@@ -6,6 +6,11 @@ The check of [the last page](independent-check-4.md) was played again at 78bfb65
 
 The check itself caught only 11 of its 13 planted lies in that run, and so ended as failed. The other two were caught with other seeds.
 
+After the fixes below, at 1f57991, somebody else played it with seed 5900000, and 68 more jobs of rejoins, replacements, full queues and cuts of TCP. **None of those 274 jobs broke a promise,** among 583 faults and 5,060,001 results.
+That run too ended as failed, for one planted lie of 13. It was missed in three replays of its seed, where it is probably never told, and caught with six others.
+
+At that commit `fault_sim` played 20,000 new seeds in each of 13 modes. [One run](bugs/slow-network-reports-late.md) left a rank in doubt.
+
 ## Testers
 Each was given the code, the promises and the known bugs, and one part to break. Others were given a fix. Every find has a page in [bugs/](bugs), which says whether it is fixed.
 
@@ -18,5 +23,8 @@ Each was given the code, the promises and the known bugs, and one part to break.
 | The fixes of PyTorch's callbacks | All stock hooks that run on a CPU | Two redesigns each gave new wrong sums, and [were undone](bugs/callbacks-issue-in-any-order.md) |
 | The fixes of the shim and the launcher | 52,000 cases of derived datatypes | [A reset ended a healthy MPI job](bugs/lost-launcher-hangs-mpi.md) |
 | The fix of full queues | Cuts, pauses, loss and queues, while new connections could be made | [TCP that was slower than datagrams evicted a node](bugs/own-bytes-keep-a-queue-full.md) |
+| The fixes of verdicts | About 500 jobs had no wrong result or second verdict | [Hundreds of communicators outlasted a shorter queue](bugs/verdicts-of-many-communicators.md) |
+| The fixes of replacements | 136 random faults never let two sides go on | [A spare still took a healthy machine's place](bugs/spare-takes-a-healthy-place.md) |
+| The refusals of PyTorch's callbacks | No new wrong sum | [A long loop of callbacks overflowed the stack](bugs/callbacks-issue-in-any-order.md) |
 
-Each tester of a fix found a bug that the fix had brought.
+Each tester of a fix found a bug that the fix had brought. The answers to the last three have had no tester.
