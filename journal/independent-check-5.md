@@ -9,7 +9,7 @@ The check itself caught only 11 of its 13 planted lies in that run, and so ended
 After the fixes below, at 1f57991, somebody else played it with seed 5900000, and 68 more jobs of rejoins, replacements, full queues and cuts of TCP. **None of those 274 jobs broke a promise,** among 583 faults and 5,060,001 results.
 That run too ended as failed, for one planted lie of 13. It was missed in three replays of its seed, where it is probably never told, and caught with six others.
 
-At that commit `fault_sim` played 20,000 new seeds in each of 13 modes. [One run](bugs/slow-network-reports-late.md) left a rank in doubt.
+At that commit `fault_sim` played 20,000 new seeds in each of 14 modes. [One run](bugs/slow-network-reports-late.md) left a rank in doubt.
 
 ## Testers
 Each was given the code, the promises and the known bugs, and one part to break. Others were given a fix. Every find has a page in [bugs/](bugs), which says whether it is fixed.
