@@ -13,3 +13,6 @@
 
 **What failed.** A second reading found that `new_group` waited for a rank 0 that had destroyed its group and exited: the end of its server used to tell.
 Every rank now says so in the file at its exit (`torch.Exits`). That uses the prefix of PyTorch 1.13's default store.
+
+A job that used Gloo with our store also waited in `new_group` for a rank 0 that had exited, as the control of an outside case showed. Such jobs now first meet where that can be noticed (`torch.Exits`).
+They still wait for the group's timeout if rank 0 is killed.

@@ -218,6 +218,16 @@ class Failures(ProgramTest):
 
 
 class Exits(ProgramTest):
+    def test_a_job_that_uses_gloo_does_not_wait_in_new_group_for_a_rank_that_has_exited(self):
+        finished = run_job(2, 1, *program("""
+            dist.destroy_process_group()
+            dist.init_process_group("gloo")
+            dist.barrier(dist.new_group())
+            if rank == 0:
+                raise SystemExit("it leaves")
+            dist.new_group()"""))
+        self.assertIn("rank 0 exited early", finished.stderr)
+
     def assert_waits_end(self, leave):
         """Each of the others waits in its own way, and stays until all have had their errors."""
         finished = run_job(4, 2, *program(f"""

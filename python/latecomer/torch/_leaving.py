@@ -25,6 +25,7 @@ _POLL_S = 0.01
 # In version 1, all workers wait for each other after making a group, even those outside it.
 _ALL_WAIT = torch.__version__.startswith("1.")
 
+_has_no_server = False  # Of the default store.
 _losses: dict[int, str] = {}  # By the id of the communicator.
 
 
@@ -48,7 +49,8 @@ def announce() -> None:
 
 def announce_at_exit(store: dist.Store, rank: int) -> None:
     """Even after destroy_process_group, for a store that has no server whose end would tell."""
-    owner = os.getpid()
+    global _has_no_server
+    owner, _has_no_server = os.getpid(), True
 
     @atexit.register
     def tell() -> None:
@@ -103,8 +105,23 @@ def wait_for_members(options: Any) -> None:
         time.sleep(_POLL_S)
 
 
+def _after_all_have_come(make_group: Any) -> Any:
+    """Gloo waits for a group's members in C++, and counts on the end of the store's server to free it."""
+    def make(*arguments: Any, **keywords: Any) -> Any:
+        if _has_no_server and dist.is_initialized() and dist.get_backend() != "latecomer":
+            store, size = c10d._get_default_store(), dist.get_world_size()
+            key = f"latecomer/all-{store.add(f'latecomer/any-groups/{dist.get_rank()}', 1)}"
+            limit_s = time.monotonic() + store.timeout.total_seconds()
+            store.add(key, 1)
+            while _Barrier(store, size).add(key, 0) < size and time.monotonic() < limit_s:
+                time.sleep(_POLL_S)
+        return make_group(*arguments, **keywords)
+    return make
+
+
 def watch_barriers() -> None:
     if _ALL_WAIT:
+        c10d._new_process_group_helper = _after_all_have_come(c10d._new_process_group_helper)
         plain = c10d._store_based_barrier
         c10d._store_based_barrier = lambda rank, store, timeout: plain(
             rank, _Barrier(store, dist.get_world_size()), timeout)
