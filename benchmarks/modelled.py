@@ -82,6 +82,7 @@ def programs(tuned):
              "MPI_Alloc_mem": "--buffers in-place", "ported": "--buffers shared"}
     workload, seed = "karsvik --steps 10", SEEDS[0]
     for case, calls in kinds.items():
+        calls += " --engine-costs machines/costs/engine-epyc.toml"  # The only table of today's code.
         yield case, "library", seed, workload, f"-w 8 {calls}"
         yield case, "fixed", seed, workload, f"{tuned['karsvik', 'fixed'][0]['options']} {calls}"
         yield case, "binomial", seed, workload, f"-w 2 --baseline binomial --piece-bytes {64 * KIB} {calls}"
