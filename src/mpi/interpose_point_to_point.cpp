@@ -70,6 +70,12 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
   });
 }
 
+// A program may count on a collective to free the room of the buffered sends that were received
+// before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the next.
+void free_buffer_room() {
+  if (const lc::mpi::Session* session = lc::mpi::Session::current()) session->keep_mpi_moving();
+}
+
 }  // namespace
 
 #define LC_SEND(Name, Iname, Count)                                                               \
@@ -143,16 +149,34 @@ LC_TRANSFERS(, int)
 LC_TRANSFERS(_c, MPI_Count)
 #endif
 
-// A program may count on a collective to free the room of the buffered sends that were received
-// before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the next.
-#define LC_BUFFERED(Name, count)                                                                   \
-  LC_WRAP(Name, count) {                                                                           \
-    if (const lc::mpi::Session* session = lc::mpi::Session::current()) session->keep_mpi_moving(); \
-    return LC_FORWARD(Name, count);                                                                \
+#define LC_BUFFERED(Name, count)    \
+  LC_WRAP(Name, count) {            \
+    free_buffer_room();             \
+    return LC_FORWARD(Name, count); \
   }
 
 LC_BUFFERED(Bsend, 6)
 LC_BUFFERED(Ibsend, 7)
+
+// MPICH looks for room by itself. A request does not tell whether it is of a buffered send.
+#ifdef OPEN_MPI
+static std::atomic<bool> starts_buffered_sends = false;
+
+LC_WRAP(Bsend_init, 7) {
+  starts_buffered_sends = true;
+  return LC_FORWARD(Bsend_init, 7);
+}
+
+LC_WRAP(Start, 1) {
+  if (starts_buffered_sends) free_buffer_room();
+  return LC_FORWARD(Start, 1);
+}
+
+LC_WRAP(Startall, 2) {
+  if (starts_buffered_sends) free_buffer_room();
+  return LC_FORWARD(Startall, 2);
+}
+#endif
 
 LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
   const auto look = [&] { return LC_REAL(Iprobe)(from, tag, comm, found, status); };

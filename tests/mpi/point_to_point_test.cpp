@@ -94,6 +94,30 @@ TEST_F(PointToPoint, ABufferedSendHasTheRoomOfOneThatWasReceivedBeforeABarrier) 
   MPI_Buffer_detach(&detached, &bytes);
 }
 
+TEST_F(PointToPoint, APersistentBufferedSendHasThatRoomToo) {
+  std::vector<char> message(16'384);
+  std::vector<char> buffer(message.size() + 2 * MPI_BSEND_OVERHEAD);
+  MPI_Buffer_attach(buffer.data(), buffer.size());
+  MPI_Request send = MPI_REQUEST_NULL;
+  MPI_Bsend_init(message.data(), message.size(), MPI_CHAR, 1, 0, comm, &send);
+  for (int round = 0; round < 200; ++round) {
+    if (rank == 0) {
+      // Open MPI does not recover from a refusal.
+      if ((round % 2 ? MPI_Start(&send) : MPI_Startall(1, &send)) != MPI_SUCCESS) {
+        ADD_FAILURE() << "refused in round " << round;
+        MPI_Abort(comm, 1);
+      }
+      MPI_Wait(&send, MPI_STATUS_IGNORE);
+    }
+    if (rank == 1) MPI_Recv(message.data(), message.size(), MPI_CHAR, 0, 0, comm, &status);
+    MPI_Barrier(comm);
+  }
+  MPI_Request_free(&send);
+  void* detached = nullptr;
+  int bytes = 0;
+  MPI_Buffer_detach(&detached, &bytes);
+}
+
 TEST_F(PointToPoint, ATransferMovesOnARankThatNeverWaitsForItsSums) {
   std::vector<double> message(20'000);
   MPI_Request transfer = MPI_REQUEST_NULL;
