@@ -29,7 +29,8 @@ function(lc_mpi_shim name package)
     reductions.cpp
     requests.cpp
     session.cpp
-    staging.cpp)
+    staging.cpp
+    survivors.cpp)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls PkgConfig::mpi_${name}
                                                   ${CMAKE_DL_LIBS})

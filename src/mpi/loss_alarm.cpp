@@ -10,7 +10,6 @@
 #include <cstdlib>
 #include <ctime>
 
-#include "latecomer/extension.h"
 #include "mpi/communicator.hpp"
 #include "mpi/group_calls.hpp"
 
@@ -60,14 +59,21 @@ void LossAlarm::watch(lc_comm* world) {
   PMPI_Comm_get_errhandler(MPI_COMM_WORLD, &initial);
   note_handler(MPI_COMM_WORLD, initial);
   PMPI_Errhandler_free(&initial);
-  const size_t size = lc_comm_size(world);
-  survives_ = {new int[size](), size};
-  const auto on_failure = [](lc_cause cause, const char* text, void* failed) {
+  survivors_ = new Survivors(world);
+  const auto on_failure = [](lc_cause cause, const char* text, void*) {
     if (cause != LC_CAUSE_LOST) return;
-    lc_find_survivors(static_cast<lc_comm*>(failed), only.survives_.data());
+    only.survivors_->note_first_loss();
     only.sound(text);
+    if (only.program_handles_errors())
+      only.survivors_->follow([](const std::string& more) { only.note_further_loss(more); });
   };
-  lc_comm_on_failure(world, on_failure, world);
+  lc_comm_on_failure(world, on_failure, nullptr);
+}
+
+void LossAlarm::release(lc_comm* world) {
+  lc_comm_on_failure(world, nullptr, nullptr);
+  survivors_->stop_following();
+  survivors_->release_world();
 }
 
 void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
@@ -78,15 +84,33 @@ void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
 // On the library's watchdog thread, or once that has let go of the world.
 void LossAlarm::sound(const char* text) {
   if (lost_) return;
-  std::snprintf(text_.data(), text_.size(), "%s", text);
+  std::snprintf(first_text_.data(), first_text_.size(), "%s", text);
+  text_ = first_text_.data();
+  untold_since_ = monotonic_now();
   lost_ = true;
   try {
     static auto* const thread = new BackgroundThread;
     thread->start("lc-loss", [this] { end_job_when_stuck(); });
     thread->detach();
   } catch (const std::exception&) {
-    if (!program_handles_errors()) end_job(text_.data());
+    if (!program_handles_errors()) end_job(text_);
   }
+}
+
+void LossAlarm::note_further_loss(const std::string& text) {
+  text_ = (new std::string(text + ". Before that, " + text_.load()))->c_str();
+  untold_since_ = monotonic_now();
+}
+
+void LossAlarm::note_error_raised() {
+  if (!lost_) return;
+  told_at_ = monotonic_now();
+  untold_since_ = kNever;
+  told_ = true;
+}
+
+bool LossAlarm::is_overdue() const {
+  return has_news() && monotonic_now() - kOverdueAfter >= untold_since_.load();
 }
 
 Duration LossAlarm::patience() const {
@@ -94,24 +118,29 @@ Duration LossAlarm::patience() const {
   return told_ ? kPatienceOnceTold : kPatienceAtFirst;
 }
 
-int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.data()); }
+int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.load()); }
 
-bool LossAlarm::has_lost_any(std::span<const int> ranks) const {
-  return std::ranges::any_of(ranks, [&](int rank) { return survives_[rank] == 0; });
+// If further losses cannot be noticed, probes are treated as a wait is.
+int LossAlarm::raise_if_untold(MPI_Comm comm) const {
+  if (!has_news()) return MPI_SUCCESS;
+  const bool is_due =
+      untold_since_.load() != kNever || (survivors_->has_lost_track() && !finalizing_ &&
+                                         monotonic_now() - told_at_.load() >= patience());
+  return is_due ? raise(comm) : MPI_SUCCESS;
 }
 
 void LossAlarm::end_job_when_stuck() {
-  const Time overdue_at = monotonic_now() + kOverdueAfter;
   // Counted in looks, so that a pause of this process is not held against a call.
   Duration stuck_for{0};
   for (uint64_t ended = calls_ended_; !finalized_; std::this_thread::sleep_for(kLookPeriod)) {
-    overdue_ = monotonic_now() >= overdue_at;
     const uint64_t before = std::exchange(ended, calls_ended_);
     const bool same_call = before == ended && calls_begun_ > ended;
     if (program_handles_errors() && !same_call) stuck_for = {};
-    const Duration longest = std::max(stuck_for, GroupCall::count_stuck_time(kLookPeriod));
-    if (longest >= (program_handles_errors() ? patience() : kPatienceAtFirst))
-      end_job(text_.data());
+    const Duration limit = program_handles_errors() ? patience() : kPatienceAtFirst;
+    const bool is_news = untold_since_.load() != kNever && !finalizing_;
+    if (stuck_for >= limit ||
+        GroupCall::count_stuck_time(kLookPeriod) >= (is_news ? kPatienceAtFirst : limit))
+      end_job(text_);
     stuck_for += kLookPeriod;
   }
 }

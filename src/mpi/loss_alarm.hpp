@@ -11,7 +11,8 @@
 //     match. So such a call is only *watched*, and the thread ends the job if it is stuck.
 //
 // We cannot tell whom a call waits for. So once the program has had the error, a call gets more
-// time, in which the survivors can still talk to each other.
+// time, in which the survivors can still talk to each other. Calls whose members are known, and
+// probes, hear of each further loss as they do of the first.
 
 #include <atomic>
 #include <span>
@@ -21,6 +22,7 @@
 #include "base/thread.hpp"
 #include "latecomer/latecomer.h"
 #include "mpi/real_mpi.hpp"
+#include "mpi/survivors.hpp"
 
 namespace lc::mpi {
 
@@ -41,13 +43,15 @@ class LossAlarm {
   static LossAlarm& instance() { return only; }
 
   void watch(lc_comm* world);
+  // Before the world is freed.
+  void release(lc_comm* world);
   // Only the first call counts.
   void sound(const char* text);
   bool has_sounded() const { return lost_; }
   bool has_news() const { return lost_ && !InFileCall::holds; }
   [[noreturn]] void end_job(const char* text) const;
   void note_handler(MPI_Comm comm, MPI_Errhandler handler);
-  void note_error_raised() { told_ = told_ || lost_; }
+  void note_error_raised();
   void note_finalizing() { finalizing_ = true; }
   void note_finalized() { finalized_ = true; }
 
@@ -69,15 +73,13 @@ class LossAlarm {
   // How long a call may go on after a loss.
   Duration patience() const;
   bool has_told() const { return told_; }
-  // Whether no call has told the program of the loss, though there has been time for one.
-  bool is_overdue() const { return overdue_ && !told_ && has_news(); }
+  // Whether no call has told the program of the latest loss, though there has been time for one.
+  bool is_overdue() const;
   // Only once it has sounded.
-  bool has_lost_any(std::span<const int> ranks) const;
+  bool has_lost_any(std::span<const int> ranks) const { return survivors_->has_lost_any(ranks); }
   int raise(MPI_Comm comm) const;
   // For a probe that has found nothing: a program that loops over one is blocked as well.
-  int raise_if_untold(MPI_Comm comm) const {
-    return has_news() && !told_ ? raise(comm) : MPI_SUCCESS;
-  }
+  int raise_if_untold(MPI_Comm comm) const;
 
   template <typename Call>
   int watch_over(Call call) {
@@ -91,20 +93,22 @@ class LossAlarm {
  private:
   static LossAlarm only;
 
+  void note_further_loss(const std::string& text);
   void end_job_when_stuck();
 
   std::atomic<bool> handled_ = false;
   std::atomic<bool> world_returns_ = false;
   std::atomic<bool> lost_ = false;
-  std::atomic<bool> told_ = false;
-  std::atomic<bool> overdue_ = false;
+  std::atomic<bool> told_ = false;           // Of any loss.
+  std::atomic<Time> told_at_ = Time{};       // The last time.
+  std::atomic<Time> untold_since_ = kNever;  // When the latest loss came, until it is raised.
   std::atomic<bool> finalizing_ = false;
   std::atomic<bool> finalized_ = false;
   std::atomic<uint64_t> calls_begun_ = 0;  // Of those that are watched.
   std::atomic<uint64_t> calls_ended_ = 0;
-  // Both are written once, before `lost_`.
-  std::array<char, 1024> text_{};
-  std::span<int> survives_;  // By rank.
+  std::array<char, 1024> first_text_{};
+  std::atomic<const char*> text_ = nullptr;  // Set before `lost_`. None is ever freed.
+  Survivors* survivors_ = nullptr;
 };
 
 }  // namespace lc::mpi

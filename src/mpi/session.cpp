@@ -72,6 +72,7 @@ lc_comm* Session::join() {
 }
 
 void Session::keep_mpi_moving() const {
+  if (Survivors::is_own_thread()) return;
   int found = 0;
   LC_REAL(Iprobe)(MPI_ANY_SOURCE, MPI_ANY_TAG, silent_comm_, &found, MPI_STATUS_IGNORE);
 }
@@ -81,6 +82,7 @@ void Session::stop() {
   Allocations::instance().close();
   pool_->close();
   const std::string transport = lc_comm_transport(world());
+  LossAlarm::instance().release(world());
   // With a rank gone, the real MPI would wait for its counts for ever.
   if (lc_comm_free(world()) != LC_OK) {
     LossAlarm::instance().sound(lc_last_error());

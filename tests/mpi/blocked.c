@@ -25,15 +25,15 @@ static int exposed;
 static MPI_Request partitioned;
 #endif
 
-static void prepare(int rank, int victim, const char* calls) {
+static void prepare(int rank, int victim, int is_victim, const char* calls) {
   const MPI_Comm world = MPI_COMM_WORLD;
   if (strstr(calls, "intercomm")) {
     MPI_Comm_split(world, rank == victim, 0, &side);
     MPI_Intercomm_create(side, 0, world, rank == victim ? 0 : victim, 1, &bridge);
   }
-  if (strstr(calls, "checkpoint")) {
-    MPI_Comm_split(world, rank == victim, 0, &side);
-    if (rank == victim) return;
+  if (strstr(calls, "checkpoint") || strstr(calls, "another_in_a_fence")) {
+    MPI_Comm_split(world, is_victim, 0, &side);
+    if (is_victim) return;
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, side, &window);
     MPI_File_open(side, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   }
@@ -49,7 +49,7 @@ static void prepare(int rank, int victim, const char* calls) {
     MPI_Start(&partitioned);
   }
 #endif
-  if (strstr(calls, "fence"))
+  if (strstr(calls, "fence") && !strstr(calls, "another"))
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, world, &window);
   if (strstr(calls, "file"))
     MPI_File_open(world, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
@@ -97,14 +97,31 @@ static void stop(void) {
   raise(SIGSTOP);
 }
 
-/* Once it has had the error, rank 1 stops too, and the others probe for its message. */
-static int lose_another(int victim) {
-  int rank, in, found, code = MPI_SUCCESS;
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+static void await_error(int victim) {
+  int in;
   MPI_Recv(&in, 1, MPI_INT, victim, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  if (rank == 1) stop();
-  while (code == MPI_SUCCESS) code = MPI_Iprobe(1, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+}
+
+static int probe_until_error(int from) {
+  int found, code = MPI_SUCCESS;
+  while (code == MPI_SUCCESS) code = MPI_Iprobe(from, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
   return code;
+}
+
+/* Once it has had the error, rank 1 stops too, and the others wait for it. */
+static int lose_another(int victim, const char* call) {
+  int rank;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  await_error(victim);
+  if (rank == 1) {
+    stop();
+    pause();
+  }
+  if (strstr(call, "fence")) return MPI_Win_fence(0, window);
+  int code = probe_until_error(1);
+  if (!strstr(call, "third")) return code;
+  if (rank == 3) stop();
+  return probe_until_error(3);
 }
 
 static int block_on(int victim, const char* call) {
@@ -128,7 +145,7 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
   if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);
-  if (!strcmp(call, "lose_another")) return lose_another(victim);
+  if (strstr(call, "lose_another")) return lose_another(victim, call);
   if (!strcmp(call, "fetch")) return fetch_until_set();
   if (!strcmp(call, "accept")) return MPI_Comm_accept("", MPI_INFO_NULL, victim, world, &bridge);
   while (!strcmp(call, "iprobe") && code == MPI_SUCCESS)
@@ -160,7 +177,9 @@ int main(int argc, char** argv) {
   int rank;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (!strcmp(argv[1], "return")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  prepare(rank, atoi(argv[3]), argv[2]);
+  int is_victim = 0;
+  for (int i = 3; i < argc; ++i) is_victim |= rank == atoi(argv[i]);
+  prepare(rank, atoi(argv[3]), is_victim, argv[2]);
   /* CALL is a list, of which each rank takes one. */
   const char* call = strtok(argv[2], ",");
   for (int i = 0; i < rank; ++i) {
@@ -168,9 +187,7 @@ int main(int argc, char** argv) {
     if (next) call = next;
   }
   MPI_Barrier(MPI_COMM_WORLD);
-  for (int i = 3; i < argc; ++i) {
-    if (rank == atoi(argv[i])) stop();
-  }
+  if (is_victim) stop();
   char text[MPI_MAX_ERROR_STRING];
   int length;
   MPI_Error_string(block_on(atoi(argv[3]), call), text, &length);

@@ -13,11 +13,14 @@ class OpenBugs(FrozenJob, ProgramTest):
     mpi = "openmpi"
 
     @expected_to_fail
-    def test_a_loop_over_a_probe_hears_of_a_second_loss(self):
-        self.freeze(5, 5, "return", "lose_another", [4])
-        self.await_lines("stopping", 2)
+    def test_without_a_quorum_a_second_loss_ends_a_call_on_one_nodes_window(self):
+        # Ranks 0 and 1 share a node, and the others have one each.
+        nodes = "sh", "-c", '[ $LATECOMER_NODE = 1 ] && LATECOMER_NODE=0; exec "$@"', "sh"
+        self.freeze(4, 4, "return", "lose_another_in_a_fence", [2, 3], f"FILE={self.scratch}/file",
+                    "LATECOMER_WAIT_FOR_STOPPED=0", *nodes)
+        self.await_lines("stopping", 3)
         time.sleep(DEADLINE_S)
-        promise(any(line.startswith("returned") for _, line in list(self.lines)), "the probes went on")
+        promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "the fence went on")
 
     @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):

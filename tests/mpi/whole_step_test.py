@@ -124,6 +124,24 @@ class Errors(FrozenJob):
         (_, told), = self.await_lines(r"told (\S+)", 1)
         self.assertLess(float(again[1]) - float(told[1]), DEADLINE_S)
 
+    def latest_stop(self, count):
+        return max(float(found[1]) for _, found in self.await_lines(r"stopping \d+ (\S+)", count))
+
+    def test_a_loop_over_a_probe_hears_of_each_further_loss(self):
+        self.freeze(5, 5, "return", "lose_another_and_a_third", [2])
+        for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
+            self.assertRegex(found[2], "lost rank 3 .*lost rank 1 ")
+            self.assertLess(float(found[1]) - self.latest_stop(3), DEADLINE_S)
+
+    def test_without_a_quorum_it_has_the_first_error_again(self):
+        self.freeze(4, 4, "return", "lose_another", [2, 3])
+        (_, found), = self.await_lines(r"returned 0 (\S+) .*lost", 1)
+        self.assertLess(float(found[1]) - self.latest_stop(3), DEADLINE_S)
+
+    def test_a_second_loss_ends_a_call_on_the_survivors_window(self):
+        self.freeze(4, 4, "return", "lose_another_in_a_fence", [2], f"FILE={self.scratch}/file")
+        self.assert_job_ends(self.latest_stop(2), "rank 1 .*cannot be interrupted")
+
     def test_other_calls_that_cannot_return_end_the_job(self):
         for call in "intercomm_create", "intercomm_merge", "fence", "file":
             with self.subTest(call):

@@ -1,0 +1,55 @@
+#pragma once
+
+// The ranks of the world that are not lost.
+//
+// A communicator reports only its first failure. So after one, a thread of every survivor shrinks
+// the world, and listens to the result, and so on. No call of the program's uses those
+// communicators. They are never freed: a rank that left one would count as lost.
+
+#include <atomic>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/thread.hpp"
+#include "latecomer/latecomer.h"
+
+namespace lc::mpi {
+
+// Thread-safe. Never destroyed, since its thread may outlive main.
+class Survivors {
+ public:
+  explicit Survivors(lc_comm* world);
+
+  // May be called in the world's lc_failure_fn.
+  void note_first_loss();
+  bool has_lost_any(std::span<const int> ranks) const;
+
+  // After the first loss. Starts the thread, which gives `on_loss` the text of each further one.
+  void follow(std::function<void(const std::string&)> on_loss);
+  // Returns once the world may be freed. Its listener must have been dropped.
+  void release_world() const;
+  // The other ranks may exit from now on.
+  void stop_following() { stopped_ = true; }
+  // Whether a further loss would go unnoticed, as it does without a quorum.
+  bool has_lost_track() const { return lost_track_; }
+  // Whether this is that thread, which must not enter MPI.
+  static bool is_own_thread();
+
+ private:
+  void run(lc_comm* comm, const std::function<void(const std::string&)>& on_loss);
+  // Returns false unless ranks are lost.
+  bool await_loss(lc_comm* comm);
+
+  lc_comm* world_;
+  BackgroundThread thread_;
+  std::vector<int> survives_;  // The first loss, by rank. Written once.
+  std::vector<std::atomic<bool>> lost_later_;
+  std::atomic<lc_cause> cause_ = LC_CAUSE_NONE;  // Of the latest communicator's failure.
+  std::atomic<bool> uses_world_ = false;
+  std::atomic<bool> stopped_ = false;
+  std::atomic<bool> lost_track_ = false;
+};
+
+}  // namespace lc::mpi
