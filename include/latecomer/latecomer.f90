@@ -347,7 +347,7 @@ module latecomer
   use latecomer_c
   implicit none
   private :: address_of, lasting_address_of, has_gaps, descriptor_of, count_of, in_c, string_at
-  private :: compiler_version, c_block, c_memcpy, c_keep_input
+  private :: input_address_of, compiler_version, c_block, c_memcpy, c_keep_input
   private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_comm_transport, c_strlen
   private :: c_iallreduce, c_ireduce, c_ireduce_scatter, c_ibroadcast, c_iallgather
   private :: c_iallgatherv, c_iallreduce_shared, c_ihalo_tagged, c_alloc, c_wait_all
@@ -411,8 +411,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
-    lc_iallreduce = c_iallreduce(comm, address_of(in), lasting_address_of(out), count_of(count), &
-        type, op, request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    lc_iallreduce = c_iallreduce(comm, input_address_of(in, copy), lasting_address_of(out), &
+        count_of(count), type, op, request)
     call c_keep_input(request)
   end function
 
@@ -423,7 +424,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
-    status = c_iallreduce(comm, address_of(in), address_of(out), count_of(count), type, op, request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    status = c_iallreduce(comm, input_address_of(in, copy), address_of(out), count_of(count), &
+        type, op, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -434,8 +437,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op, root
     type(c_ptr), intent(out) :: request
-    lc_ireduce = c_ireduce(comm, address_of(in), lasting_address_of(out), count_of(count), type, &
-        op, root, request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    lc_ireduce = c_ireduce(comm, input_address_of(in, copy), lasting_address_of(out), &
+        count_of(count), type, op, root, request)
     call c_keep_input(request)
   end function
 
@@ -446,8 +450,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op, root
     type(c_ptr) :: request
-    status = c_ireduce(comm, address_of(in), address_of(out), count_of(count), type, op, root, &
-        request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    status = c_ireduce(comm, input_address_of(in, copy), address_of(out), count_of(count), type, &
+        op, root, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -458,8 +463,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
-    lc_ireduce_scatter = c_ireduce_scatter(comm, address_of(in), lasting_address_of(out), &
-        count_of(count), type, op, request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    lc_ireduce_scatter = c_ireduce_scatter(comm, input_address_of(in, copy), &
+        lasting_address_of(out), count_of(count), type, op, request)
     call c_keep_input(request)
   end function
 
@@ -470,8 +476,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
-    status = c_ireduce_scatter(comm, address_of(in), address_of(out), count_of(count), type, op, &
-        request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    status = c_ireduce_scatter(comm, input_address_of(in, copy), address_of(out), &
+        count_of(count), type, op, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -502,8 +509,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type
     type(c_ptr), intent(out) :: request
-    lc_iallgather = c_iallgather(comm, address_of(in), lasting_address_of(out), count_of(count), &
-        type, request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    lc_iallgather = c_iallgather(comm, input_address_of(in, copy), lasting_address_of(out), &
+        count_of(count), type, request)
     call c_keep_input(request)
   end function
 
@@ -514,7 +522,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type
     type(c_ptr) :: request
-    status = c_iallgather(comm, address_of(in), address_of(out), count_of(count), type, request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    status = c_iallgather(comm, input_address_of(in, copy), address_of(out), count_of(count), &
+        type, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -525,8 +535,9 @@ contains
     integer(c_int64_t), intent(in) :: counts(*)
     integer(c_int), intent(in) :: type
     type(c_ptr), intent(out) :: request
-    lc_iallgatherv = c_iallgatherv(comm, address_of(in), lasting_address_of(out), counts, type, &
-        request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    lc_iallgatherv = c_iallgatherv(comm, input_address_of(in, copy), lasting_address_of(out), &
+        counts, type, request)
     call c_keep_input(request)
   end function
 
@@ -537,7 +548,8 @@ contains
     integer(c_int64_t), intent(in) :: counts(*)
     integer(c_int), intent(in) :: type
     type(c_ptr) :: request
-    status = c_iallgatherv(comm, address_of(in), address_of(out), counts, type, request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    status = c_iallgatherv(comm, input_address_of(in, copy), address_of(out), counts, type, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -548,7 +560,8 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
-    lc_iallreduce_shared = c_iallreduce_shared(comm, address_of(in), c_loc(result), &
+    integer(c_int8_t), allocatable, target :: copy(:)
+    lc_iallreduce_shared = c_iallreduce_shared(comm, input_address_of(in, copy), c_loc(result), &
         count_of(count), type, op, request)
     call c_keep_input(request)
   end function
@@ -560,8 +573,9 @@ contains
     class(*), intent(in) :: count
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
-    status = c_iallreduce_shared(comm, address_of(in), c_loc(result), count_of(count), type, op, &
-        request)
+    integer(c_int8_t), allocatable, target :: copy(:)
+    status = c_iallreduce_shared(comm, input_address_of(in, copy), c_loc(result), &
+        count_of(count), type, op, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -603,6 +617,41 @@ contains
     type(*), intent(in), target, asynchronous :: buffer(..)
     address_of = c_null_ptr
     if (.not. has_gaps(buffer)) address_of = c_loc(buffer)
+  end function
+
+  ! GFortran passes transpose(a) as `a` itself, with its strides swapped. That is put in `copy`.
+  ! But it passes all of `a` for transpose(a%re) or transpose(a%charge) too, so those types are
+  ! refused.
+  type(c_ptr) function input_address_of(buffer, copy) result(address)
+    type(*), intent(in), target, asynchronous :: buffer(..)
+    integer(c_int8_t), allocatable, intent(out), target :: copy(:)
+    type(array_descriptor) :: array
+    integer(c_intptr_t) :: extents(2), strides(2), i, j, from
+    integer, parameter :: last_plain_type = 3  ! GFortran's integer, logical and real come first.
+    integer :: status
+    type(c_ptr) :: ignored
+    address = address_of(buffer)
+    if (.not. is_gfortran .or. rank(buffer) /= 2) return
+    array = descriptor_of(buffer)
+    extents = array%axes(:2)%upper - array%axes(:2)%lower + 1
+    strides = abs(array%axes(:2)%stride)
+    if (any(extents < 1) .or. strides(1) < strides(2)) return
+    if (strides(1) == strides(2) .and. extents(1) == 1) return
+    if (ibits(array%rank_and_type, 8, 8) > last_plain_type) then
+      address = c_null_ptr
+      return
+    end if
+    if (c_associated(address)) return
+    allocate(copy(0:product(extents) * array%element_bytes - 1), stat=status)
+    if (status /= 0) return
+    do j = 0, extents(2) - 1
+      do i = 0, extents(1) - 1
+        from = array%address + array%span_bytes * sum([i, j] * array%axes(:2)%stride)
+        ignored = c_memcpy(c_loc(copy((j * extents(1) + i) * array%element_bytes)), &
+            transfer(from, c_null_ptr), int(array%element_bytes, c_size_t))
+      end do
+    end do
+    address = c_loc(copy)
   end function
 
   ! The compiler's copy of an array is gone before the wait. GFortran numbers such a copy from 0,

@@ -49,6 +49,21 @@ WITH_GAPS = [
     ("pointed", "", "pointed => null(); call point(pointed, atoms)"),
     ("system%seen", "", "call point(system%seen, atoms)"),
 ]
+# Each is given as transpose(form).
+TRANSPOSED = [
+    ("a", "real(8), asynchronous :: a(2, 3)", ""),
+    ("a", "real(8), allocatable, asynchronous :: a(:, :)", "allocate(a(-1:1, 0:1))"),
+    ("table(5:1:-2, 2:3)", "", ""),
+    ("table(:, 2:2)", "", ""),
+    ("a(2:2, :)", "real(8), asynchronous :: a(3, 6)", ""),
+    ("a", "real(8), pointer, asynchronous :: a(:, :); type(atom), target :: b(2, 3)", "a => b%charge"),
+]
+TRANSPOSED_PARTS = [
+    ("a%charge", "type(atom), asynchronous :: a(2, 3)", ""),
+    ("a%charge", "type(atom), asynchronous :: a(6, 1)", ""),
+    ("a%charge", "type(atom), asynchronous :: a(1, 6)", ""),
+    ("a%im", "complex(8), asynchronous :: a(1, 6)", "a = 0"),
+]
 
 # The call, for three ranks; what is given; and what is then to be got.
 CALLS = [
@@ -155,11 +170,21 @@ def statements(kind, form, calls):
                             f'call judge(status, .{works}., 1 * {got}, {expected}, "{statement}")')
 
 
+def transposed_statements(kind, form, calls):
+    for call, given, expected in calls:
+        call = call.format(input=f"transpose({form})", output="plain")
+        for statement in f"lc_{call})", f"lc_i{call}, request); if (status == LC_OK) status = lc_wait(request)":
+            yield from (f"plain = -1; {form} = reshape({given}, shape({form}), order=[2, 1])", f"status = {statement}",
+                        f'call judge(status, .{kind is TRANSPOSED}., plain, {expected}, "{statement}")')
+
+
 def program():
     forms = [(kind, *form, CALLS if form is kind[0] else CALLS[:1])
-             for kind in (CONTIGUOUS, COPIED, WITH_GAPS) for form in kind]
+             for kind in (CONTIGUOUS, COPIED, WITH_GAPS, TRANSPOSED, TRANSPOSED_PARTS) for form in kind]
     return (HEAD + "".join(FORM.format(number=number, form=form, declaration=declaration, set_up=set_up,
-                                       calls="\n".join(statements(kind, form, calls)))
+                                       calls="\n".join(transposed_statements(kind, form, calls)
+                                                       if kind in (TRANSPOSED, TRANSPOSED_PARTS)
+                                                       else statements(kind, form, calls)))
                            for number, (kind, form, declaration, set_up, calls) in enumerate(forms)) +
             MAIN.format(calls="\n".join(f"call form_{number}(a, b(::2), c, p)" for number in range(len(forms)))))
 
@@ -204,12 +229,12 @@ class FortranOpenBugs(FortranTest):
         promise("lost through a wrapper" not in self.printed, "the sum went to the compiler's copy")
 
     @expected_to_fail
-    def test_a_function_result_numbered_from_0_is_accepted(self):
-        promise("refused for its bounds" not in self.printed, "it was taken for the compiler's copy")
+    def test_a_transposed_complex_input_is_accepted(self):
+        promise("refused for its order" not in self.printed, "it might have been its real or imaginary part")
 
     @expected_to_fail
-    def test_a_transposed_input_is_accepted(self):
-        promise("refused for its order" not in self.printed, "it was taken for an array with gaps")
+    def test_a_function_result_numbered_from_0_is_accepted(self):
+        promise("refused for its bounds" not in self.printed, "it was taken for the compiler's copy")
 
 
 if __name__ == "__main__":
