@@ -2,6 +2,7 @@
 
 // How the shim makes a call of the real MPI that may wait for other ranks.
 
+#include "mpi/group_calls.hpp"
 #include "mpi/loss_alarm.hpp"
 #include "mpi/wait_clock.hpp"
 
@@ -18,7 +19,7 @@ int block_in_mpi(Blocking blocking, Polled polled) {
 // For a call that cannot be made by polling.
 template <typename Blocking>
 int block_in_mpi(Blocking blocking) {
-  return wait_clock.time([&] { return LossAlarm::instance().watch_over(blocking); });
+  return wait_clock.time([&] { return watch_over(blocking); });
 }
 
 // For a call that looks once and sets `found`. MPI reads what has arrived only after it has looked.

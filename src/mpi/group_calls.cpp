@@ -30,6 +30,11 @@ Members members_of(MPI_Comm comm) {
   return members;
 }
 
+const Members& anyone() {
+  static const auto* const only = new Members(std::make_shared<std::vector<int>>());
+  return *only;
+}
+
 GroupCall::GroupCall(Members members) : members_(std::move(members)) {
   if (!members_) return;
   const std::lock_guard lock(open_calls().mutex);
@@ -42,15 +47,17 @@ GroupCall::~GroupCall() {
   std::erase(open_calls().calls, this);
 }
 
-Duration GroupCall::count_stuck_time(Duration period) {
+GroupCall::StuckTimes GroupCall::count_stuck_time(Duration period) {
   const std::lock_guard lock(open_calls().mutex);
-  Duration longest{0};
+  StuckTimes times;
   for (GroupCall* call : open_calls().calls) {
-    if (!LossAlarm::instance().has_lost_any(*call->members_)) continue;
+    const std::vector<int>& members = *call->members_;
+    if (!members.empty() && !LossAlarm::instance().has_lost_any(members)) continue;
+    Duration& longest = members.empty() ? times.with_anyone : times.with_the_lost;
     longest = std::max(longest, call->stuck_for_);
     call->stuck_for_ += period;
   }
-  return longest;
+  return times;
 }
 
 }  // namespace lc::mpi

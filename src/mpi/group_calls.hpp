@@ -16,6 +16,8 @@ namespace lc::mpi {
 using Members = std::shared_ptr<const std::vector<int>>;
 
 Members members_of(MPI_Comm comm);
+// An empty list, for a call that may wait for any rank.
+const Members& anyone();
 
 // Lasts as long as the call.
 class GroupCall {
@@ -24,13 +26,26 @@ class GroupCall {
   GroupCall(const GroupCall&) = delete;
   ~GroupCall();
 
-  // Adds `period` to the calls that have a lost member. Returns the longest that one had before.
-  static Duration count_stuck_time(Duration period);
+  struct StuckTimes {
+    Duration with_anyone{0};
+    Duration with_the_lost{0};
+  };
+  // Adds `period` to the calls that may wait for a lost rank. Returns the longest they had before.
+  static StuckTimes count_stuck_time(Duration period);
 
  private:
   Members members_;
   Duration stuck_for_{0};
 };
+
+// For a call that cannot be polled, and whose members are not known.
+template <typename Call>
+int watch_over(Call call) {
+  if (!LossAlarm::instance().program_handles_errors() || LossAlarm::InFileCall::holds)
+    return call();
+  const GroupCall watched(anyone());
+  return call();
+}
 
 // The members of the open files, or of the windows. Thread-safe.
 template <typename Handle>

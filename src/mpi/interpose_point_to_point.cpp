@@ -51,7 +51,7 @@ int finish(LossAlarm& alarm, int code, MPI_Request& request, MPI_Comm comm, MPI_
 template <typename Blocking, typename Begin>
 int transfer(MPI_Comm comm, MPI_Status* status, Blocking blocking, Begin begin) {
   return block_in_mpi(blocking, [&](LossAlarm& alarm) {
-    if (!may_poll(alarm, comm)) return alarm.watch_over(blocking);
+    if (!may_poll(alarm, comm)) return lc::mpi::watch_over(blocking);
     MPI_Request request = MPI_REQUEST_NULL;
     return finish(alarm, begin(&request), request, comm, status);
   });
@@ -61,7 +61,7 @@ template <typename Blocking, typename BeginReceive, typename BeginSend>
 int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive begin_receive,
              BeginSend begin_send) {
   return block_in_mpi(blocking, [&](LossAlarm& alarm) {
-    if (!may_poll(alarm, comm)) return alarm.watch_over(blocking);
+    if (!may_poll(alarm, comm)) return lc::mpi::watch_over(blocking);
     MPI_Request receive = MPI_REQUEST_NULL;
     MPI_Request send = MPI_REQUEST_NULL;
     int code = begin_receive(&receive);

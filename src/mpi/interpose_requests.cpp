@@ -56,6 +56,11 @@ class WaitInTurn {
   // As in MPICH, those go first that advance only while they are waited for.
   int run(Batch& batch) {
     int code = wait_for(batch.polled_requests());
+    // A sum among survivors does not fail by itself, and must not hide a halo that never comes.
+    if (code == MPI_SUCCESS && LossAlarm::instance().program_handles_errors()) {
+      batch.settle(WaitMode::kWaitUntilALoss);
+      if (!batch.is_settled()) code = wait_for(batch.other_requests());
+    }
     batch.settle(code == MPI_SUCCESS ? WaitMode::kWait : WaitMode::kTest);
     if (code == MPI_SUCCESS) code = wait_for(std::views::iota(0, static_cast<int>(ended_.size())));
     for (size_t index = 0; reports() && index < ended_.size(); ++index) {

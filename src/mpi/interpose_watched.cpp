@@ -22,9 +22,9 @@ int on_window(MPI_Win window, Call call) {
 
 }  // namespace
 
-#define LC_WATCHED(Name, count)                                                       \
-  LC_WRAP(Name, count) {                                                              \
-    return LossAlarm::instance().watch_over([&] { return LC_FORWARD(Name, count); }); \
+#define LC_WATCHED(Name, count)                                          \
+  LC_WRAP(Name, count) {                                                 \
+    return lc::mpi::watch_over([&] { return LC_FORWARD(Name, count); }); \
   }
 
 #define LC_MAKES_WINDOW(Name, count, comm, made)                                          \

@@ -131,17 +131,13 @@ int LossAlarm::raise_if_untold(MPI_Comm comm) const {
 
 void LossAlarm::end_job_when_stuck() {
   // Counted in looks, so that a pause of this process is not held against a call.
-  Duration stuck_for{0};
-  for (uint64_t ended = calls_ended_; !finalized_; std::this_thread::sleep_for(kLookPeriod)) {
-    const uint64_t before = std::exchange(ended, calls_ended_);
-    const bool same_call = before == ended && calls_begun_ > ended;
-    if (program_handles_errors() && !same_call) stuck_for = {};
-    const Duration limit = program_handles_errors() ? patience() : kPatienceAtFirst;
+  for (Duration since{0}; !finalized_; since += kLookPeriod) {
+    const auto [with_anyone, with_the_lost] = GroupCall::count_stuck_time(kLookPeriod);
     const bool is_news = untold_since_.load() != kNever && !finalizing_;
-    if (stuck_for >= limit ||
-        GroupCall::count_stuck_time(kLookPeriod) >= (is_news ? kPatienceAtFirst : limit))
+    if ((!program_handles_errors() && since >= kPatienceAtFirst) || with_anyone >= patience() ||
+        with_the_lost >= (is_news ? kPatienceAtFirst : patience()))
       end_job(text_);
-    stuck_for += kLookPeriod;
+    std::this_thread::sleep_for(kLookPeriod);
   }
 }
 

@@ -81,15 +81,6 @@ class LossAlarm {
   // For a probe that has found nothing: a program that loops over one is blocked as well.
   int raise_if_untold(MPI_Comm comm) const;
 
-  template <typename Call>
-  int watch_over(Call call) {
-    if (!program_handles_errors() || InFileCall::holds) return call();
-    ++calls_begun_;
-    const int code = call();
-    ++calls_ended_;
-    return code;
-  }
-
  private:
   static LossAlarm only;
 
@@ -104,8 +95,6 @@ class LossAlarm {
   std::atomic<Time> untold_since_ = kNever;  // When the latest loss came, until it is raised.
   std::atomic<bool> finalizing_ = false;
   std::atomic<bool> finalized_ = false;
-  std::atomic<uint64_t> calls_begun_ = 0;  // Of those that are watched.
-  std::atomic<uint64_t> calls_ended_ = 0;
   std::array<char, 1024> first_text_{};
   std::atomic<const char*> text_ = nullptr;  // Set before `lost_`. None is ever freed.
   Survivors* survivors_ = nullptr;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "mpi/loss_alarm.hpp"
+
 namespace lc::mpi {
 
 namespace {
@@ -16,12 +18,22 @@ int describe_completion(void* /*pending*/, MPI_Status* status) {
 
 int ignore_cancel(void* /*pending*/, int /*complete*/) { return MPI_SUCCESS; }
 
+lc_status advance(lc_request*& request, Pending::WaitMode mode) {
+  constexpr double kLookPeriodS = 0.01;
+  if (mode == Pending::WaitMode::kWait) return lc_wait(&request);
+  int done = 0;
+  while (mode == Pending::WaitMode::kWaitUntilALoss && !LossAlarm::instance().has_news()) {
+    const lc_status status = lc_wait_for(&request, kLookPeriodS, &done);
+    if (!request) return status;
+  }
+  return lc_test(&request, &done);
+}
+
 }  // namespace
 
 void Pending::settle(WaitMode mode) {
   if (!request) return;
-  int done = 0;
-  const lc_status status = mode == WaitMode::kWait ? lc_wait(&request) : lc_test(&request, &done);
+  const lc_status status = advance(request, mode);
   if (request) return;
   if (status != LC_OK) error = lc_last_error();
   staging.finish(!error);
@@ -85,6 +97,19 @@ bool Batch::is_all_ours() const {
 std::vector<int> Batch::polled_requests() const {
   const auto indices = polled_ | std::views::keys;
   return {indices.begin(), indices.end()};
+}
+
+std::vector<int> Batch::other_requests() const {
+  std::vector<int> indices;
+  for (int index = 0; index < std::ssize(handles_); ++index) {
+    if (!std::ranges::binary_search(members_ | std::views::keys, index)) indices.push_back(index);
+  }
+  return indices;
+}
+
+bool Batch::is_settled() const {
+  return std::ranges::none_of(members_,
+                              [](const auto& member) { return member.second->request != nullptr; });
 }
 
 bool Batch::has_been_tested_for(Duration patience) const {

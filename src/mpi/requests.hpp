@@ -20,7 +20,7 @@ class Requests;
 
 // MPI lets only one thread at a time wait for a request, so this needs no lock.
 struct Pending {
-  enum class WaitMode : uint8_t { kTest, kWait };
+  enum class WaitMode : uint8_t { kTest, kWait, kWaitUntilALoss };
 
   void settle(WaitMode mode);
 
@@ -65,7 +65,10 @@ class Batch {
   bool is_all_ours() const;
   // The indices of those from `add_polled_request`, ascending.
   std::vector<int> polled_requests() const;
+  // Of those that are not members.
+  std::vector<int> other_requests() const;
   void settle(Pending::WaitMode mode);
+  bool is_settled() const;
 
   // For a test that has found nothing after a loss. Returns whether tests of these requests have
   // done so for `patience`, in which case the time starts again.

@@ -3,6 +3,7 @@
  * the time, and stop. */
 #define _POSIX_C_SOURCE 200809L
 #include <mpi.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -37,6 +38,8 @@ static void prepare(int rank, int victim, int is_victim, const char* calls) {
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, side, &window);
     MPI_File_open(side, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   }
+  if (strstr(calls, "own_sum")) MPI_Comm_split(world, is_victim, 0, &side);
+  if (strstr(calls, "threads")) MPI_Comm_split(world, rank, 0, &side);
   int* base;
   if (strstr(calls, "fetch")) {
     MPI_Win_allocate(sizeof *base, 1, MPI_INFO_NULL, world, &base, &window);
@@ -63,6 +66,21 @@ static int test_beside_a_sum(MPI_Request receive) {
   int done = 0, code = MPI_SUCCESS;
   while (code == MPI_SUCCESS && !done) code = MPI_Testall(2, requests, &done, statuses);
   return code;
+}
+
+/* The other survivors never start it. */
+static int wait_beside_own_sum(MPI_Request receive) {
+  static double sum;
+  MPI_Request requests[2] = {MPI_REQUEST_NULL, receive};
+  MPI_Status statuses[2];
+  MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, side, &requests[0]);
+  return MPI_Waitall(2, requests, statuses);
+}
+
+static void* gather_alone(void* unused) {
+  for (int in, out = 0;; nanosleep(&(struct timespec){.tv_nsec = 2000000}, NULL))
+    MPI_Gather(&out, 1, MPI_INT, &in, 1, MPI_INT, 0, side);
+  return unused;
 }
 
 /* Rank 0 waits for the other survivors: as the loss is found, and then for longer than a wait may
@@ -135,8 +153,9 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "mprobe")) return MPI_Mprobe(victim, 0, world, &message, &status);
   if (!strcmp(call, "sendrecv"))
     return MPI_Sendrecv(&out, 1, MPI_INT, victim, 0, &in, 1, MPI_INT, victim, 0, world, &status);
-  if (!strcmp(call, "scatter"))
-    return MPI_Scatter(NULL, 1, MPI_INT, &in, 1, MPI_INT, victim, world);
+  pthread_t thread;
+  if (!strcmp(call, "scatter_with_threads")) pthread_create(&thread, NULL, gather_alone, NULL);
+  if (strstr(call, "scatter")) return MPI_Scatter(NULL, 1, MPI_INT, &in, 1, MPI_INT, victim, world);
   if (!strcmp(call, "finalize")) return MPI_Finalize();
   if (!strcmp(call, "intercomm_create"))
     return MPI_Intercomm_create(side, 0, world, victim, 2, &bridge);
@@ -163,6 +182,7 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "waitall")) return MPI_Waitall(1, &request, &status);
   if (!strcmp(call, "waitany")) return MPI_Waitany(1, &request, &out, &status);
   if (!strcmp(call, "waitsome")) return MPI_Waitsome(1, &request, &done, &out, &status);
+  if (!strcmp(call, "waitall_with_own_sum")) return wait_beside_own_sum(request);
   if (!strcmp(call, "testall")) return test_beside_a_sum(request);
   if (!strcmp(call, "test_again")) {
     MPI_Wait(&request, &status);
@@ -173,8 +193,8 @@ static int block_on(int victim, const char* call) {
 }
 
 int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
-  int rank;
+  int rank, level = strstr(argv[2], "threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
+  MPI_Init_thread(&argc, &argv, level, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (!strcmp(argv[1], "return")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   int is_victim = 0;

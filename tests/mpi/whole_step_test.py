@@ -96,6 +96,14 @@ class Errors(FrozenJob):
     def test_a_collective_that_cannot_return_ends_the_job(self):
         self.assert_job_ends(self.freeze(3, 3, "return", "scatter", [2]), "rank 2 .*cannot be interrupted")
 
+    def test_even_while_another_threads_calls_do_return(self):
+        self.assert_job_ends(self.freeze(3, 3, "return", "scatter_with_threads,nothing", [2]), "rank 2 ")
+
+    def test_a_sum_among_survivors_does_not_keep_a_wait_from_the_error(self):
+        stopped_at = self.freeze(3, 3, "return", "waitall_with_own_sum,recv", [2])
+        (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
+        self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
     def test_loops_over_a_probe_or_a_test_beside_a_sum_return_the_error(self):
         stopped_at = self.freeze(3, 3, "return", "testall,iprobe", [2])
         for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
