@@ -164,6 +164,20 @@ class Lifetimes(ProgramTest):
             total = comm.allreduce_shared(own)""")))
         self.assertEqual(output.count("sums 100000.0 200000.0"), 2)
 
+    def test_and_any_exit_handler_may_make_a_collective(self):
+        output = self.output_of(run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
+            import atexit
+            atexit.register(lambda: print("sum", comm.allreduce(numpy.ones(1))[0]))
+            import latecomer, numpy
+            comm = latecomer.init()""")))
+        self.assertEqual(output.count("sum 2.0"), 2)
+
+    def test_a_file_that_the_program_leaves_open_is_still_flushed(self):
+        file = self.scratch / "file"
+        self.output_of(run_job(1, 1, *PYTHON, "-c", f"import latecomer; comm = latecomer.init(); "
+                                                    f"file = open('{file}', 'w'); file.write('kept')"))
+        self.assertEqual(file.read_text(), "kept")
+
     def test_a_buffer_outlives_two_threads_that_free_the_last_communicators(self):
         output = self.output_of(run_ranks("""
             import threading, time

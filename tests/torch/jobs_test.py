@@ -80,6 +80,13 @@ class Collectives(ProgramTest):
 
 
 class Training(ProgramTest):
+    def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):
+        self.output_of(run_job(2, 1, *program("""
+            dist._register_builtin_comm_hook(model.reducer, dist.BuiltinCommHookType.FP16_COMPRESS)
+            model.zero_grad()
+            model(torch.full([500], 0.1)).sum().backward()
+            assert (model.module.weight.grad == torch.tensor(0.1).half().float()).all()""")))
+
     def test_the_weights_depend_on_no_launcher_placement_delay_or_bucket(self):
         # Without --redirects and --tee, version 1.13's launcher crashes on Python 3.11.
         torchrun = (*PYTHON, "-m", "torch.distributed.run", "--redirects=1", "--tee=1",
@@ -217,6 +224,17 @@ class Failures(ProgramTest):
         self.assertRegex(output, r"KeyboardInterrupt.*\n.*in vain for rank 1.*\n.*rank 1 on \S+ exited early")
 
 
+def exit_behind_a_callback(last_line):
+    return run_job(2, 1, *program(f"""
+        if rank == 1:
+            time.sleep(1)
+        dist.barrier(async_op=True).get_future().then(lambda _: None)
+        work = dist.broadcast(torch.ones(1), 0, async_op=True)
+        if rank == 1:
+            work.wait()
+        {last_line}"""))
+
+
 class Exits(ProgramTest):
     def test_a_job_that_uses_gloo_does_not_wait_in_new_group_for_a_rank_that_has_exited(self):
         finished = run_job(2, 1, *program("""
@@ -227,6 +245,30 @@ class Exits(ProgramTest):
                 raise SystemExit("it leaves")
             dist.new_group()"""))
         self.assertIn("rank 0 exited early", finished.stderr)
+
+    def test_nor_for_one_that_is_killed(self):
+        finished = run_job(2, 1, *program("""
+            dist.destroy_process_group()
+            dist.init_process_group("gloo")
+            dist.barrier(dist.new_group())
+            signal.alarm(20)
+            if rank == 0:
+                time.sleep(0.2), os.kill(os.getpid(), signal.SIGKILL)
+            dist.new_group()"""))
+        self.assertIn("rank 0 exited early", finished.stderr)
+
+    def test_and_waits_for_a_late_one_only_for_the_groups_timeout(self):
+        finished = run_job(2, 1, *program("""
+            dist.destroy_process_group()
+            dist.init_process_group("gloo")
+            signal.alarm(20)
+            try:
+                if rank == 0:
+                    dist.new_group(timeout=datetime.timedelta(seconds=1))
+            except RuntimeError as error:
+                print(error)
+            dist.barrier()"""))
+        self.assertIn("only 1 of a group's 2 ranks came", self.output_of(finished))
 
     def assert_waits_end(self, leave):
         """Each of the others waits in its own way, and stays until all have had their errors."""
@@ -296,36 +338,37 @@ class Exits(ProgramTest):
         self.assert_nothing_takes_its_place("first.then(lambda _: first.then(callback)); "
                                             "last = last.wait() if rank else None")
 
-
-class OpenBugs(ProgramTest):
-    @expected_to_fail
     def test_a_collective_that_waits_behind_a_callback_is_still_made_at_exit(self):
-        finished = run_job(2, 1, *program("""
-            if rank == 1:
-                time.sleep(1)
-            dist.barrier(async_op=True).get_future().then(lambda _: None)
-            work = dist.broadcast(torch.ones(1), 0, async_op=True)
-            if rank == 1:
-                work.wait()"""))
-        promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
-        self.output_of(finished)
+        self.output_of(exit_behind_a_callback(""))
 
-    @expected_to_fail
+    def test_but_a_rank_that_fails_does_not_wait_for_it(self):
+        for leave in "raise SystemExit(1)", "1 / 0":
+            finished = run_job(2, 1, *program(f"""
+                signal.alarm(20)
+                other = dist.new_group()
+                if rank == 0:
+                    dist.barrier(async_op=True).get_future().then(lambda _: None)
+                    {leave}
+                try:
+                    dist.barrier(other)
+                except RuntimeError:
+                    print("failed")"""))
+            self.assertIn("failed", finished.stdout)
+
     def test_an_exit_handler_that_is_older_than_the_import_may_issue_a_collective(self):
         finished = run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
             import atexit
             atexit.register(lambda: print("ended with", dist.barrier()))
             import torch.distributed as dist, latecomer.torch
             dist.init_process_group("latecomer")"""))
-        promise("the program is exiting" not in finished.stderr, "the group had been stopped")
         self.assertEqual(self.output_of(finished).count("ended with"), 2)
 
+
+class OpenBugs(ProgramTest):
     @expected_to_fail
-    def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):
-        finished = run_job(1, 1, *program("""
-            dist._register_builtin_comm_hook(model.reducer, dist.BuiltinCommHookType.FP16_COMPRESS)
-            step()"""))
-        promise("should return TensorList" not in finished.stderr, "the hook fails its assertion")
+    def test_a_collective_behind_a_callback_is_made_after_sys_exit_or_a_destroy_too(self):
+        finished = exit_behind_a_callback("dist.destroy_process_group(), sys.exit()")
+        promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
         self.output_of(finished)
 
 

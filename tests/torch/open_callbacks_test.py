@@ -57,6 +57,27 @@ class MendedCallbacks(CallbacksTest):
             later.set_result([start()])
             show(lambda: total([10, 1][rank]))""")
 
+    def after_a_wait(self, then):
+        """The messages see to it that no rank's callback can run within its line."""
+        return f"""
+            if rank == 1:
+                dist.recv(torch.ones(1), 0)
+            start().then(lambda _: rank or dist.recv(torch.ones(1), 1))
+            later = torch.futures.Future()
+            start().then(lambda _: (later.wait()[0].wait(), {then}))
+            later.set_result([second := start()])
+            dist.send(torch.ones(1), 1 - rank)"""
+
+    def test_a_logger_that_all_have_added_may_fail_after_a_wait(self):
+        self.promise_success(self.after_a_wait("1 / rank") + """
+            show(lambda: total(1))""")
+
+    def test_such_a_failure_does_not_hide_that_of_a_callback_which_only_one_rank_has(self):
+        self.promise_no_wrong_sum(self.after_a_wait("1 / 0") + """
+            if rank == 0:
+                second.then(lambda _: 1 / 0 and total(1))
+            show(lambda: total([10, 1][rank]))""")
+
     def test_each_callback_may_add_the_next_for_long(self):
         self.promise_success("""
             causes = []

@@ -6,15 +6,15 @@
 docs/pytorch.md says what it supports.
 """
 
-import atexit
 import inspect
 import os
 import weakref
+from typing import Any
 
 import torch.distributed as dist
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
-from torch.nn.parallel import DistributedDataParallel
 
+from .._exit import at_exit
 from . import _leaving
 from ._futures import give_callbacks_turns
 from ._group import ProcessGroup, is_destroyed
@@ -44,7 +44,7 @@ def _shut_down_destroyed_groups() -> None:
             group.shutdown()
 
 
-@atexit.register
+@at_exit
 def _leave() -> None:
     for group in list(_groups):
         group._point_to_point.close()
@@ -55,17 +55,25 @@ def _leave() -> None:
 os.register_at_fork(after_in_child=_groups.clear)
 
 
+def _make_reducer(reducer: dist.Reducer, *arguments: Any, **keywords: Any) -> None:
+    """A reducer does not tell its group."""
+    _make_plain_reducer(reducer, *arguments, **keywords)
+    for argument in *arguments, *keywords.values():
+        if isinstance(argument, ProcessGroup):
+            _group_of[reducer] = argument
+
+
 # The C++ form of this hook takes only a future that was made in C++.
-def _register_builtin_comm_hook(model: DistributedDataParallel, comm_hook_type) -> None:
-    group = model.process_group
-    if isinstance(group, ProcessGroup) and comm_hook_type == dist.BuiltinCommHookType.FP16_COMPRESS:
-        model.register_comm_hook(group, fp16_compress_hook)
+def _register_builtin_comm_hook(reducer: dist.Reducer, comm_hook_type: Any) -> None:
+    if reducer in _group_of and comm_hook_type == dist.BuiltinCommHookType.FP16_COMPRESS:
+        dist._register_comm_hook(reducer, _group_of[reducer], fp16_compress_hook)
     else:
-        _register_cpp_hook(model, comm_hook_type)
+        _register_cpp_hook(reducer, comm_hook_type)
 
 
-_register_cpp_hook = DistributedDataParallel._register_builtin_comm_hook
-DistributedDataParallel._register_builtin_comm_hook = _register_builtin_comm_hook
+_group_of: "weakref.WeakKeyDictionary[dist.Reducer, ProcessGroup]" = weakref.WeakKeyDictionary()
+_make_plain_reducer, dist.Reducer.__init__ = dist.Reducer.__init__, _make_reducer
+_register_cpp_hook, dist._register_builtin_comm_hook = dist._register_builtin_comm_hook, _register_builtin_comm_hook
 
 # Version 2 wants to be told the devices, and version 1 must not be.
 _takes_devices = "devices" in inspect.signature(dist.Backend.register_backend).parameters

@@ -6,10 +6,11 @@ would not see it go, if they waited for it in the store or in Gloo.
 
 from __future__ import annotations
 
-import atexit
 import contextlib
+import fcntl
 import os
 import time
+from datetime import timedelta
 from typing import Any, Container
 
 import torch
@@ -17,15 +18,18 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from .._errors import Error
+from .._exit import at_exit
 from .._lifetime import keep_until_exit
 from .._native import CAUSES, Notify, lib
 
 _LEFT = "latecomer/left"  # One more than the rank of a worker that has exited.
+_HAS_NO_SERVER = "latecomer/no-server"
 _POLL_S = 0.01
 # In version 1, all workers wait for each other after making a group, even those outside it.
 _ALL_WAIT = torch.__version__.startswith("1.")
 
-_has_no_server = False  # Of the default store.
+# For the latest store without a server: a file in which each worker locks a byte for as long as it lives.
+_presence: int | None = None
 _losses: dict[int, str] = {}  # By the id of the communicator.
 
 
@@ -47,16 +51,33 @@ def announce() -> None:
         keep_until_exit(store)  # It may be this worker that serves it.
 
 
-def announce_at_exit(store: dist.Store, rank: int) -> None:
-    """Even after destroy_process_group, for a store that has no server whose end would tell."""
-    global _has_no_server
-    owner, _has_no_server = os.getpid(), True
+def stand_in_for_server(store: dist.Store, path: str, rank: int) -> None:
+    """For a store that has no server whose end would tell. It lasts beyond destroy_process_group."""
+    global _presence
+    owner, store = os.getpid(), dist.PrefixStore("default_pg", store)
+    if _presence is not None:
+        os.close(_presence)
+    _presence = os.open(f"{path}-presence", os.O_RDWR | os.O_CREAT, 0o600)
+    fcntl.lockf(_presence, fcntl.LOCK_EX, 1, rank)
+    store.set(_HAS_NO_SERVER, "1")
 
-    @atexit.register
+    @at_exit
     def tell() -> None:
         if os.getpid() == owner:
             with contextlib.suppress(RuntimeError):
-                dist.PrefixStore("default_pg", store).set(_LEFT, str(rank + 1))
+                store.set(_LEFT, str(rank + 1))
+
+
+def _has_no_server() -> bool:
+    return _presence is not None and c10d._get_default_store().add(_HAS_NO_SERVER, 0) > 0
+
+
+def _has_ended(rank: int) -> bool:
+    try:
+        fcntl.lockf(_presence, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, rank)
+    except OSError:
+        return False
+    return True
 
 
 def _who_is_gone(members: Container[int]) -> str | None:
@@ -69,6 +90,9 @@ def _who_is_gone(members: Container[int]) -> str | None:
         if world.id in _losses:
             return _losses.pop(world.id)
     rank = c10d._get_default_store().add(_LEFT, 0) - 1
+    if rank < 0 and not world and _has_no_server():
+        rank = next((other for other in range(dist.get_world_size())
+                     if other != dist.get_rank() and _has_ended(other)), -1)
     return f"rank {rank} exited early" if rank >= 0 and (_ALL_WAIT or rank in members) else None
 
 
@@ -85,6 +109,14 @@ class _Barrier:
             raise _failure(f"the group cannot be made: {gone}")
         return count
 
+    def meet(self, key: str, timeout: timedelta) -> None:
+        limit_s = time.monotonic() + timeout.total_seconds()
+        self._store.add(key, 1)
+        while (count := self.add(key, 0)) < self._size:
+            if time.monotonic() > limit_s:
+                raise _failure(f"only {count} of a group's {self._size} ranks came in {timeout}")
+            time.sleep(_POLL_S)
+
 
 def _failure(text: str) -> Error:
     error = Error(text)
@@ -96,25 +128,16 @@ def wait_for_members(options: Any) -> None:
     """Before anything waits in the store for a group's members, which nothing could interrupt."""
     # The store counts the groups, because it may still hold the keys of a destroyed one.
     key = f"latecomer/members-{options.store.add(f'latecomer/groups/{options.group_rank}', 1)}"
-    barrier = _Barrier(options.store, options.group_size, options.global_ranks_in_group)
-    limit_s = time.monotonic() + options.timeout.total_seconds()
-    options.store.add(key, 1)
-    while (count := barrier.add(key, 0)) < options.group_size:
-        if time.monotonic() > limit_s:
-            raise _failure(f"only {count} of a group's {options.group_size} ranks came in {options.timeout}")
-        time.sleep(_POLL_S)
+    _Barrier(options.store, options.group_size, options.global_ranks_in_group).meet(key, options.timeout)
 
 
 def _after_all_have_come(make_group: Any) -> Any:
     """Gloo waits for a group's members in C++, and counts on the end of the store's server to free it."""
     def make(*arguments: Any, **keywords: Any) -> Any:
-        if _has_no_server and dist.is_initialized() and dist.get_backend() != "latecomer":
-            store, size = c10d._get_default_store(), dist.get_world_size()
+        if dist.is_initialized() and dist.get_backend() != "latecomer" and _has_no_server():
+            store = c10d._get_default_store()
             key = f"latecomer/all-{store.add(f'latecomer/any-groups/{dist.get_rank()}', 1)}"
-            limit_s = time.monotonic() + store.timeout.total_seconds()
-            store.add(key, 1)
-            while _Barrier(store, size).add(key, 0) < size and time.monotonic() < limit_s:
-                time.sleep(_POLL_S)
+            _Barrier(store, dist.get_world_size()).meet(key, keywords.get("timeout", dist.default_pg_timeout))
         return make_group(*arguments, **keywords)
     return make
 

@@ -13,7 +13,6 @@ one that fails before it has issued all its collectives. The ranks then compare 
 
 from __future__ import annotations
 
-import atexit
 import collections
 import math
 import os
@@ -22,8 +21,9 @@ import time
 from typing import Callable
 
 from .._errors import Error
+from .._exit import at_exit, main_has_returned
 from .._interruptible import TURN_S
-from .._lifetime import Handle, abort_after_uncaught_exception
+from .._lifetime import Handle
 from .._native import lib
 
 _WATCH_S = 1
@@ -54,6 +54,11 @@ class Turn:
         """Called once all earlier turns have ended. Raises nothing."""
 
 
+class _Mark(Turn):
+    def end(self, order: Order) -> None:
+        order.collective_has_ended()
+
+
 class Order:
     """After finish(), once every turn has ended, it closes the communicator."""
 
@@ -71,8 +76,8 @@ class Order:
         self._may_lack_collectives = False
         self.follows_failure = False  # One of its own callbacks has raised since the program's last collective.
         self._places_have_differed = False
-        self._failed_after_waiting = False
-        self._carried: str | None = None  # The digest of a collective that a callback has brought forward.
+        self._has_passed_unlike = False  # A callback has brought forward a collective at which digests differed.
+        self._failed_among_unlike = False
         self._finishing = False
         self._is_over = False  # Its thread ends no more turns, so whoever adds one must.
         self._stopped_because: str | None = None
@@ -143,19 +148,19 @@ class Order:
 
     def note_own_failure(self) -> None:
         self.follows_failure = True
-        self._failed_after_waiting |= self._carried is not None
+        self._failed_among_unlike |= self._has_passed_unlike
+
+    def note_unlike_callbacks(self) -> None:
+        """As a collective of the program's ends, before which the ranks had added different ones."""
+        self._has_passed_unlike |= self._running_callbacks > 0
 
     def added_so_far(self, added: str | None) -> str | None:
-        """The digest to compare. If a callback fails after it has brought a collective forward, that one's is due again."""
+        """The digest to compare. It matches none if a callback has failed after waiting past such a difference."""
         if added is None:
             return None
-        if self._running_callbacks:
-            self._carried = self._carried or added
-            return added
-        if self._failed_after_waiting:
-            added = self._carried
-        self._carried, self._failed_after_waiting = None, False
-        return added
+        if not self._running_callbacks:
+            self._has_passed_unlike = False
+        return os.urandom(8).hex() if self._failed_among_unlike else added
 
     def next_must_insist(self, is_the_programs: bool) -> bool:
         """For each collective as it is issued. One of the program's own, in its turn, restores the order."""
@@ -232,9 +237,8 @@ class Order:
 
 
 # Python would end a thread wherever it was, and within PyTorch's C++ that aborts the process.
-@atexit.register
+@at_exit
 def _stop() -> None:
-    abort_after_uncaught_exception()
     orders = list(_orders)
     _orders.clear()
     for order in orders:
@@ -242,6 +246,16 @@ def _stop() -> None:
         order.finish()
     for order in orders:
         order._thread.join()
+
+
+# The other ranks may wait for what stands behind a callback. A rank that fails waits for nobody.
+@at_exit
+def _issue_what_is_held() -> None:
+    marks = {order: _Mark() for order in list(_orders) if order.has_callbacks() and main_has_returned()}
+    for order, mark in marks.items():
+        order.add(mark)
+    for order, mark in marks.items():
+        order.wait_for(mark, None)
 
 
 os.register_at_fork(after_in_child=_orders.clear)

@@ -44,6 +44,9 @@ class Place:
     def anyone_passes(self) -> bool:
         return bool(self._words[6])
 
+    def callbacks_differ(self) -> bool:
+        return self._words[4] != -self._words[5]
+
     def differs(self) -> bool:
         """Once the comparison has ended. All ranks have the same answer."""
         return any(anyone_asks and highest != -lowest_negated

@@ -17,7 +17,7 @@ from .._communicator import Communicator, init
 from .._errors import Error
 from .._lifetime import Handle, adopt
 from .._native import Allgather, Config, lib
-from ._leaving import announce_at_exit
+from ._leaving import stand_in_for_server
 
 _PATH_BYTES = 4096
 
@@ -125,8 +125,9 @@ def _store_in_a_file(comm: Communicator) -> dist.Store:
         for each in [*reversed(folder.parents), folder]:
             each.mkdir(0o700, exist_ok=True)
         path = bytes(folder / f"store-{os.urandom(8).hex()}")
-    store = dist.FileStore(os.fsdecode(comm.broadcast(np.array(path, f"S{_PATH_BYTES}")).item()))
-    announce_at_exit(store, comm.rank)
+    name = os.fsdecode(comm.broadcast(np.array(path, f"S{_PATH_BYTES}")).item())
+    store = dist.FileStore(name)
+    stand_in_for_server(store, name, comm.rank)
     return store
 
 

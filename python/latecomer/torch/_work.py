@@ -127,6 +127,8 @@ class _CollectiveTurn(Turn):
         while self._requests and not self._requests[-1].test(order.turn_s()):
             order.require_running()
         wait_all(self._requests)
+        if self._call.callbacks_added is not None and self._place.callbacks_differ():
+            order.note_unlike_callbacks()
         order.require_same_places(self._place.differs(), self._place.anyone_passes())
         with torch.inference_mode():  # In which even the tensors of that mode may be written.
             for step in self._call.steps:
