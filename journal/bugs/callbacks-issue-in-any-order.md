@@ -17,6 +17,8 @@ that could end a future.
 
 - *After a tester of those two* (`torch.MendedCallbacks`). A loop of a thousand callbacks overflowed the stack, decorated functions counted as one, and Gloo's futures counted as the program's own, so that
   lateness was a mismatch. The second refusal now leaves Gloo's out. Two more wrong sums are errors: of a callback that fails after a wait, and of one that passes a slow one on another thread, for which it now waits up to 1 s.
+- *After a failure that follows a wait,* the rank at first compared an older digest in place of the present one. An independent tester of the bindings got a wrong sum and a false mismatch from that.
+  Now it compares the present one, and forces a mismatch only if the digests differed at a collective that the callback had waited past, which that collective's own comparison has shown.
 
 **Test.** `order_on_every_rank.py`, `places_on_every_rank.py`, the testers' programs in `callbacks_on_every_rank.py`, `torch.Exits`, and the random programs of
 `random_callbacks.py`. Those show wrong sums and errors on only some ranks, but not false refusals of programs with oddities.
@@ -45,5 +47,4 @@ A sparse sum pays a barrier. A callback cannot wait for the program to pass a la
   and a logger that raises and that only some ranks have added.
 - Deadlocks until the timeout: a callback waits for one of another group that uses its own; a callback that uses another group waits for an unrelated one of a third,
   as when two threads train a model each with such a hook; a rank whose callback left out a collective waits in another group for those that wait for it.
-- At exit, a collective that still stands behind a callback is never made, and the others get an error. Waiting for it would also keep a rank that exits with an error.
-  An `atexit` handler that is older than the import finds its groups stopped, as an independent tester of the bindings saw.
+- [A collective behind a callback](work-left-at-exit.md) is not made after `sys.exit` or a destroy.

@@ -10,4 +10,4 @@ as lost. Reads and writes at the shared pointer need no other rank, and are not 
 
 **Test.** `test_survivors_may_wait_for_each_other_on_their_own_file_and_window` in `tests/mpi/whole_step_test.py`.
 
-**Cost.** With a handler, three short locks for each such call. A second loss, among those members, does not reach it.
+**Cost.** With a handler, three short locks for each such call. [A second loss](second-loss-under-the-shim.md), among those members, at first did not reach it.

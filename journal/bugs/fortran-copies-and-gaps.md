@@ -33,5 +33,7 @@ temporary either, but the caller then copies 400 bytes from a descriptor of 64, 
   Nor is a mark in the output enough for a copy on the heap: it outlived the `free` of copies of 1,000, 5,000 and 10,000 numbers.
 - GFortran 11 keeps a variable's own bounds, so its descriptor of `a(0:5)` equals that of a copy, field for field. Such an output is refused, where it used to work;
   `a(:)` is accepted. GFortran 12 keeps the bounds only of a function's result, and of an assumed-rank argument that is a pointer, allocatable or polymorphic.
+- GFortran 12's descriptors of such a function result and of the copy of `atoms%charge` were dumped, and differ only in the address. So a rule that accepts one accepts the other.
+  With the check removed, requests into components succeeded without their results, and the test program aborted.
 
 GFortran 12 also loses the gaps of a pointer to a component when it passes it to an `x(:)` or associates a name with it. The program's own `sum(x)` is then as wrong as ours.

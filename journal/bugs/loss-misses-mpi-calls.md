@@ -14,7 +14,7 @@ loss if nothing else has in 300 ms.
 **Test.** In `tests/mpi/whole_step_test.py`: `test_loops_over_a_probe_or_a_test_beside_a_sum_return_the_error`,
 `test_a_loop_over_a_test_hears_of_the_loss_again`, `test_other_calls_that_cannot_return_end_the_job`,
 `test_a_loop_over_one_sided_calls_returns_the_error` and `test_a_meeting_with_another_job_that_cannot_return_ends_the_job`.
-Only the first loss is noted: `test_a_loop_over_a_probe_hears_of_a_second_loss` in `mpi.OpenBugs` is expected to fail.
+[Further losses](second-loss-under-the-shim.md) were mended later.
 
 **Cost.** Two atomic counts for each watched call, if a handler is set. On a window or file with a lost member, a call that takes over 40 ms,
 or 1.5 s once the rank has had the error, ends the job, even if it waits only for survivors.
