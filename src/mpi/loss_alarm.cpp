@@ -54,24 +54,36 @@ void wait_until_stderr_is_read() {
 
 constinit LossAlarm LossAlarm::only;
 
-void LossAlarm::watch(lc_comm* world) {
+void LossAlarm::watch(lc_comm* world, lc_comm* spare) {
   MPI_Errhandler initial = MPI_ERRHANDLER_NULL;
   PMPI_Comm_get_errhandler(MPI_COMM_WORLD, &initial);
   note_handler(MPI_COMM_WORLD, initial);
   PMPI_Errhandler_free(&initial);
-  survivors_ = new Survivors(world);
-  const auto on_failure = [](lc_cause cause, const char* text, void*) {
-    if (cause != LC_CAUSE_LOST) return;
-    only.survivors_->note_first_loss();
-    only.sound(text);
-    if (only.program_handles_errors())
-      only.survivors_->follow([](const std::string& more) { only.note_further_loss(more); });
+  survivors_ = new Survivors(lc_comm_size(world));
+  world_.comm = world;
+  spare_.comm = spare;
+  const auto on_failure = [](lc_cause cause, const char* text, void* source) {
+    only.note_failure(*static_cast<Source*>(source), cause, text);
   };
-  lc_comm_on_failure(world, on_failure, nullptr);
+  for (Source* source : {&world_, &spare_}) lc_comm_on_failure(source->comm, on_failure, source);
 }
 
-void LossAlarm::release(lc_comm* world) {
-  lc_comm_on_failure(world, nullptr, nullptr);
+// The world's verdict goes first, so that all survivors shrink the same communicator.
+void LossAlarm::note_failure(Source& failed, lc_cause cause, const char* text) {
+  std::snprintf(failed.text.data(), failed.text.size(), "%s", text);
+  failed.cause = cause;
+  const lc_cause of_world = world_.cause;
+  const Source& source = of_world == LC_CAUSE_NONE || of_world == LC_CAUSE_LOST ? world_ : spare_;
+  if (source.cause != LC_CAUSE_LOST || has_chosen_source_.exchange(true)) return;
+  survivors_->note_first_loss(source.comm);
+  sound(source.text.data());
+  if (program_handles_errors())
+    survivors_->follow([this](const std::string& more) { note_further_loss(more); });
+}
+
+void LossAlarm::release() {
+  for (const Source* source : {&world_, &spare_})
+    lc_comm_on_failure(source->comm, nullptr, nullptr);
   survivors_->stop_following();
   survivors_->release_world();
 }

@@ -42,9 +42,11 @@ class LossAlarm {
   // Never destroyed, since its thread may outlive main.
   static LossAlarm& instance() { return only; }
 
-  void watch(lc_comm* world);
-  // Before the world is freed.
-  void release(lc_comm* world);
+  // A communicator fails only once. So `spare`, of the same ranks, is for no call: it reports
+  // losses if the world has failed for another cause.
+  void watch(lc_comm* world, lc_comm* spare);
+  // Before those are freed.
+  void release();
   // Only the first call counts.
   void sound(const char* text);
   bool has_sounded() const { return lost_; }
@@ -82,8 +84,15 @@ class LossAlarm {
   int raise_if_untold(MPI_Comm comm) const;
 
  private:
+  struct Source {
+    lc_comm* comm = nullptr;
+    std::atomic<lc_cause> cause = LC_CAUSE_NONE;
+    std::array<char, 1024> text{};  // Written before `cause`.
+  };
+
   static LossAlarm only;
 
+  void note_failure(Source& failed, lc_cause cause, const char* text);
   void note_further_loss(const std::string& text);
   void end_job_when_stuck();
 
@@ -97,6 +106,9 @@ class LossAlarm {
   std::atomic<bool> finalized_ = false;
   std::array<char, 1024> first_text_{};
   std::atomic<const char*> text_ = nullptr;  // Set before `lost_`. None is ever freed.
+  Source world_;
+  Source spare_;
+  std::atomic<bool> has_chosen_source_ = false;
   Survivors* survivors_ = nullptr;
 };
 

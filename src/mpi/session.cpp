@@ -38,7 +38,8 @@ Session::Session() {
   pool_ = std::make_shared<CommPool>(join());
   directory_.emplace(pool_);
   Allocations::instance().open(world());
-  LossAlarm::instance().watch(world());
+  spare_ = copy_world();
+  LossAlarm::instance().watch(world(), spare_);
 }
 
 // A launcher may forward a variable to some machines only.
@@ -71,6 +72,18 @@ lc_comm* Session::join() {
   return world;
 }
 
+// Not by lc_comm_dup, which would count among the program's collectives.
+lc_comm* Session::copy_world() const {
+  MPI_Comm everyone = MPI_COMM_WORLD;
+  std::vector<int> ranks(lc_comm_size(world()));
+  std::iota(ranks.begin(), ranks.end(), 0);
+  lc_comm* copy = nullptr;
+  const lc_status status =
+      lc_comm_create(world(), ranks.data(), ranks.size(), allgather_over_mpi, &everyone, &copy);
+  if (status != LC_OK) throw Error(status, lc_last_error());
+  return copy;
+}
+
 void Session::keep_mpi_moving() const {
   if (Survivors::is_own_thread()) return;
   int found = 0;
@@ -82,13 +95,15 @@ void Session::stop() {
   Allocations::instance().close();
   pool_->close();
   const std::string transport = lc_comm_transport(world());
-  LossAlarm::instance().release(world());
+  LossAlarm::instance().release();
+  lc_failure failure{};
+  lc_comm_failure(world(), &failure);
   // With a rank gone, the real MPI would wait for its counts for ever.
-  if (lc_comm_free(world()) != LC_OK) {
+  if (lc_comm_free(world()) != LC_OK) LossAlarm::instance().sound(lc_last_error());
+  // A pause that the world has borne may have failed the spare.
+  if (lc_comm_free(spare_) != LC_OK && failure.cause != LC_CAUSE_NONE)
     LossAlarm::instance().sound(lc_last_error());
-  } else if (summary_ && !LossAlarm::instance().has_sounded()) {
-    print_summary(transport);
-  }
+  if (summary_ && !LossAlarm::instance().has_sounded()) print_summary(transport);
   LC_REAL(Comm_free)(&silent_comm_);
 }
 

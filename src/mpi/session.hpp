@@ -26,6 +26,7 @@ class Session {
   Session();
   void agree_on_settings();
   lc_comm* join();
+  lc_comm* copy_world() const;
   void stop();
   void print_summary(const std::string& transport) const;
 
@@ -36,6 +37,7 @@ class Session {
   int wait_for_stopped_ = 0;
   MPI_Comm silent_comm_ = MPI_COMM_NULL;  // Carries no message, so a probe of it always polls.
   std::shared_ptr<CommPool> pool_;
+  lc_comm* spare_ = nullptr;  // See LossAlarm::watch.
   std::optional<Directory> directory_;
   CallCounts call_counts_;
   Requests requests_;

@@ -22,10 +22,12 @@ lc_comm* shrunk(lc_comm* failed) {
 
 }  // namespace
 
-Survivors::Survivors(lc_comm* world)
-    : world_(world), survives_(lc_comm_size(world)), lost_later_(survives_.size()) {}
+Survivors::Survivors(int size) : survives_(size), lost_later_(size) {}
 
-void Survivors::note_first_loss() { lc_find_survivors(world_, survives_.data()); }
+void Survivors::note_first_loss(lc_comm* world) {
+  world_ = world;
+  lc_find_survivors(world, survives_.data());
+}
 
 bool Survivors::has_lost_any(std::span<const int> ranks) const {
   return std::ranges::any_of(ranks,

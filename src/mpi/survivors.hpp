@@ -20,10 +20,10 @@ namespace lc::mpi {
 // Thread-safe. Never destroyed, since its thread may outlive main.
 class Survivors {
  public:
-  explicit Survivors(lc_comm* world);
+  explicit Survivors(int size);
 
-  // May be called in the world's lc_failure_fn.
-  void note_first_loss();
+  // `world` has all ranks. May be called in its lc_failure_fn.
+  void note_first_loss(lc_comm* world);
   bool has_lost_any(std::span<const int> ranks) const;
 
   // After the first loss. Starts the thread, which gives `on_loss` the text of each further one.
@@ -42,7 +42,7 @@ class Survivors {
   // Returns false unless ranks are lost.
   bool await_loss(lc_comm* comm);
 
-  lc_comm* world_;
+  lc_comm* world_ = nullptr;
   BackgroundThread thread_;
   std::vector<int> survives_;  // The first loss, by rank. Written once.
   std::vector<std::atomic<bool>> lost_later_;

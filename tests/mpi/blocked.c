@@ -147,7 +147,8 @@ static int block_on(int victim, const char* call) {
   int in = 0, out = 0, done = 0, code = MPI_SUCCESS;
   MPI_Message message;
   MPI_Status status;
-  if (!strcmp(call, "recv")) return MPI_Recv(&in, 1, MPI_INT, victim, 0, world, &status);
+  if (!strcmp(call, "recv") || !strcmp(call, "recv_after_a_mismatch"))
+    return MPI_Recv(&in, 1, MPI_INT, victim, 0, world, &status);
   if (!strcmp(call, "ssend")) return MPI_Ssend(&out, 1, MPI_INT, victim, 0, world);
   if (!strcmp(call, "probe")) return MPI_Probe(victim, 0, world, &status);
   if (!strcmp(call, "mprobe")) return MPI_Mprobe(victim, 0, world, &message, &status);
@@ -207,6 +208,9 @@ int main(int argc, char** argv) {
     if (next) call = next;
   }
   MPI_Barrier(MPI_COMM_WORLD);
+  double values[2] = {0};
+  if (strstr(call, "after_a_mismatch"))
+    MPI_Allreduce(MPI_IN_PLACE, values, 1 + !rank, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
   if (is_victim) stop();
   char text[MPI_MAX_ERROR_STRING];
   int length;

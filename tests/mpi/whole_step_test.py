@@ -104,6 +104,11 @@ class Errors(FrozenJob):
         (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
         self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
+    def test_a_loss_is_noticed_after_the_world_has_had_a_mismatch(self):
+        stopped_at = self.freeze(3, 3, "return", "recv_after_a_mismatch", [2])
+        for _, found in self.await_lines(r"returned \d (\S+) .*lost rank 2 ", 2):
+            self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
     def test_loops_over_a_probe_or_a_test_beside_a_sum_return_the_error(self):
         stopped_at = self.freeze(3, 3, "return", "testall,iprobe", [2])
         for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
