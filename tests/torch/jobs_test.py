@@ -293,6 +293,14 @@ class Exits(ProgramTest):
         for leave in "raise SystemExit(1)", "sys.exit()", "1 / 0":
             self.assert_waits_end(leave)
 
+    def test_an_exit_ends_the_wait_for_a_gloo_group_beside_ours(self):
+        finished = run_job(2, 1, *program("""
+            signal.alarm(20)
+            dist.barrier()
+            if rank == 0:
+                dist.new_group(backend="gloo")"""))
+        self.assertIn("the group cannot be made: rank 1 exited early", finished.stderr)
+
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 

@@ -132,9 +132,10 @@ def wait_for_members(options: Any) -> None:
 
 
 def _after_all_have_come(make_group: Any) -> Any:
-    """Gloo waits for a group's members in C++, and counts on the end of the store's server to free it."""
+    """Gloo waits for a group's members in C++, where only the end of the store's server could free it."""
     def make(*arguments: Any, **keywords: Any) -> Any:
-        if dist.is_initialized() and dist.get_backend() != "latecomer" and _has_no_server():
+        backend = arguments[3]
+        if backend != "latecomer" and dist.is_initialized() and (dist.get_backend() == "latecomer" or _has_no_server()):
             store = c10d._get_default_store()
             key = f"latecomer/all-{store.add(f'latecomer/any-groups/{dist.get_rank()}', 1)}"
             _Barrier(store, dist.get_world_size()).meet(key, keywords.get("timeout", dist.default_pg_timeout))
