@@ -51,7 +51,7 @@ int finish(LossAlarm& alarm, int code, MPI_Request& request, MPI_Comm comm, MPI_
 template <typename Blocking, typename Begin>
 int transfer(MPI_Comm comm, MPI_Status* status, Blocking blocking, Begin begin) {
   return block_in_mpi(blocking, [&](LossAlarm& alarm) {
-    if (!may_poll(alarm, comm)) return alarm.watch_over(blocking);
+    if (!may_poll(alarm, comm)) return lc::mpi::watch_over(blocking);
     MPI_Request request = MPI_REQUEST_NULL;
     return finish(alarm, begin(&request), request, comm, status);
   });
@@ -61,13 +61,19 @@ template <typename Blocking, typename BeginReceive, typename BeginSend>
 int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive begin_receive,
              BeginSend begin_send) {
   return block_in_mpi(blocking, [&](LossAlarm& alarm) {
-    if (!may_poll(alarm, comm)) return alarm.watch_over(blocking);
+    if (!may_poll(alarm, comm)) return lc::mpi::watch_over(blocking);
     MPI_Request receive = MPI_REQUEST_NULL;
     MPI_Request send = MPI_REQUEST_NULL;
     int code = begin_receive(&receive);
     if (code == MPI_SUCCESS) code = finish(alarm, begin_send(&send), send, comm, MPI_STATUS_IGNORE);
     return finish(alarm, code, receive, comm, status);
   });
+}
+
+// A program may count on a collective to free the room of the buffered sends that were received
+// before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the next.
+void free_buffer_room() {
+  if (const lc::mpi::Session* session = lc::mpi::Session::current()) session->keep_mpi_moving();
 }
 
 }  // namespace
@@ -143,16 +149,34 @@ LC_TRANSFERS(, int)
 LC_TRANSFERS(_c, MPI_Count)
 #endif
 
-// A program may count on a collective to free the room of the buffered sends that were received
-// before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the next.
-#define LC_BUFFERED(Name, count)                                                                   \
-  LC_WRAP(Name, count) {                                                                           \
-    if (const lc::mpi::Session* session = lc::mpi::Session::current()) session->keep_mpi_moving(); \
-    return LC_FORWARD(Name, count);                                                                \
+#define LC_BUFFERED(Name, count)    \
+  LC_WRAP(Name, count) {            \
+    free_buffer_room();             \
+    return LC_FORWARD(Name, count); \
   }
 
 LC_BUFFERED(Bsend, 6)
 LC_BUFFERED(Ibsend, 7)
+
+// MPICH looks for room by itself. A request does not tell whether it is of a buffered send.
+#ifdef OPEN_MPI
+static std::atomic<bool> starts_buffered_sends = false;
+
+LC_WRAP(Bsend_init, 7) {
+  starts_buffered_sends = true;
+  return LC_FORWARD(Bsend_init, 7);
+}
+
+LC_WRAP(Start, 1) {
+  if (starts_buffered_sends) free_buffer_room();
+  return LC_FORWARD(Start, 1);
+}
+
+LC_WRAP(Startall, 2) {
+  if (starts_buffered_sends) free_buffer_room();
+  return LC_FORWARD(Startall, 2);
+}
+#endif
 
 LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
   const auto look = [&] { return LC_REAL(Iprobe)(from, tag, comm, found, status); };

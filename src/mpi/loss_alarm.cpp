@@ -10,7 +10,6 @@
 #include <cstdlib>
 #include <ctime>
 
-#include "latecomer/extension.h"
 #include "mpi/communicator.hpp"
 #include "mpi/group_calls.hpp"
 
@@ -55,19 +54,38 @@ void wait_until_stderr_is_read() {
 
 constinit LossAlarm LossAlarm::only;
 
-void LossAlarm::watch(lc_comm* world) {
+void LossAlarm::watch(lc_comm* world, lc_comm* spare) {
   MPI_Errhandler initial = MPI_ERRHANDLER_NULL;
   PMPI_Comm_get_errhandler(MPI_COMM_WORLD, &initial);
   note_handler(MPI_COMM_WORLD, initial);
   PMPI_Errhandler_free(&initial);
-  const size_t size = lc_comm_size(world);
-  survives_ = {new int[size](), size};
-  const auto on_failure = [](lc_cause cause, const char* text, void* failed) {
-    if (cause != LC_CAUSE_LOST) return;
-    lc_find_survivors(static_cast<lc_comm*>(failed), only.survives_.data());
-    only.sound(text);
+  survivors_ = new Survivors(lc_comm_size(world));
+  world_.comm = world;
+  spare_.comm = spare;
+  const auto on_failure = [](lc_cause cause, const char* text, void* source) {
+    only.note_failure(*static_cast<Source*>(source), cause, text);
   };
-  lc_comm_on_failure(world, on_failure, world);
+  for (Source* source : {&world_, &spare_}) lc_comm_on_failure(source->comm, on_failure, source);
+}
+
+// The world's verdict goes first, so that all survivors shrink the same communicator.
+void LossAlarm::note_failure(Source& failed, lc_cause cause, const char* text) {
+  std::snprintf(failed.text.data(), failed.text.size(), "%s", text);
+  failed.cause = cause;
+  const lc_cause of_world = world_.cause;
+  const Source& source = of_world == LC_CAUSE_NONE || of_world == LC_CAUSE_LOST ? world_ : spare_;
+  if (source.cause != LC_CAUSE_LOST || has_chosen_source_.exchange(true)) return;
+  survivors_->note_first_loss(source.comm);
+  sound(source.text.data());
+  if (program_handles_errors())
+    survivors_->follow([this](const std::string& more) { note_further_loss(more); });
+}
+
+void LossAlarm::release() {
+  for (const Source* source : {&world_, &spare_})
+    lc_comm_on_failure(source->comm, nullptr, nullptr);
+  survivors_->stop_following();
+  survivors_->release_world();
 }
 
 void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
@@ -78,15 +96,33 @@ void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
 // On the library's watchdog thread, or once that has let go of the world.
 void LossAlarm::sound(const char* text) {
   if (lost_) return;
-  std::snprintf(text_.data(), text_.size(), "%s", text);
+  std::snprintf(first_text_.data(), first_text_.size(), "%s", text);
+  text_ = first_text_.data();
+  untold_since_ = monotonic_now();
   lost_ = true;
   try {
     static auto* const thread = new BackgroundThread;
     thread->start("lc-loss", [this] { end_job_when_stuck(); });
     thread->detach();
   } catch (const std::exception&) {
-    if (!program_handles_errors()) end_job(text_.data());
+    if (!program_handles_errors()) end_job(text_);
   }
+}
+
+void LossAlarm::note_further_loss(const std::string& text) {
+  text_ = (new std::string(text + ". Before that, " + text_.load()))->c_str();
+  untold_since_ = monotonic_now();
+}
+
+void LossAlarm::note_error_raised() {
+  if (!lost_) return;
+  told_at_ = monotonic_now();
+  untold_since_ = kNever;
+  told_ = true;
+}
+
+bool LossAlarm::is_overdue() const {
+  return has_news() && monotonic_now() - kOverdueAfter >= untold_since_.load();
 }
 
 Duration LossAlarm::patience() const {
@@ -94,25 +130,26 @@ Duration LossAlarm::patience() const {
   return told_ ? kPatienceOnceTold : kPatienceAtFirst;
 }
 
-int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.data()); }
+int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.load()); }
 
-bool LossAlarm::has_lost_any(std::span<const int> ranks) const {
-  return std::ranges::any_of(ranks, [&](int rank) { return survives_[rank] == 0; });
+// If further losses cannot be noticed, probes are treated as a wait is.
+int LossAlarm::raise_if_untold(MPI_Comm comm) const {
+  if (!has_news()) return MPI_SUCCESS;
+  const bool is_due =
+      untold_since_.load() != kNever || (survivors_->has_lost_track() && !finalizing_ &&
+                                         monotonic_now() - told_at_.load() >= patience());
+  return is_due ? raise(comm) : MPI_SUCCESS;
 }
 
 void LossAlarm::end_job_when_stuck() {
-  const Time overdue_at = monotonic_now() + kOverdueAfter;
   // Counted in looks, so that a pause of this process is not held against a call.
-  Duration stuck_for{0};
-  for (uint64_t ended = calls_ended_; !finalized_; std::this_thread::sleep_for(kLookPeriod)) {
-    overdue_ = monotonic_now() >= overdue_at;
-    const uint64_t before = std::exchange(ended, calls_ended_);
-    const bool same_call = before == ended && calls_begun_ > ended;
-    if (program_handles_errors() && !same_call) stuck_for = {};
-    const Duration longest = std::max(stuck_for, GroupCall::count_stuck_time(kLookPeriod));
-    if (longest >= (program_handles_errors() ? patience() : kPatienceAtFirst))
-      end_job(text_.data());
-    stuck_for += kLookPeriod;
+  for (Duration since{0}; !finalized_; since += kLookPeriod) {
+    const auto [with_anyone, with_the_lost] = GroupCall::count_stuck_time(kLookPeriod);
+    const bool is_news = untold_since_.load() != kNever && !finalizing_;
+    if ((!program_handles_errors() && since >= kPatienceAtFirst) || with_anyone >= patience() ||
+        with_the_lost >= (is_news ? kPatienceAtFirst : patience()))
+      end_job(text_);
+    std::this_thread::sleep_for(kLookPeriod);
   }
 }
 

@@ -3,6 +3,7 @@
  * the time, and stop. */
 #define _POSIX_C_SOURCE 200809L
 #include <mpi.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -25,18 +26,20 @@ static int exposed;
 static MPI_Request partitioned;
 #endif
 
-static void prepare(int rank, int victim, const char* calls) {
+static void prepare(int rank, int victim, int is_victim, const char* calls) {
   const MPI_Comm world = MPI_COMM_WORLD;
   if (strstr(calls, "intercomm")) {
     MPI_Comm_split(world, rank == victim, 0, &side);
     MPI_Intercomm_create(side, 0, world, rank == victim ? 0 : victim, 1, &bridge);
   }
-  if (strstr(calls, "checkpoint")) {
-    MPI_Comm_split(world, rank == victim, 0, &side);
-    if (rank == victim) return;
+  if (strstr(calls, "checkpoint") || strstr(calls, "another_in_a_fence")) {
+    MPI_Comm_split(world, is_victim, 0, &side);
+    if (is_victim) return;
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, side, &window);
     MPI_File_open(side, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   }
+  if (strstr(calls, "own_sum")) MPI_Comm_split(world, is_victim, 0, &side);
+  if (strstr(calls, "threads")) MPI_Comm_split(world, rank, 0, &side);
   int* base;
   if (strstr(calls, "fetch")) {
     MPI_Win_allocate(sizeof *base, 1, MPI_INFO_NULL, world, &base, &window);
@@ -49,7 +52,7 @@ static void prepare(int rank, int victim, const char* calls) {
     MPI_Start(&partitioned);
   }
 #endif
-  if (strstr(calls, "fence"))
+  if (strstr(calls, "fence") && !strstr(calls, "another"))
     MPI_Win_create(&exposed, sizeof exposed, 1, MPI_INFO_NULL, world, &window);
   if (strstr(calls, "file"))
     MPI_File_open(world, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
@@ -63,6 +66,21 @@ static int test_beside_a_sum(MPI_Request receive) {
   int done = 0, code = MPI_SUCCESS;
   while (code == MPI_SUCCESS && !done) code = MPI_Testall(2, requests, &done, statuses);
   return code;
+}
+
+/* The other survivors never start it. */
+static int wait_beside_own_sum(MPI_Request receive) {
+  static double sum;
+  MPI_Request requests[2] = {MPI_REQUEST_NULL, receive};
+  MPI_Status statuses[2];
+  MPI_Iallreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, side, &requests[0]);
+  return MPI_Waitall(2, requests, statuses);
+}
+
+static void* gather_alone(void* unused) {
+  for (int in, out = 0;; nanosleep(&(struct timespec){.tv_nsec = 2000000}, NULL))
+    MPI_Gather(&out, 1, MPI_INT, &in, 1, MPI_INT, 0, side);
+  return unused;
 }
 
 /* Rank 0 waits for the other survivors: as the loss is found, and then for longer than a wait may
@@ -97,14 +115,31 @@ static void stop(void) {
   raise(SIGSTOP);
 }
 
-/* Once it has had the error, rank 1 stops too, and the others probe for its message. */
-static int lose_another(int victim) {
-  int rank, in, found, code = MPI_SUCCESS;
-  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+static void await_error(int victim) {
+  int in;
   MPI_Recv(&in, 1, MPI_INT, victim, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-  if (rank == 1) stop();
-  while (code == MPI_SUCCESS) code = MPI_Iprobe(1, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+}
+
+static int probe_until_error(int from) {
+  int found, code = MPI_SUCCESS;
+  while (code == MPI_SUCCESS) code = MPI_Iprobe(from, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
   return code;
+}
+
+/* Once it has had the error, rank 1 stops too, and the others wait for it. */
+static int lose_another(int victim, const char* call) {
+  int rank;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  await_error(victim);
+  if (rank == 1) {
+    stop();
+    pause();
+  }
+  if (strstr(call, "fence")) return MPI_Win_fence(0, window);
+  int code = probe_until_error(1);
+  if (!strstr(call, "third")) return code;
+  if (rank == 3) stop();
+  return probe_until_error(3);
 }
 
 static int block_on(int victim, const char* call) {
@@ -112,14 +147,16 @@ static int block_on(int victim, const char* call) {
   int in = 0, out = 0, done = 0, code = MPI_SUCCESS;
   MPI_Message message;
   MPI_Status status;
-  if (!strcmp(call, "recv")) return MPI_Recv(&in, 1, MPI_INT, victim, 0, world, &status);
+  if (!strcmp(call, "recv") || !strcmp(call, "recv_after_a_mismatch"))
+    return MPI_Recv(&in, 1, MPI_INT, victim, 0, world, &status);
   if (!strcmp(call, "ssend")) return MPI_Ssend(&out, 1, MPI_INT, victim, 0, world);
   if (!strcmp(call, "probe")) return MPI_Probe(victim, 0, world, &status);
   if (!strcmp(call, "mprobe")) return MPI_Mprobe(victim, 0, world, &message, &status);
   if (!strcmp(call, "sendrecv"))
     return MPI_Sendrecv(&out, 1, MPI_INT, victim, 0, &in, 1, MPI_INT, victim, 0, world, &status);
-  if (!strcmp(call, "scatter"))
-    return MPI_Scatter(NULL, 1, MPI_INT, &in, 1, MPI_INT, victim, world);
+  pthread_t thread;
+  if (!strcmp(call, "scatter_with_threads")) pthread_create(&thread, NULL, gather_alone, NULL);
+  if (strstr(call, "scatter")) return MPI_Scatter(NULL, 1, MPI_INT, &in, 1, MPI_INT, victim, world);
   if (!strcmp(call, "finalize")) return MPI_Finalize();
   if (!strcmp(call, "intercomm_create"))
     return MPI_Intercomm_create(side, 0, world, victim, 2, &bridge);
@@ -128,7 +165,7 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
   if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);
-  if (!strcmp(call, "lose_another")) return lose_another(victim);
+  if (strstr(call, "lose_another")) return lose_another(victim, call);
   if (!strcmp(call, "fetch")) return fetch_until_set();
   if (!strcmp(call, "accept")) return MPI_Comm_accept("", MPI_INFO_NULL, victim, world, &bridge);
   while (!strcmp(call, "iprobe") && code == MPI_SUCCESS)
@@ -146,6 +183,7 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "waitall")) return MPI_Waitall(1, &request, &status);
   if (!strcmp(call, "waitany")) return MPI_Waitany(1, &request, &out, &status);
   if (!strcmp(call, "waitsome")) return MPI_Waitsome(1, &request, &done, &out, &status);
+  if (!strcmp(call, "waitall_with_own_sum")) return wait_beside_own_sum(request);
   if (!strcmp(call, "testall")) return test_beside_a_sum(request);
   if (!strcmp(call, "test_again")) {
     MPI_Wait(&request, &status);
@@ -156,11 +194,13 @@ static int block_on(int victim, const char* call) {
 }
 
 int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
-  int rank;
+  int rank, level = strstr(argv[2], "threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
+  MPI_Init_thread(&argc, &argv, level, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (!strcmp(argv[1], "return")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  prepare(rank, atoi(argv[3]), argv[2]);
+  int is_victim = 0;
+  for (int i = 3; i < argc; ++i) is_victim |= rank == atoi(argv[i]);
+  prepare(rank, atoi(argv[3]), is_victim, argv[2]);
   /* CALL is a list, of which each rank takes one. */
   const char* call = strtok(argv[2], ",");
   for (int i = 0; i < rank; ++i) {
@@ -168,9 +208,10 @@ int main(int argc, char** argv) {
     if (next) call = next;
   }
   MPI_Barrier(MPI_COMM_WORLD);
-  for (int i = 3; i < argc; ++i) {
-    if (rank == atoi(argv[i])) stop();
-  }
+  double values[2] = {0};
+  if (strstr(call, "after_a_mismatch"))
+    MPI_Allreduce(MPI_IN_PLACE, values, 1 + !rank, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  if (is_victim) stop();
   char text[MPI_MAX_ERROR_STRING];
   int length;
   MPI_Error_string(block_on(atoi(argv[3]), call), text, &length);

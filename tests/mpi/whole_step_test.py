@@ -96,6 +96,19 @@ class Errors(FrozenJob):
     def test_a_collective_that_cannot_return_ends_the_job(self):
         self.assert_job_ends(self.freeze(3, 3, "return", "scatter", [2]), "rank 2 .*cannot be interrupted")
 
+    def test_even_while_another_threads_calls_do_return(self):
+        self.assert_job_ends(self.freeze(3, 3, "return", "scatter_with_threads,nothing", [2]), "rank 2 ")
+
+    def test_a_sum_among_survivors_does_not_keep_a_wait_from_the_error(self):
+        stopped_at = self.freeze(3, 3, "return", "waitall_with_own_sum,recv", [2])
+        (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
+        self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
+    def test_a_loss_is_noticed_after_the_world_has_had_a_mismatch(self):
+        stopped_at = self.freeze(3, 3, "return", "recv_after_a_mismatch", [2])
+        for _, found in self.await_lines(r"returned \d (\S+) .*lost rank 2 ", 2):
+            self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+
     def test_loops_over_a_probe_or_a_test_beside_a_sum_return_the_error(self):
         stopped_at = self.freeze(3, 3, "return", "testall,iprobe", [2])
         for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
@@ -123,6 +136,24 @@ class Errors(FrozenJob):
         (_, again), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
         (_, told), = self.await_lines(r"told (\S+)", 1)
         self.assertLess(float(again[1]) - float(told[1]), DEADLINE_S)
+
+    def latest_stop(self, count):
+        return max(float(found[1]) for _, found in self.await_lines(r"stopping \d+ (\S+)", count))
+
+    def test_a_loop_over_a_probe_hears_of_each_further_loss(self):
+        self.freeze(5, 5, "return", "lose_another_and_a_third", [2])
+        for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
+            self.assertRegex(found[2], "lost rank 3 .*lost rank 1 ")
+            self.assertLess(float(found[1]) - self.latest_stop(3), DEADLINE_S)
+
+    def test_without_a_quorum_it_has_the_first_error_again(self):
+        self.freeze(4, 4, "return", "lose_another", [2, 3])
+        (_, found), = self.await_lines(r"returned 0 (\S+) .*lost", 1)
+        self.assertLess(float(found[1]) - self.latest_stop(3), DEADLINE_S)
+
+    def test_a_second_loss_ends_a_call_on_the_survivors_window(self):
+        self.freeze(4, 4, "return", "lose_another_in_a_fence", [2], f"FILE={self.scratch}/file")
+        self.assert_job_ends(self.latest_stop(2), "rank 1 .*cannot be interrupted")
 
     def test_other_calls_that_cannot_return_end_the_job(self):
         for call in "intercomm_create", "intercomm_merge", "fence", "file":
