@@ -3,13 +3,13 @@
 #include <sodium.h>
 
 #include "base/check.hpp"
+#include "bootstrap/messages.hpp"
 #include "net/auth.hpp"
 
 namespace lc::bootstrap {
 namespace {
 
-// The digit is the version of everything in messages.hpp.
-constexpr std::array<char, 8> kMagic = {'l', 'c', 's', 't', 'a', 'r', 't', '3'};
+constexpr std::array<char, 8> kMagic = {'l', 'c', 's', 't', 'a', 'r', 't', kVersion};
 constexpr size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 
 unsigned char* chars(Bytes& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }

@@ -77,7 +77,8 @@ bool has_command_in(const Commands& commands, const Presence& launcher) {
 
 Selection choose(Launchers launchers, uint64_t job) {
   Selection selection{.chosen = std::vector<const Presence*>(launchers.front()->join.members),
-                      .job = job};
+                      .job = job,
+                      .host = launchers.front()->join};
   const Presence* newest = launchers.front();
   for (const Presence* launcher : launchers) {
     if (launcher->job != job) continue;
@@ -129,7 +130,9 @@ Selection select_for(Launchers launchers, uint64_t job) {
 
 bool may_belong_to(const Presence& launcher, const Selection& selection) {
   if (is_numbered(launcher)) return launcher.job == selection.job;
-  return launcher.only_replaces != 0 || has_command_in(selection.commands, launcher);
+  if (launcher.only_replaces != 0) return true;
+  return selection.job == 0 ? !allocations_differ(launcher.join, selection.host)
+                            : has_command_in(selection.commands, launcher);
 }
 
 Selection select_launchers(Launchers launchers) {

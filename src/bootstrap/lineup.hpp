@@ -15,7 +15,8 @@
 // replacement: from its command line, or because a job has given it its numbers.
 //
 // The next job may have the address and the secret of this one. So a new launcher takes a place
-// only if it runs what the founder in that place ran.
+// only if it runs what the founder in that place ran. Founders may run different
+// things, so only a scheduler can say that they are of two jobs.
 
 #include "bootstrap/messages.hpp"
 
@@ -48,6 +49,7 @@ struct Selection {
   std::vector<std::pair<const Presence*, std::string>> refused;  // For good, and why.
   uint64_t job = 0;                                              // Zero if it is a new one.
   Commands commands;                                             // The job's.
+  Join host;
   bool lacks_majority = false;
 };
 

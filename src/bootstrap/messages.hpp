@@ -14,6 +14,9 @@
 
 namespace lc::bootstrap {
 
+// Of everything in this file.
+inline constexpr char kVersion = '4';
+
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
 
@@ -24,9 +27,16 @@ struct Join {
   uint32_t ranks = 0;  // That this member stands for,
   uint32_t nodes = 0;  // and the nodes that they make up.
   uint16_t port = 0;   // Where its children should attach, if it has any.
+  // A scheduler's number for the machines that it has given to the whole job, or zero.
+  uint64_t allocation = 0;
 
-  auto fields() { return std::tie(member, members, ranks, nodes, port); }
+  auto fields() { return std::tie(member, members, ranks, nodes, port, allocation); }
 };
+
+// Then they are of two jobs, though they have one address and secret.
+constexpr bool allocations_differ(const Join& one, const Join& other) {
+  return one.allocation != 0 && other.allocation != 0 && one.allocation != other.allocation;
+}
 
 // Consecutive nodes with the same number of ranks.
 struct NodeRun {

@@ -104,7 +104,8 @@ JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
 }  // namespace
 
 Join join_of(const Rendezvous& rendezvous) {
-  return {rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes};
+  return {rendezvous.member,    rendezvous.members, rendezvous.ranks, rendezvous.nodes, 0,
+          rendezvous.allocation};
 }
 
 KeptPort take_hosts_port(const Rendezvous& rendezvous) {

@@ -34,7 +34,7 @@ RendezvousHost::RendezvousHost(Rendezvous rendezvous, Fd listener, const net::Jo
       listener_(std::move(listener), key, rendezvous_.members),
       joins_(rendezvous_.members),
       ranks_(rendezvous_.ranks) {
-  joins_[0] = {.ranks = rendezvous_.ranks, .nodes = rendezvous_.nodes};
+  joins_[0] = join_of(rendezvous_);
 }
 
 JoinResult RendezvousHost::run(Time deadline, Duration time_to_attach) {
@@ -44,7 +44,8 @@ JoinResult RendezvousHost::run(Time deadline, Duration time_to_attach) {
     require_alive(*event);
     if (!event->message) continue;
     if (const auto* join = std::get_if<Join>(&*event->message)) admit(event->client, *join);
-    if (std::holds_alternative<GiveUp>(*event->message)) fail(describe_absent());
+    if (std::holds_alternative<GiveUp>(*event->message) && member_.contains(event->client))
+      fail(describe_absent());
   }
   if (!is_deep(rendezvous_)) return welcome_all(listener_, joins_, member_);
   JoinResult mine = send_welcomes(listener_, joins_, member_);
@@ -76,6 +77,12 @@ void RendezvousHost::require_alive(const Listener::Event& event) {
 }
 
 void RendezvousHost::admit(Listener::ClientId client, const Join& join) {
+  if (!member_.contains(client) && allocations_differ(join, joins_[0])) {
+    return listener_.link(client).send(Failure{fmt::format(
+        "the rendezvous is that of another job, whose SLURM_JOB_ID is {}: give each job a port of "
+        "its own, or unset that variable if they are one",
+        joins_[0].allocation)});
+  }
   const char* noun = rendezvous_.noun;
   const std::string caller = ip_to_string(net::remote_endpoint(listener_.link(client).fd()).ip);
   const bool first_join = member_.emplace(client, join.member).second;

@@ -77,6 +77,31 @@ TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
   EXPECT_EQ(host.wait(), 0);
 }
 
+TEST(Restarts, TheSameCommandTakesThePlaceFromAnotherAllocation) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 " + kMeet;
+  const std::string variables =
+      kPatient + "LATECOMER_TIMEOUT=60 SLURM_JOB_NUM_NODES=2 SLURM_JOB_ID=";
+  Command& host = job.launcher(0, 2, rest + " 2", variables + "7");
+  ASSERT_EQ(job.launcher(1, 2, rest, variables + "7").wait(), 0);
+  EXPECT_EQ(job.launcher(1, 2, rest, variables + "8").wait(), 0);
+  EXPECT_EQ(host.wait(), 0);
+}
+
+TEST(Restarts, AMachineThatIsToldToEndKeepsItsPlaceOnlyWhileItsRanksSave) {
+  Job job;
+  const std::string rest =
+      "-n 1 --max-restarts 1 --grace 1000 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(0, 2, rest, variables + "'$0'");
+  Command& ending = job.launcher(
+      1, 2, rest, variables + R"('trap "" TERM; kill $PPID; sleep 2.5; echo saved; sleep 0.5')");
+  ASSERT_TRUE(eventually([&] { return !ending.out().empty(); }));
+  EXPECT_EQ(job.launcher(1, 2, "--replacement " + rest, variables + "true").wait(), 0);
+  EXPECT_THAT(ending.out(), HasSubstr("saved"));
+  EXPECT_EQ(host.wait(), 0) << host.err();
+}
+
 TEST(Restarts, ASpareTakesNoPlaceOfAMachineThatComputesForLong) {
   Job job;
   const std::string rest =

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "base/log_file.hpp"
 #include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
@@ -42,12 +43,21 @@ struct RankSlot {
   uint32_t restarts = 0;
 };
 
+// A job may be put together from allocations that are each too small for it.
+uint64_t allocation_with_room_for(uint32_t machines) {
+  const auto number = [](const char* name) {
+    return parse_number<uint64_t>(environment_value(name).value_or("")).value_or(0);
+  };
+  return number("SLURM_JOB_NUM_NODES") >= machines ? number("SLURM_JOB_ID") : 0;
+}
+
 MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
   bootstrap::Rendezvous rendezvous{.noun = "node",
                                    .member = options.launcher,
                                    .members = options.launchers,
                                    .ranks = options.ranks,
-                                   .nodes = options.emulated_nodes};
+                                   .nodes = options.emulated_nodes,
+                                   .allocation = allocation_with_room_for(options.launchers)};
   if (options.launchers > 1) {
     const auto address = bootstrap::parse_host_port(options.rendezvous);
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
