@@ -121,7 +121,9 @@ void save(const Snapshot& snapshot, const Model& model, const std::filesystem::p
   OpenFile(folder, O_RDONLY).sync();
 }
 
-void remove_drafts(const std::filesystem::path& file) { remove_drafts_but(absolute(file), ""); }
+void remove_drafts(const std::filesystem::path& file) {
+  remove_drafts_but(canonical(absolute(file).parent_path()) / file.filename(), "");
+}
 
 std::optional<Snapshot> load(const Model& model, const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return std::nullopt;

@@ -82,6 +82,12 @@ class Checkpoint(ProgramTest):
         self.assertIn("No space left", run(*self.md(2, "FAULT_AT=0")).stderr)
         self.assert_no_draft_is_left()
 
+    def test_so_it_is_however_the_path_is_spelt(self):
+        self.start_from_step_1()
+        run(*self.md(2, "FAULT_AT=2", f"FAULT_SIGNAL={signal.SIGKILL:d}"))
+        run(*self.md(2, "FAULT_AT=0", file=f"{self.file.parent}//{self.file.name}"))
+        self.assert_no_draft_is_left()
+
     def test_survives_a_full_disk(self):
         for command, step in self.each_fault():
             finished = run(*command)
