@@ -4,9 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <filesystem>
-
 #include "base/error.hpp"
+#include "base/folder.hpp"
 #include "base/hash.hpp"
 
 namespace lc {
@@ -15,17 +14,8 @@ namespace {
 
 uint32_t id_of(const struct stat& facts) { return mix(facts.st_dev, facts.st_ino); }
 
-// Once a process's first thread has ended, only the others show its descriptors.
 std::string path_of(pid_t owner, ExportedFd exported) {
-  std::string usual = fmt::format("/proc/{}/fd/{}", owner, exported.number);
-  if (::access(usual.c_str(), F_OK) == 0) return usual;
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", owner), error), end;
-       !error && thread != end; thread.increment(error)) {
-    std::string path = fmt::format("{}/fd/{}", thread->path().string(), exported.number);
-    if (::access(path.c_str(), F_OK) == 0) return path;
-  }
-  return usual;
+  return fmt::format("{}/fd/{}", proc_folder(owner), exported.number);
 }
 
 }  // namespace

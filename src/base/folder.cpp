@@ -1,6 +1,8 @@
 #include "base/folder.hpp"
 
 #include <dirent.h>
+#include <fmt/format.h>
+#include <unistd.h>
 
 #include <memory>
 
@@ -14,6 +16,19 @@ std::set<std::string> names_in(const std::string& folder) {
     if (entry->d_name[0] != '.') names.emplace(entry->d_name);
   }
   return names;
+}
+
+std::string proc_folder(pid_t pid) {
+  const auto lives = [](const std::string& folder) {
+    char first = 0;
+    return ::readlink((folder + "/exe").c_str(), &first, 1) > 0;
+  };
+  std::string usual = fmt::format("/proc/{}", pid);
+  if (lives(usual)) return usual;
+  for (const std::string& thread : names_in(usual + "/task")) {
+    if (std::string folder = fmt::format("{}/task/{}", usual, thread); lives(folder)) return folder;
+  }
+  return usual;
 }
 
 }  // namespace lc

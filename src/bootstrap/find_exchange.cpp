@@ -22,7 +22,7 @@ Place read_place(const char* rank_variable, const char* size_variable) {
 std::unique_ptr<Exchange> through_launcher(const Settings& settings) {
   Place place = read_place("RANK", "WORLD_SIZE");
   place.route_ip = parse_ip(environment_value(kRouteVariable).value_or("")).value_or(0);
-  return open_tree_exchange(place, {.parent = Link(socket_variable(kLauncherFdVariable))},
+  return open_tree_exchange(place, {.parent = Link(launcher_socket(kLauncherFdVariable))},
                             settings);
 }
 

@@ -27,14 +27,15 @@ std::string machine() {
 
 uint64_t namespace_id(const std::string& kind) {
   struct stat status {};
-  ::stat(("/proc/self/ns/" + kind).c_str(), &status);
+  ::stat(("/proc/thread-self/ns/" + kind).c_str(), &status);
   return status.st_ino;
 }
 
 // The kernel shows a process's descriptors to those with the same credentials, unless it has
 // changed its own (a set-uid program, say): then it must be a node by itself.
 std::string access_group() {
-  const bool open_to_peers = ::prctl(PR_GET_DUMPABLE) == 1 && ::access("/proc/self/fd", R_OK) == 0;
+  const bool open_to_peers =
+      ::prctl(PR_GET_DUMPABLE) == 1 && ::access("/proc/thread-self/fd", R_OK) == 0;
   return fmt::format("{} {} {} {} {}", namespace_id("pid"), namespace_id("user"), ::geteuid(),
                      ::getegid(), open_to_peers ? 0 : ::getpid());
 }

@@ -19,7 +19,7 @@ namespace {
 
 // A copy of this process's connection to there, if it has one.
 Fd find_connection(net::Endpoint to) {
-  for (const std::string& name : names_in("/proc/self/fd")) {
+  for (const std::string& name : names_in("/proc/thread-self/fd")) {
     const int fd = parse_number<int>(name).value_or(-1);
     if (net::remote_endpoint(fd) == to) return Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
   }

@@ -40,7 +40,7 @@ Link send_request(const RejoinRequest& request) {
   cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
   *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
   std::memcpy(CMSG_DATA(rights), &ends[1], sizeof(int));
-  const Fd launcher = socket_variable(kRejoinFdVariable);
+  const Fd launcher = launcher_socket(kRejoinFdVariable);
   if (TEMP_FAILURE_RETRY(::sendmsg(launcher.get(), &envelope.header, MSG_NOSIGNAL)) < 0) {
     throw_errno(LC_ERR_STARTUP, "reach the launcher");
   }

@@ -9,6 +9,7 @@
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
+#include "bootstrap/messages.hpp"
 
 namespace lc::bootstrap {
 
@@ -34,6 +35,19 @@ Fd socket_variable(const char* name) {
   Fd copy(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
   if (!copy) throw_errno(LC_ERR_RESOURCE, "copy the connection to the launcher");
   return copy;
+}
+
+Fd launcher_socket(const char* name) {
+  const std::string ours(1, kVersion);
+  if (const std::string theirs = environment_value(kVersionVariable).value_or(ours);
+      theirs != ours) {
+    throw Error(
+        LC_ERR_STARTUP,
+        fmt::format("`latecomer run` has version {} of start-up, but this program's library "
+                    "has version {}: take both from one installation",
+                    theirs, ours));
+  }
+  return socket_variable(name);
 }
 
 std::optional<std::string> variable_at_start(pid_t pid, std::string_view name) {

@@ -17,7 +17,7 @@ InterfaceCounter::InterfaceCounter(uint32_t ip) {
 
 uint64_t InterfaceCounter::received_bytes() const {
   if (name_.empty()) return 0;
-  std::ifstream table("/proc/self/net/dev");
+  std::ifstream table("/proc/thread-self/net/dev");
   std::string label;
   while (table >> label && label != name_ + ':')
     table.ignore(std::numeric_limits<std::streamsize>::max(), '\n');

@@ -217,6 +217,40 @@ TEST(Launcher, LeavesNothingBehindThatHasAnEnvironmentOfItsOwn) {
   }
 }
 
+TEST(Launcher, OfAnotherVersionIsNamedAsTheCause) {
+  for (const char* options : {"-n 2 ", "-n 2 --max-restarts 1 "}) {
+    Command job(kRun + options + "sh -c 'LATECOMER_INTERNAL_VERSION=1$LATECOMER_INTERNAL_VERSION " +
+                kMeet + "'");
+    EXPECT_GT(job.wait(), 0);
+    EXPECT_THAT(job.err(), ContainsRegex("`latecomer run` has version 1[0-9] of start-up"));
+  }
+}
+
+TEST(Launcher, LeavesNothingBehindWhoseFirstThreadHasEnded) {
+  const Command job("exec " + kRun + "-n 1 sh -c '" TEST_PROGRAMS "/without_first_thread & wait'");
+  ASSERT_TRUE(await_lines(job, 1));
+  const std::string thread = job.lines().front();
+  ::kill(job.pid(), SIGKILL);
+  EXPECT_TRUE(eventually([&] { return is_gone(thread); }));
+}
+
+TEST(Status, FindsAJobWhoseFirstThreadsHaveEnded) {
+  const Command job("exec " + kRun +
+                    "-n 2 --emulate-nodes 2 " TEST_PROGRAMS "/without_first_thread");
+  ASSERT_TRUE(await_lines(job, 2)) << job.err();
+  Command status(fmt::format(LATECOMER_PROGRAM " status {}", job.pid()));
+  EXPECT_EQ(status.wait(), 0) << status.err();
+}
+
+TEST(Libfabric, OpensAfterTheFirstThreadHasEnded) {
+  const std::string start =
+      "LATECOMER_TRANSPORT=libfabric:net exec " + kRun + "-n 2 --emulate-nodes 2 ";
+  if (Command(start + LATECOMER_PROGRAM " bench --sweep --end 8").wait() != 0)
+    GTEST_SKIP() << "needs libfabric";
+  const Command job(start + TEST_PROGRAMS "/without_first_thread");
+  EXPECT_TRUE(await_lines(job, 2)) << job.err();
+}
+
 TEST(Launcher, GivesAJobOnOneMachineASecretIfItHasNone) {
   Command jobs(
       fmt::format("{0}; {0}; LATECOMER_SECRET=mine {0}", kRun + "-n 1 printenv LATECOMER_SECRET"));

@@ -26,8 +26,10 @@ ProcessTable::ProcessTable() {
     pid_t parent = 0;
     std::istringstream fields(line.substr(line.rfind(')') + 1));
     fields >> process.state >> parent;
-    for (int field = 5; field < 22; ++field) fields >> line;
-    fields >> process.started_ticks;
+    for (int field = 5; field < 20; ++field) fields >> line;
+    int threads = 0;
+    fields >> threads >> line >> process.started_ticks;
+    if (process.state == 'Z' && threads > 1) process.state = 'S';  // Only the first has ended.
     children_.emplace(parent, *pid);
   }
 }

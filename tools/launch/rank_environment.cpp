@@ -2,6 +2,7 @@
 
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/variables.hpp"
 
 namespace lc::launch {
 
@@ -26,6 +27,7 @@ Variables rank_variables(const RankPlacement& placement, const bootstrap::Welcom
       {"LOCAL_WORLD_SIZE", to_string(placement.local_size)},
       {"NODE_RANK", to_string(placement.node)},
       {"LATECOMER_NODE", to_string(placement.node)},
+      {bootstrap::kVersionVariable, {bootstrap::kVersion}},
       {bootstrap::kRouteVariable, bootstrap::ip_to_string(welcome.route_ip)},
   };
 }

@@ -10,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "base/folder.hpp"
 #include "launch/process_table.hpp"
 
 namespace lc::status {
@@ -40,7 +41,7 @@ bool is_a_ranks_file(const fs::path& link) {
 
 std::optional<uid_t> owner_of(pid_t pid) {
   struct stat facts {};
-  if (::stat(fmt::format("/proc/{}", pid).c_str(), &facts) != 0) return std::nullopt;
+  if (::stat(proc_folder(pid).c_str(), &facts) != 0) return std::nullopt;
   return facts.st_uid;
 }
 
@@ -59,7 +60,7 @@ class Finder {
   void search(pid_t pid) {
     // Root could read everybody's files, but anybody can forge some that take very long to read.
     if (!owners_.contains(owner_of(pid))) return;
-    for (const fs::path& link : list(fmt::format("/proc/{}/fd", pid))) {
+    for (const fs::path& link : list(proc_folder(pid) + "/fd")) {
       if (!is_a_ranks_file(link)) continue;
       auto file = std::make_shared<Fd>(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
       struct stat facts {};
