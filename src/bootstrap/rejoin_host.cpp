@@ -42,13 +42,13 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
 
 uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
 
-RejoinHost::RejoinHost(KeptPort& port, std::vector<Duration>& vacant_for, const net::JobKey& key,
+RejoinHost::RejoinHost(KeptPort& port, Vacancies& vacancies, const net::JobKey& key,
                        const Settings& settings, Presence own)
     : port_(port),
-      vacant_for_(vacant_for),
+      vacancies_(vacancies),
       longest_silence_(longest_silence(own.join.members, settings)),
       own_(std::move(own)) {
-  vacant_for_.resize(own_.join.members);
+  vacancies_.lasted.resize(own_.join.members);
   if (port_) listener_.emplace(port_.listen(), key, own_.join.members);
 }
 
@@ -61,6 +61,7 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     std::optional<std::vector<JobRank>> waiting = ranks.poll();
     if (!waiting) return std::nullopt;
     own_.waiting = std::move(*waiting);
+    if (!has_come(&own_) && monotonic_now() >= vacancies_.claimed_until) return std::nullopt;
     Selection selection = select();
     note_vacancies(selection);
     if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
@@ -143,8 +144,19 @@ void RejoinHost::note_vacancies(const Selection& selection) {
   const Duration listened = std::min(now - std::exchange(noted_at_, now), presence_period(1));
   for (size_t member = 0; const Presence* launcher : selection.chosen) {
     const bool is_vacant = selection.job != 0 && (launcher == nullptr || launcher->generation == 0);
-    vacant_for_[member] = is_vacant ? vacant_for_[member] + listened : Duration::zero();
+    if (!is_vacant) vacancies_.lasted[member] = Duration::zero();
     ++member;
+  }
+  // Unless the newcomer gets through to us, the silence may be our own link's.
+  for (const auto& [client, visitor] : visitors_) {
+    const uint32_t member = visitor.presence.join.member;
+    if (selection.job == 0 || selection.chosen[member] != &visitor.presence ||
+        visitor.presence.generation != 0 ||
+        now - visitor.heard_at > 2 * presence_period(own_.join.members)) {
+      continue;
+    }
+    vacancies_.lasted[member] += listened;
+    vacancies_.claimed_until = now + shortest_vacancy(own_.join.members);
   }
 }
 
@@ -154,7 +166,7 @@ bool RejoinHost::is_too_soon(const Selection& selection) const {
   if (selection.job == 0) return false;
   return std::ranges::any_of(selection.chosen, [&](const Presence* launcher) {
     return launcher != nullptr && launcher != &own_ && launcher->generation == 0 &&
-           vacant_for_[launcher->join.member] < shortest_vacancy(own_.join.members);
+           vacancies_.lasted[launcher->join.member] < shortest_vacancy(own_.join.members);
   });
 }
 
@@ -207,7 +219,8 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
 JoinResult RejoinHost::admit_all(const Selection& selection) {
   const Presence* newest = std::ranges::max(selection.chosen, {}, &Presence::generation);
   admission_ = {selection.job, newest->generation + 1, lineup_of(selection.chosen)};
-  std::ranges::fill(vacant_for_, Duration::zero());
+  std::ranges::fill(vacancies_.lasted, Duration::zero());
+  vacancies_.claimed_until = Time(0);
   if (!listener_) return {};
   const std::map<Listener::ClientId, uint32_t> members = clients_of(selection.chosen);
   for (const auto& [client, member] : members) listener_->link(client).send(admission_);

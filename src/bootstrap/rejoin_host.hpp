@@ -13,10 +13,9 @@ uint64_t random_id();
 // Member 0's side of one visit to a RejoinRendezvous. A lone member opens no socket.
 class RejoinHost {
  public:
-  // `port` and `vacant_for` outlast the visit. The latter says, by member, for how long we have
-  // listened since the machine that has that place was last here.
-  RejoinHost(KeptPort& port, std::vector<Duration>& vacant_for, const net::JobKey& key,
-             const Settings& settings, Presence own);
+  // `port` and `vacancies` outlast the visit.
+  RejoinHost(KeptPort& port, Vacancies& vacancies, const net::JobKey& key, const Settings& settings,
+             Presence own);
   ~RejoinHost();
 
   // Returns once the host itself is admitted, or with nothing if `ranks` leave first.
@@ -45,7 +44,7 @@ class RejoinHost {
       std::span<const Presence* const> launchers) const;
 
   KeptPort& port_;
-  std::vector<Duration>& vacant_for_;
+  Vacancies& vacancies_;
   Time noted_at_ = monotonic_now();
   Duration longest_silence_;
   Presence own_;

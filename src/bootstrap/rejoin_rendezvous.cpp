@@ -123,12 +123,17 @@ void RejoinRendezvous::note_success() {
 }
 
 Time RejoinRendezvous::next_look_in() const {
+  if (monotonic_now() < vacancies_.claimed_until) return monotonic_now() + kRejoinPollPeriod;
   const bool has_a_place = own_.replaceable != 0 && own_.generation > 0 && rendezvous_.member != 0;
   return has_a_place ? monotonic_now() + look_in_period(rendezvous_.members) : kNever;
 }
 
 void RejoinRendezvous::keep_place(WaitingRanks& nobody) {
   try {
+    if (rendezvous_.member == 0) {
+      attend(nobody, Duration::zero());
+      return;
+    }
     Link host = call(address_, key_, shortest_vacancy(rendezvous_.members));
     await_answer(host, nobody);
   } catch (const Error&) {
@@ -142,8 +147,8 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& r
   // A machine may have come back, and called in vain, while the rendezvous was closed.
   const Duration still_vacant = std::max(
       shortest_vacancy(rendezvous_.members) - (monotonic_now() - closed_at_), Duration::zero());
-  for (Duration& each : vacant_for_) each = std::min(each, still_vacant);
-  RejoinHost host(port_, vacant_for_, key_, settings_, own_);
+  for (Duration& each : vacancies_.lasted) each = std::min(each, still_vacant);
+  RejoinHost host(port_, vacancies_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
   closed_at_ = monotonic_now();
   if (!joined) return std::nullopt;

@@ -59,6 +59,14 @@ constexpr Duration shortest_vacancy(uint32_t members) {
   return look_in_period(members) + std::chrono::milliseconds(1200);
 }
 
+// What the host knows of places whose machines have not come.
+struct Vacancies {
+  // By member: for how long we have heard a newcomer for the place, and not the machine that has
+  // it.
+  std::vector<Duration> lasted;
+  Time claimed_until{0};  // Until then some newcomer may still be waiting for one.
+};
+
 // One launcher's standing in its job, and its visits to the rendezvous.
 class RejoinRendezvous {
  public:
@@ -84,7 +92,8 @@ class RejoinRendezvous {
 
   // When `keep_place` is due, if no rank asks before.
   Time next_look_in() const;
-  // If the rendezvous is open, stays there until it closes, or `nobody` leaves.
+  // If the rendezvous is open, stays there until it closes, or `nobody` leaves. The host keeps
+  // it open while a newcomer waits, since its ranks' tries may be too short to see a vacancy out.
   void keep_place(WaitingRanks& nobody);
 
  private:
@@ -103,7 +112,7 @@ class RejoinRendezvous {
   Settings settings_;
   net::Endpoint address_;
   KeptPort port_;
-  std::vector<Duration> vacant_for_;  // For the host.
+  Vacancies vacancies_;
   Time closed_at_{0};
   net::JobKey key_;
   Welcome first_;

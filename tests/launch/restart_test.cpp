@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "launch/jobs.hpp"
 
 namespace lc::testing {
@@ -132,6 +134,35 @@ TEST(Restarts, NorOfOneThatHasComeBackBetweenTwoTries) {
   ASSERT_EQ(host.wait(), 0) << host.err();
   EXPECT_EQ(Views().add(host).keys.size(), 2);
   ASSERT_EQ(busy.wait(), 0) << busy.err();
+}
+
+TEST(Restarts, NorOfOneThatWasSilentOnlyWhileTheSpareWasToo) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(0, 2, rest, variables + "'sleep 0.2; $0'");
+  Command& cut_off = job.launcher(1, 2, rest, variables + "'kill -STOP $PPID; $0'");
+  ASSERT_TRUE(eventually([&] { return !host.out().empty(); }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(2200));
+  EXPECT_GT(
+      job.launcher(1, 2, "--replacement " + rest, variables + "true LATECOMER_STARTUP_TIMEOUT=0.5")
+          .wait(),
+      0);
+  ASSERT_TRUE(eventually([&] {
+    ::kill(cut_off.pid(), SIGCONT);
+    return Views().add(host).keys.size() == 2;
+  }));
+}
+
+TEST(Restarts, AReplacementComesInThoughEachTryIsShort) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(
+      0, 2, rest, variables + "'until LATECOMER_STARTUP_TIMEOUT=1 $0; do sleep 1.5; done'");
+  ASSERT_EQ(job.launcher(1, 2, rest, variables + "true").wait(), 0);
+  job.launcher(1, 2, "--replacement " + rest, variables + "true");
+  EXPECT_EQ(host.wait(), 0) << host.err();
 }
 
 TEST(Restarts, AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn) {
