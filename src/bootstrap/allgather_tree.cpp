@@ -1,12 +1,14 @@
 #include "bootstrap/allgather_tree.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <algorithm>
 
 #include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
 #include "bootstrap/rank_list.hpp"
+#include "net/socket.hpp"
 
 namespace lc::bootstrap {
 namespace {
@@ -32,6 +34,13 @@ AllgatherTree::~AllgatherTree() {
   });
 }
 
+void AllgatherTree::Peer::send(const std::shared_ptr<const Message>& message) {
+  if (ends) unconfirmed.push_back(message);
+  if (!mender) return link.send(*message);
+  ++held;
+  mender->hurry();
+}
+
 void AllgatherTree::add_leaf(Link link) { add(std::move(link), Kind::kLeaf); }
 
 size_t AllgatherTree::leaves() const {
@@ -53,8 +62,10 @@ void AllgatherTree::listen_to(int fd) {
   const auto found = peers_.find(fd);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
+  if (peer.mender) return end_mending(fd);
   while (auto message = peer.link.receive()) handle(peer, std::move(*message));
   if (peer.link.state() == Link::State::kOpen) return;
+  if (peer.ends && peer.link.was_reset() && !peer.said_goodbye) return begin_mending(fd);
 
   const Kind kind = peer.kind;
   if (kind != Kind::kLeaf && !peer.said_goodbye && !peer.link.was_reset())
@@ -65,12 +76,58 @@ void AllgatherTree::listen_to(int fd) {
   fail(fmt::format("a process that {} was connected to has ended", self_));
 }
 
+void AllgatherTree::mend_resets() {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind == Kind::kLeaf || peer.ends) continue;
+    peer.ends = {net::local_endpoint(fd), net::remote_endpoint(fd)};
+    peer.link.keep_alive();
+  }
+}
+
+void AllgatherTree::await_delivery() {
+  const auto is_behind = [](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.ends && !peer.said_goodbye && (peer.mender || !peer.link.is_drained());
+  };
+  const Time deadline = std::max(table_due_, monotonic_now() + kFarewellTimeout);
+  for (service(); monotonic_now() < deadline && std::ranges::any_of(peers_, is_behind); service())
+    await_events({fd()}, POLLIN, monotonic_now() + std::chrono::milliseconds(1));
+}
+
+void AllgatherTree::begin_mending(int fd) {
+  auto entry = peers_.extract(fd);
+  Peer& peer = entry.mapped();
+  peer.mender = std::make_unique<Mender>(peer.link, *peer.ends);
+  peer.link = Link(Fd());
+  if (in_round_ || failure_ || abort_) peer.mender->hurry();
+  entry.key() = peer.mender->fd();
+  watcher_.watch(entry.key());
+  peers_.insert(std::move(entry));
+}
+
+void AllgatherTree::end_mending(int fd) {
+  if (!peers_.at(fd).mender->has_ended()) return;
+  auto entry = peers_.extract(fd);
+  Peer& peer = entry.mapped();
+  std::optional<Mender::Mended> mended = std::exchange(peer.mender, nullptr)->take();
+  const uint64_t missed = std::exchange(peer.held, 0) + (mended ? mended->lost : 0);
+  if (!mended || missed > peer.unconfirmed.size())
+    return fail(fmt::format("a connection of {} was reset, and could not be made again", self_));
+  peer.link = std::move(mended->link);
+  for (const auto& message : std::span(peer.unconfirmed).last(missed)) peer.link.send(*message);
+  entry.key() = peer.link.fd();
+  watcher_.watch(entry.key());  // A new socket is writable, so it is listened to next.
+  peers_.insert(std::move(entry));
+}
+
 void AllgatherTree::handle(Peer& from, Message message) {
   if (auto* record = std::get_if<Record>(&message); record && from.kind != Kind::kParent) {
+    if (!failure_ && !abort_) from.unconfirmed.clear();  // It has had the last table.
     from.waiting = !failure_;
     if (failure_ && from.kind == Kind::kLeaf) from.link.send(*failure_);
     collect(std::move(*record));
   } else if (auto* table = std::get_if<Table>(&message); table && from.kind == Kind::kParent) {
+    if (!failure_ && !abort_) from.unconfirmed.clear();
     end_round(std::move(*table));
   } else if (std::holds_alternative<GiveUp>(message) && from.kind != Kind::kParent) {
     if (from.waiting) give_up();
@@ -87,7 +144,7 @@ void AllgatherTree::handle(Peer& from, Message message) {
 
 void AllgatherTree::send_up(const Message& message) {
   for (auto& [fd, peer] : peers_) {
-    if (peer.kind == Kind::kParent) peer.link.send(message);
+    if (peer.kind == Kind::kParent) peer.send(message);
   }
 }
 
@@ -98,6 +155,11 @@ void AllgatherTree::contribute(Record record) {
 
 void AllgatherTree::collect(Record record) {
   if (failure_) return;
+  if (!std::exchange(in_round_, true)) {
+    for (auto& [fd, peer] : peers_) {
+      if (peer.mender) peer.mender->hurry();
+    }
+  }
   in_last_round_ = record.is_last != 0;
   if (!root_) return send_up(std::move(record));
   if (record.rank >= ranks_) {
@@ -117,13 +179,14 @@ void AllgatherTree::end_round(Table table) {
     return fail(fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_,
                             table.records.size()));
   }
+  in_round_ = false;
   finished_ = in_last_round_;
   table_due_ = monotonic_now() + kTableTimeout;
-  Message message = std::move(table);
+  const auto message = std::make_shared<Message>(std::move(table));
   for (auto& [fd, peer] : peers_) {
-    if (std::exchange(peer.waiting, false)) peer.link.send(message);
+    if (std::exchange(peer.waiting, false)) peer.send(message);
   }
-  if (std::exchange(waiting_, false)) table_ = std::get<Table>(std::move(message));
+  if (std::exchange(waiting_, false)) table_ = std::get<Table>(*message);
 }
 
 void AllgatherTree::give_up() {
@@ -139,7 +202,7 @@ void AllgatherTree::fail(const std::string& reason) {
   failure_ = Failure{reason};
   for (auto& [fd, peer] : peers_) {
     if (peer.kind == Kind::kLeaf && !std::exchange(peer.waiting, false)) continue;
-    peer.link.send(*failure_);
+    peer.send(*failure_);
   }
 }
 
@@ -147,13 +210,13 @@ void AllgatherTree::abort(const Abort& abort) {
   if (abort_) return;
   abort_ = abort;
   for (auto& [fd, peer] : peers_) {
-    if (peer.kind != Kind::kLeaf) peer.link.send(abort);
+    if (peer.kind != Kind::kLeaf) peer.send(abort);
   }
 }
 
 void AllgatherTree::say_goodbye() {
   for (auto& [fd, peer] : peers_) {
-    if (peer.kind != Kind::kLeaf) peer.link.send(Goodbye{});
+    if (peer.kind != Kind::kLeaf) peer.send(Goodbye{});
   }
 }
 

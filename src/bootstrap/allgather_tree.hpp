@@ -11,13 +11,15 @@
 // wait for a table, so they are sent nothing at other times.
 
 #include <map>
+#include <memory>
 
 #include "bootstrap/change_watcher.hpp"
+#include "bootstrap/mender.hpp"
 #include "bootstrap/rendezvous.hpp"
 
 namespace lc::bootstrap {
 
-// Never blocks, except to flush its last messages when it is destroyed.
+// Never blocks, except to flush its last messages.
 class AllgatherTree {
  public:
   // `self` names this process to the others, should one of its neighbours vanish.
@@ -49,6 +51,12 @@ class AllgatherTree {
   void abort(const Abort& abort);
   const std::optional<Abort>& aborted() const { return abort_; }
 
+  // For a tree that is needed again after hours. From now on, a link that the network resets is
+  // made again, and what it has lost is repeated.
+  void mend_resets();
+  // Before leaving: waits for a while until those links have delivered all that was sent.
+  void await_delivery();
+
   void say_goodbye();
   // Whether a parent or a child has hung up without that.
   bool has_lost_a_neighbour() const { return has_lost_a_neighbour_; }
@@ -61,10 +69,20 @@ class AllgatherTree {
     Kind kind;
     bool waiting = false;  // Has contributed to the current round.
     bool said_goodbye = false;
+    std::optional<Mender::Ends> ends;  // If it is to be mended.
+    std::unique_ptr<Mender> mender;
+    // What it may not have got yet, if it is to be mended. Children share a table.
+    std::vector<std::shared_ptr<const Message>> unconfirmed;
+    size_t held = 0;  // The last of those, which have come during the mending.
+
+    void send(const std::shared_ptr<const Message>& message);
+    void send(const Message& message) { send(std::make_shared<const Message>(message)); }
   };
 
   void add(Link link, Kind kind);
   void listen_to(int fd);
+  void begin_mending(int fd);
+  void end_mending(int fd);
   void handle(Peer& from, Message message);
   void send_up(const Message& message);
   void collect(Record record);
@@ -74,11 +92,12 @@ class AllgatherTree {
   std::string self_;
   bool root_;
   Time deadline_;
+  bool in_round_ = false;
   bool in_last_round_ = false;
   bool finished_ = false;
   bool has_lost_a_neighbour_ = false;
   ChangeWatcher watcher_;
-  std::map<int, Peer> peers_;         // By descriptor.
+  std::map<int, Peer> peers_;         // By descriptor: the link's, or its Mender's.
   std::map<JobRank, Bytes> records_;  // At the root: the current round so far.
   bool waiting_ = false;              // As for a neighbour.
   std::optional<Table> table_;

@@ -55,6 +55,10 @@ std::array<unsigned char, 12> Cipher::Direction::next_nonce() {
   return nonce;
 }
 
+net::JobKey Cipher::next_key() const {
+  return net::derive_key((role_ == Role::kCaller ? sending_ : receiving_).key, "next link");
+}
+
 Bytes Cipher::seal(ByteView plain) {
   LC_CHECK(greeted_);
   Bytes sealed(plain.size() + kTagBytes);

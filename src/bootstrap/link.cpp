@@ -25,6 +25,9 @@ Link::Link(Fd socket, Cipher::Role role, const net::JobKey& key)
   if (role == Cipher::Role::kCaller) send_frame(cipher_->greeting());
 }
 
+// The limit is beyond any outage that a job outlasts.
+void Link::keep_alive() const { net::limit_silence(fd(), std::chrono::days(7)); }
+
 bool Link::await_greeting(Time deadline) {
   // No message is dropped here, because an answerer never speaks first.
   do {
@@ -127,13 +130,17 @@ bool Link::await_socket(Time deadline) const {
   return await_events({fd()}, outgoing_.empty() ? POLLIN : POLLIN | POLLOUT, deadline);
 }
 
+bool Link::is_drained() const {
+  int unacknowledged_bytes = 0;
+  if (cipher_) ::ioctl(fd(), SIOCOUTQ, &unacknowledged_bytes);
+  return outgoing_.empty() && unacknowledged_bytes == 0;
+}
+
 void Link::drain(Time deadline) {
   // Closing with unread input resets the connection, and discards what the kernel has not sent.
   while (monotonic_now() < deadline) {
     if (receive()) continue;
-    int unacknowledged_bytes = 0;
-    if (cipher_) ::ioctl(fd(), SIOCOUTQ, &unacknowledged_bytes);
-    if (state_ != State::kOpen || (outgoing_.empty() && unacknowledged_bytes == 0)) return;
+    if (state_ != State::kOpen || is_drained()) return;
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }

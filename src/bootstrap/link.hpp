@@ -29,6 +29,10 @@ class Link {
   State state() const { return state_; }
   // The network can do that while both ends live. A process that dies with nothing unread closes.
   bool was_reset() const { return was_reset_; }
+  // These two are for a link over a network.
+  const Cipher& cipher() const { return *cipher_; }
+  // A firewall then does not forget it, and both ends learn of a reset within about a second.
+  void keep_alive() const;
 
   // A caller must wait for this before it sends.
   bool await_greeting(Time deadline);
@@ -39,6 +43,7 @@ class Link {
   std::optional<Message> await_message(Time deadline);
   // Waits until all that was sent has reached the other machine, so that closing loses nothing.
   void drain(Time deadline);
+  bool is_drained() const;
 
  private:
   void send_frame(ByteView frame);

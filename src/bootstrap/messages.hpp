@@ -186,7 +186,14 @@ struct Goodbye {
   auto fields() { return std::tie(); }
 };
 
+// Each end's first message on a link that takes the place of one that was reset.
+struct Resume {
+  uint64_t received = 0;  // Messages, on the old one.
+
+  auto fields() { return std::tie(received); }
+};
+
 using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
-                             Attendance, Admission, Proceed, Goodbye>;
+                             Attendance, Admission, Proceed, Goodbye, Resume>;
 
 }  // namespace lc::bootstrap

@@ -32,7 +32,8 @@ endforeach()
 
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(launch open_bugs_test.py NextJobOpenBugs ReplacementOpenBugs ResetOpenBugs)
-  set_property(TEST launch.NextJobOpenBugs launch.ReplacementOpenBugs launch.ResetOpenBugs
+  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs NextJobOpenBugs ReplacementOpenBugs)
+  lc_program_tests(launch resets_test.py Resets)
+  set_property(TEST launch.ExitCodeOpenBugs launch.NextJobOpenBugs launch.ReplacementOpenBugs
                APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -40,34 +40,22 @@ machine 1 first 1 && machine 1 second 1
 wait
 """
 
-
-# Each rank speaks PMI as MPI_Init does, and after the reset as MPI_Finalize does.
-RESET = """
+# Machine 1's launcher is frozen during a rejoin, and a spare is waiting.
+FROZEN = """
 ip link set lo up
 export LATECOMER_SECRET=ours
-rank='ask() { echo cmd=$1 >&$PMI_FD; read answer <&$PMI_FD; }
-      ask init; touch up$RANK; until [ -e reset ]; do sleep 0.05; done; ask barrier_in; ask finalize; echo finished'
-for node in 0 1; do "$0" run -n 1 --node $node --nodes 2 --rendezvous 127.0.0.1:29500 -- bash -c "$rank" & done
-until [ -e up0 -a -e up1 ]; do sleep 0.05; done
-ss --kill --no-header --tcp dport = :$1
-touch reset
+meet=$1
+machine() {
+  WHO=$1 THEN=$2 "$0" run -n 1 --node $3 $4 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+    --label none -- sh -c '"$0" >/dev/null && eval "$THEN" && echo $WHO' "$meet"
+}
+machine host 'until [ -s frozen ]; do sleep 0.05; done; "$0" >/dev/null' 0 &
+machine old 'sleep 0.2; kill -STOP $PPID; echo $PPID >frozen; LATECOMER_STARTUP_TIMEOUT=4 "$0" >/dev/null' 1 &
+until [ -s frozen ]; do sleep 0.05; done
+LATECOMER_STARTUP_TIMEOUT=3 machine spare true 1 --replacement
+kill -CONT $(cat frozen)
 wait
-rm up0 up1 reset
 """
-
-
-class ResetOpenBugs(ProgramTest):
-    @expected_to_fail
-    def test_an_mpi_job_ends_well_after_a_reset_between_its_launchers(self):
-        if run("unshare", "--net", "true").returncode != 0:
-            self.skipTest("needs root")
-
-        def finished(port):
-            job = run("env", "-C", self.scratch, "unshare", "--net", "sh", "-c", RESET, LATECOMER, port)
-            return job.stdout.count("finished")
-
-        self.assertEqual(finished(9), 2)
-        promise(finished(29500) == 2, "MPI's last barrier failed")
 
 
 class NextJobOpenBugs(ProgramTest):
@@ -103,6 +91,34 @@ class ReplacementOpenBugs(ProgramTest):
 
         self.assertTrue(has_started_in_a_network_of_its_own())
         promise(not has_started_in_a_network_of_its_own(), "the replacements run beside the job")
+
+    @expected_to_fail
+    def test_a_frozen_launcher_keeps_its_place_from_a_spare(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        job = run("env", "-C", self.scratch, "unshare", "--net", "sh", "-c", FROZEN, LATECOMER, MEET)
+        self.assertIn("host", job.stdout.split())
+        promise("spare" not in job.stdout.split(), "the spare has taken it")
+
+
+class ExitCodeOpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_a_leftover_that_was_given_a_here_document_fails_no_job(self):
+        script = "mkfifo up; sh -c 'read line; echo >up; exec sleep 1000' <<END &\nsettings\nEND\nread line <up"
+        job = run("env", "-C", self.scratch, LATECOMER, "run", "-n", 1, "--grace", 0.1, "sh", "-c", script)
+        self.assertIn("killing what has outlived", job.stderr)
+        promise(job.returncode == 0, "it was taken for a filter")
+
+    @expected_to_fail
+    def test_a_recording_that_is_cut_short_gives_an_error_code_without_our_launcher(self):
+        mount = "mount -t tmpfs -o nr_blocks=2 none $LATECOMER_TRACE && exec $@"
+        (self.scratch / "t").mkdir()
+        inside = ("env", "-C", self.scratch, "LATECOMER_TRACE=t", "unshare", "--mount", "sh", "-c", mount, "sh")
+        if run(*inside, "true").returncode != 0:
+            self.skipTest("needs root")
+        job = run(*inside, BIN / "example-md", "--lattice", 4, "--steps", 300)
+        self.assertIn("final state", job.stdout)
+        promise("cut short" not in job.stderr or job.returncode != 0, "there was only a message")
 
 
 if __name__ == "__main__":

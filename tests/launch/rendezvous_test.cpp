@@ -211,6 +211,40 @@ TEST(Launchers, AResetOfTheirConnectionEndsNoMpiJob) {
   if (reset.out().empty()) GTEST_SKIP() << "needs root, and a kernel that can reset a connection";
 }
 
+TEST(Launchers, MendTheirIdleConnectionsForMpisLastBarrier) {
+  // Each SIGUSR1 lets a rank into one more barrier.
+  const std::string rest = R"(--bind none -n 1 bash -c 'trap "go=1" USR1; )" + kBeginMpi + R"(
+      for i in 1 2; do
+        until [ $go ]; do sleep 0.05; done
+        go=; echo cmd=barrier_in >&$PMI_FD; read answer <&$PMI_FD; echo $answer
+      done
+      echo cmd=finalize >&$PMI_FD; read answer <&$PMI_FD')";
+  Job job;
+  std::vector<const Command*> launchers;
+  for (int node = 0; node < 4; ++node) launchers.push_back(&job.launcher(node, 4, rest));
+  const auto all_have_said = [&](size_t lines) {
+    return std::ranges::all_of(launchers,
+                               [&](auto* each) { return each->lines().size() == lines; });
+  };
+  const auto count_links = [&](const char* option) {
+    Command list(
+        fmt::format("ss {} --no-header --tcp state established dport = :{}", option, job.port()));
+    list.wait();
+    return list.lines().size();
+  };
+  for (const size_t lines : {1, 2}) {
+    ASSERT_TRUE(eventually([&] { return all_have_said(lines); }));
+    if (count_links("--kill") == 0)
+      GTEST_SKIP() << "needs root, and a kernel that can reset a connection";
+    ASSERT_TRUE(eventually([&] {
+      return count_links("") == 3 &&
+             Command(fmt::format("ss -Hlt sport = :{} | grep -q .", job.port())).wait() != 0;
+    }));
+    for (const Command* launcher : launchers) ::kill(launcher->pid(), SIGUSR1);
+  }
+  job.expect_success();
+}
+
 TEST(Launchers, AnMpiProgramBelowAScriptGetsItsSignalOnce) {
   Job job;
   Command& launcher = job.launcher(0, 1, "-n 1 --grace 1000 bash -c '" + kBeginMpi + R"(

@@ -98,6 +98,7 @@ class Launcher {
     shutdown_.handle_last_rank_ended(monotonic_now());
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reaper_.sweep();
+    allgather_.await_delivery();
     if (exit_statuses_.failures() > failures_told_)
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.

@@ -66,6 +66,7 @@ std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& requ
   }
   if (command == "init") {
     on_init_();
+    allgather_.mend_resets();  // MPI_Finalize has a barrier.
     sessions_.insert(client.rank);
     return "cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=0";
   }

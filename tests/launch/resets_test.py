@@ -1,0 +1,55 @@
+"""The network resets the connection between two launchers, which MPI_Finalize needs."""
+
+import unittest
+
+from programs import LATECOMER, ProgramTest, run
+
+# Each rank speaks PMI as MPI_Init does, and when it is told to, as MPI_Finalize does.
+JOB = """
+ip link set lo up
+export LATECOMER_SECRET=ours
+rank='ask() { echo cmd=$1 >&$PMI_FD; touch $1$RANK; read answer <&$PMI_FD; }
+      ask init; echo $PPID >up$RANK; until [ -e go$RANK ]; do sleep 0.05; done
+      ask barrier_in; ask finalize; echo finished'
+for node in 0 1; do "$0" run -n 1 --node $node --nodes 2 --rendezvous 127.0.0.1:29500 -- bash -c "$rank" & done
+await() { until [ -e $1 ]; do sleep 0.05; done; }
+enter() { touch go$1; await barrier_in$1; }
+reset() { ss --kill --no-header --tcp state established $1; }
+await up0; await up1
+eval "$1"
+wait
+"""
+
+
+class Resets(ProgramTest):
+    def play(self, steps):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        job = run("env", "-C", self.scratch, "unshare", "--net", "sh", "-c", JOB, LATECOMER, steps)
+        if "29500" not in job.stdout:
+            self.skipTest("needs a kernel that can reset a connection")
+        return job
+
+    def assert_ends_well(self, steps):
+        job = self.play(steps)
+        self.assertEqual(job.stdout.count("finished"), 2, job.stderr)
+
+    def test_while_it_is_idle(self):
+        self.assert_ends_well("reset 'dport = :29500'; enter 0; enter 1")
+
+    def test_while_a_rank_waits_in_the_barrier(self):
+        self.assert_ends_well("enter 1; reset 'dport = :29500'; enter 0")
+
+    def test_with_the_loss_of_a_ranks_arrival(self):
+        self.assert_ends_well("ip link set lo down; enter 1; sleep 0.1; reset; ip link set lo up; enter 0")
+
+    def test_with_the_loss_of_the_barriers_end(self):
+        self.assert_ends_well("enter 1; sleep 0.1; ip link set lo down; enter 0; sleep 0.1; reset; ip link set lo up")
+
+    def test_a_launcher_that_has_died_meanwhile_still_ends_the_job(self):
+        job = self.play("ip link set lo down; reset; kill -9 $(cat up1); ip link set lo up; enter 0")
+        self.assertIn("could not be made again", job.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
