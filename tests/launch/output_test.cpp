@@ -96,6 +96,28 @@ TEST_F(Output, PassesThroughANamedPipeThatAMonitorHoldsOpen) {
   EXPECT_EQ(job.out(), "2\n1\n");
 }
 
+TEST_F(Output, PassesThroughAFilterThatOpensItsNamedPipeItself) {
+  Command job = start(kRun +
+                      "-n 1 --grace 2 bash -c 'mkfifo log; sort -r log & exec >log; "
+                      "sleep 1000 </dev/null & seq 2'");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "2\n1\n");
+}
+
+TEST_F(Output, InAFilterThatASignalEndsFailsTheJob) {
+  const auto with_trap = [&](const std::string& trap) {
+    return kRun + "-n 1 bash -c 'rm -f up; mkfifo up; exec > >(" + trap +
+           R"(echo >up; exec tac); read <up; seq 2; trap "exit 0" USR1; kill -USR1 $PPID
+              exec 3<>up; while :; do read -t 0.05 <&3; done')";
+  };
+  Command job = start(with_trap(""));
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
+  Command careful = start(with_trap(R"(trap "" USR1; )"));
+  EXPECT_EQ(careful.wait(), 0) << careful.err();
+  EXPECT_EQ(careful.out(), "2\n1\n");
+}
+
 TEST_F(Output, InAFilterThatOutlivesTheGraceFailsTheJob) {
   // The rank ends only when the filter has its pipe, and has closed the other end.
   Command job = start(kRun +

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/environment.hpp"
+#include "base/folder.hpp"
 #include "launch/child_process.hpp"
 
 namespace lc::launch {
@@ -69,12 +70,30 @@ std::string name_of(pid_t pid) {
   return name;
 }
 
+// Beside its input, only named pipes count: programs use the others for their own ends.
 bool reads_a_pipe(pid_t pid) {
-  struct stat input {};
   struct stat ours {};
-  if (::stat(fmt::format("/proc/{}/fd/0", pid).c_str(), &input) != 0) return false;
   ::fstat(STDIN_FILENO, &ours);
-  return S_ISFIFO(input.st_mode) && (input.st_dev != ours.st_dev || input.st_ino != ours.st_ino);
+  const std::string folder = proc_folder(pid) + "/fd/";
+  return std::ranges::any_of(names_in(folder), [&](const std::string& number) {
+    const std::string link = folder + number;
+    struct stat file {};
+    if (::stat(link.c_str(), &file) != 0 || !S_ISFIFO(file.st_mode)) return false;
+    if (file.st_dev == ours.st_dev && file.st_ino == ours.st_ino) return false;
+    std::error_code gone;
+    return number == "0" || (std::filesystem::read_symlink(link, gone).is_absolute() &&
+                             ::lstat(link.c_str(), &file) == 0 && (file.st_mode & S_IWUSR) == 0);
+  });
+}
+
+bool would_die_of(pid_t pid, int signal) {
+  std::ifstream status(proc_folder(pid) + "/status");
+  uint64_t handled = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("SigBlk:") || line.starts_with("SigIgn:") || line.starts_with("SigCgt:"))
+      handled |= std::stoull(line.substr(line.find(':') + 1), nullptr, 16);
+  }
+  return (handled >> (signal - 1) & 1) == 0;
 }
 
 }  // namespace lc::launch

@@ -32,7 +32,7 @@ class Shutdown {
 
   bool begun() const { return begun_; }
   bool has_killed() const { return has_killed_; }
-  // Whether a filter that had outlived the ranks was among the killed.
+  // Whether a filter was killed, by a signal that we passed on or for outliving the ranks.
   bool cut_output_short() const { return cut_output_short_; }
   // If it was an abort that began it.
   std::optional<int> abort_code() const { return abort_code_; }
@@ -41,6 +41,7 @@ class Shutdown {
   void begin(Time kill_at);
   void kill();
   bool free_filters();
+  void report_filter_that_dies(const std::vector<pid_t>& processes, int signal);
   void report_remains(const std::vector<pid_t>& remains);
   Duration check_period() const;
   void check_for_stopped_ranks(Time now);
