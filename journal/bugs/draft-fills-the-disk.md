@@ -4,8 +4,8 @@
 
 **Cause.** Old drafts were removed only after the new one had been written, and those of the same step never.
 
-**Fix.** All drafts are removed before the checkpoint is loaded. A writer that is still alive notices, and begins again.
+**Fix.** All drafts are removed before the checkpoint is loaded. A writer that is still alive notices, and begins again. At first that missed them if the path had a doubled slash, so the folder's name is now made canonical.
 
-**Test.** `test_the_draft_of_a_killed_writer_is_gone_before_the_next_needs_its_room` in `tests/examples/checkpoint_test.py`.
+**Test.** `test_the_draft_of_a_killed_writer_is_gone_before_the_next_needs_its_room` and `test_so_it_is_however_the_path_is_spelt` in `tests/examples/checkpoint_test.py`.
 
 **Cost.** None.

@@ -4,8 +4,9 @@
 
 **Cause.** Ranks of a node open each other's files through `/proc/PID/fd`, which is empty once a process's first thread has ended.
 
-**Fix.** They then look under its other threads.
+**Fix.** They then look under its other threads. So do `latecomer status`, which missed such a job, and the loader of libfabric, which failed. A process finds its own
+namespaces through `/proc/thread-self`. And a killed launcher's guardian no longer takes such a process for dead, and leaves it running.
 
-**Test.** `ExportedFd.OpensThoughItsOwnersFirstThreadHasEnded`.
+**Test.** `ExportedFd.OpensThoughItsOwnersFirstThreadHasEnded`, and `launch.*FirstThread*`.
 
-**Cost.** One more system call for each such file. `latecomer status` and libfabric still look only under the first thread.
+**Cost.** One more system call for each such file.

@@ -21,5 +21,9 @@ have reached the next.
 failed a start that used to succeed (`faults.a_firewall_that_rejects_datagrams_on_one_path_does_not_fail_the_start`). Now that holds only within a node. From
 another node it ends the peer's time to start, and the usual rules of silence decide, with their probes through other nodes.
 
+We also tried to give a rank that has never been heard from only the usual 1.3 s. Stops and cuts before the first heartbeat were then reported in time. But a healthy job
+failed, in which the caller's allgather returned 3 s later on one rank, and we undid it. Such a rank is as silent as a stopped one, and no launcher bounds that delay.
+A thread that answers for it meanwhile was not written. It would cover only the moments after the last round: if a rank stops earlier, the others wait inside PMI or the caller's allgather, which we cannot leave.
+
 **What cannot be known.** A rank that ends before it has reached anybody is the same, to the others, as one that has yet to start. One that is
 stopped, or cut off, before its first heartbeat is still given the start-up timeout. A death inside PMI's or the caller's allgather is theirs to report.

@@ -18,6 +18,9 @@ left the exit code alone. Ranks now mark a file of the launcher's, which exits w
 `--max-restarts` would run it again, and a legal MPI program would fail under the shim. So under other launchers, or if the rank cannot open the launcher's
 descriptors, there is only the message. The summary at exit goes to standard error, and is treated as any other output.
 
+**What failed.** For other launchers we wrote an exit handler that turned code 0 into 1, and ran it under `mpirun`. That killed rank 0, which was still saving the results after `MPI_Finalize`:
+a lost recording became lost results. An error from `lc_comm_free` ends the same way in every program that checks it, and those launchers take no word from a rank but its exit code. We undid it (`launch.ExitCodeOpenBugs`).
+
 **Test.** `launch.Output.*`.
 
 **Cost.** `latecomer run ... | head` now says that output was lost, and exits with 1 if the ranks did not notice. So does a job that writes to standard

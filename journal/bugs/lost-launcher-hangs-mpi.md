@@ -11,6 +11,6 @@
 
 **What failed.** At first a reset counted as a death too, and another tester ended a healthy job with one. Only a connection that its other end has closed counts now (`AResetOfTheirConnectionEndsNoMpiJob`).
 
-**Cost.** One more message. After a reset, a launcher's death goes unnoticed as before.
+**Cost.** One more message. After a reset, a launcher's death goes unnoticed until the next barrier.
 
-**Still open.** That connection is never made again, so the barrier in `MPI_Finalize` fails after a reset, as it did before this fix (`launch.ResetOpenBugs`).
+Since then, [a connection that is reset is made again](reset-fails-mpi-finalize.md).

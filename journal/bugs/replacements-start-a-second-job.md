@@ -12,7 +12,8 @@ documents now ask for that option.
 **What failed.** No rule can do without the option. Take two histories: in one a job starts for the first time, and in the other the same
 commands run on the same machines while an earlier job is cut off from them. Those machines have the same command lines, files and packets
 in both, so they act alike, and in the first they must start. A shared file or a lease would be a service that is cut off too. Refusing
-replacements that lack the option would not help either: they are refused only by a job that they can reach.
+replacements that lack the option would not help either: they are refused only by a job that they can reach. A scheduler's job number says only that
+the new machines belong together, which is true of a first start as well.
 
 **Test.** `launch.Restarts.ReplacementsNeverStartAJobOfTheirOwn`, `bootstrap.Launchers.ThoseThatAJobHasNumberedDoNotGoOnWithoutIt` and
 `ASpareFoundsNoJobAndHindersNone`. `bootstrap.Lineup.EachWorldKeepsMostLaunchersOfTheLast` had left the second cause out of its random

@@ -11,7 +11,12 @@ are gone, and names what it has to kill. If one of those reads a pipe, named or 
 Another tester found two gaps. A monitor that held a filter's pipe open kept it from finishing, and the log was lost with exit code 0. So what reads no pipe is now killed first, and the rest
 get the grace again. And an MPI program whose script had died of a signal was sent a second one, in its checkpoint. No abort now follows a signal. A third found that a filter on a named pipe was not taken for one (`PassesThroughANamedPipeThatAMonitorHoldsOpen`).
 
-**What failed.** A leftover whose input is a here-document looks like an unfinished filter, and gives exit code 1. We prefer that to losing a log with 0. Waiting only for those that hold the ranks' output would miss a filter that writes to a file. Before a restart, what the rank has left is still
+A fourth found two more logs that were lost with exit code 0. A filter may open its named pipe itself (`PassesThroughAFilterThatOpensItsNamedPipeItself`). And a signal that the launcher passes on ends
+filters too. They cannot be spared, since the program itself may read a pipe, so that is now a message and exit code 1 (`InAFilterThatASignalEndsFailsTheJob`).
+
+**What failed.** A leftover whose input is a pipe or a here-document gives exit code 1 (`launch.ExitCodeOpenBugs`). No rule can spare it. `echo "$results" | upload &` and `echo "$settings" | monitor &`
+make the same system calls: each reads its pipe to the end, and then waits on something else. Killing the first loses output, which must not exit with 0. The same holds for here-documents,
+which shells pass as pipes, and for such a process that a signal ends. Waiting only for those that hold the ranks' output would miss a filter that writes to a file. Before a restart, what the rank has left is still
 killed at once, its filter too: the old program may be among it, and the others are waiting.
 
 **Test.** `launch.Launcher.AProgramKeepsItsGraceWhenTheSignalHasEndedItsScript`, `launch.Output.PassesThroughAFilterThatOutlivesItsRank` and

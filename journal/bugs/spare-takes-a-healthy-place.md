@@ -13,13 +13,20 @@ has it. The clock only picks among lineups that the majority rule allows, so tha
 
 **What failed.** A wait alone would not do: ranks may compute for any time before they notice a failure. What is left is a machine whose
 *launcher* is frozen or cut off for those 1.7 s while a spare waits. It cannot be told from a lost one, and is replaced, with whatever state only
-it held. The time does not grow with `LATECOMER_TIMEOUT`.
+it held. No rule avoids that. Until it returns, node 0 gets the same packets as from a machine without power, which a spare must replace after some
+time; a freeze can outlast any such time. Asking the other machines would not help, since they hear as little. So a program's state must outlive a machine, as [the guide](../../docs/md-loop.md#5-finish-on-all-ranks) says
+(`launch.ReplacementOpenBugs`). The time does not grow with `LATECOMER_TIMEOUT`.
 
-Another tester found two holes. The 1.7 s were remembered from one try to the next, though the machine had come back in between: the time for which the rendezvous was closed is now taken off. So tries of under 1.7 s, with long
-gaps, admit no replacement. And a launcher whose ranks had all failed held its place while it waited for their leftovers. It now leaves at once (`NorOfOneThatHasComeBackBetweenTwoTries`, `AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn`).
+Another tester found two holes. The 1.7 s were remembered from one try to the next, though the machine had come back in between: the time for which the rendezvous was closed is now taken off. And a launcher whose ranks had all failed held its place while it waited for their leftovers. It now leaves at once (`NorOfOneThatHasComeBackBetweenTwoTries`, `AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn`).
+
+A third found two more. If node 0 itself was cut off, every place counted as vacant, and went to whoever called first. The time now counts only while node 0 hears the spare
+(`NorOfOneThatWasSilentOnlyWhileTheSpareWasToo`). And short tries with long gaps never admitted a replacement. Node 0 now listens through the gaps while one waits (`AReplacementComesInThoughEachTryIsShort`).
+
+A launcher that has had SIGTERM keeps its place until its last rank has ended, for `--grace` at most. That is right: its ranks may be writing the checkpoint that the replacement will read
+(`AMachineThatIsToldToEndKeepsItsPlaceOnlyWhileItsRanksSave`).
 
 **Test.** `launch.Restarts.ASpareTakesNoPlaceOfAMachineThatComputesForLong`, `bootstrap.Launchers.OneWhoseRanksAreBusyKeepsItsPlaceAndLetsNobodyIn`.
 
-**Cost.** A replacement for any node but 0 comes in up to 1.7 s later, and as much again after a failed try. Node 0's kernel refuses two calls a second
+**Cost.** A replacement for any node but 0 comes in 1.7 s after it has reached the open rendezvous, and as much again after a failed try. Node 0's kernel refuses two calls a second
 from each launcher, and at most 500 in all. While node 0 is unreachable, such a call can delay a launcher's exit or its rejoin by 1.7 s. A machine whose ranks hang
 is replaced only once its launcher has been ended.

@@ -38,7 +38,7 @@ class ProcessTable {
 };
 
 std::string name_of(pid_t pid);
-// Whether its standard input is a pipe, and is not ours.
+// Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid);
 // For a signal that ends a process which has not prepared for it.
 bool would_die_of(pid_t pid, int signal);
