@@ -13,6 +13,7 @@ get the grace again. And an MPI program whose script had died of a signal was se
 
 A fourth found two more logs that were lost with exit code 0. A filter may open its named pipe itself (`PassesThroughAFilterThatOpensItsNamedPipeItself`). And a signal that the launcher passes on ends
 filters too. They cannot be spared, since the program itself may read a pipe, so that is now a message and exit code 1 (`InAFilterThatASignalEndsFailsTheJob`).
+A filter that catches the signal, and whose end a script collects, is that script's to report.
 
 **What failed.** A leftover whose input is a pipe or a here-document gives exit code 1 (`launch.ExitCodeOpenBugs`). No rule can spare it. `echo "$results" | upload &` and `echo "$settings" | monitor &`
 make the same system calls: each reads its pipe to the end, and then waits on something else. Killing the first loses output, which must not exit with 0. The same holds for here-documents,

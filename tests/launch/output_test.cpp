@@ -118,6 +118,16 @@ TEST_F(Output, InAFilterThatASignalEndsFailsTheJob) {
   EXPECT_EQ(careful.out(), "2\n1\n");
 }
 
+TEST_F(Output, InAFilterThatCatchesASignalAndThenDiesFailsTheJob) {
+  // The filter outlives its parent, so that it is the launcher which learns how it ends.
+  Command job = start(kRun + R"sh(-n 1 bash -c 'mkfifo up; trap "exit 0" TERM
+      exec > >(trap "while kill -0 $$; do sleep 0.05; done; exit 143" TERM; echo >up
+               while :; do sleep 0.05 </dev/null; done)
+      read <up; exec 3<>up; kill $PPID; while :; do read -t 0.05 <&3; done')sh");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
+}
+
 TEST_F(Output, InAFilterThatOutlivesTheGraceFailsTheJob) {
   // The rank ends only when the filter has its pipe, and has closed the other end.
   Command job = start(kRun +

@@ -97,6 +97,7 @@ class Launcher {
     rejoin_.close(welcome_.first_rank, name_ + " has no rank left");  // Its place is free at once.
     shutdown_.handle_last_rank_ended(monotonic_now());
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
+    reap();
     reaper_.sweep();
     allgather_.await_delivery();
     if (exit_statuses_.failures() > failures_told_)
@@ -195,7 +196,11 @@ class Launcher {
     pmi_.service();  // A rank's last request may explain its end.
     int status = 0;
     for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (const auto ended = running_.extract(pid)) handle_end(ended.mapped(), pid, status);
+      if (const auto ended = running_.extract(pid)) {
+        handle_end(ended.mapped(), pid, status);
+      } else if (exit_code_of(status) > 128) {
+        shutdown_.handle_killed(pid);
+      }
     }
   }
 

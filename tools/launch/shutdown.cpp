@@ -13,9 +13,12 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
-  const std::vector<pid_t> processes = reaper_.processes();
-  if (!cut_output_short_) report_filter_that_dies(processes, signal.number);
-  for (const pid_t pid : processes) {
+  for (const pid_t pid : reaper_.processes()) {
+    // A filter cannot be spared: it may be the program itself, with its input from a pipe.
+    if (!running_.contains(pid) && reads_a_pipe(pid)) {
+      signalled_filters_[pid] = name_of(pid);
+      if (would_die_of(pid, signal.number)) handle_killed(pid);
+    }
     // The terminal has sent it to our process group, but `timeout`, for one, makes its own.
     if (!signal.from_terminal || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
   }
@@ -24,15 +27,11 @@ void Shutdown::handle_signal(Signals::Signal signal, Time now) {
   begin(second_ctrl_c ? now : now + grace_);
 }
 
-// It cannot be spared: it may be the program itself, with its input from a pipe.
-void Shutdown::report_filter_that_dies(const std::vector<pid_t>& processes, int signal) {
-  const auto filter = std::ranges::find_if(processes, [&](pid_t pid) {
-    return !running_.contains(pid) && would_die_of(pid, signal) && reads_a_pipe(pid);
-  });
-  if (filter == processes.end()) return;
-  cut_output_short_ = true;
+void Shutdown::handle_killed(pid_t pid) {
+  const auto filter = signalled_filters_.extract(pid);
+  if (!filter || std::exchange(cut_output_short_, true)) return;
   say_(fmt::format("the signal ends {}, which reads a pipe; output may be cut short",
-                   name_of(*filter)));
+                   filter.mapped()));
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {

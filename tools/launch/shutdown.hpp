@@ -22,6 +22,8 @@ class Shutdown {
       : reaper_(reaper), running_(running), grace_(grace), say_(std::move(say)) {}
 
   void handle_signal(Signals::Signal signal, Time now);
+  // For a process that is no rank. A filter may catch a signal, tidy up, and then die of it.
+  void handle_killed(pid_t pid);
   // These two may be repeated.
   void handle_abort(const bootstrap::Abort& abort, Time now);
   void handle_rank_ended_somewhere(Time now);
@@ -41,7 +43,6 @@ class Shutdown {
   void begin(Time kill_at);
   void kill();
   bool free_filters();
-  void report_filter_that_dies(const std::vector<pid_t>& processes, int signal);
   void report_remains(const std::vector<pid_t>& remains);
   Duration check_period() const;
   void check_for_stopped_ranks(Time now);
@@ -54,6 +55,7 @@ class Shutdown {
   bool has_killed_ = false;
   bool has_freed_filters_ = false;
   bool cut_output_short_ = false;
+  std::map<pid_t, std::string> signalled_filters_;  // With their names.
   std::optional<bootstrap::Abort> abort_;
   std::optional<int> abort_code_;
   Time abort_at_ = kNever;
