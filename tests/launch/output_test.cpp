@@ -105,15 +105,15 @@ TEST_F(Output, PassesThroughAFilterThatOpensItsNamedPipeItself) {
 }
 
 TEST_F(Output, InAFilterThatASignalEndsFailsTheJob) {
-  const auto with_trap = [&](const std::string& trap) {
-    return kRun + "-n 1 bash -c 'rm -f up; mkfifo up; exec > >(" + trap +
-           R"(echo >up; exec tac); read <up; seq 2; trap "exit 0" USR1; kill -USR1 $PPID
+  const auto with_filter = [&](const std::string& filter) {
+    return kRun + "-n 1 bash -c 'rm -f up; mkfifo up; exec > >(" + filter +
+           R"(); read <up; seq 2; trap "exit 0" USR1; kill -USR1 $PPID
               exec 3<>up; while :; do read -t 0.05 <&3; done')";
   };
-  Command job = start(with_trap(""));
+  Command job = start(with_filter("echo >up; exec sleep 1000"));
   EXPECT_EQ(job.wait(), 1);
   EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
-  Command careful = start(with_trap(R"(trap "" USR1; )"));
+  Command careful = start(with_filter(R"(trap "" USR1; echo >up; exec tac)"));
   EXPECT_EQ(careful.wait(), 0) << careful.err();
   EXPECT_EQ(careful.out(), "2\n1\n");
 }
