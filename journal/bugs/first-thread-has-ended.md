@@ -7,6 +7,6 @@
 **Fix.** They then look under its other threads. So do `latecomer status`, which missed such a job, and the loader of libfabric, which failed. A process finds its own
 namespaces through `/proc/thread-self`. And a killed launcher's guardian no longer takes such a process for dead, and leaves it running.
 
-**Test.** `ExportedFd.OpensThoughItsOwnersFirstThreadHasEnded`, and `launch.*FirstThread*`.
+**Test.** `ExportedFd.OpensThoughItsOwnersFirstThreadHasEnded`, `launch.*FirstThread*` and `net.PrivateCopy.OpensAfterTheFirstThreadHasEnded`.
 
 **Cost.** One more system call for each such file.

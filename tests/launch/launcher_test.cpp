@@ -242,15 +242,6 @@ TEST(Status, FindsAJobWhoseFirstThreadsHaveEnded) {
   EXPECT_EQ(status.wait(), 0) << status.err();
 }
 
-TEST(Libfabric, OpensAfterTheFirstThreadHasEnded) {
-  const std::string start =
-      "LATECOMER_TRANSPORT=libfabric:net exec " + kRun + "-n 2 --emulate-nodes 2 ";
-  if (Command(start + LATECOMER_PROGRAM " bench --sweep --end 8").wait() != 0)
-    GTEST_SKIP() << "needs libfabric";
-  const Command job(start + TEST_PROGRAMS "/without_first_thread");
-  EXPECT_TRUE(await_lines(job, 2)) << job.err();
-}
-
 TEST(Launcher, GivesAJobOnOneMachineASecretIfItHasNone) {
   Command jobs(
       fmt::format("{0}; {0}; LATECOMER_SECRET=mine {0}", kRun + "-n 1 printenv LATECOMER_SECRET"));

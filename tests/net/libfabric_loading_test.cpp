@@ -5,8 +5,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <link.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <thread>
 #include <vector>
 
 #include "base/fd.hpp"
@@ -40,6 +42,19 @@ TEST(PrivateCopy, IsNotMistakenForALibraryThatWasLoadedThroughTheSameDescriptor)
 TEST(PrivateCopy, HasAPathThatADebuggerCanRead) {
   const char* path = path_of(open_private_copy(original()));
   EXPECT_EQ(std::system(fmt::format("grep -q fi_getinfo {}", path).c_str()), 0) << path;
+}
+
+// Only the first thread ends, as by pthread_exit, which would unwind the test's stack.
+void open_after_the_first_thread_has_ended() {
+  std::thread([] {
+    while (::access("/proc/self/exe", F_OK) == 0) std::this_thread::yield();
+    ::_exit(open_private_copy(original()) != nullptr ? 7 : 1);
+  }).detach();
+  ::syscall(SYS_exit, 0);
+}
+
+TEST(PrivateCopy, OpensAfterTheFirstThreadHasEnded) {
+  EXPECT_EXIT(open_after_the_first_thread_has_ended(), ::testing::ExitedWithCode(7), "");
 }
 
 // As in a program whose MPI has loaded libfabric for all to see.
