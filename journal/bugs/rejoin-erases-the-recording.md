@@ -9,3 +9,5 @@
 **Test.** `test_steps_before_an_early_crash_are_kept_and_so_are_those_after_the_rejoin` and `test_a_recording_that_cannot_go_on_does_not_fail_a_rejoin` in `tests/report/trace_test.py`.
 
 **Cost.** A rank's record at start-up is 8 bytes longer. A try at rejoining that fails may leave a folder without steps.
+
+**Later.** Another tester found that a second `lc_init` erased the recording too. It now records in `init-2`, and so on (`launch.Output.OfARecordingOutlastsASecondInit`).

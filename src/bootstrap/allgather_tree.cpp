@@ -68,6 +68,10 @@ void AllgatherTree::listen_to(int fd) {
   if (peer.ends && peer.link.was_reset() && !peer.said_goodbye) return begin_mending(fd);
 
   const Kind kind = peer.kind;
+  if (kind == Kind::kLeaf && peer.link.state() == Link::State::kGarbled) {
+    peer.waiting = true;
+    fail(self_ + " cannot read a rank's message: its library may be of another version");
+  }
   if (kind != Kind::kLeaf && !peer.said_goodbye && !peer.link.was_reset())
     has_lost_a_neighbour_ = true;
   peers_.erase(found);

@@ -38,8 +38,9 @@ Fd socket_variable(const char* name) {
 }
 
 Fd launcher_socket(const char* name) {
+  Fd socket = socket_variable(name);
   const std::string ours(1, kVersion);
-  if (const std::string theirs = environment_value(kVersionVariable).value_or(ours);
+  if (const std::string theirs = environment_value(kVersionVariable).value_or("3 or less");
       theirs != ours) {
     throw Error(
         LC_ERR_STARTUP,
@@ -47,7 +48,7 @@ Fd launcher_socket(const char* name) {
                     "has version {}: take both from one installation",
                     theirs, ours));
   }
-  return socket_variable(name);
+  return socket;
 }
 
 std::optional<std::string> variable_at_start(pid_t pid, std::string_view name) {

@@ -178,6 +178,7 @@ void pass_first_barrier(Communicator& world) {
   Request barrier;
   run_barrier(world, barrier);
   if (barrier.state == Request::State::kFailed) throw bootstrap::Interrupted(barrier.error);
+  world.process()->keep_recording();
 }
 
 std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Algorithm algorithm) {

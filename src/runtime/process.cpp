@@ -57,6 +57,8 @@ protocol::Tuning tuning_from(const Settings& settings) {
   return tuning;
 }
 
+std::atomic<uint32_t> recordings_kept = 0;
+
 }  // namespace
 
 Process::Process(const lc_config& config, Settings settings, Duration startup_timeout, bool rejoins,
@@ -147,8 +149,15 @@ void Process::open_recordings() {
     return fmt::format("{}/rejoined-{}", directory, rejoined_at_ms);
   };
   paths_ = std::make_unique<shm::PathLog>(of_this_world(settings_.paths_dir), roster_.self, need);
-  if (!settings_.trace_dir.empty())
-    trace_ = std::make_unique<Trace>(of_this_world(settings_.trace_dir), roster_, need);
+  if (settings_.trace_dir.empty()) return;
+  std::string directory = of_this_world(settings_.trace_dir);
+  if (rejoined_at_ms == 0 && recordings_kept > 0)
+    directory += fmt::format("/init-{}", recordings_kept + 1);
+  trace_ = std::make_unique<Trace>(directory, roster_, need);
+}
+
+void Process::keep_recording() const {
+  if (trace_) ++recordings_kept;
 }
 
 void Process::keep_heap_until_exit() const {

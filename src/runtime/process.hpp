@@ -49,6 +49,8 @@ class Process {
 
   // See lc_keep_buffers.
   void keep_heap_until_exit() const;
+  // Its world has formed, so a later lc_init must record elsewhere.
+  void keep_recording() const;
 
   // See lc_note_wait.
   void note_wait(Duration time);

@@ -4,13 +4,15 @@ add_executable(without_streams without_streams.cpp)
 target_link_libraries(without_streams PRIVATE latecomer)
 add_executable(without_first_thread without_first_thread.cpp)
 target_link_libraries(without_first_thread PRIVATE latecomer)
-set_target_properties(meet without_streams without_first_thread
+add_executable(init_twice init_twice.cpp)
+target_link_libraries(init_twice PRIVATE latecomer)
+set_target_properties(init_twice meet without_streams without_first_thread
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
                 restart_test.cpp nesting_test.cpp output_test.cpp
         LINKS lc_bootstrap lc_test_command)
-add_dependencies(launch_test latecomer latecomer_cli meet without_streams without_first_thread)
+add_dependencies(launch_test latecomer latecomer_cli init_twice meet without_streams without_first_thread)
 target_compile_definitions(launch_test PRIVATE
   LATECOMER_PROGRAM="$<TARGET_FILE:latecomer_cli>"
   LATECOMER_LIBRARY="$<TARGET_FILE:latecomer>"

@@ -166,6 +166,13 @@ TEST_F(Output, OfARecordingNeverFollowsALink) {
   EXPECT_EQ(first_line_of("t/calls-0.csv"), "busy_ns,call,bytes");
 }
 
+TEST_F(Output, OfARecordingOutlastsASecondInit) {
+  Command job = start("LATECOMER_TRACE=t " + kRun + "-n 2 " TEST_PROGRAMS "/init_twice");
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_EQ(start("grep -c allreduce t/calls-1.csv").wait(), 0);
+  EXPECT_EQ(first_line_of("t/init-2/calls-1.csv"), "busy_ns,call,bytes");
+}
+
 TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
   const std::string mount =
       "mkdir -p t && unshare --mount sh -c 'mount -t tmpfs -o nr_blocks=3 none t && ";

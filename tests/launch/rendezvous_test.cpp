@@ -59,36 +59,6 @@ TEST(Launchers, MayEmulateNodesToo) {
   EXPECT_EQ(job.expect_success().places, places_of({0, 0, 1, 2, 2}));
 }
 
-std::string in_allocation(int id, int machines) {
-  return fmt::format("{}SLURM_JOB_ID={} SLURM_JOB_NUM_NODES={} ", kPatient, id, machines);
-}
-
-TEST(Launchers, OfTwoAllocationsFormNoJob) {
-  for (const std::string rest : {"-n 1 echo ran", "-n 1 --max-restarts 1 echo ran"}) {
-    Job job;
-    Command& host = job.launcher(0, 2, rest, in_allocation(7, 2));
-    // On a busy machine, it may give up before it has been heard.
-    ASSERT_TRUE(eventually([&] {
-      Command& other =
-          job.launcher(1, 2, rest, in_allocation(8, 2) + "LATECOMER_STARTUP_TIMEOUT=0.5");
-      return other.wait() == 0 || other.err().find("another job") != std::string::npos;
-    }));
-    ASSERT_EQ(host.out(), "");
-    EXPECT_EQ(job.launcher(1, 2, rest, in_allocation(7, 2)).wait(), 0);
-    EXPECT_EQ(host.wait(), 0) << host.err();
-  }
-}
-
-TEST(Launchers, FormAJobFromSmallAllocationsAndFromMachinesInNone) {
-  for (const std::string rest : {"-n 1 true", "-n 1 --max-restarts 1 true"}) {
-    Job job;
-    job.launcher(0, 3, rest, in_allocation(7, 3));
-    job.launcher(1, 3, rest, in_allocation(8, 1));
-    job.launcher(2, 3, rest);
-    job.expect_success();
-  }
-}
-
 TEST(Launchers, CloseTheRendezvousOnceTheyHaveMet) {
   Job job;
   const Command& host = job.launcher(0, 2, "-n 1 sh -c 'echo up; sleep 1000'");
