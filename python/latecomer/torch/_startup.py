@@ -109,9 +109,19 @@ def add_store_to_launcher() -> None:
     handlers["env"] = handler
 
 
+def _init_unrecorded() -> Communicator:
+    """The recording's folder is for the program's own first group."""
+    trace = os.environ.pop("LATECOMER_TRACE", None)
+    try:
+        return init()
+    finally:
+        if trace is not None:
+            os.environ["LATECOMER_TRACE"] = trace
+
+
 def _open_store(timeout: timedelta) -> tuple[dist.Store, int, int]:
     route = os.environ["LATECOMER_INTERNAL_ROUTE"]
-    with init() as comm:
+    with _init_unrecorded() as comm:
         store = _store_in_a_file(comm) if route == "0.0.0.0" else _store_at(route, comm, timeout)
         store.set_timeout(timeout)
         return store, comm.rank, comm.size
