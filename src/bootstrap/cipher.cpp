@@ -3,13 +3,13 @@
 #include <sodium.h>
 
 #include "base/check.hpp"
+#include "bootstrap/messages.hpp"
 #include "net/auth.hpp"
 
 namespace lc::bootstrap {
 namespace {
 
-// The digit is the version of everything in messages.hpp.
-constexpr std::array<char, 8> kMagic = {'l', 'c', 's', 't', 'a', 'r', 't', '3'};
+constexpr std::array<char, 8> kMagic = {'l', 'c', 's', 't', 'a', 'r', 't', kVersion};
 constexpr size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 
 unsigned char* chars(Bytes& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
@@ -53,6 +53,10 @@ std::array<unsigned char, 12> Cipher::Direction::next_nonce() {
   std::memcpy(nonce.data(), &messages, sizeof messages);
   ++messages;
   return nonce;
+}
+
+net::JobKey Cipher::next_key() const {
+  return net::derive_key((role_ == Role::kCaller ? sending_ : receiving_).key, "next link");
 }
 
 Bytes Cipher::seal(ByteView plain) {

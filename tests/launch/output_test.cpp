@@ -96,6 +96,38 @@ TEST_F(Output, PassesThroughANamedPipeThatAMonitorHoldsOpen) {
   EXPECT_EQ(job.out(), "2\n1\n");
 }
 
+TEST_F(Output, PassesThroughAFilterThatOpensItsNamedPipeItself) {
+  Command job = start(kRun +
+                      "-n 1 --grace 2 bash -c 'mkfifo log; sort -r log & exec >log; "
+                      "sleep 1000 </dev/null & seq 2'");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "2\n1\n");
+}
+
+TEST_F(Output, InAFilterThatASignalEndsFailsTheJob) {
+  const auto with_filter = [&](const std::string& filter) {
+    return kRun + "-n 1 bash -c 'rm -f up; mkfifo up; exec > >(" + filter +
+           R"(); read <up; seq 2; trap "exit 0" USR1; kill -USR1 $PPID
+              exec 3<>up; while :; do read -t 0.05 <&3; done')";
+  };
+  Command job = start(with_filter("echo >up; exec sleep 1000"));
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
+  Command careful = start(with_filter(R"(trap "" USR1; echo >up; exec tac)"));
+  EXPECT_EQ(careful.wait(), 0) << careful.err();
+  EXPECT_EQ(careful.out(), "2\n1\n");
+}
+
+TEST_F(Output, InAFilterThatCatchesASignalAndThenDiesFailsTheJob) {
+  // The filter outlives its parent, so that it is the launcher which learns how it ends.
+  Command job = start(kRun + R"sh(-n 1 bash -c 'mkfifo up; trap "exit 0" TERM
+      exec > >(trap "while kill -0 $$; do sleep 0.05; done; exit 143" TERM; echo >up
+               while :; do sleep 0.05 </dev/null; done)
+      read <up; exec 3<>up; kill $PPID; while :; do read -t 0.05 <&3; done')sh");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
+}
+
 TEST_F(Output, InAFilterThatOutlivesTheGraceFailsTheJob) {
   // The rank ends only when the filter has its pipe, and has closed the other end.
   Command job = start(kRun +
@@ -132,6 +164,13 @@ TEST_F(Output, OfARecordingNeverFollowsALink) {
   EXPECT_EQ(job.wait(), 0) << job.err();
   EXPECT_EQ(first_line_of("file"), "precious");
   EXPECT_EQ(first_line_of("t/calls-0.csv"), "busy_ns,call,bytes");
+}
+
+TEST_F(Output, OfARecordingOutlastsASecondInit) {
+  Command job = start("LATECOMER_TRACE=t " + kRun + "-n 2 " TEST_PROGRAMS "/init_twice");
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_EQ(start("grep -c allreduce t/calls-1.csv").wait(), 0);
+  EXPECT_EQ(first_line_of("t/init-2/calls-1.csv"), "busy_ns,call,bytes");
 }
 
 TEST_F(Output, OfARecordingThatIsCutShortIsReported) {

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "launch/jobs.hpp"
 
 namespace lc::testing {
@@ -77,6 +79,61 @@ TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
   EXPECT_EQ(host.wait(), 0);
 }
 
+std::string in_allocation(int id, int machines) {
+  return fmt::format("{}SLURM_JOB_ID={} SLURM_JOB_NUM_NODES={} ", kPatient, id, machines);
+}
+
+TEST(Launchers, OfTwoAllocationsFormNoJob) {
+  for (const std::string rest : {"-n 1 echo ran", "-n 1 --max-restarts 1 echo ran"}) {
+    Job job;
+    Command& host = job.launcher(0, 2, rest, in_allocation(7, 2));
+    // On a busy machine, it may give up before it has been heard.
+    ASSERT_TRUE(eventually([&] {
+      Command& other =
+          job.launcher(1, 2, rest, in_allocation(8, 2) + "LATECOMER_STARTUP_TIMEOUT=0.5");
+      return other.wait() == 0 || other.err().find("another job") != std::string::npos;
+    }));
+    ASSERT_EQ(host.out(), "");
+    EXPECT_EQ(job.launcher(1, 2, rest, in_allocation(7, 2)).wait(), 0);
+    EXPECT_EQ(host.wait(), 0) << host.err();
+  }
+}
+
+TEST(Launchers, FormAJobFromSmallAllocationsAndFromMachinesInNone) {
+  for (const std::string rest : {"-n 1 true", "-n 1 --max-restarts 1 true"}) {
+    Job job;
+    job.launcher(0, 3, rest, in_allocation(7, 3));
+    job.launcher(1, 3, rest, in_allocation(8, 1));
+    job.launcher(2, 3, rest);
+    job.expect_success();
+  }
+}
+
+TEST(Restarts, TheSameCommandTakesThePlaceFromAnotherAllocation) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 " + kMeet;
+  const std::string variables =
+      kPatient + "LATECOMER_TIMEOUT=60 SLURM_JOB_NUM_NODES=2 SLURM_JOB_ID=";
+  Command& host = job.launcher(0, 2, rest + " 2", variables + "7");
+  ASSERT_EQ(job.launcher(1, 2, rest, variables + "7").wait(), 0);
+  EXPECT_EQ(job.launcher(1, 2, rest, variables + "8").wait(), 0);
+  EXPECT_EQ(host.wait(), 0);
+}
+
+TEST(Restarts, AMachineThatIsToldToEndKeepsItsPlaceOnlyWhileItsRanksSave) {
+  Job job;
+  const std::string rest =
+      "-n 1 --max-restarts 1 --grace 1000 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(0, 2, rest, variables + "'$0'");
+  Command& ending = job.launcher(
+      1, 2, rest, variables + R"('trap "" TERM; kill $PPID; sleep 2.5; echo saved; sleep 0.5')");
+  ASSERT_TRUE(eventually([&] { return !ending.out().empty(); }));
+  EXPECT_EQ(job.launcher(1, 2, "--replacement " + rest, variables + "true").wait(), 0);
+  EXPECT_THAT(ending.out(), HasSubstr("saved"));
+  EXPECT_EQ(host.wait(), 0) << host.err();
+}
+
 TEST(Restarts, ASpareTakesNoPlaceOfAMachineThatComputesForLong) {
   Job job;
   const std::string rest =
@@ -107,6 +164,35 @@ TEST(Restarts, NorOfOneThatHasComeBackBetweenTwoTries) {
   ASSERT_EQ(host.wait(), 0) << host.err();
   EXPECT_EQ(Views().add(host).keys.size(), 2);
   ASSERT_EQ(busy.wait(), 0) << busy.err();
+}
+
+TEST(Restarts, NorOfOneThatWasSilentOnlyWhileTheSpareWasToo) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(0, 2, rest, variables + "'sleep 0.2; $0'");
+  Command& cut_off = job.launcher(1, 2, rest, variables + "'kill -STOP $PPID; $0'");
+  ASSERT_TRUE(eventually([&] { return !host.out().empty(); }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(2200));
+  EXPECT_GT(
+      job.launcher(1, 2, "--replacement " + rest, variables + "true LATECOMER_STARTUP_TIMEOUT=0.5")
+          .wait(),
+      0);
+  ASSERT_TRUE(eventually([&] {
+    ::kill(cut_off.pid(), SIGCONT);
+    return Views().add(host).keys.size() == 2;
+  }));
+}
+
+TEST(Restarts, AReplacementComesInThoughEachTryIsShort) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+  Command& host = job.launcher(
+      0, 2, rest, variables + "'until LATECOMER_STARTUP_TIMEOUT=1 $0; do sleep 1.5; done'");
+  ASSERT_EQ(job.launcher(1, 2, rest, variables + "true").wait(), 0);
+  job.launcher(1, 2, "--replacement " + rest, variables + "true");
+  EXPECT_EQ(host.wait(), 0) << host.err();
 }
 
 TEST(Restarts, AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn) {

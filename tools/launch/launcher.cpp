@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "base/log_file.hpp"
 #include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
@@ -42,12 +43,21 @@ struct RankSlot {
   uint32_t restarts = 0;
 };
 
+// A job may be put together from allocations that are each too small for it.
+uint64_t allocation_with_room_for(uint32_t machines) {
+  const auto number = [](const char* name) {
+    return parse_number<uint64_t>(environment_value(name).value_or("")).value_or(0);
+  };
+  return number("SLURM_JOB_NUM_NODES") >= machines ? number("SLURM_JOB_ID") : 0;
+}
+
 MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
   bootstrap::Rendezvous rendezvous{.noun = "node",
                                    .member = options.launcher,
                                    .members = options.launchers,
                                    .ranks = options.ranks,
-                                   .nodes = options.emulated_nodes};
+                                   .nodes = options.emulated_nodes,
+                                   .allocation = allocation_with_room_for(options.launchers)};
   if (options.launchers > 1) {
     const auto address = bootstrap::parse_host_port(options.rendezvous);
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
@@ -87,7 +97,9 @@ class Launcher {
     rejoin_.close(welcome_.first_rank, name_ + " has no rank left");  // Its place is free at once.
     shutdown_.handle_last_rank_ended(monotonic_now());
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
+    reap();
     reaper_.sweep();
+    allgather_.await_delivery();
     if (exit_statuses_.failures() > failures_told_)
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
@@ -184,7 +196,11 @@ class Launcher {
     pmi_.service();  // A rank's last request may explain its end.
     int status = 0;
     for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (const auto ended = running_.extract(pid)) handle_end(ended.mapped(), pid, status);
+      if (const auto ended = running_.extract(pid)) {
+        handle_end(ended.mapped(), pid, status);
+      } else if (exit_code_of(status) > 128) {
+        shutdown_.handle_killed(pid);
+      }
     }
   }
 

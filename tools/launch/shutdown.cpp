@@ -14,12 +14,24 @@ namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
   for (const pid_t pid : reaper_.processes()) {
+    // A filter cannot be spared: it may be the program itself, with its input from a pipe.
+    if (!running_.contains(pid) && reads_a_pipe(pid)) {
+      signalled_filters_[pid] = name_of(pid);
+      if (would_die_of(pid, signal.number)) handle_killed(pid);
+    }
     // The terminal has sent it to our process group, but `timeout`, for one, makes its own.
     if (!signal.from_terminal || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
   }
   if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
   const bool second_ctrl_c = begun_ && signal.from_terminal;
   begin(second_ctrl_c ? now : now + grace_);
+}
+
+void Shutdown::handle_killed(pid_t pid) {
+  const auto filter = signalled_filters_.extract(pid);
+  if (!filter || std::exchange(cut_output_short_, true)) return;
+  say_(fmt::format("the signal ends {}, which reads a pipe; output may be cut short",
+                   filter.mapped()));
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {

@@ -22,6 +22,8 @@ class Shutdown {
       : reaper_(reaper), running_(running), grace_(grace), say_(std::move(say)) {}
 
   void handle_signal(Signals::Signal signal, Time now);
+  // For a process that is no rank. A filter may catch a signal, tidy up, and then die of it.
+  void handle_killed(pid_t pid);
   // These two may be repeated.
   void handle_abort(const bootstrap::Abort& abort, Time now);
   void handle_rank_ended_somewhere(Time now);
@@ -32,7 +34,7 @@ class Shutdown {
 
   bool begun() const { return begun_; }
   bool has_killed() const { return has_killed_; }
-  // Whether a filter that had outlived the ranks was among the killed.
+  // Whether a filter was killed, by a signal that we passed on or for outliving the ranks.
   bool cut_output_short() const { return cut_output_short_; }
   // If it was an abort that began it.
   std::optional<int> abort_code() const { return abort_code_; }
@@ -53,6 +55,7 @@ class Shutdown {
   bool has_killed_ = false;
   bool has_freed_filters_ = false;
   bool cut_output_short_ = false;
+  std::map<pid_t, std::string> signalled_filters_;  // With their names.
   std::optional<bootstrap::Abort> abort_;
   std::optional<int> abort_code_;
   Time abort_at_ = kNever;
