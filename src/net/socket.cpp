@@ -168,6 +168,12 @@ void reset_on_close(int socket) {
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
 }
 
+// Packets set out with a lower time to live than this, so none arrives with it (RFC 5082).
+bool set_deaf(int socket, bool deaf) {
+  const int least_ttl = deaf ? UINT8_MAX : 0;
+  return ::setsockopt(socket, IPPROTO_IP, IP_MINTTL, &least_ttl, sizeof least_ttl) == 0 && deaf;
+}
+
 uint64_t queued_in_kernel(int socket, unsigned long which) {
   int bytes = 0;
   return ::ioctl(socket, which, &bytes) == 0 ? bytes : 0;

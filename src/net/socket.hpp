@@ -49,6 +49,9 @@ ssize_t send_some(int socket, ByteView bytes);
 void limit_silence(int socket, Duration timeout);
 // Makes closing drop what is unsent, and tell the peer that this was no orderly end.
 void reset_on_close(int socket);
+// The kernel drops all that arrives for a deaf connection. Without acknowledgements it sends no
+// more than a packet at each timeout. Returns whether the connection is deaf now.
+bool set_deaf(int socket, bool deaf);
 // Whether a connect has succeeded, and the connection has not ended since.
 // `which` is SIOCINQ or one of its kind.
 uint64_t queued_in_kernel(int socket, unsigned long which);

@@ -92,7 +92,6 @@ class TcpChannel {
     Duration silence{0};      // And for how long.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;
-    bool may_flood = false;   // If it is silent: its connection must end now.
     bool needs_ping = false;  // To show what that time is.
   };
   // To be called every kStallCheckPeriod while it needs checks.
@@ -129,6 +128,8 @@ class TcpChannel {
     uint64_t read_bytes = 0;
     uint64_t progress_bytes = 0;  // At the latest check.
     bool held_up = false;         // The network had taken nothing since the check before.
+    bool deaf = false;            // Lest it keep a queue full. It then counts as silent.
+    Time open_since = kNever;     // If so, when its path first answered a ping again.
     ReceiptWatch receipts;
     SendThrottle throttle;
     LossCounter losses;
@@ -145,6 +146,7 @@ class TcpChannel {
   void resume(Resume peers, Time now);
   bool is_end_to_end() const { return connection_->relayed || connection_->resuming; }
   void measure_progress(Time now);
+  Health check_deaf(Time now);
   Health check_receipts(Time now, bool handed_over);
   bool owes_acknowledgement() const { return parser_.received_at_last_data() > told_; }
   bool data_unacknowledged() const { return queue_.acknowledged() < pushed_at_last_data_; }

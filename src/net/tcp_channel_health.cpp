@@ -41,7 +41,7 @@ bool is_window_closed(const tcp_info& info) {
 
 // A link that has just slowed down may have this connection's whole window in its queue. Each late
 // answer then has the kernel fill the room that came free, so that no heartbeat finds any. Only
-// closing stops that at once: see SendThrottle for a queue that delivers often enough to be seen.
+// deafness stops that at once: see SendThrottle for a queue that delivers often enough to be seen.
 // A path that was slow before has no such window, and would take long to dial again.
 bool may_flood(int socket, const tcp_info& info) {
   return std::chrono::microseconds(info.tcpi_rtt) < kStallCheckPeriod &&
@@ -74,6 +74,7 @@ void TcpChannel::measure_progress(Time now) {
 TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   if (!connected()) return {.stalled = clock_.take_report(now)};
   if (busy_) return {};
+  if (connection_->deaf) return check_deaf(now);
   measure_progress(now);
   const bool end_to_end = is_end_to_end();
   const bool data_here =
@@ -99,9 +100,26 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   // The first check that finds it silent has pings sent. If those get through, so do heartbeats.
   const bool pings_stall =
       std::exchange(was_silent_, health.silent) && pinged_at_ < now - health.silence;
-  health.may_flood = health.silent && pings_stall && !end_to_end && may_flood(socket(), info);
+  if (health.silent && pings_stall && !end_to_end && may_flood(socket(), info))
+    connection_->deaf = set_deaf(socket(), true);
   health.needs_ping = losing && !health.silent;
   return health;
+}
+
+// A new connection begins with a small window, so a dial gets the first chance: from the first pong
+// until a later ping is answered. But a firewall may let only this connection through.
+TcpChannel::Health TcpChannel::check_deaf(Time now) {
+  Time& open_since = connection_->open_since;
+  if (pinged_at_ > open_since) {
+    connection_->deaf = set_deaf(socket(), false);
+    open_since = kNever;
+  } else if (pinged_at_ >= now - clock_.silence(now)) {
+    open_since = std::min(open_since, pinged_at_ + ping_trip_);
+  }
+  return {.stalled = clock_.take_report(now),
+          .holds_data = true,
+          .silence = clock_.silence(now),
+          .silent = true};
 }
 
 void TcpChannel::handle_pong(Time pinged_at, Time now) {

@@ -138,7 +138,6 @@ bool TcpTransport::check(Channel& channel, Time now) {
              .holds_data = health.holds_data,
              .silence = health.silence,
              .short_packets = channel.sends_short_packets()});
-    if (health.may_flood) channel.disconnect(now);
   } else if (channel.connected()) {
     dialer_.handle_up(channel.id(), now, channel.relayed());
   }

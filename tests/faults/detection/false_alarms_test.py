@@ -56,7 +56,6 @@ class Congestion(unittest.TestCase):
             job.network.delay([1], [0], 0.2, protocol=IPPROTO_TCP)
             self.outlast(job, 3)
 
-    @expected_to_fail
     def test_a_brief_cut_evicts_nobody_while_new_connections_are_blocked(self):
         with Job([1] * 2, summing(1 << 19)) as job:
             job.warm_up()
