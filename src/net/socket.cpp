@@ -188,6 +188,13 @@ WindowScales window_scales(int socket) {
   return {info.tcpi_rcv_wscale, info.tcpi_snd_wscale};
 }
 
+Duration tcp_round_trip(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_rtt);
+}
+
 Duration time_since_last_send(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

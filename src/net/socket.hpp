@@ -63,6 +63,7 @@ struct WindowScales {
   uint32_t peers = 14;
 };
 WindowScales window_scales(int socket);
+Duration tcp_round_trip(int socket);
 // If nothing has been sent yet, since the connection was made.
 Duration time_since_last_send(int socket);
 

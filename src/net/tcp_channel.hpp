@@ -92,6 +92,7 @@ class TcpChannel {
     Duration silence{0};      // And for how long.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;
+    bool unanswered = false;  // If it is silent: TCP shows that, and not just a receipt.
     bool needs_ping = false;  // To show what that time is.
   };
   // To be called every kStallCheckPeriod while it needs checks.
@@ -150,6 +151,9 @@ class TcpChannel {
   Health check_receipts(Time now, bool handed_over);
   bool owes_acknowledgement() const { return parser_.received_at_last_data() > told_; }
   bool data_unacknowledged() const { return queue_.acknowledged() < pushed_at_last_data_; }
+  bool data_may_be_missing() const {
+    return data_unacknowledged() && confirmed_ < pushed_at_last_data_;
+  }
   bool data_unwritten() const { return queue_.written() < pushed_at_last_data_; }
   uint64_t data_moved() const;
 
@@ -163,6 +167,7 @@ class TcpChannel {
 
   uint64_t pushed_at_last_data_ = 0;
   uint64_t pushed_at_last_request_ = 0;
+  uint64_t confirmed_ = 0;  // The count of frames in the peer's receipts.
   uint64_t told_ = 0;  // The count of received frames that the peer was last sent.
   uint64_t untold_bytes_ = 0;
   bool acknowledgement_is_old_ = false;

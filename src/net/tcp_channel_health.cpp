@@ -72,7 +72,7 @@ void TcpChannel::measure_progress(Time now) {
 }
 
 TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
-  if (!connected()) return {.stalled = clock_.take_report(now)};
+  if (!connected()) return {.stalled = data_may_be_missing() && clock_.take_report(now)};
   if (busy_) return {};
   if (connection_->deaf) return check_deaf(now);
   measure_progress(now);
@@ -83,11 +83,12 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
     return check_receipts(now, !data_here);
 
   const tcp_info info = tcp_info_of(socket());
-  const bool holds_data = data_unacknowledged() && data_here;
+  const bool holds_data = data_may_be_missing() && data_here;
   Health health = check_receipts(now, !data_here || (!end_to_end && is_window_closed(info)));
   health.stalled = holds_data && clock_.take_report(now);
   if (health.silent) return health;
   health.holds_data = holds_data;
+  health.unanswered = true;
   health.silence = clock_.silence(now);
 
   // Behind a long queue every answer is slow, and a new connection would only add to it. But lost
@@ -119,7 +120,8 @@ TcpChannel::Health TcpChannel::check_deaf(Time now) {
   return {.stalled = clock_.take_report(now),
           .holds_data = true,
           .silence = clock_.silence(now),
-          .silent = true};
+          .silent = true,
+          .unanswered = true};
 }
 
 void TcpChannel::handle_pong(Time pinged_at, Time now) {
@@ -136,6 +138,7 @@ TcpChannel::Health TcpChannel::check_receipts(Time now, bool handed_over) {
 }
 
 void TcpChannel::handle_receipt(Time asked_at, Receipt receipt, Time now) {
+  confirmed_ = std::max(confirmed_, std::min(receipt.frames, pushed_at_last_data_));
   if (connected()) connection_->receipts.handle_receipt(asked_at, receipt, now);
 }
 

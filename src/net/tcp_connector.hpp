@@ -62,6 +62,8 @@ class TcpConnector {
   void dial(Route route);
   enum class Stage { kIdle, kConnecting, kShakingHands };
   Stage stage(Route route) const;
+  // Of a dial that is shaking hands, or else zero.
+  Duration round_trip(Route route) const;
   void cancel(ChannelId channel);
   // Completes the handshakes whose Welcome has arrived, and refuses the peer from then on.
   void give_up(JobRank peer);

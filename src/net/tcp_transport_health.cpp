@@ -137,6 +137,7 @@ bool TcpTransport::check(Channel& channel, Time now) {
             {.why = "it fell silent",
              .holds_data = health.holds_data,
              .silence = health.silence,
+             .unanswered = health.unanswered,
              .short_packets = channel.sends_short_packets()});
   } else if (channel.connected()) {
     dialer_.handle_up(channel.id(), now, channel.relayed());

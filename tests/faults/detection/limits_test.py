@@ -80,7 +80,6 @@ class DeadLink(unittest.TestCase):
     def test_an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody(self):
         self.play(0.32, idle_s=1, dead_s=1.5)
 
-    @expected_to_fail
     def test_a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody(self):
         self.play(0.2, idle_s=0.4, dead_s=5.5)
 
@@ -126,7 +125,6 @@ class OverloadByTinyPackets(unittest.TestCase):
 
 
 class Queues(unittest.TestCase):
-    @expected_to_fail
     def test_a_narrow_link_for_tcp_alone_evicts_nobody(self):
         with Job([1] * 4, summing(1 << 19)) as job:
             job.warm_up()
