@@ -377,6 +377,16 @@ TEST(Silence, ADeadLinkIsVouchedForInTimeOnASlowNetwork) {
   }
 }
 
+TEST(Silence, ADeadLinkToAFarPeerIsVouchedForAllTheTime) {
+  for (const Duration delay : {130ms, 160ms, 250ms, 400ms}) {
+    QueuedJob job(delay);
+    job.run(4s);
+    job.dead_link = {1, 2};
+    job.run(3s);
+    EXPECT_FALSE(job.has_error(0)) << delay / 1ms;
+  }
+}
+
 TEST(Deadline, ItCountsFromWhenTheLastHeartbeatWasSent) {
   QueuedJob job(500ms);
   job.run(2s);

@@ -76,7 +76,6 @@ class DeadLink(unittest.TestCase):
             job.go()
             job.promise_progress()
 
-    @expected_to_fail
     def test_an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody(self):
         self.play(0.32, idle_s=1, dead_s=1.5)
 
