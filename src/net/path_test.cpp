@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 // What a prompt pong may take beyond the usual.
 constexpr Duration kLeeway = 100ms;
-constexpr Duration kLongestUsualTrip = 500ms;
+// A slower pong is taken for that of a peer that was paused.
+constexpr Duration kLongestUsualTrip = 2s;
 constexpr Duration kLongPeriod = 50ms;
 // Outlasts any gap in the datagrams that the heartbeats do.
 constexpr Duration kPromptMemory = 1s;

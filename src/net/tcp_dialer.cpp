@@ -72,6 +72,12 @@ void TcpDialer::start(JobRank self, Transport::Directory directory, const JobKey
       self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).stream; }, key);
 }
 
+// Times are given for the usual timeout, and shrink with a shorter one.
+Duration TcpDialer::scaled(Duration time) const {
+  constexpr Duration kUsualTimeout = 2s;
+  return time * std::min(timeout_, kUsualTimeout).count() / kUsualTimeout.count();
+}
+
 TcpDialer::Outage* TcpDialer::find(ChannelId channel) {
   const auto entry = outages_.find(channel.packed());
   return entry == outages_.end() ? nullptr : &entry->second;
@@ -159,8 +165,8 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   const Stage stage = follow_dials(channel, outage);
   if (!outage.relayed) judge(channel, outage, now);
   if (stage == Stage::kIdle && now >= outage.dial_at) dial_directly(channel, outage, now);
-  const Time next =
-      now < outage.dial_at ? std::min(outage.dial_at, outage.ping_at) : outage.ping_at;
+  Time next = std::min(outage.ping_at, now + kRetryPeriod);
+  if (now < outage.dial_at) next = std::min(next, outage.dial_at);
   if (outage.relayed) return next;
 
   // The peer's machine has taken the call, and its process is paused or not polling yet.
@@ -249,7 +255,7 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
       dial_directly(channel, *outage, now);
     }
     if (!outage->cause.recurring)
-      outage->relay_at = std::max(outage->relay_at, outage->began_at + kDirectDialsFirst);
+      outage->relay_at = std::max(outage->relay_at, outage->began_at + scaled(kDirectDialsFirst));
     outage->test.handle_pong(pinged_at, now);
   }
 }
@@ -257,9 +263,9 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
 // The limit leaves time for a verdict within the timeout. A rank that cannot reach a relay either
 // lets its peers complain first.
 void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
-  Duration limit = std::max(timeout_ * 23 / 40, 5 * kRetryPeriod);
+  Duration limit = std::max(timeout_ * 13 / 20 - kUsualSilence, kUsualSilence);
   if (outage.cause.why.empty()) limit += time_to_open(outage);
-  if (!outage.relay_reached) limit += 3 * kRetryPeriod;
+  if (!outage.relay_reached) limit += scaled(3 * kRetryPeriod);
   // Behind a queue for TCP alone, a dial needs the whole limit for its first answer, and then more.
   const Duration unanswered = outage.cause.unanswered ? outage.cause.silence : 0s;
   limit += std::min(outage.test.tcps_own_queue(unanswered - kStallCheckPeriod), kMostSilenceCounted);

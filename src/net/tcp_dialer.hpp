@@ -103,6 +103,7 @@ class TcpDialer final : TcpConnector::Client {
   void on_relay_reached(ChannelId channel) override;
   void on_relay_request(JobRank target, Fd caller) override;
 
+  Duration scaled(Duration time) const;
   Outage* find(ChannelId channel);
   Outage& begin_outage(ChannelId channel, Time now, Cause cause);
   Time advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit);

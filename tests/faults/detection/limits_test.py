@@ -40,7 +40,6 @@ class CutOfTcp(unittest.TestCase):
     def test_a_cut_of_tcp_at_a_round_trip_of_400_ms_is_reported_in_time(self):
         self.play(0.4, within_s=2)
 
-    @expected_to_fail
     def test_a_cut_of_tcp_at_a_round_trip_of_600_ms_is_not_taken_for_a_queue(self):
         self.play(0.6, within_s=6)  # Time enough for an error that is only late, as above.
 
@@ -52,7 +51,6 @@ class CutOfTcp(unittest.TestCase):
             cut_at = job.network.cut_off([2], protocol=IPPROTO_TCP)
             promise_blame(job.promise_errors(job.ranks(but=[2]), cut_at), [2])
 
-    @expected_to_fail
     def test_a_cut_of_tcp_is_reported_within_a_timeout_of_500_ms(self):
         with Job([1] * 4, TIMEOUT="0.5s") as job:
             job.warm_up()
