@@ -11,15 +11,16 @@ their answer takes four delays.
 
 **Cost.** Where a round trip takes over 160 ms, the watchdog wakes twice as often, and a paused peer gets a few more probes.
 
-**Still open.** Beyond 120 ms one way, the answer is late all the same (`faults.an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody`). More patience would take
-the time that a verdict needs there, so it was not tried. Probing all the time would reach about 150 ms.
+## Beyond 120 ms one way
+There the answer was late all the same, since it takes longer than the patience that is left. Such a *far* peer is now probed through other nodes all the time. Its answer counts as
+the heartbeat would have that left it at the same moment, and not from the probe's sending, so a loss is noticed no later than before.
 
-From 90 ms, a link that dies within 2 s of its last data still ends the job, for another reason (`faults.a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody`).
-By reading: the transport's late acknowledgement falls silent, the connection is replaced, and `TcpChannel::check` reports a stall for any channel
-that is down, with data or without. The way round then takes longer than a stall may last. To try: report none for data that the peer's kernel had acknowledged.
+The tests are `faults.an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody` and `recovery.Silence.ADeadLinkToAFarPeerIsVouchedForAllTheTime`, which goes to 400 ms one way.
+Where the usual round trip is over 225 ms, it costs a probe of four datagrams in each round, for each partner in each communicator.
 
-The same tester found two limits of a cut of TCP alone. No fix has been tried for either.
+## A link that holds up only an acknowledgement
+From 90 ms, a link that died within 2 s of its last data ended the job. The transport's late acknowledgement fell silent, and a channel without a direct connection was reported as stalled, with data or without.
+The way round took longer than a stall may last. Now only data that the peer has neither acknowledged nor confirmed by a receipt makes a stall
+(`faults.a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody`). That costs nothing.
 
-- From 60 ms one way it can end without a verdict (`faults.a_cut_of_tcp_at_a_round_trip_of_180_ms_ends_in_a_verdict`). The deadline counts from the
-  stall's start, and the transport's limit leaves no four round trips. A shorter limit would evict nodes for stalls that must be harmless.
-- With a timeout of 0.5 s it is reported after 0.64 s (`faults.a_cut_of_tcp_is_reported_within_a_timeout_of_500_ms`), probably because the transport's stall timers do not scale.
+The same tester found [two limits of a cut of TCP alone](cut-of-tcp-far-away.md).

@@ -24,7 +24,7 @@ We saw no loss of speed after a cut of 0.4 s, among 20% loss, or behind other pe
 check, and is spared if a ping has been answered meanwhile (`faults.a_queue_for_tcp_alone_evicts_nobody`). Then none of 12 such jobs failed, but one of at least 60 at 2 Mbit/s did again. The table is from before this change.
 
 The tester also blocked new connections, and then a cut of 0.2 s evicted a node, which it did not before the fix. Closing only after 0.43 s of silence mended that, but 4 of 29 jobs at 2 Mbit/s failed, as many as without the fix.
-We keep the fix, since that case takes two faults and the other takes only congestion (`faults.a_brief_cut_evicts_nobody_while_new_connections_are_blocked`, expected to fail).
+So the connection is [no longer closed, but deafened](brief-cut-behind-a-firewall.md), which can be undone.
 
 ## Still open: a queue of 2 s that fills at once
 In `faults.a_queue_of_the_jobs_own_bytes_evicts_nobody` a node's way out falls to 2 Mbit/s. It sends up to 3.6 MB in the first 0.1 s, of which the queue takes 500 KB, at times nearly all for one peer. The other peers then get nothing for 2 s.

@@ -57,8 +57,8 @@ class TcpConnector {
   // Without a handshake.
   Connecting connect(JobRank peer);
 
-  // Takes the place of an unfinished handshake on the same route. A few earlier SYNs may still be
-  // answered.
+  // Takes the place of an unfinished handshake on the same route. The first and the latest few SYNs
+  // may still be answered.
   void dial(Route route);
   enum class Stage { kIdle, kConnecting, kShakingHands };
   Stage stage(Route route) const;

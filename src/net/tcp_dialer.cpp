@@ -268,7 +268,8 @@ void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
   if (!outage.relay_reached) limit += scaled(3 * kRetryPeriod);
   // Behind a queue for TCP alone, a dial needs the whole limit for its first answer, and then more.
   const Duration unanswered = outage.cause.unanswered ? outage.cause.silence : 0s;
-  limit += std::min(outage.test.tcps_own_queue(unanswered - kStallCheckPeriod), kMostSilenceCounted);
+  limit +=
+      std::min(outage.test.tcps_own_queue(unanswered - kStallCheckPeriod), kMostSilenceCounted);
   limit += kHandshakeTrips * outage.test.tcps_own_queue(outage.tcp_trip);
   if (now - outage.began_at < limit || !outage.test.is_tcp_blocked()) return;
   const std::string why =

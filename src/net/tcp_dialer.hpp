@@ -46,10 +46,10 @@ class TcpDialer final : TcpConnector::Client {
   void start(JobRank self, Transport::Directory directory, const JobKey& key);
 
   struct Cause {
-    std::string why;         // Empty if the channel has had no connection yet.
-    bool closed = false;     // In good order, by the peer itself.
-    bool holds_data = true;  // For all that is known.
-    Duration silence{0};     // Since the connection last moved.
+    std::string why;          // Empty if the channel has had no connection yet.
+    bool closed = false;      // In good order, by the peer itself.
+    bool holds_data = true;   // For all that is known.
+    Duration silence{0};      // Since the connection last moved.
     bool unanswered = false;  // TCP itself had no answer in that time.
     bool short_packets = false;
     bool damaged = false;

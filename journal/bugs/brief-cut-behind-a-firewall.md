@@ -1,0 +1,12 @@
+# A brief cut evicted a node while a firewall blocked new connections
+
+**Showed.** An independent tester of the fixes of detection dropped every SYN, and then cut a node off for 0.2 s under sums of 4 MB. It was evicted.
+
+**Cause.** [An earlier fix](own-bytes-keep-a-queue-full.md) closed a silent connection with a large window, lest it keep a queue full. No other could then be made.
+
+**Fix.** What fills the queue is the kernel's answer to each acknowledgement. So the connection is now *deafened*: `IP_MINTTL` has the kernel drop all that arrives for it, and it sends
+only one packet at each timeout. A dial still gets the first chance, as it begins with a small window. Once a ping is answered that was sent after the first pong, the old connection hears again.
+
+**Test.** `faults.a_brief_cut_evicts_nobody_while_new_connections_are_blocked`. `Cut.OfALargeWindowLeavesTheKernelNothingToSend` guards the earlier fix. OWNRESULT
+
+**Cost.** Where packets arrive with a time to live of 255, or the kernel lacks the option, nothing is deafened, and only the rate limit drains the queue.
