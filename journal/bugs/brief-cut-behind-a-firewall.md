@@ -7,6 +7,6 @@
 **Fix.** What fills the queue is the kernel's answer to each acknowledgement. So the connection is now *deafened*: `IP_MINTTL` has the kernel drop all that arrives for it, and it sends
 only one packet at each timeout. A dial still gets the first chance, as it begins with a small window. Once a ping is answered that was sent after the first pong, the old connection hears again.
 
-**Test.** `faults.a_brief_cut_evicts_nobody_while_new_connections_are_blocked`. `Cut.OfALargeWindowLeavesTheKernelNothingToSend` guards the earlier fix. OWNRESULT
+**Test.** `faults.a_brief_cut_evicts_nobody_while_new_connections_are_blocked`. `Cut.OfALargeWindowLeavesTheKernelNothingToSend` guards the earlier fix. `link_full_of_own_packets` passed in 25 jobs of 25, five at once on four cores.
 
 **Cost.** Where packets arrive with a time to live of 255, or the kernel lacks the option, nothing is deafened, and only the rate limit drains the queue.

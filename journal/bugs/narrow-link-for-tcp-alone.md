@@ -8,7 +8,7 @@ A handshake needs three such crossings, and got 0.5 s. And up to 0.3 s of the ol
 **Fix.** The first four SYNs of an outage stay open as well as the latest. As much of a SYN's round trip as the pings do not explain is *TCP's own queue*, and the handshake
 and the outage get five times that in addition. Silence that the pings do not explain is no longer taken off.
 
-**Test.** `faults.a_narrow_link_for_tcp_alone_evicts_nobody`. NARROWRESULT
+**Test.** `faults.a_narrow_link_for_tcp_alone_evicts_nobody`. It passed in 20 jobs of 20.
 
 **Cost.** An outage holds up to nine descriptors, where it held five. A cut of TCP that meets such a queue is reported that much later. A queue for TCP alone that
 holds up every answer for over 1.15 s still looks like a cut, and counts as one: the error is due before the first answer could show otherwise.
