@@ -20,7 +20,8 @@ Where the usual round trip is over 225 ms, it costs a probe of four datagrams in
 
 ## A link that holds up only an acknowledgement
 From 90 ms, a link that died within 2 s of its last data ended the job. The transport's late acknowledgement fell silent, and a channel without a direct connection was reported as stalled, with data or without.
-The way round took longer than a stall may last. Now only data that the peer has neither acknowledged nor confirmed by a receipt makes a stall
-(`faults.a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody`). That costs nothing.
+The way round took longer than a stall may last. Now data that the peer's kernel has acknowledged makes none, unless a new connection shows that it is missing
+(`faults.a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody`). Going by the peer's receipts instead failed in about one job of ten, as they come a round trip later.
+The cost: if such data is lost with its connection, and the link dies with no way round before the next resumes, the error takes 20 s.
 
 The same tester found [two limits of a cut of TCP alone](cut-of-tcp-far-away.md).

@@ -239,6 +239,7 @@ void TcpChannel::resume(Resume peers, Time now) {
   if (peers.short_packets && !limit_.is_short()) limit_.step_down(now);
   if (!std::exchange(connection_->resuming, false)) return;
   queue_.rewind(peers.kept_bytes);
+  confirmed_ = queue_.acknowledged();
   const std::pair at(queue_.acknowledged(), peers.kept_bytes);
   const bool fruitless = std::exchange(resumed_at_, at) == at && data_unacknowledged();
   fruitless_resumes_ = fruitless ? fruitless_resumes_ + 1 : 0;

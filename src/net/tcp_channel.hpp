@@ -167,8 +167,9 @@ class TcpChannel {
 
   uint64_t pushed_at_last_data_ = 0;
   uint64_t pushed_at_last_request_ = 0;
-  uint64_t confirmed_ = 0;  // The count of frames in the peer's receipts.
-  uint64_t told_ = 0;       // The count of received frames that the peer was last sent.
+  // Frames that the peer's machine has taken, as far as is known before the peer resumes.
+  uint64_t confirmed_ = 0;
+  uint64_t told_ = 0;  // The count of received frames that the peer was last sent.
   uint64_t untold_bytes_ = 0;
   bool acknowledgement_is_old_ = false;
 

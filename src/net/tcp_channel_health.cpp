@@ -79,13 +79,14 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   const bool end_to_end = is_end_to_end();
   const bool data_here =
       end_to_end || data_unwritten() || connection_->progress_bytes < connection_->data_end_bytes;
+  if (!data_here) confirmed_ = pushed_at_last_data_;
   if (!needs_checks_ || !clock_.is_silent(now, Duration::zero()))
     return check_receipts(now, !data_here);
 
   const tcp_info info = tcp_info_of(socket());
-  const bool holds_data = data_may_be_missing() && data_here;
+  const bool holds_data = data_unacknowledged() && data_here;
   Health health = check_receipts(now, !data_here || (!end_to_end && is_window_closed(info)));
-  health.stalled = holds_data && clock_.take_report(now);
+  health.stalled = data_may_be_missing() && data_here && clock_.take_report(now);
   if (health.silent) return health;
   health.holds_data = holds_data;
   health.unanswered = true;
@@ -138,7 +139,6 @@ TcpChannel::Health TcpChannel::check_receipts(Time now, bool handed_over) {
 }
 
 void TcpChannel::handle_receipt(Time asked_at, Receipt receipt, Time now) {
-  confirmed_ = std::max(confirmed_, std::min(receipt.frames, pushed_at_last_data_));
   if (connected()) connection_->receipts.handle_receipt(asked_at, receipt, now);
 }
 
