@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 // What a prompt pong may take beyond the usual.
 constexpr Duration kLeeway = 100ms;
-constexpr Duration kLongestUsualTrip = 500ms;
+// A slower pong is taken for that of a peer that was paused.
+constexpr Duration kLongestUsualTrip = 2s;
 constexpr Duration kLongPeriod = 50ms;
 // Outlasts any gap in the datagrams that the heartbeats do.
 constexpr Duration kPromptMemory = 1s;
@@ -61,6 +62,10 @@ bool PathTest::is_tcp_blocked() const {
   const auto [answered, lost] = count(Ping::kWithHandshake);
   return count(Ping::kWithSyn).answered >= (slow ? kSlowPongsAgainstSyns : kPongsAgainstSyns) ||
          answered >= std::max(kPongsAgainstHandshake, kAnsweredPerLost * lost);
+}
+
+Duration PathTest::tcps_own_queue(Duration tcp_trip) const {
+  return std::max(tcp_trip - longest_prompt_trip(), Duration::zero());
 }
 
 bool PathTest::is_prompt(Time now) const { return now - prompt_at_ < kPromptMemory; }

@@ -168,6 +168,12 @@ void reset_on_close(int socket) {
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
 }
 
+// Packets set out with a lower time to live than this, so none arrives with it (RFC 5082).
+bool set_deaf(int socket, bool deaf) {
+  const int least_ttl = deaf ? UINT8_MAX : 0;
+  return ::setsockopt(socket, IPPROTO_IP, IP_MINTTL, &least_ttl, sizeof least_ttl) == 0 && deaf;
+}
+
 uint64_t queued_in_kernel(int socket, unsigned long which) {
   int bytes = 0;
   return ::ioctl(socket, which, &bytes) == 0 ? bytes : 0;
@@ -180,6 +186,13 @@ WindowScales window_scales(int socket) {
   socklen_t size = sizeof info;
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   return {info.tcpi_rcv_wscale, info.tcpi_snd_wscale};
+}
+
+Duration tcp_round_trip(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_rtt);
 }
 
 Duration time_since_last_send(int socket) {

@@ -40,7 +40,6 @@ class CutOfTcp(unittest.TestCase):
     def test_a_cut_of_tcp_at_a_round_trip_of_400_ms_is_reported_in_time(self):
         self.play(0.4, within_s=2)
 
-    @expected_to_fail
     def test_a_cut_of_tcp_at_a_round_trip_of_600_ms_is_not_taken_for_a_queue(self):
         self.play(0.6, within_s=6)  # Time enough for an error that is only late, as above.
 
@@ -52,7 +51,6 @@ class CutOfTcp(unittest.TestCase):
             cut_at = job.network.cut_off([2], protocol=IPPROTO_TCP)
             promise_blame(job.promise_errors(job.ranks(but=[2]), cut_at), [2])
 
-    @expected_to_fail
     def test_a_cut_of_tcp_is_reported_within_a_timeout_of_500_ms(self):
         with Job([1] * 4, TIMEOUT="0.5s") as job:
             job.warm_up()
@@ -76,11 +74,9 @@ class DeadLink(unittest.TestCase):
             job.go()
             job.promise_progress()
 
-    @expected_to_fail
     def test_an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody(self):
         self.play(0.32, idle_s=1, dead_s=1.5)
 
-    @expected_to_fail
     def test_a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody(self):
         self.play(0.2, idle_s=0.4, dead_s=5.5)
 
@@ -126,7 +122,6 @@ class OverloadByTinyPackets(unittest.TestCase):
 
 
 class Queues(unittest.TestCase):
-    @expected_to_fail
     def test_a_narrow_link_for_tcp_alone_evicts_nobody(self):
         with Job([1] * 4, summing(1 << 19)) as job:
             job.warm_up()
