@@ -3,6 +3,7 @@
 #include <cstring>
 #include <map>
 
+#include "base/error.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 
 namespace lc::shm {
@@ -44,6 +45,19 @@ std::optional<Address> place_in_bundle(CommMemory& memory, const CommInfo& info,
   return header.halo_area.load() + *offset;
 }
 
+// Fresh shared pages take about a second a gigabyte, and a failure must not wait for that. Nobody
+// reads a table that is left unfinished, since its entry is published only afterwards.
+void copy_unless_failed(CommMemory& memory, Address place, const lc_tagged_send& send) {
+  constexpr uint64_t kPartBytes = 4 * kMiB;
+  if (send.bytes == 0) return;
+  std::byte* to = memory.at(place, send.bytes).data();
+  const auto* from = static_cast<const std::byte*>(send.data);
+  for (uint64_t done = 0; done < send.bytes; done += kPartBytes) {
+    if (memory.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
+    std::memcpy(to + done, from + done, std::min(kPartBytes, send.bytes - done));
+  }
+}
+
 }  // namespace
 
 uint64_t HaloTable::bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count) {
@@ -66,7 +80,7 @@ void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address
     const uint64_t bytes = sends[i].bytes;
     const Address place = place_in_bundle(memory, info, seq, sends[i]).value_or(next);
     table.sends()[i].data.store(place, std::memory_order_relaxed);
-    if (bytes > 0) std::memcpy(memory.at(place, bytes).data(), sends[i].data, bytes);
+    copy_unless_failed(memory, place, sends[i]);
     if (place == next) next = next + round_up(bytes, kCacheLineBytes);
   }
 }

@@ -144,7 +144,6 @@ class Queues(unittest.TestCase):
 
 
 class HugeHalo(unittest.TestCase):
-    @expected_to_fail
     def test_a_kill_during_a_halo_of_gigabytes_is_reported_in_time(self):
         def program(me):
             me.sums(steps=3)
