@@ -6,12 +6,14 @@
 
 #include <cerrno>
 #include <cstring>
+#include <filesystem>
 #include <sstream>
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
 #include "base/exported_fd.hpp"
 #include "base/limits.hpp"
+#include "base/out_of_memory.hpp"
 
 namespace lc {
 namespace {
@@ -49,45 +51,87 @@ std::string LogLosses::address() const {
 
 bool LogLosses::any() const { return ::lseek(file_.get(), 0, SEEK_END) > 0; }
 
-// `exit` writes out the last rows of a stream that is still open, and would not say if that failed.
-// So the stream's writes are our own.
-LogFile::LogFile(std::string path, std::string_view head, Need need)
-    : path_(std::move(path)), losses_(open_launchers_losses()) {
-  ::unlink(path_.c_str());
-  fd_ = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
-  const auto write_out = [](void* self, const char* text, size_t bytes) -> ssize_t {
-    auto& file = *static_cast<LogFile*>(self);
-    if (!file.failed_ && !write_all(file.fd_, {text, bytes})) file.fail();
-    return bytes;
-  };
-  const bool begun = fd_ >= 0 && write_all(fd_, head);
-  if (!begun && need == Need::kOptional) fail();
-  if (begun || failed_) file_ = ::fopencookie(this, "w", {.write = write_out});
-  if (file_ == nullptr) {
-    const int error = errno;
-    if (fd_ >= 0) ::close(fd_);
-    errno = error;
-    throw_errno(LC_ERR_RESOURCE, "write " + path_);
+// Tells of a file that is cut short, once.
+class LogFile::Loss {
+ public:
+  explicit Loss(std::string path) : path_(std::move(path)) {}
+  const std::string& path() const { return path_; }
+
+  void report(const char* reason) noexcept {
+    if (reported_.exchange(true)) return;
+    if (launchers_) write_all(launchers_.get(), "!");
+    retry_on_bad_alloc([&] {
+      print_to_stderr(
+          fmt::format("latecomer: cannot write {}, which is cut short: {}\n", path_, reason));
+    });
   }
-  if (fd_ >= 0) note_owned(fd_, true);
+
+ private:
+  const std::string path_;
+  const Fd launchers_ = open_launchers_losses();  // If there is one within reach.
+  std::atomic<bool> reported_ = false;
+};
+
+// All that touches the disk.
+class LogFile::Output {
+ public:
+  explicit Output(std::shared_ptr<Loss> loss) : loss_(std::move(loss)) {}
+  Output(const Output&) = delete;
+  ~Output() {
+    if (fd_ < 0) return;
+    note_owned(fd_, false);
+    if (::close(fd_) != 0) loss_->report(::strerrordesc_np(errno));
+  }
+
+  bool try_write(std::string_view text) { return (fd_ >= 0 || open()) && write_all(fd_, text); }
+  void write(std::string_view text) {
+    if (failed_ || try_write(text)) return;
+    failed_ = true;
+    loss_->report(::strerrordesc_np(errno));
+  }
+
+ private:
+  bool open() {
+    const std::string& path = loss_->path();
+    if_memory_allows(
+        [&] { std::filesystem::create_directories(std::filesystem::path(path).parent_path()); });
+    ::unlink(path.c_str());
+    fd_ = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+    note_owned(fd_, true);
+    return fd_ >= 0;
+  }
+
+  std::shared_ptr<Loss> loss_;
+  int fd_ = -1;
+  bool failed_ = false;
+};
+
+LogFile::LogFile(std::string path, std::string_view head, Need need)
+    : loss_(std::make_shared<Loss>(std::move(path))) {
+  auto output = std::make_shared<Output>(loss_);
+  if (need == Need::kRequired && !output->try_write(head))
+    throw_errno(LC_ERR_RESOURCE, "write " + loss_->path());
+  spool_ = &Spool::open([output = std::move(output)](auto text) { output->write(text); });
+  if (need == Need::kRequired) return;
+  write(head);
+  flush();
 }
 
 LogFile::~LogFile() {
-  std::fclose(file_);
-  if (fd_ < 0) return;
-  note_owned(fd_, false);
-  if (::close(fd_) != 0) fail();
+  if (spool_->close(closing_wait_)) return;
+  if_memory_allows([&] {
+    print_to_stderr(fmt::format(
+        "latecomer: warning: {} is not yet written. It is cut short if this process is killed\n",
+        loss_->path()));
+  });
 }
 
-void LogFile::write(std::string_view text) { std::fwrite(text.data(), 1, text.size(), file_); }
-
-void LogFile::flush() { std::fflush(file_); }
-
-void LogFile::fail() {
-  if (failed_.exchange(true)) return;
-  std::fprintf(stderr, "latecomer: cannot write %s, which is cut short: %s\n", path_.c_str(),
-               ::strerrordesc_np(errno));
-  if (losses_) write_all(losses_.get(), "!");
+void LogFile::write(std::string_view text) {
+  std::unique_lock lock(mutex_);
+  if (overflowed_ || spool_->write(text)) return;
+  overflowed_ = true;
+  lock.unlock();
+  loss_->report("the disk is too far behind");
 }
 
 }  // namespace lc

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <cstdio>
+#include <memory>
 #include <string>
 
 #include "base/fd.hpp"
+#include "base/spool.hpp"
 
 namespace lc {
 
@@ -22,13 +23,13 @@ class LogLosses {
   Fd file_;  // Empty until a rank writes to it.
 };
 
-// A buffered file that a forked child does not flush into when it exits. Thread-safe.
+// A file that is written through a Spool, so that a stalled disk holds up no call. Thread-safe.
 class LogFile {
  public:
   enum class Need { kRequired, kOptional };
 
-  // Replaces whatever has that name, and never writes through a link. If it is required, this
-  // throws unless `head` can be written.
+  // Makes the folder, replaces whatever has that name, and never writes through a link. If it is
+  // required, this waits for the disk, and throws unless `head` can be written.
   LogFile(std::string path, std::string_view head, Need need = Need::kRequired);
   LogFile(const LogFile&) = delete;
   ~LogFile();
@@ -36,16 +37,19 @@ class LogFile {
   // The first failure is reported on standard error and to our launcher, and ends the file: one
   // with a hole in it would pass for whole. The program, whose results are not at stake, goes on.
   void write(std::string_view text);
-  void flush();
+  void flush() { spool_->flush(); }
+  // The destructor will then leave it to `exit` to wait for the disk.
+  void hurry() { closing_wait_ = Spool::Wait::kBriefly; }
 
  private:
-  void fail();
+  class Loss;
+  class Output;
 
-  std::string path_;
-  Fd losses_;  // The launcher's, if there is one within reach.
-  int fd_ = -1;
-  std::FILE* file_ = nullptr;
-  std::atomic<bool> failed_ = false;
+  std::shared_ptr<Loss> loss_;
+  Spool* spool_;
+  std::atomic<Spool::Wait> closing_wait_ = Spool::Wait::kToTheEnd;
+  std::mutex mutex_;
+  bool overflowed_ = false;
 };
 
 }  // namespace lc

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "base/spool.hpp"
 #include "net/tcp_transport_class.hpp"
 
 namespace lc::net {
@@ -104,7 +105,7 @@ void TcpTransport::try_longer_packets(Channel& channel) {
       " which is slow. Unless that link is overloaded, check its MTU.\n",
       *bytes, to_string(dialer_.endpoint()),
       to_string(decode_tcp_address(directory_(peer)).stream));
-  std::fputs(warning.c_str(), stderr);
+  print_to_stderr(warning);
 }
 
 void TcpTransport::tick(Receiver& receiver, Time now) {

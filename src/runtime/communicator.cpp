@@ -43,6 +43,7 @@ Communicator::~Communicator() {
     abort("the communicator was dropped");
     outcome();
   }
+  if (!closed_ || failure_) process_->hurry_recordings();
   if (streamer_.joinable()) {
     std::unique_lock lock(mutex_);
     stopping_ = true;

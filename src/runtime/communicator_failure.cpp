@@ -1,12 +1,11 @@
 // Whether a Communicator's requests succeed or fail, and what it then tells the user.
 
-#include <fmt/format.h>
-
 #include <utility>
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "base/spool.hpp"
 #include "runtime/communicator.hpp"
 #include "runtime/failure_text.hpp"
 
@@ -59,7 +58,7 @@ void Communicator::fail_all(Time now) noexcept {
   succeed_up_to(outcome.given_up_after);
   if (!failure_) {
     if (process_->settings().dump_on_error)
-      if_memory_allows([&] { fmt::print(stderr, "{}", dump_locked(now)); });
+      if_memory_allows([&] { print_to_stderr(dump_locked(now)); });
     retry_on_bad_alloc(
         [&] { named_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
     // If the barrier that opens the communicator fails, the first call that fails is the first.

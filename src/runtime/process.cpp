@@ -151,6 +151,11 @@ void Process::open_recordings() {
     trace_ = std::make_unique<Trace>(of_this_world(settings_.trace_dir), roster_, need);
 }
 
+void Process::hurry_recordings() {
+  paths_->hurry();
+  if (trace_) trace_->hurry();
+}
+
 void Process::keep_heap_until_exit() const {
   [[maybe_unused]] static const void* kept = nullptr;
   kept = new std::tuple(local_process(roster_.self), heap_, heap_at_fork_, kept);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -15,7 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestPollingGap = 20us;
-// Fewer than fill stdio's buffer, so that a rank that is killed leaves only whole rows.
 constexpr uint64_t kRowsInAWrite = 64;
 
 // A workload numbers its ranks node by node, which a job need not.
@@ -42,14 +40,12 @@ const char* allreduce_name(const Request& request, bool blocking) {
 
 Trace::Trace(const std::string& directory, const bootstrap::Roster& roster, LogFile::Need need)
     : job_ranks_(roster.cards.size()), left_at_(monotonic_now()) {
-  std::error_code left_to_fopen;
-  std::filesystem::create_directories(directory, left_to_fopen);
   if (roster.self == 0) {
-    const LogFile keys(
-        directory + "/trace.toml",
-        fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(), job_ranks_,
-                    std::ranges::count(roster.node_of, 0)),
-        need);
+    LogFile keys(directory + "/trace.toml",
+                 fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(),
+                             job_ranks_, std::ranges::count(roster.node_of, 0)),
+                 need);
+    if (need == LogFile::Need::kOptional) keys.hurry();
   }
   file_.emplace(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)),
                 "busy_ns,call,bytes\n", need);

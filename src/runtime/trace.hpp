@@ -45,6 +45,7 @@ class Trace {
 
   // The rank has spent `time` waiting outside the library, since it last left it.
   void note_wait(Duration time);
+  void hurry() { file_->hurry(); }
 
  private:
   void enter(bool polling);

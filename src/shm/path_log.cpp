@@ -2,16 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <filesystem>
-
 #include "base/clock.hpp"
 
 namespace lc::shm {
 
 PathLog::PathLog(const std::string& directory, JobRank self, LogFile::Need need) {
   if (directory.empty()) return;
-  std::error_code left_to_fopen;
-  std::filesystem::create_directories(directory, left_to_fopen);
   file_ = std::make_unique<LogFile>(fmt::format("{}/paths-{}.csv", directory, self),
                                     "time_ns,comm,seq,what,piece,peer,ranks,bytes\n", need);
 }

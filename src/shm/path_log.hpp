@@ -29,6 +29,9 @@ class PathLog {
   void record(const Event& event) {
     if (enabled()) write(event);
   }
+  void hurry() {
+    if (enabled()) file_->hurry();
+  }
 
  private:
   void write(const Event& event);

@@ -1,4 +1,4 @@
 lc_test(base SOURCES cache_test.cpp exported_fd_test.cpp fifo_test.cpp flat_map_test.cpp mailbox_test.cpp
-                     settings_test.cpp
+                     settings_test.cpp spool_test.cpp
         LINKS lc_base)
 target_compile_definitions(base_test PRIVATE DOCS_DIR="${PROJECT_SOURCE_DIR}/docs")

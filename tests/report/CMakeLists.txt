@@ -1,7 +1,6 @@
 lc_program_tests(report report_test.py Records Perfetto)
 lc_program_tests(report trace_test.py Trace)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(report trace_test.py OpenBugs)
-  set_property(TEST report.OpenBugs APPEND PROPERTY LABELS open-bugs)
+  lc_program_tests(report trace_test.py StalledDisk)
 endif()
 lc_program_tests(report browser_test.py Browser NEEDS selenium)

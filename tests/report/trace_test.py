@@ -9,7 +9,7 @@ import tomllib
 import unittest
 from pathlib import Path
 
-from open_bugs import expected_to_fail, promise
+from open_bugs import promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 SHIM = BIN.parent / "lib/liblatecomer-openmpi.so"
@@ -126,8 +126,7 @@ class Trace(ProgramTest):
         self.assertIn("rank 0 has no step", finished.stderr)
 
 
-class OpenBugs(ProgramTest):
-    @expected_to_fail
+class StalledDisk(ProgramTest):
     def test_a_stalled_disk_delays_no_error(self):
         hook, ends = self.scratch / "stalled.so", self.scratch / "ends"
         self.output_of(run("cc", "-shared", "-fPIC", Path(__file__).with_name("stalled_disk.c"), "-o", hook))

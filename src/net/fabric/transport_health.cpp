@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "base/spool.hpp"
 #include "net/fabric/transport_class.hpp"
 #include "net/stall_clock.hpp"
 #include "net/tcp_transport.hpp"
@@ -64,9 +65,8 @@ void FabricTransport::warn_of_long_detour(Peer& each) {
   each.busy_ticks_on_detour = each.link.is_set_aside() ? each.busy_ticks_on_detour + busy : 0;
   if (each.busy_ticks_on_detour < kBusyTicksUntilWarning || has_warned_) return;
   const std::string path = describe_path(each.link.peer());
-  std::fprintf(stderr,
-               "latecomer: warning: %s has failed or stalled, so TCP is used in its place\n",
-               path.c_str());
+  print_to_stderr("latecomer: warning: " + path +
+                  " has failed or stalled, so TCP is used in its place\n");
   has_warned_ = true;
 }
 

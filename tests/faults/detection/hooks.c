@@ -6,12 +6,16 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
+#include <sys/stat.h>
 #include <time.h>
+#include <unistd.h>
 
 // Taken off the monotonic clock, as if that had stood still with a paused virtual machine.
 volatile int64_t* hook_lost_ns;
 int hook_stop_at_next_thread;
 int hook_stop_at_port_other_than;  // Once, as it connects there.
+volatile int hook_disk_stalls;  // Writes to files that have a name wait for as long as it is set.
+int hook_keep_cores;            // As if the control group had no others.
 
 enum { kNsPerS = 1000000000 };
 
@@ -46,4 +50,19 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
     raise(SIGSTOP);
   }
   return real(socket, address, bytes);
+}
+
+ssize_t write(int fd, const void* data, size_t bytes) {
+  static __typeof__(write)* real;
+  if (!real) *(void**)&real = dlsym(RTLD_NEXT, "write");
+  struct stat file;
+  while (hook_disk_stalls && fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && file.st_nlink > 0)
+    usleep(10000);
+  return real(fd, data, bytes);
+}
+
+int sched_setaffinity(pid_t thread, size_t bytes, const cpu_set_t* cores) {
+  __typeof__(sched_setaffinity)* real = NULL;
+  *(void**)&real = dlsym(RTLD_NEXT, "sched_setaffinity");
+  return hook_keep_cores ? 0 : real(thread, bytes, cores);
 }
