@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/clock.hpp"
+#include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
 
@@ -24,30 +25,61 @@ bool limit_allows_real_time() {
 }
 
 // The kernel keeps it within the job's control group.
-void allow_any_core() {
+void allow_any_core(pid_t thread) {
   cpu_set_t cpus;
   std::memset(&cpus, 0xFF, sizeof cpus);
-  ::sched_setaffinity(0, sizeof cpus, &cpus);
+  ::sched_setaffinity(thread, sizeof cpus, &cpus);
+}
+
+bool take_highest_priority() {
+  sched_param wanted{::sched_get_priority_max(SCHED_FIFO)};
+  while (wanted.sched_priority > 0 && ::sched_setscheduler(0, SCHED_FIFO, &wanted) != 0)
+    --wanted.sched_priority;
+  return wanted.sched_priority > 0;
 }
 
 }  // namespace
 
+WatchdogPriority::~WatchdogPriority() {
+  if (!lifter_.joinable()) return;
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  lock.unlock();
+  stop_.notify_one();
+  lifter_.join();
+}
+
 void WatchdogPriority::take() {
+  watchdog_thread_ = ::gettid();
   // For an oversubscribed core. Few users may ask for that, and nothing relies on it.
-  const bool privileged = ::setpriority(PRIO_PROCESS, ::gettid(), PRIO_MIN) == 0;
-  // The rank may turn real-time and keep that core before this thread can follow it.
-  if ((privileged || limit_allows_real_time()) && has_one_core()) allow_any_core();
+  const bool privileged = ::setpriority(PRIO_PROCESS, watchdog_thread_, PRIO_MIN) == 0;
+  const bool may_turn_real_time = privileged || limit_allows_real_time();
+  // Not even the lifter outranks a rank that takes the top priority.
+  if (may_turn_real_time && has_one_core()) allow_any_core(watchdog_thread_);
   follow_rank(monotonic_now());
+  if (may_turn_real_time)
+    if_memory_allows([&] { lifter_.start("lc-lifter", [this] { run_lifter(); }); });
 }
 
 void WatchdogPriority::follow_rank(Time now) {
   if (now < due_at_) return;
   due_at_ = now + kFollowPeriod;
+  lift();
+}
+
+void WatchdogPriority::lift() {
   sched_param rank{};
   if (::sched_getparam(rank_thread_, &rank) != 0 || rank.sched_priority <= followed_) return;
+  const sched_param above{rank.sched_priority + 1};
+  if (::sched_setscheduler(watchdog_thread_, SCHED_FIFO, &above) != 0)
+    allow_any_core(watchdog_thread_);
   followed_ = rank.sched_priority;
-  const sched_param above{followed_ + 1};
-  if (::sched_setscheduler(0, SCHED_FIFO, &above) != 0) allow_any_core();
+}
+
+void WatchdogPriority::run_lifter() {
+  if (!take_highest_priority()) return;
+  std::unique_lock lock(mutex_);
+  while (!stop_.wait_for(lock, kFollowPeriod, [this] { return stopping_; })) lift();
 }
 
 }  // namespace lc::runtime

@@ -52,7 +52,7 @@ class BusyCores(unittest.TestCase):
             job.go()
             job.promise_progress()
 
-    def play_real_time_rank(self, priority, after_init, neighbours=0):
+    def play_real_time_rank(self, priority, after_init, neighbours=0, confined=False, **settings):
         try:
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
         except PermissionError:
@@ -62,6 +62,7 @@ class BusyCores(unittest.TestCase):
         def prepare(me):
             if me.rank >= 2:
                 os.sched_setaffinity(0, self.busy_core)
+                ctypes.c_int.in_dll(libc, "hook_keep_cores").value = confined
                 if not after_init:
                     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
 
@@ -73,7 +74,7 @@ class BusyCores(unittest.TestCase):
                 spin(1.5)
             me.sums(steps=5)
 
-        with Job([1, 1, 1 + neighbours], program, prepare) as job:
+        with Job([1, 1, 1 + neighbours], program, prepare, **settings) as job:
             job.warm_up(0.2)
             job.go()
             job.promise_progress()
@@ -86,6 +87,14 @@ class BusyCores(unittest.TestCase):
 
     def test_nor_is_a_node_whose_ranks_all_turn_real_time_later(self):
         self.play_real_time_rank(1, after_init=True, neighbours=1)
+
+    def test_a_real_time_rank_with_no_core_to_spare_may_take_its_priority_later(self):
+        # Most kernels give other threads a turn after 0.95 s, which the default timeout outlasts.
+        self.play_real_time_rank(50, after_init=True, confined=True, TIMEOUT="1s")
+
+    @expected_to_fail
+    def test_a_real_time_rank_with_no_core_to_spare_may_have_the_highest_priority(self):
+        self.play_real_time_rank(99, after_init=False, confined=True)
 
     def test_an_ordinary_users_threads_stay_on_their_core(self):
         def prepare(me):
