@@ -198,6 +198,8 @@ Recovery& Supervisor::recover(Watched& watched) {
   recoveries_due_at_[watched.member.id] = clock_.now();
   if (fresh && clock_.now() - watched.committed_at >= timing_.settled)
     fresh->note_settled(watched.committed);
+  if (fresh && !recent_use_.includes(watched.member))
+    fresh->note_settled(watched.member.ledger->committed());
   if (fresh) watched.recovery = std::move(fresh);
   return *watched.recovery;
 }

@@ -31,6 +31,7 @@
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/lockstep.hpp"
 #include "protocol/recovery/quarantine.hpp"
+#include "protocol/recovery/recent_use.hpp"
 #include "protocol/recovery/recovery.hpp"
 #include "protocol/recovery/withdrawals.hpp"
 
@@ -194,6 +195,7 @@ class Supervisor {
   Time resumed_at_ = -kNever / 2;  // From this process's last pause.
   Duration paused_for_{0};         // In that one, and in those shortly before it.
   uint32_t probes_beside_ = 0;
+  RecentUse recent_use_;
   size_t most_members_ = 0;  // Of a communicator, in the last round.
   Time warming_due_at_{0};
   Time steps_due_at_ = kNever;

@@ -43,6 +43,7 @@ void Supervisor::run_round(Time now) {
   round_due_at_ = now + timing_.heartbeat;
   std::erase_if(stalls_,
                 [&](const auto& stall) { return now - stall.second.reported_at > kStallMemory; });
+  recent_use_.update(watched_);
   most_members_ = 0;
   for (const auto& [comm, watched] : watched_) {
     ingress_.pool(watched.member);

@@ -105,6 +105,7 @@ uint64_t Communicator::refuse() {
 void Communicator::enqueue(Request& request) {
   const Time now = monotonic_now();
   memory_.file().sweep(now);
+  monitor_->note_use(now);
   queue_.push_back(&request);
   if (queue_.size() == completed_ + 1) oldest_since_ = now;
   request.comm = this;

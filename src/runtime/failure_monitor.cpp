@@ -99,6 +99,7 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
           .ledger = &memory.ledger(),
           .shared = memory.recovery(),
           .starting = starting,
+          .used_at = &used_at_,
           .on_outcome = on_outcome,
           .on_join_request = [this] { return join_successor(); }};
 }

@@ -23,6 +23,7 @@ class FailureMonitor {
 
   // Unless it has begun already. `starting` is for the job's first communicator.
   void begin(bool starting);
+  void note_use(Time now) { used_at_.store(now, std::memory_order_relaxed); }
 
   const std::shared_ptr<const Group>& group() const { return group_; }
   // Null until it is known.
@@ -49,6 +50,7 @@ class FailureMonitor {
 
   Process& process_;
   std::shared_ptr<const Group> group_;
+  std::atomic<Time> used_at_{};
 
   // Written once, by the watchdog.
   protocol::Outcome outcome_;

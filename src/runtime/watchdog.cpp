@@ -159,7 +159,8 @@ void Watchdog::begin_watch(Registration&& given) {
     const std::scoped_lock lock(mutex_);
     supervisor_.watch({registration.id, registration.self, registration.layout,
                        registration.members, registration.ledger, registration.shared,
-                       registration.starting, recovery::kCommitteeSeats, seam});
+                       registration.starting, recovery::kCommitteeSeats, seam,
+                       registration.used_at});
   } catch (...) {
     registrations_.erase(entry);  // Or the next attempt would take it for watched.
     throw;

@@ -40,6 +40,7 @@ class Watchdog : protocol::recovery::DatagramSink {
     // Ranks leave the rendezvous seconds apart, so until the job's first operation has committed,
     // silence is given the start-up timeout.
     bool starting = false;
+    const std::atomic<Time>* used_at = nullptr;  // See Membership.
     // Called once at most, on the watchdog thread, when this rank's outcome is known. That may also
     // be an orderly end, learned from a peer that has left: then no operation fails. `watch` and
     // `leave` wait for a callback that is running, so it must not wait for their callers.

@@ -29,7 +29,8 @@ struct Membership {
   // Until the first commit, a process that has never been heard from may not have started yet.
   bool starting = false;
   uint32_t max_seats = kCommitteeSeats;
-  NodeId seam = 0;  // See Overlay. The same on every member.
+  NodeId seam = 0;                             // See Overlay. The same on every member.
+  const std::atomic<Time>* used_at = nullptr;  // When this rank last began a call on it.
   // If it comes of a shrink that removed nobody, the last success before that.
   std::optional<Seq> retried_after;
 

@@ -12,7 +12,7 @@ import unittest
 from time import monotonic, sleep
 
 from open_bugs import expected_to_fail, promise
-from rank import lc, libc, summing
+from rank import LC_FLOAT64, LC_SUM, lc, libc, summing
 from wired_job import PROMISED_S, SET_UP_S, Job, promise_blame, wait_until
 
 USUAL_RMEM_MAX = 212992
@@ -208,7 +208,6 @@ class Pauses(unittest.TestCase):
             promise((its.sequence, its.agreed, its.blamed) == (theirs.sequence, theirs.agreed, theirs.blamed),
                     f"the survivors had '{theirs.text}', but the resumed rank '{its.text}'")
 
-    @expected_to_fail
     def test_a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results(self):
         def program(me):
             shrink_datagram_buffers()
@@ -226,6 +225,37 @@ class Pauses(unittest.TestCase):
 
         with Job([1] * 4, program) as job:
             job.warm_up()
+            job.stop([3])
+            self.assertTrue(wait_until(lambda: job.all_have("left", [0, 1, 2]), monotonic() + SET_UP_S))
+            job.resume([3])
+            self.assertTrue(wait_until(lambda: job.all_have("left", [3]), monotonic() + SET_UP_S))
+            promise_blame(job.events("error"), [3])
+
+    @expected_to_fail
+    def test_a_resumed_rank_gets_its_verdicts_though_it_lacks_hundreds_of_results(self):
+        def program(me):
+            shrink_datagram_buffers()
+            comms = [me.derive(lc.lc_comm_dup, me.world) for _ in range(400)]
+            requests = (ctypes.c_void_p * len(comms))()
+            values = [(ctypes.c_double * 120)(*[random.random() for _ in range(120)]) for _ in comms]
+            me.say("step")
+            me.await_go()
+            sleep(0 if me.rank == 3 else 0.2)
+            for index, (comm, each) in enumerate(zip(comms, values)):
+                lc.lc_iallreduce(comm, each, each, ctypes.c_uint64(len(each)), LC_FLOAT64, LC_SUM,
+                                 ctypes.byref(requests, index * ctypes.sizeof(ctypes.c_void_p)))
+            lc.lc_wait_all(ctypes.c_size_t(len(comms)), requests)
+            for comm in comms:
+                me.check(lc.lc_barrier(comm), comm)
+            for comm in [*comms, me.world]:
+                lc.lc_comm_free(comm)
+            me.say("left")
+            os._exit(0)
+
+        with Job([1] * 4, program) as job:
+            job.warm_up()
+            job.go()
+            sleep(0.15)
             job.stop([3])
             self.assertTrue(wait_until(lambda: job.all_have("left", [0, 1, 2]), monotonic() + SET_UP_S))
             job.resume([3])
