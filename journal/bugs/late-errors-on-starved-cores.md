@@ -14,3 +14,5 @@ A second reading ran sixteen such programs there: their longest sleeps took from
 **What failed.** Time slices of 0.1 ms for the watchdogs gave 4.4 and 5.8 s. For every thread they gave 1.1 and 1.9 s. But that changes how the program's own
 threads are scheduled while they compute, which is not for a library to do, and it needs Linux 6.12. Doing it only inside a call would not help a rank that
 loses its core between two calls.
+
+**Why it stays.** The error is returned by the program's own thread, so no library can deliver it while that thread gets no core. The ranks that we sampled had under 2 ms of running time in those 2 s.

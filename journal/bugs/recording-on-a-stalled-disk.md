@@ -2,8 +2,13 @@
 
 **Showed.** An independent tester of the tools froze the file system of `LATECOMER_TRACE`, and killed a rank. The survivors had their error only at the thaw.
 
-**Cause.** Rows are written by the thread that makes the call.
+**Cause.** Rows were written by the thread that made the call. So were `LATECOMER_DUMP` and the transports' warnings, which a full pipe held up in the same way.
 
-**Not fixed.** A thread of its own could write them. It would have to hand over its last rows at `exit`, keep out of forked children, and bound its memory, and we have not built that.
+**Fix.** All go through a `Spool` (`base/spool.hpp`), whose thread does the writing. The caller still waits where it used to flush, so a crash loses no more than before, but only until that thread has been at work for 0.1 s.
+`exit` waits for the rest. So does the last `lc_comm_free`, unless a communicator has failed: then it warns that the file is not yet written. A file that falls 32 MiB behind is cut short, with the message and exit code of a full disk.
+The files after a rejoin are opened by that thread too.
 
-**Test.** `report.OpenBugs`, which is expected to fail.
+**Test.** `report.StalledDisk`, `faults.a_stalled_disk_holds_up_no_call_and_exit_waits_for_its_rows`, `faults.a_dump_into_a_full_pipe_delays_no_error` and `base.Spool.*`.
+
+**Cost.** A short-lived thread for each write, and up to 32 MiB a file. A stall costs each output 0.1 s. A rank that is killed during one loses the rows since it began.
+`lc_init` still waits for the disk, since it must fail if it cannot record. If no thread can be started, the caller writes.

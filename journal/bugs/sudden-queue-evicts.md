@@ -17,3 +17,7 @@ a pause that the rank's own node sees, take no longer. Heartbeats are 8 bytes lo
 
 **Still open.** A queue of 2 s that the job's own bytes fill at once still evicts (`faults.a_queue_of_the_jobs_own_bytes_evicts_nobody`).
 [The page on the job's own bytes](own-bytes-keep-a-queue-full.md) has the attempts, and the fix for a shorter queue that dropped all heartbeats.
+
+A queue of 1 s between two halves of 16 nodes on two cores evicts too (`faults.a_sudden_queue_between_halves_on_too_few_cores_evicts_nobody`). The watchdogs are not starved: under `SCHED_FIFO` it failed in 3 runs of 3.
+The alarm comes from a pair whose data has stalled, and whose probes go unanswered for 1.45 s. Over a hundred pairs probe, the queue is full, and only the first five probes of each could be answered in time, so we infer that some pair loses all five.
+Probing twice as often still failed in 3 runs of 6, and loads that queue further, so we did not keep it.

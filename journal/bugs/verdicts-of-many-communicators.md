@@ -26,5 +26,23 @@ With [the longer silence](sudden-queue-evicts.md), the test of 3,000 then failed
 (`Courier.ThousandsOfCommunicatorsBeginTheirVerdictsSooner`). At first it counted all of them, and an independent tester showed that 700 then no longer outlasted a sudden queue of 1.18 s. Thousands still do not
 (`faults.a_sudden_queue_evicts_nobody_among_thousands_of_communicators`, expected to fail).
 
-**Still open.** A paused rank's buffer must hold the fresh results of all communicators, since the survivors cannot ask it which one it lacks. Hundreds, with 1 KiB each, do
-not fit in the usual buffer (`faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`).
+## Hundreds of fresh results
+
+**Showed.** With 400 communicators that summed 1 KiB in turn, a rank that resumed after the others had exited had no verdict on about 300. Their results had filled its socket.
+
+**Fix.** A paused rank lacks only results that were on their way. So only the 64 communicators that a process used last send theirs unasked (`RecentUse`). The last try still has them all.
+
+**Test.** `faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`.
+
+**Cost.** One store in each call. With calls in flight on more than 64 communicators at once, a rank that lacks an older result must ask for it, or find it in the last try.
+
+**What failed.** Sending the results of the first 16 verdicts, whichever those were, left one communicator without a verdict in 5 runs of 8.
+
+## Still open
+
+- **A paused rank that really lacks hundreds of results,** because all those calls were in flight (`faults.a_resumed_rank_gets_its_verdicts_though_it_lacks_hundreds_of_results`). It must complete them before it can fail the next call.
+  After the survivors have exited they can only be in its socket, and 400 KB of results do not fit in the usual one.
+- **A sudden queue among thousands.** We tried the full silence again. The queue of 1.15 s then evicted nobody, but with 3,000 communicators one loss in three took 2.02 s, and a survivor had no verdict.
+- **Overloaded cores.** We ran every watchdog under `SCHED_FIFO`, which is the most that a priority can give. With 28 nodes of 60 communicators on four busy cores, the verdict was still missed in 3 runs of 3.
+
+The last two would need one ballot for all of a process's communicators, which have different members and so different quorums.
