@@ -99,9 +99,9 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
           .ledger = &memory.ledger(),
           .shared = memory.recovery(),
           .starting = starting,
-          .used_at = &used_at_,
           .on_outcome = on_outcome,
-          .on_join_request = [this] { return join_successor(); }};
+          .on_join_request = [this] { return join_successor(); },
+          .used_at = &used_at_};
 }
 
 // The watchdog thread must not wait for a program that is shrinking, and may have lost its core.

@@ -40,7 +40,6 @@ class Watchdog : protocol::recovery::DatagramSink {
     // Ranks leave the rendezvous seconds apart, so until the job's first operation has committed,
     // silence is given the start-up timeout.
     bool starting = false;
-    const std::atomic<Time>* used_at = nullptr;  // See Membership.
     // Called once at most, on the watchdog thread, when this rank's outcome is known. That may also
     // be an orderly end, learned from a peer that has left: then no operation fails. `watch` and
     // `leave` wait for a callback that is running, so it must not wait for their callers.
@@ -48,6 +47,7 @@ class Watchdog : protocol::recovery::DatagramSink {
     // Called likewise, but whenever a peer asks about what a shrink would make of the communicator.
     // What it returns is watched from then on.
     std::function<std::optional<Registration>()> on_join_request;
+    const std::atomic<Time>* used_at = nullptr;  // See Membership.
   };
 
   // Starts `socket` and the thread. The first two arguments must outlive the watchdog.
