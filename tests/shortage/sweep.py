@@ -80,7 +80,11 @@ def play(build, trial):
                              errors="replace", stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                              stderr=subprocess.STDOUT, check=False)
     # A launcher rightly ends a job in which a rank could not finish its PMI session.
-    is_excused = "MPI is waiting for all ranks" in job.stdout and "wrong:" not in job.stdout
+    is_excused = "MPI is waiting for all ranks" in job.stdout
+    # It also exits with 1 if the recording could not go on after a rejoin, though no rank has failed.
+    is_excused |= (job.returncode == 1 and not re.search("exited with|killed by", job.stdout)
+                   and re.search(r"cannot write \S+/rejoined-.* cut short", job.stdout) is not None)
+    is_excused &= "wrong:" not in job.stdout
     return 0 if is_excused else job.returncode, job.stdout
 
 
