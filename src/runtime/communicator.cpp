@@ -43,6 +43,7 @@ Communicator::~Communicator() {
     abort("the communicator was dropped");
     outcome();
   }
+  if (!closed_ || failure_) process_->hurry_recordings();
   if (streamer_.joinable()) {
     std::unique_lock lock(mutex_);
     stopping_ = true;
@@ -104,6 +105,7 @@ uint64_t Communicator::refuse() {
 void Communicator::enqueue(Request& request) {
   const Time now = monotonic_now();
   memory_.file().sweep(now);
+  monitor_->note_use(now);
   queue_.push_back(&request);
   if (queue_.size() == completed_ + 1) oldest_since_ = now;
   request.comm = this;

@@ -100,7 +100,8 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
           .shared = memory.recovery(),
           .starting = starting,
           .on_outcome = on_outcome,
-          .on_join_request = [this] { return join_successor(); }};
+          .on_join_request = [this] { return join_successor(); },
+          .used_at = &used_at_};
 }
 
 // The watchdog thread must not wait for a program that is shrinking, and may have lost its core.

@@ -160,6 +160,11 @@ void Process::keep_recording() const {
   if (trace_) ++recordings_kept;
 }
 
+void Process::hurry_recordings() {
+  paths_->hurry();
+  if (trace_) trace_->hurry();
+}
+
 void Process::keep_heap_until_exit() const {
   [[maybe_unused]] static const void* kept = nullptr;
   kept = new std::tuple(local_process(roster_.self), heap_, heap_at_fork_, kept);
