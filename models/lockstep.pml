@@ -2,6 +2,7 @@
 
    The nodes form a line, so that its ends are NODES - 1 hops apart. Each learns its neighbours' steps
    at any time, or never, and may freeze at any time. Node 0 begins an inquiry at any time.
+   Any rank may take its node's step, and be held up between seeing that it is due and counting it.
 
    Checked: if that ends, no node was frozen when it began. resume.pml needs no more of an inquiry.
    Each BUG_ switch breaks one rule, and must make the check fail. */
@@ -30,12 +31,14 @@ bool any_frozen;
 
 active [NODES] proctype node() {
   byte left, right;   /* As last heard. */
+  bool is_due;        /* As some rank has seen, of the present step. */
 end:
   do
   :: d_step { _pid > 0 -> left = steps[_pid - 1] }
   :: d_step { _pid < HOPS -> right = steps[_pid + 1] }
   :: d_step { may_step && steps[_pid] < GOAL && (_pid == 0 || left >= steps[_pid]) &&
-              (_pid == HOPS || right >= steps[_pid]) -> steps[_pid]++ }
+              (_pid == HOPS || right >= steps[_pid]) -> is_due = true }
+  :: d_step { is_due -> steps[_pid]++; is_due = false }
   :: d_step { frozen[_pid] = true; any_frozen = true }
   od
 }

@@ -275,12 +275,7 @@ void Supervisor::handle(JobRank /*from*/, const DeadlineNotice& notice) {
 
 void Supervisor::handle(JobRank from, const Inquiry& inquiry) {
   const auto found = watched_.find(inquiry.comm);
-  if (found == watched_.end()) return;
-  const Membership& member = found->second.member;
-  const std::optional<Rank> rank = member.rank_of(from);
-  if (!rank || !member.is_local(*rank)) return quarantine_.handle(member, from, inquiry);
-  found->second.lockstep.begin(member, inquiry.began_at, clock_.to_real(clock_.now()));
-  steps_due_at_ = clock_.now();
+  if (found != watched_.end()) quarantine_.handle(found->second.member, from, inquiry);
 }
 
 void Supervisor::handle(JobRank from, const Step& step) {
@@ -324,14 +319,21 @@ void Supervisor::replay_early_gossip() {
 Time Supervisor::advance_quarantine(Time now) {
   if (now >= quarantine_.round_due_at()) {
     quarantine_.begin_round();
-    for (const auto& [comm, watched] : watched_) {
-      if (!watched.recovery) quarantine_.inquire(watched.member);
+    for (auto& [comm, watched] : watched_) {
+      if (watched.recovery) continue;
+      if (const std::optional<Time> since = quarantine_.inquire(watched.member)) {
+        watched.lockstep.begin(watched.member, *since, clock_.to_real(now));
+        steps_due_at_ = now;
+      }
     }
   }
   if (now >= steps_due_at_) {
     Time next = kNever;
-    for (auto& [comm, watched] : watched_)
-      next = std::min(next, watched.lockstep.advance(watched.member, timing_, courier_, now));
+    for (auto& [comm, watched] : watched_) {
+      if (const std::optional<Duration> wait =
+              watched.lockstep.advance(watched.member, timing_, courier_, clock_.to_real(now)))
+        next = std::min(next, now + *wait);
+    }
     steps_due_at_ = next;
   }
   return std::min(quarantine_.round_due_at(), steps_due_at_);

@@ -68,6 +68,22 @@ TEST(StopAndGo, HundredsOfNodesEndItTooUnlessOneIsFrozen) {
   EXPECT_EQ(quarantined_after_a_pause(), kRanks - 2);
 }
 
+TEST(StopAndGo, ALargeJobNeedsOnlyOneRankOfEachNodeToGetACore) {
+  constexpr JobRank kRanks = 300;
+  WaitingJob job(kRanks / 3, 3);
+  for (JobRank slice = 0; slice < 4; ++slice) {
+    job.starved.clear();
+    for (JobRank rank = 0; rank < kRanks; ++rank) {
+      if (slice > 0 && rank % 3 != (rank / 3 + slice) % 3) job.starved.insert(rank);
+    }
+    pause_all(job, kRanks);
+    job.run(700ms);
+    for (const JobRank rank : job.running_without_an_error())
+      ASSERT_EQ(job.at(rank).in_quarantine(), slice == 0) << slice << ", rank " << rank;
+  }
+  EXPECT_FALSE(job.any_frozen());
+}
+
 TEST(StopAndGo, NorDoesAnAnswerFromBeforeThePause) {
   WaitingJob job(3, 1);
   std::vector<Bytes> answers;

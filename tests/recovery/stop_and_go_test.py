@@ -2,7 +2,7 @@
 
 import unittest
 
-from open_bugs import expected_to_fail, promise
+from open_bugs import promise
 from programs import BIN, ProgramTest, run
 
 FIRST_RANK = 14
@@ -12,7 +12,6 @@ class StarvedFirstRank(ProgramTest):
     def held_up(self, nodes, *starved):
         return int(self.output_of(run(BIN.parent / "tests/starved_first_rank", nodes, *starved)))
 
-    @expected_to_fail
     def test_a_large_job_makes_progress_between_long_pauses(self):
         self.assertEqual(self.held_up(200), 0)
         self.assertEqual(self.held_up(80, FIRST_RANK), 0)

@@ -33,12 +33,12 @@ void Quarantine::begin_round() {
   ++round_;
 }
 
-void Quarantine::inquire(const Membership& member) {
-  if (!lasts() || is_clear(member)) return;
+std::optional<Time> Quarantine::inquire(const Membership& member) {
+  if (!lasts() || is_clear(member)) return std::nullopt;
   const Time now = real_now();
   std::atomic<Time>& busy_until = member.board().inquiries().busy_until;
   if (!open_.contains(member.id)) {
-    if (now < busy_until.load()) return;
+    if (now < busy_until.load()) return std::nullopt;
     std::vector<bool> clear(member.layout->node_count());
     clear[member.node()] = true;
     open_.emplace(member.id, OpenInquiry{now, std::move(clear)});
@@ -46,9 +46,8 @@ void Quarantine::inquire(const Membership& member) {
   busy_until = now + timing_.heartbeat;
   OpenInquiry& open = open_.at(member.id);
   ask(member, open);
-  if (kMostUnanswered / member.layout->node_count() > 1) return;
-  courier_.send(member.members[member.local_ranks().front()], member.id,
-                encode(Inquiry{member.id, open.began_at}));
+  if (kMostUnanswered / member.layout->node_count() > 1) return std::nullopt;
+  return open.began_at;
 }
 
 // One pass through the nodes, or a part of it. Each node begins with a different one.

@@ -8,8 +8,8 @@
 // there, as it would be if a rank had given up. The word of a quorum would not do, since those who
 // give up are the ones outside it. One rank asks for its whole node, and leaves the result on the
 // RecoveryBoard. A single pause is only waited out, because all nodes asking all others is costly.
-// models/resume.pml checks these rules. A large communicator cannot ask them all, so the question
-// goes to the node's own first rank, whose Lockstep finds the answer.
+// models/resume.pml checks these rules. A large communicator cannot ask them all, so a Lockstep
+// finds the answer.
 
 #include <map>
 
@@ -29,10 +29,11 @@ class Quarantine {
   // Whether it is known that no rank of another node gave up during the pause.
   bool is_clear(const Membership& member) const;
 
-  // In each round, call `inquire` for every communicator that is not frozen.
+  // In each round, call `inquire` for every communicator that is not frozen. If that needs a
+  // Lockstep, it returns the real time at which the inquiry began.
   Time round_due_at() const { return round_due_at_; }
   void begin_round();
-  void inquire(const Membership& member);
+  std::optional<Time> inquire(const Membership& member);
   void handle(const Membership& member, JobRank from, const Inquiry& inquiry);
 
  private:

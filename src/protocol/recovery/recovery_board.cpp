@@ -18,7 +18,7 @@ size_t page_words(uint32_t rank_count) {
 
 size_t RecoveryBoard::bytes_for(uint32_t local_ranks, uint32_t rank_count) {
   const size_t rank_bytes = sizeof(Slot) + 2 * page_words(rank_count) * kWordBytes;
-  return round_up(sizeof(Header) + local_ranks * rank_bytes, kCacheLineBytes);
+  return round_up(sizeof(Header) + local_ranks * rank_bytes + sizeof(Steps), kCacheLineBytes);
 }
 
 RecoveryBoard::RecoveryBoard(std::span<std::byte> memory, uint32_t local_ranks, uint32_t rank_count,

@@ -6,7 +6,9 @@
 // copies the published page, and starts again only if the version changed meanwhile. All-zero bytes
 // are a valid new board.
 
+#include <array>
 #include <atomic>
+#include <bit>
 #include <optional>
 
 #include "protocol/recovery/recovery_state.hpp"
@@ -67,6 +69,21 @@ class RecoveryBoard {
   };
   Inquiries& inquiries() const { return header().inquiries; }
 
+  // The node's part in a Lockstep. Times are real.
+  struct Steps {
+    struct Neighbour {
+      std::atomic<uint64_t> steps;
+      std::atomic<Time> sent_at;
+      std::atomic<uint32_t> contact;  // Counts through that node's ranks.
+      std::atomic<uint32_t> unanswered;
+      std::atomic<bool> needs_news;
+    };
+    std::atomic<uint64_t> taken;
+    std::atomic<uint64_t> goal;
+    std::array<Neighbour, size_t{2} * std::bit_width(kMaxRanks / 2)> neighbours;
+  };
+  Steps& steps() const { return *reinterpret_cast<Steps*>(page(local_ranks_, 0).data()); }
+
   // The latest operation known to have outlasted the deadline. See StoppedPeers. A note that loses
   // a race is repeated by whoever is still waiting.
   Seq overdue() const { return header().overdue.load(); }
@@ -87,8 +104,8 @@ class RecoveryBoard {
     std::atomic<uint64_t> version;
     std::atomic<bool> withdrawn;
   };
-  // Its length in bytes, then its contents. Pages lie behind all the slots, where a run without
-  // faults never touches them.
+  // Its length in bytes, then its contents. Pages, and then the Steps, lie behind all the slots,
+  // where a run without faults never touches them.
   using Page = std::span<std::atomic<uint64_t>>;
 
   Header& header() const { return *reinterpret_cast<Header*>(memory_); }
