@@ -34,12 +34,13 @@ constexpr size_t kGossipHeaderBytes = 24;
 static_assert(kGossipHeaderBytes + recovery::max_state_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
 
-NodeId seam_of(const Watchdog::Registration& registration, const bootstrap::Roster& roster) {
+std::vector<uint32_t> job_nodes_of(const Watchdog::Registration& registration,
+                                   const bootstrap::Roster& roster) {
   std::vector<uint32_t> job_nodes;
   for (NodeId node = 0; node < registration.layout->node_count(); ++node)
     job_nodes.push_back(
         roster.node_of[registration.members[registration.layout->ranks_on(node).front()]]);
-  return recovery::find_seam(job_nodes, roster.hosts.size());
+  return job_nodes;
 }
 
 }  // namespace
@@ -155,11 +156,15 @@ void Watchdog::begin_watch(Registration&& given) {
   if (!is_new) return;
   const Registration& registration = entry->second;
   try {
-    const NodeId seam = timing_.path_setup > Duration(0) ? seam_of(registration, roster_) : 0;
+    std::vector<uint32_t> job_nodes;
+    if (timing_.path_setup > Duration(0)) job_nodes = job_nodes_of(registration, roster_);
+    const auto job_node_count = static_cast<uint32_t>(roster_.hosts.size());
+    const NodeId seam = recovery::find_seam(job_nodes, job_node_count);
     const std::scoped_lock lock(mutex_);
     supervisor_.watch({registration.id, registration.self, registration.layout,
                        registration.members, registration.ledger, registration.shared,
-                       registration.starting, recovery::kCommitteeSeats, seam});
+                       registration.starting, recovery::kCommitteeSeats, seam, std::move(job_nodes),
+                       job_node_count});
   } catch (...) {
     registrations_.erase(entry);  // Or the next attempt would take it for watched.
     throw;

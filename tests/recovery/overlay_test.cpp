@@ -65,6 +65,21 @@ TEST(Overlay, TheSeamIsWhereTheMostNodesAreMissing) {
   EXPECT_EQ(find_seam(Nodes{4}, 10), 0);
 }
 
+// Node 12 is left between two gaps, and is now node 7.
+TEST(Overlay, AGapInTheRingIsProbedOverPathsThatWereOpenBefore) {
+  Membership member{.self = 7, .job_node_count = 64};
+  for (uint32_t node = 0; node < 64; ++node) {
+    if (node < 7 || node == 12 || node >= 18) member.job_nodes.push_back(node);
+  }
+  member.layout = std::make_shared<Layout>(member.job_nodes);
+  const std::vector<NodeId> relays = member.relays_to(8);
+  for (size_t i = 0; i < relays.size(); i += 2) {
+    const std::vector<NodeId> open = Overlay(64, kCommitteeSeats).relays(12, 18);
+    EXPECT_THAT(open, Contains(member.job_nodes[relays[i]]));
+  }
+  EXPECT_THAT(relays, testing::IsSupersetOf(member.overlay().relays(7, 8)));
+}
+
 TEST(Overlay, TwoNodesKeepTheirOnlyLinkOnTheLine) {
   EXPECT_TRUE(Overlay(2, kCommitteeSeats).on_line(0, 1, 0));
   EXPECT_FALSE(Overlay(3, kCommitteeSeats).on_line(1, 0, 0));

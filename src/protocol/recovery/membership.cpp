@@ -17,6 +17,26 @@ std::vector<Rank> Membership::partners_of(Rank local) const {
   return ranks;
 }
 
+std::vector<NodeId> Membership::relays_to(NodeId peer) const {
+  std::vector<NodeId> relays = overlay().relays(node(), peer);
+  if (job_nodes.empty()) return relays;
+  const Overlay job(job_node_count, max_seats);
+  const std::vector<NodeId> own = job.links(job_nodes[node()]);
+  if (std::ranges::binary_search(own, job_nodes[peer])) return relays;
+  std::vector<NodeId> open;
+  for (const NodeId link : job.links(job_nodes[peer])) {
+    const auto found = std::ranges::find(job_nodes, link);
+    if (found != job_nodes.end() && std::ranges::binary_search(own, link))
+      open.push_back(found - job_nodes.begin());
+  }
+  // Every other probe goes that way, since a few must be able to get lost.
+  if (open.empty()) return relays;
+  std::vector<NodeId> both;
+  for (size_t i = 0; i < std::max(relays.size(), open.size()); ++i)
+    both.insert(both.end(), {open[i % open.size()], relays[i % relays.size()]});
+  return both;
+}
+
 std::optional<Rank> Membership::rank_of(JobRank process) const {
   if (process < members.size() && members[process] == process) return process;
   const auto found = std::ranges::find(members, process);

@@ -30,6 +30,9 @@ struct Membership {
   bool starting = false;
   uint32_t max_seats = kCommitteeSeats;
   NodeId seam = 0;  // See Overlay. The same on every member.
+  // Where paths open slowly, each node's number in the whole job, whose links are open already.
+  std::vector<uint32_t> job_nodes;
+  uint32_t job_node_count = 0;
   // If it comes of a shrink that removed nobody, the last success before that.
   std::optional<Seq> retried_after;
 
@@ -48,6 +51,8 @@ struct Membership {
   bool on_line_with(Rank peer) const {
     return overlay().on_line(node(), layout->node_of(peer), seam);
   }
+  // As the Overlay's, and across a gap in the ring also those that were linked to both in the job.
+  std::vector<NodeId> relays_to(NodeId peer) const;
   RecoveryBoard board() const {
     return {shared, static_cast<uint32_t>(local_ranks().size()), layout->rank_count(),
             layout->local_index(self)};

@@ -225,8 +225,9 @@ class ManyNodes(unittest.TestCase):
             if survivors := me.derive(lc.lc_comm_shrink, me.world):
                 me.sums(survivors)
 
-        # Node 12 is left between the gaps. In a smaller job, the committee would vouch for it.
-        lost = [*range(7, 12), *range(13, 18)]
+        # Node 12 is left between the gaps. In a smaller job, the committee would vouch for it, and
+        # beside most gaps of other widths, a node that was linked to both sides.
+        lost = [*range(2, 12), *range(13, 24)]
         self.keep_to(slice(4))
         with Job([1] * 64, program, PATH_SETUP="15s") as job:
             self.tell_every_filter(job, NOTE_PATHS)
@@ -239,7 +240,7 @@ class ManyNodes(unittest.TestCase):
                 raise SpoiledSetUp(f"there is no verdict to shrink by: {why}") from why
             began_at = job.go()
             for error in wait_until(lambda: job.events("error", began_at), began_at + 4):
-                if not (error.agreed and set(error.blamed) <= {6, 7, 8}):  # Node 12 is now rank 7.
+                if not (error.agreed and set(error.blamed) <= {1, 2, 3}):  # Node 12 is now rank 2.
                     raise SpoiledSetUp(f"this error is not about the gaps: {error.text}")
                 promise(False, f"rank {error.rank} had an error: {error.text}")
 
