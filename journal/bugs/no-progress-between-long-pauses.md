@@ -27,8 +27,8 @@ Nothing completes in the slice after the first pause.
 The model shows it (`BUG_A_QUORUM_IS_ENOUGH`). Asking a node's ranks in turn, at doubling intervals, failed 2 starved seeds of 20,000, both with 40% loss:
 most ranks that were asked were starved too. The inquiry now keeps its pace, and returns to the rank that last answered.
 
-The lockstep cannot replace the direct inquiry. It needs each node's first rank to run some 2 log *n* times, and used for all sizes it failed 13 of 492
-starved seeds, though none of 10,000 with `--paused-again`. So above 80 nodes, a first rank whose watchdog is starved for seconds still holds up the inquiry.
+The lockstep cannot replace the direct inquiry. It needs each node to run some 2 log *n* times, and used for all sizes it failed 13 of 492
+starved seeds, though none of 10,000 with `--paused-again`. That was when only a node's first rank took steps, which is [fixed since](starved-first-rank-held-up-the-inquiry.md).
 
 A second reading found that ten questions from every node crowd out the alarm, at a node that stays paused. With 64 nodes, 750 datagrams came before it
 and not 120, where a socket usually holds 500. All nodes together now leave at most 160 questions with a silent one, whatever the number of communicators

@@ -14,5 +14,9 @@
 packets that such a path gives. So whatever reports the one within 2 s also fails the job on the other. Only going round helps, and that is tried: the error is late
 if no relay serves (`faults.time_for_paths_to_open_does_not_delay_the_error_for_one_link`, expected to fail).
 
-The same holds after a shrink that leaves two wide gaps. The nodes between them have no path that is known to be open to the rest, so
-their silence is that of a cut. One promise has to give way, and we keep the 2 s. Keeping paths open across every possible gap would mean all paths, which is what such a network cannot bear.
+**Two wide gaps.** After a shrink that leaves them, the path across one must work at once, or a relay must vouch for it. The relays were the new ring's, whose paths are closed too.
+Now every other probe goes through a survivor that was linked to both ends in the whole job (`recovery.Overlay.AGapInTheRingIsProbedOverPathsThatWereOpenBefore`). With two gaps of 5 among 64 nodes,
+nobody is blamed any more. It costs a number for each node of a communicator, and half of the usual relays' turns across a gap.
+
+That fails where no such survivor exists, as is usual across 10 or 12 nodes, and `faults.a_shrink_that_leaves_two_wide_gaps_blames_nobody` now has such gaps. A longer chain of open paths may exist, and was not tried.
+Where none does, the silence is that of a cut. One promise has to give way, and we keep the 2 s. Keeping paths open across every possible gap would mean all paths, which is what such a network cannot bear.

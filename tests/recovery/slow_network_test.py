@@ -1,4 +1,4 @@
-"""The fault simulation, where every datagram takes up to 200 ms."""
+"""The fault simulation, where every datagram takes up to 200 ms, or ranks are slow to wake."""
 
 import re
 import unittest
@@ -14,6 +14,14 @@ class SlowNetwork(unittest.TestCase):
     def test_a_resumed_rank_gets_the_error_of_the_others(self):
         self.play(SEEDS, "--first", 7000000)
         self.play(20, "--like", 88000254)
+
+    @expected_to_fail
+    def test_a_verdict_is_in_time_after_a_long_roll_call_with_slow_wake_ups(self):
+        output = run(BIN.parent / "tests/fault_sim", "--path-setup", "--like", 6100005368, "--first", 6100020292).stdout
+        self.assertIn("1 runs", output)
+        self.assertNotRegex(output, r"FAILED seed \d+: (value|order|entry|agreement):")
+        broken = re.search(r"seed \d+: doubt: .*", output)
+        promise(not broken, broken and broken[0])
 
     def play(self, seeds, *which):
         output = run(BIN.parent / "tests/fault_sim", "--queued", 200, *which, "--seeds", seeds,

@@ -191,6 +191,16 @@ class BeforeTheFirstHeartbeat(unittest.TestCase):
             job.promise_errors([0, 1], cut_at)
 
 
+class QueuedQuorum(unittest.TestCase):
+    @expected_to_fail
+    def test_a_quorum_behind_a_long_queue_has_a_verdict(self):
+        with Job([1, 2, 1]) as job:
+            job.warm_up()
+            job.network.queue([0, 1], [2], 1)
+            job.stay_healthy(2)
+            promise_blame(job.promise_errors([0, 3], job.stop([1, 2]), within_s=3), [1, 2])
+
+
 NOTE_PATHS = """table ip paths {
   set used { type ipv4_addr; flags dynamic; }
   chain in { type filter hook input priority 0; add @used { ip saddr }; }
@@ -225,9 +235,9 @@ class ManyNodes(unittest.TestCase):
             if survivors := me.derive(lc.lc_comm_shrink, me.world):
                 me.sums(survivors)
 
-        # Node 12 is left between the gaps. In a smaller job, the committee would vouch for it, and
+        # Node 25 is left between the gaps. In a smaller job, the committee would vouch for it, and
         # beside most gaps of other widths, a node that was linked to both sides.
-        lost = [*range(2, 12), *range(13, 24)]
+        lost = [*range(13, 25), *range(26, 39)]
         self.keep_to(slice(4))
         with Job([1] * 64, program, PATH_SETUP="15s") as job:
             self.tell_every_filter(job, NOTE_PATHS)
@@ -240,7 +250,7 @@ class ManyNodes(unittest.TestCase):
                 raise SpoiledSetUp(f"there is no verdict to shrink by: {why}") from why
             began_at = job.go()
             for error in wait_until(lambda: job.events("error", began_at), began_at + 4):
-                if not (error.agreed and set(error.blamed) <= {1, 2, 3}):  # Node 12 is now rank 2.
+                if not (error.agreed and set(error.blamed) <= {12, 13, 14}):  # Node 25 is now rank 13.
                     raise SpoiledSetUp(f"this error is not about the gaps: {error.text}")
                 promise(False, f"rank {error.rank} had an error: {error.text}")
 
