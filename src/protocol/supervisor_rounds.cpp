@@ -114,7 +114,8 @@ void Supervisor::note_paths(Watched& watched) {
     const PathDelay& path = detector_.path_to(member.members[partner]);
     if (!path.is_known()) continue;
     least_lag = std::min(least_lag, path.lag());
-    if (path.queued() >= timing_.shortest_queue)
+    const Duration growth = path.round_trip() - path.usual_round_trip();
+    if (growth >= std::max(timing_.shortest_queue, path.round_trip() / 4))
       watched.queue = std::max(watched.queue, path.round_trip());
     needed = std::max({needed, 4 * path.usual_round_trip(), path.round_trip()});
   }

@@ -18,12 +18,10 @@ class PathDelay {
   uint64_t echo(Time now) const { return arrived_at_ ? serial_ + (now - *arrived_at_).count() : 0; }
 
   bool is_known() const { return measured_at_.has_value(); }
-  // All these are zero until then.
+  // All three are zero until then.
   Duration round_trip() const { return round_trip_; }
   // It follows a rise only slowly, and so leaves out queues that come and go.
   Duration usual_round_trip() const { return usual_; }
-  // How much of the last round trip was spent in queues.
-  Duration queued() const { return round_trip_ - quickest_; }
   // How long the last heartbeat was on its way here.
   Duration lag() const { return lag_; }
 
