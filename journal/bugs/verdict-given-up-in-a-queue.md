@@ -17,5 +17,8 @@ These are timers, which the models do not have.
 where no proposal is coming. Measuring the growth from the quickest round trip ever took a network that had become slow for a queue: `faults.a_cut_on_a_slow_network_is_reported_in_time` had its error after 2.33 s.
 
 **Still open.** After a roll call that runs out, a quorum that needs the queued node crosses its queue three times: with the alarm, the ballot and the proposal. Only one crossing is allowed for.
-So with two neighbours killed, the verdict is lost from 0.7 s, and with two paused, from about 0.2 s (*simulated*). `faults.a_quorum_behind_a_long_queue_has_a_verdict` shows it,
-and so can `jammed_loss_of_an_end` 91027. A queue that has stood unchanged for 12 times its length, or since the job began, looks like distance, and is not waited for.
+So with two neighbours killed, the verdict is lost from 0.7 s, and with two paused, from about 0.2 s (*simulated*). `faults.a_quorum_behind_a_long_queue_has_a_verdict` shows it.
+A queue that has stood unchanged for 12 times its length, or since the job began, looks like distance, and is not waited for.
+
+So the three jammed seeds still fail: their queues are always full, and the alarm for a stall leaves 350 ms for round trips of 250 ms. Measured from the quickest round trip, two of the three passed, once each.
+Counting a growth of 50 ms as a queue saved none. In 91029, a roll call that is cut short can also blame a healthy node, as before.
