@@ -14,6 +14,7 @@
 #include <deque>
 #include <list>
 
+#include "base/polite_mutex.hpp"
 #include "base/thread.hpp"
 #include "runtime/failure_monitor.hpp"
 #include "runtime/history.hpp"
@@ -135,7 +136,7 @@ class Communicator {
   uint64_t most_bytes_in_flight_;
   std::atomic<bool> raised_ = false;
 
-  mutable std::mutex mutex_;
+  mutable PoliteMutex mutex_;
   shm::SmallExchange exchange_;
   shm::LocalReducer reducer_;
   InputStager stager_;
@@ -160,7 +161,7 @@ class Communicator {
 
   // Posts the backlog while the user computes. Started the first time that there is a backlog.
   BackgroundThread streamer_;
-  std::condition_variable backlog_or_stop_;
+  std::condition_variable_any backlog_or_stop_;
   bool stopping_ = false;
 };
 

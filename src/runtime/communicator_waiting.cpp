@@ -142,7 +142,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   };
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
-    if (may_spin) watch_only_operation();
+    may_spin ? watch_only_operation() : mutex_.let_waiters_in();
     const Time now = monotonic_now();
     if (drives && process_->engine().take_turn(now)) spinner.note_progress();
     work_may_be_left = step(now);

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <numeric>
@@ -183,6 +184,26 @@ TEST_F(Huge, AVectorBeyondFourGibibytes) {
   const int all = (1 << size) - 1;
   EXPECT_EQ(std::ranges::count(data, all), kCount - marks.size());
   for (const size_t mark : marks) EXPECT_EQ(data[mark], 16 * all);
+}
+
+class LongBacklog : public Job {};
+
+// Counted in this process's CPU time, since it is the library's own thread that kept a wait out.
+TEST_F(LongBacklog, AWaitEndsAtItsLimitWhileTheBacklogIsPosted) {
+  std::vector<double> data(size_t{1} << 27, 0.1);
+  std::clock_t longest = 0;
+  for (int round = 0; round < 2; ++round) {
+    lc_request* request = nullptr;
+    ASSERT_EQ(lc_iallreduce(comm.get(), data.data(), data.data(), data.size(), LC_FLOAT64, LC_AVG,
+                            &request),
+              LC_OK);
+    for (int done = 0; done == 0;) {
+      const std::clock_t before = std::clock();
+      ASSERT_EQ(lc_wait_for(&request, 0.01, &done), LC_OK);
+      longest = std::max(longest, std::clock() - before);
+    }
+  }
+  EXPECT_LT(longest, CLOCKS_PER_SEC / 5);
 }
 
 }  // namespace
