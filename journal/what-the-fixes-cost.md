@@ -30,13 +30,31 @@ The last two are the price of [outlasting a sudden queue](bugs/sudden-queue-evic
 
 ## Modelled
 
-`benchmarks/modelled.py run programs`: `karsvik` on 8,192 ranks, one seed, us a step, before and after. All three schedules use our transport, and so pay for its checksums and its copy.
+`engine_costs.py` measured c4d0b85 and 0085b8a in turn, five times each, on an idle virtual EPYC (family 25), among 256 nodes in rows of 8 with pieces of 32 KiB.
+Medians in us for each end of a message, all told, with their range:
+
+| | c4d0b85 | with the fixes |
+|---|--:|--:|
+| Latecomer | 3.74 (3.03 to 4.36) | 9.80 (8.88 to 13.00) |
+| fixed grid | 3.79 (3.02 to 4.05) | 10.52 (8.76 to 12.85) |
+| binomial tree | 3.12 (2.64 to 3.37) | 7.52 (6.64 to 8.66) |
+
+Nearly all of the rise is in messages with a payload: sending a contribution went from 3.0 to 13.2 us, and receiving one from 2.3 to 14.0. The engine now reads
+bytes that only the card used to touch. In most of the new runs the command warned that the peers were too slow, which raises the costs. But three more runs with
+a slower clock read no less, and the one without a warning read 10.5.
+
+`benchmarks/modelled.py run programs`: `karsvik` on 8,192 ranks, one seed, us a step, each commit's simulator with that commit's table.
+All three schedules use our transport, and so pay for its checksums and its copy.
 
 | the program | Latecomer | fixed grid | binomial tree |
 |---|--:|--:|--:|
-| blocking calls on its own buffers | 2,387 to 2,801 | 2,217 to 2,643 | 4,371 to 8,181 |
-| nonblocking calls | 1,852 to 2,215 | 1,756 to 2,108 | 4,202 to 7,895 |
-| and `MPI_Alloc_mem` | 1,632 to 2,039 | 1,664 to 2,008 | 4,063 to 7,967 |
-| library buffers | 1,591 to 1,947 | 1,607 to 1,806 | 3,964 to 7,982 |
+| blocking calls on its own buffers | 2,785 to 4,952 | 2,537 to 4,500 | 5,725 to 13,558 |
+| nonblocking calls | 2,085 to 4,393 | 1,982 to 3,769 | 4,339 to 12,871 |
+| and `MPI_Alloc_mem` | 1,947 to 4,152 | 1,839 to 3,702 | 4,302 to 12,914 |
+| library buffers | 1,934 to 4,022 | 1,729 to 3,439 | 4,568 to 12,708 |
 
-The fixed grid is now ahead in every row. The engine's cost table was not measured again, and the model leaves out each message's SipHashes, so these are a little low.
+**So over RDMA the fixes double the modelled step.** The simulator charges a checksum and a copy by itself, so the new table, `engine-epyc.toml`, has those taken off
+for pieces. Halos pay them twice. The table adds 0.25 us for the second operation of a write over verbs, which was not measured.
+
+The Xeon of the default table was not to be had. With that old table, and the checksum and the copy at the machine file's speeds, the last row had only gone from
+1,591 to 1,947 us. We had published that, and the measurement shows it to be too kind. The other modelled figures of the documents still use the old table.

@@ -15,7 +15,7 @@ A second reading found the same crash over `net;ofi_rxm`, and over `tcp;ofi_rxm`
 `Push.ResumesAfterItsPeerHasLeftInTheMiddleOfAPacket`. Each failed over Soft-RoCE before. `Push.ClosesSafelyJustAfterItsPeer` passes without the lingering.
 `Provider.ClosesWithPacketsUnread` crashed over those two before.
 
-**Cost.** Each write is two operations of the card, and the model charges one. We have only an emulated card, so that was not timed. A process locks 19 MiB
+**Cost.** Each write is two operations of the card, and only the EPYC's cost table charges the second. We have only an emulated card, so that was not timed. A process locks 19 MiB
 in place of 5, but nothing for each peer, which was 45 KiB. A card without shared receive queues cannot be used. rxm's credits are gone, so a sender to a receiver with 896
 unread packets is held back by the card's retries. The wire format has changed.
 
