@@ -347,7 +347,8 @@ module latecomer
   use latecomer_c
   implicit none
   private :: address_of, lasting_address_of, has_gaps, descriptor_of, count_of, in_c, string_at
-  private :: input_address_of, compiler_version, c_block, c_memcpy, c_keep_input
+  private :: input_address_of, may_be_transposed, own_count
+  private :: compiler_version, c_block, c_memcpy, c_keep_input
   private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_comm_transport, c_strlen
   private :: c_iallreduce, c_ireduce, c_ireduce_scatter, c_ibroadcast, c_iallgather
   private :: c_iallgatherv, c_iallreduce_shared, c_ihalo_tagged, c_alloc, c_wait_all
@@ -412,8 +413,8 @@ contains
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    lc_iallreduce = c_iallreduce(comm, input_address_of(in, copy), lasting_address_of(out), &
-        count_of(count), type, op, request)
+    lc_iallreduce = c_iallreduce(comm, input_address_of(in, count_of(count), type, copy), &
+        lasting_address_of(out), count_of(count), type, op, request)
     call c_keep_input(request)
   end function
 
@@ -425,8 +426,8 @@ contains
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    status = c_iallreduce(comm, input_address_of(in, copy), address_of(out), count_of(count), &
-        type, op, request)
+    status = c_iallreduce(comm, input_address_of(in, count_of(count), type, copy), &
+        address_of(out), count_of(count), type, op, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -438,8 +439,8 @@ contains
     integer(c_int), intent(in) :: type, op, root
     type(c_ptr), intent(out) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    lc_ireduce = c_ireduce(comm, input_address_of(in, copy), lasting_address_of(out), &
-        count_of(count), type, op, root, request)
+    lc_ireduce = c_ireduce(comm, input_address_of(in, count_of(count), type, copy), &
+        lasting_address_of(out), count_of(count), type, op, root, request)
     call c_keep_input(request)
   end function
 
@@ -451,8 +452,8 @@ contains
     integer(c_int), intent(in) :: type, op, root
     type(c_ptr) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    status = c_ireduce(comm, input_address_of(in, copy), address_of(out), count_of(count), type, &
-        op, root, request)
+    status = c_ireduce(comm, input_address_of(in, count_of(count), type, copy), address_of(out), &
+        count_of(count), type, op, root, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -464,7 +465,8 @@ contains
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    lc_ireduce_scatter = c_ireduce_scatter(comm, input_address_of(in, copy), &
+    lc_ireduce_scatter = c_ireduce_scatter(comm, &
+        input_address_of(in, count_of(count) * lc_comm_size(comm), type, copy), &
         lasting_address_of(out), count_of(count), type, op, request)
     call c_keep_input(request)
   end function
@@ -477,7 +479,8 @@ contains
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    status = c_ireduce_scatter(comm, input_address_of(in, copy), address_of(out), &
+    status = c_ireduce_scatter(comm, &
+        input_address_of(in, count_of(count) * lc_comm_size(comm), type, copy), address_of(out), &
         count_of(count), type, op, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
@@ -510,8 +513,8 @@ contains
     integer(c_int), intent(in) :: type
     type(c_ptr), intent(out) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    lc_iallgather = c_iallgather(comm, input_address_of(in, copy), lasting_address_of(out), &
-        count_of(count), type, request)
+    lc_iallgather = c_iallgather(comm, input_address_of(in, count_of(count), type, copy), &
+        lasting_address_of(out), count_of(count), type, request)
     call c_keep_input(request)
   end function
 
@@ -523,8 +526,8 @@ contains
     integer(c_int), intent(in) :: type
     type(c_ptr) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    status = c_iallgather(comm, input_address_of(in, copy), address_of(out), count_of(count), &
-        type, request)
+    status = c_iallgather(comm, input_address_of(in, count_of(count), type, copy), &
+        address_of(out), count_of(count), type, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -536,7 +539,8 @@ contains
     integer(c_int), intent(in) :: type
     type(c_ptr), intent(out) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    lc_iallgatherv = c_iallgatherv(comm, input_address_of(in, copy), lasting_address_of(out), &
+    lc_iallgatherv = c_iallgatherv(comm, &
+        input_address_of(in, own_count(comm, counts), type, copy), lasting_address_of(out), &
         counts, type, request)
     call c_keep_input(request)
   end function
@@ -549,7 +553,8 @@ contains
     integer(c_int), intent(in) :: type
     type(c_ptr) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    status = c_iallgatherv(comm, input_address_of(in, copy), address_of(out), counts, type, request)
+    status = c_iallgatherv(comm, input_address_of(in, own_count(comm, counts), type, copy), &
+        address_of(out), counts, type, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -561,8 +566,9 @@ contains
     integer(c_int), intent(in) :: type, op
     type(c_ptr), intent(out) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    lc_iallreduce_shared = c_iallreduce_shared(comm, input_address_of(in, copy), c_loc(result), &
-        count_of(count), type, op, request)
+    lc_iallreduce_shared = c_iallreduce_shared(comm, &
+        input_address_of(in, count_of(count), type, copy), c_loc(result), count_of(count), type, &
+        op, request)
     call c_keep_input(request)
   end function
 
@@ -574,8 +580,8 @@ contains
     integer(c_int), intent(in) :: type, op
     type(c_ptr) :: request
     integer(c_int8_t), allocatable, target :: copy(:)
-    status = c_iallreduce_shared(comm, input_address_of(in, copy), c_loc(result), &
-        count_of(count), type, op, request)
+    status = c_iallreduce_shared(comm, input_address_of(in, count_of(count), type, copy), &
+        c_loc(result), count_of(count), type, op, request)
     if (status == LC_OK) status = lc_wait(request)
   end function
 
@@ -620,29 +626,31 @@ contains
   end function
 
   ! GFortran passes transpose(a) as `a` itself, with its strides swapped. That is put in `copy`.
-  ! But it passes all of `a` for transpose(a%re) or transpose(a%charge) too, so those types are
-  ! refused.
-  type(c_ptr) function input_address_of(buffer, copy) result(address)
+  ! But it passes all of `a` for transpose(a%re) or transpose(a%charge) too. Only the count tells
+  ! those apart, so such types are refused unless the call reads all of `a`.
+  type(c_ptr) function input_address_of(buffer, count, type, copy) result(address)
     type(*), intent(in), target, asynchronous :: buffer(..)
+    integer(c_int64_t), intent(in) :: count
+    integer(c_int), intent(in) :: type
     integer(c_int8_t), allocatable, intent(out), target :: copy(:)
     type(array_descriptor) :: array
-    integer(c_intptr_t) :: extents(2), strides(2), i, j, from
+    integer(c_intptr_t) :: extents(2), bytes, i, j, from
     integer, parameter :: last_plain_type = 3  ! GFortran's integer, logical and real come first.
     integer :: status
     type(c_ptr) :: ignored
     address = address_of(buffer)
-    if (.not. is_gfortran .or. rank(buffer) /= 2) return
+    if (.not. is_gfortran .or. rank(buffer) /= 2 .or. count == 0) return
     array = descriptor_of(buffer)
     extents = array%axes(:2)%upper - array%axes(:2)%lower + 1
-    strides = abs(array%axes(:2)%stride)
-    if (any(extents < 1) .or. strides(1) < strides(2)) return
-    if (strides(1) == strides(2) .and. extents(1) == 1) return
-    if (ibits(array%rank_and_type, 8, 8) > last_plain_type) then
+    if (.not. may_be_transposed(extents, abs(array%axes(:2)%stride))) return
+    bytes = product(extents) * array%element_bytes
+    if (ibits(array%rank_and_type, 8, 8) > last_plain_type .and. &
+        count * lc_type_bytes(type) < bytes) then
       address = c_null_ptr
       return
     end if
     if (c_associated(address)) return
-    allocate(copy(0:product(extents) * array%element_bytes - 1), stat=status)
+    allocate(copy(0:bytes - 1), stat=status)
     if (status /= 0) return
     do j = 0, extents(2) - 1
       do i = 0, extents(1) - 1
@@ -652,6 +660,13 @@ contains
       end do
     end do
     address = c_loc(copy)
+  end function
+
+  ! A row lies within one step down a column, and not the other way round. 1 x 1 may be either.
+  logical function may_be_transposed(extents, strides)
+    integer(c_intptr_t), intent(in) :: extents(2), strides(2)
+    may_be_transposed = all(extents > 0) .and. strides(2) * (extents(2) - 1) < strides(1) .and. &
+        strides(2) <= strides(1) * max(extents(1) - 1, 1_c_intptr_t)
   end function
 
   ! The compiler's copy of an array is gone before the wait. GFortran numbers such a copy from 0,
@@ -721,6 +736,13 @@ contains
     type is (integer(c_int64_t))
       count_of = count
     end select
+  end function
+
+  integer(c_int64_t) function own_count(comm, counts)
+    type(c_ptr), intent(in) :: comm
+    integer(c_int64_t), intent(in) :: counts(0:*)
+    own_count = 0
+    if (c_associated(comm)) own_count = counts(lc_comm_rank(comm))
   end function
 
   function string_at(address) result(text)

@@ -63,6 +63,7 @@ TRANSPOSED_PARTS = [
     ("a%charge", "type(atom), asynchronous :: a(6, 1)", ""),
     ("a%charge", "type(atom), asynchronous :: a(1, 6)", ""),
     ("a%im", "complex(8), asynchronous :: a(1, 6)", "a = 0"),
+    ("a(1:1:2, :)%charge", "type(atom), asynchronous :: a(1, 6)", ""),
 ]
 
 # The call, for three ranks; what is given; and what is then to be got.
@@ -214,6 +215,9 @@ class FortranBuffers(FortranTest):
     def test_the_optimiser_loses_no_buffer(self):
         self.check_at_every_level(HERE / "own_wrappers.f90", HERE / "lifetimes_test.f90")
 
+    def test_a_part_of_a_matrix_is_told_from_the_whole(self):
+        self.output_of(run_job(3, 2, self.build("-O2", HERE / "parts_test.f90")))
+
     def test_every_wrapper_works(self):
         self.check_at_every_level(HERE / "module_test.f90")
 
@@ -229,8 +233,8 @@ class FortranOpenBugs(FortranTest):
         promise("lost through a wrapper" not in self.printed, "the sum went to the compiler's copy")
 
     @expected_to_fail
-    def test_a_transposed_complex_input_is_accepted(self):
-        promise("refused for its order" not in self.printed, "it might have been its real or imaginary part")
+    def test_a_transposed_part_of_a_row_with_a_step_beyond_its_array_is_right_or_refused(self):
+        promise("summed the wrong part" not in self.printed, "it was taken for a plain column")
 
     @expected_to_fail
     def test_a_function_result_numbered_from_0_is_accepted(self):

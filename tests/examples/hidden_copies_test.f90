@@ -1,4 +1,4 @@
-! Outputs of requests where the module cannot tell the compiler's copy from a variable. For three
+! Buffers where the module cannot tell what the compiler has passed from a variable. For three
 ! ranks; prints what went wrong.
 program hidden_copies_test
   use own_wrappers
@@ -9,7 +9,7 @@ program hidden_copies_test
   ! Short enough for the copy to be on the stack, where a late write to it harms nothing.
   type(atom), target, asynchronous :: atoms(2)
   real(c_double), target, asynchronous :: ones(2) = 1, plain(2) = -1
-  complex(c_double) :: square(2, 2) = reshape([1, 2, 3, 4], [2, 2]), sums(2, 2)
+  complex(c_double) :: row(1, 2) = (1, 2)
   type(c_ptr) :: world, request
   integer :: status
 
@@ -23,9 +23,8 @@ program hidden_copies_test
   if (status == LC_ERR_ARGUMENT) print *, "refused for its bounds"
   if (status == LC_OK .and. any(plain /= 3)) error stop "a wrong sum"
 
-  status = lc_allreduce(world, transpose(square), sums, 8, LC_FLOAT64, LC_SUM)
-  if (status == LC_ERR_ARGUMENT) print *, "refused for its order"
-  if (status == LC_OK .and. any(sums /= 3 * transpose(square))) error stop "a wrong sum"
+  status = lc_allreduce(world, transpose(row(1:1:2, :)%im), plain, 2, LC_FLOAT64, LC_SUM)
+  if (status == LC_OK .and. any(plain /= 6)) print *, "summed the wrong part"
   if (lc_comm_free(world) /= LC_OK) error stop lc_last_error()
 
 contains

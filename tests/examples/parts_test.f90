@@ -1,0 +1,49 @@
+! Matrices that GFortran passes just as it does their transposed parts. For three ranks.
+program parts_test
+  use latecomer
+  implicit none
+  type atom
+    real(c_double) :: mass = 1, charge = 2
+  end type
+  type(atom) :: one_atom(1, 1)
+  complex(c_double) :: one(1, 1) = (1, 2), row(1, 3) = (1, 2), wide(2, 3), sums(3, 2)
+  real(c_double) :: got(6)
+  integer(c_int64_t) :: counts(3) = [2, 0, 2]
+  type(c_ptr) :: world
+  integer :: i
+
+  if (lc_init(world) /= LC_OK) error stop lc_last_error()
+  call refused(lc_allreduce(world, transpose(one_atom%charge), got, 1, LC_FLOAT64, LC_SUM))
+  call refused(lc_allreduce(world, transpose(one%im), got, 1, LC_FLOAT64, LC_SUM))
+  call refused(lc_allgather(world, transpose(one%im), got, 1, LC_FLOAT64))
+  call refused(lc_allgatherv(world, transpose(one%im), got, [1_8, 1_8, 1_8], LC_FLOAT64))
+
+  call gives([3, 6], lc_allreduce(world, one_atom, got, 2, LC_FLOAT64, LC_SUM))
+  call gives([3, 6], lc_allreduce(world, one, got, 2, LC_FLOAT64, LC_SUM))
+  call gives([6], lc_allreduce(world, one_atom%charge, got, 1, LC_FLOAT64, LC_SUM))
+  call gives([1, 2, 1, 2], lc_allgatherv(world, one, got, counts, LC_FLOAT64))
+  call gives([3, 6, 3, 6, 3, 6], lc_allreduce(world, row(1:1:2, :), got, 6, LC_FLOAT64, LC_SUM))
+  call gives([3, 6], lc_allreduce(world, row(1:1:2, :), got, 2, LC_FLOAT64, LC_SUM))
+  call gives([3, 6], lc_reduce_scatter(world, transpose(row), got, 2, LC_FLOAT64, LC_SUM))
+
+  wide = reshape([(cmplx(i, -i, c_double), i = 1, 6)], shape(wide))
+  if (lc_allreduce(world, transpose(wide), sums, 12, LC_FLOAT64, LC_SUM) /= LC_OK) &
+      error stop lc_last_error()
+  if (any(sums /= 3 * transpose(wide))) error stop "a wrong order"
+  if (lc_comm_free(world) /= LC_OK) error stop lc_last_error()
+
+contains
+
+  subroutine refused(status)
+    integer, intent(in) :: status
+    if (status /= LC_ERR_ARGUMENT) error stop "the whole was taken for its part"
+  end subroutine
+
+  subroutine gives(expected, status)
+    integer, intent(in) :: expected(:), status
+    if (status /= LC_OK) error stop lc_last_error()
+    if (any(got(:size(expected)) /= expected)) error stop "a wrong result"
+    got = 0
+  end subroutine
+
+end program
