@@ -12,6 +12,16 @@
 
 namespace lc::mpi {
 
+namespace {
+
+lc_cause cause_of_failure(lc_comm* comm) {
+  lc_failure failure{};
+  lc_comm_failure(comm, &failure);
+  return failure.cause;
+}
+
+}  // namespace
+
 int Session::start() {
   try {
     // Never deleted: MPI may free a request or a communicator of ours after we have stopped.
@@ -90,19 +100,26 @@ void Session::keep_mpi_moving() const {
   LC_REAL(Iprobe)(MPI_ANY_SOURCE, MPI_ANY_TAG, silent_comm_, &found, MPI_STATUS_IGNORE);
 }
 
+// With a rank gone, the real MPI would wait for ever, so that sounds the alarm. A world that has
+// failed cannot tell whether one is, and the spare is asked. But only then, because a pause that
+// the world has borne may have failed the spare.
+void Session::free_world() {
+  LossAlarm::instance().release();
+  const bool had_failed = cause_of_failure(world()) != LC_CAUSE_NONE;
+  const bool fails_now = lc_comm_free(world()) != LC_OK;
+  // A program that has had its error may take longer than the deadline to save its state.
+  if ((had_failed || fails_now) && lc_barrier(spare_) != LC_OK &&
+      (fails_now || cause_of_failure(spare_) == LC_CAUSE_LOST))
+    LossAlarm::instance().sound(lc_last_error());
+  lc_comm_free(spare_);
+}
+
 void Session::stop() {
   running = nullptr;
   Allocations::instance().close();
   pool_->close();
   const std::string transport = lc_comm_transport(world());
-  LossAlarm::instance().release();
-  lc_failure failure{};
-  lc_comm_failure(world(), &failure);
-  // With a rank gone, the real MPI would wait for its counts for ever.
-  if (lc_comm_free(world()) != LC_OK) LossAlarm::instance().sound(lc_last_error());
-  // A pause that the world has borne may have failed the spare.
-  if (lc_comm_free(spare_) != LC_OK && failure.cause != LC_CAUSE_NONE)
-    LossAlarm::instance().sound(lc_last_error());
+  free_world();
   if (summary_ && !LossAlarm::instance().has_sounded()) print_summary(transport);
   LC_REAL(Comm_free)(&silent_comm_);
 }

@@ -27,6 +27,7 @@ class Session {
   void agree_on_settings();
   lc_comm* join();
   lc_comm* copy_world() const;
+  void free_world();
   void stop();
   void print_summary(const std::string& transport) const;
 

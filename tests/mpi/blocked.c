@@ -193,9 +193,25 @@ static int block_on(int victim, const char* call) {
   return code;
 }
 
+/* Nobody stops. A sum fails, and rank 0 is slow to follow the others into MPI_Finalize. */
+static int save_after_an_error(int rank, const char* call) {
+  double value = 0;
+  int code = MPI_SUCCESS;
+  if (strstr(call, "deadline") && rank == 1) sleep(2);
+  if (strstr(call, "deadline") || rank == 0)
+    code = MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  if (rank == 0) sleep(2);
+  if (rank == 0 && code != MPI_SUCCESS) puts("saved");
+  return MPI_Finalize();
+}
+
 int main(int argc, char** argv) {
-  int rank, level = strstr(argv[2], "threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
-  MPI_Init_thread(&argc, &argv, level, &level);
+  int rank, level;
+  if (strstr(argv[2], "threads")) {
+    MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
+  } else {
+    MPI_Init(&argc, &argv);
+  }
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (!strcmp(argv[1], "return")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   int is_victim = 0;
@@ -208,6 +224,7 @@ int main(int argc, char** argv) {
     if (next) call = next;
   }
   MPI_Barrier(MPI_COMM_WORLD);
+  if (strstr(call, "save_after")) return save_after_an_error(rank, call);
   double values[2] = {0};
   if (strstr(call, "after_a_mismatch"))
     MPI_Allreduce(MPI_IN_PLACE, values, 1 + !rank, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);

@@ -109,6 +109,14 @@ class Errors(FrozenJob):
         for _, found in self.await_lines(r"returned \d (\S+) .*lost rank 2 ", 2):
             self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
+    def test_an_error_that_is_no_loss_sets_no_limit_to_finalizing(self):
+        """The summary is printed only if the alarm, which would end the job after 10 s, has not sounded."""
+        for call, *settings in ("save_after_a_deadline", "LATECOMER_DEADLINE=0.5s"), ("save_after_a_sum_of_its_own",):
+            finished = run(LAUNCH, self.mpi, 2, 2, "LATECOMER_MPI_SUMMARY=1", *settings,
+                           BIN.parent / "tests" / f"blocked_{self.mpi}", "return", call, -1)
+            self.assertIn("saved", self.output_of(finished))
+            self.assertIn("counted over all 2 ranks", finished.stderr)
+
     def test_loops_over_a_probe_or_a_test_beside_a_sum_return_the_error(self):
         stopped_at = self.freeze(3, 3, "return", "testall,iprobe", [2])
         for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
