@@ -47,4 +47,4 @@ A sparse sum pays a barrier. A callback cannot wait for the program to pass a la
   and a logger that raises and that only some ranks have added.
 - Deadlocks until the timeout: a callback waits for one of another group that uses its own; a callback that uses another group waits for an unrelated one of a third,
   as when two threads train a model each with such a hook; a rank whose callback left out a collective waits in another group for those that wait for it.
-- [A collective behind a callback](work-left-at-exit.md) is not made after `sys.exit` or a destroy.
+- [A collective behind a callback](work-left-at-exit.md) is not made after an exit or a destroy, and an older `atexit` handler finds its groups stopped.

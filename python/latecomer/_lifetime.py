@@ -28,7 +28,6 @@ import numpy as np
 
 from . import _interruptible
 from ._errors import ArgumentError, Error, check, error_of
-from ._exit import at_exit
 from ._labels import ring_arguments
 from ._native import TYPES, Failure, lib
 from ._request import Request, Result
@@ -329,16 +328,16 @@ def keep_until_exit(anything: object) -> None:
     pythonapi.Py_IncRef(py_object(anything))
 
 
-@atexit.register
 def abort_after_uncaught_exception() -> None:
     if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
         for handle in _handles[:]:
             handle.use_if_there(lib.lc_comm_abort)
 
 
-@at_exit
+@atexit.register
 def _leave() -> None:
     global _exiting_thread
+    abort_after_uncaught_exception()
     keep_until_exit(_handles)  # And so the arrays of their requests.
     while not _exiting_thread:
         with _hand_over:

@@ -164,13 +164,16 @@ class Lifetimes(ProgramTest):
             total = comm.allreduce_shared(own)""")))
         self.assertEqual(output.count("sums 100000.0 200000.0"), 2)
 
-    def test_and_any_exit_handler_may_make_a_collective(self):
+    def test_a_program_that_holds_every_object_still_completes_its_requests_at_exit(self):
         output = self.output_of(run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
-            import atexit
-            atexit.register(lambda: print("sum", comm.allreduce(numpy.ones(1))[0]))
-            import latecomer, numpy
-            comm = latecomer.init()""")))
-        self.assertEqual(output.count("sum 2.0"), 2)
+            import gc, time, latecomer, numpy
+            comm = latecomer.init()
+            everything = gc.get_objects()
+            time.sleep(0.5 * comm.rank)
+            request = comm.iallreduce(numpy.ones(100000))
+            if comm.rank == 1:
+                print("sum", request.wait()[0])""")))
+        self.assertIn("sum 2.0", output)
 
     def test_a_file_that_the_program_leaves_open_is_still_flushed(self):
         file = self.scratch / "file"

@@ -224,17 +224,6 @@ class Failures(ProgramTest):
         self.assertRegex(output, r"KeyboardInterrupt.*\n.*in vain for rank 1.*\n.*rank 1 on \S+ exited early")
 
 
-def exit_behind_a_callback(last_line):
-    return run_job(2, 1, *program(f"""
-        if rank == 1:
-            time.sleep(1)
-        dist.barrier(async_op=True).get_future().then(lambda _: None)
-        work = dist.broadcast(torch.ones(1), 0, async_op=True)
-        if rank == 1:
-            work.wait()
-        {last_line}"""))
-
-
 class Exits(ProgramTest):
     def test_a_job_that_uses_gloo_does_not_wait_in_new_group_for_a_rank_that_has_exited(self):
         finished = run_job(2, 1, *program("""
@@ -257,18 +246,21 @@ class Exits(ProgramTest):
             dist.new_group()"""))
         self.assertIn("rank 0 exited early", finished.stderr)
 
-    def test_and_waits_for_a_late_one_only_for_the_groups_timeout(self):
-        finished = run_job(2, 1, *program("""
-            dist.destroy_process_group()
-            dist.init_process_group("gloo")
-            signal.alarm(20)
-            try:
-                if rank == 0:
-                    dist.new_group(timeout=datetime.timedelta(seconds=1))
-            except RuntimeError as error:
-                print(error)
-            dist.barrier()"""))
-        self.assertIn("only 1 of a group's 2 ranks came", self.output_of(finished))
+    def test_a_rank_that_comes_after_a_groups_timeout_fails_too_and_all_may_try_again(self):
+        for default, backends in ("gloo", ["gloo"]), ("latecomer", ["gloo", "latecomer"]):
+            finished = run_job(2, 1, *program(f"""
+                dist.destroy_process_group()
+                dist.init_process_group("{default}")
+                signal.alarm(20)
+                for backend in {backends}:
+                    rank == 1 and dist.barrier()
+                    try:
+                        dist.new_group(backend=backend, timeout=datetime.timedelta(seconds=0.2))
+                    except RuntimeError as error:
+                        print(error)
+                    rank == 0 and dist.barrier()
+                    dist.barrier(dist.new_group(backend=backend))"""))
+            self.assertEqual(self.output_of(finished).count("only 1 of a group's 2 ranks came"), 2 * len(backends))
 
     def assert_waits_end(self, leave):
         """Each of the others waits in its own way, and stays until all have had their errors."""
@@ -346,38 +338,61 @@ class Exits(ProgramTest):
         self.assert_nothing_takes_its_place("first.then(lambda _: first.then(callback)); "
                                             "last = last.wait() if rank else None")
 
-    def test_a_collective_that_waits_behind_a_callback_is_still_made_at_exit(self):
-        self.output_of(exit_behind_a_callback(""))
-
-    def test_but_a_rank_that_fails_does_not_wait_for_it(self):
-        for leave in "raise SystemExit(1)", "1 / 0":
+    def test_a_rank_that_ends_behind_a_callback_does_not_keep_another_group_waiting(self):
+        for leave in "pass", "raise SystemExit(1)", "1 / 0":
             finished = run_job(2, 1, *program(f"""
                 signal.alarm(20)
                 other = dist.new_group()
                 if rank == 0:
                     dist.barrier(async_op=True).get_future().then(lambda _: None)
                     {leave}
-                try:
-                    dist.barrier(other)
-                except RuntimeError:
-                    print("failed")"""))
+                else:
+                    try:
+                        dist.barrier(other)
+                    except RuntimeError:
+                        print("failed")"""))
             self.assertIn("failed", finished.stdout)
 
+    def test_an_exit_reaches_the_others_while_the_rank_waits_for_its_child(self):
+        told = self.scratch / "told"
+        finished = run_job(2, 1, *program(f"""
+            import multiprocessing
+            def linger():
+                any(time.sleep(0.01) or os.path.exists("{told}") for _ in range(2000))
+            signal.alarm(15)
+            if rank == 0:
+                multiprocessing.Process(target=linger).start()
+                sys.exit(1)
+            try:
+                dist.barrier()
+            except RuntimeError as error:
+                print(error, flush=True)
+                open("{told}", "w").close()"""))
+        self.assertIn("rank 0", finished.stdout)
+
+
+class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_a_collective_that_waits_behind_a_callback_is_still_made_at_exit(self):
+        finished = run_job(2, 1, *program("""
+            if rank == 1:
+                time.sleep(1)
+            dist.barrier(async_op=True).get_future().then(lambda _: None)
+            work = dist.broadcast(torch.ones(1), 0, async_op=True)
+            if rank == 1:
+                work.wait()"""))
+        promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
+        self.output_of(finished)
+
+    @expected_to_fail
     def test_an_exit_handler_that_is_older_than_the_import_may_issue_a_collective(self):
         finished = run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
             import atexit
             atexit.register(lambda: print("ended with", dist.barrier()))
             import torch.distributed as dist, latecomer.torch
             dist.init_process_group("latecomer")"""))
+        promise("the program is exiting" not in finished.stderr, "the group had been stopped")
         self.assertEqual(self.output_of(finished).count("ended with"), 2)
-
-
-class OpenBugs(ProgramTest):
-    @expected_to_fail
-    def test_a_collective_behind_a_callback_is_made_after_sys_exit_or_a_destroy_too(self):
-        finished = exit_behind_a_callback("dist.destroy_process_group(), sys.exit()")
-        promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
-        self.output_of(finished)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@
 docs/pytorch.md says what it supports.
 """
 
+import atexit
 import inspect
 import os
 import weakref
@@ -14,7 +15,6 @@ from typing import Any
 import torch.distributed as dist
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
 
-from .._exit import at_exit
 from . import _leaving
 from ._futures import give_callbacks_turns
 from ._group import ProcessGroup, is_destroyed
@@ -44,7 +44,7 @@ def _shut_down_destroyed_groups() -> None:
             group.shutdown()
 
 
-@at_exit
+@atexit.register
 def _leave() -> None:
     for group in list(_groups):
         group._point_to_point.close()

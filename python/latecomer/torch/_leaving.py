@@ -6,6 +6,7 @@ would not see it go, if they waited for it in the store or in Gloo.
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import fcntl
 import os
@@ -18,7 +19,6 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from .._errors import Error
-from .._exit import at_exit
 from .._lifetime import keep_until_exit
 from .._native import CAUSES, Notify, lib
 
@@ -61,7 +61,7 @@ def stand_in_for_server(store: dist.Store, path: str, rank: int) -> None:
     fcntl.lockf(_presence, fcntl.LOCK_EX, 1, rank)
     store.set(_HAS_NO_SERVER, "1")
 
-    @at_exit
+    @atexit.register
     def tell() -> None:
         if os.getpid() == owner:
             with contextlib.suppress(RuntimeError):
@@ -110,12 +110,16 @@ class _Barrier:
         return count
 
     def meet(self, key: str, timeout: timedelta) -> None:
+        """The first to stop waiting decides for all, so that a late one does not go on alone."""
         limit_s = time.monotonic() + timeout.total_seconds()
-        self._store.add(key, 1)
-        while (count := self.add(key, 0)) < self._size:
-            if time.monotonic() > limit_s:
-                raise _failure(f"only {count} of a group's {self._size} ranks came in {timeout}")
-            time.sleep(_POLL_S)
+        count = self._store.add(key, 1)
+        try:
+            while (count := self.add(key, 0)) < self._size and time.monotonic() <= limit_s:
+                time.sleep(_POLL_S)
+        finally:
+            count = int(self._store.compare_set(f"{key}/in-time", "", str(count)))
+        if count < self._size:
+            raise _failure(f"only {count} of a group's {self._size} ranks came in {timeout}")
 
 
 def _failure(text: str) -> Error:

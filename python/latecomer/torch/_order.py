@@ -13,6 +13,7 @@ one that fails before it has issued all its collectives. The ranks then compare 
 
 from __future__ import annotations
 
+import atexit
 import collections
 import math
 import os
@@ -21,9 +22,8 @@ import time
 from typing import Callable
 
 from .._errors import Error
-from .._exit import at_exit, main_has_returned
 from .._interruptible import TURN_S
-from .._lifetime import Handle
+from .._lifetime import Handle, abort_after_uncaught_exception
 from .._native import lib
 
 _WATCH_S = 1
@@ -52,11 +52,6 @@ class Turn:
 
     def end(self, order: Order) -> None:
         """Called once all earlier turns have ended. Raises nothing."""
-
-
-class _Mark(Turn):
-    def end(self, order: Order) -> None:
-        order.collective_has_ended()
 
 
 class Order:
@@ -237,8 +232,9 @@ class Order:
 
 
 # Python would end a thread wherever it was, and within PyTorch's C++ that aborts the process.
-@at_exit
+@atexit.register
 def _stop() -> None:
+    abort_after_uncaught_exception()
     orders = list(_orders)
     _orders.clear()
     for order in orders:
@@ -246,16 +242,6 @@ def _stop() -> None:
         order.finish()
     for order in orders:
         order._thread.join()
-
-
-# The other ranks may wait for what stands behind a callback. A rank that fails waits for nobody.
-@at_exit
-def _issue_what_is_held() -> None:
-    marks = {order: _Mark() for order in list(_orders) if order.has_callbacks() and main_has_returned()}
-    for order, mark in marks.items():
-        order.add(mark)
-    for order, mark in marks.items():
-        order.wait_for(mark, None)
 
 
 os.register_at_fork(after_in_child=_orders.clear)
