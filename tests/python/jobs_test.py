@@ -169,10 +169,11 @@ class Lifetimes(ProgramTest):
             import gc, time, latecomer, numpy
             comm = latecomer.init()
             everything = gc.get_objects()
-            time.sleep(0.5 * comm.rank)
-            request = comm.iallreduce(numpy.ones(100000))
+            request = comm.iallreduce(numpy.ones(4000000))
             if comm.rank == 1:
-                print("sum", request.wait()[0])""")))
+                time.sleep(1)
+                print("sum", request.wait()[0])
+                comm.free()""")))
         self.assertIn("sum 2.0", output)
 
     def test_a_file_that_the_program_leaves_open_is_still_flushed(self):
