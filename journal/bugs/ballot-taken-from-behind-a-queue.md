@@ -13,6 +13,7 @@ By then the others have decided. A node that is a majority by itself does not wa
 
 **Cost.** If every node lags that much, the ballot starts later. No verdict is promised on such a network.
 
-**Limit.** The verdict must still cross the queue. It is [now waited for](verdict-given-up-in-a-queue.md).
+**Limit.** The verdict must still cross the queue. When the roll call takes its full time, behind 0.9 s that node alone misses it in about half of the jobs, as before.
+[Waiting for it](verdict-given-up-in-a-queue.md) was tried and undone.
 
 **Not tried.** Replacing a stuck ballot just before the deadline. On a slow network, that would spoil one whose proposal is on its way.

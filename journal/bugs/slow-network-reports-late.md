@@ -17,7 +17,7 @@ At 20 ms with slow wake-ups, one run in 20,000 of `fault_sim --path-setup` also 
 
 **What failed.** Of 200 runs like 88000254, the resumed rank succeeds beside others' doubt in 102.
 
-- Waiting a round trip longer for a known proposal left 44, and made errors take up to 2.24 s. It is kept [only for queues](verdict-given-up-in-a-queue.md).
+- Waiting a round trip longer for a known proposal left 44, and made errors take up to 2.24 s. It was also undone [for queues](verdict-given-up-in-a-queue.md).
 - Letting the resumed rank share any doubt that it hears of left 36, where it heard the verdict first. In the other 66 its error was both agreed and in doubt.
 
 Once the survivors differ, no answer of the resumed rank matches them all. And they can differ whenever the deadline falls between the verdict's arrival at one and at another.

@@ -1,24 +1,21 @@
-# A verdict was given up while it crossed a queue
+# A verdict is given up while it crosses a queue
 
-**Showed.** A node behind a queue of 1 s gave up just before the verdict reached it, and so could not shrink. If the quorum needed that node, so did all, from 0.5 s.
-Behind full queues of 100 ms, `jammed_for_good` 91029 and 6300049 and `jammed_loss_of_an_end` 91027 ended without a verdict.
+**Showed.** A node behind a queue of 1 s gives up just before the verdict reaches it, and so cannot shrink. If the quorum needs that node, so do all, from 0.5 s.
+Behind full queues of 100 ms, `jammed_for_good` 91029 and 6300049 and `jammed_loss_of_an_end` 91027 end without a verdict: the alarm for a stall leaves 350 ms for round trips of 250 ms.
+In 91029, a roll call that is cut short can also blame a healthy node.
 
-**Cause.** The deadline made no allowance for a queue, though news may be late by the length of one that it must cross.
+**Cause.** The deadline comes before the verdict has crossed the queue.
 
-**Fix.** Gossip carries the longest round trip that exceeds the usual one by 100 ms, and by a quarter of its length. A rank that knows of a binding proposal waits that much longer, and 1.2 s at most.
-A node that is itself behind the queue cannot know of one yet, so once it has heard from a majority, it waits for as long as its heartbeats lag. Everybody else gives up when they did.
-These are timers, which the models do not have.
+**Still open.** `faults.a_node_behind_a_long_queue_has_the_verdict`, `faults.a_quorum_behind_a_long_queue_has_a_verdict` and `faults.a_dead_link_among_full_queues_ends_in_a_verdict` are expected to fail.
 
-**Test.** `recovery.RollCall.AVerdictIsWaitedForWhileItCrossesAQueue`, `.SoIsAProposalThatTheQuorumNeedsFromBehindIt` and `.ButNoLongerThanTheQueueTakes`.
+**What failed.** We waited for the verdict, and undid that. Gossip carried the longest round trip through a queue. A rank that knew of a binding proposal waited that much longer, and 1.2 s at most.
+A node that was itself behind the queue waited for as long as its heartbeats lagged.
 
-**Cost.** Gossip is 2 bytes longer. An error that used to come in time without a verdict can now be late by that round trip, and sometimes still has none.
+- It saved the verdict behind queues of 1 to 1.2 s, and for a quorum that needed a node behind 0.6 s (*simulated*).
+- That quorum crosses the queue three times: with the alarm, the ballot and the proposal. So with two neighbours killed the verdict was still lost from 0.7 s, and with two paused from about 0.2 s (*simulated*).
+- With a queue measured from the quickest round trip, two of the three jammed seeds passed, once each. But a network that had become slow looked like a queue, and `faults.a_cut_on_a_slow_network_is_reported_in_time` had its error after 2.33 s.
+- Measured from the usual round trip, all three failed, even when a growth of 50 ms counted.
+- When everybody who had heard from a majority waited, 91029 still failed twice of two, and all ranks were late where no proposal was coming.
 
-**What failed.** We first let everybody who had heard from a majority wait longer, by the growth of the round trip. `jammed_for_good` 91029 still failed twice of two, and it makes all ranks late
-where no proposal is coming. Measuring the growth from the quickest round trip ever took a network that had become slow for a queue: `faults.a_cut_on_a_slow_network_is_reported_in_time` had its error after 2.33 s.
-
-**Still open.** After a roll call that runs out, a quorum that needs the queued node crosses its queue three times: with the alarm, the ballot and the proposal. Only one crossing is allowed for.
-So with two neighbours killed, the verdict is lost from 0.7 s, and with two paused, from about 0.2 s (*simulated*). `faults.a_quorum_behind_a_long_queue_has_a_verdict` shows it.
-A queue that has stood unchanged for 12 times its length, or since the job began, looks like distance, and is not waited for.
-
-So the three jammed seeds still fail: their queues are always full, and the alarm for a stall leaves 350 ms for round trips of 250 ms. Measured from the quickest round trip, two of the three passed, once each.
-Counting a growth of 50 ms as a queue saved none. In 91029, a roll call that is cut short can also blame a healthy node, as before.
+In every form, a rank that already knew of the loss could return its error after more than 2 s, and by up to 1.2 s. The 2 s rank above the verdict.
+`recovery.RollCall.AVerdictThatIsStillInAQueueDelaysNoError` now holds the library to that.

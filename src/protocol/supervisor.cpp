@@ -192,7 +192,6 @@ Recovery& Supervisor::recover(Watched& watched) {
     const Deadline deadline(watched.member.board(), timing_, clock_, watched.joined_at);
     fresh = std::make_unique<Recovery>(watched.member, timing_, courier_, is_running_, deadline,
                                        was_paused(), clock_.now());
-    fresh->note_queue(watched.queue);
     // This alarm may be of a second fault, and the first still unreported.
     fresh->note_trouble(std::min(watched.silent_since, clock_.now()));
   }

@@ -105,7 +105,6 @@ class Supervisor {
     Time lagged_at = -kNever / 2;  // When that node was last still to come.
     Time silent_since = kNever;    // The peer that has been overdue for longest.
     Duration patience{0};          // With a silent peer on another node.
-    Duration queue{0};             // The longest round trip to a partner through a queue.
     std::vector<Time> pulses;      // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.

@@ -110,14 +110,10 @@ void Supervisor::note_paths(Watched& watched) {
   const Membership& member = watched.member;
   Duration least_lag = kNever;
   Duration needed{0};
-  watched.queue = Duration(0);
   for (const Rank partner : member.partners()) {
     const PathDelay& path = detector_.path_to(member.members[partner]);
     if (!path.is_known()) continue;
     least_lag = std::min(least_lag, path.lag());
-    const Duration growth = path.round_trip() - path.usual_round_trip();
-    if (growth >= std::max(timing_.shortest_queue, path.round_trip() / 4))
-      watched.queue = std::max(watched.queue, path.round_trip());
     needed = std::max({needed, 4 * path.usual_round_trip(), path.round_trip()});
   }
   needed +=

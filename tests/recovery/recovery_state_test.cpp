@@ -24,7 +24,6 @@ RecoveryState some_state(Dice& dice) {
   if (dice.percent(50)) k.voted = dice.below(3);
   k.results = {Bytes(8, static_cast<std::byte>(k.results_end)), {}};
   k.urgent = dice.percent(30);
-  k.queue_ms = dice.below(3);
   if (dice.percent(30)) k.abandoned_after = k.committed;
   k.awake = dice.below(8);
   k.present = RankSet(some_ranks(dice, 200, dice.one_of({0, 2, 50, 100})));

@@ -292,38 +292,15 @@ TEST(RollCall, NorDoesItTakeTheBallotAway) {
   }
 }
 
-TEST(RollCall, AVerdictIsWaitedForWhileItCrossesAQueue) {
-  for (const Duration queue : {1000ms, 1100ms, 1200ms}) {
-    QueuedJob job(1ms);
-    build_queue(job, 4, queue);
-    job.stop({12, 13});
-    job.lose_connection(12);
-    job.run(1s + queue);
-    EXPECT_THAT(job.blamed_by(29), ElementsAre(12, 13)) << queue / 1ms;
-  }
-}
-
 // Nodes 0 and 3 are no quorum without node 4.
-TEST(RollCall, SoIsAProposalThatTheQuorumNeedsFromBehindIt) {
-  for (const Duration queue : {500ms, 600ms}) {
+TEST(RollCall, AVerdictThatIsStillInAQueueDelaysNoError) {
+  for (const Duration queue : {300ms, 600ms, 1000ms}) {
     QueuedJob job(1ms);
     build_queue(job, 4, queue);
     job.stop(ranks_on(1));
     job.stop(ranks_on(2));
-    job.lose_connection(12);
-    job.run(1900ms + queue);
-    for (const Rank rank : {0, 29}) EXPECT_THAT(job.blamed_by(rank), ElementsAreArray(job.stopped));
-  }
-}
-
-TEST(RollCall, ButNoLongerThanTheQueueTakes) {
-  for (const Duration queue : {300ms, 1000ms}) {
-    QueuedJob job(1ms);
-    build_queue(job, 4, queue);
-    job.stop(ranks_on(1));
-    job.stop(ranks_on(2));
-    job.run(1900ms + queue);
-    for (const Rank rank : {0, 18, 29}) EXPECT_TRUE(job.has_error(rank));
+    job.run(1900ms);
+    for (const Rank rank : {0, 18, 29}) EXPECT_TRUE(job.has_error(rank)) << queue / 1ms;
   }
 }
 

@@ -4,8 +4,6 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-constexpr Duration kMillisecond = std::chrono::milliseconds(1);
-
 void read_results(const Ledger& ledger, Seq last, RecoveryState& known) {
   Seq first = last + 1;
   for (size_t bytes = 0; first > 1 && last + 1 - first < kWindow; --first) {
@@ -66,12 +64,6 @@ void Recovery::complain(Complaint complaint, bool urgent) {
   complaint.detail.resize(std::min(complaint.detail.size(), Complaint::kMaxDetailBytes));
   learn(known_.complain(complaint));
   learn(urgent && !std::exchange(known_.urgent, true));
-}
-
-void Recovery::note_queue(Duration length) {
-  const auto ms = static_cast<uint16_t>(std::min<int64_t>(length / kMillisecond, UINT16_MAX));
-  learn(ms > known_.queue_ms);
-  known_.queue_ms = std::max(known_.queue_ms, ms);
 }
 
 void Recovery::accuse(Side neighbour) {
@@ -369,16 +361,11 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
   }
 }
 
-// An alarm gets time to be answered, as far as the deadline allows. Only a proposal that is made in
-// time is waited for beyond that, while it crosses a queue. A node behind one cannot know of it
-// yet.
+// An alarm gets time to be answered, as far as the deadline allows.
 Time Recovery::give_up_at() const {
-  const Duration queue = std::min(known_.queue_ms * kMillisecond, timing_.longest_queue);
-  if (known_.proposed != 0 && known_.proposal.binding) return deadline_.ends_at() + queue;
-  if (member_.overlay().is_majority(known_.awake))
-    return deadline_.ends_at() + std::min(queue, member_.board().link().lag.load());
-  return std::clamp(started_at_ + timing_.overdue + queue,
-                    deadline_.began_at() + timing_.give_up_alone, deadline_.ends_at());
+  if (member_.overlay().is_majority(known_.awake)) return deadline_.ends_at();
+  return std::clamp(started_at_ + timing_.overdue, deadline_.began_at() + timing_.give_up_alone,
+                    deadline_.ends_at());
 }
 
 Time Recovery::announce_commit_until() const {

@@ -30,7 +30,6 @@ class Recovery {
   // These only take note, so that a burst of them is answered by one `advance`.
   void complain(Complaint complaint, bool urgent);
   void note_trouble(Time since) { deadline_.note_trouble(since); }
-  void note_queue(Duration length);
   void accuse(Side neighbour);
   void report(const BrokenLink& link);
   void handle_gossip(Rank from, const StateGossip& gossip);

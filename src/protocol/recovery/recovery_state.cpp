@@ -38,7 +38,6 @@ bool merge_facts(RecoveryState& into, const RecoveryState& from) {
   learned |= lift(into.ended, from.ended);
   learned |= lift(into.urgent, from.urgent);
   learned |= lift(into.some_node_lags, from.some_node_lags);
-  learned |= lift(into.queue_ms, from.queue_ms);
   learned |= assign(into.abandoned_after, std::min(into.abandoned_after, from.abandoned_after));
   if (!lift(into.results_end, from.results_end)) return learned;
   into.results = from.results;

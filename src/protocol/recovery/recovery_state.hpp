@@ -55,7 +55,6 @@ struct RecoveryState {
   bool ended = false;   // A rank has freed the communicator, and `committed` is its last operation.
   bool urgent = false;  // See Timing.
   bool some_node_lags = false;  // It was excused from the roll call, being behind a queue.
-  uint16_t queue_ms = 0;  // The longest round trip through a queue that any rank has measured.
   // A rank has given up waiting for the verdict, and fails the operations after this one.
   Seq abandoned_after = kUnbounded;
 

@@ -63,7 +63,7 @@ void RecoveryState::encode(WireWriter& out, bool with_results) const {
                         (some_node_lags ? kSomeNodeLags : 0) |
                         (some_node_is_beset ? kSomeNodeIsBeset : 0);
   out.put(flags, committed, ceiling, abandoned_after, voted.value_or(0), results_end, awake, ballot,
-          promised, proposed, queue_ms, static_cast<uint8_t>(sent.size()));
+          promised, proposed, static_cast<uint8_t>(sent.size()));
   for (const Bytes& result : sent) {
     out.put(static_cast<uint16_t>(result.size()));
     out.put_raw(result);
@@ -85,7 +85,7 @@ std::optional<RecoveryState> RecoveryState::decode(WireReader& in) {
   uint8_t flags = 0;
   Seq vote = 0;
   in.get_into(flags, k.committed, k.ceiling, k.abandoned_after, vote, k.results_end, k.awake,
-              k.ballot, k.promised, k.proposed, k.queue_ms);
+              k.ballot, k.promised, k.proposed);
   if ((flags & kVoted) != 0) k.voted = vote;
   k.ended = (flags & kEnded) != 0;
   k.urgent = (flags & kUrgent) != 0;

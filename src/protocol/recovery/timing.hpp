@@ -80,8 +80,6 @@ struct Timing {
   Duration give_up_alone = 1700 * unit;
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;
-  // A round trip that has grown by less does not count as one through a queue.
-  Duration shortest_queue = 100 * unit;
 
   Duration settled = 2000 * unit;    // A commit this old has reached every node that is not lost.
   Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.

@@ -185,7 +185,24 @@ class BeforeTheFirstHeartbeat(unittest.TestCase):
             job.promise_errors([0, 1], cut_at)
 
 
-class QueuedQuorum(unittest.TestCase):
+class QueuedVerdict(unittest.TestCase):
+    @expected_to_fail
+    def test_a_node_behind_a_long_queue_has_the_verdict(self):
+        with Job([1, 2, 1, 1, 1]) as job:
+            job.warm_up()
+            job.network.queue([0, 1, 2, 3], [4], 1)
+            job.stay_healthy(2)
+            job.stop([1])  # The roll call waits for it.
+            promise_blame(job.promise_errors([0, 3, 4, 5], job.kill([2])), [1, 2])
+
+    @expected_to_fail
+    def test_a_dead_link_among_full_queues_ends_in_a_verdict(self):
+        with Job([1] * 4, summing(4096)) as job:
+            set_round_trip(job.network, 0.25)  # A full queue on the way out, and one on the way in.
+            job.warm_up()
+            job.network.drop([0], [1])
+            promise_blame(job.promise_errors_or_progress([2, 3], job.network.drop([1], [0])), [0, 1])
+
     @expected_to_fail
     def test_a_quorum_behind_a_long_queue_has_a_verdict(self):
         with Job([1, 2, 1]) as job:
