@@ -188,12 +188,11 @@ class BeforeTheFirstHeartbeat(unittest.TestCase):
 class QueuedVerdict(unittest.TestCase):
     @expected_to_fail
     def test_a_node_behind_a_long_queue_has_the_verdict(self):
-        with Job([1, 2, 1, 1, 1]) as job:
+        with Job([1] * 7) as job:
             job.warm_up()
-            job.network.queue([0, 1, 2, 3], [4], 1)
+            job.network.queue(list(range(6)), [6], 1)
             job.stay_healthy(2)
-            job.stop([1])  # The roll call waits for it.
-            promise_blame(job.promise_errors([0, 3, 4, 5], job.kill([2])), [1, 2])
+            promise_blame(job.promise_errors(job.ranks(but=[2, 3]), job.stop([2, 3])), [2, 3])
 
     @expected_to_fail
     def test_a_dead_link_among_full_queues_ends_in_a_verdict(self):
