@@ -260,10 +260,11 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
   }
 }
 
-// The limit leaves time for a verdict within the timeout. A rank that cannot reach a relay either
-// lets its peers complain first.
+// The limit leaves time for a verdict within the timeout, but always outlasts a harmless cut and
+// the first relays. A rank that cannot reach a relay either lets its peers complain first.
 void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
-  Duration limit = std::max(timeout_ * 13 / 20 - kUsualSilence, kUsualSilence);
+  const Duration longest = std::max(timeout_ * 13 / 20 - time_for_verdicts_, timeout_ * 3 / 8);
+  Duration limit = std::max(longest - kUsualSilence, kUsualSilence);
   if (outage.cause.why.empty()) limit += time_to_open(outage);
   if (!outage.relay_reached) limit += scaled(3 * kRetryPeriod);
   // Behind a queue for TCP alone, a dial needs the whole limit for its first answer, and then more.

@@ -64,6 +64,7 @@ class TcpDialer final : TcpConnector::Client {
   // Stops dialing, and `for_good` also does as TcpConnector::give_up.
   void give_up(JobRank peer, bool for_good);
   void restart_outages(const std::function<bool(JobRank)>& of_peer, Time now);
+  void leave_time_for_verdicts(Duration time) { time_for_verdicts_ = time; }
 
   // Readable when `advance` has work.
   int fd() const { return poller_.fd(); }
@@ -122,6 +123,7 @@ class TcpDialer final : TcpConnector::Client {
   ExpressLane& express_;
   Duration timeout_;
   Duration path_setup_;
+  Duration time_for_verdicts_{0};
   Poller poller_;
   TcpConnector connector_;
   TcpRelay relay_;

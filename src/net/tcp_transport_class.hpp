@@ -28,6 +28,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void forgive(const std::function<bool(JobRank)>& is_forgiven) override {
     dialer_.restart_outages(is_forgiven, monotonic_now());
   }
+  void leave_time_for_verdicts(Duration time) override { dialer_.leave_time_for_verdicts(time); }
   void request_acknowledgements() override;
   bool drained() override;
   void defer_io(bool on) override { deferring_ = on; }

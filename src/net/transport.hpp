@@ -115,6 +115,8 @@ class Transport {
   // The paths to these peers that are in trouble get their whole time again. A receiver may call
   // it.
   virtual void forgive(const std::function<bool(JobRank)>& /*is_forgiven*/) {}
+  // A cut is to be reported this much sooner, because its verdicts will take that much longer.
+  virtual void leave_time_for_verdicts(Duration /*time*/) {}
   // Has the peers acknowledge at once what was sent so far, so that its bodies are soon dropped.
   virtual void request_acknowledgements() {}
   // Whether all that was sent has reached its peer, so that closing would lose nothing.

@@ -116,8 +116,7 @@ void Supervisor::note_paths(Watched& watched) {
     least_lag = std::min(least_lag, path.lag());
     needed = std::max({needed, 4 * path.usual_round_trip(), path.round_trip()});
   }
-  needed +=
-      std::max(std::ssize(watched_) * timing_.verdict_work - timing_.spare_for_work, Duration(0));
+  needed += timing_.time_for_work(watched_.size());
   const bool measured = least_lag != kNever;
   if (measured) member.board().link().lag = least_lag;
   const Duration patience =
@@ -286,9 +285,10 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
       measure_silence(member, peer, Detector::Contact::kProbes, now).unanswered;
   // A stall may be older than it seems, by as long as this process was paused.
   const Duration unseen = now - resumed_at_ < timing_.stalled_link ? paused_for_ : Duration(0);
+  const Duration longest = timing_.stalled_link - timing_.time_for_work(watched_.size());
   const Duration limit = may_be_starting(member, peer)
                              ? timing_.startup_silence
-                             : std::max(timing_.silence, timing_.stalled_link - unseen);
+                             : std::max(timing_.silence, longest - unseen);
   // While this node is behind a queue, so are the answers, and its partners' silence sets the
   // limit.
   const bool queued = ingress_.is_behind_queue(clock_.to_real(now));

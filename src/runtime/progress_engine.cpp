@@ -263,6 +263,7 @@ void ProgressEngine::run_commands() {
       });
     }
   }
+  transport_->leave_time_for_verdicts(deps_.watchdog.timing().time_for_work(drivers_.size()));
 }
 
 void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {

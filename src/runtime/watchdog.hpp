@@ -79,6 +79,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   void await_reading(Time now);
   // The same without waiting, for a rank that is about to return a success and has no outcome.
   bool may_return_success(const protocol::Ledger& ledger);
+  const protocol::recovery::Timing& timing() const { return timing_; }
 
  private:
   void notify(const auto& event);

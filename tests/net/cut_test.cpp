@@ -119,6 +119,21 @@ TEST_P(Cut, OfASmallWindowIsOutlastedWithoutANewConnection) {
   EXPECT_TRUE(run_until([&] { return !b->frames.empty(); }));
 }
 
+// Otherwise it takes 72% of the timeout, where no relay can be reached.
+TEST_P(Cut, OfTcpIsReportedSoonerIfVerdictsNeedTheTime) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP dials";
+  settings.timeout = 4s;
+  start();
+  connect(*a, *b, 1);
+  a->transport->leave_time_for_verdicts(4s);
+  drop("input meta l4proto tcp");
+  const Time sent = monotonic_now();
+  a->transport->send(1, Lane::kControl, pattern(8, 1), {});
+  expect_loss();
+  EXPECT_GE(monotonic_now() - sent, 1300ms);
+  EXPECT_LE(monotonic_now() - sent, 2700ms);
+}
+
 TEST_P(Cut, BeforeConnectingIsAStall) {
   start();
   expect_stall_then_delivery("input");

@@ -380,6 +380,18 @@ TEST(Supervisor, ALastingOneWayCutIsFoundByTheEndWhoseDataIsStalled) {
   for (const JobRank process : {0, 1, 2, 3}) EXPECT_TRUE(job.outcomes(process).at(1).agreed);
 }
 
+TEST(Supervisor, ADeadLinkLeavesTimeForTheVerdictsOfThousandsOfCommunicators) {
+  Job job(4);
+  job.watch(1, {0, 1, 2, 3});
+  for (CommId id = 2; id <= 3000; ++id) job.watch(id << 32, {0});
+  job.cut = {{0, 1}};
+  job.run_stalled(0, 1, 900ms);
+  EXPECT_FALSE(job.frozen(1, 0));
+  job.at(0).handle_stalled(1, job.now);
+  job.run(250ms);
+  EXPECT_TRUE(job.frozen(1, 0));
+}
+
 TEST(Supervisor, ASecondFaultDoesNotPutOffTheErrorForAStall) {
   Job job(4);
   job.watch(1, {0, 1, 2, 3});

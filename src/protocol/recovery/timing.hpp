@@ -19,6 +19,12 @@ struct Timing {
         path_setup(setup),
         startup_silence(std::max(startup_timeout, silence)) {}
 
+  // How much sooner any alarm must come in a process with so many communicators.
+  Duration time_for_work(size_t communicators) const {
+    return std::max(static_cast<int64_t>(communicators) * verdict_work - spare_for_work,
+                    Duration(0));
+  }
+
   Duration unit;        // 1 ms.
   Duration path_setup;  // How long the network may take to open or restore a path.
 
