@@ -36,14 +36,18 @@ Supervisor::Supervisor(const Timing& timing, DatagramSink& sink, Time real_now,
       quarantine_(timing_, clock_, courier_),
       archive_(timing_, courier_) {}
 
-void Supervisor::watch(Membership member) {
+bool Supervisor::watch(Membership member) {
   LC_CHECK(member.layout->rank_count() <= kMaxRanks);
   const CommId comm = member.id;
   if (timing_.path_setup > Duration(0)) warming_due_at_ = Time(0);
   const std::optional<RecoveryState> parent = archive_.find(id_before_shrink(comm));
   const bool some_node_lags = parent && parent->some_node_lags;
   if (parent) member.retried_after = retried_after(*parent);
+  const bool has_new_partner = std::ranges::any_of(
+      member.partners(), [&](Rank partner) { return detector_.is_new(member.members[partner]); });
   LC_CHECK(watched_.emplace(comm, Watched{std::move(member), some_node_lags, clock_.now()}).second);
+  if (has_new_partner) start_round_early();
+  return has_new_partner;
 }
 
 void Supervisor::raise(CommId comm, Complaint complaint, Time real_now) {
@@ -132,7 +136,9 @@ void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now)
 // has committed, and recovery will find that out if the commit itself does not arrive first.
 void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_now,
                              Culprit culprit) {
-  set_time(real_now);
+  // The news may have waited throughout a pause that was too short for others to raise an alarm.
+  const Time now = set_time(real_now);
+  const bool has_waited = now - resumed_at_ < timing_.probe && paused_for_ < timing_.long_pause;
   for (auto& [comm, watched] : watched_) {
     if (const std::optional<Rank> rank = watched.member.rank_of(peer)) {
       const std::string detail =
@@ -142,6 +148,7 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
           layout.node_of(culprit == Culprit::kOwnNode ? watched.member.self : *rank);
       const auto ranks = culprit == Culprit::kPeer ? std::span(&*rank, 1) : layout.ranks_on(node);
       recover(watched).complain({LC_CAUSE_LOST, {ranks.begin(), ranks.end()}, detail}, false);
+      if (has_waited) watched.recovery->note_trouble(resumed_at_ - timing_.heartbeat);
       if (culprit == Culprit::kPeer) continue;
       watched.recovery->note_trouble(stalled_since(peer));
       if (watched.member.is_local(*rank)) continue;

@@ -47,8 +47,9 @@ class Supervisor {
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
 
-  // What `member` refers to must last until `leave`.
-  void watch(Membership member);
+  // What `member` refers to must last until `leave`. Returns whether `advance` has work to do: the
+  // round trip to a new partner is measured at once, since a queue is not outlasted without it.
+  bool watch(Membership member);
   // Freezes the ledger, and fails the communicator.
   void raise(CommId comm, Complaint complaint, Time real_now);
   // For when the last operation has committed, or the outcome is known. Returns whether `advance`

@@ -161,10 +161,11 @@ void Watchdog::begin_watch(Registration&& given) {
     const auto job_node_count = static_cast<uint32_t>(roster_.hosts.size());
     const NodeId seam = recovery::find_seam(job_nodes, job_node_count);
     const std::scoped_lock lock(mutex_);
-    supervisor_.watch({registration.id, registration.self, registration.layout,
-                       registration.members, registration.ledger, registration.shared,
-                       registration.starting, recovery::kCommitteeSeats, seam, std::move(job_nodes),
-                       job_node_count, registration.used_at});
+    const bool has_work = supervisor_.watch(
+        {registration.id, registration.self, registration.layout, registration.members,
+         registration.ledger, registration.shared, registration.starting, recovery::kCommitteeSeats,
+         seam, std::move(job_nodes), job_node_count, registration.used_at});
+    if (has_work) wake();
   } catch (...) {
     registrations_.erase(entry);  // Or the next attempt would take it for watched.
     throw;

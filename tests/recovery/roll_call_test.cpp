@@ -32,7 +32,7 @@ std::shared_ptr<Layout> make_layout() {
 // A job behind queues, stepped a millisecond at a time.
 class QueuedJob {
  public:
-  explicit QueuedJob(Duration delay, std::optional<Rank> not_joined = {})
+  explicit QueuedJob(Duration delay, std::optional<Rank> not_joined = {}, Duration age = 1s)
       : members_(size_t{kNodes} * kRanksPerNode) {
     delays_to.assign(members_.size(), delay);
     std::iota(members_.begin(), members_.end(), 0);
@@ -42,9 +42,10 @@ class QueuedJob {
       NodeMemory& memory = memories_[layout->node_of(rank)];
       Supervisor& supervisor = processes_.emplace_back(*this, rank).supervisor;
       if (rank == not_joined) continue;
+      supervisor.advance(now_);  // The watchdog is older than any communicator.
       supervisor.watch({1, rank, layout, members_, &memory.ledger(), memory.board(), false});
     }
-    run(1s);
+    run(age);
   }
 
   void run(Duration span) {
@@ -369,6 +370,23 @@ TEST(Silence, AQueueMayAppearAtOnceInEitherDirection) {
     }
     job.run(4s);
     EXPECT_FALSE(job.has_error(0));
+  }
+}
+
+TEST(Silence, AlsoJustAfterTheStart) {
+  QueuedJob job(1ms, {}, 10ms);
+  for (const Rank rank : ranks_on(1)) job.delays_to[rank] = 1100ms;
+  job.run(3s);
+  EXPECT_FALSE(job.has_error(0));
+}
+
+TEST(Silence, ALossJustAfterTheStartOfASlowNetworkIsAgreedOnInTime) {
+  for (const Duration age : {10ms, 100ms, 200ms, 300ms}) {
+    QueuedJob job(80ms, {}, age);
+    job.stop(ranks_on(2));
+    job.run(1900ms);
+    for (const Rank rank : {0, 11, 18, 29})
+      EXPECT_THAT(job.blamed_by(rank), ElementsAreArray(ranks_on(2))) << age / 1ms;
   }
 }
 

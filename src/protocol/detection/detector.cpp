@@ -31,6 +31,7 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   Peer& peer = peers_[from];
   if (heartbeat.serial <= peer.serial) return false;
   peer.serial = heartbeat.serial;
+  const bool was_known = peer.path.is_known();
   // What has lain in the socket during a pause says nothing of the path.
   if (now - clock_.resumed_at() >= timing_.probe) peer.path.note(heartbeat, clock_.real_now());
   const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : -kNever / 2;
@@ -41,6 +42,8 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   if (heartbeat.is_reply) peer.answered_at = now;
   if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
   if (heartbeat.wants_reply) send_reply(from);
+  // The first round trip may include the time that the peer took to start.
+  if (!was_known && peer.path.is_known()) send_heartbeat(from, {}, true);
   return true;
 }
 
@@ -69,6 +72,11 @@ Detector::Silence Detector::excuse(JobRank peer, Time until, Contact contact, Ti
 void Detector::probe_beside(JobRank peer, JobRank neighbour) {
   peers_[neighbour].answers_for = peer;
   send_heartbeat(neighbour, {}, true);
+}
+
+bool Detector::is_new(JobRank peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() || found->second.sent_at == -kNever / 2;
 }
 
 bool Detector::ever_heard(JobRank peer) const {

@@ -44,6 +44,8 @@ class Detector {
   // Counts as both a heartbeat and a reply, unless it is stale. Returns the silence that is left.
   Silence excuse(JobRank peer, Time until, Contact contact, Time now);
   const PathDelay& path_to(JobRank peer) { return peers_[peer].path; }
+  // Whether no round has sent it a heartbeat yet.
+  bool is_new(JobRank peer) const;
   bool ever_heard(JobRank peer) const;
   // Whether `peer` has been heard since it was last taken under watch.
   bool in_contact(JobRank peer) const;

@@ -40,6 +40,7 @@ function(pinned_seed name seed)
   add_test(NAME recovery.${name}
            COMMAND fault_sim --like ${seed} --first ${seed} --seeds 200 --threads 4 ${ARGN})
 endfunction()
+pinned_seed(reset_during_a_pause 18294)
 pinned_seed(cut_while_all_lanes_are_paused 5250796)
 pinned_seed(cut_that_nobody_ran_to_see 12056526)
 pinned_seed(last_free_after_a_pause 91000592 --local)
@@ -50,4 +51,5 @@ set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.la
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
                      recovery.straggler recovery.last_free_after_a_pause
                      recovery.long_results recovery.shares recovery.paused_again
+                     recovery.reset_during_a_pause
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -121,8 +121,10 @@ void Process::attempt(const std::function<void()>& step, bool retry_on_bad_alloc
 
 void Process::join() {
   recovery::NodeMemory& memory = world_.memories[node_];
-  supervisor_.watch({kComm, self_, world_.layout, world_.members, &memory.ledger(), memory.board(),
-                     false, world_.scenario.max_seats});
+  const bool has_work =
+      supervisor_.watch({kComm, self_, world_.layout, world_.members, &memory.ledger(),
+                         memory.board(), false, world_.scenario.max_seats});
+  if (has_work) wake_at(scheduler_.now());
   program_.joined_at = scheduler_.now();
   world_.trace(self_, "joins");
   schedule_call();
