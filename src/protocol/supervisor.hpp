@@ -47,8 +47,9 @@ class Supervisor {
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
 
-  // What `member` refers to must last until `leave`.
-  void watch(Membership member);
+  // What `member` refers to must last until `leave`. Returns whether `advance` has work to do: the
+  // round trip to a new partner is measured at once, since a queue is not outlasted without it.
+  bool watch(Membership member);
   // Freezes the ledger, and fails the communicator.
   void raise(CommId comm, Complaint complaint, Time real_now);
   // For when the last operation has committed, or the outcome is known. Returns whether `advance`
@@ -105,7 +106,6 @@ class Supervisor {
     Time lagged_at = -kNever / 2;  // When that node was last still to come.
     Time silent_since = kNever;    // The peer that has been overdue for longest.
     Duration patience{0};          // With a silent peer on another node.
-    Duration queue{0};             // The longest round trip to a partner through a queue.
     std::vector<Time> pulses;      // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.

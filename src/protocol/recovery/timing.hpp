@@ -19,6 +19,12 @@ struct Timing {
         path_setup(setup),
         startup_silence(std::max(startup_timeout, silence)) {}
 
+  // How much sooner any alarm must come in a process with so many communicators.
+  Duration time_for_work(size_t communicators) const {
+    return std::max(static_cast<int64_t>(communicators) * verdict_work - spare_for_work,
+                    Duration(0));
+  }
+
   Duration unit;        // 1 ms.
   Duration path_setup;  // How long the network may take to open or restore a path.
 
@@ -80,8 +86,6 @@ struct Timing {
   Duration give_up_alone = 1700 * unit;
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;
-  // A round trip that has grown by less does not count as one through a queue.
-  Duration shortest_queue = 100 * unit;
 
   Duration settled = 2000 * unit;    // A commit this old has reached every node that is not lost.
   Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.
