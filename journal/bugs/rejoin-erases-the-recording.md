@@ -11,3 +11,5 @@
 **Cost.** A rank's record at start-up is 8 bytes longer. A try at rejoining that fails may leave a folder without steps.
 
 **Later.** Another tester found that a second `lc_init` erased the recording too. It now records in `init-2`, and so on (`launch.Output.OfARecordingOutlastsASecondInit`).
+At first each process had one count, so a world with a folder of its own was moved too, and ranks that had been in fewer worlds wrote elsewhere. There is now a count for each folder, and
+a world takes its ranks' largest, for 2 more bytes at start-up (`OfASecondInitGoesStraight*`, `OfRanksThatHaveMadeMoreOrFewer*`).

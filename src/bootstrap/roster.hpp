@@ -16,9 +16,10 @@ struct BusinessCard {
   uint64_t rejoins_at_ms = 0;  // By its wall clock. Zero unless it has been in the job before.
   // These mean something only on its own node, where /proc/PID/fd opens them.
   int32_t pid = 0;
-  ExportedFd heap_fd;      // Its library buffers.
-  ExportedFd world_fd;     // The first communicator's memory, if it is its node's lowest rank.
-  ExportedFd doorbell_fd;  // A pipe that wakes its engine.
+  ExportedFd heap_fd;       // Its library buffers.
+  ExportedFd world_fd;      // The first communicator's memory, if it is its node's lowest rank.
+  ExportedFd doorbell_fd;   // A pipe that wakes its engine.
+  uint16_t recordings = 0;  // Of earlier worlds, in its folder for them.
 };
 
 // The job's processes. Apart from `self`, the same on every rank.

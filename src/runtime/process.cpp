@@ -3,6 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <filesystem>
+#include <map>
+#include <mutex>
+
 #include "base/error.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
@@ -57,7 +61,15 @@ protocol::Tuning tuning_from(const Settings& settings) {
   return tuning;
 }
 
-std::atomic<uint32_t> recordings_kept = 0;
+// How many worlds have recorded in a folder. It is never destroyed: lc_init may run at exit.
+std::atomic<uint16_t>& recordings_in(const std::string& folder) {
+  static std::mutex mutex;
+  static auto& counts = *new std::map<std::filesystem::path, std::atomic<uint16_t>>;
+  std::error_code ignored;
+  const auto path = (std::filesystem::absolute(folder, ignored) / "").lexically_normal();
+  const std::lock_guard lock(mutex);
+  return counts[path];
+}
 
 }  // namespace
 
@@ -106,7 +118,8 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins) {
     roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
                               control_socket_->safe_bytes(bootstrap::mtu_at(ip)),
                               rejoins ? wall_clock_ms() : 0, ::getpid(), export_fd(heap_file),
-                              export_fd(world_file_), export_fd(doorbell)});
+                              export_fd(world_file_), export_fd(doorbell),
+                              recordings_in(settings_.trace_dir)});
     return {std::move(transport), std::move(heap_file), std::move(doorbell)};
   } catch (const std::exception&) {
     discovery.withdraw();
@@ -151,13 +164,18 @@ void Process::open_recordings() {
   paths_ = std::make_unique<shm::PathLog>(of_this_world(settings_.paths_dir), roster_.self, need);
   if (settings_.trace_dir.empty()) return;
   std::string directory = of_this_world(settings_.trace_dir);
-  if (rejoined_at_ms == 0 && recordings_kept > 0)
-    directory += fmt::format("/init-{}", recordings_kept + 1);
+  if (const uint16_t earlier = earlier_recordings(); rejoined_at_ms == 0 && earlier > 0)
+    directory += fmt::format("/init-{}", earlier + 1);
   trace_ = std::make_unique<Trace>(directory, roster_, need);
 }
 
+// Not every rank need have been in all of them.
+uint16_t Process::earlier_recordings() const {
+  return std::ranges::max(roster_.cards, {}, &bootstrap::BusinessCard::recordings).recordings;
+}
+
 void Process::keep_recording() const {
-  if (trace_) ++recordings_kept;
+  if (trace_) recordings_in(settings_.trace_dir) = earlier_recordings() + 1;
 }
 
 void Process::hurry_recordings() {

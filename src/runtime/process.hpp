@@ -72,6 +72,7 @@ class Process {
   std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);
   void open_local_processes();
   void open_recordings();
+  uint16_t earlier_recordings() const;
 
   // In order of dependence.
   ForkGuard fork_guard_;

@@ -173,6 +173,22 @@ TEST_F(Output, OfARecordingOutlastsASecondInit) {
   EXPECT_EQ(first_line_of("t/init-2/calls-1.csv"), "busy_ns,call,bytes");
 }
 
+TEST_F(Output, OfASecondInitGoesStraightIntoAFolderOfItsOwn) {
+  Command job =
+      start("LATECOMER_TRACE=t SECOND_TRACE=u " + kRun + "-n 2 " TEST_PROGRAMS "/init_twice");
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_EQ(first_line_of("u/calls-1.csv"), "busy_ns,call,bytes");
+}
+
+TEST_F(Output, OfRanksThatHaveMadeMoreOrFewerRecordingsGoesIntoOneFolder) {
+  Command job = start("SECOND_TRACE=t " + kRun +
+                      "-n 2 sh -c '[ $RANK = 1 ] || export LATECOMER_TRACE=t; exec " TEST_PROGRAMS
+                      "/init_twice'");
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_EQ(first_line_of("t/init-2/calls-0.csv"), "busy_ns,call,bytes");
+  EXPECT_EQ(first_line_of("t/init-2/calls-1.csv"), "busy_ns,call,bytes");
+}
+
 TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
   const std::string mount =
       "mkdir -p t && unshare --mount sh -c 'mount -t tmpfs -o nr_blocks=3 none t && ";
