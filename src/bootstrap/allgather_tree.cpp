@@ -8,7 +8,6 @@
 #include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
 #include "bootstrap/rank_list.hpp"
-#include "net/socket.hpp"
 
 namespace lc::bootstrap {
 namespace {
@@ -17,6 +16,8 @@ namespace {
 // and a neighbour that has been cut off should not hold us up for that.
 constexpr Duration kTableTimeout = std::chrono::seconds(20);
 constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
+// The other end of a link that was reset may have died, and lc_init must fail within 2 s of that.
+constexpr Duration kStartUpsPatience = std::chrono::milliseconds(1400);
 
 }  // namespace
 
@@ -35,10 +36,10 @@ AllgatherTree::~AllgatherTree() {
 }
 
 void AllgatherTree::Peer::send(const std::shared_ptr<const Message>& message) {
-  if (ends) unconfirmed.push_back(message);
-  if (!mender) return link.send(*message);
-  ++held;
-  mender->hurry();
+  if (!mender) link.send(*message);
+  if (!ends) return;
+  unconfirmed.push_back(message);
+  ++ends->sent;
 }
 
 void AllgatherTree::add_leaf(Link link) { add(std::move(link), Kind::kLeaf); }
@@ -63,7 +64,10 @@ void AllgatherTree::listen_to(int fd) {
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   if (peer.mender) return end_mending(fd);
-  while (auto message = peer.link.receive()) handle(peer, std::move(*message));
+  while (auto message = peer.link.receive()) {
+    if (peer.ends) ++peer.ends->received;
+    handle(peer, std::move(*message));
+  }
   if (peer.link.state() == Link::State::kOpen) return;
   if (peer.ends && peer.link.was_reset() && !peer.said_goodbye) return begin_mending(fd);
 
@@ -80,10 +84,11 @@ void AllgatherTree::listen_to(int fd) {
   fail(fmt::format("a process that {} was connected to has ended", self_));
 }
 
-void AllgatherTree::mend_resets() {
+void AllgatherTree::mend_resets(Duration patience) {
+  patience_ = patience;
   for (auto& [fd, peer] : peers_) {
     if (peer.kind == Kind::kLeaf || peer.ends) continue;
-    peer.ends = {net::local_endpoint(fd), net::remote_endpoint(fd)};
+    peer.ends = Mender::ends_of(peer.link);
     peer.link.keep_alive();
   }
 }
@@ -101,12 +106,16 @@ void AllgatherTree::await_delivery() {
 void AllgatherTree::begin_mending(int fd) {
   auto entry = peers_.extract(fd);
   Peer& peer = entry.mapped();
-  peer.mender = std::make_unique<Mender>(peer.link, *peer.ends);
+  peer.mender = std::make_unique<Mender>(*peer.ends);
   peer.link = Link(Fd());
-  if (in_round_ || failure_ || abort_) peer.mender->hurry();
+  if (in_round_) hurry(*peer.mender);
   entry.key() = peer.mender->fd();
   watcher_.watch(entry.key());
   peers_.insert(std::move(entry));
+}
+
+void AllgatherTree::hurry(Mender& mender) const {
+  mender.hurry(in_mpis_round_ ? patience_ : kStartUpsPatience);
 }
 
 void AllgatherTree::end_mending(int fd) {
@@ -114,7 +123,7 @@ void AllgatherTree::end_mending(int fd) {
   auto entry = peers_.extract(fd);
   Peer& peer = entry.mapped();
   std::optional<Mender::Mended> mended = std::exchange(peer.mender, nullptr)->take();
-  const uint64_t missed = std::exchange(peer.held, 0) + (mended ? mended->lost : 0);
+  const uint64_t missed = peer.ends->sent - (mended ? mended->delivered : 0);
   if (!mended || missed > peer.unconfirmed.size())
     return fail(fmt::format("a connection of {} was reset, and could not be made again", self_));
   peer.link = std::move(mended->link);
@@ -160,8 +169,9 @@ void AllgatherTree::contribute(Record record) {
 void AllgatherTree::collect(Record record) {
   if (failure_) return;
   if (!std::exchange(in_round_, true)) {
+    in_mpis_round_ = record.is_mpis != 0;
     for (auto& [fd, peer] : peers_) {
-      if (peer.mender) peer.mender->hurry();
+      if (peer.mender) hurry(*peer.mender);
     }
   }
   in_last_round_ = record.is_last != 0;

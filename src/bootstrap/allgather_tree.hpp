@@ -52,8 +52,8 @@ class AllgatherTree {
   const std::optional<Abort>& aborted() const { return abort_; }
 
   // For a tree that is needed again after hours. From now on, a link that the network resets is
-  // made again, and what it has lost is repeated.
-  void mend_resets();
+  // made again, and what it has lost is repeated. MPI's barriers wait for that for `patience`.
+  void mend_resets(Duration patience);
   // Before leaving: waits for a while until those links have delivered all that was sent.
   void await_delivery();
 
@@ -73,7 +73,6 @@ class AllgatherTree {
     std::unique_ptr<Mender> mender;
     // What it may not have got yet, if it is to be mended. Children share a table.
     std::vector<std::shared_ptr<const Message>> unconfirmed;
-    size_t held = 0;  // The last of those, which have come during the mending.
 
     void send(const std::shared_ptr<const Message>& message);
     void send(const Message& message) { send(std::make_shared<const Message>(message)); }
@@ -82,6 +81,7 @@ class AllgatherTree {
   void add(Link link, Kind kind);
   void listen_to(int fd);
   void begin_mending(int fd);
+  void hurry(Mender& mender) const;
   void end_mending(int fd);
   void handle(Peer& from, Message message);
   void send_up(const Message& message);
@@ -92,7 +92,9 @@ class AllgatherTree {
   std::string self_;
   bool root_;
   Time deadline_;
+  Duration patience_{};
   bool in_round_ = false;
+  bool in_mpis_round_ = false;
   bool in_last_round_ = false;
   bool finished_ = false;
   bool has_lost_a_neighbour_ = false;

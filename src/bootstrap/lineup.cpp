@@ -77,13 +77,14 @@ bool has_command_in(const Commands& commands, const Presence& launcher) {
 
 Selection choose(Launchers launchers, uint64_t job) {
   Selection selection{.chosen = std::vector<const Presence*>(launchers.front()->join.members),
-                      .job = job,
-                      .host = launchers.front()->join};
+                      .job = job};
+  if (job == 0) selection.allocation = launchers.front()->join.allocation;
   const Presence* newest = launchers.front();
   for (const Presence* launcher : launchers) {
     if (launcher->job != job) continue;
     if (launcher->generation > newest->generation) newest = launcher;
     if (selection.commands.empty()) selection.commands = launcher->job_commands;
+    if (job != 0 && launcher->launcher == 0) selection.allocation = launcher->join.allocation;
   }
   for (const Presence* launcher : launchers) {
     if (!may_belong_to(*launcher, selection)) continue;
@@ -131,8 +132,9 @@ Selection select_for(Launchers launchers, uint64_t job) {
 bool may_belong_to(const Presence& launcher, const Selection& selection) {
   if (is_numbered(launcher)) return launcher.job == selection.job;
   if (launcher.only_replaces != 0) return true;
-  return selection.job == 0 ? !allocations_differ(launcher.join, selection.host)
-                            : has_command_in(selection.commands, launcher);
+  const Allocation its = launcher.join.allocation;
+  if (selection.job == 0) return !allocations_differ(its, selection.allocation);
+  return !steps_differ(its, selection.allocation) && has_command_in(selection.commands, launcher);
 }
 
 Selection select_launchers(Launchers launchers) {

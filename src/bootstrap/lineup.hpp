@@ -49,7 +49,7 @@ struct Selection {
   std::vector<std::pair<const Presence*, std::string>> refused;  // For good, and why.
   uint64_t job = 0;                                              // Zero if it is a new one.
   Commands commands;                                             // The job's.
-  Join host;
+  Allocation allocation;                                         // A founder's.
   bool lacks_majority = false;
 };
 

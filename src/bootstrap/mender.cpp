@@ -16,8 +16,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPause = 20ms;
 constexpr Duration kConnectTimeout = 500ms;
-// The other end may have died, and that must be an error within 2 s.
-constexpr Duration kLongestWait = 1400ms;
 
 // The port is shared with the KeptPort, and with the Menders of other children. A call that
 // reaches the wrong one is refused, and is made again.
@@ -35,24 +33,31 @@ Fd listen_beside_others(net::Endpoint at) {
 
 }  // namespace
 
-Mender::Mender(const Link& broken, Ends ends)
-    : ends_(ends),
-      key_(broken.cipher().next_key()),
-      sent_(broken.cipher().sealed()),
-      received_(broken.cipher().opened()),
-      event_(::eventfd(0, EFD_CLOEXEC)) {
-  if (!event_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
-  thread_ = std::jthread([this, role = broken.cipher().role()] { run(role); });
+Mender::Ends Mender::ends_of(const Link& first) {
+  const Cipher& cipher = first.cipher();
+  return {net::local_endpoint(first.fd()),
+          net::remote_endpoint(first.fd()),
+          cipher.role(),
+          cipher.next_key(),
+          cipher.sealed(),
+          cipher.opened()};
 }
 
-void Mender::hurry() { deadline_ = std::min(deadline_.load(), monotonic_now() + kLongestWait); }
+Mender::Mender(const Ends& ends) : ends_(ends), event_(::eventfd(0, EFD_CLOEXEC)) {
+  if (!event_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
+  thread_ = std::jthread([this] { run(); });
+}
+
+void Mender::hurry(Duration longest_wait) {
+  deadline_ = std::min(deadline_.load(), monotonic_now() + longest_wait);
+}
 
 bool Mender::goes_on() const { return monotonic_now() < deadline_.load(); }
 
-void Mender::run(Cipher::Role role) {
+void Mender::run() {
   while (!mended_ && goes_on()) {
     try {
-      mended_ = role == Cipher::Role::kCaller ? call() : answer();
+      mended_ = ends_.role == Cipher::Role::kCaller ? call() : answer();
     } catch (const std::exception&) {
       // The port or a descriptor may be free next time.
     }
@@ -66,31 +71,31 @@ void Mender::run(Cipher::Role role) {
 std::optional<Mender::Mended> Mender::call() const {
   net::Connecting attempt = connect_once(ends_.remote, monotonic_now() + kConnectTimeout);
   if (attempt.error != 0) return std::nullopt;
-  Link link(std::move(attempt.socket), Cipher::Role::kCaller, key_);
+  Link link(std::move(attempt.socket), Cipher::Role::kCaller, ends_.key);
   link.keep_alive();
   const auto is_open = [&] { return link.state() == Link::State::kOpen && goes_on(); };
   while (!link.await_greeting(monotonic_now() + kPause)) {
     if (!is_open()) return std::nullopt;
   }
-  link.send(Resume{received_});
+  link.send(Resume{ends_.received});
   while (is_open()) {
     const std::optional<Message> answer = link.await_message(monotonic_now() + kPause);
     if (const auto* resume = answer ? std::get_if<Resume>(&*answer) : nullptr)
-      return Mended{std::move(link), sent_ - resume->received};
+      return Mended{std::move(link), resume->received};
   }
   return std::nullopt;
 }
 
 std::optional<Mender::Mended> Mender::answer() const {
-  Listener listener(listen_beside_others(ends_.local), key_, 1);
+  Listener listener(listen_beside_others(ends_.local), ends_.key, 1);
   while (goes_on()) {
     const auto event = listener.await_event(monotonic_now() + kPause);
     const auto* resume = event && event->message ? std::get_if<Resume>(&*event->message) : nullptr;
     if (resume == nullptr) continue;
     Link link = listener.release(event->client);
     link.keep_alive();
-    link.send(Resume{received_});
-    return Mended{std::move(link), sent_ - resume->received};
+    link.send(Resume{ends_.received});
+    return Mended{std::move(link), resume->received};
   }
   return std::nullopt;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 // Makes a Link again that the network has reset. The end that had answered listens on its port once
-// more, and the other calls it. Their key comes from the old link, so nobody else can take part.
+// more, and the other calls it. Their key comes from the first link, so nobody else can take part.
 
 #include <atomic>
 #include <thread>
@@ -12,23 +12,30 @@ namespace lc::bootstrap {
 
 class Mender {
  public:
-  // A socket forgets these at a reset.
+  // What outlasts each reset. One end may take a mending for done that the other must repeat, so
+  // none of it depends on how many there have been.
   struct Ends {
     net::Endpoint local;
     net::Endpoint remote;
+    Cipher::Role role;
+    net::JobKey key;
+    uint64_t sent;  // Messages, counted on from the first link's.
+    uint64_t received;
   };
+
+  static Ends ends_of(const Link& first);
 
   struct Mended {
     Link link;
-    uint64_t lost = 0;  // So many of the last messages that we sent on the old one.
+    uint64_t delivered = 0;  // So many of our messages.
   };
 
   // Begins at once, on a thread of its own, and tries until `hurry` sets a limit.
-  Mender(const Link& broken, Ends ends);
+  explicit Mender(const Ends& ends);
   ~Mender() { deadline_ = Time(0); }
 
-  // The link is needed now.
-  void hurry();
+  // The link is needed.
+  void hurry(Duration longest_wait);
   // Becomes readable when it has ended.
   int fd() const { return event_.get(); }
   bool has_ended() const { return has_ended_; }
@@ -36,15 +43,12 @@ class Mender {
   std::optional<Mended> take() { return std::move(mended_); }
 
  private:
-  void run(Cipher::Role role);
+  void run();
   bool goes_on() const;
   std::optional<Mended> call() const;
   std::optional<Mended> answer() const;
 
   Ends ends_;
-  net::JobKey key_;
-  uint64_t sent_;
-  uint64_t received_;
   Fd event_;
   std::atomic<Time> deadline_ = kNever;
   std::optional<Mended> mended_;

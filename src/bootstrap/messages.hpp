@@ -20,6 +20,14 @@ inline constexpr char kVersion = '4';
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
 
+// A scheduler's numbers for the machines that it has given to the whole job, or zeros.
+struct Allocation {
+  uint64_t id = 0;
+  uint64_t step = 0;  // Within that, counted from one.
+
+  auto fields() { return std::tie(id, step); }
+};
+
 // A member's first message to the rendezvous.
 struct Join {
   uint32_t member = 0;
@@ -27,15 +35,18 @@ struct Join {
   uint32_t ranks = 0;  // That this member stands for,
   uint32_t nodes = 0;  // and the nodes that they make up.
   uint16_t port = 0;   // Where its children should attach, if it has any.
-  // A scheduler's number for the machines that it has given to the whole job, or zero.
-  uint64_t allocation = 0;
+  Allocation allocation;
 
   auto fields() { return std::tie(member, members, ranks, nodes, port, allocation); }
 };
 
 // Then they are of two jobs, though they have one address and secret.
-constexpr bool allocations_differ(const Join& one, const Join& other) {
-  return one.allocation != 0 && other.allocation != 0 && one.allocation != other.allocation;
+constexpr bool steps_differ(Allocation one, Allocation other) {
+  return one.id == other.id && one.step != 0 && other.step != 0 && one.step != other.step;
+}
+// And so are founders of which this holds. A replacement may come from any allocation.
+constexpr bool allocations_differ(Allocation one, Allocation other) {
+  return (one.id != 0 && other.id != 0 && one.id != other.id) || steps_differ(one, other);
 }
 
 // Consecutive nodes with the same number of ranks.
@@ -78,8 +89,9 @@ struct Record {
   JobRank rank = 0;
   Bytes bytes;
   uint8_t is_last = 0;  // The round ends a start-up. Only the ranks know how many one takes.
+  uint8_t is_mpis = 0;  // The round is a barrier of MPI's, in which a rank may wait for long.
 
-  auto fields() { return std::tie(rank, bytes, is_last); }
+  auto fields() { return std::tie(rank, bytes, is_last, is_mpis); }
 };
 
 // From the root: the end of a round.

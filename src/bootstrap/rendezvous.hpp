@@ -26,8 +26,7 @@ struct Rendezvous {
   uint32_t members = 1;
   uint32_t ranks = 1;  // That this member stands for,
   uint32_t nodes = 1;  // and the nodes that they make up, as `ranks_on_node` divides them.
-  // As in a Join.
-  uint64_t allocation = 0;
+  Allocation allocation;
 };
 
 // Whether some members have connections to make besides that to the host.

@@ -77,11 +77,11 @@ void RendezvousHost::require_alive(const Listener::Event& event) {
 }
 
 void RendezvousHost::admit(Listener::ClientId client, const Join& join) {
-  if (!member_.contains(client) && allocations_differ(join, joins_[0])) {
+  if (!member_.contains(client) && allocations_differ(join.allocation, joins_[0].allocation)) {
     return listener_.link(client).send(Failure{fmt::format(
-        "the rendezvous is that of another job, whose SLURM_JOB_ID is {}: give each job a port of "
-        "its own, or unset that variable if they are one",
-        joins_[0].allocation)});
+        "the rendezvous is that of another job, in another step or allocation (SLURM_JOB_ID {}): "
+        "give each job a port of its own, or unset SLURM_JOB_ID and SLURM_STEP_ID if they are one",
+        joins_[0].allocation.id)});
   }
   const char* noun = rendezvous_.noun;
   const std::string caller = ip_to_string(net::remote_endpoint(listener_.link(client).fd()).ip);

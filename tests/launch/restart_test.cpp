@@ -83,18 +83,52 @@ std::string in_allocation(int id, int machines) {
   return fmt::format("{}SLURM_JOB_ID={} SLURM_JOB_NUM_NODES={} ", kPatient, id, machines);
 }
 
-TEST(Launchers, OfTwoAllocationsFormNoJob) {
+std::string in_step(int id, int machines) {
+  return in_allocation(7, 2) +
+         fmt::format("SLURM_STEP_ID={} SLURM_STEP_NUM_NODES={} ", id, machines);
+}
+
+void expect_two_jobs(const std::string& ours, const std::string& theirs) {
   for (const std::string rest : {"-n 1 echo ran", "-n 1 --max-restarts 1 echo ran"}) {
     Job job;
-    Command& host = job.launcher(0, 2, rest, in_allocation(7, 2));
+    Command& host = job.launcher(0, 2, rest, ours);
     // On a busy machine, it may give up before it has been heard.
     ASSERT_TRUE(eventually([&] {
-      Command& other =
-          job.launcher(1, 2, rest, in_allocation(8, 2) + "LATECOMER_STARTUP_TIMEOUT=0.5");
+      Command& other = job.launcher(1, 2, rest, theirs + "LATECOMER_STARTUP_TIMEOUT=0.5");
       return other.wait() == 0 || other.err().find("another job") != std::string::npos;
     }));
     ASSERT_EQ(host.out(), "");
-    EXPECT_EQ(job.launcher(1, 2, rest, in_allocation(7, 2)).wait(), 0);
+    EXPECT_EQ(job.launcher(1, 2, rest, ours).wait(), 0);
+    EXPECT_EQ(host.wait(), 0) << host.err();
+  }
+}
+
+TEST(Launchers, OfTwoAllocationsFormNoJob) {
+  expect_two_jobs(in_allocation(7, 2), in_allocation(8, 2));
+}
+
+TEST(Launchers, OfTwoStepsFormNoJob) { expect_two_jobs(in_step(0, 2), in_step(1, 2)); }
+
+TEST(Launchers, FormAJobFromAStepEach) {
+  Job job;
+  job.launcher(0, 2, "-n 1 true", in_step(0, 1));
+  job.launcher(1, 2, "-n 1 true", in_step(1, 1));
+  job.expect_success();
+}
+
+TEST(Restarts, TheNextStepTakesNoPlaceButAReplacementDoes) {
+  for (const bool says_so : {false, true}) {
+    Job job;
+    const std::string rest = "-n 1 --max-restarts 1 " + kMeet;
+    const std::string slow = "LATECOMER_TIMEOUT=60 ";
+    Command& host = job.launcher(0, 2, rest + " 2", slow + in_step(0, 2));
+    ASSERT_EQ(job.launcher(1, 2, rest, slow + in_step(0, 2)).wait(), 0);
+    ASSERT_TRUE(eventually([&] {
+      Command& next = job.launcher(1, 2, rest, in_step(1, 2) + "LATECOMER_STARTUP_TIMEOUT=0.5");
+      return next.wait() == 0 || next.err().find("it belongs to another job") != std::string::npos;
+    }));
+    const std::string option = says_so ? "--replacement " : "";
+    EXPECT_EQ(job.launcher(1, 2, option + rest, slow + in_step(2, says_so ? 2 : 1)).wait(), 0);
     EXPECT_EQ(host.wait(), 0) << host.err();
   }
 }

@@ -43,12 +43,13 @@ struct RankSlot {
   uint32_t restarts = 0;
 };
 
-// A job may be put together from allocations that are each too small for it.
-uint64_t allocation_with_room_for(uint32_t machines) {
+// A job may be put together from allocations, or steps, that are each too small for it.
+bootstrap::Allocation allocation_with_room_for(uint32_t machines) {
   const auto number = [](const char* name) {
     return parse_number<uint64_t>(environment_value(name).value_or("")).value_or(0);
   };
-  return number("SLURM_JOB_NUM_NODES") >= machines ? number("SLURM_JOB_ID") : 0;
+  return {number("SLURM_JOB_NUM_NODES") >= machines ? number("SLURM_JOB_ID") : 0,
+          number("SLURM_STEP_NUM_NODES") >= machines ? number("SLURM_STEP_ID") + 1 : 0};
 }
 
 MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
@@ -81,7 +82,7 @@ class Launcher {
         reaper_(mpi_folders_.tops()),
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
         rejoin_(std::move(met.rejoin), settings, name_),
-        pmi_(allgather_, job_, welcome_.nodes, [this] { make_mpi_folders(); }),
+        pmi_(allgather_, job_, welcome_.nodes, [this] { prepare_for_mpi(); }),
         shutdown_(reaper_, running_, options.grace, [this](const auto& text) { say(text); }) {}
 
   int run() {
@@ -151,7 +152,8 @@ class Launcher {
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
   }
 
-  void make_mpi_folders() const {
+  void prepare_for_mpi() {
+    allgather_.mend_resets(settings_.startup_timeout);  // MPI_Finalize has a barrier.
     for (uint32_t node = 0; node < options_.emulated_nodes; ++node) {
       mpi_folders_.make(welcome_.first_node + node);
     }
@@ -199,7 +201,7 @@ class Launcher {
       if (const auto ended = running_.extract(pid)) {
         handle_end(ended.mapped(), pid, status);
       } else if (exit_code_of(status) > 128) {
-        shutdown_.handle_killed(pid);
+        shutdown_.handle_killed(pid, exit_code_of(status) - 128);
       }
     }
   }

@@ -66,7 +66,6 @@ std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& requ
   }
   if (command == "init") {
     on_init_();
-    allgather_.mend_resets();  // MPI_Finalize has a barrier.
     sessions_.insert(client.rank);
     return "cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=0";
   }
@@ -81,7 +80,8 @@ std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& requ
   }
   if (command == "barrier_in") {
     client.in_barrier = barrier_begun_ = true;
-    allgather_.contribute({client.rank, to_bytes(std::exchange(client.fresh, {}))});
+    allgather_.contribute(
+        {.rank = client.rank, .bytes = to_bytes(std::exchange(client.fresh, {})), .is_mpis = 1});
   } else if (command == "abort") {
     allgather_.abort({parse_number<int>(request["exitcode"]).value_or(EXIT_FAILURE), 0,
                       fmt::format("rank {} called MPI_Abort", client.rank)});

@@ -15,6 +15,19 @@
 #include "launch/child_process.hpp"
 
 namespace lc::launch {
+namespace {
+
+// The file may be on a server that hangs, so this asks only for what the kernel has at hand.
+std::optional<Pipe> pipe_at(const std::string& path) {
+  struct statx file {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) != 0 ||
+      !S_ISFIFO(file.stx_mode)) {
+    return std::nullopt;
+  }
+  return Pipe{file.stx_dev_major, file.stx_dev_minor, file.stx_ino};
+}
+
+}  // namespace
 
 ProcessTable::ProcessTable() {
   std::error_code ignored;
@@ -71,20 +84,23 @@ std::string name_of(pid_t pid) {
 }
 
 // Beside its input, only named pipes count: programs use the others for their own ends.
-bool reads_a_pipe(pid_t pid) {
-  struct stat ours {};
-  ::fstat(STDIN_FILENO, &ours);
+bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
+  const std::optional<Pipe> ours = input_pipe_of(::getpid());
   const std::string folder = proc_folder(pid) + "/fd/";
   return std::ranges::any_of(names_in(folder), [&](const std::string& number) {
     const std::string link = folder + number;
+    const std::optional<Pipe> pipe = pipe_at(link);
+    if (!pipe || pipe == ours || apart_from.contains(*pipe)) return false;
     struct stat file {};
-    if (::stat(link.c_str(), &file) != 0 || !S_ISFIFO(file.st_mode)) return false;
-    if (file.st_dev == ours.st_dev && file.st_ino == ours.st_ino) return false;
     std::error_code gone;
     return number == "0" || (std::filesystem::read_symlink(link, gone).is_absolute() &&
                              ::lstat(link.c_str(), &file) == 0 && (file.st_mode & S_IWUSR) == 0);
   });
 }
+
+std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }
+
+bool has_open_files(pid_t pid) { return !names_in(proc_folder(pid) + "/fd").empty(); }
 
 bool would_die_of(pid_t pid, int signal) {
   std::ifstream status(proc_folder(pid) + "/status");

@@ -4,8 +4,10 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 namespace lc::launch {
@@ -38,8 +40,13 @@ class ProcessTable {
 };
 
 std::string name_of(pid_t pid);
+// Its device's two numbers, and its inode.
+using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
+std::optional<Pipe> input_pipe_of(pid_t pid);
 // Whether it reads a pipe that is not our own input.
-bool reads_a_pipe(pid_t pid);
+bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
+// One that is ending has none.
+bool has_open_files(pid_t pid);
 // For a signal that ends a process which has not prepared for it.
 bool would_die_of(pid_t pid, int signal);
 

@@ -13,12 +13,9 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
-  for (const pid_t pid : reaper_.processes()) {
-    // A filter cannot be spared: it may be the program itself, with its input from a pipe.
-    if (!running_.contains(pid) && reads_a_pipe(pid)) {
-      signalled_filters_[pid] = name_of(pid);
-      if (would_die_of(pid, signal.number)) handle_killed(pid);
-    }
+  const std::vector<pid_t> processes = reaper_.processes();
+  note_filters(processes, signal.number);
+  for (const pid_t pid : processes) {
     // The terminal has sent it to our process group, but `timeout`, for one, makes its own.
     if (!signal.from_terminal || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
   }
@@ -27,11 +24,28 @@ void Shutdown::handle_signal(Signals::Signal signal, Time now) {
   begin(second_ctrl_c ? now : now + grace_);
 }
 
-void Shutdown::handle_killed(pid_t pid) {
+// A filter cannot be spared: it may be the program itself, with its input from a pipe.
+void Shutdown::note_filters(const std::vector<pid_t>& processes, int signal) {
+  std::set<Pipe> inputs;  // A rank's children inherit its input, and the rank answers for that.
+  for (const auto& [pid, rank] : running_) {
+    if (const auto input = input_pipe_of(pid)) inputs.insert(*input);
+  }
+  for (const pid_t pid : processes) {
+    if (running_.contains(pid)) continue;
+    if (reads_a_pipe(pid, inputs)) {
+      signalled_filters_[pid] = {name_of(pid) + ", which reads a pipe"};
+      if (would_die_of(pid, signal)) handle_killed(pid, signal);
+    } else if (!has_open_files(pid)) {  // The signal may have been for the whole process group.
+      signalled_filters_.insert({pid, {name_of(pid) + ", which may have read a pipe", signal}});
+    }
+  }
+}
+
+void Shutdown::handle_killed(pid_t pid, int signal) {
   const auto filter = signalled_filters_.extract(pid);
-  if (!filter || std::exchange(cut_output_short_, true)) return;
-  say_(fmt::format("the signal ends {}, which reads a pipe; output may be cut short",
-                   filter.mapped()));
+  if (!filter || filter.mapped().only_by.value_or(signal) != signal) return;
+  if (std::exchange(cut_output_short_, true)) return;
+  say_(fmt::format("the signal ends {}; output may be cut short", filter.mapped().description));
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {
@@ -66,7 +80,8 @@ void Shutdown::handle_timers(Time now) {
 // A filter cannot finish while something else that the script has left holds its pipe open.
 bool Shutdown::free_filters() {
   std::vector<pid_t> others = reaper_.processes();
-  if (std::erase_if(others, reads_a_pipe) == 0 || others.empty()) return false;
+  const auto is_filter = [](pid_t pid) { return reads_a_pipe(pid); };
+  if (std::erase_if(others, is_filter) == 0 || others.empty()) return false;
   report_remains(others);
   for (const pid_t pid : others) ::kill(pid, SIGKILL);
   return true;
