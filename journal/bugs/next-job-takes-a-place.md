@@ -11,7 +11,9 @@ node 0 too. Any other waits for a new job, or is refused if it has `--replacemen
 Founders compare their Slurm allocations, if each has room for the whole job. A launcher from another such allocation is turned away, and the job waits on for its own.
 Smaller allocations may still make up one job, and a replacement may come from any.
 
-**What failed.** Two cases are left, and such jobs need a port or a secret each.
+Steps of one allocation are compared likewise, if each has room for the whole job. Such a step is no replacement either, unless it says so: one machine is replaced by an `srun` for one machine.
+
+**What failed.** Two cases are left where jobs are not Slurm steps of their full size, and such jobs need a port or a secret each.
 
 - The next job has the very same command, and differs only in its files or environment. Running the lost machine's command again is how it is
   replaced, so the job sees the same in both cases, and no rule can tell. Nor can files and environment be compared: they differ between machines anyway.
@@ -21,11 +23,12 @@ Smaller allocations may still make up one job, and a replacement may come from a
   tests of those failed or waited in vain, and we undid it. No finer rule exists: `first` on node 0 with `second` on node 1 is such a job, with the very same
   commands, environments and packets as the mixture. Only its owner's intent differs.
 
-A scheduler's numbers settle neither case. The jobs of one script have one `SLURM_JOB_ID`, while one job that is started with an `srun` for each machine has many steps.
+A scheduler's numbers settle no more. A script that runs on each machine has one step for all its jobs, while one job that is started with an `srun` for each machine has many steps.
 And a lost machine is often replaced from another allocation.
 
-**Test.** `launch.Restarts/JobWithAVacancy.*`, `bootstrap.Launchers.ThoseOfTheNextJobTakeNoPlaceInThisOne`, `launch.Launchers.OfTwoAllocationsFormNoJob` and `FormAJobFromSmallAllocations*`. `launch.NextJobOpenBugs` shows what is left.
+**Test.** `launch.Restarts/JobWithAVacancy.*`, `bootstrap.Launchers.ThoseOfTheNextJobTakeNoPlaceInThisOne`, `launch.Launchers.OfTwoAllocationsFormNoJob` and `FormAJobFromSmallAllocations*`, `OfTwoStepsFormNoJob`, `FormAJobFromAStepEach`,
+`launch.Restarts.TheNextStepTakesNoPlaceButAReplacementDoes`. These set Slurm's variables themselves. `launch.NextJobOpenBugs` shows what is left.
 
 **Cost.** A replacement must spell its program and arguments as its predecessor did. A launcher's Presence carries the hashes: 24 bytes, and
-12 more for each machine whose command differs from the one before. A Join has 8 bytes for the allocation. One job across two allocations that could each hold it must unset `SLURM_JOB_ID`.
+12 more for each machine whose command differs from the one before. A Join has 16 bytes for the allocation and step. One job across two that could each hold it must unset `SLURM_JOB_ID` and `SLURM_STEP_ID`.
 Start-up's version is now 4.
