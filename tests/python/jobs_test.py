@@ -8,6 +8,7 @@ import textwrap
 import unittest
 from pathlib import Path
 
+from open_bugs import expected_to_fail, promise
 from programs import BIN, ProgramTest, run_job
 
 HERE = Path(__file__).parent
@@ -296,6 +297,18 @@ class CtrlC(ProgramTest):
     def test_init(self):
         output = self.run_interrupted("", "latecomer.init()", "pass", "latecomer.init().barrier()")
         self.assertRegex(output, "error: .*rank 0")
+
+
+class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_an_exit_handler_that_is_older_than_the_import_may_make_a_collective(self):
+        finished = run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
+            import atexit
+            atexit.register(lambda: print("sum", comm.allreduce(numpy.ones(1))[0]))
+            import latecomer, numpy
+            comm = latecomer.init()"""))
+        promise("has been freed" not in finished.stderr, "the communicator had been freed")
+        self.assertEqual(self.output_of(finished).count("sum 2.0"), 2)
 
 
 if __name__ == "__main__":

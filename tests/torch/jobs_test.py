@@ -262,6 +262,22 @@ class Exits(ProgramTest):
                     dist.barrier(dist.new_group(backend=backend))"""))
             self.assertEqual(self.output_of(finished).count("only 1 of a group's 2 ranks came"), 2 * len(backends))
 
+    def test_groups_are_made_on_a_store_that_is_written_in_python(self):
+        finished = run_job(2, 1, *program(f"""
+            class Store(dist.Store):
+                file = dist.FileStore("{self.scratch / 'store'}")
+                def set(self, key, value): self.file.set(key, value)
+                def get(self, key): return self.file.get(key)
+                def add(self, key, amount): return self.file.add(key, amount)
+                def wait(self, *arguments): self.file.wait(*arguments)
+            store = Store()
+            dist.destroy_process_group()
+            dist.init_process_group("latecomer", store=store, rank=rank, world_size=2)
+            for backend in "latecomer", "gloo":
+                dist.barrier(dist.new_group(backend=backend))
+            dist.barrier()"""))
+        self.output_of(finished)
+
     def assert_waits_end(self, leave):
         """Each of the others waits in its own way, and stays until all have had their errors."""
         finished = run_job(4, 2, *program(f"""
@@ -382,6 +398,19 @@ class OpenBugs(ProgramTest):
             if rank == 1:
                 work.wait()"""))
         promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
+        self.output_of(finished)
+
+    @expected_to_fail
+    def test_a_collective_that_waits_behind_a_callback_is_still_made_after_a_destroy(self):
+        finished = run_job(2, 1, *program("""
+            if rank == 1:
+                time.sleep(1)
+            dist.barrier(async_op=True).get_future().then(lambda _: None)
+            work = dist.broadcast(torch.ones(1), 0, async_op=True)
+            if rank == 1:
+                work.wait()
+            dist.destroy_process_group()"""))
+        promise("in wait" not in finished.stderr, "the rank that did not wait never made it")
         self.output_of(finished)
 
     @expected_to_fail

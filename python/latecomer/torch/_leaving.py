@@ -117,7 +117,16 @@ class _Barrier:
             while (count := self.add(key, 0)) < self._size and time.monotonic() <= limit_s:
                 time.sleep(_POLL_S)
         finally:
-            count = int(self._store.compare_set(f"{key}/in-time", "", str(count)))
+            if self._store.add(f"{key}/stopped", 1) == 1:  # Not every store has `compare_set`.
+                self._store.add(f"{key}/in-time", count)
+        limit_s = max(limit_s, time.monotonic() + 2)
+        while True:
+            gone = _who_is_gone(self._members)  # First, as in `add`.
+            if count := self._store.add(f"{key}/in-time", 0):
+                break
+            if gone or time.monotonic() > limit_s:
+                raise _failure("the group cannot be made: a rank was lost meanwhile")
+            time.sleep(_POLL_S)
         if count < self._size:
             raise _failure(f"only {count} of a group's {self._size} ranks came in {timeout}")
 
