@@ -1,9 +1,13 @@
 #include "base/spool.hpp"
 
-#include <atomic>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <cerrno>
+#include <climits>
 #include <cstdio>
 
-#include "base/types.hpp"
+#include "base/clock.hpp"
 
 namespace lc {
 namespace {
@@ -19,7 +23,30 @@ std::atomic<bool> exiting = false;
 // Later than the program's own handlers, which may still make calls.
 __attribute__((destructor)) void at_exit() { Spool::flush_all_for_exit(); }
 
+void write_to_stderr(std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t count = ::write(STDERR_FILENO, text.data(), text.size());
+    if (count < 0 && errno != EINTR) return;
+    if (count > 0) text.remove_prefix(count);
+  }
+}
+
 }  // namespace
+
+void Spool::Mutex::lock() {
+  sigset_t all{};
+  sigset_t before{};
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  mutex_.lock();
+  before_ = before;
+}
+
+void Spool::Mutex::unlock() {
+  const sigset_t before = before_;
+  mutex_.unlock();
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
 
 Spool& Spool::open(Sink sink) {
   auto* spool = new Spool(std::move(sink));
@@ -49,12 +76,18 @@ bool Spool::flush(Wait wait) {
   if (is_inherited()) return true;
   std::unique_lock lock(mutex_);
   if (!waiting_.empty() || closing_) start(lock);
+  if (!draining_) return true;
+  if (drainer_ == std::this_thread::get_id()) return false;  // A signal has interrupted it.
   // Other threads may go on writing, and start the next batch.
-  const auto began_at = started_at_;
-  const auto done = [&] { return !draining_ || started_at_ != began_at; };
-  if (wait == Wait::kBriefly && !exiting)
-    return drained_.wait_until(lock, began_at + kBriefWait, done);
-  drained_.wait(lock, done);
+  const uint32_t drains = drains_;
+  const Time until = started_at_ + kBriefWait;
+  lock.unlock();
+  while (drains_ == drains) {
+    const Duration left = wait == Wait::kBriefly && !exiting ? until - monotonic_now() : kBriefWait;
+    if (left <= Duration(0)) return false;
+    const timespec timeout{.tv_nsec = left.count()};
+    ::syscall(SYS_futex, &drains_, FUTEX_WAIT_PRIVATE, drains, &timeout);
+  }
   return true;
 }
 
@@ -66,45 +99,56 @@ bool Spool::close(Wait wait) {
   return flush(wait);
 }
 
-void Spool::start(std::unique_lock<std::mutex>& lock) {
+void Spool::start(std::unique_lock<Mutex>& lock) {
   if (std::exchange(draining_, true)) return;
-  started_at_ = std::chrono::steady_clock::now();
-  try {
-    thread_.start("lc-spool", [this] { drain(); });
-    thread_.detach();
-  } catch (const std::exception&) {
-    lock.unlock();
-    drain();  // Better a risk of waiting than a loss.
-    lock.lock();
-  }
+  started_at_ = monotonic_now();
+  if (!exiting && start_thread()) return;
+  drainer_ = std::this_thread::get_id();  // Better a risk of waiting than a loss.
+  drain(lock);
 }
 
-void Spool::drain() {
-  std::unique_lock lock(mutex_);
+bool Spool::start_thread() {
+  try {
+    thread_.start("lc-spool", [this] {
+      std::unique_lock lock(mutex_);
+      drain(lock);
+    });
+  } catch (const std::exception&) {
+    return false;
+  }
+  thread_.detach();
+  return true;
+}
+
+void Spool::drain(std::unique_lock<Mutex>& lock) {
   while (!waiting_.empty() || closing_) {
-    const std::string text = std::exchange(waiting_, {});
+    batch_.swap(waiting_);
     const bool is_last = std::exchange(closing_, false);
     lock.unlock();
-    if (sink_ && !text.empty()) sink_(text);
+    if (sink_ && !batch_.empty()) sink_(batch_);
+    batch_.clear();
     if (is_last) sink_ = nullptr;
     lock.lock();
   }
+  if (!sink_) {
+    batch_.shrink_to_fit();
+    waiting_.shrink_to_fit();
+  }
   draining_ = false;
-  drained_.notify_all();
+  drainer_ = {};
+  ++drains_;
+  ::syscall(SYS_futex, &drains_, FUTEX_WAKE_PRIVATE, INT_MAX);
 }
 
 void print_to_stderr(std::string_view text) noexcept {
   static std::atomic<Spool*> shared = nullptr;
-  const auto print = [](std::string_view some) {
-    std::fwrite(some.data(), 1, some.size(), stderr);
-  };
   try {
     Spool* spool = shared;
-    if (spool == nullptr || spool->is_inherited()) shared = spool = &Spool::open(print);
+    if (spool == nullptr || spool->is_inherited()) shared = spool = &Spool::open(write_to_stderr);
     if (spool->write(text)) return void(spool->flush());
   } catch (const std::exception&) {
   }
-  print(text);  // There is no room to keep it.
+  write_to_stderr(text);  // There is no room to keep it.
 }
 
 }  // namespace lc

@@ -3,15 +3,20 @@
 // Output that may stall, such as a file on a hung server or a pipe that nobody reads, must not hold
 // up a collective or its error. So a spool keeps the text, and a thread writes it out. That thread
 // lasts only while there is something to write. `exit` waits for all spools, as it would for stdio.
+//
+// Programs call `exit` from signal handlers, so writing out must need nothing that an interrupted
+// thread may hold: neither our lock, nor a condition variable, nor the heap, nor a stdio stream.
 
 #include <unistd.h>
 
-#include <condition_variable>
+#include <atomic>
+#include <csignal>
 #include <functional>
 #include <mutex>
 #include <string>
 
 #include "base/thread.hpp"
+#include "base/types.hpp"
 
 namespace lc {
 
@@ -34,20 +39,35 @@ class Spool {
   bool close(Wait wait);
 
  private:
+  // Its holder takes no signal.
+  class Mutex {
+   public:
+    void lock();
+    void unlock();
+
+   private:
+    std::mutex mutex_;
+    sigset_t before_{};
+  };
+
   explicit Spool(Sink sink) : sink_(std::move(sink)) {}
-  void start(std::unique_lock<std::mutex>& lock);
-  void drain();
+  void start(std::unique_lock<Mutex>& lock);
+  bool start_thread();
+  void drain(std::unique_lock<Mutex>& lock);
 
   const pid_t pid_ = ::getpid();
   Spool* next_ = nullptr;
-  Sink sink_;  // Used by whoever has set `draining_`.
+  // Used by whoever has set `draining_`.
+  Sink sink_;
+  std::string batch_;
 
-  std::mutex mutex_;
-  std::condition_variable drained_;
+  Mutex mutex_;
+  std::atomic<uint32_t> drains_ = 0;  // That have ended. A futex.
   std::string waiting_;
   bool closing_ = false;
   bool draining_ = false;
-  std::chrono::steady_clock::time_point started_at_;
+  std::thread::id drainer_;  // If it is a caller.
+  Time started_at_{};
   BackgroundThread thread_;
 };
 

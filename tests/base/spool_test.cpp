@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <future>
 
 namespace lc {
@@ -39,6 +40,30 @@ TEST(Spool, LosesNothingOfManyThreads) {
   }
   spool.close(Spool::Wait::kToTheEnd);
   EXPECT_EQ(bytes, 4 * 2000 * 50);
+}
+
+// The sink sends the signal, while its caller is still starting the thread or is waiting for it.
+void exit_from_a_handler() {
+  ::alarm(10);
+  std::signal(SIGTERM, [](int) { std::exit(0); });  // NOLINT: what programs do.
+  Spool& spool = Spool::open([](std::string_view) { ::kill(::getpid(), SIGTERM); });
+  spool.write("a");
+  spool.flush(Spool::Wait::kToTheEnd);
+  for (;;) ::pause();
+}
+
+TEST(Spool, LetsASignalHandlerExit) {
+  for (int i = 0; i < 20; ++i) ASSERT_EXIT(exit_from_a_handler(), testing::ExitedWithCode(0), "");
+}
+
+TEST(Spool, LetsAThreadExitThatHoldsStandardError) {
+  const auto run = [] {
+    ::alarm(10);
+    ::flockfile(stderr);
+    print_to_stderr("warning");
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  };
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "warning");
 }
 
 }  // namespace
