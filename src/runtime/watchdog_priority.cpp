@@ -1,11 +1,17 @@
 #include "runtime/watchdog_priority.hpp"
 
+#include <dirent.h>
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <array>
+#include <cstdlib>
 #include <cstring>
 
 #include "base/clock.hpp"
+#include "base/fd.hpp"
 #include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
@@ -13,6 +19,7 @@ namespace lc::runtime {
 namespace {
 
 constexpr Duration kFollowPeriod = std::chrono::milliseconds(50);
+constexpr Duration kStarvedAfter = std::chrono::milliseconds(200);
 
 bool has_one_core() {
   cpu_set_t cpus{};
@@ -36,6 +43,29 @@ bool take_highest_priority() {
   while (wanted.sched_priority > 0 && ::sched_setscheduler(0, SCHED_FIFO, &wanted) != 0)
     --wanted.sched_priority;
   return wanted.sched_priority > 0;
+}
+
+int priority_of(pid_t thread) {
+  sched_param param{};
+  return ::sched_getparam(thread, &param) == 0 ? param.sched_priority : 0;
+}
+
+// Of the threads that the caller outranks. It takes no lock, as `opendir` would for its memory.
+int highest_priority_below_own(pid_t except) {
+  const int own = priority_of(0);
+  const Fd threads(::open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  alignas(dirent64) std::array<char, 4096> entries{};
+  int highest = 0;
+  for (ssize_t bytes = 0; (bytes = ::getdents64(threads.get(), &entries, sizeof entries)) > 0;) {
+    for (ssize_t at = 0; at < bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&entries[at]);
+      at += entry->d_reclen;
+      const auto thread = static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10));
+      const int priority = priority_of(thread);
+      if (thread != except && priority < own) highest = std::max(highest, priority);
+    }
+  }
+  return highest;
 }
 
 }  // namespace
@@ -62,24 +92,27 @@ void WatchdogPriority::take() {
 }
 
 void WatchdogPriority::follow_rank(Time now) {
-  if (now < due_at_) return;
+  if (now < due_at_.load()) return;
   due_at_ = now + kFollowPeriod;
-  lift();
+  lift(priority_of(rank_thread_));
 }
 
-void WatchdogPriority::lift() {
-  sched_param rank{};
-  if (::sched_getparam(rank_thread_, &rank) != 0 || rank.sched_priority <= followed_) return;
-  const sched_param above{rank.sched_priority + 1};
+void WatchdogPriority::lift(int priority) {
+  if (priority <= followed_) return;
+  const sched_param above{priority + 1};
   if (::sched_setscheduler(watchdog_thread_, SCHED_FIFO, &above) != 0)
     allow_any_core(watchdog_thread_);
-  followed_ = rank.sched_priority;
+  followed_ = priority;
 }
 
 void WatchdogPriority::run_lifter() {
   if (!take_highest_priority()) return;
   std::unique_lock lock(mutex_);
-  while (!stop_.wait_for(lock, kFollowPeriod, [this] { return stopping_; })) lift();
+  while (!stop_.wait_for(lock, kFollowPeriod, [this] { return stopping_; })) {
+    lift(priority_of(rank_thread_));
+    if (monotonic_now() - due_at_.load() > kStarvedAfter)
+      lift(highest_priority_below_own(watchdog_thread_));
+  }
 }
 
 }  // namespace lc::runtime

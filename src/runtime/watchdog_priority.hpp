@@ -15,6 +15,7 @@ namespace lc::runtime {
 // nobody of its own priority or below, so the watchdog must be above it, or on another core.
 // A rank that raises its priority later may leave the watchdog no core on which to notice that. So
 // where the process has the right, a *lifter* thread at the top priority does nothing but look.
+// If the watchdog is overdue, it looks at the program's other threads too.
 // To be made on the rank's thread.
 class WatchdogPriority {
  public:
@@ -25,13 +26,13 @@ class WatchdogPriority {
   void follow_rank(Time now);
 
  private:
-  void lift();
+  void lift(int priority);
   void run_lifter();
 
   pid_t rank_thread_ = ::gettid();
   pid_t watchdog_thread_ = 0;
   std::atomic<int> followed_ = 0;  // The rank's highest real-time priority so far.
-  Time due_at_{0};
+  std::atomic<Time> due_at_{};
 
   std::mutex mutex_;
   std::condition_variable stop_;

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import resource
+import threading
 import unittest
 from time import monotonic
 
@@ -52,7 +53,7 @@ class BusyCores(unittest.TestCase):
             job.go()
             job.promise_progress()
 
-    def play_real_time_rank(self, priority, after_init, neighbours=0, confined=False, **settings):
+    def play_real_time_rank(self, priority, after_init, neighbours=0, confined=False, in_worker=False, **settings):
         try:
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
         except PermissionError:
@@ -66,12 +67,19 @@ class BusyCores(unittest.TestCase):
                 if not after_init:
                     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
 
+        def compute():
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+            spin(1.5)
+
         def program(me):
             me.sums(steps=5)
             me.await_go()
-            if me.rank >= 2:
-                os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
-                spin(1.5)
+            if me.rank >= 2 and in_worker:
+                worker = threading.Thread(target=compute)
+                worker.start()
+                worker.join()
+            elif me.rank >= 2:
+                compute()
             me.sums(steps=5)
 
         with Job([1, 1, 1 + neighbours], program, prepare, **settings) as job:
@@ -91,6 +99,9 @@ class BusyCores(unittest.TestCase):
     def test_a_real_time_rank_with_no_core_to_spare_may_take_its_priority_later(self):
         # Most kernels give other threads a turn after 0.95 s, which the default timeout outlasts.
         self.play_real_time_rank(50, after_init=True, confined=True, TIMEOUT="1s")
+
+    def test_a_real_time_rank_with_no_core_to_spare_may_compute_on_another_thread(self):
+        self.play_real_time_rank(50, after_init=True, confined=True, in_worker=True, TIMEOUT="1s")
 
     @expected_to_fail
     def test_a_real_time_rank_with_no_core_to_spare_may_have_the_highest_priority(self):
