@@ -33,6 +33,7 @@ void Communicator::succeed_up_to(Seq last) {
     queue_.pop_front();
     request->state.store(Request::State::kSucceeded, std::memory_order_release);
   }
+  if (queue_.empty()) monitor_->note_idle(monotonic_now());
 }
 
 void Communicator::follow_outcome(Time now) noexcept {

@@ -101,7 +101,7 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
           .starting = starting,
           .on_outcome = on_outcome,
           .on_join_request = [this] { return join_successor(); },
-          .used_at = &used_at_};
+          .last_use = &last_use_};
 }
 
 // The watchdog thread must not wait for a program that is shrinking, and may have lost its core.

@@ -23,7 +23,11 @@ class FailureMonitor {
 
   // Unless it has begun already. `starting` is for the job's first communicator.
   void begin(bool starting);
-  void note_use(Time now) { used_at_.store(now, std::memory_order_relaxed); }
+  void note_use(Time now) {
+    last_use_.ended_at.store(kNever, std::memory_order_relaxed);
+    last_use_.began_at.store(now, std::memory_order_relaxed);
+  }
+  void note_idle(Time now) { last_use_.ended_at.store(now, std::memory_order_relaxed); }
 
   const std::shared_ptr<const Group>& group() const { return group_; }
   // Null until it is known.
@@ -50,7 +54,7 @@ class FailureMonitor {
 
   Process& process_;
   std::shared_ptr<const Group> group_;
-  std::atomic<Time> used_at_{};
+  protocol::recovery::LastUse last_use_;
 
   // Written once, by the watchdog.
   protocol::Outcome outcome_;

@@ -164,7 +164,7 @@ void Watchdog::begin_watch(Registration&& given) {
     supervisor_.watch({registration.id, registration.self, registration.layout,
                        registration.members, registration.ledger, registration.shared,
                        registration.starting, recovery::kCommitteeSeats, seam, std::move(job_nodes),
-                       job_node_count, registration.used_at});
+                       job_node_count, registration.last_use});
   } catch (...) {
     registrations_.erase(entry);  // Or the next attempt would take it for watched.
     throw;

@@ -47,7 +47,7 @@ class Watchdog : protocol::recovery::DatagramSink {
     // Called likewise, but whenever a peer asks about what a shrink would make of the communicator.
     // What it returns is watched from then on.
     std::function<std::optional<Registration>()> on_join_request;
-    const std::atomic<Time>* used_at = nullptr;  // See Membership.
+    const protocol::recovery::LastUse* last_use = nullptr;
   };
 
   // Starts `socket` and the thread. The first two arguments must outlive the watchdog.

@@ -18,6 +18,12 @@ inline constexpr uint32_t kLocalRanksWatched = 3;
 // stopped nor dying.
 using IsRunning = std::function<bool(JobRank)>;
 
+// Of a rank's last call on a communicator. The rank writes it, and its watchdog reads it.
+struct LastUse {
+  std::atomic<Time> began_at{};
+  std::atomic<Time> ended_at{};  // kNever while any call is in flight.
+};
+
 // One process's place in one communicator.
 struct Membership {
   CommId id;
@@ -33,7 +39,7 @@ struct Membership {
   // Where paths open slowly, each node's number in the whole job, whose links are open already.
   std::vector<uint32_t> job_nodes;
   uint32_t job_node_count = 0;
-  const std::atomic<Time>* used_at = nullptr;  // When this rank last began a call on it.
+  const LastUse* last_use = nullptr;
   // If it comes of a shrink that removed nobody, the last success before that.
   std::optional<Seq> retried_after;
 

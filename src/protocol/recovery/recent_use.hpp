@@ -1,8 +1,8 @@
 #pragma once
 
-// A paused rank lacks only the results that were on their way when it stopped, and those belong to
-// the communicators that were used last. Its socket could not hold the results of hundreds, so the
-// others count as settled. If a rank lacks one of those after all, it asks, or gets the last try.
+// A paused rank lacks only the results that were on their way when it stopped. Those belong to the
+// communicators that were used last, and to any with calls in flight beside theirs. Its socket
+// could not hold the results of hundreds, so the others count as settled.
 
 #include <algorithm>
 #include <functional>
@@ -19,19 +19,22 @@ class RecentUse {
     if (watched.size() <= kMostRecent) return;
     std::vector<Time> times;
     times.reserve(watched.size());
-    for (const auto& [comm, each] : watched) times.push_back(used_at(each.member));
+    for (const auto& [comm, each] : watched) times.push_back(last_use(each.member).began_at);
     std::ranges::nth_element(times, times.begin() + kMostRecent - 1, std::greater());
     since_ = times[kMostRecent - 1];
   }
 
-  bool includes(const Membership& member) const { return used_at(member) >= since_; }
+  bool includes(const Membership& member) const {
+    return last_use(member).ended_at.load() >= since_;
+  }
 
  private:
   // Two copies of as many results of 1 KiB take over half of Linux's usual buffer.
   static constexpr size_t kMostRecent = 64;
 
-  static Time used_at(const Membership& member) {
-    return member.used_at != nullptr ? member.used_at->load(std::memory_order_relaxed) : Time(0);
+  static const LastUse& last_use(const Membership& member) {
+    static constexpr LastUse kUnknown;
+    return member.last_use != nullptr ? *member.last_use : kUnknown;
   }
 
   Time since_ = Time::min();

@@ -231,19 +231,21 @@ class Pauses(unittest.TestCase):
             self.assertTrue(wait_until(lambda: job.all_have("left", [3]), monotonic() + SET_UP_S))
             promise_blame(job.events("error"), [3])
 
-    @expected_to_fail
-    def test_a_resumed_rank_gets_its_verdicts_though_it_lacks_hundreds_of_results(self):
+    def play_pause_with_calls_in_flight(self, count, others_wait_for_each=False):
         def program(me):
             shrink_datagram_buffers()
-            comms = [me.derive(lc.lc_comm_dup, me.world) for _ in range(400)]
+            comms = [me.derive(lc.lc_comm_dup, me.world) for _ in range(count)]
             requests = (ctypes.c_void_p * len(comms))()
             values = [(ctypes.c_double * 120)(*[random.random() for _ in range(120)]) for _ in comms]
-            me.say("step")
-            me.await_go()
-            sleep(0 if me.rank == 3 else 0.2)
+            if me.rank != 3:
+                me.say("step")
+                me.await_go()
             for index, (comm, each) in enumerate(zip(comms, values)):
-                lc.lc_iallreduce(comm, each, each, ctypes.c_uint64(len(each)), LC_FLOAT64, LC_SUM,
-                                 ctypes.byref(requests, index * ctypes.sizeof(ctypes.c_void_p)))
+                request = ctypes.byref(requests, index * ctypes.sizeof(ctypes.c_void_p))
+                lc.lc_iallreduce(comm, each, each, ctypes.c_uint64(len(each)), LC_FLOAT64, LC_SUM, request)
+                if others_wait_for_each and me.rank != 3:
+                    lc.lc_wait(request)
+            me.say("step")
             lc.lc_wait_all(ctypes.c_size_t(len(comms)), requests)
             for comm in comms:
                 me.check(lc.lc_barrier(comm), comm)
@@ -254,13 +256,23 @@ class Pauses(unittest.TestCase):
 
         with Job([1] * 4, program) as job:
             job.warm_up()
-            job.go()
-            sleep(0.15)
             job.stop([3])
+            job.go()
             self.assertTrue(wait_until(lambda: job.all_have("left", [0, 1, 2]), monotonic() + SET_UP_S))
             job.resume([3])
             self.assertTrue(wait_until(lambda: job.all_have("left", [3]), monotonic() + SET_UP_S))
             promise_blame(job.events("error"), [3])
+
+    def test_a_resumed_rank_gets_its_verdicts_though_it_lacks_dozens_of_results(self):
+        self.play_pause_with_calls_in_flight(80)
+
+    @expected_to_fail
+    def test_a_resumed_rank_gets_dozens_of_results_that_the_others_took_in_turn(self):
+        self.play_pause_with_calls_in_flight(80, others_wait_for_each=True)
+
+    @expected_to_fail
+    def test_a_resumed_rank_gets_its_verdicts_though_it_lacks_hundreds_of_results(self):
+        self.play_pause_with_calls_in_flight(400)
 
     def test_thousands_of_communicators_get_a_verdict_in_time(self):
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
