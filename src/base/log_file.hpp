@@ -39,7 +39,7 @@ class LogFile {
   void write(std::string_view text);
   void flush() { spool_->flush(); }
   // The destructor will then leave it to `exit` to wait for the disk.
-  void hurry() { closing_wait_ = Spool::Wait::kBriefly; }
+  void hurry(bool on) { closing_wait_ = on ? Spool::Wait::kBriefly : Spool::Wait::kToTheEnd; }
 
  private:
   class Loss;

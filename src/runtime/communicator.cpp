@@ -43,7 +43,7 @@ Communicator::~Communicator() {
     abort("the communicator was dropped");
     outcome();
   }
-  if (!closed_ || failure_) process_->hurry_recordings();
+  process_->hurry_recordings(!closed_ || failure_);
   if (streamer_.joinable()) {
     std::unique_lock lock(mutex_);
     stopping_ = true;

@@ -160,9 +160,9 @@ void Process::keep_recording() const {
   if (trace_) ++recordings_kept;
 }
 
-void Process::hurry_recordings() {
-  paths_->hurry();
-  if (trace_) trace_->hurry();
+void Process::hurry_recordings(bool on) {
+  paths_->hurry(on);
+  if (trace_) trace_->hurry(on);
 }
 
 void Process::keep_heap_until_exit() const {

@@ -54,8 +54,8 @@ class Process {
 
   // See lc_note_wait.
   void note_wait(Duration time);
-  // After a failure, whatever call ends this object must not wait for a stalled disk.
-  void hurry_recordings();
+  // If a failed communicator is the last to go, that must not wait for a stalled disk.
+  void hurry_recordings(bool on);
   Duration waited_elsewhere() const { return Duration(waited_elsewhere_.load()); }
 
   IdleHook& idle_hook() { return idle_hook_; }

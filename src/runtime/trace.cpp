@@ -45,7 +45,7 @@ Trace::Trace(const std::string& directory, const bootstrap::Roster& roster, LogF
                  fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(),
                              job_ranks_, std::ranges::count(roster.node_of, 0)),
                  need);
-    if (need == LogFile::Need::kOptional) keys.hurry();
+    keys.hurry(need == LogFile::Need::kOptional);
   }
   file_.emplace(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)),
                 "busy_ns,call,bytes\n", need);

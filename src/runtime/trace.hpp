@@ -45,7 +45,7 @@ class Trace {
 
   // The rank has spent `time` waiting outside the library, since it last left it.
   void note_wait(Duration time);
-  void hurry() { file_->hurry(); }
+  void hurry(bool on) { file_->hurry(on); }
 
  private:
   void enter(bool polling);

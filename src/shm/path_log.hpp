@@ -29,8 +29,8 @@ class PathLog {
   void record(const Event& event) {
     if (enabled()) write(event);
   }
-  void hurry() {
-    if (enabled()) file_->hurry();
+  void hurry(bool on) {
+    if (enabled()) file_->hurry(on);
   }
 
  private:

@@ -39,6 +39,23 @@ class StalledOutput(unittest.TestCase):
         self.assertEqual((folder / "calls-0.csv").read_text().count(",allreduce,8\n"), 100)
         self.assertGreater((folder / "paths-0.csv").read_text().count(",entered,"), 100)
 
+    def test_a_job_that_ends_well_after_a_shrink_waits_for_its_recording(self):
+        def program(me):
+            me.sums()
+            survivors = me.derive(lc.lc_comm_shrink, me.world)
+            lc.lc_comm_free(me.world)
+            stalls = ctypes.c_int.in_dll(libc, "hook_disk_stalls")
+            stalls.value = 1
+            threading.Timer(0.5, setattr, (stalls, "value", 0)).start()
+            lc.lc_comm_free(survivors)
+            me.say("freed", unwritten=stalls.value)
+
+        with Job([1, 1, 1], program, PATHS=self.enterContext(tempfile.TemporaryDirectory())) as job:
+            job.warm_up(0)
+            job.kill([2])
+            self.assertTrue(wait_until(lambda: job.all_have("freed", [0, 1]), monotonic() + SET_UP_S))
+            promise(not any(each.unwritten for each in job.events("freed")), "lc_comm_free leaves rows unwritten")
+
     def test_a_dump_into_a_full_pipe_delays_no_error(self):
         reader, writer = os.pipe()
         self.addCleanup(os.close, reader)
