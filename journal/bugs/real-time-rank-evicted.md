@@ -25,8 +25,9 @@ so this took a timeout of 1 s. Where that is switched off, any timeout would do.
 **Cause.** The watchdog needed a core to notice the new priority.
 
 **Fix.** In a process that has the right, a second thread at the top priority looks every 50 ms, and lifts the watchdog. It does nothing else, so a flood of datagrams is never handled at that priority.
+An independent tester showed that a worker thread which turned real-time was missed. So once the watchdog is 0.25 s overdue, it looks at all threads in `/proc/self/task`.
 
-**Test.** `faults.a_real_time_rank_with_no_core_to_spare_may_take_its_priority_later`.
+**Test.** `faults.a_real_time_rank_with_no_core_to_spare_may_take_its_priority_later`, `faults.a_real_time_rank_with_no_core_to_spare_may_compute_on_another_thread`.
 
 **Cost.** For root, and users with `ulimit -r` or `ulimit -e 40`: one more thread, which wakes 20 times a second.
 

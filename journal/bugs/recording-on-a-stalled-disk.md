@@ -5,10 +5,18 @@
 **Cause.** Rows were written by the thread that made the call. So were `LATECOMER_DUMP` and the transports' warnings, which a full pipe held up in the same way.
 
 **Fix.** All go through a `Spool` (`base/spool.hpp`), whose thread does the writing. The caller still waits where it used to flush, so a crash loses no more than before, but only until that thread has been at work for 0.1 s.
-`exit` waits for the rest. So does the last `lc_comm_free`, unless a communicator has failed: then it warns that the file is not yet written. A file that falls 32 MiB behind is cut short, with the message and exit code of a full disk.
+`exit` waits for the rest. So does the last `lc_comm_free`, unless that communicator has failed: then it warns that the file is not yet written. A file that falls 32 MiB behind is cut short, with the message and exit code of a full disk.
 The files after a rejoin are opened by that thread too.
 
 **Test.** `report.StalledDisk`, `faults.a_stalled_disk_holds_up_no_call_and_exit_waits_for_its_rows`, `faults.a_dump_into_a_full_pipe_delays_no_error` and `base.Spool.*`.
 
-**Cost.** A short-lived thread for each write, and up to 32 MiB a file. A stall costs each output 0.1 s. A rank that is killed during one loses the rows since it began.
+**Cost.** A short-lived thread for each write, two changes of the signal mask for each row, and two buffers of up to 32 MiB a file. A stall costs each output 0.1 s. A rank that is killed during one loses the rows since it began.
 `lc_init` still waits for the disk, since it must fail if it cannot record. If no thread can be started, the caller writes.
+A process that waits in `exit` for a stalled disk still sends heartbeats.
+
+**What failed.** An independent tester broke the first version twice.
+
+- `exit` in a signal handler deadlocked on the spool's lock in 27 jobs of 150, and the others had no error. Now the lock's holder takes no signal, and callers wait on a futex, where they do.
+  `exit` starts no thread, and the spool uses neither stdio nor `free` to write, since the interrupted thread may hold those locks too (`base.Spool.LetsASignalHandlerExit`, `base.Spool.LetsAThreadExitThatHoldsStandardError`).
+- After one failure, no later `lc_comm_free` waited, so a job that shrank, ended well and called `_exit` lost its last rows. Now the last communicator decides
+  (`faults.a_job_that_ends_well_after_a_shrink_waits_for_its_recording`).

@@ -30,16 +30,19 @@ With [the longer silence](sudden-queue-evicts.md), the test of 3,000 then failed
 
 **Showed.** With 400 communicators that summed 1 KiB in turn, a rank that resumed after the others had exited had no verdict on about 300. Their results had filled its socket.
 
-**Fix.** A paused rank lacks only results that were on their way. So only the 64 communicators that a process used last send theirs unasked (`RecentUse`). The last try still has them all.
+**Fix.** A paused rank lacks only results that were on their way. So only the 64 communicators that a process used last send theirs unasked, and any whose calls were in flight beside theirs (`RecentUse`).
 
-**Test.** `faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`.
+**Test.** `faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`, `faults.a_resumed_rank_gets_its_verdicts_though_it_lacks_dozens_of_results`.
 
-**Cost.** One store in each call. With calls in flight on more than 64 communicators at once, a rank that lacks an older result must ask for it, or find it in the last try.
+**Cost.** Three stores and one reading of the clock in each call, and the first case under "Still open".
 
 **What failed.** Sending the results of the first 16 verdicts, whichever those were, left one communicator without a verdict in 5 runs of 8.
+Then we counted only when calls began. An independent tester showed that with 65 to 130 in flight, all but 64 had no verdict, though all had fitted before. The last try has their results, but did not help.
 
 ## Still open
 
+- **A paused rank that posted over 64 calls which the others waited for in turn** (`faults.a_resumed_rank_gets_dozens_of_results_that_the_others_took_in_turn`). They cannot know that it is so far ahead.
+  This is the price of the fix above. We keep that, since the bug that it ended needed only that all ranks use a hundred communicators alike.
 - **A paused rank that really lacks hundreds of results,** because all those calls were in flight (`faults.a_resumed_rank_gets_its_verdicts_though_it_lacks_hundreds_of_results`). It must complete them before it can fail the next call.
   After the survivors have exited they can only be in its socket, and 400 KB of results do not fit in the usual one.
 - **A sudden queue among thousands.** We tried the full silence again. The queue of 1.15 s then evicted nobody, but with 3,000 communicators one loss in three took 2.02 s, and a survivor had no verdict.
