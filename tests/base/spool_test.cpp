@@ -1,6 +1,7 @@
 #include "base/spool.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/time.h>
 
 #include <cstdlib>
 #include <future>
@@ -42,19 +43,25 @@ TEST(Spool, LosesNothingOfManyThreads) {
   EXPECT_EQ(bytes, 4 * 2000 * 50);
 }
 
-// The sink sends the signal, while its caller is still starting the thread or is waiting for it.
-void exit_from_a_handler() {
+// Sanitizers object to `exit` in a handler.
+#if !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+void write_until_a_handler_exits() {
   ::alarm(10);
-  std::signal(SIGTERM, [](int) { std::exit(0); });  // NOLINT: what programs do.
-  Spool& spool = Spool::open([](std::string_view) { ::kill(::getpid(), SIGTERM); });
-  spool.write("a");
-  spool.flush(Spool::Wait::kToTheEnd);
-  for (;;) ::pause();
+  std::signal(SIGPROF, [](int) { std::exit(0); });  // NOLINT: what programs do.
+  Spool& spool = Spool::open([](std::string_view) {});
+  const itimerval soon{.it_value = {.tv_usec = 1000}};
+  ::setitimer(ITIMER_PROF, &soon, nullptr);
+  for (;;) {
+    spool.write("a");
+    spool.flush(Spool::Wait::kToTheEnd);
+  }
 }
 
 TEST(Spool, LetsASignalHandlerExit) {
-  for (int i = 0; i < 20; ++i) ASSERT_EXIT(exit_from_a_handler(), testing::ExitedWithCode(0), "");
+  for (int i = 0; i < 30; ++i)
+    ASSERT_EXIT(write_until_a_handler_exits(), testing::ExitedWithCode(0), "");
 }
+#endif
 
 TEST(Spool, LetsAThreadExitThatHoldsStandardError) {
   const auto run = [] {
