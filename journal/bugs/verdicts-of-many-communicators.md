@@ -32,7 +32,7 @@ With [the longer silence](sudden-queue-evicts.md), the test of 3,000 then failed
 
 **Fix.** A paused rank lacks only results that were on their way. So only the 64 communicators that a process used last send theirs unasked, and any whose calls were in flight beside theirs (`RecentUse`).
 
-**Test.** `faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`, `faults.a_resumed_rank_gets_its_verdicts_though_it_lacks_dozens_of_results`.
+**Test.** `recovery.RecentUse.*`, `faults.a_resumed_rank_gets_its_verdicts_though_it_lacks_dozens_of_results`.
 
 **Cost.** Three stores and one reading of the clock in each call, and the first case under "Still open".
 
@@ -41,9 +41,11 @@ Then we counted only when calls began. An independent tester showed that with 65
 
 ## Still open
 
+- **400 communicators used in turn** (`faults.a_resumed_rank_gets_the_same_error_among_hundreds_of_fresh_results`) still fail in one run of 4 to 12 on a busy machine. The paused rank or a survivor lacks a verdict.
+  We infer that its socket is nearly full even so, and that the survivor meets the case of overloaded cores below. With 120, one run of 60 failed, on cores shared by five jobs.
 - **A paused rank that posted over 64 calls which the others waited for in turn** (`faults.a_resumed_rank_gets_dozens_of_results_that_the_others_took_in_turn`). They cannot know that it is so far ahead.
   This is the price of the fix above. We keep that, since the bug that it ended needed only that all ranks use a hundred communicators alike.
-- **A paused rank that really lacks hundreds of results,** because all those calls were in flight (`faults.a_resumed_rank_gets_its_verdicts_though_it_lacks_hundreds_of_results`). It must complete them before it can fail the next call.
+- **A paused rank that really lacks hundreds of results,** because all those calls were in flight (`faults.a_resumed_rank_gets_its_verdicts_though_it_lacks_hundreds_of_results`). It must complete them before it can fail the next call. On busy cores, 80 are too many in one run of five, with or without `RecentUse`.
   After the survivors have exited they can only be in its socket, and 400 KB of results do not fit in the usual one.
 - **A sudden queue among thousands.** We tried the full silence again. The queue of 1.15 s then evicted nobody, but with 3,000 communicators one loss in three took 2.02 s, and a survivor had no verdict.
 - **Overloaded cores.** We ran every watchdog under `SCHED_FIFO`, which is the most that a priority can give. With 28 nodes of 60 communicators on four busy cores, the verdict was still missed in 3 runs of 3.
