@@ -178,9 +178,9 @@ void Process::keep_recording() const {
   if (trace_) recordings_in(settings_.trace_dir) = earlier_recordings() + 1;
 }
 
-void Process::hurry_recordings() {
-  paths_->hurry();
-  if (trace_) trace_->hurry();
+void Process::hurry_recordings(bool on) {
+  paths_->hurry(on);
+  if (trace_) trace_->hurry(on);
 }
 
 void Process::keep_heap_until_exit() const {

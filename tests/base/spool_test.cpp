@@ -1,7 +1,9 @@
 #include "base/spool.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/time.h>
 
+#include <cstdlib>
 #include <future>
 
 namespace lc {
@@ -39,6 +41,36 @@ TEST(Spool, LosesNothingOfManyThreads) {
   }
   spool.close(Spool::Wait::kToTheEnd);
   EXPECT_EQ(bytes, 4 * 2000 * 50);
+}
+
+// Sanitizers object to `exit` in a handler.
+#if !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+void write_until_a_handler_exits() {
+  ::alarm(10);
+  std::signal(SIGPROF, [](int) { std::exit(0); });  // NOLINT: what programs do.
+  Spool& spool = Spool::open([](std::string_view) {});
+  const itimerval soon{.it_value = {.tv_usec = 1000}};
+  ::setitimer(ITIMER_PROF, &soon, nullptr);
+  for (;;) {
+    spool.write("a");
+    spool.flush(Spool::Wait::kToTheEnd);
+  }
+}
+
+TEST(Spool, LetsASignalHandlerExit) {
+  for (int i = 0; i < 30; ++i)
+    ASSERT_EXIT(write_until_a_handler_exits(), testing::ExitedWithCode(0), "");
+}
+#endif
+
+TEST(Spool, LetsAThreadExitThatHoldsStandardError) {
+  const auto run = [] {
+    ::alarm(10);
+    ::flockfile(stderr);
+    print_to_stderr("warning");
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  };
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "warning");
 }
 
 }  // namespace
