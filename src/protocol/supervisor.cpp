@@ -255,9 +255,7 @@ void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
   if (indirect.leg != IndirectProbe::Leg::kBackHome) return pass_on(indirect, from, courier_);
   if (!watching) return;
   if (const std::optional<Rank> peer = found->second.member.rank_of(indirect.far_end)) {
-    const Duration trip = detector_.path_to(indirect.far_end).usual_round_trip();
-    found->second.indirect_probes.handle_answer(*peer, indirect.sent_at, trip, timing_,
-                                                clock_.now());
+    found->second.indirect_probes.handle_answer(*peer, indirect.sent_at, clock_.now());
   }
 }
 

@@ -214,11 +214,10 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
 void Supervisor::probe_through_relays(Watched& watched, Rank peer, Duration silence, Time now) {
   const Membership& member = watched.member;
   if (member.is_local(peer) || watched.recovery) return;
-  const PathDelay& path = detector_.path_to(member.members[peer]);
-  const Duration needed = 2 * path.round_trip();
+  const Duration needed = 2 * detector_.path_to(member.members[peer]).round_trip();
   const Duration from =
       std::clamp(watched.patience - needed - timing_.heartbeat, timing_.overdue, timing_.indirect);
-  if (silence >= from || IndirectProbes::is_far(path.usual_round_trip(), timing_)) {
+  if (silence >= from) {
     watched.indirect_probes.probe(member, peer, timing_, courier_, now);
   } else if (from < timing_.indirect) {
     round_due_at_ = std::min(round_due_at_, now + std::min(timing_.probe, from - silence));

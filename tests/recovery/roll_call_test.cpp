@@ -90,6 +90,7 @@ class QueuedJob {
   std::optional<NodeId> busy;            // Data keeps arriving there.
   std::vector<Duration> delays_to;       // By rank, from other nodes.
   std::map<Rank, Duration> delays_from;  // On top of that.
+  size_t indirect_probes = 0;
   std::set<Rank> gossipers;
   RecoveryState gossip;  // All that was said about the roll.
 
@@ -108,6 +109,7 @@ class QueuedJob {
         job.gossip.accusations.insert(heard->state.accusations);
         job.gossip.ballot = std::max(job.gossip.ballot, heard->state.ballot);
       }
+      job.indirect_probes += std::holds_alternative<IndirectProbe>(message) ? 1 : 0;
       const bool remote = to / kRanksPerNode != self / kRanksPerNode;
       if (remote && to / kRanksPerNode == job.deaf) return;
       if (job.dead_link == std::set{self / kRanksPerNode, to / kRanksPerNode}) return;
@@ -412,14 +414,14 @@ TEST(Silence, ADeadLinkIsVouchedForInTimeOnASlowNetwork) {
   }
 }
 
-TEST(Silence, ADeadLinkToAFarPeerIsVouchedForAllTheTime) {
-  for (const Duration delay : {130ms, 160ms, 250ms, 400ms}) {
-    QueuedJob job(delay);
-    job.run(4s);
-    job.dead_link = {1, 2};
-    job.run(3s);
-    EXPECT_FALSE(job.has_error(0)) << delay / 1ms;
-  }
+// Probes for each communicator could keep that queue full by themselves.
+TEST(Silence, AStandingQueueBringsNoProbes) {
+  QueuedJob job(1ms);
+  build_queue(job, 3, 500ms);
+  job.run(10s);
+  job.indirect_probes = 0;
+  job.run(1s);
+  EXPECT_EQ(job.indirect_probes, 0);
 }
 
 TEST(Deadline, ItCountsFromWhenTheLastHeartbeatWasSent) {

@@ -17,15 +17,10 @@ void IndirectProbes::probe(const Membership& member, Rank peer, const Timing& ti
       encode(IndirectProbe{IndirectProbe::Leg::kToRelay, member.id, member.members[peer], now}));
 }
 
-// A far peer's answer counts as the heartbeat would have that left it at the same moment, after
-// three of the answer's four legs.
-void IndirectProbes::handle_answer(Rank peer, Time sent_at, Duration usual_round_trip,
-                                   const Timing& timing, Time now) {
+void IndirectProbes::handle_answer(Rank peer, Time sent_at, Time now) {
   const auto found = peers_.find(peer);
   if (found == peers_.end() || sent_at > now) return;
-  const Duration both_ways = std::min(now - sent_at, 2 * usual_round_trip);
-  const Time vouched_at = is_far(usual_round_trip, timing) ? sent_at + both_ways * 3 / 4 : sent_at;
-  found->second.vouched_at = std::max(found->second.vouched_at, vouched_at);
+  found->second.vouched_at = std::max(found->second.vouched_at, sent_at);
 }
 
 Duration IndirectProbes::unvouched(Rank peer, Time now) {

@@ -17,13 +17,7 @@ class IndirectProbes {
   // Sends one probe, if it is time. The relays take turns, because asking all of them at once would
   // fill a paused peer's buffer.
   void probe(const Membership& member, Rank peer, const Timing& timing, Courier& courier, Time now);
-  // An answer takes two round trips. If one that is asked for when a heartbeat is overdue would
-  // come too late, the peer is *far*, and must be probed all the time.
-  static bool is_far(Duration usual_round_trip, const Timing& timing) {
-    return 2 * usual_round_trip + timing.overdue + timing.probe > timing.shortest_silence;
-  }
-  void handle_answer(Rank peer, Time sent_at, Duration usual_round_trip, const Timing& timing,
-                     Time now);
+  void handle_answer(Rank peer, Time sent_at, Time now);
   // How long nobody has vouched for the peer, counting from the first call at most.
   Duration unvouched(Rank peer, Time now);
 
