@@ -64,10 +64,6 @@ bool PathTest::is_tcp_blocked() const {
          answered >= std::max(kPongsAgainstHandshake, kAnsweredPerLost * lost);
 }
 
-Duration PathTest::tcps_own_queue(Duration tcp_trip) const {
-  return std::max(tcp_trip - longest_prompt_trip(), Duration::zero());
-}
-
 bool PathTest::is_prompt(Time now) const { return now - prompt_at_ < kPromptMemory; }
 
 Duration PathTest::longest_prompt_trip() const { return usual_trip_.value_or(0s) + kLeeway; }

@@ -36,8 +36,6 @@ class PathTest {
   void handle_refusal() { ++count(Ping::kWithSyn).answered; }
 
   bool is_tcp_blocked() const;
-  // As much of a round trip of TCP as the pings do not explain.
-  Duration tcps_own_queue(Duration tcp_trip) const;
 
  private:
   struct Count {

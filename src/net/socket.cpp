@@ -41,10 +41,24 @@ Fd open_within_limit(Open open) {
 constexpr int kMinRetransmitOption = 45;
 constexpr int kMinRetransmitUs = 20'000;
 
+// No packet of ours sets out with this time to live, so a socket that asks for it gets none
+// (RFC 5082).
+constexpr int kUnusedTtl = 255;
+
+// A listener passes this on too.
+void avoid_unused_ttl(int socket) {
+  int ttl = 0;
+  socklen_t size = sizeof ttl;
+  ::getsockopt(socket, IPPROTO_IP, IP_TTL, &ttl, &size);
+  if (ttl == kUnusedTtl) try_socket_option(socket, IPPROTO_IP, IP_TTL, kUnusedTtl - 1);
+}
+
 Fd open_socket(int type) {
   Fd socket = open_within_limit([&] { return ::socket(AF_INET, type | kSocketFlags, 0); });
-  if (socket && type == SOCK_STREAM)
+  if (socket && type == SOCK_STREAM) {
     try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
+    avoid_unused_ttl(socket.get());
+  }
   return socket;
 }
 
@@ -168,10 +182,9 @@ void reset_on_close(int socket) {
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
 }
 
-// Packets set out with a lower time to live than this, so none arrives with it (RFC 5082).
 bool set_deaf(int socket, bool deaf) {
-  const int least_ttl = deaf ? UINT8_MAX : 0;
-  return ::setsockopt(socket, IPPROTO_IP, IP_MINTTL, &least_ttl, sizeof least_ttl) == 0 && deaf;
+  const int least_ttl = deaf ? kUnusedTtl : 0;
+  return ::setsockopt(socket, IPPROTO_IP, IP_MINTTL, &least_ttl, sizeof least_ttl) == 0;
 }
 
 uint64_t queued_in_kernel(int socket, unsigned long which) {
@@ -186,13 +199,6 @@ WindowScales window_scales(int socket) {
   socklen_t size = sizeof info;
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   return {info.tcpi_rcv_wscale, info.tcpi_snd_wscale};
-}
-
-Duration tcp_round_trip(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_rtt);
 }
 
 Duration time_since_last_send(int socket) {

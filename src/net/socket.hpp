@@ -50,7 +50,7 @@ void limit_silence(int socket, Duration timeout);
 // Makes closing drop what is unsent, and tell the peer that this was no orderly end.
 void reset_on_close(int socket);
 // The kernel drops all that arrives for a deaf connection. Without acknowledgements it sends no
-// more than a packet at each timeout. Returns whether the connection is deaf now.
+// more than a packet at each timeout. False if the kernel cannot do that.
 bool set_deaf(int socket, bool deaf);
 // Whether a connect has succeeded, and the connection has not ended since.
 // `which` is SIOCINQ or one of its kind.
@@ -63,7 +63,6 @@ struct WindowScales {
   uint32_t peers = 14;
 };
 WindowScales window_scales(int socket);
-Duration tcp_round_trip(int socket);
 // If nothing has been sent yet, since the connection was made.
 Duration time_since_last_send(int socket);
 

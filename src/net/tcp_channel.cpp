@@ -88,6 +88,12 @@ void TcpChannel::disconnect(Time now) {
   await_answer(now);
 }
 
+void TcpChannel::handle_end(Time now) {
+  // One that has yet to resume has carried no frames.
+  if (connected() && !connection_->resuming) confirmed_ = queue_.acknowledged();
+  disconnect(now);
+}
+
 void TcpChannel::rest(Time now) {
   disconnect(now);
   queue_.withdraw_bodies();

@@ -25,6 +25,8 @@ class TcpChannel {
   // Takes the place of any earlier connection.
   void attach(Poller& poller, Fd socket, bool relayed, Time now);
   void disconnect(Time now);
+  // Disconnects from a connection that has ended. The peer may have thrown away what it carried.
+  void handle_end(Time now);
   // Disconnects, lets go of the bodies of both directions, and forgets what has failed so far.
   void rest(Time now);
   // Starts the checks, unless they are running.
@@ -92,7 +94,7 @@ class TcpChannel {
     Duration silence{0};      // And for how long.
     // An answer is overdue, going by recent ones but allowing `longest_answer_time` at most.
     bool silent = false;
-    bool unanswered = false;  // If it is silent: TCP shows that, and not just a receipt.
+    bool may_flood = false;   // It could not be deafened, so its connection must end now.
     bool needs_ping = false;  // To show what that time is.
   };
   // To be called every kStallCheckPeriod while it needs checks.

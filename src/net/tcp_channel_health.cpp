@@ -89,7 +89,6 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   health.stalled = data_may_be_missing() && data_here && clock_.take_report(now);
   if (health.silent) return health;
   health.holds_data = holds_data;
-  health.unanswered = true;
   health.silence = clock_.silence(now);
 
   // Behind a long queue every answer is slow, and a new connection would only add to it. But lost
@@ -102,8 +101,10 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
   // The first check that finds it silent has pings sent. If those get through, so do heartbeats.
   const bool pings_stall =
       std::exchange(was_silent_, health.silent) && pinged_at_ < now - health.silence;
-  if (health.silent && pings_stall && !end_to_end && may_flood(socket(), info))
+  if (health.silent && pings_stall && !end_to_end && may_flood(socket(), info)) {
     connection_->deaf = set_deaf(socket(), true);
+    health.may_flood = !connection_->deaf;
+  }
   health.needs_ping = losing && !health.silent;
   return health;
 }
@@ -113,7 +114,7 @@ TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
 TcpChannel::Health TcpChannel::check_deaf(Time now) {
   Time& open_since = connection_->open_since;
   if (pinged_at_ > open_since) {
-    connection_->deaf = set_deaf(socket(), false);
+    connection_->deaf = !set_deaf(socket(), false);
     open_since = kNever;
   } else if (pinged_at_ >= now - clock_.silence(now)) {
     open_since = std::min(open_since, pinged_at_ + ping_trip_);
@@ -121,8 +122,7 @@ TcpChannel::Health TcpChannel::check_deaf(Time now) {
   return {.stalled = clock_.take_report(now),
           .holds_data = true,
           .silence = clock_.silence(now),
-          .silent = true,
-          .unanswered = true};
+          .silent = true};
 }
 
 void TcpChannel::handle_pong(Time pinged_at, Time now) {

@@ -20,8 +20,7 @@ constexpr uint64_t kListenerTag = 0;
 // rank that is evicted from among those dials again, and is then the youngest.
 constexpr Duration kCallerGrace = std::chrono::milliseconds(100);
 constexpr int kMaxAcceptsPerAdvance = 64;
-// However fast dials follow each other, each then has some time. As many of the very first are kept
-// too, since TCP may have a queue of its own.
+// However fast dials follow each other, each then has some time.
 constexpr size_t kEarlierSynsKept = PathTest::kOpenSyns - 1;
 
 enum class Progress { kWaiting, kComplete, kHungUp, kFailed };
@@ -104,23 +103,15 @@ void TcpConnector::dial(Route route) {
 }
 
 void TcpConnector::drop_superseded_dials(Route route) {
-  std::vector<uint64_t> syns;
-  std::erase_if(dials_, [&](const auto& entry) {
-    if (entry.second.route != route) return false;
-    if (is_established(entry.second.socket->get())) return true;
-    syns.push_back(entry.first);
-    return false;
-  });
-  const size_t first_kept = route.relayed() ? 0 : kEarlierSynsKept;
-  for (size_t i = first_kept; i + kEarlierSynsKept < syns.size(); ++i) dials_.erase(syns[i]);
-}
-
-Duration TcpConnector::round_trip(Route route) const {
-  for (const auto& [tag, dial] : dials_) {
-    if (dial.route == route && is_established(dial.socket->get()))
-      return tcp_round_trip(dial.socket->get());
+  size_t syns_kept = kEarlierSynsKept;
+  for (auto at = dials_.end(); at != dials_.begin();) {
+    if ((--at)->second.route != route) continue;
+    if (syns_kept > 0 && !is_established(at->second.socket->get())) {
+      --syns_kept;
+    } else {
+      at = dials_.erase(at);
+    }
   }
-  return Duration::zero();
 }
 
 TcpConnector::Stage TcpConnector::stage(Route route) const {

@@ -57,13 +57,11 @@ class TcpConnector {
   // Without a handshake.
   Connecting connect(JobRank peer);
 
-  // Takes the place of an unfinished handshake on the same route. The first and the latest few SYNs
-  // may still be answered.
+  // Takes the place of an unfinished handshake on the same route. A few earlier SYNs may still be
+  // answered.
   void dial(Route route);
   enum class Stage { kIdle, kConnecting, kShakingHands };
   Stage stage(Route route) const;
-  // Of a dial that is shaking hands, or else zero.
-  Duration round_trip(Route route) const;
   void cancel(ChannelId channel);
   // Completes the handshakes whose Welcome has arrived, and refuses the peer from then on.
   void give_up(JobRank peer);

@@ -39,9 +39,6 @@ constexpr Duration kBadPathRest = 10s;
 constexpr Duration kUsualSilence = 3 * kStallCheckPeriod;
 constexpr Duration kMostSilenceCounted = 300ms;
 
-// It takes three, and a full queue may drop one of its packets.
-constexpr int kHandshakeTrips = 5;
-
 Route direct(ChannelId channel) { return {channel, channel.peer}; }
 
 bool is_shortage(int error) {
@@ -162,8 +159,8 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kRetryPeriod);
   if (elapsed == 2 * kRetryPeriod) outage.test = {};  // This process stood still.
   if (now >= outage.ping_at) ping(channel, outage, now);
-  const Stage stage = follow_dials(channel, outage);
   if (!outage.relayed) judge(channel, outage, now);
+  const Stage stage = connector_.stage(direct(channel));
   if (stage == Stage::kIdle && now >= outage.dial_at) dial_directly(channel, outage, now);
   Time next = std::min(outage.ping_at, now + kRetryPeriod);
   if (now < outage.dial_at) next = std::min(next, outage.dial_at);
@@ -185,15 +182,8 @@ Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Dura
   return std::min(next, outage.relay_at);
 }
 
-Stage TcpDialer::follow_dials(ChannelId channel, Outage& outage) const {
-  const Stage stage = connector_.stage(direct(channel));
-  if (stage == Stage::kShakingHands)
-    outage.tcp_trip = std::max(outage.tcp_trip, connector_.round_trip(direct(channel)));
-  return stage;
-}
-
 void TcpDialer::ping(ChannelId channel, Outage& outage, Time now) {
-  const bool shaking_hands = follow_dials(channel, outage) == Stage::kShakingHands;
+  const bool shaking_hands = connector_.stage(direct(channel)) == Stage::kShakingHands;
   const bool testing = !outage.relayed && (shaking_hands || now >= outage.dial_at);
   using Ping = PathTest::Ping;
   // A pong is known by its ping's time, so no two lanes may use the same.
@@ -245,10 +235,9 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
     if (outage == nullptr) continue;
     outage->first_pong_at = std::min(outage->first_pong_at, now);
     outage->ponged_at = now;
-    const bool begun = follow_dials(channel, *outage) == Stage::kShakingHands;
+    const bool begun = connector_.stage(direct(channel)) == Stage::kShakingHands;
     const Duration allowance =
-        begun ? doubled(kRetryPeriod, outage->abandoned_handshakes, 5 * kRetryPeriod) +
-                    kHandshakeTrips * outage->test.tcps_own_queue(outage->tcp_trip)
+        begun ? doubled(kRetryPeriod, outage->abandoned_handshakes, 5 * kRetryPeriod)
               : kRetryPeriod / 2;
     if (now >= std::max(outage->dial_at, outage->dialed_at + allowance + 4 * (now - pinged_at))) {
       outage->abandoned_handshakes += begun ? 1 : 0;
@@ -266,11 +255,6 @@ void TcpDialer::judge(ChannelId channel, const Outage& outage, Time now) {
   Duration limit = std::max(timeout_ * 13 / 20 - kUsualSilence, kUsualSilence);
   if (outage.cause.why.empty()) limit += time_to_open(outage);
   if (!outage.relay_reached) limit += scaled(3 * kRetryPeriod);
-  // Behind a queue for TCP alone, a dial needs the whole limit for its first answer, and then more.
-  const Duration unanswered = outage.cause.unanswered ? outage.cause.silence : 0s;
-  limit +=
-      std::min(outage.test.tcps_own_queue(unanswered - kStallCheckPeriod), kMostSilenceCounted);
-  limit += kHandshakeTrips * outage.test.tcps_own_queue(outage.tcp_trip);
   if (now - outage.began_at < limit || !outage.test.is_tcp_blocked()) return;
   const std::string why =
       outage.failure.empty() ? "datagrams pass, but TCP does not" : outage.failure;

@@ -46,11 +46,10 @@ class TcpDialer final : TcpConnector::Client {
   void start(JobRank self, Transport::Directory directory, const JobKey& key);
 
   struct Cause {
-    std::string why;          // Empty if the channel has had no connection yet.
-    bool closed = false;      // In good order, by the peer itself.
-    bool holds_data = true;   // For all that is known.
-    Duration silence{0};      // Since the connection last moved.
-    bool unanswered = false;  // TCP itself had no answer in that time.
+    std::string why;         // Empty if the channel has had no connection yet.
+    bool closed = false;     // In good order, by the peer itself.
+    bool holds_data = true;  // For all that is known.
+    Duration silence{0};     // Since the connection last moved.
     bool short_packets = false;
     bool damaged = false;
     bool recurring = false;  // Several connections in a row have carried nothing.
@@ -82,7 +81,6 @@ class TcpDialer final : TcpConnector::Client {
 
     Time dial_at{};  // The earliest time for the next direct dial.
     Time dialed_at{};
-    Duration tcp_trip{0};  // The longest that a direct dial has measured.
     uint32_t abandoned_handshakes = 0;
     uint32_t failures = 0;
     std::string failure;
@@ -107,7 +105,6 @@ class TcpDialer final : TcpConnector::Client {
   Outage* find(ChannelId channel);
   Outage& begin_outage(ChannelId channel, Time now, Cause cause);
   Time advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit);
-  TcpConnector::Stage follow_dials(ChannelId channel, Outage& outage) const;
   void ping(ChannelId channel, Outage& outage, Time now);
   void dial_directly(ChannelId channel, Outage& outage, Time now);
   void dial_through_relay(ChannelId channel, Outage& outage, Time now);

@@ -138,8 +138,8 @@ bool TcpTransport::check(Channel& channel, Time now) {
             {.why = "it fell silent",
              .holds_data = health.holds_data,
              .silence = health.silence,
-             .unanswered = health.unanswered,
              .short_packets = channel.sends_short_packets()});
+    if (health.may_flood) channel.disconnect(now);
   } else if (channel.connected()) {
     dialer_.handle_up(channel.id(), now, channel.relayed());
   }
@@ -163,7 +163,7 @@ void TcpTransport::replace_ended(Receiver& receiver) {
     const bool closed = ended.closed && !channel.relayed();
     const bool damaged = channel.damaged();
     const Time now = monotonic_now();
-    channel.disconnect(now);
+    channel.handle_end(now);
     needs_ticks_ = true;
     replace(channel, now, {.why = ended.end, .closed = closed, .damaged = damaged});
   }

@@ -1,6 +1,7 @@
 // What every transport must do when packets vanish.
 
 #include <fstream>
+#include <set>
 
 #include "net/firewall_fixture.hpp"
 #include "net/socket.hpp"
@@ -33,6 +34,28 @@ class Cut : public FirewallFixture {
     EXPECT_THAT(a->losses, IsEmpty());
   }
 
+  void expect_large_window_to_be_held_back() {
+    start();
+    const Frame sent{0, {}, pattern(256 * kKiB, 1)};
+    for (int i = 0; i < 32; ++i) a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
+    ASSERT_TRUE(run_until([&] { return b->frames.size() == 32 && a->transport->drained(); }));
+    b->frames.clear();
+    a->stalls.clear();
+
+    drop("input");
+    a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
+    ASSERT_TRUE(run_until([&] { return a->stalls.size() >= 6; }));
+    a->paused = true;
+    heal();
+    run_for(1500ms);
+    EXPECT_EQ(b->frames.size(), 0);
+
+    a->paused = false;
+    ASSERT_TRUE(run_until([&] { return !b->frames.empty() && a->transport->drained(); }));
+    EXPECT_TRUE(b->frames == std::vector{sent});
+    EXPECT_THAT(a->losses, IsEmpty());
+  }
+
   void expect_loss() {
     ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
     EXPECT_THAT(a->losses[0].reason, AllOf(HasSubstr("127.0.0.1:"), HasSubstr("127.0.0.2:")));
@@ -47,6 +70,18 @@ int dials() {
   std::istringstream fields(line);
   for (int i = 0; i < 6; ++i) fields >> line;  // ActiveOpens.
   return std::stoi(line);
+}
+
+// Counts the sockets of this namespace whose SYN to 127.0.0.2 is unanswered.
+int open_syns() {
+  std::ifstream sockets("/proc/thread-self/net/tcp");
+  std::set<std::string> sources;
+  for (std::string line; std::getline(sockets, line);) {
+    std::string number, source, target, state;
+    std::istringstream(line) >> number >> source >> target >> state;
+    if (target.starts_with("0200007F") && state == "02") sources.insert(source);
+  }
+  return static_cast<int>(sources.size());
 }
 
 // Silence has a connection replaced and its data sent again, which would feed the queue.
@@ -85,25 +120,35 @@ TEST_P(Cut, IsSilenceButALongQueueIsNot) {
 // The silence may be a queue of its own packets, which the kernel would keep full by itself.
 TEST_P(Cut, OfALargeWindowLeavesTheKernelNothingToSend) {
   if (GetParam() != "tcp") GTEST_SKIP() << "only TCP replaces connections";
+  expect_large_window_to_be_held_back();
+}
+
+TEST_P(Cut, OfALargeWindowLeavesNothingEvenAtTheLongestTimeToLive) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP replaces connections";
+  ASSERT_TRUE(shell("echo 255 > /proc/sys/net/ipv4/ip_default_ttl"));  // Of this namespace.
+  expect_large_window_to_be_held_back();
+}
+
+TEST_P(Cut, AfterAResetIsAStallAlthoughThePeersKernelHadTheData) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP is reset";
   start();
-  const Frame sent{0, {}, pattern(256 * kKiB, 1)};
-  for (int i = 0; i < 32; ++i) a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
-  ASSERT_TRUE(run_until([&] { return b->frames.size() == 32 && a->transport->drained(); }));
-  b->frames.clear();
+  connect(*a, *b, 1);
+  b->paused = true;
+  a->transport->send(1, Lane::kControl, pattern(8, 1), {});
+  run_for(300ms);
+  drop("input tcp flags syn");
   a->stalls.clear();
+  b->transport.reset();  // With bytes unread, which resets the connection.
+  EXPECT_TRUE(run_until([&] { return !a->stalls.empty(); }, 2s));
+}
 
-  drop("input");
-  a->transport->send(1, Lane::kBulk, {}, body_of(sent.body));
-  ASSERT_TRUE(run_until([&] { return a->stalls.size() >= 6; }));
-  a->paused = true;
-  heal();
-  run_for(1500ms);
-  EXPECT_EQ(b->frames.size(), 0);
-
-  a->paused = false;
-  ASSERT_TRUE(run_until([&] { return !b->frames.empty() && a->transport->drained(); }));
-  EXPECT_TRUE(b->frames == std::vector{sent});
-  EXPECT_THAT(a->losses, IsEmpty());
+TEST_P(Cut, OfTcpTakesFewDescriptors) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP dials";
+  start();
+  drop("input meta l4proto tcp");
+  a->transport->send(1, Lane::kControl, pattern(8, 1), {});
+  run_for(500ms);
+  EXPECT_LE(open_syns(), 5);
 }
 
 // Among heavy loss, the old connection often recovers before a dial gets through.

@@ -13,12 +13,13 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLost = 1h;
 
-// What a test has found after 1.2 s, in which every dial stays at one stage. `round_trip` gives
+// What a test has found after `span`, in which every dial stays at one stage. `round_trip` gives
 // each ping's, or kLost.
-bool finds_blocked(bool shaking_hands, const std::function<Duration()>& round_trip) {
+bool finds_blocked(bool shaking_hands, const std::function<Duration()>& round_trip,
+                   Duration span = 1200ms) {
   PathTest test;
   std::multimap<Time, Time> pongs;
-  for (Time now{0}; now < Time(1200ms); now += test.period(now)) {
+  for (Time now{0}; now < Time(span); now += test.period(now)) {
     for (; !pongs.empty() && pongs.begin()->first <= now; pongs.erase(pongs.begin()))
       test.handle_pong(pongs.begin()->second, pongs.begin()->first);
     test.begin_ping(now, shaking_hands);
@@ -34,6 +35,11 @@ TEST(PathTest, FindsBlockedSynsAlthoughMostPingsAreLost) {
 
 TEST(PathTest, FindsBlockedSynsFarAway) {
   EXPECT_TRUE(finds_blocked(false, [] { return 150ms; }));
+}
+
+TEST(PathTest, DoesNotTakeAVeryLongPathForAQueue) {
+  const auto steady = [] { return 600ms; };
+  EXPECT_TRUE(finds_blocked(false, steady, 3500ms));
 }
 
 TEST(PathTest, FindsNothingWithoutPromptPongs) {

@@ -46,6 +46,12 @@ class DatagramsPassButDataDoesNot(unittest.TestCase):
     def test_a_cut_of_tcp_far_away_is_reported_in_time(self):
         self.play(lambda network: network.cut_off([3], protocol=IPPROTO_TCP), delay_s=0.06)
 
+    def test_a_cut_of_tcps_data_behind_a_queue_is_reported_in_time(self):
+        with Job([1] * 4, summing(4096)) as job:
+            job.warm_up(0.5)
+            job.network.delay([0, 1, 2], [3], 0.3, protocol=IPPROTO_TCP)
+            job.promise_errors([0, 1, 2], job.network.cut_off([3], protocol=IPPROTO_TCP, above_bytes=60))
+
     def test_a_wrong_mtu_on_a_lossy_link_is_reported_in_time(self):
         def fault(network):
             network.cut_off([3], chance=0.2)

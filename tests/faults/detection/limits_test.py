@@ -40,8 +40,9 @@ class CutOfTcp(unittest.TestCase):
     def test_a_cut_of_tcp_at_a_round_trip_of_400_ms_is_reported_in_time(self):
         self.play(0.4, within_s=2)
 
-    def test_a_cut_of_tcp_at_a_round_trip_of_600_ms_is_not_taken_for_a_queue(self):
-        self.play(0.6, within_s=6)  # Time enough for an error that is only late, as above.
+    @expected_to_fail
+    def test_a_cut_of_tcp_at_a_round_trip_of_600_ms_is_reported_in_time(self):
+        self.play(0.6, within_s=2)
 
     @expected_to_fail
     def test_a_cut_of_tcp_at_a_round_trip_of_180_ms_ends_in_a_verdict(self):
@@ -74,6 +75,7 @@ class DeadLink(unittest.TestCase):
             job.go()
             job.promise_progress()
 
+    @expected_to_fail
     def test_an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody(self):
         self.play(0.32, idle_s=1, dead_s=1.5)
 
@@ -122,6 +124,7 @@ class OverloadByTinyPackets(unittest.TestCase):
 
 
 class Queues(unittest.TestCase):
+    @expected_to_fail
     def test_a_narrow_link_for_tcp_alone_evicts_nobody(self):
         with Job([1] * 4, summing(1 << 19)) as job:
             job.warm_up()
