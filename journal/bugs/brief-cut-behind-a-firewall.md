@@ -9,4 +9,7 @@ only one packet at each timeout. A dial still gets the first chance, as it begin
 
 **Test.** `faults.a_brief_cut_evicts_nobody_while_new_connections_are_blocked`. `Cut.OfALargeWindowLeavesTheKernelNothingToSend` guards the earlier fix. `link_full_of_own_packets` passed in 25 jobs of 25, five at once on four cores.
 
-**Cost.** Where packets arrive with a time to live of 255, or the kernel lacks the option, nothing is deafened, and only the rate limit drains the queue.
+**What failed.** An independent tester set `ip_default_ttl` to 255. Nothing was then dropped, and a link of 1 Mbit/s evicted a node in 8 jobs of 21. So our connections now send with 254 at most
+(`Cut.OfALargeWindowLeavesNothingEvenAtTheLongestTimeToLive`). Where the kernel refuses the option, the connection is closed as before, which no test covers.
+
+**Cost.** If a proxy or a filter gives packets a time to live of 255, nothing is deafened, and only the rate limit drains the queue.

@@ -12,9 +12,11 @@ round trip of 120 ms, and 1.86 s at 240 ms.
 
 **Cost.** None on a healthy path. The error is still late on longer paths. The silence must outlast a round trip, the first pong takes another, and the
 evidence several more. Fewer pongs would let a lossy queue pass for a cut, and more SYNs at once would each hold a descriptor.
+
 ## A round trip of over 0.5 s, and a short timeout
 A first pong that took over 0.5 s was taken to show a queue, so the 20 s applied. But a steady queue treats a SYN and a ping alike too. Only a pong of over 2 s is now left out, as that of a paused peer.
-At 0.6 s the error comes after 5.1 s (`faults.a_cut_of_tcp_at_a_round_trip_of_600_ms_is_not_taken_for_a_queue`).
+At 0.6 s the error comes after 5.1 s (`PathTest.DoesNotTakeAVeryLongPathForAQueue`). One pong that is 0.1 s late begins the comparison again, since it may show a growing queue, and that takes 3 s more.
+So no test of real processes holds it to 6 s: `faults.a_cut_of_tcp_at_a_round_trip_of_600_ms_is_reported_in_time` asks for the promised 2 s, and is expected to fail.
 
 With a timeout of 0.5 s the error took 0.64 s, because the limit had a floor of 0.5 s and the wait before a relay was fixed. They now scale, and it takes 0.33 s
 (`faults.a_cut_of_tcp_is_reported_within_a_timeout_of_500_ms`). The cost is that such a job outlasts a stall of TCP of 65% of its timeout, as others do, and no more.

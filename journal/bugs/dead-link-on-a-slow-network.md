@@ -11,17 +11,19 @@ their answer takes four delays.
 
 **Cost.** Where a round trip takes over 160 ms, the watchdog wakes twice as often, and a paused peer gets a few more probes.
 
-## Beyond 120 ms one way
-There the answer was late all the same, since it takes longer than the patience that is left. Such a *far* peer is now probed through other nodes all the time. Its answer counts as
-the heartbeat would have that left it at the same moment, and not from the probe's sending, so a loss is noticed no later than before.
+## Still open: beyond 120 ms one way
+There the answer is late all the same, since it takes longer than the patience that is left (`faults.an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody`, expected to fail).
 
-The tests are `faults.an_idle_dead_link_at_a_round_trip_of_320_ms_evicts_nobody` and `recovery.Silence.ADeadLinkToAFarPeerIsVouchedForAllTheTime`, which goes to 400 ms one way.
-Where the usual round trip is over 225 ms, it costs a probe of four datagrams in each round, for each partner in each communicator.
+We probed such a *far* peer through other nodes all the time, which held up to 400 ms one way. But that takes four datagrams in each round, for each partner in each communicator, and a standing queue makes
+any peer look far. An independent tester narrowed a link to 1 Mbit/s under 300 communicators. The probes kept its queue full, and no sum completed until the link was widened.
+QUICKEST
+Congestion on an ordinary network is the commoner case, so the fix was undone (`recovery.Silence.AStandingQueueBringsNoProbes`).
 
 ## A link that holds up only an acknowledgement
 From 90 ms, a link that died within 2 s of its last data ended the job. The transport's late acknowledgement fell silent, and a channel without a direct connection was reported as stalled, with data or without.
 The way round took longer than a stall may last. Now data that the peer's kernel has acknowledged makes none, unless a new connection shows that it is missing
 (`faults.a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody`). Going by the peer's receipts instead failed in about one job of ten, as they come a round trip later.
-The cost: if such data is lost with its connection, and the link dies with no way round before the next resumes, the error takes 20 s.
+An independent tester then had the peer throw such data away and reset the connection, just before the link died with no way round. The error took 20 s. So what a connection carried no longer counts once it has ended
+(`Cut.AfterAResetIsAStallAlthoughThePeersKernelHadTheData`), but only if it fell silent and was replaced.
 
 The same tester found [two limits of a cut of TCP alone](cut-of-tcp-far-away.md).
