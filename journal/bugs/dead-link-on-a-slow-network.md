@@ -24,6 +24,8 @@ From 90 ms, a link that died within 2 s of its last data ended the job. The tran
 The way round took longer than a stall may last. Now data that the peer's kernel has acknowledged makes none, unless a new connection shows that it is missing
 (`faults.a_slow_dead_link_that_holds_up_only_an_acknowledgement_evicts_nobody`). Going by the peer's receipts instead failed in about one job of ten, as they come a round trip later.
 An independent tester then had the peer throw such data away and reset the connection, just before the link died with no way round. The error took 20 s. So what a connection carried no longer counts once it has ended
-(`Cut.AfterAResetIsAStallAlthoughThePeersKernelHadTheData`), but only if it fell silent and was replaced.
+(`Cut.AfterAResetIsAStallAlthoughThePeersKernelHadTheData`).
+That was not enough if the reset was lost too. So a channel whose direct connection has ended is stalled as before, with data or without (`Cut.AfterAnEndedConnectionIsAStallEvenWithoutData`).
+The same rule for relayed connections brought the first bug back in 18 jobs of 18.
 
 The same tester found [two limits of a cut of TCP alone](cut-of-tcp-far-away.md).

@@ -89,8 +89,11 @@ void TcpChannel::disconnect(Time now) {
 }
 
 void TcpChannel::handle_end(Time now) {
+  if (!connected()) return;
   // One that has yet to resume has carried no frames.
-  if (connected() && !connection_->resuming) confirmed_ = queue_.acknowledged();
+  if (!connection_->resuming) confirmed_ = queue_.acknowledged();
+  // Relayed ones end whenever two dials cross, and do so on a path that is known to be dead.
+  ended_directly_ = !relayed();
   disconnect(now);
 }
 

@@ -25,7 +25,7 @@ class TcpChannel {
   // Takes the place of any earlier connection.
   void attach(Poller& poller, Fd socket, bool relayed, Time now);
   void disconnect(Time now);
-  // Disconnects from a connection that has ended. The peer may have thrown away what it carried.
+  // Disconnects from a connection that has ended. Either end may have thrown away what it carried.
   void handle_end(Time now);
   // Disconnects, lets go of the bodies of both directions, and forgets what has failed so far.
   void rest(Time now);
@@ -171,7 +171,8 @@ class TcpChannel {
   uint64_t pushed_at_last_request_ = 0;
   // Frames that the peer's machine has taken, as far as is known before the peer resumes.
   uint64_t confirmed_ = 0;
-  uint64_t told_ = 0;  // The count of received frames that the peer was last sent.
+  bool ended_directly_ = false;  // The peer may not know that, and think its data is here.
+  uint64_t told_ = 0;            // The count of received frames that the peer was last sent.
   uint64_t untold_bytes_ = 0;
   bool acknowledgement_is_old_ = false;
 

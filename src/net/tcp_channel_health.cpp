@@ -72,7 +72,8 @@ void TcpChannel::measure_progress(Time now) {
 }
 
 TcpChannel::Health TcpChannel::check(Time now, Duration longest_answer_time) {
-  if (!connected()) return {.stalled = data_may_be_missing() && clock_.take_report(now)};
+  if (!connected())
+    return {.stalled = (ended_directly_ || data_may_be_missing()) && clock_.take_report(now)};
   if (busy_) return {};
   if (connection_->deaf) return check_deaf(now);
   measure_progress(now);

@@ -142,6 +142,17 @@ TEST_P(Cut, AfterAResetIsAStallAlthoughThePeersKernelHadTheData) {
   EXPECT_TRUE(run_until([&] { return !a->stalls.empty(); }, 2s));
 }
 
+// The peer may have sent data, and may not know that the connection has ended.
+TEST_P(Cut, AfterAnEndedConnectionIsAStallEvenWithoutData) {
+  if (GetParam() != "tcp") GTEST_SKIP() << "only TCP has connections that end";
+  start();
+  connect(*a, *b, 1);
+  drop("input tcp flags syn");
+  b->stalls.clear();
+  a->transport.reset();
+  EXPECT_TRUE(run_until([&] { return !b->stalls.empty(); }, 2s));
+}
+
 TEST_P(Cut, OfTcpTakesFewDescriptors) {
   if (GetParam() != "tcp") GTEST_SKIP() << "only TCP dials";
   start();
