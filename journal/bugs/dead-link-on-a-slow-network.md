@@ -16,7 +16,7 @@ There the answer is late all the same, since it takes longer than the patience t
 
 We probed such a *far* peer through other nodes all the time, which held up to 400 ms one way. But that takes four datagrams in each round, for each partner in each communicator, and a standing queue makes
 any peer look far. An independent tester narrowed a link to 1 Mbit/s under 300 communicators. The probes kept its queue full, and no sum completed until the link was widened.
-QUICKEST
+Going by the quickest round trip mended that case. But on a network that is far for real (0.24 s), the probes of 40 communicators then had a node behind a narrow link evicted, which it is not without them.
 Congestion on an ordinary network is the commoner case, so the fix was undone (`recovery.Silence.AStandingQueueBringsNoProbes`).
 
 ## A link that holds up only an acknowledgement
