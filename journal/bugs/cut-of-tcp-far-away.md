@@ -15,7 +15,7 @@ evidence several more. Fewer pongs would let a lossy queue pass for a cut, and m
 
 ## A round trip of over 0.5 s, and a short timeout
 A first pong that took over 0.5 s was taken to show a queue, so the 20 s applied. But a steady queue treats a SYN and a ping alike too. Only a pong of over 2 s is now left out, as that of a paused peer.
-At 0.6 s the error comes after 5.1 s (`PathTest.DoesNotTakeAVeryLongPathForAQueue`). One pong that is 0.1 s late begins the comparison again, since it may show a growing queue, and that takes 3 s more.
+At 0.6 s the error comes after 5.1 s (`PathTest.DoesNotTakeAVeryLongPathForAQueue`). One pong that is 0.1 s late begins the comparison again, since it may show a growing queue. With a pause of 0.3 s in the middle, the error took up to 7.1 s.
 So no test of real processes holds it to 6 s: `faults.a_cut_of_tcp_at_a_round_trip_of_600_ms_is_reported_in_time` asks for the promised 2 s, and is expected to fail.
 
 With a timeout of 0.5 s the error took 0.64 s, because the limit had a floor of 0.5 s and the wait before a relay was fixed. They now scale, and it takes 0.33 s
