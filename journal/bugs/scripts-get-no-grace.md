@@ -15,14 +15,14 @@ A fourth found two more logs that were lost with exit code 0. A filter may open 
 filters too. They cannot be spared, since the program itself may read a pipe, so that is now a message and exit code 1 (`InAFilterThatASignalEndsFailsTheJob`).
 A filter that catches the signal, and whose end a script collects, is that script's to report.
 
-A fifth found that this look at every open file hung with a file server, before the signal was passed on. It now asks no server (`launch.HungFileServer`). Ctrl-C, or a signal to the
-process group, ended a filter before the look. A process that is dead by then, of that signal, and that the launcher collects now counts as a filter; if it was none, the exit code is a
-false 1. And a child that has only inherited a rank's here-document is no longer taken for one (`launch.SignalsAndFilters`).
+A fifth found that this look at every open file hung with a file server, before the signal was passed on. It now asks no server (`launch.HungFileServer`). And a child that has only inherited a rank's here-document is no longer taken for one (`launch.SignalsAndFilters`).
 
 **What failed.** A leftover whose input is a pipe or a here-document gives exit code 1 (`launch.ExitCodeOpenBugs`). No rule can spare it. `echo "$results" | upload &` and `echo "$settings" | monitor &`
 make the same system calls: each reads its pipe to the end, and then waits on something else. Killing the first loses output, which must not exit with 0. The same holds for here-documents,
-which shells pass as pipes, and for such a process that a signal ends, as the `awk` of `vmstat | awk >file &`. If a signal to the group ends a filter and the script collects it first, the kernel
-keeps no trace of it, and only the script can report it (`launch.FilterOpenBugs`). Waiting only for those that hold the ranks' output would miss a filter that writes to a file. Before a restart, what the rank has left is still
+which shells pass as pipes, and for such a process that a signal ends, as the `awk` of `vmstat | awk >file &`. Ctrl-C, or another signal to the group, can end a filter
+before the launcher looks, and its output is then lost with exit code 0 (`launch.FilterOpenBugs`). We tried counting every process that was dead of that signal by then, and undid it: a dead process
+shows no files, so any helper that had been killed earlier gave a complete run exit code 1, as with `vmstat 1 >log & exec program` and two SIGUSR1. If the script collects the filter first, the kernel
+keeps no trace of it at all. Waiting only for those that hold the ranks' output would miss a filter that writes to a file. Before a restart, what the rank has left is still
 killed at once, its filter too: the old program may be among it, and the others are waiting.
 
 **Test.** `launch.Launcher.AProgramKeepsItsGraceWhenTheSignalHasEndedItsScript`, `launch.Output.PassesThroughAFilterThatOutlivesItsRank` and

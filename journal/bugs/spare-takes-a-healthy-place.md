@@ -12,16 +12,18 @@ but starts nothing until its ranks ask. Node 0 gives a place away only after it 
 has it. The clock only picks among lineups that the majority rule allows, so that two sides never both go on does not depend on it.
 
 **What failed.** A wait alone would not do: ranks may compute for any time before they notice a failure. What is left is a machine whose
-*launcher* is frozen or cut off for those 1.7 s while a spare waits. It cannot be told from a lost one, and is replaced, with whatever state only
-it held. No rule avoids that. Until it returns, node 0 gets the same packets as from a machine without power, which a spare must replace after some
-time; a freeze can outlast any such time. So a program's state must outlive a machine, as [the guide](../../docs/md-loop.md#5-finish-on-all-ranks) says
+*launcher* is frozen or cut off for those 1.7 s while a spare waits. It is replaced, with whatever state only
+it held. No rule avoids that for a freeze of any length (see below). So a program's state must outlive a machine, as [the guide](../../docs/md-loop.md#5-finish-on-all-ranks) says
 (`launch.ReplacementOpenBugs`). The time does not grow with `LATECOMER_TIMEOUT`.
 
 Two ideas would tell such a machine from one without power: its kernel still answers a TCP probe, and the other machines still hear it if only its path to node 0 is cut.
 We wrote neither, because neither tells it from a machine that must be replaced. A launcher that is frozen for good answers every probe just as one that thaws after a time T,
 and a path that is cut for good gets the same testimony as one that heals at T. Up to T the two histories are the same packet for packet. A frozen container [counts as lost](../../docs/failures.md), and the job cannot rejoin with the first of
 each pair, so a rule must give its place away at some time, and then it also replaces the second for every T beyond that. A rule that never does leaves the job to fail with a spare
-at hand, and loses the state of all machines. Probes could only move the 1.7 s for some faults, and would delay those recoveries by as much.
+at hand, and loses the state of all machines.
+
+So no complete fix is possible, as a second reader confirmed. But that reader showed that a partial one is: hold the place until shortly before the start-up timeout, while the machine's kernel answers.
+That would save a launcher that thaws by then. We declined it, without writing it, since it would delay every replacement of a hung machine by two minutes.
 
 Another tester found two holes. The 1.7 s were remembered from one try to the next, though the machine had come back in between: the time for which the rendezvous was closed is now taken off. And a launcher whose ranks had all failed held its place while it waited for their leftovers. It now leaves at once (`NorOfOneThatHasComeBackBetweenTwoTries`, `AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn`).
 

@@ -16,8 +16,6 @@ namespace {
 // and a neighbour that has been cut off should not hold us up for that.
 constexpr Duration kTableTimeout = std::chrono::seconds(20);
 constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
-// The other end of a link that was reset may have died, and lc_init must fail within 2 s of that.
-constexpr Duration kStartUpsPatience = std::chrono::milliseconds(1400);
 
 }  // namespace
 
@@ -36,7 +34,11 @@ AllgatherTree::~AllgatherTree() {
 }
 
 void AllgatherTree::Peer::send(const std::shared_ptr<const Message>& message) {
-  if (!mender) link.send(*message);
+  if (mender) {
+    mender->hurry();
+  } else {
+    link.send(*message);
+  }
   if (!ends) return;
   unconfirmed.push_back(message);
   ++ends->sent;
@@ -84,8 +86,7 @@ void AllgatherTree::listen_to(int fd) {
   fail(fmt::format("a process that {} was connected to has ended", self_));
 }
 
-void AllgatherTree::mend_resets(Duration patience) {
-  patience_ = patience;
+void AllgatherTree::mend_resets() {
   for (auto& [fd, peer] : peers_) {
     if (peer.kind == Kind::kLeaf || peer.ends) continue;
     peer.ends = Mender::ends_of(peer.link);
@@ -108,14 +109,10 @@ void AllgatherTree::begin_mending(int fd) {
   Peer& peer = entry.mapped();
   peer.mender = std::make_unique<Mender>(*peer.ends);
   peer.link = Link(Fd());
-  if (in_round_) hurry(*peer.mender);
+  if (in_round_ || failure_ || abort_) peer.mender->hurry();
   entry.key() = peer.mender->fd();
   watcher_.watch(entry.key());
   peers_.insert(std::move(entry));
-}
-
-void AllgatherTree::hurry(Mender& mender) const {
-  mender.hurry(in_mpis_round_ ? patience_ : kStartUpsPatience);
 }
 
 void AllgatherTree::end_mending(int fd) {
@@ -169,9 +166,8 @@ void AllgatherTree::contribute(Record record) {
 void AllgatherTree::collect(Record record) {
   if (failure_) return;
   if (!std::exchange(in_round_, true)) {
-    in_mpis_round_ = record.is_mpis != 0;
     for (auto& [fd, peer] : peers_) {
-      if (peer.mender) hurry(*peer.mender);
+      if (peer.mender) peer.mender->hurry();
     }
   }
   in_last_round_ = record.is_last != 0;

@@ -52,8 +52,8 @@ class AllgatherTree {
   const std::optional<Abort>& aborted() const { return abort_; }
 
   // For a tree that is needed again after hours. From now on, a link that the network resets is
-  // made again, and what it has lost is repeated. MPI's barriers wait for that for `patience`.
-  void mend_resets(Duration patience);
+  // made again, and what it has lost is repeated.
+  void mend_resets();
   // Before leaving: waits for a while until those links have delivered all that was sent.
   void await_delivery();
 
@@ -81,7 +81,6 @@ class AllgatherTree {
   void add(Link link, Kind kind);
   void listen_to(int fd);
   void begin_mending(int fd);
-  void hurry(Mender& mender) const;
   void end_mending(int fd);
   void handle(Peer& from, Message message);
   void send_up(const Message& message);
@@ -92,9 +91,7 @@ class AllgatherTree {
   std::string self_;
   bool root_;
   Time deadline_;
-  Duration patience_{};
   bool in_round_ = false;
-  bool in_mpis_round_ = false;
   bool in_last_round_ = false;
   bool finished_ = false;
   bool has_lost_a_neighbour_ = false;

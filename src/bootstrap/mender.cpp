@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPause = 20ms;
 constexpr Duration kConnectTimeout = 500ms;
+// The other end may have died, and that must be an error within 2 s.
+constexpr Duration kLongestWait = 1400ms;
 
 // The port is shared with the KeptPort, and with the Menders of other children. A call that
 // reaches the wrong one is refused, and is made again.
@@ -48,9 +50,7 @@ Mender::Mender(const Ends& ends) : ends_(ends), event_(::eventfd(0, EFD_CLOEXEC)
   thread_ = std::jthread([this] { run(); });
 }
 
-void Mender::hurry(Duration longest_wait) {
-  deadline_ = std::min(deadline_.load(), monotonic_now() + longest_wait);
-}
+void Mender::hurry() { deadline_ = std::min(deadline_.load(), monotonic_now() + kLongestWait); }
 
 bool Mender::goes_on() const { return monotonic_now() < deadline_.load(); }
 

@@ -34,8 +34,8 @@ class Mender {
   explicit Mender(const Ends& ends);
   ~Mender() { deadline_ = Time(0); }
 
-  // The link is needed.
-  void hurry(Duration longest_wait);
+  // The link is needed now.
+  void hurry();
   // Becomes readable when it has ended.
   int fd() const { return event_.get(); }
   bool has_ended() const { return has_ended_; }

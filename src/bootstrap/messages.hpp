@@ -89,9 +89,8 @@ struct Record {
   JobRank rank = 0;
   Bytes bytes;
   uint8_t is_last = 0;  // The round ends a start-up. Only the ranks know how many one takes.
-  uint8_t is_mpis = 0;  // The round is a barrier of MPI's, in which a rank may wait for long.
 
-  auto fields() { return std::tie(rank, bytes, is_last, is_mpis); }
+  auto fields() { return std::tie(rank, bytes, is_last); }
 };
 
 // From the root: the end of a round.

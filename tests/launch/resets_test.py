@@ -1,5 +1,7 @@
 """The network resets the connection between two launchers, which MPI_Finalize needs."""
 
+import re
+import time
 import unittest
 
 from open_bugs import expected_to_fail, promise
@@ -54,9 +56,6 @@ class Resets(MpiJob):
     def test_with_the_loss_of_the_barriers_end(self):
         self.assert_ends_well("enter 1; sleep 0.1; ip link set lo down; enter 0; sleep 0.1; reset; ip link set lo up")
 
-    def test_with_an_outage_while_a_rank_waits_in_the_barrier(self):
-        self.assert_ends_well("enter 1; sleep 0.1; ip link set lo down; reset; sleep 2; ip link set lo up; enter 0")
-
     def test_again_with_the_loss_of_the_answer_that_mends_it(self):
         # Node 0's first packet with data is its greeting. The later ones are dropped.
         self.assert_ends_well("""
@@ -66,13 +65,19 @@ class Resets(MpiJob):
             sleep 0.2; reset 'dport = :29500'; nft flush ruleset; enter 0; enter 1""")
 
     def test_a_launcher_that_has_died_meanwhile_still_ends_the_job(self):
-        job = self.play("ip link set lo down; reset; kill -9 $(cat up1); ip link set lo up; enter 0",
-                        "LATECOMER_STARTUP_TIMEOUT=5")
+        job = self.play("ip link set lo down; reset; kill -9 $(cat up1); ip link set lo up; enter 0; date +%s.%N")
+        entered = float(re.search(r"^\d+\.\d+$", job.stdout, re.MULTILINE)[0])
+        self.assertLess(time.time() - entered, 4)  # 2 s for the error, and as much for all to exit.
         self.assertIn("could not be made again", job.stderr)
         self.assertNotIn("exit 0", job.stdout)
 
 
 class ResetOpenBugs(MpiJob):
+    @expected_to_fail
+    def test_one_with_an_outage_while_a_rank_waits_in_the_barrier_costs_only_time(self):
+        job = self.play("enter 1; sleep 0.1; ip link set lo down; reset; sleep 2; ip link set lo up; touch go0")
+        promise(job.stdout.count("exit 0") == 2, "the job has failed")
+
     @expected_to_fail
     def test_one_before_mpi_init_costs_only_time(self):
         job = self.play("reset 'dport = :29500'; touch go0 go1", "FIRST=", "LATER=ask init")

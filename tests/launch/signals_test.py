@@ -28,6 +28,15 @@ os.waitid(os.P_PID, int(filter), os.WEXITED | os.WNOWAIT)
 os.kill(os.getppid(), signal.SIGCONT)
 """
 
+ENDS_ITS_HELPER = """
+import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+os.kill(int(sys.argv[1]), signal.SIGUSR1)
+os.waitid(os.P_PID, int(sys.argv[1]), os.WEXITED | os.WNOWAIT)
+os.kill(os.getppid(), signal.SIGUSR1)
+signal.sigwait([signal.SIGUSR1])
+"""
+
 HERE_DOCUMENT = """
 trap 'echo saved; exit 0' USR1
 while read line; do sh -c 'kill -USR1 $0; exec sleep 1000' $PPID; done <<<settings
@@ -82,16 +91,21 @@ class Script(ProgramTest):
 
 
 class SignalsAndFilters(Script):
-    def test_one_to_the_group_that_ends_a_filter_fails_the_job(self):
-        job = self.play('mkfifo up; exec "$0" -c "$1" > >(echo $BASHPID >up; exec tac)', sys.executable, PROGRAM)
-        self.assertEqual(job.returncode, 1, job.stderr)
-        self.assertIn("output may be cut short", job.stderr)
+    def test_a_helper_that_had_ended_before_is_no_filter(self):
+        job = self.play('sleep 1000 & exec "$0" -c "$1" $!', sys.executable, ENDS_ITS_HELPER)
+        self.assertEqual(job.returncode, 0, job.stderr)
 
     def test_a_child_that_has_only_inherited_the_ranks_input_is_no_filter(self):
         self.assertEqual(self.output_of(self.play(HERE_DOCUMENT)), "saved\n")
 
 
 class FilterOpenBugs(Script):
+    @expected_to_fail
+    def test_a_signal_to_the_group_that_ends_a_filter_fails_the_job(self):
+        job = self.play('mkfifo up; exec "$0" -c "$1" > >(echo $BASHPID >up; exec tac)', sys.executable, PROGRAM)
+        self.assertNotIn("result", job.stdout)
+        promise(job.returncode != 0, "the output is lost, with exit code 0")
+
     @expected_to_fail
     def test_a_signal_to_the_group_fails_the_job_though_the_script_collects_the_filter(self):
         job = self.play(FILTER + TO_THE_GROUP)

@@ -153,7 +153,7 @@ class Launcher {
   }
 
   void prepare_for_mpi() {
-    allgather_.mend_resets(settings_.startup_timeout);  // MPI_Finalize has a barrier.
+    allgather_.mend_resets();  // MPI_Finalize has a barrier.
     for (uint32_t node = 0; node < options_.emulated_nodes; ++node) {
       mpi_folders_.make(welcome_.first_node + node);
     }
@@ -201,7 +201,7 @@ class Launcher {
       if (const auto ended = running_.extract(pid)) {
         handle_end(ended.mapped(), pid, status);
       } else if (exit_code_of(status) > 128) {
-        shutdown_.handle_killed(pid, exit_code_of(status) - 128);
+        shutdown_.handle_killed(pid);
       }
     }
   }

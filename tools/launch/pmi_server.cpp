@@ -80,8 +80,7 @@ std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& requ
   }
   if (command == "barrier_in") {
     client.in_barrier = barrier_begun_ = true;
-    allgather_.contribute(
-        {.rank = client.rank, .bytes = to_bytes(std::exchange(client.fresh, {})), .is_mpis = 1});
+    allgather_.contribute({client.rank, to_bytes(std::exchange(client.fresh, {}))});
   } else if (command == "abort") {
     allgather_.abort({parse_number<int>(request["exitcode"]).value_or(EXIT_FAILURE), 0,
                       fmt::format("rank {} called MPI_Abort", client.rank)});

@@ -100,8 +100,6 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
 
 std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }
 
-bool has_open_files(pid_t pid) { return !names_in(proc_folder(pid) + "/fd").empty(); }
-
 bool would_die_of(pid_t pid, int signal) {
   std::ifstream status(proc_folder(pid) + "/status");
   uint64_t handled = 0;

@@ -45,8 +45,6 @@ using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
 std::optional<Pipe> input_pipe_of(pid_t pid);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
-// One that is ending has none.
-bool has_open_files(pid_t pid);
 // For a signal that ends a process which has not prepared for it.
 bool would_die_of(pid_t pid, int signal);
 

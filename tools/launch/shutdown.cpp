@@ -31,21 +31,17 @@ void Shutdown::note_filters(const std::vector<pid_t>& processes, int signal) {
     if (const auto input = input_pipe_of(pid)) inputs.insert(*input);
   }
   for (const pid_t pid : processes) {
-    if (running_.contains(pid)) continue;
-    if (reads_a_pipe(pid, inputs)) {
-      signalled_filters_[pid] = {name_of(pid) + ", which reads a pipe"};
-      if (would_die_of(pid, signal)) handle_killed(pid, signal);
-    } else if (!has_open_files(pid)) {  // The signal may have been for the whole process group.
-      signalled_filters_.insert({pid, {name_of(pid) + ", which may have read a pipe", signal}});
-    }
+    if (running_.contains(pid) || !reads_a_pipe(pid, inputs)) continue;
+    signalled_filters_[pid] = name_of(pid);
+    if (would_die_of(pid, signal)) handle_killed(pid);
   }
 }
 
-void Shutdown::handle_killed(pid_t pid, int signal) {
+void Shutdown::handle_killed(pid_t pid) {
   const auto filter = signalled_filters_.extract(pid);
-  if (!filter || filter.mapped().only_by.value_or(signal) != signal) return;
-  if (std::exchange(cut_output_short_, true)) return;
-  say_(fmt::format("the signal ends {}; output may be cut short", filter.mapped().description));
+  if (!filter || std::exchange(cut_output_short_, true)) return;
+  say_(fmt::format("the signal ends {}, which reads a pipe; output may be cut short",
+                   filter.mapped()));
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {

@@ -23,7 +23,7 @@ class Shutdown {
 
   void handle_signal(Signals::Signal signal, Time now);
   // For a process that is no rank. A filter may catch a signal, tidy up, and then die of it.
-  void handle_killed(pid_t pid, int signal);
+  void handle_killed(pid_t pid);
   // These two may be repeated.
   void handle_abort(const bootstrap::Abort& abort, Time now);
   void handle_rank_ended_somewhere(Time now);
@@ -40,11 +40,6 @@ class Shutdown {
   std::optional<int> abort_code() const { return abort_code_; }
 
  private:
-  struct Filter {
-    std::string description;
-    std::optional<int> only_by;  // If it had ended before we looked: the signal that counts.
-  };
-
   void note_filters(const std::vector<pid_t>& processes, int signal);
   void begin(Time kill_at);
   void kill();
@@ -61,7 +56,7 @@ class Shutdown {
   bool has_killed_ = false;
   bool has_freed_filters_ = false;
   bool cut_output_short_ = false;
-  std::map<pid_t, Filter> signalled_filters_;
+  std::map<pid_t, std::string> signalled_filters_;  // With their names.
   std::optional<bootstrap::Abort> abort_;
   std::optional<int> abort_code_;
   Time abort_at_ = kNever;
