@@ -14,3 +14,6 @@
 **Cost.** One more message. After a reset, a launcher's death goes unnoticed until the next barrier.
 
 Since then, [a connection that is reset is made again](reset-fails-mpi-finalize.md).
+
+A later tester showed that cost again (`launch.ResetOpenBugs`). A port that refuses calls may be a dead launcher's or a firewall's, and the attempt above ended healthy jobs, so it stays open.
+That tester also saw a barrier fail only after 3.1 s, in 9 runs of 145, if the launcher's end had been seen just before it. That is the documented delay, in which other ranks report the loss and save their state. We kept it.

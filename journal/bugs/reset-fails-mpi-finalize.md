@@ -22,3 +22,5 @@ We let MPI's barriers wait for the start-up timeout instead, and undid that. A l
 Another tester saw the survivors wait for 120 s without a message, in 6 runs of 6. A crash must be an error in 2 s, so calls that are refused for longer count as a cut.
 
 So a reset that is not mended within 1.4 s during a barrier or `lc_init` still fails the job, and so does one before both launchers' ranks have called `MPI_Init` (`launch.ResetOpenBugs`).
+
+The outage during a barrier was harmless before the keepalives, if nobody sent anything meanwhile. We kept the fix, since firewalls forget idle connections far more often than they reject live ones for seconds.

@@ -79,6 +79,12 @@ class ResetOpenBugs(MpiJob):
         promise(job.stdout.count("exit 0") == 2, "the job has failed")
 
     @expected_to_fail
+    def test_a_launchers_death_that_shows_as_one_ends_the_job_outside_a_barrier_too(self):
+        job = self.play("ip link set lo down; reset; kill -9 $(cat up1); ip link set lo up; "
+                        "sleep 5; [ -d /proc/$(cat up0)/task ] && grep -qv ') Z' /proc/$(cat up0)/stat && echo still there; touch go0")
+        promise("still there" not in job.stdout, "the survivor went on for 5 s")
+
+    @expected_to_fail
     def test_one_before_mpi_init_costs_only_time(self):
         job = self.play("reset 'dport = :29500'; touch go0 go1", "FIRST=", "LATER=ask init")
         promise(job.stdout.count("exit 0") == 2, "the job has failed")
