@@ -6,13 +6,12 @@
 
 **Fix.** All go through a `Spool` (`base/spool.hpp`), whose thread does the writing. The caller still waits where it used to flush, so a crash loses no more than before, but only until that thread has been at work for 0.1 s.
 `exit` waits for the rest. So does the last `lc_comm_free`, unless that communicator has failed: then it warns that the file is not yet written. A file that falls 32 MiB behind is cut short, with the message and exit code of a full disk.
-The files after a rejoin are opened by that thread too.
+The files after a rejoin are opened by that thread too. While `exit` waits, the watchdog is silent, so that peers take the process for lost.
 
-**Test.** `report.StalledDisk`, `faults.a_stalled_disk_holds_up_no_call_and_exit_waits_for_its_rows`, `faults.a_dump_into_a_full_pipe_delays_no_error` and `base.Spool.*`.
+**Test.** `report.StalledDisk`, `faults.a_stalled_disk_holds_up_no_call_and_exit_waits_for_its_rows`, `faults.a_rank_whose_exit_waits_for_the_disk_is_reported_in_time`, `faults.a_dump_into_a_full_pipe_delays_no_error` and `base.Spool.*`.
 
 **Cost.** A short-lived thread for each write, two changes of the signal mask for each row, and two buffers of up to 32 MiB a file. A stall costs each output 0.1 s. A rank that is killed during one loses the rows since it began.
 `lc_init` still waits for the disk, since it must fail if it cannot record. If no thread can be started, the caller writes.
-A process that waits in `exit` for a stalled disk still sends heartbeats.
 
 **What failed.** An independent tester broke the first version twice.
 

@@ -19,6 +19,7 @@ constexpr size_t kMostWaitingBytes = 32 * kMiB;
 // No lock, which a forked child might find taken.
 std::atomic<Spool*> newest = nullptr;
 std::atomic<bool> exiting = false;
+std::atomic<bool> exit_waits = false;
 
 // Later than the program's own handlers, which may still make calls.
 __attribute__((destructor)) void at_exit() { Spool::flush_all_for_exit(); }
@@ -57,9 +58,12 @@ Spool& Spool::open(Sink sink) {
 }
 
 void Spool::flush_all_for_exit() {
-  exiting = true;
+  exiting = exit_waits = true;
   for (Spool* spool = newest; spool != nullptr; spool = spool->next_) spool->flush();
+  exit_waits = false;
 }
+
+bool Spool::holds_up_exit() { return exit_waits; }
 
 bool Spool::write(std::string_view text) {
   if (is_inherited()) return true;

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "base/spool.hpp"
 #include "net/poller.hpp"
 #include "runtime/interface_counter.hpp"
 
@@ -194,6 +195,8 @@ void Watchdog::run() {
   started_ = true;
   started_.notify_one();
   for (;;) {
+    // But for its output, this process would be gone, and so it must seem to its peers.
+    while (Spool::holds_up_exit()) std::this_thread::sleep_for(kRetryPeriod);
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;

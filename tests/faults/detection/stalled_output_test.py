@@ -39,6 +39,23 @@ class StalledOutput(unittest.TestCase):
         self.assertEqual((folder / "calls-0.csv").read_text().count(",allreduce,8\n"), 100)
         self.assertGreater((folder / "paths-0.csv").read_text().count(",entered,"), 100)
 
+    def test_a_rank_whose_exit_waits_for_the_disk_is_reported_in_time(self):
+        def program(me):
+            ctypes.c_int.in_dll(libc, "hook_disk_stalls").value = me.rank == 1
+            me.sums(steps=100)
+            me.say("ready")
+            if me.rank == 1:
+                me.await_go()
+                libc.exit(1)
+            me.sums()
+
+        for shape in [2, 1], [1, 1, 1]:
+            with Job(shape, program, TRACE=self.enterContext(tempfile.TemporaryDirectory())) as job:
+                job.start()
+                job.await_set_up(lambda: job.all_have("ready", job.ranks()))
+                job.promise_errors([0, 2], job.go())
+                self.assertIsNone(os.waitid(os.P_PID, job.pids[1], os.WEXITED | os.WNOWAIT | os.WNOHANG))
+
     def test_a_job_that_ends_well_after_a_shrink_waits_for_its_recording(self):
         def program(me):
             me.sums()
