@@ -214,6 +214,30 @@ class QueuedVerdict(unittest.TestCase):
             promise_blame(job.promise_errors([0, 3], job.stop([1, 2]), within_s=3), [1, 2])
 
 
+class WaitedFor(unittest.TestCase):
+    @expected_to_fail
+    def test_a_stopped_rank_is_waited_for_beside_a_long_queue(self):
+        with Job([2] * 4, WAIT_FOR_STOPPED=1) as job:
+            job.warm_up(0.4)
+            job.network.queue([0, 1, 2], [3], 0.8)
+            job.stay_healthy(1.5)
+            job.stop([1])
+            job.promise_no_error(3)
+
+    @expected_to_fail
+    def test_a_kill_just_before_its_neighbour_resumes_ends_in_a_verdict(self):
+        for _ in range(4):
+            with Job([2] * 4, WAIT_FOR_STOPPED=1) as job:
+                set_round_trip(job.network, 0.18)
+                job.warm_up(0.5)
+                job.stop([5])
+                sleep(1.3)
+                killed_at = job.kill([4])
+                sleep(0.03)
+                job.resume([5])
+                promise_blame(job.promise_errors(job.ranks(but=[4]), killed_at), [4])
+
+
 NOTE_PATHS = """table ip paths {
   set used { type ipv4_addr; flags dynamic; }
   chain in { type filter hook input priority 0; add @used { ip saddr }; }
@@ -240,17 +264,16 @@ class ManyNodes(unittest.TestCase):
         except OSError as error:
             self.skipTest(f"needs nftables ({error})")
 
-    @expected_to_fail
-    def test_a_shrink_that_leaves_two_wide_gaps_blames_nobody(self):
+    def shrink_around_one_node(self, before, after):
+        """It is left between two gaps. In a smaller job, the committee would vouch for it."""
+
         def program(me):
             me.sums()
             me.await_go()
             if survivors := me.derive(lc.lc_comm_shrink, me.world):
                 me.sums(survivors)
 
-        # Node 25 is left between the gaps. In a smaller job, the committee would vouch for it, and
-        # beside most gaps of other widths, a node that was linked to both sides.
-        lost = [*range(13, 25), *range(26, 39)]
+        lost = [*before, *after]
         self.keep_to(slice(4))
         with Job([1] * 64, program, PATH_SETUP="15s") as job:
             self.tell_every_filter(job, NOTE_PATHS)
@@ -263,9 +286,16 @@ class ManyNodes(unittest.TestCase):
                 raise SpoiledSetUp(f"there is no verdict to shrink by: {why}") from why
             began_at = job.go()
             for error in wait_until(lambda: job.events("error", began_at), began_at + 4):
-                if not (error.agreed and set(error.blamed) <= {12, 13, 14}):  # Node 25 is now rank 13.
+                if not (error.agreed and set(error.blamed) <= set(range(before.start - 1, before.start + 2))):
                     raise SpoiledSetUp(f"this error is not about the gaps: {error.text}")
                 promise(False, f"rank {error.rank} had an error: {error.text}")
+
+    def test_a_shrink_that_leaves_two_narrow_gaps_blames_nobody(self):
+        self.shrink_around_one_node(range(7, 12), range(13, 18))
+
+    @expected_to_fail
+    def test_a_shrink_that_leaves_two_wide_gaps_blames_nobody(self):
+        self.shrink_around_one_node(range(13, 25), range(26, 39))  # No survivor was linked to both sides.
 
     @expected_to_fail
     def test_a_sudden_queue_between_halves_on_too_few_cores_evicts_nobody(self):

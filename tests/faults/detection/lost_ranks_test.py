@@ -51,12 +51,13 @@ class Deadline(unittest.TestCase):
 
     @expected_to_fail
     def test_nor_does_one_that_cuts_a_survivor_off_before_the_alarm(self):
-        with Job([1] * 6) as job:
-            job.warm_up()
-            first_at = job.network.cut_off([2])
-            sleep(1)
-            job.network.cut_off([5])  # It does not watch node 2.
-            job.promise_errors([5], first_at)
+        for gap_s in 0.7, 1:  # Only the first could be in time.
+            with Job([1] * 16) as job:
+                job.warm_up()
+                first_at = job.network.cut_off([7])
+                sleep(gap_s)
+                job.network.cut_off([13])  # It does not watch node 7.
+                job.promise_errors([13], first_at)
 
     def test_a_split_fails_in_time(self):
         def program(me):
