@@ -8,4 +8,4 @@ An answer also dates from its question, and counts for 0.75 s, so later ones are
 **Still open.** `faults.a_stopped_rank_is_waited_for_beside_a_long_queue` is expected to fail.
 
 **What failed.** The neighbours sent proxy heartbeats for a stopped rank, unasked, as they do for a starved one. At round trips of 0.8 s, that saved jobs of 2 and 4 nodes whose stopped rank was the second of its node.
-Those in which it was the first still failed (*simulated*). Nor can it help a communicator that has no other member on that node. We did not keep a second mechanism for half of the cases.
+Those in which it was the first still failed (*simulated*). With real processes, 3 jobs of 3 were saved, and 1 of 3 for the first rank. Nor can it help a communicator that has no other member on that node. We did not keep a second mechanism for half of the cases.

@@ -61,9 +61,10 @@ void Spool::flush_all_for_exit() {
   exiting = exit_waits = true;
   for (Spool* spool = newest; spool != nullptr; spool = spool->next_) spool->flush();
   exit_waits = false;
+  exit_waits.notify_all();
 }
 
-bool Spool::holds_up_exit() { return exit_waits; }
+void Spool::sleep_while_exit_waits() { exit_waits.wait(true); }
 
 bool Spool::write(std::string_view text) {
   if (is_inherited()) return true;

@@ -30,7 +30,7 @@ class Spool {
   // A spool is never destroyed, since its thread may outlast its user.
   static Spool& open(Sink sink);
   static void flush_all_for_exit();
-  static bool holds_up_exit();
+  static void sleep_while_exit_waits();
 
   bool is_inherited() const { return pid_ != ::getpid(); }
   // Returns false, and keeps nothing of the text, if too much is waiting already.

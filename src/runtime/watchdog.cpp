@@ -195,8 +195,9 @@ void Watchdog::run() {
   started_ = true;
   started_.notify_one();
   for (;;) {
-    // But for its output, this process would be gone, and so it must seem to its peers.
-    while (Spool::holds_up_exit()) std::this_thread::sleep_for(kRetryPeriod);
+    // But for its output, this process would be gone, and so it must seem to its peers. A thread
+    // that polled would be found runnable, and be given a proxy.
+    Spool::sleep_while_exit_waits();
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;

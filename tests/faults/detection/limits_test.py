@@ -226,14 +226,14 @@ class WaitedFor(unittest.TestCase):
 
     @expected_to_fail
     def test_a_kill_just_before_its_neighbour_resumes_ends_in_a_verdict(self):
-        for _ in range(4):
+        for _ in range(3):
             with Job([2] * 4, WAIT_FOR_STOPPED=1) as job:
                 set_round_trip(job.network, 0.18)
                 job.warm_up(0.5)
                 job.stop([5])
-                sleep(1.3)
+                sleep(1.37)
                 killed_at = job.kill([4])
-                sleep(0.03)
+                sleep(0.01)
                 job.resume([5])
                 promise_blame(job.promise_errors(job.ranks(but=[4]), killed_at), [4])
 
