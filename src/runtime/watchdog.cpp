@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "base/spool.hpp"
 #include "net/poller.hpp"
 #include "runtime/interface_counter.hpp"
 
@@ -194,6 +195,9 @@ void Watchdog::run() {
   started_ = true;
   started_.notify_one();
   for (;;) {
+    // But for its output, this process would be gone, and so it must seem to its peers. A thread
+    // that polled would be found runnable, and be given a proxy.
+    Spool::sleep_while_exit_waits();
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;
