@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <climits>
 #include <cstdio>
+#include <cstdlib>
 
 #include "base/clock.hpp"
 
@@ -21,8 +22,12 @@ std::atomic<Spool*> newest = nullptr;
 std::atomic<bool> exiting = false;
 std::atomic<bool> exit_waits = false;
 
-// Later than the program's own handlers, which may still make calls.
-__attribute__((destructor)) void at_exit() { Spool::flush_all_for_exit(); }
+// The program's handlers, and the destructors of libraries that are finalized after ours, may still
+// make calls. A handler that is registered now runs after them all, unless `atexit` ties it to us.
+__attribute__((destructor)) void at_exit() {
+  const auto flush = [](int, void*) { Spool::flush_all_for_exit(); };
+  if (newest == nullptr || ::on_exit(flush, nullptr) != 0) Spool::flush_all_for_exit();
+}
 
 void write_to_stderr(std::string_view text) {
   while (!text.empty()) {

@@ -63,6 +63,21 @@ TEST(Spool, LetsASignalHandlerExit) {
 }
 #endif
 
+std::atomic<bool> destructors_have_run = false;
+__attribute__((destructor(101))) void run_last_destructor() { destructors_have_run = true; }
+
+TEST(Spool, WaitsAtExitOnlyAfterAllDestructors) {
+  const auto run = [] {
+    ::alarm(10);
+    Spool::open([](std::string_view text) {
+      while (!destructors_have_run) ::usleep(1000);
+      std::ignore = ::write(STDERR_FILENO, text.data(), text.size());
+    }).write("written");
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  };
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "written");
+}
+
 TEST(Spool, LetsAThreadExitThatHoldsStandardError) {
   const auto run = [] {
     ::alarm(10);

@@ -44,6 +44,9 @@ class CutOfTcp(unittest.TestCase):
     def test_a_cut_of_tcp_at_a_round_trip_of_600_ms_is_reported_in_time(self):
         self.play(0.6, within_s=2)
 
+    def test_a_cut_of_tcp_so_far_away_does_not_wait_for_the_limit_on_dials(self):
+        self.play(0.6, within_s=12)  # That limit is 20 s.
+
     @expected_to_fail
     def test_a_cut_of_tcp_at_a_round_trip_of_180_ms_ends_in_a_verdict(self):
         with Job([1] * 8, summing(4096)) as job:
