@@ -100,7 +100,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And after stripes, relays and one tree?](independent-check-3.md) | No wrong result in 751 jobs. A healthy rank was blamed in two ways, both over libfabric. |
 | [And after the fixes?](independent-check-4.md) | No wrong result in 412 jobs. Late errors, and evictions under congestion, remain. |
 | [And after the fixes of detection?](independent-check-5.md) | No broken promise in 480 jobs. Testers found wrong data under MPICH, and bugs in the fixes. |
-| [And after the last changes to the protocols?](independent-check-6.md) | No broken promise in the check. Testers found bugs in most fixes, and several fixes were undone. |
+| [And after the last changes to the protocols?](independent-check-6.md) | Congestion ended one job of 412. Testers found bugs in most fixes, and several fixes were undone. |
 
 ## Other languages and libraries
 
