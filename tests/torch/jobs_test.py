@@ -36,6 +36,23 @@ def program(script):
     return *PYTHON, "-c", PRELUDE + textwrap.dedent(script)
 
 
+def delay_of_new_group(victim, function, arguments):
+    """From the death of `victim`, in place of its call of `function`, to the other rank's error."""
+    output = run_job(2, 1, *program(f"""
+        def die(*_, **__):
+            print("killed at", time.monotonic(), flush=True)
+            os.kill(os.getpid(), signal.SIGKILL)
+        if rank == {victim}:
+            {function} = die
+        signal.alarm(20)
+        try:
+            dist.new_group({arguments})
+        except RuntimeError:
+            print("failed at", time.monotonic())""")).stdout
+    failed = re.search(r"failed at (\S+)", output)
+    return float(failed[1] if failed else "inf") - float(re.search(r"killed at (\S+)", output)[1])
+
+
 class Collectives(ProgramTest):
     def test_on_one_node_and_on_several(self):
         for ranks, nodes in (3, 1), (4, 3):
@@ -309,6 +326,12 @@ class Exits(ProgramTest):
                 dist.new_group(backend="gloo")"""))
         self.assertIn("the group cannot be made: rank 1 exited early", finished.stderr)
 
+    def test_a_rank_that_is_killed_while_a_group_of_ours_is_made_is_not_waited_for(self):
+        for victim, function in ((0, "communicator_for"), (1, "communicator_for"),
+                                 (0, "PointToPoint"), (1, "PointToPoint")):
+            delay_s = delay_of_new_group(victim, f"latecomer.torch.{function}", "")
+            self.assertLess(delay_s, 2, (victim, function))
+
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
@@ -388,6 +411,12 @@ class Exits(ProgramTest):
 
 
 class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for(self):
+        delay_s = delay_of_new_group(1, "dist.distributed_c10d.ProcessGroupGloo",
+                                     'backend="gloo", timeout=datetime.timedelta(seconds=5)')
+        promise(delay_s <= 2, f"the error took {delay_s:.1f} s")
+
     @expected_to_fail
     def test_a_collective_that_waits_behind_a_callback_is_still_made_at_exit(self):
         finished = run_job(2, 1, *program("""

@@ -131,6 +131,40 @@ class _Barrier:
             raise _failure(f"only {count} of a group's {self._size} ranks came in {timeout}")
 
 
+class _WatchedStore(dist.Store):
+    """Waits for a key only while no worker is gone. A store's own wait cannot be interrupted, so each key has a mark."""
+
+    def __init__(self, store: dist.Store, members: Container[int]) -> None:
+        super().__init__()
+        self._store, self._members = store, members
+
+    def add(self, key: str, amount: int) -> int:
+        return self._store.add(key, amount)
+
+    def set(self, key: str, value: bytes) -> None:
+        self._store.set(key, value)
+        self._store.add(f"{key}/set", 1)
+
+    def get(self, key: str) -> bytes:
+        self.wait([key])
+        return self._store.get(key)
+
+    def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
+        limit_s = time.monotonic() + (timeout or self._store.timeout).total_seconds()
+        for key in keys:
+            gone = None
+            while not self._store.add(f"{key}/set", 0):
+                if gone or time.monotonic() > limit_s:
+                    raise _failure(f"the group cannot be made: {gone or 'a rank has stopped answering'}")
+                time.sleep(_POLL_S)
+                gone = _who_is_gone(self._members)
+
+
+def watched(store: dist.Store, options: Any) -> dist.Store:
+    """For what a new group's members tell each other. Nothing can watch while the first group is made."""
+    return _WatchedStore(store, options.global_ranks_in_group) if dist.is_initialized() else store
+
+
 def _failure(text: str) -> Error:
     error = Error(text)
     error.status = "startup"

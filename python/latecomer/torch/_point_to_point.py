@@ -12,6 +12,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from .._errors import Error
+from ._leaving import watched
 
 # Gloo connects every two ranks before the first message, so large groups must ask for it.
 _MOST_RANKS_UNASKED = 128
@@ -106,7 +107,7 @@ def _unpack(message: Tensor, tensor: Tensor) -> None:
 def _connect(options: Any, timeout: timedelta) -> Any:
     # The store counts the groups, because it may still hold the keys of a destroyed one.
     serial = options.store.add(f"latecomer/gloo/{options.group_rank}", 1)
-    store = dist.PrefixStore(f"latecomer/gloo-{serial}", options.store)
+    store = watched(dist.PrefixStore(f"latecomer/gloo-{serial}", options.store), options)
     place = store, options.group_rank, options.group_size
     route = os.environ.get("LATECOMER_INTERNAL_ROUTE")
     if route is None or "GLOO_SOCKET_IFNAME" in os.environ:

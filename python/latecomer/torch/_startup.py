@@ -17,7 +17,7 @@ from .._communicator import Communicator, init
 from .._errors import Error
 from .._lifetime import Handle, adopt
 from .._native import Allgather, Config, lib
-from ._leaving import stand_in_for_server
+from ._leaving import stand_in_for_server, watched
 
 _PATH_BYTES = 4096
 
@@ -65,7 +65,7 @@ def communicator_for(options: Any) -> Communicator:
     job, so a group with another timeout starts a job of its own, as does one under another back end.
     """
     global _world
-    allgather = _StoreAllgather(options.store, options.group_rank, options.group_size)
+    allgather = _StoreAllgather(watched(options.store, options), options.group_rank, options.group_size)
     is_subgroup = dist.is_initialized()
     try:
         if is_subgroup and dist.get_backend() == "latecomer" and _world and _world[1] == options.timeout:

@@ -1,0 +1,14 @@
+# PyTorch: a rank that was killed while a group was made was waited for until the timeout
+
+**Showed.** Known from reading, and then reproduced: a rank died in `new_group` after all had met. The others waited for the store's timeout, 30 minutes by default.
+
+**Cause.** The members then exchange their places, and Gloo its addresses for `send` and `recv`, by waits in the store that nothing can interrupt.
+
+**Fix.** For a group of ours, both exchanges go through a store that polls, and gives up once the default group has lost a rank.
+
+**Test.** `torch.Exits.test_a_rank_that_is_killed_while_a_group_of_ours_is_made_is_not_waited_for`.
+
+**Cost.** One more key in the store for each that is set, and up to 10 ms for each exchange.
+
+**Still open.** Gloo's own waits: for the connection of a rank that has given its address (30 s, for a group of ours), and all of `new_group(backend="gloo")`,
+which behaves as without us (`torch.OpenBugs.test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for`).
