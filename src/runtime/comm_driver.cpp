@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/cache.hpp"
-#include "base/hash.hpp"
 #include "engine/rules.hpp"
 #include "sum/packing.hpp"
 
@@ -34,7 +33,7 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
       memory_(*group_->memory),
       services_(services),
       role_(options.role),
-      id_(role_.is_main() ? group_->id() : mix(group_->id(), role_.index)),
+      id_(role_.is_main() ? group_->id() : group_->id_of(Group::Child::kStripe, role_.index)),
       tasks_(memory_.header().tasks[role_.index]),
       arena_(std::make_shared<Arena>(group_->memory)),
       reducer_(memory_, group_->info, services.paths),

@@ -68,7 +68,9 @@ const CreateExchange::Offer& CreateExchange::take(size_t member, std::string_vie
   return record.offer;
 }
 
-CommId CreateExchange::take_id() { return mix(own_.list_hash, take(0, "id").serial); }
+CommId CreateExchange::take_id() {
+  return parent_.group().id_of(Group::Child::kCreate, mix(own_.list_hash, take(0, "id").serial));
+}
 
 ExportedFd CreateExchange::take_file(size_t member) { return take(member, "file").file; }
 

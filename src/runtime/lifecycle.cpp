@@ -138,7 +138,7 @@ std::unique_ptr<Communicator> make_part(Communicator& parent,
   }
   std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return requests[rank].key; });
   return make_of(
-      parent, ranks, mix(group.id(), parent.calls(), own.color), own_file,
+      parent, ranks, group.id_of(Group::Child::kSplit, mix(parent.calls(), own.color)), own_file,
       [&](size_t member) { return requests[ranks[member]].file; }, algorithm);
 }
 

@@ -335,6 +335,38 @@ TEST_F(Collectives, CreateNeedsOnlyItsMembersAndTheSameListFromEach) {
   EXPECT_EQ(part, nullptr);
 }
 
+class NestedCreates : public Job {
+ protected:
+  // Collective over the world. `members` are its ranks, and `ranks` the same ones in `parent`.
+  uint64_t create(lc_comm* parent, const std::vector<int>& members, const std::vector<int>& ranks) {
+    const int place = std::ranges::find(members, rank) - members.begin();
+    auto messenger = comm.split(place < std::ssize(members) ? 0 : -1, place);
+    if (!messenger) return 0;
+    lc_comm* part = nullptr;
+    EXPECT_EQ(
+        lc_comm_create(parent, ranks.data(), ranks.size(), allgather_over, messenger->get(), &part),
+        LC_OK);
+    made.emplace_back(part);
+    return lc_comm_id(part);
+  }
+  void TearDown() override {
+    while (!made.empty()) made.pop_back();
+    Job::TearDown();
+  }
+
+  std::vector<latecomer::Communicator> made;
+};
+
+// A parent's list, its first member's count of creates and its child's list spell the long list.
+TEST_F(NestedCreates, HaveIdsOfTheirOwn) {
+  create(comm.get(), {5, 4}, {5, 4});
+  create(comm.get(), {5, 4, 3}, {5, 4, 3});
+  lc_comm* parent = rank >= 3 ? made.back().get() : nullptr;
+  create(comm.get(), {4}, {4});
+  const uint64_t child = create(parent, {4, 5}, {1, 0});
+  EXPECT_NE(child, create(comm.get(), {5, 4, 3, 2, 1, 0}, {5, 4, 3, 2, 1, 0}));
+}
+
 // Nodes are then not runs of ranks.
 TEST_F(Collectives, BlocksOfRanksInAnyOrder) {
   latecomer::Communicator mixed = comm.split(0, rank % 3).value();
