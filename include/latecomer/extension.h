@@ -27,6 +27,9 @@ LC_API lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count);
 /* Makes the buffers from lc_alloc last until the process ends, whatever communicators are freed. */
 LC_API lc_status lc_keep_buffers(lc_comm* comm);
 
+/* Waits until all that this process has recorded for LATECOMER_PATHS is in its file. */
+LC_API lc_status lc_flush_paths(lc_comm* comm);
+
 /* Sets a flag for each rank of a failed communicator: whether this one may still count on it.
  * Unlike other calls, it may be made in an lc_failure_fn. */
 LC_API void lc_find_survivors(lc_comm* comm, int* survives);

@@ -51,6 +51,10 @@ std::string LogLosses::address() const {
 
 bool LogLosses::any() const { return ::lseek(file_.get(), 0, SEEK_END) > 0; }
 
+std::string LogFolder::path_of(std::string_view file) const {
+  return std::filesystem::path(named) / ours / file;
+}
+
 // Tells of a file that is cut short, once.
 class LogFile::Loss {
  public:
@@ -75,7 +79,10 @@ class LogFile::Loss {
 // All that touches the disk.
 class LogFile::Output {
  public:
-  explicit Output(std::shared_ptr<Loss> loss) : loss_(std::move(loss)) {}
+  Output(const LogFolder& folder, std::string name, std::shared_ptr<Loss> loss)
+      : folder_(std::filesystem::path(folder.named) / folder.ours),
+        name_(std::move(name)),
+        loss_(std::move(loss)) {}
   Output(const Output&) = delete;
   ~Output() {
     if (fd_ < 0) return;
@@ -92,23 +99,25 @@ class LogFile::Output {
 
  private:
   bool open() {
-    const std::string& path = loss_->path();
-    if_memory_allows(
-        [&] { std::filesystem::create_directories(std::filesystem::path(path).parent_path()); });
-    ::unlink(path.c_str());
-    fd_ = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+    if_memory_allows([&] { std::filesystem::create_directories(folder_); });
+    const Fd folder(::open(folder_.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    if (!folder) return false;
+    ::unlinkat(folder.get(), name_.c_str(), 0);
+    fd_ = ::openat(folder.get(), name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
     note_owned(fd_, true);
     return fd_ >= 0;
   }
 
+  const std::filesystem::path folder_;  // The user's own ends in a slash, and so is followed.
+  const std::string name_;
   std::shared_ptr<Loss> loss_;
   int fd_ = -1;
   bool failed_ = false;
 };
 
-LogFile::LogFile(std::string path, std::string_view head, Need need)
-    : loss_(std::make_shared<Loss>(std::move(path))) {
-  auto output = std::make_shared<Output>(loss_);
+LogFile::LogFile(const LogFolder& folder, std::string name, std::string_view head, Need need)
+    : loss_(std::make_shared<Loss>(folder.path_of(name))) {
+  auto output = std::make_shared<Output>(folder, std::move(name), loss_);
   if (need == Need::kRequired && !output->try_write(head))
     throw_errno(LC_ERR_RESOURCE, "write " + loss_->path());
   spool_ = &Spool::open([output = std::move(output)](auto text) { output->write(text); });

@@ -23,6 +23,14 @@ class LogLosses {
   Fd file_;  // Empty until a rank writes to it.
 };
 
+// The folder that the user named, which may be a link, and one of ours within it, which may not.
+struct LogFolder {
+  std::string named;
+  std::string ours = "";
+
+  std::string path_of(std::string_view file) const;
+};
+
 // A file that is written through a Spool, so that a stalled disk holds up no call. Thread-safe.
 class LogFile {
  public:
@@ -30,14 +38,15 @@ class LogFile {
 
   // Makes the folder, replaces whatever has that name, and never writes through a link. If it is
   // required, this waits for the disk, and throws unless `head` can be written.
-  LogFile(std::string path, std::string_view head, Need need = Need::kRequired);
+  LogFile(const LogFolder& folder, std::string name, std::string_view head,
+          Need need = Need::kRequired);
   LogFile(const LogFile&) = delete;
   ~LogFile();
 
   // The first failure is reported on standard error and to our launcher, and ends the file: one
   // with a hole in it would pass for whole. The program, whose results are not at stake, goes on.
   void write(std::string_view text);
-  void flush() { spool_->flush(); }
+  void flush(Spool::Wait wait = Spool::Wait::kBriefly) { spool_->flush(wait); }
   // The destructor will then leave it to `exit` to wait for the disk.
   void hurry(bool on) { closing_wait_ = on ? Spool::Wait::kBriefly : Spool::Wait::kToTheEnd; }
 

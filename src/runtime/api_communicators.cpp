@@ -131,6 +131,10 @@ lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version, const v
   return split_into(__func__, comm, 0, 0, static_cast<const Algorithm*>(algorithm), copy);
 }
 
+lc_status lc_flush_paths(lc_comm* comm) {
+  return guarded(__func__, comm, [&] { unwrap(comm).process()->paths().flush(); });
+}
+
 lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure) {
   return guarded(__func__, comm, [&] {
     require(failure != nullptr, "the pointer for the failure is null");

@@ -157,16 +157,12 @@ void Process::open_recordings() {
   const uint64_t rejoined_at_ms =
       std::ranges::max(roster_.cards, {}, &bootstrap::BusinessCard::rejoins_at_ms).rejoins_at_ms;
   const auto need = rejoined_at_ms == 0 ? LogFile::Need::kRequired : LogFile::Need::kOptional;
-  const auto of_this_world = [&](const std::string& directory) {
-    if (directory.empty() || rejoined_at_ms == 0) return directory;
-    return fmt::format("{}/rejoined-{}", directory, rejoined_at_ms);
-  };
-  paths_ = std::make_unique<shm::PathLog>(of_this_world(settings_.paths_dir), roster_.self, need);
+  std::string ours = rejoined_at_ms == 0 ? "" : fmt::format("rejoined-{}", rejoined_at_ms);
+  paths_ = std::make_unique<shm::PathLog>(LogFolder{settings_.paths_dir, ours}, roster_.self, need);
   if (settings_.trace_dir.empty()) return;
-  std::string directory = of_this_world(settings_.trace_dir);
   if (const uint16_t earlier = earlier_recordings(); rejoined_at_ms == 0 && earlier > 0)
-    directory += fmt::format("/init-{}", earlier + 1);
-  trace_ = std::make_unique<Trace>(directory, roster_, need);
+    ours = fmt::format("init-{}", earlier + 1);
+  trace_ = std::make_unique<Trace>(LogFolder{settings_.trace_dir, ours}, roster_, need);
 }
 
 // Not every rank need have been in all of them.

@@ -38,16 +38,16 @@ const char* allreduce_name(const Request& request, bool blocking) {
 
 }  // namespace
 
-Trace::Trace(const std::string& directory, const bootstrap::Roster& roster, LogFile::Need need)
+Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::Need need)
     : job_ranks_(roster.cards.size()), left_at_(monotonic_now()) {
   if (roster.self == 0) {
-    LogFile keys(directory + "/trace.toml",
+    LogFile keys(folder, "trace.toml",
                  fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(),
                              job_ranks_, std::ranges::count(roster.node_of, 0)),
                  need);
     keys.hurry(need == LogFile::Need::kOptional);
   }
-  file_.emplace(fmt::format("{}/calls-{}.csv", directory, place_in_workload(roster)),
+  file_.emplace(folder, fmt::format("calls-{}.csv", place_in_workload(roster)),
                 "busy_ns,call,bytes\n", need);
 }
 

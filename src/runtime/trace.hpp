@@ -41,7 +41,7 @@ class Trace {
     Trace* trace_;
   };
 
-  Trace(const std::string& directory, const bootstrap::Roster& roster, LogFile::Need need);
+  Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::Need need);
 
   // The rank has spent `time` waiting outside the library, since it last left it.
   void note_wait(Duration time);

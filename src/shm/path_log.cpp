@@ -6,9 +6,9 @@
 
 namespace lc::shm {
 
-PathLog::PathLog(const std::string& directory, JobRank self, LogFile::Need need) {
-  if (directory.empty()) return;
-  file_ = std::make_unique<LogFile>(fmt::format("{}/paths-{}.csv", directory, self),
+PathLog::PathLog(const LogFolder& folder, JobRank self, LogFile::Need need) {
+  if (folder.named.empty()) return;
+  file_ = std::make_unique<LogFile>(folder, fmt::format("paths-{}.csv", self),
                                     "time_ns,comm,seq,what,piece,peer,ranks,bytes\n", need);
 }
 

@@ -21,13 +21,15 @@ class PathLog {
     uint64_t bytes = 0;
   };
 
-  // Records nothing if `directory` is empty.
-  PathLog(const std::string& directory, JobRank self,
-          LogFile::Need need = LogFile::Need::kRequired);
+  // Records nothing if no folder is named.
+  PathLog(const LogFolder& folder, JobRank self, LogFile::Need need = LogFile::Need::kRequired);
 
   bool enabled() const { return file_ != nullptr; }
   void record(const Event& event) {
     if (enabled()) write(event);
+  }
+  void flush() {
+    if (enabled()) file_->flush(Spool::Wait::kToTheEnd);
   }
   void hurry(bool on) {
     if (enabled()) file_->hurry(on);

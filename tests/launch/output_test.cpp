@@ -166,6 +166,17 @@ TEST_F(Output, OfARecordingNeverFollowsALink) {
   EXPECT_EQ(first_line_of("t/calls-0.csv"), "busy_ns,call,bytes");
 }
 
+TEST_F(Output, OfASecondInitFollowsOnlyTheLinkThatTheUserNamed) {
+  Command job = start(
+      "mkdir t theirs && echo precious >theirs/calls-1.csv && ln -s t named && "
+      "ln -s ../theirs t/init-2 && LATECOMER_TRACE=named " +
+      kRun + "-n 2 " TEST_PROGRAMS "/init_twice");
+  EXPECT_NE(job.wait(), 0);
+  EXPECT_THAT(job.err(), HasSubstr("init-2"));
+  EXPECT_EQ(first_line_of("theirs/calls-1.csv"), "precious");
+  EXPECT_EQ(first_line_of("t/calls-1.csv"), "busy_ns,call,bytes");
+}
+
 TEST_F(Output, OfARecordingOutlastsASecondInit) {
   Command job = start("LATECOMER_TRACE=t " + kRun + "-n 2 " TEST_PROGRAMS "/init_twice");
   ASSERT_EQ(job.wait(), 0) << job.err();
@@ -201,16 +212,16 @@ TEST_F(Output, OfARecordingThatIsCutShortIsReported) {
               HasSubstr("cannot write t/calls-0.csv, which is cut short: No space left"));
 }
 
-void exit_with_rows_that_do_not_fit(const std::string& path) {
+void exit_with_rows_that_do_not_fit(const std::string& folder) {
   const rlimit small{1000, 1000};
   ::setrlimit(RLIMIT_FSIZE, &small);
-  LogFile file(path, "head\n");
+  LogFile file({folder}, "rows", "head\n");
   file.write(std::string(2000, 'x'));
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 }
 
 TEST_F(Output, OfARecordingThatIsCutShortAtExitIsReported) {
-  EXPECT_EXIT(exit_with_rows_that_do_not_fit(folder_ / "rows"), ExitedWithCode(0), "cut short");
+  EXPECT_EXIT(exit_with_rows_that_do_not_fit(folder_), ExitedWithCode(0), "cut short");
 }
 
 }  // namespace

@@ -26,6 +26,10 @@ class Records(RunsTest):
             self.assertLess(steps[1]["last_arrival_us"], row["sent_us"])
             self.assertLess(row["received_us"], steps[1]["end_us"])
 
+    def test_the_last_step_is_recorded_in_full_too(self):
+        posts = [row["rank"] for row in rows(read(self.measured("real"))["work"]) if row["what"] == "post"]
+        self.assertEqual(Counter(posts), dict.fromkeys(range(6), 3))
+
     def test_mistakes_are_named_before_anything_runs(self):
         bench = [LATECOMER, "bench", self.workload("calm", "--ranks", 2, "--steps", 3), "--record"]
         not_a_record = self.scratch / "summary.json"

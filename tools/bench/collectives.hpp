@@ -79,6 +79,8 @@ class Collectives {
   virtual std::vector<Duration> finish_victim() { return {}; }
   // The nodes whose work others have done so far. Not collective.
   virtual std::vector<record::RelievedRow> relieved_nodes() const { return {}; }
+  // Before the file of LATECOMER_PATHS is read. Not collective.
+  virtual void flush_paths() {}
 
   int64_t combined(int64_t value, Combine how) {
     combine({&value, 1}, how);

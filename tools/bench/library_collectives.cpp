@@ -4,6 +4,7 @@
 
 #include "baselines/communicator.hpp"
 #include "bench/victim.hpp"
+#include "latecomer/extension.h"
 #include "latecomer/latecomer.hpp"
 #include "status/finder.hpp"
 
@@ -152,6 +153,8 @@ class LibraryCollectives final : public Collectives {
   void combine(std::span<int64_t> values, Combine how) override {
     world_.allreduce(values, values, how == Combine::kSum ? LC_SUM : LC_MAX);
   }
+
+  void flush_paths() override { lc_flush_paths(world_.get()); }
 
   std::vector<record::RelievedRow> relieved_nodes() const override {
     std::vector<record::RelievedRow> rows;

@@ -86,12 +86,14 @@ void add_work(record::Record& record, const workload::Workload& workload,
 
 }  // namespace
 
-std::vector<PathEvent> read_path_events(Rank rank, NodeId node, Time arrival, Time end) {
+std::vector<PathEvent> read_path_events(Collectives& job, Time arrival, Time end) {
+  const Rank rank = job.rank();
+  const NodeId node = job.node();
+  const Time flushed_at = monotonic_now();
+  job.flush_paths();
   const std::string directory = read_settings().paths_dir;
   const std::string path = fmt::format("{}/paths-{}.csv", directory, rank);
   if (directory.empty() || !std::filesystem::exists(path)) return {};
-  const Time flushed_at = monotonic_now();
-  std::fflush(nullptr);
 
   std::map<std::string, uint32_t> operations;
   for_each_row(path, flushed_at, [&](const CsvReader& csv, Time at, const std::string& operation) {

@@ -54,9 +54,8 @@ record::Record make_record(Collectives& job, const workload::Workload& workload,
   gather_steps(job, own, start, [&](std::span<const Time> arrivals, std::span<const Time> ends) {
     add_step(record, arrivals, ends);
   });
-  std::vector<PathEvent> events =
-      read_path_events(job.rank(), job.node(), own.origin + own.arrivals[chosen_step],
-                       own.origin + own.ends[chosen_step]);
+  std::vector<PathEvent> events = read_path_events(job, own.origin + own.arrivals[chosen_step],
+                                                   own.origin + own.ends[chosen_step]);
   for (PathEvent& event : events) event.at -= own.origin + start;
   add_path_events(record, workload, gather(job, events));
   return record;
