@@ -7,6 +7,7 @@ import os
 import resource
 import signal
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from socket import IPPROTO_TCP, IPPROTO_UDP
 from time import monotonic, sleep
 
@@ -27,6 +28,15 @@ def promise_errors_in_time(job, fault_at, within_s=2):
     wait_until(lambda: job.all_have("error", job.ranks()), fault_at + 40)
     assert job.all_have("error", job.ranks()), "the job hangs"
     job.promise_errors(job.ranks(), fault_at, within_s)
+
+
+def assert_steps_or_errors(job, ranks, since):
+    """No mark excuses a hang."""
+
+    def waiting():
+        return set(ranks) - {event.rank for event in job.events("step", since) + job.events("error", since)}
+
+    assert wait_until(lambda: not waiting(), monotonic() + 40), f"ranks {sorted(waiting())} hang"
 
 
 class CutOfTcp(unittest.TestCase):
@@ -251,6 +261,7 @@ CLOSE_UNUSED_PATHS = """flush chain ip paths in
 flush chain ip paths out
 add rule ip paths in iif != lo ip saddr != @used drop
 """
+OPEN_ALL_PATHS = "flush chain ip paths in\n"
 
 
 class ManyNodes(unittest.TestCase):
@@ -262,8 +273,8 @@ class ManyNodes(unittest.TestCase):
 
     def tell_every_filter(self, job, script):
         try:
-            for node in job.network.nodes:
-                node.run("nft", "-f", "-", script=script)
+            with ThreadPoolExecutor(16) as pool:
+                list(pool.map(lambda node: node.run("nft", "-f", "-", script=script), job.network.nodes))
         except OSError as error:
             self.skipTest(f"needs nftables ({error})")
 
@@ -281,14 +292,17 @@ class ManyNodes(unittest.TestCase):
         with Job([1] * 64, program, PATH_SETUP="15s") as job:
             self.tell_every_filter(job, NOTE_PATHS)
             job.warm_up(2)
-            self.tell_every_filter(job, CLOSE_UNUSED_PATHS)  # The test ends before they are due to open.
+            self.tell_every_filter(job, CLOSE_UNUSED_PATHS)
             job.stay_healthy(0)
             try:
                 promise_blame(job.promise_errors(job.ranks(but=lost), job.kill(lost), within_s=5), lost)
             except BrokenPromise as why:
                 raise SpoiledSetUp(f"there is no verdict to shrink by: {why}") from why
             began_at = job.go()
-            for error in wait_until(lambda: job.events("error", began_at), began_at + 4):
+            wait_until(lambda: job.events("error", began_at), began_at + 4)
+            self.tell_every_filter(job, OPEN_ALL_PATHS)  # The shrink needs them, and they are due by 15 s.
+            assert_steps_or_errors(job, job.ranks(but=lost), began_at)
+            for error in job.events("error", began_at):
                 if not (error.agreed and set(error.blamed) <= set(range(before.start - 1, before.start + 2))):
                     raise SpoiledSetUp(f"this error is not about the gaps: {error.text}")
                 promise(False, f"rank {error.rank} had an error: {error.text}")
