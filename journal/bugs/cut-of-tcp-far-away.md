@@ -38,4 +38,4 @@ Two prototypes gathered the evidence sooner. Each evicted healthy nodes that the
 A stall of TCP shows that it has ended only a round trip later, and a verdict takes four more. So a stall of 1.3 s and a verdict within 2 s exclude each other from a round trip of 0.14 s.
 And a handshake that has lost a packet looks like a stuck proxy until TCP has sent it again.
 
-`faults.a_cut_of_tcp_so_far_away_does_not_wait_for_the_limit_on_dials` keeps the error at 600 ms from going back to 20 s.
+`faults.a_cut_of_tcp_so_far_away_does_not_wait_for_the_limit_on_dials` keeps the error at 600 ms from going back to 20 s. It allows 12 s, and without the fix the error takes 22 s.
