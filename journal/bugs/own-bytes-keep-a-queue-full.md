@@ -21,7 +21,7 @@ it has 32 KiB in flight. That is the only way that we found to take back what th
 We saw no loss of speed after a cut of 0.4 s, among 20% loss, or behind other people's queue of 1 s. Nothing changes on a healthy path.
 
 **What failed.** An independent tester found that the closing evicted a node whose TCP alone became 0.2 s slower, in 14 jobs of 16: no dial was waited for long enough to replace the connection. It now waits for one more
-check, and is spared if a ping has been answered meanwhile (`faults.a_queue_for_tcp_alone_evicts_nobody`). Then none of 12 such jobs failed, but one of at least 60 at 2 Mbit/s did again. The table is from before this change.
+check, and is spared if a ping has been answered meanwhile (`faults.a_queue_for_tcp_alone_evicts_nobody*`). Then none of 12 such jobs failed, but one of at least 60 at 2 Mbit/s did again. The table is from before this change.
 
 The tester also blocked new connections, and then a cut of 0.2 s evicted a node, which it did not before the fix. Closing only after 0.43 s of silence mended that, but 4 of 29 jobs at 2 Mbit/s failed, as many as without the fix.
 So the connection is [no longer closed, but deafened](brief-cut-behind-a-firewall.md), which can be undone.

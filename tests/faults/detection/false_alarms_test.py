@@ -50,11 +50,20 @@ class Congestion(unittest.TestCase):
             job.network.narrow([3], [0, 1, 2], mbit_per_s=2, queue_s=2)
             self.outlast(job, 10)
 
-    def test_a_queue_for_tcp_alone_evicts_nobody(self):
-        with Job([1] * 2, summing(1 << 19)) as job:
+    def outlast_a_queue_for_tcp_alone(self, **options):
+        with Job([1] * 2, summing(1 << 19), **options) as job:
             job.warm_up()
             job.network.delay([1], [0], 0.2, protocol=IPPROTO_TCP)
             self.outlast(job, 3)
+
+    def test_a_queue_for_tcp_alone_evicts_nobody(self):
+        self.outlast_a_queue_for_tcp_alone()
+
+    def test_a_queue_for_tcp_alone_evicts_nobody_where_no_connection_can_be_deafened(self):
+        def prepare(me):
+            ctypes.c_int.in_dll(libc, "hook_refuse_least_ttl").value = 1
+
+        self.outlast_a_queue_for_tcp_alone(prepare=prepare)
 
     def test_a_brief_cut_evicts_nobody_while_new_connections_are_blocked(self):
         with Job([1] * 2, summing(1 << 19)) as job:

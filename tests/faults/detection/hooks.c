@@ -2,6 +2,7 @@
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
@@ -16,6 +17,7 @@ int hook_stop_at_next_thread;
 int hook_stop_at_port_other_than;  // Once, as it connects there.
 volatile int hook_disk_stalls;  // Writes to files that have a name wait for as long as it is set.
 int hook_keep_cores;            // As if the control group had no others.
+int hook_refuse_least_ttl;      // As a kernel without IP_MINTTL does.
 
 enum { kNsPerS = 1000000000 };
 
@@ -50,6 +52,16 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
     raise(SIGSTOP);
   }
   return real(socket, address, bytes);
+}
+
+int setsockopt(int socket, int level, int name, const void* value, socklen_t bytes) {
+  static __typeof__(setsockopt)* real;
+  if (!real) *(void**)&real = dlsym(RTLD_NEXT, "setsockopt");
+  if (hook_refuse_least_ttl && level == IPPROTO_IP && name == IP_MINTTL) {
+    errno = ENOPROTOOPT;
+    return -1;
+  }
+  return real(socket, level, name, value, bytes);
 }
 
 ssize_t write(int fd, const void* data, size_t bytes) {
