@@ -10,11 +10,6 @@ namespace {
 
 using Launchers = std::span<const Presence* const>;
 
-uint64_t launcher_in(const Lineup& lineup, uint32_t member) {
-  const auto found = std::ranges::lower_bound(lineup, member, {}, &Replacement::member);
-  return found != lineup.end() && found->member == member ? found->launcher : 0;
-}
-
 // A launcher that took part in a world, but not in a later one, is out for good.
 bool was_replaced(const Presence& launcher, const Presence& newest) {
   return launcher.generation > 0 && launcher.generation < newest.generation &&
@@ -128,6 +123,11 @@ Selection select_for(Launchers launchers, uint64_t job) {
 }
 
 }  // namespace
+
+uint64_t launcher_in(const Lineup& lineup, uint32_t member) {
+  const auto found = std::ranges::lower_bound(lineup, member, {}, &Replacement::member);
+  return found != lineup.end() && found->member == member ? found->launcher : 0;
+}
 
 bool may_belong_to(const Presence& launcher, const Selection& selection) {
   if (is_numbered(launcher)) return launcher.job == selection.job;

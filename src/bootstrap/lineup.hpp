@@ -53,6 +53,8 @@ struct Selection {
   bool lacks_majority = false;
 };
 
+uint64_t launcher_in(const Lineup& lineup, uint32_t member);
+
 // One that has been told to replace a machine may, until it is refused.
 bool may_belong_to(const Presence& launcher, const Selection& selection);
 

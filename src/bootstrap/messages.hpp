@@ -15,7 +15,7 @@
 namespace lc::bootstrap {
 
 // Of everything in this file.
-inline constexpr char kVersion = '4';
+inline constexpr char kVersion = '5';
 
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
@@ -157,20 +157,31 @@ struct Presence {
   uint64_t generation = 0;       // Of its latest successful try.
   std::vector<Lineup> lineups;   // That try's, and those of the tries since.
   std::vector<JobRank> waiting;  // Its ranks that have asked to rejoin.
+  uint8_t in_a_hurry = 0;        // One of them will soon give up.
 
   auto fields() {
     return std::tie(join, launcher, replaceable, only_replaces, command, job, first_rank, job_ranks,
-                    job_commands, generation, lineups, waiting);
+                    job_commands, generation, lineups, waiting, in_a_hurry);
   }
+};
+
+// The only message each way on a tether: see tethers.hpp.
+struct Tether {
+  uint64_t job = 0;
+  uint64_t launcher = 0;
+  uint32_t member = 0;
+
+  auto fields() { return std::tie(job, launcher, member); }
 };
 
 // Who is keeping a rejoin waiting. Launchers pass it on to their ranks.
 struct Attendance {
   RankBits missing;
-  std::string obstacle;   // What else is known, for an error's text.
-  uint8_t from_host = 0;  // Otherwise it is a launcher's guess, and more may be missing.
+  std::string obstacle;       // What else is known, for an error's text.
+  uint8_t from_host = 0;      // Otherwise it is a launcher's guess, and more may be missing.
+  uint8_t holds_a_place = 0;  // For a frozen launcher. Newcomers may be needed soon, and stay.
 
-  auto fields() { return std::tie(missing, obstacle, from_host); }
+  auto fields() { return std::tie(missing, obstacle, from_host, holds_a_place); }
 };
 
 // From the host of a rejoin, just before the Welcome.
@@ -205,6 +216,6 @@ struct Resume {
 };
 
 using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
-                             Attendance, Admission, Proceed, Goodbye, Resume>;
+                             Attendance, Admission, Proceed, Goodbye, Resume, Tether>;
 
 }  // namespace lc::bootstrap

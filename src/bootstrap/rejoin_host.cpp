@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -61,10 +62,12 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     std::optional<std::vector<JobRank>> waiting = ranks.poll();
     if (!waiting) return std::nullopt;
     own_.waiting = std::move(*waiting);
+    own_.in_a_hurry = ranks.in_a_hurry();
     if (!has_come(&own_) && monotonic_now() >= vacancies_.claimed_until) return std::nullopt;
     Selection selection = select();
     note_vacancies(selection);
     if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
+    if (selection.step != Selection::Step::kWait) give_places(selection);
     if (selection.step == Selection::Step::kTry) return admit_all(selection);
     if (selection.step == Selection::Step::kNumber) {
       if (auto joined = number_newcomers(selection)) return joined;
@@ -90,6 +93,11 @@ void RejoinHost::listen_until(Time deadline) {
       visitors_.erase(event->client);
     } else if (auto* presence = std::get_if<Presence>(&*event->message)) {
       note(event->client, std::move(*presence));
+    } else if (const auto* tether = std::get_if<Tether>(&*event->message)) {
+      visitors_.erase(event->client);
+      Link link = listener_->release(event->client);
+      if (tether->job == own_.job && tether->member < own_.join.members)
+        vacancies_.tethers.add(*tether, std::move(link), own_.join.members);
     } else if (std::holds_alternative<Join>(*event->message)) {
       dismiss(event->client, {Failure{"a job is started with --max-restarts on every machine or "
                                       "on none, and only the former takes replacements"}});
@@ -147,23 +155,46 @@ void RejoinHost::note_vacancies(const Selection& selection) {
     if (!is_vacant) vacancies_.lasted[member] = Duration::zero();
     ++member;
   }
-  // Unless the newcomer gets through to us, the silence may be our own link's.
+  holds_a_place_ = false;
   for (const auto& [client, visitor] : visitors_) {
     const uint32_t member = visitor.presence.join.member;
     if (selection.job == 0 || selection.chosen[member] != &visitor.presence ||
-        visitor.presence.generation != 0 ||
-        now - visitor.heard_at > 2 * presence_period(own_.join.members)) {
+        visitor.presence.generation != 0) {
       continue;
     }
-    vacancies_.lasted[member] += listened;
-    vacancies_.claimed_until = now + shortest_vacancy(own_.join.members);
+    // Unless the newcomer gets through to us, the silence may be our own link's.
+    const bool is_heard = now - visitor.heard_at <= 2 * presence_period(own_.join.members);
+    if (is_heard) {
+      vacancies_.lasted[member] += listened;
+      vacancies_.claimed_until = now + shortest_vacancy(own_.join.members);
+    }
+    if (old_launcher_exists(visitor.presence, is_heard ? listened : Duration::zero()) &&
+        vacancies_.lasted[member] >= shortest_vacancy(own_.join.members)) {
+      holds_a_place_ = true;
+    }
   }
+  const auto hurries = [](const Presence* each) { return each != nullptr && each->in_a_hurry; };
+  if (std::ranges::any_of(selection.chosen, hurries)) holds_a_place_ = false;
+}
+
+// After a try that failed, either of two launchers may have been the last in the place.
+bool RejoinHost::old_launcher_exists(const Presence& newcomer, Duration listened) {
+  const uint32_t member = newcomer.join.member;
+  const uint32_t members = own_.join.members;
+  std::set<uint64_t> launchers;
+  for (const Lineup& lineup : own_.lineups) launchers.insert(launcher_in(lineup, member));
+  launchers.erase(newcomer.launcher);
+  return std::ranges::any_of(launchers, [&](uint64_t launcher) {
+    return vacancies_.tethers.probe(member, launcher, presence_period(members), listened) <
+           shortest_vacancy(members);
+  });
 }
 
 // Whether a newcomer would take the place of a machine that may be healthy, and hold the only copy
 // of the program's state. An earlier host has lost its address to us, so it is not waited for.
 bool RejoinHost::is_too_soon(const Selection& selection) const {
   if (selection.job == 0) return false;
+  if (holds_a_place_) return true;
   return std::ranges::any_of(selection.chosen, [&](const Presence* launcher) {
     return launcher != nullptr && launcher != &own_ && launcher->generation == 0 &&
            vacancies_.lasted[launcher->join.member] < shortest_vacancy(own_.join.members);
@@ -171,7 +202,7 @@ bool RejoinHost::is_too_soon(const Selection& selection) const {
 }
 
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
-  Attendance attendance{.from_host = 1};
+  Attendance attendance{.from_host = 1, .holds_a_place = holds_a_place_};
   uint32_t job_ranks = 0;
   std::vector<uint32_t> absent;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
@@ -200,6 +231,11 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
     attendance.obstacle = "a replacement is waiting to see whether the old machine comes";
   }
   return attendance;
+}
+
+void RejoinHost::give_places(const Selection& selection) {
+  for (const Presence* each : selection.chosen)
+    vacancies_.tethers.keep_only(each->join.member, each->launcher);
 }
 
 std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selection) {

@@ -35,8 +35,10 @@ class RejoinHost {
   void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
   void note_vacancies(const Selection& selection);
+  bool old_launcher_exists(const Presence& newcomer, Duration listened);
   bool is_too_soon(const Selection& selection) const;
   Attendance attendance_at(const Selection& selection) const;
+  void give_places(const Selection& selection);
   std::optional<JoinResult> number_newcomers(const Selection& selection);
   JoinResult admit_all(const Selection& selection);
   // Those of `launchers` that are visitors, each with its member.
@@ -51,6 +53,7 @@ class RejoinHost {
   std::optional<Listener> listener_;
   std::map<Listener::ClientId, Visitor> visitors_;
   Admission admission_;
+  bool holds_a_place_ = false;  // It would be given away, were its launcher gone and not frozen.
 };
 
 }  // namespace lc::bootstrap

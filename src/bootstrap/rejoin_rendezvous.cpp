@@ -22,11 +22,16 @@ class NoRanksYet : public WaitingRanks {
   std::optional<std::vector<JobRank>> poll() override {
     return monotonic_now() < deadline_ ? std::optional(std::vector<JobRank>()) : std::nullopt;
   }
-  void inform(const Attendance& attendance) override { obstacle = attendance.obstacle; }
+  void inform(const Attendance& attendance) override {
+    obstacle = attendance.obstacle;
+    if (attendance.holds_a_place != 0) deadline_ = std::max(deadline_, monotonic_now() + kStay);
+  }
 
   std::string obstacle;
 
  private:
+  static constexpr Duration kStay = std::chrono::seconds(10);
+
   Time deadline_;
 };
 
@@ -134,7 +139,7 @@ void RejoinRendezvous::keep_place(WaitingRanks& nobody) {
       attend(nobody, Duration::zero());
       return;
     }
-    Link host = call(address_, key_, shortest_vacancy(rendezvous_.members));
+    Link host = call_host(shortest_vacancy(rendezvous_.members));
     await_answer(host, nobody);
   } catch (const Error&) {
     return;  // It is closed, as it usually is. A refusal is repeated when our ranks ask.
@@ -162,7 +167,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
   for (; ranks.poll(); std::this_thread::sleep_for(redial_pause(rendezvous_.members))) {
     std::optional<Link> host;
     try {
-      host = call(address_, key_, longest_silence(rendezvous_.members, settings_));
+      host = call_host(longest_silence(rendezvous_.members, settings_));
     } catch (const Error& error) {
       ranks.inform(attendance_without_host(error.what()));
       continue;
@@ -178,6 +183,17 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
   return std::nullopt;
 }
 
+// The tether comes first, so that the host has it before it admits us.
+Link RejoinRendezvous::call_host(Duration time_limit) {
+  if (own_.replaceable != 0 && is_numbered(own_)) {
+    Link tether = call(address_, key_, time_limit);
+    tether.send(Tether{own_.job, own_.launcher, rendezvous_.member});
+    tether.await_message(monotonic_now() + time_limit);
+    if (tether.state() == Link::State::kOpen) tether_ = std::move(tether);
+  }
+  return call(address_, key_, time_limit);
+}
+
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& host,
                                                                        WaitingRanks& ranks) {
   host.send(Attach{rendezvous_.member});  // A stranger's first message must be short.
@@ -190,6 +206,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
     std::optional<std::vector<JobRank>> waiting = ranks.poll();
     if (!waiting) return std::nullopt;
     own_.waiting = std::move(*waiting);
+    own_.in_a_hurry = ranks.in_a_hurry();
     if (monotonic_now() >= due_at || is_ready(own_) != was_ready) {
       host.send(own_);
       due_at = monotonic_now() + presence_period(rendezvous_.members);

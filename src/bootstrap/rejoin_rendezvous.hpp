@@ -15,10 +15,12 @@
 //
 // Ranks may hear of a failure late, or compute for long before they ask. So in a job that takes
 // replacements, their launcher looks in by itself, and a place is given away only once it has been
-// vacant for a while. That only picks among lineups which are all safe: see lineup.hpp.
+// vacant for a while. If the launcher is only frozen (tethers.hpp), its place is held until some
+// rank is about to give up. That only picks among lineups which are all safe: see lineup.hpp.
 
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
+#include "bootstrap/tethers.hpp"
 
 namespace lc::bootstrap {
 
@@ -29,6 +31,8 @@ class WaitingRanks {
   // Those that are waiting now, ascending; or nothing, if the launcher should leave. Called often.
   virtual std::optional<std::vector<JobRank>> poll() = 0;
   virtual void inform(const Attendance& attendance) = 0;
+  // Whether one of them will soon give up.
+  virtual bool in_a_hurry() const { return false; }
 };
 
 // The job will never admit this launcher.
@@ -65,6 +69,7 @@ struct Vacancies {
   // it.
   std::vector<Duration> lasted;
   Time claimed_until{0};  // Until then some newcomer may still be waiting for one.
+  Tethers tethers;
 };
 
 // One launcher's standing in its job, and its visits to the rendezvous.
@@ -95,6 +100,8 @@ class RejoinRendezvous {
   // If the rendezvous is open, stays there until it closes, or `nobody` leaves. The host keeps
   // it open while a newcomer waits, since its ranks' tries may be too short to see a vacancy out.
   void keep_place(WaitingRanks& nobody);
+  // This launcher will never rejoin, so nobody should wait for it.
+  void leave_place() { tether_.reset(); }
 
  private:
   struct Answer {
@@ -105,6 +112,7 @@ class RejoinRendezvous {
   void set_numbers(uint64_t job, Welcome welcome);
   std::optional<Answer> attend(WaitingRanks& ranks, Duration time_limit);
   std::optional<Answer> visit_host(WaitingRanks& ranks, Duration time_limit);
+  Link call_host(Duration time_limit);
   std::optional<Answer> await_answer(Link& host, WaitingRanks& ranks);
   Attendance attendance_without_host(const std::string& obstacle) const;
 
@@ -117,6 +125,7 @@ class RejoinRendezvous {
   net::JobKey key_;
   Welcome first_;
   Presence own_;
+  std::optional<Link> tether_;
   uint64_t generation_tried_ = 0;
 };
 

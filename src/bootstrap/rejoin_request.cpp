@@ -47,6 +47,12 @@ Link send_request(const RejoinRequest& request) {
   return Link(std::move(ours));
 }
 
+// Leaves a replacement the time to start its ranks.
+Duration patience_until(Time deadline) {
+  const Duration left = deadline - monotonic_now();
+  return left - std::max<Duration>(left / 4, std::chrono::seconds(5));
+}
+
 // Who is to blame for a wait. Ranks give up one after another, and those that left a moment ago
 // look like those that never came. So the missing are those that no Attendance has shown waiting.
 class MissingRanks {
@@ -93,7 +99,7 @@ RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& se
   Place place{.size = number_variable("WORLD_SIZE", 1, kMaxRanks)};
   place.rank = number_variable("RANK", 0, place.size - 1);
   if (place.size == 1) require_alone(kRejoinFdVariable);
-  Link launcher = send_request({place.rank, slow_tries});
+  Link launcher = send_request({place.rank, slow_tries, patience_until(deadline)});
   MissingRanks missing;
   while (std::optional<Message> message = launcher.await_message(deadline)) {
     if (auto* attendance = std::get_if<Attendance>(&*message)) missing.note(std::move(*attendance));

@@ -47,6 +47,7 @@ RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& se
 struct RejoinRequest {
   JobRank rank = 0;
   uint32_t slow_tries = 0;  // How many of this call's tries have run out of time.
+  Duration patience{0};     // For how long it can afford to wait for a frozen launcher.
 };
 
 // Does not wait.

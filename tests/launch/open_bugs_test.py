@@ -40,7 +40,7 @@ machine 1 first 1 && machine 1 second 1
 wait
 """
 
-# Machine 1's launcher is frozen during a rejoin, and a spare is waiting.
+# Machine 1's launcher is frozen during a rejoin, and a spare is waiting. Node 0's rank will not wait long.
 FROZEN = """
 ip link set lo up
 export LATECOMER_SECRET=ours
@@ -49,7 +49,7 @@ machine() {
   WHO=$1 THEN=$2 "$0" run -n 1 --node $3 $4 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
     --label none -- sh -c '"$0" >/dev/null && eval "$THEN" && echo $WHO' "$meet"
 }
-machine host 'until [ -s frozen ]; do sleep 0.05; done; "$0" >/dev/null' 0 &
+machine host 'until [ -s frozen ]; do sleep 0.05; done; LATECOMER_STARTUP_TIMEOUT=7 "$0" >/dev/null' 0 &
 machine old 'sleep 0.2; kill -STOP $PPID; echo $PPID >frozen; LATECOMER_STARTUP_TIMEOUT=4 "$0" >/dev/null' 1 &
 until [ -s frozen ]; do sleep 0.05; done
 LATECOMER_STARTUP_TIMEOUT=3 machine spare true 1 --replacement
@@ -93,7 +93,7 @@ class ReplacementOpenBugs(ProgramTest):
         promise(not has_started_in_a_network_of_its_own(), "the replacements run beside the job")
 
     @expected_to_fail
-    def test_a_frozen_launcher_keeps_its_place_from_a_spare(self):
+    def test_a_launcher_that_is_frozen_for_long_keeps_its_place_from_a_spare(self):
         if run("unshare", "--net", "true").returncode != 0:
             self.skipTest("needs root")
         job = run("env", "-C", self.scratch, "unshare", "--net", "sh", "-c", FROZEN, LATECOMER, MEET)

@@ -218,6 +218,58 @@ TEST(Restarts, NorOfOneThatWasSilentOnlyWhileTheSpareWasToo) {
   }));
 }
 
+// Node 1's launcher is frozen, node 0's rank has asked to rejoin, and a spare is waiting.
+class FrozenLauncher : public ::testing::Test {
+ protected:
+  void freeze(const std::string& hosts_timeout) {
+    const std::string rest = "-n 1 --max-restarts 1 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+    const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
+    // The host's rank asks once the launcher has stopped, so that no call of that is on its way.
+    old_ = &job_.launcher(1, 2, rest, variables + "'sleep 0.3; kill -STOP $PPID; $0'");
+    const std::string then =
+        fmt::format(R"('until grep -q "^State:.T" /proc/{}/status; do sleep 0.05; done; )"
+                    R"(LATECOMER_STARTUP_TIMEOUT={} $0')",
+                    old_->pid(), hosts_timeout);
+    host_ = &job_.launcher(0, 2, rest, variables + then);
+    ASSERT_TRUE(eventually([&] { return !host_->out().empty(); }));
+    spare_ = &job_.launcher(1, 2, "--replacement " + rest, variables + "true");
+  }
+
+  void expect_the_spare_to_be_taken() {
+    ASSERT_EQ(host_->wait(), 0) << host_->err();
+    EXPECT_EQ(spare_->wait(), 0) << spare_->err();
+  }
+
+  Job job_;
+  Command* host_ = nullptr;
+  Command* old_ = nullptr;
+  Command* spare_ = nullptr;
+};
+
+TEST_F(FrozenLauncher, KeepsItsPlaceFromASpare) {
+  freeze("1h");
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  ASSERT_TRUE(eventually([&] {
+    ::kill(old_->pid(), SIGCONT);
+    return Views().add(*host_).keys.size() == 2;
+  }));
+  ASSERT_EQ(spare_->out(), "");
+  EXPECT_EQ(old_->wait(), 0) << old_->err();
+}
+
+TEST_F(FrozenLauncher, IsReplacedOnceItIsKilled) {
+  freeze("1h");
+  std::this_thread::sleep_for(std::chrono::milliseconds(2500));
+  ::kill(old_->pid(), SIGKILL);
+  expect_the_spare_to_be_taken();
+}
+
+TEST_F(FrozenLauncher, IsReplacedBeforeTheOthersGiveUp) {
+  freeze("8");
+  expect_the_spare_to_be_taken();
+  ::kill(old_->pid(), SIGKILL);
+}
+
 TEST(Restarts, AReplacementComesInThoughEachTryIsShort) {
   Job job;
   const std::string rest = "-n 1 --max-restarts 1 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;

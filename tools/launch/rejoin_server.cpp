@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "base/clock.hpp"
@@ -83,6 +84,7 @@ void RejoinServer::run() {
 
 // May return sooner.
 void RejoinServer::await_request() {
+  if (closed()) rendezvous_.leave_place();
   if (await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, rendezvous_.next_look_in()))
     return;
   NobodyWhile busy([this] { return !stopping_ && !closed() && !poll(); });
@@ -104,6 +106,11 @@ void RejoinServer::inform(const Attendance& attendance) {
   for (auto& [rank, link] : waiting_) link.send(attendance);
 }
 
+bool RejoinServer::in_a_hurry() const {
+  return std::ranges::any_of(
+      waiting_, [&](const auto& each) { return monotonic_now() >= patient_until_.at(each.first); });
+}
+
 void RejoinServer::take_requests() {
   for (auto& [rank, link] : waiting_) link.receive();  // A rank says nothing, but may hang up.
   std::erase_if(waiting_,
@@ -112,6 +119,7 @@ void RejoinServer::take_requests() {
   while (auto received = receive_rejoin_request(requests_.ours.get())) {
     auto& [request, link] = *received;
     waiting_.insert_or_assign(request.rank, std::move(link));
+    patient_until_[request.rank] = monotonic_now() + request.patience;
     unanswered_.insert(request.rank);
     slow_tries_ = std::max(slow_tries_, request.slow_tries);
   }

@@ -38,6 +38,7 @@ class RejoinServer : bootstrap::WaitingRanks {
 
   std::optional<std::vector<JobRank>> poll() override;
   void inform(const bootstrap::Attendance& attendance) override;
+  bool in_a_hurry() const override;
 
   void run();
   void await_request();
@@ -55,7 +56,8 @@ class RejoinServer : bootstrap::WaitingRanks {
   std::atomic<bool> stopping_ = false;
 
   std::map<JobRank, bootstrap::Link> waiting_;
-  uint32_t slow_tries_ = 0;  // The most that any of them has had.
+  std::map<JobRank, Time> patient_until_;  // By each rank's latest request.
+  uint32_t slow_tries_ = 0;                // The most that any of them has had.
 
   mutable std::mutex mutex_;
   std::set<JobRank> unanswered_;
