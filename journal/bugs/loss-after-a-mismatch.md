@@ -14,4 +14,4 @@ Summaries and `latecomer status` show it.
 **What failed.** At first any error in freeing the spare sounded the alarm, which gives `MPI_Finalize` 10 s. The same tester missed a deadline and then saved a checkpoint
 for 14 s: the spare missed its deadline too, and the job was killed. A mismatch or an abort that a rank first met in `MPI_Finalize` had always done the same.
 Now, if the world has failed, the ranks meet on the spare, and the alarm sounds for a loss. For another error it sounds only if the world's failure was new in `MPI_Finalize`,
-as when that call itself misses the deadline. Once the spare has missed its deadline, a loss in the rest of `MPI_Finalize` is not noticed.
+as when that call itself misses the deadline. Once the spare has missed its deadline, a loss in the rest of `MPI_Finalize` [is not noticed](loss-late-in-mpi-finalize.md).

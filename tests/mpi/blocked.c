@@ -157,7 +157,7 @@ static int block_on(int victim, const char* call) {
   pthread_t thread;
   if (!strcmp(call, "scatter_with_threads")) pthread_create(&thread, NULL, gather_alone, NULL);
   if (strstr(call, "scatter")) return MPI_Scatter(NULL, 1, MPI_INT, &in, 1, MPI_INT, victim, world);
-  if (!strcmp(call, "finalize")) return MPI_Finalize();
+  if (strstr(call, "finalize")) return MPI_Finalize();
   if (!strcmp(call, "intercomm_create"))
     return MPI_Intercomm_create(side, 0, world, victim, 2, &bridge);
   if (!strcmp(call, "intercomm_merge")) return MPI_Intercomm_merge(bridge, 0, &side);
@@ -228,6 +228,7 @@ int main(int argc, char** argv) {
   double values[2] = {0};
   if (strstr(call, "after_a_mismatch"))
     MPI_Allreduce(MPI_IN_PLACE, values, 1 + !rank, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+  if (is_victim && strstr(call, "long_after")) sleep(2);
   if (is_victim) stop();
   char text[MPI_MAX_ERROR_STRING];
   int length;

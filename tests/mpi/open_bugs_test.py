@@ -1,12 +1,16 @@
 """The open bugs of programs that use MPI."""
 
+import subprocess
 import time
 import unittest
+from contextlib import suppress
 from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, ProgramTest, run
 from whole_step_test import DEADLINE_S, FrozenJob
+
+PATIENCE_TO_FINALIZE_S = 10
 
 
 class OpenBugs(FrozenJob, ProgramTest):
@@ -21,6 +25,13 @@ class OpenBugs(FrozenJob, ProgramTest):
         self.await_lines("stopping", 3)
         time.sleep(DEADLINE_S)
         promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "the fence went on")
+
+    @expected_to_fail
+    def test_a_loss_ends_a_finalize_that_has_outlasted_the_deadline_after_an_error(self):
+        self.freeze(3, 3, "return", "finalize_long_after_a_mismatch", [2], "LATECOMER_DEADLINE=0.5s")
+        with suppress(subprocess.TimeoutExpired):
+            self.job.wait(DEADLINE_S + PATIENCE_TO_FINALIZE_S)
+        promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "MPI_Finalize went on")
 
     @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):
