@@ -11,19 +11,27 @@ for more than having been in the job.
 but starts nothing until its ranks ask. Node 0 gives a place away only after it has listened for 1.7 s without hearing from the machine that
 has it. The clock only picks among lineups that the majority rule allows, so that two sides never both go on does not depend on it.
 
-**What failed.** A wait alone would not do: ranks may compute for any time before they notice a failure. What is left is a machine whose
-*launcher* is frozen or cut off for those 1.7 s while a spare waits. It is replaced, with whatever state only
-it held. No rule avoids that for a freeze of any length (see below). So a program's state must outlive a machine, as [the guide](../../docs/md-loop.md#5-finish-on-all-ranks) says
-(`launch.ReplacementOpenBugs`). The time does not grow with `LATECOMER_TIMEOUT`.
+**What failed.** A wait alone would not do: ranks may compute for any time before they notice a failure.
 
-Two ideas would tell such a machine from one without power: its kernel still answers a TCP probe, and the other machines still hear it if only its path to node 0 is cut.
-We wrote neither, because neither tells it from a machine that must be replaced. A launcher that is frozen for good answers every probe just as one that thaws after a time T,
-and a path that is cut for good gets the same testimony as one that heals at T. Up to T the two histories are the same packet for packet. A frozen container [counts as lost](../../docs/failures.md), and the job cannot rejoin with the first of
+**A frozen launcher** was still replaced after those 1.7 s, with whatever state only its ranks held. So a launcher now leaves an idle connection with node 0 whenever it comes to the
+rendezvous (`src/bootstrap/tethers.hpp`). While a newcomer asks for its place, node 0 writes a byte to that ten times a second, and holds the place while they are acknowledged. The hold ends once some waiting rank has
+only a quarter of its time limit left, or 5 s if that is more. The newcomer waits for that even beyond its own timeout. We did not probe a port: once the launcher was dead, a stranger or the replacement could take it.
+
+| With default settings, a machine that is... | |
+|---|---|
+| killed, unplugged, or replaced at its own address | is replaced after 1.8 s |
+| frozen for 15 s, also after node 0 has been replaced | keeps its place |
+| frozen, and unplugged 4 s later | is replaced after 5.9 s |
+| frozen for good | is replaced after 90 s |
+
+**Still open** (`launch.ReplacementOpenBugs`). A launcher loses its place if it is cut off from node 0 for 1.7 s, or frozen beyond the hold. There is no hold if a rank's time limit is under about 7 s, or if
+the connection is missing: it was reset, node 0 has been replaced in this very rejoin, or the job has more machines than a quarter of node 0's limit on open files.
+So a program's state must outlive a machine, as [the guide](../../docs/md-loop.md#5-finish-on-all-ranks) says.
+
+No complete fix is possible, as a second reader confirmed. A launcher that is frozen for good answers every probe just as one that thaws after a time T,
+and a path that is cut for good looks like one that heals at T. Up to T the two histories are the same packet for packet. The job cannot rejoin with the first of
 each pair, so a rule must give its place away at some time, and then it also replaces the second for every T beyond that. A rule that never does leaves the job to fail with a spare
 at hand, and loses the state of all machines.
-
-So no complete fix is possible, as a second reader confirmed. But that reader showed that a partial one is: hold the place until shortly before the start-up timeout, while the machine's kernel answers.
-That would save a launcher that thaws by then. We declined it, without writing it, since it would delay every replacement of a hung machine by two minutes.
 
 Another tester found two holes. The 1.7 s were remembered from one try to the next, though the machine had come back in between: the time for which the rendezvous was closed is now taken off. And a launcher whose ranks had all failed held its place while it waited for their leftovers. It now leaves at once (`NorOfOneThatHasComeBackBetweenTwoTries`, `AMachineWithoutRanksLeavesItsPlaceThoughADaemonLivesOn`).
 
@@ -33,8 +41,11 @@ A third found two more. If node 0 itself was cut off, every place counted as vac
 A launcher that has had SIGTERM keeps its place until its last rank has ended, for `--grace` at most. That is right: its ranks may be writing the checkpoint that the replacement will read
 (`AMachineThatIsToldToEndKeepsItsPlaceOnlyWhileItsRanksSave`).
 
-**Test.** `launch.Restarts.ASpareTakesNoPlaceOfAMachineThatComputesForLong`, `bootstrap.Launchers.OneWhoseRanksAreBusyKeepsItsPlaceAndLetsNobodyIn`.
+**Test.** `launch.Restarts.ASpareTakesNoPlaceOfAMachineThatComputesForLong`, `bootstrap.Launchers.OneWhoseRanksAreBusyKeepsItsPlaceAndLetsNobodyIn`, `launch.FrozenLauncher.*`.
 
 **Cost.** A replacement for any node but 0 comes in 1.7 s after it has reached the open rendezvous, and as much again after a failed try. Node 0's kernel refuses two calls a second
 from each launcher, and at most 500 in all. While node 0 is unreachable, such a call can delay a launcher's exit or its rejoin by 1.7 s. A machine whose ranks hang
 is replaced only once its launcher has been ended.
+
+A launcher that is frozen for good is replaced after 90 s of the default 120, instead of 1.7 s, unless it is killed. The replacement's ranks then have 30 s to reach `lc_init`. Node 0 keeps a descriptor for each machine,
+with a keep-alive a minute, and each call to an open rendezvous takes two connections. The start-up protocol has version 5.
