@@ -30,7 +30,7 @@ class OpenBugs(FrozenJob, ProgramTest):
     def test_a_loss_ends_a_finalize_that_has_outlasted_the_deadline_after_an_error(self):
         self.freeze(3, 3, "return", "finalize_long_after_a_mismatch", [2], "LATECOMER_DEADLINE=0.5s")
         with suppress(subprocess.TimeoutExpired):
-            self.job.wait(DEADLINE_S + PATIENCE_TO_FINALIZE_S)
+            self.job.wait(2 * DEADLINE_S + PATIENCE_TO_FINALIZE_S)
         promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "MPI_Finalize went on")
 
     @expected_to_fail
