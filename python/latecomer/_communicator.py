@@ -40,7 +40,7 @@ def _collective(method: Method) -> Method:
     def checked(self: Communicator, *arguments: Any, **keywords: Any) -> Any:
         try:
             return method(self, *arguments, **keywords)
-        except Exception as error:
+        except BaseException as error:
             self._handle.refuse(error)
             raise
 
@@ -251,6 +251,7 @@ class Communicator:
         arguments = (given.ctypes.data, result.ctypes.data, *_movement(given))
         return self._start(lib.lc_iallgather, arguments, given, lambda: result)
 
+    @_collective
     def ibarrier(self) -> Request[None]:
         return self._handle.start(lib.lc_ibarrier, (), None, lambda: None)
 

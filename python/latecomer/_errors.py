@@ -24,6 +24,7 @@ class Error(RuntimeError):
     agreed: bool = False  # A quorum decided this verdict, so those not blamed may shrink.
     exited_rank: int | None = None  # In a mismatch: a rank that exited, or freed the communicator.
     _from_library = False  # Rather than from this package's own checks.
+    _all_may_be_leaving = False  # A farewell has met the free of a rank in another language.
 
     def __init__(self, text: str) -> None:
         super().__init__(text)
@@ -70,6 +71,7 @@ def _explain_early_exit(error: Error, comm: int) -> None:
     if not (mismatch and (found := _FAREWELL.search(calls))):
         return
     error.exited_rank = int(found[1])
+    error._all_may_be_leaving = "called comm_free" in calls
     host = lib.lc_comm_host(comm, error.exited_rank).decode()
     error.args = (f"{before.replace(_FAREWELL_CALL, 'comm_free')}rank {error.exited_rank} on {host} "
                   "exited early, or freed the communicator, while others had collectives to make",)

@@ -7,7 +7,8 @@ An array in the library's memory must stay valid for as long as Python refers to
 communicator unmaps its shared results, and freeing a job's last one its library buffers. One rank
 cannot put that off alone, because freeing is collective. So ranks first say *farewell*: each tells
 the others whether it still needs the memory. If any does, all free the communicator at exit instead.
-The library does that, after the last line of Python has run.
+The library does that, after the last line of Python has run. Ranks in other languages say no farewell.
+Their free fails the communicator, which both sides take for its end, and each then frees its own.
 """
 
 from __future__ import annotations
@@ -160,11 +161,15 @@ class Handle:
         self._latest_comparisons.append(self.calls)
         return request
 
-    def refuse(self, error: Exception) -> None:
+    def refuse(self, error: BaseException) -> None:
         """Takes the place of a collective that `error` has stopped: a null request is an error."""
-        if self.is_open and not getattr(error, "_from_library", False):
+        if not self.is_open or getattr(error, "_from_library", False):
+            return
+        if isinstance(error, Exception):
             self.calls += 1
             self.use_if_there(lib.lc_ibarrier, None)
+        else:  # As after Ctrl-C, which may have come before or after the library took the call.
+            self.use_if_there(lib.lc_comm_abort)
 
     def forget(self, request: Request[Any]) -> None:
         self._requests.pop(request, None)
@@ -188,8 +193,8 @@ class Handle:
             self.settle_requests()
             needed = self._is_needed()
             needed = self.use(self._say_farewell, needed).wait()
-        except Error:
-            if not known.cause:
+        except Error as error:
+            if not (known.cause or (error._all_may_be_leaving and error.sequence == self.calls)):
                 raise
         except BaseException:
             self.use_if_there(lib.lc_comm_abort)

@@ -142,6 +142,16 @@ std::unique_ptr<Communicator> make_part(Communicator& parent,
       [&](size_t member) { return requests[ranks[member]].file; }, algorithm);
 }
 
+// Ranks in Python make one more call before they free: see python/latecomer/_lifetime.py.
+bool has_only_met_a_farewell(Communicator& comm, const Request& barrier) {
+  const lc_failure failure = comm.failure();
+  const auto names = [&](const char* call) {
+    return barrier.error.find(call) != std::string::npos;
+  };
+  return failure.cause == LC_CAUSE_MISMATCH && failure.sequence == comm.calls() &&
+         names("called comm_free") && names("called allgather(1 x float32_pair)");
+}
+
 }  // namespace
 
 void check(const Request& request) {
@@ -264,7 +274,7 @@ void close(std::unique_ptr<Communicator> comm) {
   Request barrier{.call = {.kind = Kind::kFree}};
   // Nothing else would end the requests that are still open.
   retry_on_bad_alloc([&] { comm->run(barrier); });
-  if (!failure_reported) check(barrier);
+  if (!failure_reported && !has_only_met_a_farewell(*comm, barrier)) check(barrier);
 }
 
 }  // namespace lc::runtime

@@ -32,6 +32,30 @@ class Jobs(ProgramTest):
             self.output_of(finished)
             self.assertEqual(finished.stderr.count("OK"), ranks)
 
+    def run_beside_c(self, ranks, nodes, script):
+        """Odd ranks call the C library alone, and sum once."""
+        return run_job(ranks, nodes, *PYTHON, "-c", textwrap.dedent(f"""
+            import ctypes, os, sys, time, latecomer
+            from latecomer._native import lib
+            if int(os.environ["RANK"]) % 2:
+                world, total = ctypes.c_void_p(), ctypes.c_double(1)
+                lib.lc_init(None, ctypes.byref(world))
+                lib.lc_iallreduce(world, ctypes.byref(total), ctypes.byref(total), 1, 0, 0,
+                                  ctypes.byref(ctypes.c_void_p()))
+                sys.exit(lib.lc_comm_free(world) or print("sum", total.value))
+            {script}"""))
+
+    def test_ranks_in_python_and_in_c_end_together(self):
+        for ranks, nodes in (2, 1), (5, 3):
+            for ending in "comm.free()", "time.sleep(0.1 * comm.rank); comm.free()", "pass":
+                finished = self.run_beside_c(
+                    ranks, nodes, f"comm = latecomer.init(); total = comm.allreduce(1.); {ending}; print('sum', total)")
+                self.assertEqual(self.output_of(finished).count(f"sum {ranks}"), ranks, ending)
+
+    def test_but_not_if_one_has_left_out_a_call(self):
+        finished = self.run_beside_c(2, 1, "latecomer.init().free()")
+        self.assertIn("rank 0 exited with status 1; rank 1 exited with status 2", finished.stderr)
+
     def test_the_example(self):
         output = self.output_of(run_job(4, 2, *PYTHON, HERE.parents[1] / "examples/allreduce.py"))
         self.assertEqual(output.count("has 0.4 and 6.0"), 4)
@@ -253,7 +277,10 @@ class CtrlC(ProgramTest):
                     {wait}
                 except KeyboardInterrupt:
                     mark.touch()
-                    {after}
+                    try:
+                        {after}
+                    except latecomer.Error as error:
+                        print("error:", error)
                 sys.exit()
             while not mark.exists():
                 time.sleep(0.01)
@@ -269,6 +296,13 @@ class CtrlC(ProgramTest):
                 "comm = latecomer.init(); request = comm.rank or comm.iallreduce(1)", wait,
                 "print('sum', request.wait())", "print('sum', comm.allreduce(2))")
             self.assertEqual(output.count("sum 3"), 2, wait)
+
+    def test_a_call_that_is_still_preparing_its_input_is_not_replaced_by_the_next(self):
+        output = self.run_interrupted(
+            "comm = latecomer.init(); Slow = type('Slow', (), {'__array__': lambda *_: time.sleep(60)})",
+            "comm.allreduce(Slow())", "print('sum', comm.allreduce(100.))",
+            "print('sum', comm.allreduce(1.))")
+        self.assertEqual(output.count("aborted by rank 0"), 2, output)
 
     def test_making_or_freeing_a_communicator_aborts(self):
         for wait in "comm.dup()", "comm.free()":

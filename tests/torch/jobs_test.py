@@ -223,6 +223,24 @@ class Failures(ProgramTest):
             self.assertLess(max(map(float, failed_s)) - killed_s, 2)
             self.assertNotIn("SIGABRT", finished.stderr)
 
+    def test_a_call_that_ctrl_c_stops_as_it_prepares_is_not_replaced_by_the_next(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            plain_copy = torch.Tensor.copy_
+            def interrupted_copy(*_):
+                torch.Tensor.copy_ = plain_copy
+                raise KeyboardInterrupt
+            if rank == 0:
+                torch.Tensor.copy_ = interrupted_copy
+                try:
+                    dist.all_reduce(torch.ones(2, 2).t())
+                except KeyboardInterrupt:
+                    print("interrupted")
+            try:
+                dist.all_reduce(torch.ones(4))
+            except RuntimeError:
+                print("failed")""")))
+        self.assertCountEqual(output.replace("[1]", "").split(), ["interrupted", "failed", "failed"])
+
     def test_ctrl_c_a_timeout_and_an_early_exit_each_end_a_wait(self):
         output = self.output_of(run_job(2, 2, *program("""
             idle, hasty = dist.new_group(), dist.new_group(timeout=datetime.timedelta(seconds=3))

@@ -32,12 +32,17 @@ def _collective(method: Callable[..., Tensors]) -> Callable[..., Work]:
         require(self._release.alive, "the group has been destroyed")
         call = Collective(self.communicator._handle, self._run)
         try:
-            outputs = method(self, call, *arguments, **keywords)
-        except Exception as error:
-            call.refusal = error
-            Work(self._order, call, [])
+            try:
+                outputs = method(self, call, *arguments, **keywords)
+            except Exception as error:
+                call.refusal = error
+                Work(self._order, call, [])
+                raise
+            return self._add(call, outputs)
+        except BaseException as error:
+            if not isinstance(error, Exception):  # Those have had their turn.
+                self.communicator._handle.refuse(error)
             raise
-        return self._add(call, outputs)
 
     return issue
 
