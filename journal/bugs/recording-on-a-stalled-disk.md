@@ -7,7 +7,7 @@
 **Fix.** All go through a `Spool` (`base/spool.hpp`), whose thread does the writing. The caller still waits where it used to flush, so a crash loses no more than before, but only until that thread has been at work for 0.1 s.
 `exit` waits for the rest. So does the last `lc_comm_free`, unless that communicator has failed: then it warns that the file is not yet written. A file that falls 32 MiB behind is cut short, with the message and exit code of a full disk.
 The files after a rejoin are opened by that thread too. While `exit` waits, the watchdog is silent, so that peers take the process for lost. It does not poll: that left them without an error in 1 run of 12, presumably as a neighbour found it runnable and stood in for it.
-A tester of that fix had a healthy rank evicted, because another library's destructor still made calls after ours. So the wait now comes after all destructors (`Spool.WaitsAtExitOnlyAfterAllDestructors`).
+A tester of that fix had a healthy rank evicted, because another library's destructor still made calls after ours. So the wait now comes after all destructors (`Spool.WaitsAtExitOnlyAfterAllDestructors`). [One kind of handler](late-exit-handler-on-a-stalled-disk.md) still comes later.
 
 **Test.** `report.StalledDisk`, `faults.a_stalled_disk_holds_up_no_call_and_exit_waits_for_its_rows`, `faults.a_rank_whose_exit_waits_for_the_disk_is_reported_in_time`, `faults.a_dump_into_a_full_pipe_delays_no_error` and `base.Spool.*`.
 

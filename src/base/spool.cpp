@@ -24,6 +24,7 @@ std::atomic<bool> exit_waits = false;
 
 // The program's handlers, and the destructors of libraries that are finalized after ours, may still
 // make calls. A handler that is registered now runs after them all, unless `atexit` ties it to us.
+// Only those that libraries gave to `on_exit` as they were loaded come later still.
 __attribute__((destructor)) void at_exit() {
   const auto flush = [](int, void*) { Spool::flush_all_for_exit(); };
   if (newest == nullptr || ::on_exit(flush, nullptr) != 0) Spool::flush_all_for_exit();

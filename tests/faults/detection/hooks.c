@@ -7,6 +7,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
@@ -18,8 +19,17 @@ int hook_stop_at_port_other_than;  // Once, as it connects there.
 volatile int hook_disk_stalls;  // Writes to files that have a name wait for as long as it is set.
 int hook_keep_cores;            // As if the control group had no others.
 int hook_refuse_least_ttl;      // As a kernel without IP_MINTTL does.
+void (*hook_after_destructors)(void);
 
 enum { kNsPerS = 1000000000 };
+
+static void run_exit_hook(int status, void* context) {
+  (void)status;
+  (void)context;
+  if (hook_after_destructors) hook_after_destructors();
+}
+
+__attribute__((constructor)) static void register_exit_hook(void) { on_exit(run_exit_hook, NULL); }
 
 int clock_gettime(clockid_t clock, struct timespec* time) {
   static __typeof__(clock_gettime)* real;

@@ -4,13 +4,14 @@ import ctypes
 import fcntl
 import os
 import select
+import signal
 import tempfile
 import threading
 import unittest
 from pathlib import Path
 from time import monotonic
 
-from open_bugs import promise
+from open_bugs import expected_to_fail, promise
 from rank import lc, libc
 from wired_job import PROMISED_S, SET_UP_S, Job, wait_until
 
@@ -55,6 +56,32 @@ class StalledOutput(unittest.TestCase):
                 job.await_set_up(lambda: job.all_have("ready", job.ranks()))
                 job.promise_errors([0, 2], job.go())
                 self.assertIsNone(os.waitid(os.P_PID, job.pids[1], os.WEXITED | os.WNOWAIT | os.WNOHANG))
+
+    @expected_to_fail
+    def test_a_stalled_disk_evicts_no_rank_whose_last_call_is_in_a_librarys_on_exit_handler(self):
+        def program(me):
+            @ctypes.CFUNCTYPE(None)
+            def last_call():
+                me.sums(steps=1)
+                me.say("done")
+                signal.pause()
+
+            me.sums(steps=100)
+            me.await_go()
+            if me.rank == 1:
+                hook = ctypes.c_void_p.in_dll(libc, "hook_after_destructors")
+                hook.value = ctypes.cast(last_call, ctypes.c_void_p).value
+                stalls = ctypes.c_int.in_dll(libc, "hook_disk_stalls")
+                stalls.value = 1
+                threading.Timer(PROMISED_S, setattr, (stalls, "value", 0)).start()
+                libc.exit(0)
+            last_call()
+
+        with Job([1, 1, 1], program, TRACE=self.enterContext(tempfile.TemporaryDirectory())) as job:
+            job.warm_up(0.3)
+            wait_until(lambda: job.all_have("done", job.ranks()), job.go() + SET_UP_S)
+            self.assertTrue(job.all_have("done", job.ranks()), "the job hangs")
+            job.promise_no_error(0)
 
     def test_a_job_that_ends_well_after_a_shrink_waits_for_its_recording(self):
         def program(me):

@@ -1,0 +1,25 @@
+# A long `fork` evicts a rank that is alone on its node
+
+**Showed.** An independent tester of the core had one of three single-rank nodes fork between two sums. With the page tables of 56 GiB, all ranks had an error. With two ranks a node, the neighbour is its proxy, and forks of 2.7 s did no harm.
+
+**Cause.** `fork` takes about 25 ms for each GiB of small pages, and write-protects the process's memory as it goes. The watchdog's next write faults, and waits for the lock that `fork` holds.
+
+**Fix.** None: this is open. Raise `LATECOMER_TIMEOUT`, or use `posix_spawn`.
+
+**Test.** `faults.a_long_fork_of_a_rank_alone_on_its_node_evicts_nobody`, expected to fail.
+
+**Cost.** None.
+
+**What failed.** Before each fork, we held the watchdog off its socket, sealed 200 rounds of `ProxyHeartbeat`s, and started a thread to send them from memory that `fork` does not copy.
+With a timeout of 0.5 s, all three versions kept the rank in the job. None was plainly safe:
+
+| The thread | What went wrong |
+|---|---|
+| A pthread on a `MADV_DONTFORK` stack | 200 children of 200 crashed. The C library links its threads through their stacks, and edits that list in the child. |
+| A pthread on a shared stack | So the child edits its parent's list. After 2,000 small forks, a second thread's `setgid` missed the main thread, in 3 runs of 3. |
+| A bare `clone` | It passed what we ran. But it shares the forking thread's `errno` and other thread-local memory, so any call into the C library may fault, and sanitizers do not know of it. It would need system calls in assembly for each processor. |
+
+A `SIGSTOP` goes to the forking thread, which takes it only afterwards, so the heartbeats hid a stop for 0.9 to 1.35 s. Changing the signal mask in each round cured that (0.33 s).
+In every version, each small fork must also wait for the watchdog, which may be waiting for a lock that the forking thread holds, if that forks in a signal handler. We did not provoke that deadlock.
+
+Announcing the fork to the peers instead was not tried: they could not tell a stop or a cut during it within 2 s.
