@@ -54,7 +54,8 @@ class Jobs(ProgramTest):
 
     def test_but_not_if_one_has_left_out_a_call(self):
         finished = self.run_beside_c(2, 1, "latecomer.init().free()")
-        self.assertIn("rank 0 exited with status 1; rank 1 exited with status 2", finished.stderr)
+        for ending in "rank 0 exited with status 1", "rank 1 exited with status 2":
+            self.assertIn(ending, finished.stderr)
 
     def test_the_example(self):
         output = self.output_of(run_job(4, 2, *PYTHON, HERE.parents[1] / "examples/allreduce.py"))
