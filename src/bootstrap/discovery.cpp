@@ -44,7 +44,7 @@ struct CardRecord {
   auto fields() {
     return std::tie(card.control.ip, card.control.port, card.safe_datagram_bytes,
                     card.rejoins_at_ms, card.pid, card.heap_fd, card.world_fd, card.doorbell_fd,
-                    card.recordings, transport, host);
+                    card.recordings, card.stage, transport, host);
   }
 };
 

@@ -8,12 +8,21 @@
 
 namespace lc::bootstrap {
 
+// Which of a rank's calls of lc_init a world stands for. See stage.hpp.
+struct Stage {
+  uint16_t number = 0;   // Zero if it is not known.
+  uint32_t command = 0;  // A hash. Zero if that does not tell this stage from the others.
+
+  auto fields() { return std::tie(number, command); }
+};
+
 // What a process tells the others about itself at start.
 struct BusinessCard {
   net::TransportAddress transport;
   net::Endpoint control;             // Its DatagramSocket...
   uint32_t safe_datagram_bytes = 0;  // ...and that socket's safe_bytes.
   uint64_t rejoins_at_ms = 0;  // By its wall clock. Zero unless it has been in the job before.
+  Stage stage{.number = 1};
   // These mean something only on its own node, where /proc/PID/fd opens them.
   int32_t pid = 0;
   ExportedFd heap_fd;       // Its library buffers.

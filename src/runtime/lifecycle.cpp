@@ -159,7 +159,8 @@ std::unique_ptr<Communicator> join_job(const lc_config& config) {
     return exchange ? std::move(exchange) : bootstrap::find_exchange(config, settings);
   };
   auto world = open_world(std::make_shared<Process>(config, settings, settings.startup_timeout,
-                                                    /*rejoins=*/false, connect));
+                                                    /*rejoins=*/false,
+                                                    bootstrap::Stage{.number = 1}, connect));
   pass_first_barrier(*world);
   return world;
 }

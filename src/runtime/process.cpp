@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/stage.hpp"
 #include "bootstrap/transport_choice.hpp"
 #include "shm/memory_budget.hpp"
 
@@ -74,6 +75,7 @@ std::atomic<uint16_t>& recordings_in(const std::string& folder) {
 }  // namespace
 
 Process::Process(const lc_config& config, Settings settings, Duration startup_timeout, bool rejoins,
+                 bootstrap::Stage stage,
                  const std::function<std::unique_ptr<bootstrap::Exchange>()>& connect)
     : config_(config),
       given_settings_(settings),
@@ -81,7 +83,8 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       tuning_(tuning_from(settings_)) {
   bootstrap::Discovery discovery(connect(), settings_);
   settings_.startup_timeout = startup_timeout;
-  auto [transport, heap_file, doorbell] = join(discovery, rejoins);
+  auto [transport, heap_file, doorbell] = join(discovery, rejoins, stage);
+  stage_ = bootstrap::common_stage(roster_);
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];
@@ -107,7 +110,8 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       std::move(transport));
 }
 
-Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins) {
+Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
+                               bootstrap::Stage stage) {
   try {
     const uint32_t ip = discovery.local_ip();
     world_file_ = shm::create_shared_file("latecomer-comm");
@@ -117,8 +121,8 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins) {
     Fd doorbell = create_doorbell();
     roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
                               control_socket_->safe_bytes(bootstrap::mtu_at(ip)),
-                              rejoins ? wall_clock_ms() : 0, ::getpid(), export_fd(heap_file),
-                              export_fd(world_file_), export_fd(doorbell),
+                              rejoins ? wall_clock_ms() : 0, stage, ::getpid(),
+                              export_fd(heap_file), export_fd(world_file_), export_fd(doorbell),
                               recordings_in(settings_.trace_dir)});
     return {std::move(transport), std::move(heap_file), std::move(doorbell)};
   } catch (const std::exception&) {

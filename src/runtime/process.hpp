@@ -19,6 +19,7 @@ class Process {
   // Meets the other ranks through what `connect` returns. Until the first collective, they have
   // `startup_timeout` to be heard from. It `rejoins` if it has been in this job before.
   Process(const lc_config& config, Settings settings, Duration startup_timeout, bool rejoins,
+          bootstrap::Stage stage,
           const std::function<std::unique_ptr<bootstrap::Exchange>()>& connect);
 
   // In a forked child, which may use none of this but the heap.
@@ -28,6 +29,7 @@ class Process {
   const Settings& settings() const { return settings_; }                 // As adapted to this job.
   const std::string& transport_text() const { return transport_text_; }  // Which, and why.
   const bootstrap::Roster& roster() const { return roster_; }
+  bootstrap::Stage stage() const { return stage_; }
   const CoreBudget& core_budget() const { return core_budget_; }
   const protocol::Tuning& tuning() const { return tuning_; }
   shm::Heap& heap() { return *heap_; }
@@ -68,7 +70,7 @@ class Process {
     Fd doorbell;
   };
 
-  Offered join(bootstrap::Discovery& discovery, bool rejoins);
+  Offered join(bootstrap::Discovery& discovery, bool rejoins, bootstrap::Stage stage);
   std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);
   void open_local_processes();
   void open_recordings();
@@ -85,6 +87,7 @@ class Process {
   std::atomic<Duration::rep> waited_elsewhere_ = 0;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;
+  bootstrap::Stage stage_;
   CoreBudget core_budget_;
   Fd world_file_;
   std::map<JobRank, std::shared_ptr<shm::LocalProcess>> local_processes_;

@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "bootstrap/lineup.hpp"
 #include "bootstrap/rejoin_request.hpp"
+#include "bootstrap/stage.hpp"
 #include "runtime/lifecycle.hpp"
 
 namespace lc::runtime {
@@ -13,10 +14,10 @@ namespace {
 // `superseded` is set if some rank may hold the new world, even though this one does not.
 std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& settings,
                                        bootstrap::RejoinTry attempt, bool rejoins,
-                                       std::atomic<bool>& superseded) {
+                                       bootstrap::Stage stage, std::atomic<bool>& superseded) {
   const auto connect = [&] { return std::move(attempt.exchange); };
-  auto world =
-      open_world(std::make_shared<Process>(config, settings, attempt.time_limit, rejoins, connect));
+  auto world = open_world(
+      std::make_shared<Process>(config, settings, attempt.time_limit, rejoins, stage, connect));
   const bool was_superseded = superseded.exchange(true);
   try {
     pass_first_barrier(*world);
@@ -28,7 +29,7 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
 }
 
 std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
-                                        const Time deadline, bool rejoins,
+                                        const Time deadline, bool rejoins, bootstrap::Stage stage,
                                         std::atomic<bool>& superseded) {
   uint32_t slow_tries = 0;
   for (Time wait_until = deadline;;) {
@@ -37,7 +38,7 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
     const Time slow_from = monotonic_now() + attempt.time_limit / 2;
     std::unique_ptr<Communicator> world;
     try {
-      world = try_once(config, settings, std::move(attempt), rejoins, superseded);
+      world = try_once(config, settings, std::move(attempt), rejoins, stage, superseded);
     } catch (const bootstrap::Interrupted&) {
       if (is_last) throw;
     }
@@ -51,10 +52,18 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
 }  // namespace
 
 std::unique_ptr<Communicator> join_restartable_job(const lc_config& config) {
+  const bootstrap::Stage stage = bootstrap::begin_stage();
   const Settings settings = load_settings(config);
   std::atomic<bool> nothing_to_supersede = false;
-  return try_until(config, settings, monotonic_now() + settings.startup_timeout,
-                   bootstrap::was_restarted(), nothing_to_supersede);
+  try {
+    auto world = try_until(config, settings, monotonic_now() + settings.startup_timeout,
+                           bootstrap::was_restarted(), stage, nothing_to_supersede);
+    bootstrap::note_stage_joined(world->process()->roster());
+    return world;
+  } catch (const bootstrap::StagesDiffer&) {
+    bootstrap::note_stages_differed();
+    throw;
+  }
 }
 
 std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) {
@@ -71,7 +80,7 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   if (time_limit == Duration(0)) time_limit = settings.startup_timeout;
   try {
     return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
-                     old.superseded());
+                     old.stage(), old.superseded());
   } catch (const bootstrap::RanksMissing& missing) {
     failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
     throw;

@@ -14,6 +14,7 @@
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/identity.hpp"
 #include "bootstrap/lone_rank.hpp"
+#include "bootstrap/stage.hpp"
 #include "launch/exit_statuses.hpp"
 #include "launch/mpi_variables.hpp"
 #include "launch/output_relay.hpp"
@@ -144,7 +145,10 @@ class Launcher {
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables[LogLosses::kVariable] = log_losses_.address();
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
-    if (options_.max_restarts > 0) {
+    const Fd stages = options_.max_restarts > 0 ? bootstrap::create_stages_file() : Fd();
+    if (stages) {
+      spec.inherited_fds.push_back(stages.get());
+      spec.variables[bootstrap::kStagesFdVariable] = std::to_string(stages.get());
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
     }
     running_[spawn(spec)] = placement.rank;

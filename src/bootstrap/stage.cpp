@@ -1,0 +1,125 @@
+#include "bootstrap/stage.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bitset>
+#include <climits>
+
+#include "base/hash.hpp"
+#include "bootstrap/rank_list.hpp"
+#include "bootstrap/variables.hpp"
+
+namespace lc::bootstrap {
+namespace {
+
+constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file of the user's.
+constexpr size_t kCommandBits = 1 << 16;
+
+// The file's contents. It begins empty, which stands for zeros.
+struct Stages {
+  Stage latest;
+  bool count_is_lost = false;
+  std::bitset<kCommandBits> commands;  // Of all ranks. One too many can only cause an error.
+};
+
+// A process whose lc_init has failed is still at that stage when it calls again.
+std::atomic<bool> is_within_a_stage = false;
+
+int stages_fd() {
+  launcher_socket(kRejoinFdVariable);  // It may be of another version.
+  const auto fd = static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX));
+  if ((::fcntl(fd, F_GET_SEALS) & (kSeals | F_SEAL_GROW)) == kSeals) return fd;
+  throw Error(LC_ERR_STARTUP,
+              fmt::format("the launcher's file ({}={}) is gone: a program that was run in between "
+                          "must leave inherited descriptors open",
+                          kStagesFdVariable, fd));
+}
+
+template <typename Change>
+Stage update_stages(Change change) {
+  const int fd = stages_fd();
+  Stages stages;
+  if (::pread(fd, &stages, sizeof stages, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
+  change(stages);
+  if (::pwrite(fd, &stages, sizeof stages, 0) != sizeof stages) {
+    throw_errno(LC_ERR_RESOURCE, "note the stage");
+  }
+  return stages.latest;
+}
+
+uint32_t own_command() {
+  const Fd file(::open("/proc/thread-self/cmdline", O_RDONLY | O_CLOEXEC));
+  if (!file) throw_errno(LC_ERR_RESOURCE, "read this process's command");
+  uint64_t hash = 0;
+  std::array<unsigned char, 512> chunk{};
+  for (ssize_t bytes = 0; (bytes = ::read(file.get(), chunk.data(), chunk.size())) > 0;) {
+    for (const unsigned char byte : std::span(chunk).first(bytes)) hash = mix(hash, byte);
+  }
+  return static_cast<uint32_t>(hash);
+}
+
+}  // namespace
+
+Fd create_stages_file() {
+  Fd file(::memfd_create("latecomer-stages", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || ::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
+    throw_errno(LC_ERR_RESOURCE, "create a file in memory");
+  }
+  return file;
+}
+
+Stage common_stage(const Roster& roster) {
+  const Stage own = roster.cards[roster.self].stage;
+  Stage common{.number = 1, .command = own.command};
+  std::vector<JobRank> elsewhere;
+  for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
+    const Stage& stage = roster.cards[rank].stage;
+    common.number = std::max(common.number, stage.number);
+    if (stage.command != own.command) common.command = 0;
+    if (rank != roster.self && (stage.number != own.number || own.number == 0)) {
+      elsewhere.push_back(rank);
+    }
+  }
+  if (elsewhere.empty() || common.command != 0) return common;
+  const std::string text = fmt::format(
+      "this rank is at another stage of its script or program than {}: they have not called "
+      "lc_init equally often since they were last started. A restarted rank must go straight to "
+      "the command that the others are running, or else all must exit and be restarted",
+      name_all("rank", elsewhere));
+  throw StagesDiffer(text, std::move(elsewhere));
+}
+
+Stage begin_stage() {
+  return update_stages([](Stages& stages) {
+    const uint32_t command = own_command();
+    if (is_within_a_stage.exchange(true)) return;
+    if (!stages.count_is_lost) stages.latest.number = stages.latest.number % UINT16_MAX + 1;
+    stages.latest.command = stages.commands[command % kCommandBits] ? 0 : command;
+    stages.commands.set(command % kCommandBits);
+  });
+}
+
+void note_stage_joined(const Roster& roster) {
+  update_stages([&](Stages& stages) {
+    stages.latest = common_stage(roster);
+    stages.count_is_lost = false;
+    for (const BusinessCard& card : roster.cards) {
+      stages.commands.set(card.stage.command % kCommandBits);
+    }
+  });
+  is_within_a_stage = false;
+}
+
+void note_stages_differed() {
+  update_stages([](Stages& stages) {
+    stages.latest.number = 0;
+    stages.count_is_lost = true;
+  });
+}
+
+}  // namespace lc::bootstrap

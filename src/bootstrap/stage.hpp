@@ -1,0 +1,40 @@
+#pragma once
+
+// Keeps apart the worlds that one rank goes through in turn.
+//
+// Under --max-restarts, an lc_init may meet ranks that are rejoining, and must then stand for the
+// same lc_init that they once called. But a script may run several programs, a program may call
+// lc_init twice, and a restart begins at the top. So each lc_init is a *stage*, and a rejoin is the
+// stage of the world that failed. Ranks are at the same stage if either holds:
+//
+// - They have called lc_init equally often since the launcher last started them. Their commands may
+//   differ, as when a restarted script adds an option.
+// - They all run one command, which was in no earlier stage. So a script may skip what is finished.
+//
+// What a rank has been through is in a file that all its processes inherit.
+
+#include "bootstrap/rejoin_request.hpp"
+#include "bootstrap/roster.hpp"
+
+namespace lc::bootstrap {
+
+inline constexpr const char* kStagesFdVariable = "LATECOMER_INTERNAL_STAGES_FD";
+
+// For the launcher, each time that it starts a rank.
+Fd create_stages_file();
+
+class StagesDiffer : public RanksMissing {
+ public:
+  using RanksMissing::RanksMissing;
+};
+
+// Throws StagesDiffer, on all ranks alike, if there is none.
+Stage common_stage(const Roster& roster);
+
+// An lc_init calls the first of these, and one of the others once it knows the ranks' stages.
+Stage begin_stage();
+void note_stage_joined(const Roster& roster);
+// From now on the count says nothing: the script may go on, or may try again.
+void note_stages_differed();
+
+}  // namespace lc::bootstrap
