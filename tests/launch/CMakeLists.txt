@@ -6,7 +6,9 @@ add_executable(without_first_thread without_first_thread.cpp)
 target_link_libraries(without_first_thread PRIVATE latecomer)
 add_executable(init_twice init_twice.cpp)
 target_link_libraries(init_twice PRIVATE latecomer)
-set_target_properties(init_twice meet without_streams without_first_thread
+add_executable(stages stages.cpp)
+target_link_libraries(stages PRIVATE latecomer)
+set_target_properties(init_twice meet stages without_streams without_first_thread
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
@@ -35,6 +37,7 @@ endforeach()
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs NextJobOpenBugs ReplacementOpenBugs)
+  lc_program_tests(launch scripts_test.py Stages RestartsAndFilters)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters FilterOpenBugs)
   set_property(TEST launch.ExitCodeOpenBugs launch.NextJobOpenBugs launch.ReplacementOpenBugs

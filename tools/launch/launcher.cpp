@@ -44,6 +44,13 @@ struct RankSlot {
   uint32_t restarts = 0;
 };
 
+// Of a rank's process.
+struct End {
+  JobRank rank;
+  int status;
+  std::string report;
+};
+
 // A job may be put together from allocations, or steps, that are each too small for it.
 bootstrap::Allocation allocation_with_room_for(uint32_t machines) {
   const auto number = [](const char* name) {
@@ -94,7 +101,7 @@ class Launcher {
       allgather_.fail(fmt::format("node {} ({}) {}", options_.launcher, host_, error.what()));
       throw;
     }
-    while (!running_.empty()) await_events();
+    while (!running_.empty() || !restarts_.empty()) await_events();
     allgather_.say_goodbye();
     rejoin_.close(welcome_.first_rank, name_ + " has no rank left");  // Its place is free at once.
     shutdown_.handle_last_rank_ended(monotonic_now());
@@ -177,8 +184,9 @@ class Launcher {
   }
 
   void await_events() {
+    const Time next_restart = restarts_.empty() ? kNever : restarts_.begin()->first;
     bootstrap::await_events({signals_.fd(), allgather_.fd(), pmi_.fd()}, POLLIN,
-                            shutdown_.next_timer());
+                            std::min(shutdown_.next_timer(), next_restart));
     handle_events(monotonic_now());
   }
 
@@ -196,6 +204,7 @@ class Launcher {
     }
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
     shutdown_.handle_timers(now);
+    advance_restarts(now);
   }
 
   void reap() {
@@ -213,7 +222,16 @@ class Launcher {
   void handle_end(JobRank rank, pid_t pid, int status) {
     const std::string report =
         fmt::format("rank {} (pid {} on {}) {}", rank, pid, host_, describe_status(status));
-    if (restart(slots_[rank - welcome_.first_rank], status, report)) return;
+    const End end{rank, status, report};
+    if (!may_restart(end)) return handle_final_end(end);
+    say(fmt::format("{}; restart {} of {}", report, slot_of(rank).restarts + 1,
+                    options_.max_restarts));
+    reaper_.kill_remains_but_filters(rank);
+    restarts_.emplace(monotonic_now() + options_.grace, end);
+  }
+
+  void handle_final_end(const End& end) {
+    const auto& [rank, status, report] = end;
     shutdown_.handle_rank_ended_somewhere(monotonic_now());
     // Where there are other machines, their ranks would take those that leave here for missing.
     if (status == 0 || options_.launchers == 1) rejoin_.close(rank, report);
@@ -236,24 +254,39 @@ class Launcher {
   }
 
   // A rank that has given up waiting for the others is not restarted, to wait for them again.
-  bool restart(RankSlot& slot, int status, const std::string& report) {
-    const JobRank rank = slot.placement.rank;
-    const bool was_killed = exit_code_of(status) > 128;  // Also if a script says so.
-    if (status == 0 || slot.restarts == options_.max_restarts || shutdown_.begun() ||
-        pmi_.in_session(rank) || rejoin_.closed() ||
-        (!was_killed && rejoin_.waited_in_vain(rank))) {
-      return false;
+  bool may_restart(const End& end) {
+    const bool was_killed = exit_code_of(end.status) > 128;  // Also if a script says so.
+    return end.status != 0 && slot_of(end.rank).restarts < options_.max_restarts &&
+           !shutdown_.begun() && !pmi_.in_session(end.rank) && !rejoin_.closed() &&
+           (was_killed || !rejoin_.waited_in_vain(end.rank));
+  }
+
+  // A restart waits for the rank's old filters, since the new ones may write to the same files.
+  void advance_restarts(Time now) {
+    for (auto& [due, end] : std::exchange(restarts_, {})) {
+      if (!may_restart(end)) {
+        handle_final_end(end);
+      } else if (const auto filters = reaper_.remains_of(end.rank); filters.empty() || now >= due) {
+        shutdown_.report_remains(filters);
+        restart(end);
+      } else {
+        restarts_.emplace(due, std::move(end));
+      }
     }
-    say(fmt::format("{}; restart {} of {}", report, ++slot.restarts, options_.max_restarts));
-    reaper_.kill_remains(rank);
+  }
+
+  void restart(const End& end) {
+    reaper_.kill_remains(end.rank);
+    ++slot_of(end.rank).restarts;
     try {
-      start_rank(slot);
+      start_rank(slot_of(end.rank));
     } catch (const Error& error) {
       say(error.what());
-      return false;
+      handle_final_end(end);
     }
-    return true;
   }
+
+  RankSlot& slot_of(JobRank rank) { return slots_[rank - welcome_.first_rank]; }
 
   const Options& options_;
   const Settings& settings_;
@@ -273,6 +306,7 @@ class Launcher {
   RejoinServer rejoin_;
   PmiServer pmi_;
   Shutdown::Ranks running_;
+  std::multimap<Time, End> restarts_;  // By the end of their filters' grace.
   ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
   Shutdown shutdown_;

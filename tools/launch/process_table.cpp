@@ -100,6 +100,15 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
 
 std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }
 
+bool is_in_a_world(pid_t pid) {
+  const std::string folder = proc_folder(pid) + "/fd/";
+  return std::ranges::any_of(names_in(folder), [&](const std::string& number) {
+    std::error_code gone;
+    const auto file = std::filesystem::read_symlink(folder + number, gone);
+    return file.native().starts_with("/memfd:latecomer-heap");
+  });
+}
+
 bool would_die_of(pid_t pid, int signal) {
   std::ifstream status(proc_folder(pid) + "/status");
   uint64_t handled = 0;

@@ -22,7 +22,7 @@ class ProcessTable {
   ProcessTable();
 
   Identity identity(pid_t pid) const { return {pid, processes_.at(pid).started_ticks}; }
-  // All but those that only wait to be reaped.
+  // All but those that only wait to be reaped, in ascending order.
   std::vector<pid_t> living() const;
   // Does not include `ancestor`, nor those that are `spared` and their descendants.
   std::vector<pid_t> descendants(pid_t ancestor, const std::set<Identity>& spared = {}) const;
@@ -45,6 +45,8 @@ using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
 std::optional<Pipe> input_pipe_of(pid_t pid);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
+// Whether it has called lc_init, and still has its place in a world.
+bool is_in_a_world(pid_t pid);
 // For a signal that ends a process which has not prepared for it.
 bool would_die_of(pid_t pid, int signal);
 

@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -30,17 +31,38 @@ bool is_marked(pid_t pid, uint64_t first, uint64_t count) {
   return parse_number<uint64_t>(text.value_or("")).value_or(0) - first < count;
 }
 
-// And their descendants, which a launcher among them will have marked as its own.
-void kill_marked(uint64_t first, uint64_t count) {
+// With their descendants, which a launcher among them will have marked as its own.
+std::set<pid_t> find_marked(const ProcessTable& table, uint64_t first, uint64_t count) {
+  const std::vector<pid_t> living = table.living();
+  std::set<pid_t> found;
+  for (const pid_t pid : living) {
+    if (!is_marked(pid, first, count)) continue;
+    found.insert(pid);
+    for (const pid_t descendant : table.descendants(pid)) {
+      if (std::ranges::binary_search(living, descendant)) found.insert(descendant);
+    }
+  }
+  return found;
+}
+
+// The program itself may read a pipe too, and so may a loop that runs it.
+void leave_out_filters(const ProcessTable& table, std::set<pid_t>& processes) {
+  for (const pid_t pid : std::set(processes)) {
+    if (!reads_a_pipe(pid)) continue;
+    std::vector<pid_t> family = table.descendants(pid);
+    family.push_back(pid);
+    if (std::ranges::any_of(family, is_in_a_world)) continue;
+    for (const pid_t member : family) processes.erase(member);
+  }
+}
+
+void kill_marked(uint64_t first, uint64_t count, bool spares_filters = false) {
   for (int i = 0; i < kMaxSweeps; ++i) {
     const ProcessTable table;
-    std::vector<pid_t> marked = table.living();
-    std::erase_if(marked, [&](pid_t pid) { return !is_marked(pid, first, count); });
+    std::set<pid_t> marked = find_marked(table, first, count);
+    if (spares_filters) leave_out_filters(table, marked);
     if (marked.empty()) break;
-    for (const pid_t pid : marked) {
-      for (const pid_t descendant : table.descendants(pid)) ::kill(descendant, SIGKILL);
-      ::kill(pid, SIGKILL);
-    }
+    for (const pid_t pid : marked) ::kill(pid, SIGKILL);
     std::this_thread::sleep_for(kSweepPause);
   }
 }
@@ -86,7 +108,16 @@ void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
   spec.file_locks.rlim_cur = std::min<rlim_t>(first_mark_ + rank, spec.file_locks.rlim_max);
 }
 
+std::vector<pid_t> Reaper::remains_of(JobRank rank) const {
+  const std::set<pid_t> remains = find_marked(ProcessTable(), first_mark_ + rank, 1);
+  return {remains.begin(), remains.end()};
+}
+
 void Reaper::kill_remains(JobRank rank) const { kill_marked(first_mark_ + rank, 1); }
+
+void Reaper::kill_remains_but_filters(JobRank rank) const {
+  kill_marked(first_mark_ + rank, 1, /*spares_filters=*/true);
+}
 
 void Reaper::watch_launcher(int lifeline) const {
   // Holding nothing else, and out of reach of what is sent to the launcher's process group.

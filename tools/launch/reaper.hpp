@@ -31,8 +31,11 @@ class Reaper {
   std::vector<pid_t> processes() const;
   // To all of them. Returns whether there were any.
   bool signal(int number) const;
-  // Kills what a rank that has ended may have left running, as when it was a script.
+  // What a rank that has ended may have left running, as when it was a script.
+  std::vector<pid_t> remains_of(JobRank rank) const;
   void kill_remains(JobRank rank) const;
+  // Spares those that read a pipe, and their descendants. They end once they have read it all.
+  void kill_remains_but_filters(JobRank rank) const;
   // Kills and reaps them all.
   void sweep();
 

@@ -29,6 +29,9 @@ class Shutdown {
   void handle_rank_ended_somewhere(Time now);
   void handle_last_rank_ended(Time now) { kill_at_ = std::min(kill_at_, now + grace_); }
 
+  // For processes that have had their grace, and are about to be killed.
+  void report_remains(const std::vector<pid_t>& remains);
+
   Time next_timer() const { return std::min({abort_at_, check_at_, kill_at_}); }
   void handle_timers(Time now);
 
@@ -44,7 +47,6 @@ class Shutdown {
   void begin(Time kill_at);
   void kill();
   bool free_filters();
-  void report_remains(const std::vector<pid_t>& remains);
   Duration check_period() const;
   void check_for_stopped_ranks(Time now);
 

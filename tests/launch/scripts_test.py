@@ -1,0 +1,82 @@
+"""Ranks that are scripts, under --max-restarts."""
+
+import unittest
+
+from programs import BIN, LATECOMER, ProgramTest, run
+
+MISMATCH = "at another stage"
+
+
+class Script(ProgramTest):
+    def play(self, script, *options, ranks=2, restarts=1):
+        """`$0` is the program `stages`. `first` says that the rank has not been restarted."""
+        first = 'first() { [ $LATECOMER_RESTART_COUNT = 0 ]; }\n'
+        return run("env", "-C", self.scratch, LATECOMER, "run", "-n", ranks, "--emulate-nodes", ranks,
+                   "--max-restarts", restarts, *options, "--", "bash", "-c", first + script, BIN.parent / "tests/stages")
+
+
+class Stages(Script):
+    def assert_refused(self, script, sums):
+        job = self.play(script)
+        self.assertEqual(job.stdout.split(), sums, job.stderr)
+        self.assertEqual(job.stderr.count(MISMATCH), 2, job.stderr)
+
+    def test_a_restarted_scripts_first_program_does_not_join_the_second(self):
+        self.assert_refused('first && export CRASH=10; "$0" 1 && "$0" 10; [ $? != 137 ]', ["2"])
+
+    def test_nor_if_they_have_the_same_command(self):
+        self.assert_refused('"$0" 1 && { first && export CRASH=1; "$0" 1; }; [ $? != 137 ]', ["2"])
+
+    def test_nor_does_a_programs_first_lc_init_join_its_second(self):
+        self.assert_refused('first && export CRASH=10; "$0" 1 10; [ $? != 137 ]', ["2"])
+
+    def test_a_script_that_goes_on_does_not_join_the_program_before(self):
+        self.assert_refused('CRASH=1 "$0" 1; [ $RANK = 0 ] || "$0" 10; true', [])
+
+    def test_nor_do_the_programs_after_that_error_join(self):
+        job = self.play('CRASH=1 "$0" 1; "$0" 10; [ $RANK = 0 ] || "$0" 100; true')
+        self.assertEqual(job.stdout, "", job.stderr)  # Rank 0's second program has met rank 1's third.
+
+    def test_a_restarted_rank_may_have_other_arguments(self):
+        job = self.play('first && export CRASH=1; "$0" 1 pid-$$ && "$0" 10 rank-$RANK')
+        self.assertEqual(self.output_of(job).split(), ["2", "20"])
+
+    def test_a_restarted_script_may_skip_what_is_finished(self):
+        job = self.play('if first; then "$0" 1; export CRASH=10; fi; "$0" 10 && "$0" 100 rank-$RANK')
+        self.assertEqual(self.output_of(job).split(), ["2", "20", "200"])
+
+    def test_ranks_that_all_exit_on_that_error_begin_again_together(self):
+        job = self.play('first && export CRASH=10; "$0" 1 && "$0" 10', restarts=2)
+        self.assertEqual(self.output_of(job).split(), ["2", "2", "20"])
+
+
+class RestartsAndFilters(Script):
+    def with_filter(self, command, *options):
+        return self.play(f'''
+            first || exec echo new >>log
+            mkfifo up; exec > >(echo >up; {command}); read line <up
+            sleep 1000 & echo old; kill -9 $$''', *options, ranks=1)
+
+    def test_the_restart_waits_for_the_old_filter(self):
+        self.output_of(self.with_filter("sleep 0.3; cat >>log", "--grace", 1000))
+        self.assertEqual((self.scratch / "log").read_text(), "old\nnew\n")
+
+    def test_a_filter_that_must_be_killed_fails_the_job(self):
+        job = self.with_filter("sleep 1000", "--grace", 0.1)
+        self.assertEqual(job.returncode, 1)
+        self.assertIn("output may be cut short", job.stderr)
+        self.assertEqual((self.scratch / "log").read_text(), "new\n")
+
+    def test_a_signal_meanwhile_calls_the_restart_off(self):
+        job = self.with_filter("cat >>log; while [ -e /proc/$$ ]; do sleep 0.01; done; kill $PPID; sleep 1000",
+                               "--grace", 1000)
+        self.assertEqual(job.returncode, 137)
+        self.assertEqual((self.scratch / "log").read_text(), "old\n")
+
+    def test_a_program_that_reads_a_pipe_is_no_filter(self):
+        job = self.play('first && export CRASH=1 ORPHAN=1; echo input | "$0" 1; exit', "--grace", 1000)
+        self.assertEqual(self.output_of(job), "2\n")
+
+
+if __name__ == "__main__":
+    unittest.main()
