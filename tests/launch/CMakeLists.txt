@@ -37,9 +37,10 @@ endforeach()
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs NextJobOpenBugs ReplacementOpenBugs)
-  lc_program_tests(launch scripts_test.py Stages RestartsAndFilters)
+  lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters FilterOpenBugs)
   set_property(TEST launch.ExitCodeOpenBugs launch.NextJobOpenBugs launch.ReplacementOpenBugs
-               launch.ResetOpenBugs launch.FilterOpenBugs APPEND PROPERTY LABELS open-bugs)
+               launch.ResetOpenBugs launch.FilterOpenBugs launch.StageOpenBugs
+               APPEND PROPERTY LABELS open-bugs)
 endif()

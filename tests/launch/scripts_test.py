@@ -2,6 +2,7 @@
 
 import unittest
 
+from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 MISMATCH = "at another stage"
@@ -48,6 +49,13 @@ class Stages(Script):
     def test_ranks_that_all_exit_on_that_error_begin_again_together(self):
         job = self.play('first && export CRASH=10; "$0" 1 && "$0" 10', restarts=2)
         self.assertEqual(self.output_of(job).split(), ["2", "2", "20"])
+
+
+class StageOpenBugs(Script):
+    @expected_to_fail
+    def test_a_script_that_goes_on_after_a_crash_before_lc_init_joins_no_earlier_program(self):
+        job = self.play('if [ $RANK = 0 ]; then "$0" 1; else sh -c "kill -9 \\$\\$"; "$0" 10; fi')
+        promise("11" not in job.stdout.split(), "they were taken for ranks with different programs")
 
 
 class RestartsAndFilters(Script):
