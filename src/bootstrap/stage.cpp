@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -67,7 +68,8 @@ uint32_t own_command() {
 
 Fd create_stages_file() {
   Fd file(::memfd_create("latecomer-stages", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
+  if (!file || ::fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 ||
+      ::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
     throw_errno(LC_ERR_RESOURCE, "create a file in memory");
   }
   return file;
