@@ -21,6 +21,7 @@ constexpr std::array<std::string_view, kDispositions> kDispositionTexts{
     "passed on: a communicator of one rank",
     "passed on: an intercommunicator, or ranks from outside MPI_COMM_WORLD",
     "passed on: no blocking collective had set the communicator up yet",
+    "passed on: a rank lacked the resources to set the communicator up",
     "passed on: too many communicators at once"};
 
 }  // namespace

@@ -44,6 +44,7 @@ enum class Disposition : uint8_t {
   kOneRank,
   kForeignComm,
   kNotSetUp,
+  kSetUpFailed,
   kNoRoom,
 };
 inline constexpr size_t kDispositions = static_cast<size_t>(Disposition::kNoRoom) + 1;

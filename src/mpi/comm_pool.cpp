@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.hpp"
+
 namespace lc::mpi {
 
 namespace {
@@ -53,10 +55,9 @@ lc_comm* CommPool::fill_in(Ballot& ballot, const std::vector<int>& members, size
 lc_comm* CommPool::create(MPI_Comm comm, const std::vector<int>& members, int64_t serial) {
   while (lc_comm* oldest = evict()) drop(oldest);
   lc_comm* created = nullptr;
-  if (lc_comm_create(world_, members.data(), members.size(), allgather_over_mpi, &comm, &created) !=
-      LC_OK) {
-    return nullptr;
-  }
+  const lc_status status =
+      lc_comm_create(world_, members.data(), members.size(), allgather_over_mpi, &comm, &created);
+  if (status != LC_OK) throw Error(status, lc_last_error());
   const std::lock_guard lock(mutex_);
   return entries_.emplace_back(Entry{members, serial, created, false}).comm;
 }

@@ -26,7 +26,8 @@ class CommPool {
   lc_comm* world() const { return world_; }
 
   // Collective over `comm`, whose ranks are `members` of the world. Returns null, on all of them,
-  // if a new communicator is needed and any has `limit` in use already, or lacks the resources.
+  // if a new communicator is needed and any has `limit` in use already. Throws, on all of them,
+  // if it cannot be made.
   lc_comm* lease(MPI_Comm comm, const std::vector<int>& members, size_t limit);
   void park(lc_comm* comm);
   // Collective over the world. Frees every communicator, parked or not.

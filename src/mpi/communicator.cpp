@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/error.hpp"
 #include "mpi/blocking_call.hpp"
 
 namespace lc::mpi {
@@ -116,7 +117,7 @@ bool Communicator::on_one_node() {
 }
 
 void Communicator::set_up() {
-  if (disposition_ != Disposition::kNotSetUp) return;
+  if (!awaits_set_up()) return;
   if (!LC_BLOCKING(lease(kMostInUse))) disposition_ = Disposition::kNoRoom;
 }
 
@@ -124,15 +125,23 @@ void Communicator::set_up_if_cheap() {
   if (disposition_ == Disposition::kNotSetUp) lease(kFewInUse);
 }
 
-// Returns whether the communicator's disposition is now settled.
+// Returns false, and changes nothing, if a member has `limit` in use already.
 bool Communicator::lease(size_t limit) {
-  if (const auto members = world_ranks_of(comm_, size_)) {
-    library_ = pool_->lease(comm_, *members, limit);
-    if (library_) disposition_ = Disposition::kTaken;
-  } else {
+  const auto members = world_ranks_of(comm_, size_);
+  if (!members) {
     disposition_ = Disposition::kForeignComm;
+    return true;
   }
-  return disposition_ != Disposition::kNotSetUp;
+  try {
+    library_ = pool_->lease(comm_, *members, limit);
+    if (!library_) return false;
+    disposition_ = Disposition::kTaken;
+  } catch (const Error& error) {
+    disposition_ = Disposition::kSetUpFailed;
+    set_up_error_ =
+        fmt::format("no exact sum, since the communicator could not be set up: {}", error.what());
+  }
+  return true;
 }
 
 const std::optional<Neighbourhood>& Communicator::neighbourhood() {

@@ -36,8 +36,14 @@ class Communicator {
   int size() const { return size_; }
   // Known without setting up, and the same on all ranks.
   bool on_one_node();
-  // kTaken once there is a library communicator, kNotSetUp while there still may be.
+  // kTaken once there is a library communicator.
   Disposition disposition() const { return disposition_; }
+  // Whether there is none, but still may be.
+  bool awaits_set_up() const {
+    return disposition_ == Disposition::kNotSetUp || disposition_ == Disposition::kSetUpFailed;
+  }
+  // Why the disposition is kSetUpFailed.
+  const std::string& set_up_error() const { return set_up_error_; }
   lc_comm* library() const { return library_; }
   // Nothing without a topology.
   const std::optional<Neighbourhood>& neighbourhood();
@@ -60,6 +66,7 @@ class Communicator {
   int rank_ = 0;
   int size_ = 0;
   Disposition disposition_ = Disposition::kNotSetUp;
+  std::string set_up_error_;
   lc_comm* library_ = nullptr;
   std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;

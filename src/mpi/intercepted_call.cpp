@@ -11,7 +11,7 @@ InterceptedCall::InterceptedCall(Call call, MPI_Comm comm, MPI_Request* request,
   if (!session_ || comm == MPI_COMM_NULL) return;
   comm_ = &session_->directory().find(comm);
   const Disposition disposition = (*comm_)->disposition();
-  require(disposition == Disposition::kTaken || disposition == Disposition::kNotSetUp, disposition);
+  require(disposition == Disposition::kTaken || (*comm_)->awaits_set_up(), disposition);
 }
 
 bool InterceptedCall::require(bool condition, Disposition otherwise) {
@@ -31,7 +31,10 @@ bool InterceptedCall::accept(int64_t bytes) {
   // even if it is passed on, for the sake of the nonblocking sums that may follow.
   if (!request_ && (chosen == Disposition::kTaken || call_ == Call::kBarrier)) comm().set_up();
   if (!require(chosen == Disposition::kTaken, chosen)) return false;
-  if (!require(comm().disposition() == Disposition::kTaken, comm().disposition())) return false;
+  // MPI would round a sum, so that is accepted in order to fail. Other calls get the same from MPI.
+  const Disposition found = comm().disposition();
+  const bool must_fail = exact_sum_ && found == Disposition::kSetUpFailed;
+  if (!require(found == Disposition::kTaken || must_fail, found)) return false;
   count(Disposition::kTaken);
   // As MPI's own call would. The rank that comes last never waits, and so never gets to the hook.
   session_->keep_mpi_moving();

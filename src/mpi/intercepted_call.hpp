@@ -33,6 +33,10 @@ class InterceptedCall {
   template <typename Issue>
   MaybeStatus take(int64_t bytes, Issue issue) {
     if (!accept(bytes)) return std::nullopt;
+    if (comm().disposition() == Disposition::kSetUpFailed) {
+      if (request_) *request_ = MPI_REQUEST_NULL;
+      return comm().raise(comm().set_up_error());
+    }
     std::shared_ptr<Pending> pending;
     try {
       if (!request_) {

@@ -51,13 +51,14 @@ foreach(mpi openmpi mpich)
     continue()
   endif()
   add_executable(${mpi}_test collectives_test.cpp communicators_test.cpp failures_test.cpp files_test.cpp
-                             main.cpp memory_test.cpp pairs_test.cpp point_to_point_test.cpp requests_test.cpp)
+                             main.cpp memory_test.cpp pairs_test.cpp point_to_point_test.cpp requests_test.cpp
+                             shortage_test.cpp)
   set_target_properties(${mpi}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${mpi}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} PkgConfig::mpi_${mpi} GTest::gmock)
 
   set(program $<TARGET_FILE:${mpi}_test> --gtest_brief=1)
-  set(most --gtest_filter=-LostRank.*:StoppedRank.*:Ending.*)
+  set(most --gtest_filter=-LostRank.*:StoppedRank.*:Ending.*:Shortage.*)
   mpi_test(${mpi}_one_node ${launch} ${mpi} 4 1 ${take_all} ${program} ${most})
   mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${take_all} ${program} ${most})
   mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${take_all} ${program} --gtest_filter=LostRank.*)
@@ -68,6 +69,7 @@ foreach(mpi openmpi mpich)
   foreach(nodes 1 2)
     mpi_test(${mpi}_stopped_rank_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program}
              --gtest_filter=StoppedRank.*)
+    mpi_test(${mpi}_shortage_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program} --gtest_filter=Shortage.*)
   endforeach()
   mpi_test(${mpi}_ending ${launch} ${mpi} 2 1 ${program} --gtest_filter=Ending.*)
   # Four ranks never left the registers in use, but three do.
