@@ -4,6 +4,7 @@ import copy
 import functools
 import itertools
 import threading
+import time
 import unittest
 from datetime import timedelta
 from unittest import mock
@@ -208,12 +209,23 @@ class Groups(Test):
         self.assertIs(work.get_future().value()[0], own)
         self.assert_same(own, torch.full_like(own, SIZE))
 
+    def test_asking_for_the_result_waits_for_it(self):
+        if RANK == LAST:
+            time.sleep(0.1)
+        total = dist.all_reduce(torch.ones(2), async_op=True).result()[0].tolist()
+        self.assertEqual(total, [SIZE, SIZE])
+
     def test_a_mistake_is_named_and_the_group_goes_on(self):
         good = torch.ones(4)
+        quantized = torch.quantize_per_tensor(good, 1 / (RANK + 1), 0, torch.quint8)
         for text, call in [
             ("only CPU tensors, and this one is on meta", lambda: dist.all_reduce(good.to("meta"))),
             ("only CPU tensors", lambda: dist.all_gather([good.to("meta")] * SIZE, good)),
             ("sparse", lambda: dist.broadcast(good.to_sparse(), 0)),
+            ("quantized", lambda: dist.broadcast(quantized, 0)),
+            ("quantized", lambda: dist.all_gather([quantized] * SIZE, quantized)),
+            ("quantized", lambda: dist.all_to_all([quantized] * SIZE, [quantized] * SIZE)),
+            ("quantized", lambda: dist.send(quantized, 0)),
             ("avg is not defined on int32", lambda: dist.all_reduce(good.int(), ReduceOp.AVG)),
             ("blocks of 4", lambda: dist.all_gather_into_tensor(torch.ones(5), good)),
             ("1 tensors for", lambda: dist.all_to_all([good], [good])),

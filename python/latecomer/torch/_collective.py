@@ -42,6 +42,8 @@ def check(tensor: Tensor) -> Tensor:
         raise ArgumentError(f"the latecomer back end takes only CPU tensors, and this one is on "
                             f"{tensor.device}: move it with .cpu(), or use another back end for it")
     require(tensor.layout == torch.strided, "only all_reduce takes sparse tensors, in the COO layout")
+    require(not tensor.is_quantized, "a quantized tensor would lose its scale and zero point: "
+                                     "pass its .dequantize(), or use the forms for objects")
     return tensor
 
 

@@ -252,8 +252,9 @@ class ProcessGroup(dist.ProcessGroup):
         call.callbacks_added = callbacks_added_before(self._order)
         call.passes = running_callback_passes_another()
         work = Work(self._order, call, list(outputs))
-        if getattr(work.exception(), "status", None) == "argument":  # The library has refused it.
-            work.result()
+        error = work.exception()
+        if error and getattr(error, "status", None) == "argument":  # The library has refused it.
+            raise error
         return work
 
     def _run(self, call: Collective) -> None:

@@ -47,7 +47,7 @@ class Work(dist.Work):
     def wait(self, timeout: timedelta | None = None) -> bool:
         if not self._order.wait_for(self._turn, timeout.total_seconds() if timeout else None):
             raise TimeoutError(f"the collective has not completed within {timeout}, and goes on")
-        self.result()
+        self._turn.result()
         return True
 
     def get_future(self) -> torch.futures.Future:
@@ -63,6 +63,9 @@ class Work(dist.Work):
         return self._turn.error
 
     def result(self) -> list[torch.Tensor]:
+        """Waits if it must: until the end, the tensors may hold anything."""
+        if not self._turn.has_outcome:
+            self._order.wait_for(self._turn, None)
         return self._turn.result()
 
 
