@@ -1,6 +1,7 @@
 # PyTorch: a rank that was killed while a group was made was waited for until the timeout
 
-**Showed.** Known from reading, and then reproduced: a rank died in `new_group` after all had met. The others waited for the store's timeout, 30 minutes by default.
+**Showed.** Known from reading, and then reproduced: a rank died in `new_group` after all had met. An independent tester of the bindings hit that with 24 of 46 random kills.
+The others waited for the store's timeout, 30 minutes by default.
 
 **Cause.** The members then exchange their places, and Gloo its addresses for `send` and `recv`, by waits in the store that nothing can interrupt.
 
@@ -9,6 +10,8 @@
 **Test.** `torch.Exits.test_a_rank_that_is_killed_while_a_group_of_ours_is_made_is_not_waited_for`.
 
 **Cost.** One more key in the store for each that is set, and up to 10 ms for each exchange.
+
+**What failed.** A tester of the fix found that a store's timeout of zero, which means none, ended the wait at once (`test_and_on_one_that_has_no_timeout`).
 
 **Still open.** Gloo's own waits: for the connection of a rank that has given its address (30 s, for a group of ours), and all of `new_group(backend="gloo")`,
 which behaves as without us (`torch.OpenBugs.test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for`).

@@ -313,6 +313,14 @@ class Exits(ProgramTest):
             dist.barrier()"""))
         self.output_of(finished)
 
+    def test_and_on_one_that_has_no_timeout(self):
+        self.output_of(run_job(2, 1, *program(f"""
+            store = dist.FileStore("{self.scratch / 'store'}")
+            dist.destroy_process_group()
+            dist.init_process_group("latecomer", store=store, rank=rank, world_size=2)
+            store.set_timeout(datetime.timedelta(0))
+            dist.barrier(dist.new_group())""")))
+
     def assert_waits_end(self, leave):
         """Each of the others waits in its own way, and stays until all have had their errors."""
         finished = run_job(4, 2, *program(f"""

@@ -9,6 +9,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import fcntl
+import math
 import os
 import time
 from datetime import timedelta
@@ -150,7 +151,7 @@ class _WatchedStore(dist.Store):
         return self._store.get(key)
 
     def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
-        limit_s = time.monotonic() + (timeout or self._store.timeout).total_seconds()
+        limit_s = time.monotonic() + ((timeout or self._store.timeout).total_seconds() or math.inf)
         for key in keys:
             gone = None
             while not self._store.add(f"{key}/set", 0):

@@ -73,6 +73,8 @@ def communicator_for(options: Any) -> Communicator:
             return Communicator(_create(_world[0]._handle, ranks, allgather))
         comm = Communicator(_join(options, allgather))
     except Error as error:
+        if isinstance(allgather.error, Error):  # It names who is gone.
+            raise allgather.error from None
         raise error from allgather.error
     finally:
         allgather.close()
