@@ -11,4 +11,5 @@
 **Cost.** One barrier of MPI's for each set-up outside a constructor, and one open request after a loss. UCX warns of that at the exit.
 
 **Still open.** A loss during the set-up itself, after all have met, still ends the job, as in a constructor. So does a long wait for a survivor after a loss elsewhere.
-Ranks that gave up at different steps would leave MPI to match unlike collectives.
+Ranks that gave up at different steps would leave MPI to match unlike collectives, so we wrote no fix.
+The second has a test, `test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one` in `mpi.OpenBugs`.

@@ -39,6 +39,9 @@ static void prepare(int rank, int victim, int is_victim, const char* calls) {
     MPI_File_open(side, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   }
   if (strstr(calls, "own_sum")) MPI_Comm_split(world, is_victim, 0, &side);
+  /* Only the first eight are set up as they are made. */
+  for (int i = 0; strstr(calls, "first_sum") && i < 9; ++i)
+    MPI_Comm_split(world, is_victim, 0, &side);
   if (strstr(calls, "threads")) MPI_Comm_split(world, rank, 0, &side);
   int* base;
   if (strstr(calls, "fetch")) {
@@ -162,6 +165,10 @@ static int block_on(int victim, const char* call) {
     return MPI_Intercomm_create(side, 0, world, victim, 2, &bridge);
   if (!strcmp(call, "intercomm_merge")) return MPI_Intercomm_merge(bridge, 0, &side);
   if (!strcmp(call, "nothing")) return pause();
+  if (!strcmp(call, "late_first_sum")) sleep(4);
+  double one = 1;
+  if (strstr(call, "first_sum"))
+    return MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_DOUBLE, MPI_SUM, side);
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
   if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);

@@ -34,6 +34,12 @@ class OpenBugs(FrozenJob, ProgramTest):
         promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "MPI_Finalize went on")
 
     @expected_to_fail
+    def test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one(self):
+        self.freeze(3, 3, "return", "first_sum,late_first_sum", [2])
+        (_, first), *_ = self.await_lines("returned 0|cannot be interrupted", 1)
+        promise(first[0] == "returned 0", "the job was ended")
+
+    @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):
         program = BIN.parent / "tests/serialized_openmpi"
         outcome = self.output_of(run(Path(__file__).with_name("launch"), "openmpi", 2, 1, program)).strip()
