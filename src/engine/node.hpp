@@ -57,6 +57,8 @@ class NodeCores {
   virtual bool any_rank_sleeps() { return true; }  // May say so in doubt.
   virtual void wake_ranks(uint32_t count) = 0;
   virtual void wake_engine(uint32_t number) = 0;
+  // As in protocol::NodeIo.
+  virtual Time running_time(Time now) { return now; }
 
   // The rest is done on the engine's core. These two return whether there was any such work.
   virtual bool run_task() = 0;

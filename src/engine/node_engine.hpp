@@ -121,6 +121,7 @@ class NodeEngine final : protocol::NodeIo {
   void stripe_finished(Seq seq, const protocol::StripeReport& report) override;
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override { return node_.memory.absent_ranks(seq); }
+  Time running_time(Time now) override { return node_.cores.running_time(now); }
 
   // Use this for any call that changes the participant, so that its tasks and timeout are looked at
   // again.

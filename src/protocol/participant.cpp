@@ -67,7 +67,10 @@ Participant::Active& Participant::add_active(Seq seq, const Operation& operation
 void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
   Active& active = add_active(seq, operation);
-  if (options_.deadline > Duration::zero()) active.overdue = now + options_.deadline;
+  if (options_.deadline > Duration::zero()) {
+    active.overdue = now + options_.deadline;
+    active.deadline = io_.running_time(now) + options_.deadline;
+  }
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
     start_schedule(active);
@@ -299,8 +302,9 @@ void Participant::handle_timeout(Time now) {
       if (active.halo) active.halo->handle_stall();
     }
     if (active.overdue <= now) {
-      active.overdue = kNever;
-      absence_query_.request(seq, 0);
+      const Duration left = active.deadline - io_.running_time(now);
+      active.overdue = left > Duration::zero() ? now + left : kNever;
+      if (active.overdue == kNever) absence_query_.request(seq, 0);
     }
     if (active.next_status_query <= now) {
       active.next_status_query = ledger_.frozen() ? kNever : now + kStatusQueryPeriod;

@@ -101,7 +101,8 @@ class Participant {
     Time busy_since = kNever;  // When this node began to contribute.
     Time idle = kNever;
     Time stall = kNever;
-    Time overdue = kNever;
+    Time overdue = kNever;   // Unless the node is paused before then.
+    Time deadline = kNever;  // In NodeIo::running_time.
     Time next_status_query = kNever;
     uint32_t status_queries = 0;
     std::optional<std::pair<NodeId, Call>> mismatch;  // A node that is in a different operation.

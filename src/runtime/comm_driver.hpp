@@ -81,6 +81,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   bool any_rank_sleeps() override { return memory_.header().wait_queue.has_sleepers(); }
   void wake_ranks(uint32_t count) override;
   void wake_engine(uint32_t number) override { memory_.engine_host(number).wake_engine(); }
+  Time running_time(Time now) override { return services_.watchdog.running_time(now); }
   bool run_task() override { return reducer_.run_task_of(role_.index); }
   bool fold_final(Seq last) override { return reducer_.fold_final(last); }
   protocol::Payload pack(const protocol::Payload& doubles) override;

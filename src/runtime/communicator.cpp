@@ -107,7 +107,7 @@ void Communicator::enqueue(Request& request) {
   memory_.file().sweep(now);
   monitor_->note_use(now);
   queue_.push_back(&request);
-  if (queue_.size() == completed_ + 1) oldest_since_ = now;
+  if (queue_.size() == completed_ + 1) restart_deadline(now);
   request.comm = this;
   request.number = request.internal ? calls_ : ++calls_;
   if (!request.internal) history_.note_entered(request.number, request.call, now);
@@ -205,7 +205,7 @@ bool Communicator::complete_next(Time now) {
   const bool last = posted.seq == request.last_seq;
   bytes_in_flight_ -= posted.operation.bytes();
   in_flight_.pop_front();
-  oldest_since_ = now;
+  restart_deadline(now);
   if (last) {
     closed_ = request.call.kind == Kind::kFree;
     if (!request.internal) history_.note_ended(request.number, true, now);
@@ -301,18 +301,25 @@ void Communicator::check_health(Time now) {
     raise([&] { return *complaint; });
 
   const Duration deadline = process_->settings().deadline;
-  if (deadline > 0s && !in_flight_.empty() && now > oldest_since_ + deadline)
-    enforce_deadline(in_flight_.front().seq);
+  if (deadline > 0s && process_->watchdog().running_time(now) > oldest_since_ + deadline)
+    enforce_deadline();
 }
 
-// The watchdogs find ranks that are stopped. Between nodes, the engines find those that are absent.
-void Communicator::enforce_deadline(Seq overdue) {
+void Communicator::restart_deadline(Time now) {
+  if (process_->settings().deadline > 0s) oldest_since_ = process_->watchdog().running_time(now);
+}
+
+// The watchdogs find ranks that are stopped. Between nodes, the engines find those that are absent,
+// but they know nothing of an operation that still waits for its slot.
+void Communicator::enforce_deadline() {
+  if (memory_.ledger().frozen()) return;  // Even a punctual rank cannot enter any more.
+  const Seq overdue = in_flight_.empty() ? stager_.last_posted() + 1 : in_flight_.front().seq;
   if (process_->settings().wait_for_stopped) {
     protocol::recovery::RecoveryBoard(memory_.recovery(), memory_.local_ranks(),
                                       group_->members.size(), group_->local_index())
         .note_overdue(overdue);
   }
-  if (!group_->info.single_node()) return;
+  if (!group_->info.single_node() && !in_flight_.empty()) return;
   std::vector<Rank> absent = group_->absent_ranks(overdue);
   if (!absent.empty()) raise([&] { return protocol::deadline_missed(absent); });
 }

@@ -115,7 +115,8 @@ class Communicator {
   bool help(Time now);
 
   void check_health(Time now);
-  void enforce_deadline(Seq overdue);
+  void restart_deadline(Time now);
+  void enforce_deadline();
   void deliver(const Posted& posted, ByteView small_result);
   // Ends a completed request and those before it, if it may. Returns whether the request has ended.
   bool conclude(const Request& request);
@@ -152,7 +153,7 @@ class Communicator {
   protocol::Shapes call_shapes_{};  // Of the call that is being posted.
   uint64_t bytes_in_flight_ = 0;
   std::list<Request> refused_;
-  Time oldest_since_{};  // When the first operation in flight became the first.
+  Time oldest_since_{};  // The running time at which the oldest operation became the oldest.
   bool closed_ = false;  // The last barrier has been passed, or none is needed.
   std::optional<lc_failure> failure_;
   std::string first_error_;

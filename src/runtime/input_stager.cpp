@@ -59,6 +59,8 @@ bool InputStager::slot_free() {
   if (is_free()) return true;
   completed_by_all_ = memory_.completed_by_all();
   if (is_free()) return true;
+  std::atomic<Seq>& held_back = memory_.rank_state(local_index_).held_back;
+  if (held_back.load() <= last_posted_) held_back = last_posted_ + 1;
   memory_.header().slot_wanted = true;
   completed_by_all_ = memory_.completed_by_all();
   return is_free();

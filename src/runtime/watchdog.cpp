@@ -229,6 +229,7 @@ std::unique_lock<std::timed_mutex> Watchdog::lock_without_falling_silent(std::ti
 std::optional<Time> Watchdog::work() {
   std::unique_lock lock = lock_without_falling_silent(mutex_);
   const Time began = monotonic_now();
+  running_time_.wind(began, in_quarantine_);
   look_for_closed_peers();
   receive();
   take_reports();

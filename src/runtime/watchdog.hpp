@@ -14,6 +14,7 @@
 #include "net/datagram_socket.hpp"
 #include "protocol/supervisor.hpp"
 #include "runtime/process_state.hpp"
+#include "runtime/running_time.hpp"
 #include "runtime/watchdog_priority.hpp"
 
 namespace lc::runtime {
@@ -79,6 +80,8 @@ class Watchdog : protocol::recovery::DatagramSink {
   void await_reading(Time now);
   // The same without waiting, for a rank that is about to return a success and has no outcome.
   bool may_return_success(const protocol::Ledger& ledger);
+  // Leaves out this process's pauses and quarantines.
+  Time running_time(Time now) const { return running_time_.at(now); }
   const protocol::recovery::Timing& timing() const { return timing_; }
 
  private:
@@ -100,6 +103,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   net::DatagramSocket& socket_;
   const bootstrap::Roster& roster_;
   const protocol::recovery::Timing timing_;
+  RunningTime running_time_{timing_, monotonic_now()};
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.
   std::atomic<bool> started_ = false;
   std::atomic<bool> in_quarantine_ = false;

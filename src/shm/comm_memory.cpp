@@ -104,7 +104,7 @@ std::vector<uint32_t> CommMemory::absent(Seq seq) {
     here[i] = here[i] || posts(seq)[i].seq.load() == seq;
   std::vector<uint32_t> indices;
   for (uint32_t i = 0; i < local_ranks(); ++i) {
-    if (!here[i]) indices.push_back(i);
+    if (!here[i] && rank_states_[i].held_back.load() < seq) indices.push_back(i);
   }
   return indices;
 }

@@ -61,6 +61,7 @@ struct LateCount {
 struct alignas(kCacheLineBytes) RankState {
   std::atomic<Seq> completed;  // This rank is done with everything up to here.
   LateCount late;
+  std::atomic<Seq> held_back;  // The latest operation for which it has had to wait for a slot.
 };
 
 // All that a small operation changes lies in the first cache line.
@@ -156,7 +157,8 @@ class CommMemory {
     return entries_[seq % protocol::kWindow * local_ranks() + ticket];
   }
   bool is_open(Seq seq) { return entry(seq, 0).seq.load() == seq; }
-  // The local indices that have no entry for `seq`, which must not be over.
+  // The local indices that have neither entered `seq`, which must not be over, nor wait for its
+  // slot.
   std::vector<uint32_t> absent(Seq seq);
   // Once all have entered `seq`. The rank in it is a local index.
   protocol::Arrivals arrivals(Seq seq);

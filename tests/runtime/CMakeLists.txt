@@ -1,5 +1,5 @@
 add_executable(runtime_test altered_create_test.cpp collectives_test.cpp cpp_api_test.cpp
-                            errors_test.cpp fork_test.cpp job.cpp
+                            deadline_test.cpp errors_test.cpp fork_test.cpp job.cpp
                             float_traps_test.cpp io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             reused_buffers_test.cpp shared_work_test.cpp straggler_test.cpp)
@@ -46,6 +46,8 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
            LATECOMER_ENGINES=2 ASAN_OPTIONS=detect_leaks=0)
   set(program runtime_test)
 endif()
+job_test(deadline_one_node 4 1 "Deadline.*")
+job_test(deadline_two_nodes 4 2 "Deadline.*")
 job_test(float_traps 4 3 "FloatTraps.*")
 job_test(shared_work 2 1 "SharedWork.*")
 job_test(fallback_to_tcp 14 2 "Fallback.*" LATECOMER_TRANSPORT=auto ASAN_OPTIONS=detect_leaks=0)

@@ -97,6 +97,8 @@ class NodeIo {
   virtual void committed(Seq seq) = 0;
   // The local ranks that have not entered `seq`.
   virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
+  // `now` on a clock that stands still while this node is paused.
+  virtual Time running_time(Time now) { return now; }
   virtual void complain(Complaint complaint) = 0;
 };
 

@@ -1,0 +1,95 @@
+#include <unistd.h>
+
+#include <cstdlib>
+#include <string>
+
+#include "runtime/job.hpp"
+
+namespace lc::test {
+namespace {
+
+using ::testing::AnyOf;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+// For four ranks, on one node or two.
+class Deadline : public Job {
+ protected:
+  static latecomer::Communicator with_deadline(double seconds) {
+    lc_config config = LC_CONFIG_INIT;
+    config.deadline_s = seconds;
+    return latecomer::Communicator::init(config);
+  }
+
+  // The ranks that are `late` come only once the others have had their error.
+  template <typename Call>
+  std::vector<int> blamed_in(Call call, bool late) {
+    latecomer::Failure failure{};
+    if (!late) failure = failure_of(call).failure();
+    comm.barrier();
+    if (late) failure = failure_of(call).failure();
+    EXPECT_EQ(failure.cause, LC_CAUSE_DEADLINE);
+    return failure.ranks;
+  }
+
+  // A late rank holds every slot of its node, so its neighbours cannot even post their next call.
+  std::vector<int> blamed_with_all_slots_taken(bool late) {
+    latecomer::Communicator impatient = with_deadline(2);
+    std::array<int, 16> values{};
+    std::vector<latecomer::Request> open;
+    const auto start_all = [&] {
+      for (int& value : values)
+        open.push_back(impatient.iallreduce({&value, 1}, std::span(&value, 1)));
+    };
+    // The late ranks start theirs before the first can end, and so complete none.
+    if (rank != 0) start_all();
+    comm.barrier();
+    if (rank == 0) start_all();
+    std::vector<int> blamed = blamed_in([&] { impatient.barrier(); }, late);
+    for (latecomer::Request& request : open) request.wait();
+    return blamed;
+  }
+};
+
+TEST_F(Deadline, NamesOnlyTheLateRankThatHoldsEverySlot) {
+  EXPECT_THAT(blamed_with_all_slots_taken(rank == 3), ElementsAre(3));
+}
+
+TEST_F(Deadline, PassesThoughNoNodeHasAFreeSlot) {
+  const std::vector<int> blamed = blamed_with_all_slots_taken(rank % 2 == 1);
+  EXPECT_THAT(blamed, Not(IsEmpty()));
+  EXPECT_THAT(blamed, Each(AnyOf(1, 3)));
+}
+
+TEST_F(Deadline, CountsTheTimeBetweenTwoTests) {
+  latecomer::Communicator impatient = with_deadline(2);
+  const auto test_seldom = [&] {
+    latecomer::Request request = impatient.ibarrier();
+    for (int tests = 0; !request.test(); ++tests) {
+      EXPECT_LT(tests, 12);
+      std::this_thread::sleep_for(700ms);
+    }
+  };
+  EXPECT_THAT(blamed_in(test_seldom, rank == 3), ElementsAre(3));
+}
+
+TEST_F(Deadline, LeavesOutAPauseOfTheWholeJob) {
+  latecomer::Communicator impatient = with_deadline(3);
+  std::vector<int> pids(size);
+  pids[rank] = getpid();
+  comm.allreduce(std::span<const int>(pids), std::span(pids));
+  if (rank == 3) {
+    std::string all;
+    for (const int pid : pids) all += " " + std::to_string(pid);
+    // The last sleep outlasts the quarantine, in which no engine looks at the deadline.
+    const std::string pause =
+        "sleep 0.2; kill -STOP" + all + "; sleep 3; kill -CONT" + all + "; sleep 1.2";
+    EXPECT_EQ(std::system(pause.c_str()), 0);
+  }
+  EXPECT_NO_THROW(impatient.barrier());
+}
+
+}  // namespace
+}  // namespace lc::test
