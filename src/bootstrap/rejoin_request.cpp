@@ -91,7 +91,7 @@ bool can_rejoin() { return environment_value(kRejoinFdVariable).has_value(); }
 
 bool is_restartable() { return environment_value(kRestartableVariable).has_value(); }
 
-bool was_restarted() { return environment_value("LATECOMER_RESTART_COUNT").value_or("0") != "0"; }
+bool was_restarted() { return environment_value(kAfterAWorldVariable).value_or("0") != "0"; }
 
 bool takes_replacements() { return environment_value(kRestartableVariable).value_or("1") != "1"; }
 

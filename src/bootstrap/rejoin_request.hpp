@@ -14,9 +14,12 @@ namespace lc::bootstrap {
 inline constexpr const char* kRejoinFdVariable = "LATECOMER_INTERNAL_REJOIN_FD";
 // Set under --max-restarts, to the number of machines. Even lc_init then makes a request.
 inline constexpr const char* kRestartableVariable = "LATECOMER_INTERNAL_RESTARTABLE";
+// 1 if the rank had been in a world before the launcher last started it, or else 0.
+inline constexpr const char* kAfterAWorldVariable = "LATECOMER_INTERNAL_AFTER_A_WORLD";
 
 bool can_rejoin();
 bool is_restartable();
+// A restart before the rank's first world does not count.
 bool was_restarted();
 // If so, the job may go on with other machines in the places of any that seem lost.
 bool takes_replacements();

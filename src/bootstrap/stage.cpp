@@ -25,6 +25,7 @@ constexpr size_t kCommandBits = 1 << 16;
 struct Stages {
   Stage latest;
   bool count_is_lost = false;
+  bool has_joined = false;
   std::bitset<kCommandBits> commands;  // Of all ranks. One too many can only cause an error.
 };
 
@@ -75,6 +76,11 @@ Fd create_stages_file() {
   return file;
 }
 
+bool has_joined_a_stage(const Fd& file) {
+  Stages stages;
+  return ::pread(file.get(), &stages, sizeof stages, 0) < 0 || stages.has_joined;
+}
+
 Stage common_stage(const Roster& roster) {
   const Stage own = roster.cards[roster.self].stage;
   Stage common{.number = 1, .command = own.command};
@@ -110,6 +116,7 @@ void note_stage_joined(const Roster& roster) {
   update_stages([&](Stages& stages) {
     stages.latest = common_stage(roster);
     stages.count_is_lost = false;
+    stages.has_joined = true;
     for (const BusinessCard& card : roster.cards) {
       stages.commands.set(card.stage.command % kCommandBits);
     }

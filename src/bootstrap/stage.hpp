@@ -22,6 +22,8 @@ inline constexpr const char* kStagesFdVariable = "LATECOMER_INTERNAL_STAGES_FD";
 
 // For the launcher, each time that it starts a rank.
 Fd create_stages_file();
+// Whether an lc_init has succeeded with that file.
+bool has_joined_a_stage(const Fd& file);
 
 class StagesDiffer : public RanksMissing {
  public:

@@ -45,6 +45,23 @@ TEST_F(Output, OfRanksThatIsLostFailsTheJob) {
   EXPECT_EQ(start(kRun + "-n 1 sh -c 'echo result; exit 7' >/dev/full").wait(), 7);
 }
 
+TEST_F(Output, OfARestartedRankBeginsOnALineOfItsOwn) {
+  Command job = start(kRun + R"(-n 1 --label all --max-restarts 4 sh -c '
+      case $LATECOMER_RESTART_COUNT in
+        0) printf 12; printf 56 >&2;; 2) echo 34;; 3) printf %070000d 0;; 4) echo 78 | tee /dev/stderr; exit;;
+      esac; exit 1')");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_TRUE(job.out() == "[0] 12\n[0] 34\n[0] " + std::string(70000, '0') + "\n[0] 78\n");
+  EXPECT_THAT(job.err(), HasSubstr("[0] 56\n[0] 78\n"));
+}
+
+TEST_F(Output, OfARestartedRankComesFromTheSameInputFile) {
+  Command job = start("seq 3 >in && { read first; " + kRun +
+                      "-n 1 --max-restarts 1 sh -c 'cat; [ $LATECOMER_RESTART_COUNT = 1 ]'; } <in");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "2\n3\n2\n3\n");
+}
+
 TEST_F(Output, BeyondTheLimitOnFileSizeFailsTheJobButKillsNoLauncher) {
   Command job = start("truncate -s 1M log && ulimit -f 100 && " + kRun + "-n 2 echo result >>log");
   EXPECT_EQ(job.wait(), 1);

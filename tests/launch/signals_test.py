@@ -37,6 +37,17 @@ os.kill(os.getppid(), signal.SIGUSR1)
 signal.sigwait([signal.SIGUSR1])
 """
 
+SAVES_SLOWLY = """
+import os, signal, sys, time
+number, launcher = map(int, sys.argv[1:])
+if os.environ["LATECOMER_RESTART_COUNT"] == "0":
+    signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+    os.kill(launcher, number)
+    signal.sigwait([number])
+    time.sleep(0.3)
+    print("saved")
+"""
+
 HERE_DOCUMENT = """
 trap 'echo saved; exit 0' USR1
 while read line; do sh -c 'kill -USR1 $0; exec sleep 1000' $PPID; done <<<settings
@@ -86,8 +97,9 @@ class HungFileServer(ProgramTest):
 
 
 class Script(ProgramTest):
-    def play(self, *script):
-        return run("env", "-C", self.scratch, "setsid", "--wait", LATECOMER, "run", "-n", 1, "bash", "-c", *script)
+    def play(self, *script, restarts=0):
+        return run("env", "-C", self.scratch, "setsid", "--wait", LATECOMER, "run", "-n", 1,
+                   *(["--max-restarts", restarts] if restarts else []), "bash", "-c", *script)
 
 
 class SignalsAndFilters(Script):
@@ -97,6 +109,17 @@ class SignalsAndFilters(Script):
 
     def test_a_child_that_has_only_inherited_the_ranks_input_is_no_filter(self):
         self.assertEqual(self.output_of(self.play(HERE_DOCUMENT)), "saved\n")
+
+    def test_a_program_may_save_though_the_signal_has_ended_its_script(self):
+        for name, number in (("USR1", 10), ("USR2", 12)):
+            for script in ('"$@" $PPID; true', f'trap : {name}; "$@" $PPID & wait $!'):
+                with self.subTest(name=name, script=script):
+                    job = self.play(script, "-", sys.executable, "-c", SAVES_SLOWLY, number, restarts=1)
+                    self.assertEqual((job.stdout, job.returncode), ("saved\n", 128 + number), job.stderr)
+
+    def test_a_rank_that_the_signal_has_ended_altogether_is_restarted(self):
+        job = self.play('[ $LATECOMER_RESTART_COUNT = 1 ] || kill -USR1 $$; echo again', restarts=1)
+        self.assertEqual(self.output_of(job), "again\n")
 
 
 class FilterOpenBugs(Script):

@@ -75,6 +75,16 @@ class Trace(ProgramTest):
         self.assertLess(self.replay(trace)[0]["steps"], 15)
         self.assertGreater(self.replay(later)[0]["steps"], 15)
 
+    def test_a_crash_before_the_first_init_leaves_no_earlier_job_in_the_folder(self):
+        trace = self.write_trace([(us, 800) for us in (0, 500, 1000)])
+        self.output_of(self.record_md(trace=trace, before="[ $RANK$LATECOMER_RESTART_COUNT != 10 ] || kill -9 $$"))
+        self.assertGreater(self.replay(trace)[0]["steps"], 25)
+
+    def test_a_restart_of_all_ranks_keeps_the_first_recording(self):
+        trace = self.scratch / "trace"
+        self.output_of(self.record_md(trace=trace, before='[ $LATECOMER_RESTART_COUNT = 1 ] || { "$@"; exit 1; }'))
+        self.assertEqual(len(list(trace.glob("rejoined-*"))), 1)
+
     def test_a_recording_that_cannot_go_on_does_not_fail_a_rejoin(self):
         trace = self.scratch / "trace"
         spoil = f'[ "${{LATECOMER_RESTART_COUNT:-0}}" = 0 ] || {{ rm -r {trace}; touch {trace}; }}'

@@ -42,6 +42,8 @@ struct RankSlot {
   Cpus cpus;
   std::array<Fd, 3> streams;  // Kept only if it may be restarted.
   uint32_t restarts = 0;
+  Fd stages;                    // Of its latest start.
+  bool was_in_a_world = false;  // Before that.
 };
 
 // Of a rank's process.
@@ -136,8 +138,9 @@ class Launcher {
     rejoin_.start();
   }
 
-  void start_rank(const RankSlot& slot) {
+  void start_rank(RankSlot& slot) {
     const RankPlacement& placement = slot.placement;
+    if (slot.restarts > 0) reset_streams(slot);
     ProcessSpec spec{.command = options_.command, .cpus = slot.cpus, .open_files = open_files_};
     std::ranges::transform(slot.streams, spec.streams.begin(), &Fd::get);
     Ends link = open_socket_pair();
@@ -152,15 +155,25 @@ class Launcher {
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables[LogLosses::kVariable] = log_losses_.address();
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
-    const Fd stages = options_.max_restarts > 0 ? bootstrap::create_stages_file() : Fd();
-    if (stages) {
-      spec.inherited_fds.push_back(stages.get());
-      spec.variables[bootstrap::kStagesFdVariable] = std::to_string(stages.get());
+    if (options_.max_restarts > 0) {
+      slot.was_in_a_world |= slot.stages && bootstrap::has_joined_a_stage(slot.stages);
+      slot.stages = bootstrap::create_stages_file();
+      spec.inherited_fds.push_back(slot.stages.get());
+      spec.variables[bootstrap::kStagesFdVariable] = std::to_string(slot.stages.get());
+      spec.variables[bootstrap::kAfterAWorldVariable] = slot.was_in_a_world ? "1" : "0";
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
     }
     running_[spawn(spec)] = placement.rank;
     allgather_.add_leaf(bootstrap::Link(std::move(link.ours)));
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
+  }
+
+  // A rank's new process goes on with nothing that the old one has left half read or half written.
+  void reset_streams(const RankSlot& slot) {
+    if (slot.placement.rank == 0 && input_offset_ >= 0) {
+      ::lseek(STDIN_FILENO, input_offset_, SEEK_SET);
+    }
+    for (const Fd& stream : slot.streams) relay_.end_line(stream);
   }
 
   void prepare_for_mpi() {
@@ -258,7 +271,14 @@ class Launcher {
     const bool was_killed = exit_code_of(end.status) > 128;  // Also if a script says so.
     return end.status != 0 && slot_of(end.rank).restarts < options_.max_restarts &&
            !shutdown_.begun() && !pmi_.in_session(end.rank) && !rejoin_.closed() &&
-           (was_killed || !rejoin_.waited_in_vain(end.rank));
+           (was_killed || !rejoin_.waited_in_vain(end.rank)) && !may_be_saving(end);
+  }
+
+  // SIGUSR1 and SIGUSR2 end a plain script, while the program below it is healthy. A restart would
+  // kill that. They need not have come through us: a batch system may signal every process.
+  bool may_be_saving(const End& end) const {
+    const int signal = exit_code_of(end.status) - 128;
+    return (signal == SIGUSR1 || signal == SIGUSR2) && !reaper_.remains_of(end.rank).empty();
   }
 
   // A restart waits for the rank's old filters, since the new ones may write to the same files.
@@ -293,6 +313,7 @@ class Launcher {
   const std::string host_ = bootstrap::host_name();
   const std::string name_ = fmt::format("the launcher of node {} ({})", options_.launcher, host_);
   const rlimit open_files_;
+  const off_t input_offset_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);  // Negative unless it is a file.
   const bootstrap::Welcome welcome_;
   const uint64_t job_;
   const MpiFolders mpi_folders_;

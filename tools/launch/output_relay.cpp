@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <system_error>
 
@@ -32,12 +33,21 @@ bool write_all(int fd, std::string_view text) {
 
 Fd OutputRelay::open(int stream, std::string label) {
   Ends pipe = open_pipe();
-  sources_.push_back({std::move(pipe.ours), stream, std::move(label)});
+  sources_.push_back({std::move(pipe.ours), pipe.theirs.get(), stream, std::move(label)});
   return std::move(pipe.theirs);
 }
 
 void OutputRelay::start() {
   thread_ = std::async(std::launch::async, [this] { run(); });
+}
+
+void OutputRelay::end_line(const Fd& end) {
+  const std::lock_guard lock(mutex_);
+  for (Source& source : sources_) {
+    int unread_bytes = 0;
+    if (source.their_end != end.get() || ::ioctl(end.get(), FIONREAD, &unread_bytes) != 0) continue;
+    source.line_ends_at.insert(source.read_bytes + unread_bytes);
+  }
 }
 
 bool OutputRelay::finish_within(Duration time_limit) {
@@ -64,14 +74,23 @@ void OutputRelay::run() {
   for (Source& source : sources_) emit(source, source.held.size());
 }
 
-void OutputRelay::relay(Source& source) {
+bool OutputRelay::read_more(Source& source) {
+  const std::lock_guard lock(mutex_);
   std::array<char, kChunkBytes> chunk;
-  const ssize_t count = ::read(source.pipe.get(), chunk.data(), chunk.size());
-  if (count > 0) {
-    source.held.append(chunk.data(), count);
-  } else {
-    source.pipe = Fd();
-  }
+  std::set<uint64_t>& ends = source.line_ends_at;
+  const bool begins_a_line = ends.erase(source.read_bytes) > 0;
+  const uint64_t bytes = ends.empty() ? chunk.size() : *ends.begin() - source.read_bytes;
+  const ssize_t count = ::read(source.pipe.get(), chunk.data(), std::min(bytes, chunk.size()));
+  if (count <= 0) return false;
+  const bool is_mid_line = !source.held.empty() || mid_line_[source.stream] == &source;
+  if (begins_a_line && is_mid_line) source.held += '\n';
+  source.held.append(chunk.data(), count);
+  source.read_bytes += count;
+  return true;
+}
+
+void OutputRelay::relay(Source& source) {
+  if (!read_more(source)) source.pipe = Fd();
   const size_t whole_lines_bytes = source.held.find_last_of(kLineEnds) + 1;
   const bool hold_rest = source.pipe && source.held.size() - whole_lines_bytes < kChunkBytes;
   emit(source, hold_rest ? whole_lines_bytes : source.held.size());

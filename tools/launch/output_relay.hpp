@@ -1,6 +1,8 @@
 #pragma once
 
 #include <future>
+#include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +22,9 @@ class OutputRelay {
   Fd open(int stream, std::string label);
   // Nothing can be opened afterwards.
   void start();
+  // What is written to `end` from now on begins a new line. All ends must still be open. It does
+  // not wait for our reader, and ignores an `end` that is not from `open`.
+  void end_line(const Fd& end);
   // Passes on what has been written so far, and stops. False if that is not done in time.
   bool finish_within(Duration time_limit);
   // The same, however long it takes. False if something could not be written, which has been said.
@@ -28,18 +33,23 @@ class OutputRelay {
  private:
   struct Source {
     Fd pipe;
+    int their_end;
     int stream;
     std::string label;
     std::string held;  // The start of a line.
+    uint64_t read_bytes = 0;
+    std::set<uint64_t> line_ends_at;  // In bytes from the pipe's start.
   };
 
   void run();
+  bool read_more(Source& source);
   void relay(Source& source);
   void emit(Source& source, size_t bytes);
   void note_failure(int stream);
 
   std::vector<Source> sources_;
   std::array<const Source*, 3> mid_line_{};  // By stream: whose unfinished line it ends with.
+  std::mutex mutex_;                         // For reading a pipe, and for the positions in it.
   bool failed_ = false;
   Ends stop_ = open_pipe();
   std::future<void> thread_;  // Last, because its destructor waits for the thread.
