@@ -160,7 +160,7 @@ class Launcher {
       slot.stages = bootstrap::create_stages_file();
       spec.inherited_fds.push_back(slot.stages.get());
       spec.variables[bootstrap::kStagesFdVariable] = std::to_string(slot.stages.get());
-      spec.variables[bootstrap::kAfterAWorldVariable] = slot.was_in_a_world ? "1" : "0";
+      spec.variables[bootstrap::kAfterAWorldVariable] = fmt::format("{:d}", slot.was_in_a_world);
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
     }
     running_[spawn(spec)] = placement.rank;
