@@ -26,7 +26,7 @@ class LogLosses {
 // The folder that the user named, which may be a link, and one of ours within it, which may not.
 struct LogFolder {
   std::string named;
-  std::string ours = "";
+  std::string ours{};
 
   std::string path_of(std::string_view file) const;
 };
