@@ -81,7 +81,8 @@ typedef struct lc_config {
 /* Joins the job and returns the communicator of all its ranks. `config` may be NULL. */
 LC_API lc_status lc_init(const lc_config* config, lc_comm** world);
 /* Collective, unless the communicator has failed. Completes what is in flight, then frees the
- * communicator whatever the status. Freeing a rank's last communicator leaves the job. */
+ * communicator whatever the status. That is a failure only if no call has told of it yet. Freeing
+ * a rank's last communicator leaves the job. */
 LC_API lc_status lc_comm_free(lc_comm* comm);
 
 LC_API int lc_comm_rank(const lc_comm* comm);

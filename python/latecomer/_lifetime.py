@@ -30,7 +30,7 @@ import numpy as np
 from . import _interruptible
 from ._errors import ArgumentError, Error, check, error_of
 from ._labels import ring_arguments
-from ._native import TYPES, Failure, lib
+from ._native import TYPES, lib
 from ._request import Request, Result
 
 # With more in flight, some have probably been dropped without a wait, and must not pile up.
@@ -88,6 +88,7 @@ class Handle:
         self.job = job
         self.is_open = True  # The program may start new calls.
         self.stays = False  # It is closed, but will be freed only at exit.
+        self.has_told_of_failure = False
         self.results: weakref.WeakSet[Loan] = weakref.WeakSet()
         self._is_there = True  # The pointer may be used.
         self._users: dict[object, int] = {}  # The calls under way, and their threads.
@@ -141,6 +142,12 @@ class Handle:
             error.sequence -= self._comparisons - not_passed
         return error
 
+    def tell(self, error: Error | None) -> None:
+        """Raises it for the program, if there is one."""
+        if error:
+            self.has_told_of_failure |= error.status == "failed"
+            raise error
+
     def start(self, function: Any, arguments: tuple, arrays: Any,
               finish: Callable[[], Result]) -> Request[Result]:
         request = self.use_if_open(self._start, function, arguments, arrays, finish)
@@ -186,15 +193,14 @@ class Handle:
         if not (self.is_open and self._closer.acquire(blocking=False)):
             return
         self.is_open = False
-        known, needed = Failure(), None
+        needed, was_told = None, self.has_told_of_failure
         try:
-            self.use(lib.lc_comm_failure, byref(known))
             self._wait_for_other_threads()
             self.settle_requests()
             needed = self._is_needed()
             needed = self.use(self._say_farewell, needed).wait()
         except Error as error:
-            if not (known.cause or (error._all_may_be_leaving and error.sequence == self.calls)):
+            if not (was_told or (error._all_may_be_leaving and error.sequence == self.calls)):
                 raise
         except BaseException:
             self.use_if_there(lib.lc_comm_abort)
@@ -222,7 +228,7 @@ class Handle:
 
     def _check(self, status: int) -> None:
         if status != 0:
-            raise self.error_of(status)
+            self.tell(self.error_of(status))
 
     def _start(self, pointer: int, function: Any, arguments: tuple, arrays: Any,
                finish: Callable[[], Result]) -> Request[Result]:

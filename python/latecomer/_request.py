@@ -41,15 +41,13 @@ class Request(Generic[Result]):
         If Ctrl-C interrupts the wait, the collective goes on, and can be waited for again.
         """
         self._settle(block=True)
-        if self._error:
-            raise self._error
+        self._comm.tell(self._error)
         return self._result
 
     def test(self, timeout_s: float = 0) -> bool:
         """Whether it has completed, or does within the timeout. Raises if it has failed."""
         over = self._settle(block=timeout_s > 0, limit_s=time.monotonic() + timeout_s)
-        if self._error:
-            raise self._error
+        self._comm.tell(self._error)
         return over
 
     def wait_local(self) -> Result:

@@ -139,6 +139,7 @@ lc_status lc_comm_failure(lc_comm* comm, lc_failure* failure) {
   return guarded(__func__, comm, [&] {
     require(failure != nullptr, "the pointer for the failure is null");
     *failure = unwrap(comm).failure();
+    if (failure->cause != LC_CAUSE_NONE) unwrap(comm).failure_told() = true;
   });
 }
 

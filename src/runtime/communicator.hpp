@@ -65,6 +65,8 @@ class Communicator {
   // If the communicator is failing, waits until it has. Null if it is not.
   const protocol::Outcome* outcome();
   lc_failure failure();
+  // Whether some call has told the program of it.
+  std::atomic<bool>& failure_told() { return *failure_told_; }
   lc_suspicion suspicion();
   // The job ranks that the latest rejoin has waited for in vain.
   std::vector<int>& missing_ranks() { return missing_ranks_; }
@@ -156,6 +158,7 @@ class Communicator {
   Time oldest_since_{};  // The running time at which the oldest operation became the oldest.
   bool closed_ = false;  // The last barrier has been passed, or none is needed.
   std::optional<lc_failure> failure_;
+  const std::shared_ptr<std::atomic<bool>> failure_told_ = std::make_shared<std::atomic<bool>>();
   std::string first_error_;
   std::vector<int> missing_ranks_;
   std::vector<int> named_;  // Blamed, or only suspected.

@@ -84,6 +84,7 @@ void Communicator::fail_all(Time now) noexcept {
       if_memory_allows([&] { copier_.release(result); });
     }
     if (!request->internal) history_.note_ended(request->number, false, now);
+    request->failure_told = failure_told_;
     request->state.store(Request::State::kFailed, std::memory_order_release);
   }
   queue_.clear();

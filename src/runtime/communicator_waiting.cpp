@@ -105,7 +105,9 @@ void Communicator::agree() {
   };
   work_until(concluded, true);
   const std::lock_guard lock(mutex_);
-  if (failure_ && failure_->sequence <= last) throw Error(LC_ERR_FAILED, first_error_);
+  if (!failure_ || failure_->sequence > last) return;
+  failure_told() = true;
+  throw Error(LC_ERR_FAILED, first_error_);
 }
 
 void Communicator::stream_backlog() {

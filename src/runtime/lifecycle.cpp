@@ -156,6 +156,7 @@ bool has_only_met_a_farewell(Communicator& comm, const Request& barrier) {
 
 void check(const Request& request) {
   if (request.state != Request::State::kFailed) return;
+  if (request.failure_told) *request.failure_told = true;
   throw Error(LC_ERR_FAILED, request.error.empty() ? "the collective failed" : request.error);
 }
 
@@ -271,11 +272,10 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
 
 void close(std::unique_ptr<Communicator> comm) {
   comm->monitor().listen({});  // From here on, an outcome may be an orderly end.
-  const bool failure_reported = comm->failure().cause != LC_CAUSE_NONE;
   Request barrier{.call = {.kind = Kind::kFree}};
   // Nothing else would end the requests that are still open.
   retry_on_bad_alloc([&] { comm->run(barrier); });
-  if (!failure_reported && !has_only_met_a_farewell(*comm, barrier)) check(barrier);
+  if (!comm->failure_told() && !has_only_met_a_farewell(*comm, barrier)) check(barrier);
 }
 
 }  // namespace lc::runtime

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <vector>
 
 #include "protocol/core/operation.hpp"
@@ -32,6 +33,8 @@ struct Request {
   std::atomic<State> state = State::kPending;
   std::atomic<bool> ready = false;  // The rank has its whole output, which is not yet success.
   std::string error;
+  // If it has failed: its communicator's flag, which it may outlast, that the program knows.
+  std::shared_ptr<std::atomic<bool>> failure_told;
 
   bool pending() const { return state.load(std::memory_order_acquire) == State::kPending; }
 };

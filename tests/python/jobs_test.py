@@ -87,6 +87,20 @@ class Failures(ProgramTest):
                       comm.shrink().allreduce(1.0))""")
         self.assertEqual(finished.stdout.count("failed lost 2 [1] False 2.0"), 2, finished)
 
+    def test_free_reports_a_request_that_had_failed_as_it_started(self):
+        output = self.output_of(run_ranks("""
+            import time
+            doomed = comm.dup()
+            comm.barrier()
+            comm.rank or doomed.abort()
+            time.sleep(0.3)
+            doomed.iallreduce(1.0)
+            try:
+                doomed.free()
+            except latecomer.Error as error:
+                print(error.cause)"""))
+        self.assertEqual(output.count("aborted"), 3)
+
     def test_all_ranks_go_on_with_a_restarted_one(self):
         output = self.output_of(run_ranks("""
             if os.environ["LATECOMER_RESTART_COUNT"] == "0":

@@ -110,6 +110,26 @@ TEST_F(Errors, AListenerHearsOfAFailureWithoutACollective) {
   EXPECT_EQ(lc_barrier(doomed.get()), LC_ERR_FAILED);
 }
 
+TEST_F(Errors, AFreeReportsARequestThatHadFailedAsItStarted) {
+  for (const bool waits : {false, true}) {
+    lc_comm* doomed = nullptr;
+    EXPECT_EQ(lc_comm_dup(comm.get(), &doomed), LC_OK);
+    std::promise<void> heard;
+    const auto notify = [](lc_cause, const char*, void* promise) {
+      static_cast<std::promise<void>*>(promise)->set_value();
+    };
+    lc_comm_on_failure(doomed, notify, &heard);
+    comm.barrier();
+    if (rank == 0) lc_comm_abort(doomed);
+    heard.get_future().wait();
+    lc_request* request = nullptr;
+    EXPECT_EQ(lc_ibarrier(doomed, &request), LC_OK);
+    if (waits) lc_wait(&request);
+    EXPECT_EQ(lc_comm_free(doomed), waits ? LC_OK : LC_ERR_FAILED);
+    lc_wait(&request);
+  }
+}
+
 TEST_F(Errors, OneRanksBadArgumentsDoNotLeaveTheOthersWaiting) {
   expect_mismatch(allreduce(1), [](auto& doomed) {
     double out = 0;

@@ -241,6 +241,22 @@ class Failures(ProgramTest):
                 print("failed")""")))
         self.assertCountEqual(output.replace("[1]", "").split(), ["interrupted", "failed", "failed"])
 
+    def test_ctrl_c_as_a_call_wakes_the_groups_thread_leaves_no_later_one_hanging(self):
+        output = self.output_of(run_job(1, 1, *program("""
+            def interrupt(frame, event, function):
+                if event == "c_return" and frame.f_code.co_name == "notify" and function.__name__ == "release":
+                    raise KeyboardInterrupt
+            signal.alarm(20)
+            time.sleep(0.1)
+            sys.setprofile(interrupt)
+            for _ in range(2):
+                try:
+                    dist.barrier()
+                except (KeyboardInterrupt, RuntimeError) as error:
+                    print(type(error).__name__)
+                time.sleep(0.1)""")))
+        self.assertEqual(output.split(), ["KeyboardInterrupt", "Error"])
+
     def test_ctrl_c_a_timeout_and_an_early_exit_each_end_a_wait(self):
         output = self.output_of(run_job(2, 2, *program("""
             idle, hasty = dist.new_group(), dist.new_group(timeout=datetime.timedelta(seconds=3))

@@ -83,7 +83,7 @@ class Order:
 
     def add(self, turn: Turn) -> None:
         with self._lock:
-            self._changed.notify()
+            self._changed.notify_all()  # Ctrl-C in the middle of this leaves a stale waiter.
             # On the group's own thread, it comes from the callback whose turn it is.
             if turn.is_callback or (self.has_callbacks() and not self.is_own_thread()):
                 self._held.append(turn)
@@ -177,7 +177,7 @@ class Order:
     def finish(self) -> None:
         with self._lock:
             self._finishing = True
-            self._changed.notify()
+            self._changed.notify_all()
 
     def _issue(self, turn: Turn) -> None:
         self._open_collectives += not turn.is_callback
