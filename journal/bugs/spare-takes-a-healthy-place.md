@@ -15,7 +15,7 @@ has it. The clock only picks among lineups that the majority rule allows, so tha
 
 **A frozen launcher** was still replaced after those 1.7 s, with whatever state only its ranks held. So a launcher now leaves an idle connection with node 0 whenever it comes to the
 rendezvous (`src/bootstrap/tethers.hpp`). While a newcomer asks for its place, node 0 writes a byte to that ten times a second, and holds the place while they are acknowledged. The hold ends once some waiting rank has
-only a quarter of its time limit left, or 5 s if that is more. The newcomer waits for that even beyond its own timeout. We did not probe a port: once the launcher was dead, a stranger or the replacement could take it.
+only a quarter of its time limit left, or 5 s if that is more. The newcomer starts its ranks meanwhile, and their limit counts too. We did not probe a port: once the launcher was dead, a stranger or the replacement could take it.
 
 | With default settings, a machine that is... | |
 |---|---|
@@ -25,7 +25,7 @@ only a quarter of its time limit left, or 5 s if that is more. The newcomer wait
 | frozen for good | is replaced after 90 s |
 
 **Still open** (`launch.ReplacementOpenBugs`). A launcher loses its place if it is cut off from node 0 for 1.7 s, or frozen beyond the hold. There is no hold if a rank's time limit is under about 7 s, or if
-the connection is missing: it was reset, node 0 has been replaced in this very rejoin, or the job has more machines than a quarter of node 0's limit on open files.
+the connection is missing: it was reset, node 0 has been replaced in this very rejoin, or node 0's limit on open files is under 64, and 4 for each machine, and 16 for each of its own ranks.
 So a program's state must outlive a machine, as [the guide](../../docs/md-loop.md#5-finish-on-all-ranks) says.
 
 No complete fix is possible, as a second reader confirmed. A launcher that is frozen for good answers every probe just as one that thaws after a time T,
@@ -38,6 +38,15 @@ Another tester found two holes. The 1.7 s were remembered from one try to the ne
 A third found two more. If node 0 itself was cut off, every place counted as vacant, and went to whoever called first. The time now counts only while node 0 hears the spare
 (`NorOfOneThatWasSilentOnlyWhileTheSpareWasToo`). And short tries with long gaps never admitted a replacement. Node 0 now listens through the gaps while one waits (`AReplacementComesInThoughEachTryIsShort`).
 
+A fourth found three regressions in the hold.
+
+- The idle connection is made first, which put three more round trips before a launcher was heard. At a round trip of 0.3 s a healthy machine lost its place. That connection now counts as
+  hearing it (`bootstrap.RejoinHost.*`).
+- The connections were allowed without counting the descriptors of node 0's own ranks, so under a low limit a job never started. They are now kept only if the limit is twice what
+  everything needs (`TethersTakeNoDescriptorsThatTheHostNeeds`).
+- The spare started its ranks only after the hold, too late for a program that is slow to reach `lc_init`. It now starts them after 1.7 s, as it did before there was a hold, and only the try waits.
+  A shorter hold would only have moved the threshold.
+
 A launcher that has had SIGTERM keeps its place until its last rank has ended, for `--grace` at most. That is right: its ranks may be writing the checkpoint that the replacement will read
 (`AMachineThatIsToldToEndKeepsItsPlaceOnlyWhileItsRanksSave`).
 
@@ -47,5 +56,6 @@ A launcher that has had SIGTERM keeps its place until its last rank has ended, f
 from each launcher, and at most 500 in all. While node 0 is unreachable, such a call can delay a launcher's exit or its rejoin by 1.7 s. A machine whose ranks hang
 is replaced only once its launcher has been ended.
 
-A launcher that is frozen for good is replaced after 90 s of the default 120, instead of 1.7 s, unless it is killed. The replacement's ranks then have 30 s to reach `lc_init`. Node 0 keeps a descriptor for each machine,
+A launcher that is frozen for good is replaced after 90 s of the default 120, instead of 1.7 s, unless it is killed. The try then has the last quarter of the limit, or 5 s. If the launcher thaws, the spare's
+ranks have run up to `lc_init` for nothing, and fail there at their timeout. Node 0 keeps a descriptor for each machine,
 with a keep-alive a minute, and each call to an open rendezvous takes two connections. The start-up protocol has version 5.

@@ -169,19 +169,19 @@ struct Presence {
 struct Tether {
   uint64_t job = 0;
   uint64_t launcher = 0;
+  uint64_t generation = 0;
   uint32_t member = 0;
 
-  auto fields() { return std::tie(job, launcher, member); }
+  auto fields() { return std::tie(job, launcher, generation, member); }
 };
 
 // Who is keeping a rejoin waiting. Launchers pass it on to their ranks.
 struct Attendance {
   RankBits missing;
-  std::string obstacle;       // What else is known, for an error's text.
-  uint8_t from_host = 0;      // Otherwise it is a launcher's guess, and more may be missing.
-  uint8_t holds_a_place = 0;  // For a frozen launcher. Newcomers may be needed soon, and stay.
+  std::string obstacle;   // What else is known, for an error's text.
+  uint8_t from_host = 0;  // Otherwise it is a launcher's guess, and more may be missing.
 
-  auto fields() { return std::tie(missing, obstacle, from_host, holds_a_place); }
+  auto fields() { return std::tie(missing, obstacle, from_host); }
 };
 
 // From the host of a rejoin, just before the Welcome.

@@ -67,7 +67,6 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     Selection selection = select();
     note_vacancies(selection);
     if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
-    if (selection.step != Selection::Step::kWait) give_places(selection);
     if (selection.step == Selection::Step::kTry) return admit_all(selection);
     if (selection.step == Selection::Step::kNumber) {
       if (auto joined = number_newcomers(selection)) return joined;
@@ -94,10 +93,7 @@ void RejoinHost::listen_until(Time deadline) {
     } else if (auto* presence = std::get_if<Presence>(&*event->message)) {
       note(event->client, std::move(*presence));
     } else if (const auto* tether = std::get_if<Tether>(&*event->message)) {
-      visitors_.erase(event->client);
-      Link link = listener_->release(event->client);
-      if (tether->job == own_.job && tether->member < own_.join.members)
-        vacancies_.tethers.add(*tether, std::move(link), own_.join.members);
+      note(event->client, *tether);
     } else if (std::holds_alternative<Join>(*event->message)) {
       dismiss(event->client, {Failure{"a job is started with --max-restarts on every machine or "
                                       "on none, and only the former takes replacements"}});
@@ -125,6 +121,16 @@ void RejoinHost::note(Listener::ClientId client, Presence presence) {
     if (earlier != visitors_.end()) dismiss(earlier->first, {});
   }
   visitors_[client] = {std::move(presence), monotonic_now()};
+}
+
+void RejoinHost::note(Listener::ClientId client, const Tether& tether) {
+  visitors_.erase(client);
+  Link link = listener_->release(client);
+  if (tether.member >= own_.join.members || (is_numbered(own_) && tether.job != own_.job)) return;
+  // The machine has come, though its Presence is three round trips behind.
+  if (tether.generation > 0) vacancies_.lasted[tether.member] = Duration::zero();
+  if (is_numbered(own_) && has_room_for_tethers(own_.join))
+    vacancies_.tethers.add(tether, std::move(link));
 }
 
 // If the last words are lost, the visitor calls again.
@@ -194,7 +200,8 @@ bool RejoinHost::old_launcher_exists(const Presence& newcomer, Duration listened
 // of the program's state. An earlier host has lost its address to us, so it is not waited for.
 bool RejoinHost::is_too_soon(const Selection& selection) const {
   if (selection.job == 0) return false;
-  if (holds_a_place_) return true;
+  // A newcomer starts its ranks during a hold, or they might not be ready at its end.
+  if (holds_a_place_ && selection.step != Selection::Step::kNumber) return true;
   return std::ranges::any_of(selection.chosen, [&](const Presence* launcher) {
     return launcher != nullptr && launcher != &own_ && launcher->generation == 0 &&
            vacancies_.lasted[launcher->join.member] < shortest_vacancy(own_.join.members);
@@ -202,7 +209,7 @@ bool RejoinHost::is_too_soon(const Selection& selection) const {
 }
 
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
-  Attendance attendance{.from_host = 1, .holds_a_place = holds_a_place_};
+  Attendance attendance{.from_host = 1};
   uint32_t job_ranks = 0;
   std::vector<uint32_t> absent;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
@@ -233,11 +240,6 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
   return attendance;
 }
 
-void RejoinHost::give_places(const Selection& selection) {
-  for (const Presence* each : selection.chosen)
-    vacancies_.tethers.keep_only(each->join.member, each->launcher);
-}
-
 std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selection) {
   const bool is_new_job = selection.job == 0;
   admission_ = {.job = is_new_job ? random_id() : selection.job,
@@ -257,6 +259,8 @@ JoinResult RejoinHost::admit_all(const Selection& selection) {
   admission_ = {selection.job, newest->generation + 1, lineup_of(selection.chosen)};
   std::ranges::fill(vacancies_.lasted, Duration::zero());
   vacancies_.claimed_until = Time(0);
+  for (const Presence* each : selection.chosen)
+    vacancies_.tethers.keep_only(each->join.member, each->launcher);
   if (!listener_) return {};
   const std::map<Listener::ClientId, uint32_t> members = clients_of(selection.chosen);
   for (const auto& [client, member] : members) listener_->link(client).send(admission_);

@@ -32,13 +32,13 @@ class RejoinHost {
 
   void listen_until(Time deadline);
   void note(Listener::ClientId client, Presence presence);
+  void note(Listener::ClientId client, const Tether& tether);
   void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
   void note_vacancies(const Selection& selection);
   bool old_launcher_exists(const Presence& newcomer, Duration listened);
   bool is_too_soon(const Selection& selection) const;
   Attendance attendance_at(const Selection& selection) const;
-  void give_places(const Selection& selection);
   std::optional<JoinResult> number_newcomers(const Selection& selection);
   JoinResult admit_all(const Selection& selection);
   // Those of `launchers` that are visitors, each with its member.

@@ -22,16 +22,11 @@ class NoRanksYet : public WaitingRanks {
   std::optional<std::vector<JobRank>> poll() override {
     return monotonic_now() < deadline_ ? std::optional(std::vector<JobRank>()) : std::nullopt;
   }
-  void inform(const Attendance& attendance) override {
-    obstacle = attendance.obstacle;
-    if (attendance.holds_a_place != 0) deadline_ = std::max(deadline_, monotonic_now() + kStay);
-  }
+  void inform(const Attendance& attendance) override { obstacle = attendance.obstacle; }
 
   std::string obstacle;
 
  private:
-  static constexpr Duration kStay = std::chrono::seconds(10);
-
   Time deadline_;
 };
 
@@ -187,7 +182,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
 Link RejoinRendezvous::call_host(Duration time_limit) {
   if (own_.replaceable != 0 && is_numbered(own_)) {
     Link tether = call(address_, key_, time_limit);
-    tether.send(Tether{own_.job, own_.launcher, rendezvous_.member});
+    tether.send(Tether{own_.job, own_.launcher, own_.generation, rendezvous_.member});
     tether.await_message(monotonic_now() + time_limit);
     if (tether.state() == Link::State::kOpen) tether_ = std::move(tether);
   }

@@ -47,7 +47,7 @@ Link send_request(const RejoinRequest& request) {
   return Link(std::move(ours));
 }
 
-// Leaves a replacement the time to start its ranks.
+// Leaves the time for a try with a replacement.
 Duration patience_until(Time deadline) {
   const Duration left = deadline - monotonic_now();
   return left - std::max<Duration>(left / 4, std::chrono::seconds(5));

@@ -9,10 +9,15 @@
 
 namespace lc::bootstrap {
 
-void Tethers::add(const Tether& whose, Link link, uint32_t members) {
+// Twice what the host then needs: two descriptors for each member, eight for each of its own ranks,
+// and a few more.
+bool has_room_for_tethers(const Join& host) {
   rlimit open_files{};
   ::getrlimit(RLIMIT_NOFILE, &open_files);
-  if (members > open_files.rlim_cur / 4) return;  // The rendezvous itself needs the descriptors.
+  return 2 * (2 * rlim_t{host.members} + 8 * rlim_t{host.ranks} + 32) <= open_files.rlim_cur;
+}
+
+void Tethers::add(const Tether& whose, Link link) {
   // Often enough for a firewall to remember it.
   constexpr int kKeepAlivePeriodS = 60;
   net::try_socket_option(link.fd(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepAlivePeriodS);

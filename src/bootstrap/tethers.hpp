@@ -14,11 +14,14 @@
 
 namespace lc::bootstrap {
 
+// They must never take descriptors without which the job cannot run.
+bool has_room_for_tethers(const Join& host);
+
 // The host's ends.
 class Tethers {
  public:
   // Takes the place of that launcher's earlier one.
-  void add(const Tether& whose, Link link, uint32_t members);
+  void add(const Tether& whose, Link link);
   // Of the member's launchers, all but this one are waited for no longer.
   void keep_only(uint32_t member, uint64_t launcher);
   // Writes to the tether if that is due. Returns for how long it has gone unanswered, of the times

@@ -221,8 +221,9 @@ TEST(Restarts, NorOfOneThatWasSilentOnlyWhileTheSpareWasToo) {
 // Node 1's launcher is frozen, node 0's rank has asked to rejoin, and a spare is waiting.
 class FrozenLauncher : public ::testing::Test {
  protected:
-  void freeze(const std::string& hosts_timeout) {
-    const std::string rest = "-n 1 --max-restarts 1 -- sh -c '$0 && eval \"$THEN\"' " + kMeet;
+  void freeze(const std::string& hosts_timeout, const std::string& spares_variables = "") {
+    const std::string rest =
+        R"(-n 1 --max-restarts 1 -- sh -c 'eval "$FIRST"; $0 && eval "$THEN"' )" + kMeet;
     const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 THEN=";
     // The host's rank asks once the launcher has stopped, so that no call of that is on its way.
     old_ = &job_.launcher(1, 2, rest, variables + "'sleep 0.3; kill -STOP $PPID; $0'");
@@ -232,7 +233,7 @@ class FrozenLauncher : public ::testing::Test {
                     old_->pid(), hosts_timeout);
     host_ = &job_.launcher(0, 2, rest, variables + then);
     ASSERT_TRUE(eventually([&] { return !host_->out().empty(); }));
-    spare_ = &job_.launcher(1, 2, "--replacement " + rest, variables + "true");
+    spare_ = &job_.launcher(1, 2, "--replacement " + rest, variables + "true " + spares_variables);
   }
 
   void expect_the_spare_to_be_taken() {
@@ -246,9 +247,11 @@ class FrozenLauncher : public ::testing::Test {
   Command* spare_ = nullptr;
 };
 
-TEST_F(FrozenLauncher, KeepsItsPlaceFromASpare) {
-  freeze("1h");
-  std::this_thread::sleep_for(std::chrono::seconds(3));
+TEST_F(FrozenLauncher, KeepsItsPlaceFromASpareWhichStartsItsRanksMeanwhile) {
+  freeze("1h", "FIRST='echo started >&2'");
+  // Or a slow program would not be ready when the hold ends.
+  ASSERT_TRUE(eventually([&] { return spare_->err().find("started") != std::string::npos; }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(1300));
   ASSERT_TRUE(eventually([&] {
     ::kill(old_->pid(), SIGCONT);
     return Views().add(*host_).keys.size() == 2;
@@ -268,6 +271,22 @@ TEST_F(FrozenLauncher, IsReplacedBeforeTheOthersGiveUp) {
   freeze("8");
   expect_the_spare_to_be_taken();
   ::kill(old_->pid(), SIGKILL);
+}
+
+TEST_F(FrozenLauncher, IsReplacedBeforeTheSpareGivesUp) {
+  freeze("1h", "LATECOMER_STARTUP_TIMEOUT=6");
+  expect_the_spare_to_be_taken();
+  ::kill(old_->pid(), SIGKILL);
+}
+
+TEST(Restarts, TethersTakeNoDescriptorsThatTheHostNeeds) {
+  constexpr int kNodes = 32;
+  Job job;
+  const std::string rest = " --max-restarts 1 " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60";
+  Command& host = job.launcher(0, kNodes, "-n 8" + rest, "ulimit -n 128; " + variables);
+  for (int node = 1; node < kNodes; ++node) job.launcher(node, kNodes, "-n 1" + rest, variables);
+  EXPECT_EQ(host.wait(), 0) << host.err();
 }
 
 TEST(Restarts, AReplacementComesInThoughEachTryIsShort) {
