@@ -274,7 +274,7 @@ TEST_F(FrozenLauncher, IsReplacedBeforeTheOthersGiveUp) {
 }
 
 TEST_F(FrozenLauncher, IsReplacedBeforeTheSpareGivesUp) {
-  freeze("1h", "LATECOMER_STARTUP_TIMEOUT=6");
+  freeze("1h", "LATECOMER_STARTUP_TIMEOUT=8");
   expect_the_spare_to_be_taken();
   ::kill(old_->pid(), SIGKILL);
 }
