@@ -22,6 +22,7 @@ class RankZero : public WaitingRanks {
     return stop_.stop_requested() ? std::nullopt : std::optional(std::vector<JobRank>{0});
   }
   void inform(const Attendance&) override {}
+  bool in_a_hurry() const override { return true; }  // So no place is held.
 
  private:
   std::stop_token stop_;
