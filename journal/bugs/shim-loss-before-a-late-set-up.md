@@ -1,15 +1,12 @@
-# Under the shim, a loss before a communicator's first sum ended a job that handles errors
+# Under the shim, a loss before a communicator's first sum ends a job that handles errors
 
 **Showed.** An independent tester of the bindings froze a rank before the first sum on a ninth communicator. With `MPI_ERRORS_RETURN`, the survivors were ended instead of getting the code.
 
 **Cause.** That sum sets the communicator up, by blocking collectives of MPI's, which cannot be interrupted.
 
-**Fix.** The members first meet in a nonblocking barrier, which is polled. If a member is lost and the barrier does not end, that call and all later ones that would be taken raise the error.
+**What failed.** The members first met in a nonblocking barrier, which was polled, and a loss was then an error. A tester of that fix found two worse bugs, so we undid it:
 
-**Test.** `mpi.*_lost_rank_before_set_up`.
+- MPI cannot cancel the barrier. The lost rank resumed, passed it, and went on to our next collective, which MPI matched with one of the survivors' own. A maximum was wrong, with success.
+- Under Open MPI the barrier collided with an open `MPI_Comm_idup`, and a correct program hung.
 
-**Cost.** One barrier of MPI's for each set-up outside a constructor, and one open request after a loss. UCX warns of that at the exit.
-
-**Still open.** A loss during the set-up itself, after all have met, still ends the job, as in a constructor. So does a long wait for a survivor after a loss elsewhere.
-Ranks that gave up at different steps would leave MPI to match unlike collectives, so we wrote no fix.
-The second has a test, `test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one` in `mpi.OpenBugs`.
+**Still open.** The job ends with the lost rank's name, as in a constructor. `test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one` in `mpi.OpenBugs` is expected to fail.

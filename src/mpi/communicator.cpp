@@ -117,34 +117,8 @@ bool Communicator::on_one_node() {
 }
 
 void Communicator::set_up() {
-  if (!awaits_set_up() || has_lost_member_) return;
-  if (!wait_clock.time([&] { return meet_members(); })) {
-    has_lost_member_ = true;
-    disposition_ = Disposition::kSetUpFailed;
-    set_up_error_ = LossAlarm::instance().text();
-  } else if (!LC_BLOCKING(lease(kMostInUse))) {
-    disposition_ = Disposition::kNoRoom;
-  }
-}
-
-// Returns false if one is lost first. The collectives of `lease` could not be interrupted.
-bool Communicator::meet_members() const {
-  const auto members = world_ranks_of(comm_, size_);
-  if (!members) return true;
-  const LossAlarm& alarm = LossAlarm::instance();
-  MPI_Request request = MPI_REQUEST_NULL;  // MPI cannot cancel it, so a loss leaves it open.
-  LC_REAL(Ibarrier)(comm_, &request);
-  for (Time limit = kNever;;) {
-    int done = 0;
-    if (LC_REAL(Test)(&request, &done, MPI_STATUS_IGNORE) != MPI_SUCCESS || done) return true;
-    if (!alarm.has_news()) continue;
-    const Time now = monotonic_now();
-    limit = std::min(limit, now + alarm.patience());
-    if (now < limit) continue;
-    if (alarm.has_lost_any(*members)) return false;
-    // Survivors that gave up at different moments would match unlike collectives afterwards.
-    alarm.end_job(alarm.text());
-  }
+  if (!awaits_set_up()) return;
+  if (!LC_BLOCKING(lease(kMostInUse))) disposition_ = Disposition::kNoRoom;
 }
 
 void Communicator::set_up_if_cheap() {

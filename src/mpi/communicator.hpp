@@ -44,8 +44,6 @@ class Communicator {
   }
   // Why the disposition is kSetUpFailed.
   const std::string& set_up_error() const { return set_up_error_; }
-  // Before it was set up, which it now never will be.
-  bool has_lost_member() const { return has_lost_member_; }
   lc_comm* library() const { return library_; }
   // Nothing without a topology.
   const std::optional<Neighbourhood>& neighbourhood();
@@ -60,7 +58,6 @@ class Communicator {
   int raise(const std::string& text) const;
 
  private:
-  bool meet_members() const;
   bool lease(size_t limit);
 
   MPI_Comm comm_;
@@ -70,7 +67,6 @@ class Communicator {
   int size_ = 0;
   Disposition disposition_ = Disposition::kNotSetUp;
   std::string set_up_error_;
-  bool has_lost_member_ = false;
   lc_comm* library_ = nullptr;
   std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;

@@ -31,11 +31,9 @@ bool InterceptedCall::accept(int64_t bytes) {
   // even if it is passed on, for the sake of the nonblocking sums that may follow.
   if (!request_ && (chosen == Disposition::kTaken || call_ == Call::kBarrier)) comm().set_up();
   if (!require(chosen == Disposition::kTaken, chosen)) return false;
-  // MPI would round a sum, so that is accepted in order to fail. Other calls get the same from MPI,
-  // unless it would wait for a lost rank.
+  // MPI would round a sum, so that is accepted in order to fail. Other calls get the same from MPI.
   const Disposition found = comm().disposition();
-  const bool must_fail =
-      found == Disposition::kSetUpFailed && (exact_sum_ || comm().has_lost_member());
+  const bool must_fail = exact_sum_ && found == Disposition::kSetUpFailed;
   if (!require(found == Disposition::kTaken || must_fail, found)) return false;
   count(Disposition::kTaken);
   // As MPI's own call would. The rank that comes last never waits, and so never gets to the hook.

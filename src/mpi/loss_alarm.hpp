@@ -79,7 +79,6 @@ class LossAlarm {
   bool is_overdue() const;
   // Only once it has sounded.
   bool has_lost_any(std::span<const int> ranks) const { return survivors_->has_lost_any(ranks); }
-  const char* text() const { return text_; }
   int raise(MPI_Comm comm) const;
   // For a probe that has found nothing: a program that loops over one is blocked as well.
   int raise_if_untold(MPI_Comm comm) const;

@@ -58,13 +58,11 @@ foreach(mpi openmpi mpich)
   target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} PkgConfig::mpi_${mpi} GTest::gmock)
 
   set(program $<TARGET_FILE:${mpi}_test> --gtest_brief=1)
-  set(most --gtest_filter=-LostRank*:StoppedRank.*:Ending.*:Shortage.*)
+  set(most --gtest_filter=-LostRank.*:StoppedRank.*:Ending.*:Shortage.*)
   mpi_test(${mpi}_one_node ${launch} ${mpi} 4 1 ${take_all} ${program} ${most})
   mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${take_all} ${program} ${most})
   mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${take_all} ${program} --gtest_filter=LostRank.*)
   mpi_test(${mpi}_lost_rank_by_default ${launch} ${mpi} 4 3 ${program} --gtest_filter=LostRank.*)
-  mpi_test(${mpi}_lost_rank_before_set_up ${launch} ${mpi} 4 3 ${take_all} ${program}
-           --gtest_filter=LostRankBeforeSetUp.*)
   # Above, the rank that stops is alone on its node.
   mpi_test(${mpi}_lost_rank_not_waited_for ${launch} ${mpi} 4 2 LATECOMER_WAIT_FOR_STOPPED=0 ${program}
            --gtest_filter=LostRank.*)

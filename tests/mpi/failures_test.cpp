@@ -101,23 +101,6 @@ TEST_F(Failures, InvalidArgumentsAreMpisToReport) {
 // Fails every communicator, so it has a job to itself.
 class LostRank : public Failures {};
 
-class LostRankBeforeSetUp : public Failures {};
-
-TEST_F(LostRankBeforeSetUp, IsAnErrorOfTheFirstSumAndOfLaterOnes) {
-  MPI_Comm copy = MPI_COMM_NULL;
-  MPI_Request request = MPI_REQUEST_NULL;
-  MPI_Comm_idup(comm, &copy, &request);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
-  int pid = getpid();
-  MPI_Bcast(&pid, 1, MPI_INT, 1, comm);
-  if (rank == 1) raise(SIGSTOP);
-  for (int call = 0; rank != 1 && call < 2; ++call) {
-    const int code = MPI_Allreduce(MPI_IN_PLACE, values, 1, MPI_DOUBLE, MPI_SUM, copy);
-    EXPECT_THAT(text_of(code), HasSubstr("rank 1"));
-  }
-  if (rank == 0) kill(pid, SIGCONT);
-}
-
 TEST_F(LostRank, AStoppedRankIsNamedAndGetsTheErrorTooOnceItResumes) {
   int pid = getpid();
   MPI_Bcast(&pid, 1, MPI_INT, 1, comm);
