@@ -9,14 +9,18 @@ a crash did the same. An independent tester of the operator's tools found it.
 **Fix.** Each card says at which *stage* its rank is: how often `lc_init` was called since the launcher started the rank, and a hash of the command, unless an
 earlier stage had that command. A rejoin has the stage of its world. All counts must be equal, or all commands. Otherwise every rank gets `LC_ERR_STARTUP`, since
 all see the same cards. The count is in a file in memory that a rank's processes inherit, so a restart or a replacement begins at zero. After that error a rank's
-count is void until it has joined by its command: else a script that tries again would count its way up to the others.
+count is void until it has joined by its command: else a script that tries again would count its way up to the others. Ranks that meet so count on
+from 32,768, where no restarted rank is.
 
 **Test.** `launch.Stages`.
 
 **Cost.** Six bytes in each card, start-up's version 5, and one more inherited descriptor under `--max-restarts`. Some recoveries that happened to be right are
 now refused, because they look just like wrong ones: a script's own loop that runs a failed program again; survivors that call `lc_init` in the place of
 `lc_comm_rejoin`; and a skip to a stage whose command is repeated, or differs between ranks. Ranks that all exit on the error are restarted together.
+A rank with a void count that completes a rejoin by its command has another count than the survivors, so their next stage needs a common command too.
 
-**What failed.** Nothing was tried and dropped, but neither rule will do alone. Commands alone would refuse `--resume`, and miss a program that runs twice. Counts alone
+**What failed.** At first, ranks whose counts were void went on from 1. A tester of the fix then killed one, and its first program joined the others' third, with a wrong sum.
+
+Neither rule will do alone. Commands alone would refuse `--resume`, and miss a program that runs twice. Counts alone
 would refuse a script that skips what is finished. One case cannot be told: some ranks leave out or exchange a stage, so that the counts are equal, as when a
 program dies before its `lc_init` and the script goes on. The library then sees just what it sees of ranks with different programs, which are allowed. `set -e` prevents that example.

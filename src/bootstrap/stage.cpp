@@ -20,6 +20,8 @@ namespace {
 
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file of the user's.
 constexpr size_t kCommandBits = 1 << 16;
+// Ranks that have met in spite of a void count go on from here, where no restarted rank is.
+constexpr uint16_t kNumberAfterAVoid = 0x8000;
 
 // The file's contents. It begins empty, which stands for zeros.
 struct Stages {
@@ -28,6 +30,9 @@ struct Stages {
   bool has_joined = false;
   std::bitset<kCommandBits> commands;  // Of all ranks. One too many can only cause an error.
 };
+
+// The launcher writes a byte there, out of the way of the rank's own writes.
+constexpr off_t kEndedOffset = sizeof(Stages);
 
 // A process whose lc_init has failed is still at that stage when it calls again.
 std::atomic<bool> is_within_a_stage = false;
@@ -65,6 +70,19 @@ uint32_t own_command() {
   return static_cast<uint32_t>(hash);
 }
 
+// The process shows itself before it looks, and the launcher does the reverse. So a program that
+// outlives its rank is either killed or refused.
+void require_living_rank() {
+  static std::atomic<bool> is_marked = false;
+  if (!is_marked && ::memfd_create(kProgramMark, MFD_CLOEXEC) < 0) {
+    throw_errno(LC_ERR_RESOURCE, "create a file in memory");
+  }
+  is_marked = true;
+  if (char ended = 0; ::pread(stages_fd(), &ended, 1, kEndedOffset) == 1) {
+    throw Error(LC_ERR_STARTUP, "this program's rank has ended, and the launcher starts it anew");
+  }
+}
+
 }  // namespace
 
 Fd create_stages_file() {
@@ -81,13 +99,15 @@ bool has_joined_a_stage(const Fd& file) {
   return ::pread(file.get(), &stages, sizeof stages, 0) < 0 || stages.has_joined;
 }
 
+void end_stages(const Fd& file) { std::ignore = ::pwrite(file.get(), "", 1, kEndedOffset); }
+
 Stage common_stage(const Roster& roster) {
   const Stage own = roster.cards[roster.self].stage;
   Stage common{.number = 1, .command = own.command};
   std::vector<JobRank> elsewhere;
   for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
     const Stage& stage = roster.cards[rank].stage;
-    common.number = std::max(common.number, stage.number);
+    common.number = std::max(common.number, stage.number == 0 ? kNumberAfterAVoid : stage.number);
     if (stage.command != own.command) common.command = 0;
     if (rank != roster.self && (stage.number != own.number || own.number == 0)) {
       elsewhere.push_back(rank);
@@ -103,6 +123,7 @@ Stage common_stage(const Roster& roster) {
 }
 
 Stage begin_stage() {
+  require_living_rank();
   return update_stages([](Stages& stages) {
     const uint32_t command = own_command();
     if (is_within_a_stage.exchange(true)) return;

@@ -19,11 +19,15 @@
 namespace lc::bootstrap {
 
 inline constexpr const char* kStagesFdVariable = "LATECOMER_INTERNAL_STAGES_FD";
+// An empty file in memory, which a process holds from its first stage on.
+inline constexpr const char* kProgramMark = "latecomer-program";
 
 // For the launcher, each time that it starts a rank.
 Fd create_stages_file();
 // Whether an lc_init has succeeded with that file.
 bool has_joined_a_stage(const Fd& file);
+// The rank has ended. What it has left running can begin no stage.
+void end_stages(const Fd& file);
 
 class StagesDiffer : public RanksMissing {
  public:

@@ -38,6 +38,17 @@ class Stages(Script):
         job = self.play('CRASH=1 "$0" 1; "$0" 10; [ $RANK = 0 ] || "$0" 100; true')
         self.assertEqual(job.stdout, "", job.stderr)  # Rank 0's second program has met rank 1's third.
 
+    def test_nor_does_a_restart_join_ranks_that_have_met_after_that_error(self):
+        job = self.play('''
+            "$0" 1 && { [ $RANK = 1 ] && first && kill -9 $$; "$0" 10; }
+            [ $LATECOMER_RESTART_COUNT = 2 ] || CRASH=100 "$0" 100; [ $? != 137 ]''', restarts=2)
+        self.assertEqual(job.stdout.split(), ["2"], job.stderr)
+        self.assertEqual(job.stderr.count(MISMATCH), 4, job.stderr)
+
+    def test_ranks_that_have_met_after_that_error_count_together_again(self):
+        job = self.play('CRASH=1 "$0" 1; [ $RANK = 0 ] || "$0" 10; "$0" 100 && "$0" 1000 rank-$RANK')
+        self.assertEqual(self.output_of(job).split(), ["200", "2000"])
+
     def test_a_restarted_rank_may_have_other_arguments(self):
         job = self.play('first && export CRASH=1; "$0" 1 pid-$$ && "$0" 10 rank-$RANK')
         self.assertEqual(self.output_of(job).split(), ["2", "20"])
@@ -56,6 +67,13 @@ class StageOpenBugs(Script):
     def test_a_script_that_goes_on_after_a_crash_before_lc_init_joins_no_earlier_program(self):
         job = self.play('if [ $RANK = 0 ]; then "$0" 1; else sh -c "kill -9 \\$\\$"; "$0" 10; fi')
         promise("11" not in job.stdout.split(), "they were taken for ranks with different programs")
+
+    @expected_to_fail
+    def test_a_program_that_reads_a_pipe_and_is_long_before_its_lc_init_is_no_filter(self):
+        job = self.play('''
+            if first; then mkfifo up; echo input | { echo >up; sleep 1000; "$0" 1; } & read line <up; kill -9 $$; fi
+            "$0" 1''', "--grace", 0.1, ranks=1)
+        promise(job.returncode == 0, "its end counted as a loss of output")
 
 
 class RestartsAndFilters(Script):
@@ -84,6 +102,25 @@ class RestartsAndFilters(Script):
     def test_a_program_that_reads_a_pipe_is_no_filter(self):
         job = self.play('first && export CRASH=1 ORPHAN=1; echo input | "$0" 1; exit', "--grace", 1000)
         self.assertEqual(self.output_of(job), "2\n")
+
+    def assert_only_the_restart_joins(self, orphan):
+        """Rank 0 comes once the old program of rank 1 is gone, or else after 3 s."""
+        job = self.play(f'''
+            if [ $RANK = 0 ]; then for i in $(seq 300); do [ -e restarted ] && break; sleep 0.01; done
+            elif first; then {orphan}
+            else touch restarted; fi
+            "$0" 1''', "--grace", 1000)
+        self.assertEqual(self.output_of(job), "2\n")
+
+    def test_nor_while_it_waits_in_lc_init(self):
+        self.assert_only_the_restart_joins('''
+            echo input | "$0" 1 & until [ -s /proc/$$/fd/$LATECOMER_INTERNAL_STAGES_FD ]; do sleep 0.01; done
+            kill -9 $$''')
+
+    def test_a_program_that_was_taken_for_a_filter_does_not_join(self):
+        self.assert_only_the_restart_joins('''
+            mkfifo held; echo input | { cat held; exec "$0" 1; } &
+            exec 9>held; sleep 1000 & kill -9 $$''')  # It goes on once the launcher has killed `sleep`.
 
 
 if __name__ == "__main__":

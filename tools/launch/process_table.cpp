@@ -12,6 +12,7 @@
 
 #include "base/environment.hpp"
 #include "base/folder.hpp"
+#include "bootstrap/stage.hpp"
 #include "launch/child_process.hpp"
 
 namespace lc::launch {
@@ -100,12 +101,13 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
 
 std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }
 
-bool is_in_a_world(pid_t pid) {
+bool has_called_lc_init(pid_t pid) {
+  const std::string mark = fmt::format("/memfd:{}", bootstrap::kProgramMark);
   const std::string folder = proc_folder(pid) + "/fd/";
   return std::ranges::any_of(names_in(folder), [&](const std::string& number) {
     std::error_code gone;
     const auto file = std::filesystem::read_symlink(folder + number, gone);
-    return file.native().starts_with("/memfd:latecomer-heap");
+    return file.native().starts_with(mark) || file.native().starts_with("/memfd:latecomer-heap");
   });
 }
 

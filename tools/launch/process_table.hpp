@@ -45,8 +45,8 @@ using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
 std::optional<Pipe> input_pipe_of(pid_t pid);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
-// Whether it has called lc_init, and still has its place in a world.
-bool is_in_a_world(pid_t pid);
+// Under --max-restarts. With an allgather of its own, it must be in a world.
+bool has_called_lc_init(pid_t pid);
 // For a signal that ends a process which has not prepared for it.
 bool would_die_of(pid_t pid, int signal);
 

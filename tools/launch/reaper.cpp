@@ -51,7 +51,7 @@ void leave_out_filters(const ProcessTable& table, std::set<pid_t>& processes) {
     if (!reads_a_pipe(pid)) continue;
     std::vector<pid_t> family = table.descendants(pid);
     family.push_back(pid);
-    if (std::ranges::any_of(family, is_in_a_world)) continue;
+    if (std::ranges::any_of(family, has_called_lc_init)) continue;
     for (const pid_t member : family) processes.erase(member);
   }
 }
