@@ -10,13 +10,14 @@ a crash did the same. An independent tester of the operator's tools found it.
 earlier stage had that command. A rejoin has the stage of its world. All counts must be equal, or all commands. Otherwise every rank gets `LC_ERR_STARTUP`, since
 all see the same cards. The count is in a file in memory that a rank's processes inherit, so a restart or a replacement begins at zero. After that error a rank's
 count is void until it has joined by its command: else a script that tries again would count its way up to the others. Ranks that meet so count on
-from 32,768, where no restarted rank is.
+from 32,768, where no restarted rank is. A card also names its program. If all ranks of a world ran one program, its rejoin takes no other: the fix's tester showed a
+restart that found the first program's checkpoint, skipped to the second, and joined the first with an equal count.
 
 **Test.** `launch.Stages`.
 
-**Cost.** Six bytes in each card, start-up's version 5, and one more inherited descriptor under `--max-restarts`. Some recoveries that happened to be right are
+**Cost.** Eleven bytes in each card, start-up's version 5, and one more inherited descriptor under `--max-restarts`. Some recoveries that happened to be right are
 now refused, because they look just like wrong ones: a script's own loop that runs a failed program again; survivors that call `lc_init` in the place of
-`lc_comm_rejoin`; and a skip to a stage whose command is repeated, or differs between ranks. Ranks that all exit on the error are restarted together.
+`lc_comm_rejoin`, as PyTorch's do when they make their group again, which looks like going on to the next world; a restart under another program's name; and a skip to a stage whose command is repeated, or differs between ranks. Ranks that all exit on the error are restarted together.
 A rank with a void count that completes a rejoin by its command has another count than the survivors, so their next stage needs a common command too.
 
 **What failed.** At first, ranks whose counts were void went on from 1. A tester of the fix then killed one, and its first program joined the others' third, with a wrong sum.
@@ -24,3 +25,4 @@ A rank with a void count that completes a rejoin by its command has another coun
 Neither rule will do alone. Commands alone would refuse `--resume`, and miss a program that runs twice. Counts alone
 would refuse a script that skips what is finished. One case cannot be told: some ranks leave out or exchange a stage, so that the counts are equal, as when a
 program dies before its `lc_init` and the script goes on. The library then sees just what it sees of ranks with different programs, which are allowed. `set -e` prevents that example.
+Nor can a restart that skips to other arguments of the same program or interpreter be told from one that adds `--resume`. Both have marked tests.

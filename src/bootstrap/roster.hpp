@@ -12,8 +12,10 @@ namespace lc::bootstrap {
 struct Stage {
   uint16_t number = 0;   // Zero if it is not known.
   uint32_t command = 0;  // A hash. Zero if that does not tell this stage from the others.
+  uint32_t program = 0;  // A hash of its name.
+  uint8_t is_all_ranks_program = 0;  // Known only once the world has been made.
 
-  auto fields() { return std::tie(number, command); }
+  auto fields() { return std::tie(number, command, program, is_all_ranks_program); }
 };
 
 // What a process tells the others about itself at start.

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bitset>
+#include <cerrno>
 #include <climits>
 
 #include "base/hash.hpp"
@@ -28,6 +29,7 @@ struct Stages {
   Stage latest;
   bool count_is_lost = false;
   bool has_joined = false;
+  struct stat input {};                // The latest program's.
   std::bitset<kCommandBits> commands;  // Of all ranks. One too many can only cause an error.
 };
 
@@ -70,6 +72,13 @@ uint32_t own_command() {
   return static_cast<uint32_t>(hash);
 }
 
+uint32_t own_program() {
+  uint64_t hash = 0;
+  for (const unsigned char byte : std::string_view(program_invocation_short_name))
+    hash = mix(hash, byte);
+  return static_cast<uint32_t>(hash);
+}
+
 // The process shows itself before it looks, and the launcher does the reverse. So a program that
 // outlives its rank is either killed or refused.
 void require_living_rank() {
@@ -99,25 +108,37 @@ bool has_joined_a_stage(const Fd& file) {
   return ::pread(file.get(), &stages, sizeof stages, 0) < 0 || stages.has_joined;
 }
 
+struct stat input_of_latest_stage(const Fd& file) {
+  Stages stages;
+  std::ignore = ::pread(file.get(), &stages, sizeof stages, 0);
+  return stages.input;
+}
+
 void end_stages(const Fd& file) { std::ignore = ::pwrite(file.get(), "", 1, kEndedOffset); }
 
 Stage common_stage(const Roster& roster) {
   const Stage own = roster.cards[roster.self].stage;
-  Stage common{.number = 1, .command = own.command};
+  Stage common{
+      .number = 1, .command = own.command, .program = own.program, .is_all_ranks_program = 1};
+  const bool needs_one_program = std::ranges::any_of(
+      roster.cards, [](const BusinessCard& card) { return card.stage.is_all_ranks_program != 0; });
   std::vector<JobRank> elsewhere;
   for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
     const Stage& stage = roster.cards[rank].stage;
     common.number = std::max(common.number, stage.number == 0 ? kNumberAfterAVoid : stage.number);
     if (stage.command != own.command) common.command = 0;
-    if (rank != roster.self && (stage.number != own.number || own.number == 0)) {
+    if (stage.program != own.program) common.is_all_ranks_program = 0;
+    if (rank != roster.self && (stage.number != own.number || own.number == 0 ||
+                                (needs_one_program && stage.program != own.program))) {
       elsewhere.push_back(rank);
     }
   }
   if (elsewhere.empty() || common.command != 0) return common;
   const std::string text = fmt::format(
       "this rank is at another stage of its script or program than {}: they have not called "
-      "lc_init equally often since they were last started. A restarted rank must go straight to "
-      "the command that the others are running, or else all must exit and be restarted",
+      "lc_init equally often since they were last started, or one runs another program now. A "
+      "restarted rank must go straight to the command that the others are running, or else all "
+      "must exit and be restarted",
       name_all("rank", elsewhere));
   throw StagesDiffer(text, std::move(elsewhere));
 }
@@ -130,6 +151,9 @@ Stage begin_stage() {
     if (!stages.count_is_lost) stages.latest.number = stages.latest.number % UINT16_MAX + 1;
     stages.latest.command = stages.commands[command % kCommandBits] ? 0 : command;
     stages.commands.set(command % kCommandBits);
+    stages.latest.program = own_program();
+    stages.latest.is_all_ranks_program = 0;
+    if (::fstat(STDIN_FILENO, &stages.input) != 0) stages.input = {};
   });
 }
 

@@ -8,10 +8,13 @@
 // stage of the world that failed. Ranks are at the same stage if either holds:
 //
 // - They have called lc_init equally often since the launcher last started them. Their commands may
-//   differ, as when a restarted script adds an option.
+//   differ, as when a restarted script adds an option. But if all ranks of a world ran one program,
+//   only that program can rejoin it.
 // - They all run one command, which was in no earlier stage. So a script may skip what is finished.
 //
 // What a rank has been through is in a file that all its processes inherit.
+
+#include <sys/stat.h>
 
 #include "bootstrap/rejoin_request.hpp"
 #include "bootstrap/roster.hpp"
@@ -26,6 +29,8 @@ inline constexpr const char* kProgramMark = "latecomer-program";
 Fd create_stages_file();
 // Whether an lc_init has succeeded with that file.
 bool has_joined_a_stage(const Fd& file);
+// The standard input of the program that last called lc_init, or zeros.
+struct stat input_of_latest_stage(const Fd& file);
 // The rank has ended. What it has left running can begin no stage.
 void end_stages(const Fd& file);
 

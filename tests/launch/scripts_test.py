@@ -49,6 +49,15 @@ class Stages(Script):
         job = self.play('CRASH=1 "$0" 1; [ $RANK = 0 ] || "$0" 10; "$0" 100 && "$0" 1000 rank-$RANK')
         self.assertEqual(self.output_of(job).split(), ["200", "2000"])
 
+    def test_a_restart_that_skips_to_another_program_does_not_join_the_first(self):
+        self.assert_refused('''
+            ln -sf "$0" second$RANK
+            if first; then CRASH=1 "$0" 1; else ./second1 10; fi; [ $? != 137 ]''', [])
+
+    def test_ranks_with_different_programs_rejoin(self):
+        job = self.play('first && export CRASH=1; ln -sf "$0" own$RANK; ./own$RANK 1')
+        self.assertEqual(self.output_of(job), "2\n")
+
     def test_a_restarted_rank_may_have_other_arguments(self):
         job = self.play('first && export CRASH=1; "$0" 1 pid-$$ && "$0" 10 rank-$RANK')
         self.assertEqual(self.output_of(job).split(), ["2", "20"])
@@ -67,6 +76,11 @@ class StageOpenBugs(Script):
     def test_a_script_that_goes_on_after_a_crash_before_lc_init_joins_no_earlier_program(self):
         job = self.play('if [ $RANK = 0 ]; then "$0" 1; else sh -c "kill -9 \\$\\$"; "$0" 10; fi')
         promise("11" not in job.stdout.split(), "they were taken for ranks with different programs")
+
+    @expected_to_fail
+    def test_a_restart_that_skips_to_other_arguments_joins_no_earlier_stage(self):
+        job = self.play('if first; then CRASH=1 "$0" 1; else "$0" 10; fi')
+        promise("11" not in job.stdout.split(), "it was taken for a restart with --resume")
 
     @expected_to_fail
     def test_a_program_that_reads_a_pipe_and_is_long_before_its_lc_init_is_no_filter(self):
@@ -101,6 +115,13 @@ class RestartsAndFilters(Script):
 
     def test_a_program_that_reads_a_pipe_is_no_filter(self):
         job = self.play('first && export CRASH=1 ORPHAN=1; echo input | "$0" 1; exit', "--grace", 1000)
+        self.assertEqual(self.output_of(job), "2\n")
+
+    def test_nor_is_a_helper_that_has_inherited_its_input(self):
+        job = self.play('''
+            first || exec "$0" 1
+            echo input | { sleep 1000 <&0 & CRASH=1 "$0" 1; status=$?; [ $status = 0 ] && kill $!; exit $status; }''',
+                        "--grace", 5)
         self.assertEqual(self.output_of(job), "2\n")
 
     def assert_only_the_restart_joins(self, orphan):

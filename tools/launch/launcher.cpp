@@ -239,8 +239,9 @@ class Launcher {
     if (!may_restart(end)) return handle_final_end(end);
     say(fmt::format("{}; restart {} of {}", report, slot_of(rank).restarts + 1,
                     options_.max_restarts));
-    bootstrap::end_stages(slot_of(rank).stages);
-    reaper_.kill_remains_but_filters(rank);
+    const Fd& stages = slot_of(rank).stages;
+    bootstrap::end_stages(stages);
+    reaper_.kill_remains_but_filters(rank, pipe_of(bootstrap::input_of_latest_stage(stages)));
     restarts_.emplace(monotonic_now() + options_.grace, end);
   }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -97,6 +98,10 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
     return number == "0" || (std::filesystem::read_symlink(link, gone).is_absolute() &&
                              ::lstat(link.c_str(), &file) == 0 && (file.st_mode & S_IWUSR) == 0);
   });
+}
+
+Pipe pipe_of(const struct stat& file) {
+  return {major(file.st_dev), minor(file.st_dev), file.st_ino};
 }
 
 std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }

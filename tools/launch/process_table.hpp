@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -42,6 +43,7 @@ class ProcessTable {
 std::string name_of(pid_t pid);
 // Its device's two numbers, and its inode.
 using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
+Pipe pipe_of(const struct stat& file);
 std::optional<Pipe> input_pipe_of(pid_t pid);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});

@@ -46,9 +46,9 @@ std::set<pid_t> find_marked(const ProcessTable& table, uint64_t first, uint64_t 
 }
 
 // The program itself may read a pipe too, and so may a loop that runs it.
-void leave_out_filters(const ProcessTable& table, std::set<pid_t>& processes) {
+void leave_out_filters(const ProcessTable& table, Pipe input, std::set<pid_t>& processes) {
   for (const pid_t pid : std::set(processes)) {
-    if (!reads_a_pipe(pid)) continue;
+    if (!reads_a_pipe(pid, {input})) continue;
     std::vector<pid_t> family = table.descendants(pid);
     family.push_back(pid);
     if (std::ranges::any_of(family, has_called_lc_init)) continue;
@@ -56,11 +56,12 @@ void leave_out_filters(const ProcessTable& table, std::set<pid_t>& processes) {
   }
 }
 
-void kill_marked(uint64_t first, uint64_t count, bool spares_filters = false) {
+// Given the program's input, it spares the filters.
+void kill_marked(uint64_t first, uint64_t count, std::optional<Pipe> input = {}) {
   for (int i = 0; i < kMaxSweeps; ++i) {
     const ProcessTable table;
     std::set<pid_t> marked = find_marked(table, first, count);
-    if (spares_filters) leave_out_filters(table, marked);
+    if (input) leave_out_filters(table, *input, marked);
     if (marked.empty()) break;
     for (const pid_t pid : marked) ::kill(pid, SIGKILL);
     std::this_thread::sleep_for(kSweepPause);
@@ -115,8 +116,8 @@ std::vector<pid_t> Reaper::remains_of(JobRank rank) const {
 
 void Reaper::kill_remains(JobRank rank) const { kill_marked(first_mark_ + rank, 1); }
 
-void Reaper::kill_remains_but_filters(JobRank rank) const {
-  kill_marked(first_mark_ + rank, 1, /*spares_filters=*/true);
+void Reaper::kill_remains_but_filters(JobRank rank, Pipe input) const {
+  kill_marked(first_mark_ + rank, 1, input);
 }
 
 void Reaper::watch_launcher(int lifeline) const {

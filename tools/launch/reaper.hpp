@@ -35,7 +35,8 @@ class Reaper {
   std::vector<pid_t> remains_of(JobRank rank) const;
   void kill_remains(JobRank rank) const;
   // Spares those that read a pipe, and their descendants. They end once they have read it all.
-  void kill_remains_but_filters(JobRank rank) const;
+  // The program's own `input` does not count, since its helpers inherit that.
+  void kill_remains_but_filters(JobRank rank, Pipe input) const;
   // Kills and reaps them all.
   void sweep();
 
