@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 
 #include "base/environment.hpp"
 #include "base/folder.hpp"
+#include "bootstrap/stage.hpp"
 #include "launch/child_process.hpp"
 
 namespace lc::launch {
@@ -98,14 +100,19 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
   });
 }
 
+Pipe pipe_of(const struct stat& file) {
+  return {major(file.st_dev), minor(file.st_dev), file.st_ino};
+}
+
 std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }
 
-bool is_in_a_world(pid_t pid) {
+bool has_called_lc_init(pid_t pid) {
+  const std::string mark = fmt::format("/memfd:{}", bootstrap::kProgramMark);
   const std::string folder = proc_folder(pid) + "/fd/";
   return std::ranges::any_of(names_in(folder), [&](const std::string& number) {
     std::error_code gone;
     const auto file = std::filesystem::read_symlink(folder + number, gone);
-    return file.native().starts_with("/memfd:latecomer-heap");
+    return file.native().starts_with(mark) || file.native().starts_with("/memfd:latecomer-heap");
   });
 }
 
