@@ -14,6 +14,9 @@ frozen, since nobody can post then.
 **Test.** `Deadline.NamesOnlyTheLateRankThatHoldsEverySlot` and `Deadline.PassesThoughNoNodeHasAFreeSlot`, in `runtime.deadline_*`.
 
 **Cost.** One store for each operation that has to wait for a slot. If ranks on several nodes are late in this way at once, the verdict may name
-only those of one node.
+only those of one node. On one node the deadline can now pass while no rank waits or tests, as a tester of the fix observed: the thread that posts a
+17th request looks at it too. Before, such a job succeeded if the late rank came before anybody waited. Between nodes it always failed.
 
-**What failed.** Nothing else was tried.
+**What failed.** At first a rank marked only its next operation. A tester of the fix stopped a rank that had 17 requests open, and its neighbour was
+blamed for not entering the 18th, which was queued behind the 17th. The mark now covers one operation for each queued request. That is a lower bound,
+since a long vector is several, so it never excuses a call that was not made. The test is `runtime.deadline_stopped`.

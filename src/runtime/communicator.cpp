@@ -236,7 +236,8 @@ bool Communicator::deliver_next() {
 }
 
 bool Communicator::post_next(Time now) {
-  if (!has_backlog() || raised_ || !stager_.slot_free() || memory_.ledger().frozen()) return false;
+  if (!has_backlog() || raised_) return false;
+  if (!stager_.slot_free(queue_.size() - unposted_) || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
   const uint32_t ranks = group_->layout().rank_count();
   if (request.next_element == 0)

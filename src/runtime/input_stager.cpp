@@ -53,14 +53,15 @@ InputStager::InputStager(Process& process, const Group& group, shm::SmallExchang
       reducer_(reducer),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
-bool InputStager::slot_free() {
+bool InputStager::slot_free(size_t queued_requests) {
   const auto is_free = [&] { return last_posted_ < completed_by_all_ + protocol::kWindow; };
   completed_by_all_ = std::max(completed_by_all_, exchange_.completed_by_all());
   if (is_free()) return true;
   completed_by_all_ = memory_.completed_by_all();
   if (is_free()) return true;
   std::atomic<Seq>& held_back = memory_.rank_state(local_index_).held_back;
-  if (held_back.load() <= last_posted_) held_back = last_posted_ + 1;
+  const Seq last_queued = last_posted_ + queued_requests;  // Each is at least one operation.
+  if (held_back.load() < last_queued) held_back = last_queued;
   memory_.header().slot_wanted = true;
   completed_by_all_ = memory_.completed_by_all();
   return is_free();

@@ -20,7 +20,7 @@ class InputStager {
 
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
-  bool slot_free();
+  bool slot_free(size_t queued_requests);
   Posted post(Request& request, const protocol::Operation& operation, Time now);
 
  private:

@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <string>
 
@@ -89,6 +90,34 @@ TEST_F(Deadline, LeavesOutAPauseOfTheWholeJob) {
     EXPECT_EQ(std::system(pause.c_str()), 0);
   }
   EXPECT_NO_THROW(impatient.barrier());
+}
+
+// With LATECOMER_WAIT_FOR_STOPPED, and a timeout that lets the engines look for the absent first.
+using StoppedPastDeadline = Deadline;
+
+TEST_F(StoppedPastDeadline, ANeighbourWithSeveralCallsQueuedIsNotBlamed) {
+  latecomer::Communicator impatient = with_deadline(2);
+  int victim = rank == 3 ? getpid() : 0;
+  comm.allreduce(std::span<const int>(&victim, 1), std::span(&victim, 1));
+  std::vector<latecomer::Request> open;
+  const auto start_one_more_than_fit = [&] {
+    while (open.size() < 17) open.push_back(impatient.ibarrier());
+  };
+  if (rank != 0) start_one_more_than_fit();
+  comm.barrier();
+  if (rank == 0) {
+    EXPECT_EQ(kill(victim, SIGSTOP), 0);
+    std::this_thread::sleep_for(100ms);
+    start_one_more_than_fit();
+  }
+  if (rank != 3) {
+    EXPECT_THAT(failure_of([&] { impatient.barrier(); }).failure().ranks, ElementsAre(3));
+  }
+  if (rank == 0) kill(victim, SIGCONT);
+  comm.barrier();
+  failure_of([&] {
+    for (latecomer::Request& request : open) request.wait();
+  });
 }
 
 }  // namespace
