@@ -30,6 +30,12 @@ class Records(RunsTest):
         posts = [row["rank"] for row in rows(read(self.measured("real"))["work"]) if row["what"] == "post"]
         self.assertEqual(Counter(posts), dict.fromkeys(range(6), 3))
 
+    def test_a_step_in_parts_is_recorded_in_full(self):
+        for step in 0, 1:
+            record = read(self.measured(f"step{step}", "--parts", 3, "--record-step", step))
+            posts = [row["rank"] for row in rows(record["work"]) if row["what"] == "post"]
+            self.assertEqual(Counter(posts), dict.fromkeys(range(6), 5))
+
     def test_mistakes_are_named_before_anything_runs(self):
         bench = [LATECOMER, "bench", self.workload("calm", "--ranks", 2, "--steps", 3), "--record"]
         not_a_record = self.scratch / "summary.json"

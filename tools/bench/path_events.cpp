@@ -86,7 +86,7 @@ void add_work(record::Record& record, const workload::Workload& workload,
 
 }  // namespace
 
-std::vector<PathEvent> read_path_events(Collectives& job, Time arrival, Time end) {
+std::vector<PathEvent> read_path_events(Collectives& job, Time begin, Time end) {
   const Rank rank = job.rank();
   const NodeId node = job.node();
   const Time flushed_at = monotonic_now();
@@ -97,7 +97,7 @@ std::vector<PathEvent> read_path_events(Collectives& job, Time arrival, Time end
 
   std::map<std::string, uint32_t> operations;
   for_each_row(path, flushed_at, [&](const CsvReader& csv, Time at, const std::string& operation) {
-    if (csv.text(kWhat) != "entered" || at < arrival || at > end) return;
+    if (csv.text(kWhat) != "entered" || at < begin || at > end) return;
     operations.emplace(operation, operations.size());
   });
   std::vector<PathEvent> events;

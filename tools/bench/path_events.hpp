@@ -21,9 +21,9 @@ struct PathEvent {
   std::array<char, 32> what;
 };
 
-// The events of the operations that this rank entered from `arrival` to `end`, on its own clock as
+// The events of the operations that this rank entered from `begin` to `end`, on its own clock as
 // they are. None if it keeps no such file.
-std::vector<PathEvent> read_path_events(Collectives& job, Time arrival, Time end);
+std::vector<PathEvent> read_path_events(Collectives& job, Time begin, Time end);
 
 // Fills the messages and the work of `record`. The events count from the start of step 0.
 void add_path_events(record::Record& record, const workload::Workload& workload,

@@ -54,8 +54,10 @@ record::Record make_record(Collectives& job, const workload::Workload& workload,
   gather_steps(job, own, start, [&](std::span<const Time> arrivals, std::span<const Time> ends) {
     add_step(record, arrivals, ends);
   });
-  std::vector<PathEvent> events = read_path_events(job, own.origin + own.arrivals[chosen_step],
-                                                   own.origin + own.ends[chosen_step]);
+  // Not from the arrival: a step in parts enters operations before that.
+  const Time begin = chosen_step == 0 ? own.start : own.ends[chosen_step - 1];
+  std::vector<PathEvent> events =
+      read_path_events(job, own.origin + begin, own.origin + own.ends[chosen_step]);
   for (PathEvent& event : events) event.at -= own.origin + start;
   add_path_events(record, workload, gather(job, events));
   return record;
