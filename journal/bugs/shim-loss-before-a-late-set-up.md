@@ -10,3 +10,5 @@
 - Under Open MPI the barrier collided with an open `MPI_Comm_idup`, and a correct program hung.
 
 **Still open.** The job ends with the lost rank's name, as in a constructor. `test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one` in `mpi.OpenBugs` is expected to fail.
+
+For the same reason `LATECOMER_DEADLINE` does not hold in that call, as a tester of the fix found: a sum succeeded after 4 s with a deadline of 1 s. It would need the same polled wait. `test_the_deadline_holds_in_the_sum_that_sets_a_communicator_up` is expected to fail.

@@ -40,6 +40,13 @@ class OpenBugs(FrozenJob, ProgramTest):
         promise(first[0] == "returned 0", "the job was ended")
 
     @expected_to_fail
+    def test_the_deadline_holds_in_the_sum_that_sets_a_communicator_up(self):
+        # Rank 1 is 4 s late. The stopped rank is no member, and is waited for.
+        self.freeze(3, 1, "return", "first_sum,late_first_sum", [2], "LATECOMER_DEADLINE=0.5s")
+        (_, first), *_ = self.await_lines("returned 0 .*|cannot be interrupted", 1)
+        promise("waited in vain" in first[0], f"the sum outlasted the deadline: {first[0]}")
+
+    @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):
         program = BIN.parent / "tests/serialized_openmpi"
         outcome = self.output_of(run(Path(__file__).with_name("launch"), "openmpi", 2, 1, program)).strip()

@@ -365,5 +365,23 @@ class ManyNodes(unittest.TestCase):
             promise_blame(job.promise_errors(job.ranks(but=[3]), job.stop([3]), within_s=10), [3])
 
 
+class ShortDeadline(unittest.TestCase):
+    @expected_to_fail
+    def test_a_brief_cut_that_outlasts_the_deadline_blames_nobody(self):
+        def sum_without_a_rest(me):
+            me.sums(steps=1)
+            value = (ctypes.c_double * 1)()
+            while me.sum(me.world, value, value):
+                pass
+
+        with Job([1] * 3, sum_without_a_rest, DEADLINE="0.2s") as job:
+            job.warm_up(0.2)
+            for _ in range(10):
+                job.network.drop([0, 1], [2])
+                sleep(0.3)
+                job.network.heal()
+                job.promise_no_error(0.4)
+
+
 if __name__ == "__main__":
     unittest.main()
