@@ -26,3 +26,5 @@ Neither rule will do alone. Commands alone would refuse `--resume`, and miss a p
 would refuse a script that skips what is finished. One case cannot be told: some ranks leave out or exchange a stage, so that the counts are equal, as when a
 program dies before its `lc_init` and the script goes on. The library then sees just what it sees of ranks with different programs, which are allowed. `set -e` prevents that example.
 Nor can a restart that skips to other arguments of the same program or interpreter be told from one that adds `--resume`. Both have marked tests.
+
+That PyTorch's survivors are refused is a regression, which a tester of the fix found. We kept it, since the wrong sums were worse (`torch.OpenBugs.test_a_survivor_may_make_its_group_again_with_a_restarted_rank`).

@@ -454,6 +454,21 @@ class Exits(ProgramTest):
 
 class OpenBugs(ProgramTest):
     @expected_to_fail
+    def test_a_survivor_may_make_its_group_again_with_a_restarted_rank(self):
+        finished = run_job(2, 1, *program("""
+            signal.alarm(30)
+            if os.environ["LATECOMER_RESTART_COUNT"] == "0":
+                rank == 1 and os.kill(os.getpid(), signal.SIGKILL)
+                try:
+                    dist.barrier()
+                except RuntimeError:
+                    dist.destroy_process_group()
+                    print("it tries again", flush=True)
+                    dist.init_process_group("latecomer")"""), restarts=1)
+        self.assertIn("it tries again", finished.stdout)
+        promise("another stage" not in finished.stderr, "it was taken for the script's next stage")
+
+    @expected_to_fail
     def test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for(self):
         delay_s = delay_of_new_group(1, "dist.distributed_c10d.ProcessGroupGloo",
                                      'backend="gloo", timeout=datetime.timedelta(seconds=5)')
