@@ -19,5 +19,5 @@ Under `--max-restarts` a program holds one more descriptor.
 **What failed.** The first fix knew a program by its heap, which is made only once all ranks have come. A tester of the fix gave the program a here-string, and killed
 its script while it waited in `lc_init`. It was spared and joined the job, which then failed though it used to recover. One case is left, with a marked test: a program that
 reads a pipe, outlives its script, and takes longer than `--grace` to reach `lc_init`. It looks just like a filter that is stuck, so the job recovers late and exits with 1.
-So does a helper with another pipe than the program's.
-Killing it unreported would hide a real filter's lost output.
+So does a helper with another pipe than the program's, such as a here-document, as a second tester showed.
+Both are regressions. We kept the fix, since they are loud, and the loss of output was silent. Killing such a process unreported would hide that loss again.

@@ -57,5 +57,6 @@ from each launcher, and at most 500 in all. While node 0 is unreachable, such a 
 is replaced only once its launcher has been ended.
 
 A launcher that is frozen for good is replaced after 90 s of the default 120, instead of 1.7 s, unless it is killed. The try then has the last quarter of the limit, or 5 s. If the launcher thaws, the spare's
-ranks have run up to `lc_init` for nothing, and fail there at their timeout. Node 0 keeps a descriptor for each machine,
+ranks have run up to `lc_init` for nothing, and fail there at their timeout. The spare is then gone, as a tester of that change showed (`test_a_freeze_that_ends_well_leaves_the_spare_for_a_later_loss`).
+We kept it: before the hold, such a freeze used up the spare too, and lost the machine's state. Node 0 keeps a descriptor for each machine,
 with a keep-alive a minute, and each call to an open rendezvous takes two connections. The start-up protocol has version 5.

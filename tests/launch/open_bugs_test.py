@@ -3,7 +3,7 @@
 import subprocess
 import unittest
 
-from open_bugs import expected_to_fail, promise
+from open_bugs import SpoiledSetUp, expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 MEET = BIN.parent / "tests/meet"
@@ -57,6 +57,18 @@ kill -CONT $(cat frozen)
 wait
 """
 
+# It thaws once the spare has started its ranks, and is lost after those have waited for their 8 s.
+THAWED = FROZEN.partition("machine host")[0] + """
+machine host 'until [ -s frozen ]; do sleep 0.05; done; "$0" >/dev/null && touch thawed && sleep 10 &&
+  LATECOMER_STARTUP_TIMEOUT=4 "$0" >/dev/null' 0 &
+machine old 'sleep 0.2; kill -STOP $PPID; echo $PPID >frozen; "$0" >/dev/null && sleep 10' 1 &
+until [ -s frozen ]; do sleep 0.05; done
+LATECOMER_STARTUP_TIMEOUT=8 machine spare true 1 --replacement &
+sleep 3.5
+kill -CONT $(cat frozen)
+wait
+"""
+
 
 class NextJobOpenBugs(ProgramTest):
     @expected_to_fail
@@ -99,6 +111,15 @@ class ReplacementOpenBugs(ProgramTest):
         job = run("env", "-C", self.scratch, "unshare", "--net", "sh", "-c", FROZEN, LATECOMER, MEET)
         self.assertIn("host", job.stdout.split())
         promise("spare" not in job.stdout.split(), "the spare has taken it")
+
+    @expected_to_fail
+    def test_a_freeze_that_ends_well_leaves_the_spare_for_a_later_loss(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        job = run("env", "-C", self.scratch, "unshare", "--net", "sh", "-c", THAWED, LATECOMER, MEET)
+        if not (self.scratch / "thawed").exists():
+            raise SpoiledSetUp(job.stderr)
+        promise("spare" in job.stdout.split(), "its ranks had given up")
 
 
 class ExitCodeOpenBugs(ProgramTest):

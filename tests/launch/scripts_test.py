@@ -89,6 +89,14 @@ class StageOpenBugs(Script):
             "$0" 1''', "--grace", 0.1, ranks=1)
         promise(job.returncode == 0, "its end counted as a loss of output")
 
+    @expected_to_fail
+    def test_nor_is_a_leftover_that_was_given_a_here_document(self):
+        job = self.play('''
+            first || exit 0
+            mkfifo up; sh -c 'read line; echo >up; exec sleep 1000' <<<settings & read line <up; kill -9 $$''',
+                        "--grace", 0.1, ranks=1)
+        promise(job.returncode == 0, "its end counted as a loss of output")
+
 
 class RestartsAndFilters(Script):
     def with_filter(self, command, *options):
