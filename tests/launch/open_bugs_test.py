@@ -59,11 +59,13 @@ wait
 
 # It thaws once the spare has started its ranks, and is lost after those have waited for their 8 s.
 THAWED = FROZEN.partition("machine host")[0] + """
+printf '#!/bin/sh\\nLATECOMER_STARTUP_TIMEOUT=${HASTY:-${LATECOMER_STARTUP_TIMEOUT:-60}} exec %s\\n' "$meet" >meet
+chmod +x meet; meet=./meet
 machine host 'until [ -s frozen ]; do sleep 0.05; done; "$0" >/dev/null && touch thawed && sleep 10 &&
   LATECOMER_STARTUP_TIMEOUT=4 "$0" >/dev/null' 0 &
 machine old 'sleep 0.2; kill -STOP $PPID; echo $PPID >frozen; "$0" >/dev/null && sleep 10' 1 &
 until [ -s frozen ]; do sleep 0.05; done
-LATECOMER_STARTUP_TIMEOUT=8 machine spare true 1 --replacement &
+HASTY=8 LATECOMER_STARTUP_TIMEOUT=25 machine spare true 1 --replacement &
 sleep 3.5
 kill -CONT $(cat frozen)
 wait
