@@ -63,10 +63,11 @@ void require(ssize_t status, const char* action) {
                           status == -FI_ENOMEM ? advice_on_locked_memory() : ""));
 }
 
-Domain::Domain(const std::string& provider, uint32_t ip) : info_(find_provider(provider, ip)) {
-  // Or one thread would take the variable away from another.
+Domain::Domain(const std::string& provider, uint32_t ip) {
+  // Or one thread would change the variable while libfabric reads it for another.
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
+  info_ = find_provider(provider, ip);
   // One receive queue for all peers. With one for each, rxm frees it when its connection ends, and
   // then crashes posting to it if a packet was still unread (1.17 to 2.3).
   std::optional<TemporaryVariable> shared_queue;
