@@ -8,6 +8,9 @@ After the fixes below, at c74260c, somebody else played it with seed 7200000. **
 A link fell to 2 Mbit/s behind a queue of 1 s, and [a healthy node was evicted](bugs/own-bytes-keep-a-queue-full.md). That came again in 1 of 8 replays, and in none of 40 jobs with other seeds.
 The case that first showed that bug failed too, in its sixth job. Played side by side afterwards, it failed 0 of 198 jobs, and 1 of 197 at 0085b8a. So the bug is rare, open, and no worse than before.
 
+At 2348e0c, 128 of 129 scenarios on request passed from seed 7300000. `jammed_for_good` 7300118 had no verdict. `fault_sim` passed 20,000 new seeds in each of 14 modes, with queues of 80 ms.
+With 200 ms it fails 117 of 2,000, as it did before. Of the known bugs' cases, all 63 of wrong answers, security and crashes passed, 22 of 26 of detection, and 10 of 11 of libfabric.
+
 With 3,000 communicators on six cores of a busy machine, the verdict was late or missing in 1 of 5 jobs at 0085b8a, and in 2 of 6 at c74260c.
 
 ## Testers

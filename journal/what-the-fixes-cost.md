@@ -17,7 +17,10 @@ the runs' median steps in us, with their range. No result was wrong. The new bui
 After the fixes of detection and of the transports, at 6462436, three runs each in turn were still level. One node took 3,454 (3,018 to 3,474) before and 3,198 (3,149 to 3,275) after.
 Four nodes over TCP took 5,103 (5,101 to 5,319) and 5,247 (5,139 to 5,549).
 
-The same two builds reported a loss after these times, in seconds to the last survivor's error. The jobs had four nodes of two ranks, in network namespaces. Each figure is the median of nine, with their range.
+After nearly all the last fixes, at 4dab8ae, five runs each in turn on a host that others kept busy could not be told apart. One node took 3,708 (3,137 to 5,460) before and 3,129 (3,057 to 4,761) after.
+Four nodes took 11,008 (9,569 to 15,421) and 10,615 (9,460 to 15,197).
+
+c4d0b85 and 6462436 reported a loss after these times, in seconds to the last survivor's error. The jobs had four nodes of two ranks, in network namespaces. Each figure is the median of nine, with their range.
 
 | | c4d0b85 | with the fixes |
 |---|--:|--:|

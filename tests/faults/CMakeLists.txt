@@ -56,6 +56,7 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(small_results --faults 16 --only long_results pairwise_agreement)
   drive_test(frozen_quorum --faults 20 --only frozen_quorum)
   drive_test(narrowed_link --faults 6 --only narrowed_link narrowed_link_as_the_rest_stop)
+  drive_test(last_heartbeat_in_a_queue --seed 9300088 --faults 6 --only narrowed_link_as_the_rest_stop)
   drive_test(local_completion --faults 8 --only local_loss local_loss_when_just_ready
              local_straggler_lost_when_just_ready local_straggler_lost_with_the_only_result
              local_straggler_cut_off_with_the_only_result local_inputs_overwritten_after_an_error)
