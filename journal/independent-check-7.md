@@ -30,8 +30,9 @@ In that one job, a queue of 1 s at 2 Mbit/s [evicted a healthy node](bugs/own-by
 
 - **The known bugs' cases,** at 2348e0c: 98 of 100 passed, two of them after a set-up that had failed once. A steady queue still evicts a node, and one case waits for an error that a cut of RDMA no longer is.
   The 63 of wrong answers, security and crashes passed again at 59bb053.
-- **Scenarios,** at 59bb053 from seed 9300000: 163 of 165 passed. The eight over soft RoCE were left to CI. One showed [a late error](bugs/last-heartbeat-in-a-queue.md), which we fixed.
+- **Scenarios,** at 59bb053 from seed 9300000: 163 of 165 passed. The eight over soft RoCE were left to CI. One showed [a late error](bugs/last-heartbeat-in-a-queue.md), which is still open.
   In `stopped_everywhere_and_a_node_is_lost` 9300146, survivors [had no verdict](bugs/deaf-node-among-stopped-ranks.md).
+- **Congestion,** at 59bb053: of 220 more jobs of the check, most behind sudden queues of 0.85 to 1.15 s, 2 evicted a healthy node. One of those queues had only 0.85 s.
 - **The soak** raised no false alarm in two runs of 30 minutes. But **the run at 2348e0c failed**: it had not ended 60 s after it was told to. A step took 33 s on this processor, a job can stop only after every third, and
   calls were returning to the last. A run of 3 minutes missed that limit too. c4d0b85 made just as many calls in one, and ended in time. We left the test as it is. The run at 59bb053 passed.
 - **Not run:** a GPU, for none was to be had; RDMA hardware; PyTorch 2; Spack.

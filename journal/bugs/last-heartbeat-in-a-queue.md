@@ -5,8 +5,8 @@ and none at c4d0b85. So we had brought it, with [the longer patience](sudden-que
 
 **Cause.** That patience of 1.35 s counts from a heartbeat's arrival. It shrinks once the round trip is seen to be long, but not while any peer is silent. We read this from the code and the times; a test in virtual time did not reproduce it.
 
-**Fix.** Patience ends at the deadline, counted from when the last heartbeat was sent. It is never cut below the 0.75 s of c4d0b85. The 36 seeds then passed.
+**What failed.** We ended the patience at the deadline, counted from the last heartbeat's sending, but never below 0.75 s. The 36 seeds then passed, as did `fault_sim` on 20,000 new seeds in each of 14 modes.
+But that suspects a healthy peer behind a queue up to 0.6 s sooner. A tester played 220 congested jobs on each build. With the change 4 evicted a node, two of them with errors after 3.1 s. Without it 2 did.
+That proves little, but an eviction is worse than an error that is 0.35 s late, and there was no time to learn more. So we undid it.
 
-**Test.** `faults.last_heartbeat_in_a_queue`. Without the fix it failed 3 of 8 runs, and with it none.
-
-**Cost.** A peer whose last heartbeat was over 0.5 s late gets less time for its next: 0.85 s behind a queue of 1 s, unless arriving data shows the queue.
+**Test.** `faults.OpenScenarios`, which is expected to fail. The bug showed in 3 of 8 runs of its seeds.

@@ -242,18 +242,18 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Time heard_at = now - since_heard;
   // A queue drains while this process is paused, so only the time for a peer to resume is kept.
   const Duration paused = clock_.to_real(heard_at) - clock_.real_time_of(heard_at);
-  // The deadline counts from the sending, and the last heartbeat may have waited in a queue.
-  const Duration in_time = timing_.give_up - last_lag(member, peer, silence.total);
-  const Duration patience = std::max(std::min(watched.patience - paused, in_time),
-                                     std::min(watched.patience, timing_.silence));
+  const Duration patience =
+      std::max(watched.patience - paused, std::min(watched.patience, timing_.silence));
   const Duration left = allowance + patience - since_heard;
   if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
     return left;
   const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
                                ? timing_.silence_on_busy_link
                                : timing_.longest_silence;
+  const Duration until_deadline =
+      timing_.give_up - last_lag(member, peer, silence.total) - since_heard;
   const Duration while_queued = longest - std::min(silence.since_sent(), unvouched);
-  return std::max(left, allowance + std::min(while_queued, in_time - since_heard));
+  return std::max(left, allowance + std::min(while_queued, until_deadline));
 }
 
 // The first heartbeat ring links neighbouring nodes, through each node's first rank.
