@@ -6,6 +6,6 @@
 
 **Fix.** The search is under the lock as well.
 
-**Test.** That test, in the `tsan` preset. It then passed 500 runs of 500, six at a time. Two of 240 runs had failed just after the build. We kept no output of those, and suspect that `ctest`'s own lists of tests collided.
+**Test.** That test, in the `tsan` preset. It then passed 500 runs of 500, six at a time. Two of 240 runs had failed just after the build. We kept no output of those. Several `ctest`s at once can spoil their own lists of tests then, as we saw later.
 
 **Cost.** None.

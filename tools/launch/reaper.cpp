@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/environment.hpp"
@@ -15,6 +16,7 @@ namespace lc::launch {
 namespace {
 
 constexpr const char* kMarkVariable = "LATECOMER_INTERNAL_MARK";
+constexpr const char* kGuardianName = "lc-guardian";
 // A process may fork while we look, so sweeps repeat; one that cannot die must not keep us.
 constexpr int kMaxSweeps = 500;
 constexpr Duration kSweepPause = std::chrono::milliseconds(10);
@@ -31,7 +33,14 @@ bool is_marked(pid_t pid, uint64_t first, uint64_t count) {
   return parse_number<uint64_t>(text.value_or("")).value_or(0) - first < count;
 }
 
-// With their descendants, which a launcher among them will have marked as its own.
+bool is_a_guardian(pid_t pid) {
+  std::string name;
+  std::ifstream("/proc/" + std::to_string(pid) + "/comm") >> name;
+  return name == kGuardianName;
+}
+
+// With their descendants, which a launcher among them will have marked as its own. Only its
+// guardian can find those that have just lost their parent, so that is left to end by itself.
 std::set<pid_t> find_marked(const ProcessTable& table, uint64_t first, uint64_t count) {
   const std::vector<pid_t> living = table.living();
   std::set<pid_t> found;
@@ -39,7 +48,8 @@ std::set<pid_t> find_marked(const ProcessTable& table, uint64_t first, uint64_t 
     if (!is_marked(pid, first, count)) continue;
     found.insert(pid);
     for (const pid_t descendant : table.descendants(pid)) {
-      if (std::ranges::binary_search(living, descendant)) found.insert(descendant);
+      if (std::ranges::binary_search(living, descendant) && !is_a_guardian(descendant))
+        found.insert(descendant);
     }
   }
   return found;
@@ -126,7 +136,7 @@ void Reaper::watch_launcher(int lifeline) const {
   ::closefrom(STDIN_FILENO + 1);
   ::setpgid(0, 0);
   shed_mark();
-  ::prctl(PR_SET_NAME, "lc-guardian");
+  ::prctl(PR_SET_NAME, kGuardianName);
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
