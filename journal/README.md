@@ -9,7 +9,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 ## Bugs
 
 [bugs/](bugs) has a page for each bug that was fixed after c4d0b85: how it showed, its cause, the fix, its test and its cost. See also
-[what the fixes cost together](what-the-fixes-cost.md), and [the check of the promises after them](independent-check-5.md).
+[their list](fixed-before-the-release.md), [what they cost together](what-the-fixes-cost.md), and [the check of the promises after them](independent-check-5.md).
 
 ## Exact sums
 
