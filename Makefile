@@ -23,6 +23,7 @@ test: all
 lint: configure-default
 	@scripts/install-packages scripts/packages-ci.txt
 	JOBS=$(JOBS) scripts/lint
+	scripts/lint-python
 
 # The tests under AddressSanitizer with UBSan and under ThreadSanitizer, the pause test, and every fuzzer briefly.
 sanitize: compile-asan compile-tsan compile-pauses compile-fuzz

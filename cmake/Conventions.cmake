@@ -49,6 +49,15 @@ if(BUILD_TESTING)
   include(GoogleTest)
 endif()
 
+# lc_find_prefix(VARIABLE NAME): the folder of the environment scripts/prefixes/NAME.yml, or nothing
+# if it is not installed. A test that needs it must exist either way and say that it was skipped,
+# so that CI notices.
+function(lc_find_prefix variable name)
+  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/scripts/prefix ${name} OUTPUT_VARIABLE folder
+                  OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
+  set(${variable} "${folder}" PARENT_SCOPE)
+endfunction()
+
 # lc_component(NAME SOURCES ... LINKS ...): an internal static library, lc_NAME.
 function(lc_component name)
   cmake_parse_arguments(ARG "" "" "SOURCES;LINKS" ${ARGN})

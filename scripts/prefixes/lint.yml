@@ -1,0 +1,5 @@
+# For scripts/lint-python.
+channels: [conda-forge]
+dependencies:
+  - ruff=0.16
+  - mypy=2.3
