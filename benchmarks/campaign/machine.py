@@ -41,7 +41,8 @@ def allow_many_files():
 
 def environment(build, interface):
     libraries = [str(build / "lib"), *filter(None, [os.environ.get("LD_LIBRARY_PATH")])]
-    return {**os.environ, "LD_LIBRARY_PATH": ":".join(libraries), "LATECOMER_INTERFACE": interface}
+    return {**os.environ, "LD_LIBRARY_PATH": ":".join(libraries), "LATECOMER_INTERFACE": interface,
+            "LATECOMER_STAGE": "run"}  # Each machine's arguments name a folder of its own.
 
 
 def launcher(build, options, ranks, port, *more_options):

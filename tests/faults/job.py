@@ -75,6 +75,7 @@ class Job:
         limits = self._limits
         return self._spawn(node, argv, os.environ | self._settings | {
             "LATECOMER_SECRET": secret or self.secret,
+            "LATECOMER_STAGE": "client",  # So that its arguments are not what keeps a process out.
             "LATECOMER_TIMEOUT": str(limits.timeout_s),
             "LATECOMER_STARTUP_TIMEOUT": str(limits.startup_timeout_s),
             "LATECOMER_DEADLINE": str(0 if limits.deadline_s == NEVER else limits.deadline_s)})
