@@ -4,7 +4,7 @@
     export PYTHONPATH=build/python
     latecomer run -n 8 -- python3 benchmarks/ddp.py
     latecomer run -n 8 --emulate-nodes 4 -- python3 benchmarks/ddp.py --late-ms 50
-    latecomer run -n 1 --node I --nodes 16 --rendezvous HEAD:PORT -- python3 benchmarks/ddp.py --interface eth0
+    LATECOMER_JOB=ddp latecomer run -n 1 --node I --nodes 16 --rendezvous HEAD:PORT -- python3 benchmarks/ddp.py --interface eth0
 
 The model has eight layers of 1,024 x 1,024 floats: 8.4 M parameters, and 34 MB of gradients. Each
 rank computes on one thread, with new data in every step. A contender is BACKEND[:BUCKET_MB[:STREAMS]],

@@ -20,7 +20,7 @@ from campaign import lammps, machine, plan, results, roll_call
 # Beyond a run's own limit, for machines that are slow to start or to notice.
 PATIENCE_S = 90
 # What programs write to standard error when nothing is wrong.
-CHATTER = (" s left", "note: ", "LATECOMER_SECRET")
+CHATTER = (" s left", "note: ", "LATECOMER_SECRET is not set", "LATECOMER_JOB is not a setting")
 
 
 class Campaign:
@@ -83,6 +83,7 @@ class Campaign:
         build = self.build_of(run)
         env = {**machine.environment(build, options.interface),
                **contenders.over_tcp(options.interface),
+               "LATECOMER_JOB": machine.job_name(f"{self.digest}/{index}"),
                "LATECOMER_STARTUP_TIMEOUT": str(run.keys["limit_s"]), **run.env()}
         command = [*machine.launcher(build, options, run.keys["ranks"], options.port + 1 + index),
                    *run.preloading(), *self.prepare(run)]

@@ -25,7 +25,7 @@ for side in "1 ip netns exec head" 2; do
 done
 ip netns exec head tc qdisc add dev wire root tbf rate "$rate" burst 256kb latency 100ms
 
-export LATECOMER_SECRET=$RANDOM$RANDOM
+export LATECOMER_JOB=startup LATECOMER_SECRET=$RANDOM$RANDOM
 launch() {
   exec "${@:2}" "$build/bin/latecomer" run -n "$ranks" --bind none --node "$1" \
     --nodes "$launchers" --rendezvous 10.1.0.1:29500 --max-restarts "${RESTARTS:-0}" \

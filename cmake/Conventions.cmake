@@ -98,6 +98,7 @@ function(lc_program_tests label file)
     endif()
   endif()
   set(environment LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                  XDG_STATE_HOME=${PROJECT_BINARY_DIR}/tests/state # Where a job may make its secret.
                   PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support)
   foreach(class ${ARG_UNPARSED_ARGUMENTS})
     add_test(NAME ${label}.${class}

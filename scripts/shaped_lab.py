@@ -82,7 +82,8 @@ class ShapedLab(netlab.Lab):
     def run_job(self, ranks_per_node, program, launcher=DEFAULT_LAUNCHER, env=None, timeout_s=None,
                 **streams):
         """Starts the launcher on every node. Returns the first exit code that is not 0, or 0."""
-        env = {**os.environ, "LATECOMER_SECRET": secrets.token_hex(32), **(env or {})}
+        env = {**os.environ, "LATECOMER_JOB": "shaped-lab", "LATECOMER_SECRET": secrets.token_hex(32),
+               **(env or {})}
         count = len(self.workers)
         commands = [
             node.command("taskset", "-c", ",".join(map(str, cores)), launcher, "run",

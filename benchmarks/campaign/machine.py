@@ -45,6 +45,11 @@ def environment(build, interface):
             "LATECOMER_STAGE": "run"}  # Each machine's arguments name a folder of its own.
 
 
+def job_name(run: str) -> str:
+    """A campaign's own name, if it has one, keeps it apart from another with the same plan."""
+    return f"{os.environ.get('LATECOMER_JOB', 'campaign')}/{run}"
+
+
 def launcher(build, options, ranks, port, *more_options):
     """The command that starts this machine's share of `ranks`, up to the program."""
     return list(map(str, [

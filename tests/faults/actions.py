@@ -246,7 +246,7 @@ class Reboot:
     def play(self, job):
         KillLaunchers([self.node]).play(job)
         time.sleep(self.delay_s)
-        job.launch_node(self.node, "--restarted")
+        job.launch_node(self.node, "--restarted", replaces=True)
 
 
 @dataclass
@@ -272,7 +272,7 @@ class Replace:
             job.lab.heal(cut)
         replaced = time.monotonic()
         job.launch_node(self.node, machine=len(job.sizes) if alive else None,
-                        restarts=self.restarts)
+                        restarts=self.restarts, replaces=True)
         if alive:
             time.sleep(self.alive_after_s - self.delay_s)
             job.lab.heal(cut)
@@ -299,7 +299,7 @@ class ReplaceBothSides:
             lab.nodes[machine].run("ip", "neigh", "flush", "all")
         replaced = time.monotonic()
         for node in rest if self.only_for_these else range(count):
-            job.launch_node(node, machine=count + node)
+            job.launch_node(node, machine=count + node, replaces=True)
         log_fault(job, "cut", start, in_effect, nodes=self.nodes, replaced=replaced)
 
 

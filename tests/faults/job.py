@@ -60,12 +60,13 @@ class Job:
                                                "--emulate-nodes", len(self.sizes),
                                                "--max-restarts", self._restarts])]
 
-    def launch_node(self, node, *client_arguments, secret=None, machine=None, restarts=None):
+    def launch_node(self, node, *client_arguments, secret=None, machine=None, restarts=None, replaces=False):
         """`machine` is that of the lab, by default the one with the node's number."""
+        restarts = self._restarts if restarts is None else restarts
         options = ["-n", self.sizes[node], "--node", node, "--nodes", len(self.sizes),
                    "--rendezvous", f"{self.lab.nodes[0].address}:{RENDEZVOUS_PORT}",
                    "--ports", f"{PORTS[0]}-{PORTS[-1]}",
-                   "--max-restarts", self._restarts if restarts is None else restarts]
+                   "--max-restarts", restarts, *["--replacement"] * (replaces and restarts > 0)]
         return self._launch(node if machine is None else machine, options, client_arguments, secret)
 
     def _launch(self, node, options, client_arguments=(), secret=None):
@@ -74,6 +75,7 @@ class Job:
                 "--", *self._client, *client_arguments]
         limits = self._limits
         return self._spawn(node, argv, os.environ | self._settings | {
+            "LATECOMER_JOB": "faults",
             "LATECOMER_SECRET": secret or self.secret,
             "LATECOMER_STAGE": "client",  # So that its arguments are not what keeps a process out.
             "LATECOMER_TIMEOUT": str(limits.timeout_s),

@@ -40,12 +40,12 @@ class MdJob:
         self.lines = []  # Each with the time at which it came.
         self.launchers = [self._launch(node) for node in range(NODES)]
 
-    def _launch(self, node):
+    def _launch(self, node, *options):
         launcher = subprocess.Popen(self._lab.nodes[node].command(
             self._build / "bin/latecomer", "run", "-n", RANKS_EACH, "--node", node, "--nodes", NODES,
             "--rendezvous", f"{self._lab.nodes[0].address}:{RENDEZVOUS_PORT}", "--bind", "none",
-            "--max-restarts", 1, "--", self._build / "bin/example-md", *MD, *self._arguments),
-            env=os.environ | {"LATECOMER_SECRET": self._secret}, text=True,
+            "--max-restarts", 1, *options, "--", self._build / "bin/example-md", *MD, *self._arguments),
+            env=os.environ | {"LATECOMER_JOB": "md", "LATECOMER_SECRET": self._secret}, text=True,
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         self._readers.append(threading.Thread(target=self._read, args=[launcher.stdout]))
         self._readers[-1].start()
@@ -73,7 +73,7 @@ class MdJob:
         self.launchers[node].kill()
         time.sleep(1)
         self._lab.heal(cut)
-        self.launchers[node] = self._launch(node)
+        self.launchers[node] = self._launch(node, "--replacement")
 
     def lost_first_node(self):
         self.lost_node(0)

@@ -40,7 +40,7 @@ def newest_starts(history_folder):
 
 
 class OwnFaults:
-    """`wait_until(unix_s)` returns false if the job is to stop instead. `launch()` starts this
+    """`wait_until(unix_s)` returns false if the job is to stop instead. `launch(*options)` starts this
     machine's launcher."""
 
     def __init__(self, machine, addresses, history_folder, wait_until, launch):
@@ -71,7 +71,7 @@ class OwnFaults:
                     reset_connections(start["pid"]) for start in newest_starts(self._folder))
 
     def _replace(self, fault, due):
-        """The launcher dies with its ranks, and the same command is run again."""
+        """The launcher dies with its ranks, and a replacement is started."""
         entry = {"kind": "kill", "ranks": [start["rank"] for start in newest_starts(self._folder)],
                  "start": time.time()}
         self.launcher.kill()
@@ -79,7 +79,7 @@ class OwnFaults:
         entry["in_effect"] = time.time()
         self._wait_until(due + fault["after_s"])
         entry["replaced"] = time.time()
-        self.launcher = self._launch()
+        self.launcher = self._launch("--replacement")
         return entry
 
     def _signal(self, fault, due):

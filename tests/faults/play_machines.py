@@ -43,6 +43,7 @@ class Part:
         self.faults = [plan["faults"][name] for name in plan["sequence"]]
         self.addresses = [socket.gethostbyname(peer) for peer in options.peers]
         self.build = options.builds.resolve() / plan["build"]
+        self.digest = hashlib.sha256(repr(plan).encode()).hexdigest()
         self.stopping = threading.Event()
         self.memory = []
         self._nice = os.nice(0)  # The job keeps this, however late it is launched.
@@ -50,7 +51,7 @@ class Part:
 
     def meet(self):
         """Returns the same time on all machines."""
-        options, token = self.options, hashlib.sha256(repr(self.plan).encode()).hexdigest()
+        options, token = self.options, self.digest
         if options.machine != 0:
             return roll_call.answer((options.host, options.port), token, options.machine, None,
                                     PATIENCE_S)
@@ -58,20 +59,21 @@ class Part:
             call.gather(None, PATIENCE_S)
             return call.release()
 
-    def launch(self):
+    def launch(self, *options):
         client = next(path for path in (self.build / "bin/fault_client",
                                         self.build / "tests/fault_client") if path.exists())
         rejoin_s = self.plan.get("rejoin_s", 0)
         # The launcher must not take a long pause for the end of its ranks.
         launcher = machine.launcher(self.build, self.options, self.ranks, self.options.port + 1,
-                                    "--grace", HANG_S, *["--max-restarts", MOST_RESTARTS] * bool(rejoin_s))
+                                    *options, "--grace", HANG_S,
+                                    *["--max-restarts", MOST_RESTARTS] * bool(rejoin_s))
         with open(self.folder / "output.txt", "a") as output:
             return subprocess.Popen(
                 ["nice", "-n", str(self._nice - os.nice(0)), *launcher, client, "--history", self.folder,
                  "--stop-file", self.folder / "stop", "--shrink", "--rejoin", str(rejoin_s),
                  *map(str, self.plan["client"])],
                 env={**machine.environment(self.build, self.options.interface),
-                     **self.plan.get("env", {})},
+                     "LATECOMER_JOB": machine.job_name(self.digest), **self.plan.get("env", {})},
                 stdin=subprocess.DEVNULL, stdout=output, stderr=output)
 
     def wait_until(self, unix_s):

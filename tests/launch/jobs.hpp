@@ -46,17 +46,20 @@ inline std::multiset<std::string> places_of(const std::vector<int>& node_of, int
   return places;
 }
 
+inline const std::string kOurJob = "export LATECOMER_JOB=ours LATECOMER_SECRET=ours; ";
+
 // Processes that meet at one loopback port.
 class Job {
  public:
   Command& launcher(int node, int nodes, const std::string& rest, const std::string& env = "") {
     return commands_.emplace_back(
-        fmt::format("{} exec {} --node {} --nodes {} --rendezvous 127.0.0.1:{} {}", env, kRun, node,
-                    nodes, port(), rest));
+        kOurJob + fmt::format("{} exec {} --node {} --nodes {} --rendezvous 127.0.0.1:{} {}", env,
+                              kRun, node, nodes, port(), rest));
   }
 
   Command& rank(int rank, int size, const std::string& env = "", const std::string& rest = "") {
     return commands_.emplace_back(
+        kOurJob +
         fmt::format("RANK={} WORLD_SIZE={} MASTER_ADDR=localhost MASTER_PORT={} {} exec {} {}",
                     rank, size, port(), env, kMeet, rest));
   }

@@ -34,7 +34,8 @@ INSTANTIATE_TEST_SUITE_P(
            std::pair("slurm_pmix", WITH_SLURM " srun --mpi=pmix"),
 #endif
            std::pair("slurm_pmi2", WITH_SLURM " srun --mpi=pmi2"),
-           std::pair("slurm_port", WITH_SLURM " env MASTER_ADDR=localhost MASTER_PORT=7000 srun")),
+           std::pair("slurm_port", WITH_SLURM
+                     " env LATECOMER_SECRET=ours MASTER_ADDR=localhost MASTER_PORT=7000 srun")),
     [](const auto& test) { return test.param.first; });
 
 TEST(UnderSlurm, RanksRefuseToRunAloneWhenItOffersNoPmi) {

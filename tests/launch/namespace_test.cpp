@@ -38,7 +38,7 @@ class Namespaces : public Test {
   }
 
   static inline const std::string kInside =
-      "PATH=$PATH:/usr/sbin unshare --map-root-user --net --mount sh -c ";
+      kOurJob + "PATH=$PATH:/usr/sbin unshare --map-root-user --net --mount sh -c ";
 };
 
 TEST_F(Namespaces, LaunchersListenOnTheRouteToTheRendezvous) {
@@ -48,7 +48,6 @@ TEST_F(Namespaces, LaunchersListenOnTheRouteToTheRendezvous) {
                                        kRun, kMeet)));
   ASSERT_EQ(job.wait(), 0) << job.err();
   EXPECT_THAT(Views().add(job).ips, ElementsAre("10.1.0.1", "10.1.0.1", "10.1.0.2"));
-  EXPECT_THAT(job.err(), HasSubstr("LATECOMER_SECRET is not set"));
 }
 
 // Debian maps a machine's own name to 127.0.1.1.

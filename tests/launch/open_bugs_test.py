@@ -11,7 +11,7 @@ MEET = BIN.parent / "tests/meet"
 TWO_MACHINES = """
 ip link set lo up
 for node in 0 1; do
-  LATECOMER_SECRET=ours "$0" run -n 1 --node $node --nodes 2 --rendezvous 127.0.0.1:29500 \\
+  LATECOMER_JOB=ours LATECOMER_SECRET=ours "$0" run -n 1 --node $node --nodes 2 --rendezvous 127.0.0.1:29500 \\
     --max-restarts 1 -- sh -c 'echo started; exec sleep 1000' &
 done
 wait
@@ -20,7 +20,7 @@ wait
 # Machine 1 has dropped out of the first job before it could call, and has gone on to the second.
 TWO_JOBS = """
 ip link set lo up
-export LATECOMER_SECRET=ours LATECOMER_STARTUP_TIMEOUT=60
+export LATECOMER_JOB=ours LATECOMER_SECRET=ours LATECOMER_STARTUP_TIMEOUT=60
 "$0" run -n 1 --node 0 --nodes 2 --rendezvous 127.0.0.1:29500 -- echo first &
 "$0" run -n 1 --node 1 --nodes 2 --rendezvous 127.0.0.1:29500 -- echo second
 wait
@@ -29,7 +29,7 @@ wait
 # Machine 1's part of the first job ends early. The second job has the same command, but other input.
 SAME_COMMAND = """
 ip link set lo up
-export LATECOMER_SECRET=ours LATECOMER_STARTUP_TIMEOUT=60
+export LATECOMER_JOB=ours LATECOMER_SECRET=ours LATECOMER_STARTUP_TIMEOUT=60
 machine() {
   INPUT=$2 TIMES=$3 "$0" run -n 1 --node $1 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
     --label none -- sh -c '"$0" $TIMES >/dev/null && echo $INPUT' "$meet"
@@ -43,7 +43,7 @@ wait
 # Machine 1's launcher is frozen during a rejoin, and a spare is waiting. Node 0's rank will not wait long.
 FROZEN = """
 ip link set lo up
-export LATECOMER_SECRET=ours
+export LATECOMER_JOB=ours LATECOMER_SECRET=ours
 meet=$1
 machine() {
   WHO=$1 THEN=$2 "$0" run -n 1 --node $3 $4 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\

@@ -34,7 +34,7 @@ Fd call(const Job& job) {
 }
 
 // Plays a member's part as far as its Join.
-Link join(const Job& job, uint32_t member, uint32_t members, const std::string& secret = "") {
+Link join(const Job& job, uint32_t member, uint32_t members, const std::string& secret = "ours") {
   Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret(secret), soon(), "the job");
   link.send(Join{member, members, 1, 1});
   return link;
@@ -113,7 +113,7 @@ TEST(Launchers, AFounderThatHasMissedItsAdmissionGetsAnother) {
   Job job;
   job.launcher(0, 2, "-n 1 --max-restarts 1 " + kMeet, kPatient + "LATECOMER_TIMEOUT=60");
   const auto is_admitted = [&] {
-    Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret(""), soon(), "the job");
+    Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret("ours"), soon(), "the job");
     link.send(Attach{1});
     link.send(Presence{.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1});
     const std::optional<Message> answer = link.await_message(soon());
@@ -346,7 +346,7 @@ TEST(Rendezvous, StrangersDoNotDisturbIt) {
   Job job;
   // So few descriptors that the idle callers alone would use them up.
   Command host(
-      fmt::format("ulimit -n 64; LATECOMER_SECRET=ours RANK=0 WORLD_SIZE=2 "
+      fmt::format("ulimit -n 64; LATECOMER_JOB=ours LATECOMER_SECRET=ours RANK=0 WORLD_SIZE=2 "
                   "MASTER_ADDR=localhost MASTER_PORT={} {}",
                   job.port(), kMeet));
   std::mt19937 random(1);

@@ -10,7 +10,7 @@ from programs import LATECOMER, ProgramTest, run
 # Each rank speaks PMI as MPI_Init does, and when it is told to, as MPI_Finalize does.
 JOB = """
 ip link set lo up
-export LATECOMER_SECRET=ours
+export LATECOMER_JOB=ours LATECOMER_SECRET=ours
 rank='ask() { echo cmd=$1 >&$PMI_FD; touch $1$RANK; read answer <&$PMI_FD; }
       ${FIRST-ask init}; echo $PPID >up$RANK; until [ -e go$RANK ]; do sleep 0.05; done
       $LATER; ask barrier_in; ask finalize; echo finished'

@@ -183,6 +183,7 @@ void arrange_rendezvous() {
   getsockname(holder, reinterpret_cast<sockaddr*>(&address), &bytes);
   std::vector<uint16_t> ports(job_size);
   referee::allgather(&address.sin_port, ports.data(), sizeof ports[0], nullptr);
+  setenv("LATECOMER_JOB", "starved", 1);
   setenv("MASTER_ADDR", "127.0.0.1", 1);
   setenv("MASTER_PORT", std::to_string(ntohs(ports[0])).c_str(), 1);
 }

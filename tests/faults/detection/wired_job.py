@@ -52,7 +52,7 @@ class Job(contextlib.ExitStack):
         self._program, self._prepare = program, prepare
         self._environment = {f"LATECOMER_{name}": str(value) for name, value in settings.items()} | {
             "WORLD_SIZE": str(sum(shape)), "MASTER_ADDR": self.network.nodes[0].address,
-            "MASTER_PORT": "29500", "LATECOMER_SECRET": os.urandom(16).hex()}
+            "MASTER_PORT": "29500", "LATECOMER_JOB": "wired", "LATECOMER_SECRET": os.urandom(16).hex()}
         log = self.enter_context(tempfile.TemporaryFile())
         self._log = self.enter_context(open(f"/proc/self/fd/{log.fileno()}", "ab"))
         self._reader, self._unread, self._events = log, b"", []
