@@ -5,11 +5,13 @@
 
 #include <dlfcn.h>
 #include <linux/futex.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdarg>
 #include <cstring>
@@ -24,7 +26,9 @@ using lc::rig::setup;
 constexpr int64_t kNsPerSecond = 1'000'000'000;
 
 timespec scaled(timespec time, double factor) {
-  const auto ns = static_cast<int64_t>(factor * (time.tv_sec * kNsPerSecond + time.tv_nsec));
+  constexpr double kLatestNs = 9e18;
+  const auto ns =
+      static_cast<int64_t>(std::min(kLatestNs, factor * (1e9 * time.tv_sec + time.tv_nsec)));
   return {ns / kNsPerSecond, ns % kNsPerSecond};
 }
 
@@ -38,7 +42,7 @@ Function* original(const char* name) {
 #pragma GCC visibility push(default)
 extern "C" {
 
-// The library sleeps for lengths of time, and never until a time, so at worst it wakes too early.
+// A sleep for a length of time then ends too early, which is harmless.
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto read = original<int(clockid_t, timespec*)>("clock_gettime");
   static const double speed = 1 / setup().slowdown;
@@ -47,7 +51,19 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   return status;
 }
 
-// But the progress thread must not, or it would disturb the caches far more often than it does.
+// A sleep until a time of the slow clock would end at once, and its thread would spin. For the
+// lifter (runtime/watchdog_priority.hpp) that is at the top real-time priority, on any core.
+int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock,
+                           const timespec* until) {
+  static const auto wait =
+      original<int(pthread_cond_t*, pthread_mutex_t*, clockid_t, const timespec*)>(
+          "pthread_cond_clockwait");
+  const timespec real = clock == CLOCK_MONOTONIC ? scaled(*until, setup().slowdown) : *until;
+  return wait(condition, mutex, clock, &real);
+}
+
+// Likewise for a future. And the progress thread must not wake early, or it would disturb the
+// caches far more often than it does.
 long syscall(long number, ...) noexcept {
   static const auto call = original<long(long, ...)>("syscall");
   std::array<long, 6> words{};
@@ -56,7 +72,9 @@ long syscall(long number, ...) noexcept {
   for (long& word : words) word = va_arg(arguments, long);
   va_end(arguments);
   timespec timeout{};
-  if (number == SYS_futex && static_cast<int>(words[1]) == FUTEX_WAIT && words[3] != 0) {
+  const int command = static_cast<int>(words[1]) & ~FUTEX_PRIVATE_FLAG;
+  if (number == SYS_futex && (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET) &&
+      words[3] != 0) {
     timeout = scaled(*reinterpret_cast<const timespec*>(words[3]), setup().slowdown);
     words[3] = reinterpret_cast<long>(&timeout);
   }
