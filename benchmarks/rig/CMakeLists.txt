@@ -7,7 +7,8 @@ lc_component(rig SOURCES card.cpp endpoint.cpp shared_files.cpp wire.cpp LINKS l
 target_include_directories(lc_rig PUBLIC ${PROJECT_SOURCE_DIR}/benchmarks)
 target_include_directories(lc_rig SYSTEM PUBLIC ${LIBFABRIC_INCLUDE_DIRS})
 
-add_library(rig_fabric SHARED provider.cpp provider_transfers.cpp slow_motion.cpp turn_log.cpp)
+add_library(rig_fabric SHARED provider.cpp provider_transfers.cpp slow_motion.cpp turn_log.cpp
+            work_log.cpp)
 target_link_libraries(rig_fabric PRIVATE lc_rig ${CMAKE_DL_LIBS})
 set_target_properties(rig_fabric PROPERTIES OUTPUT_NAME fabric SOVERSION 1)
 

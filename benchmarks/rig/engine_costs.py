@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""Measures what the engine and the libfabric transport cost, for the simulator to charge.
+"""Measures what the engines, the libfabric transport and the ranks cost, for the simulator to charge.
 
     benchmarks/rig/engine_costs.py --runs 5 --algorithms all > machines/costs/engine.toml
 
 It runs `latecomer bench`, which checks every result, on one node with a core for each rank and on
-many small peers. The turns of that node's engines are timed, without the provider's time. README.md
-has the method. The table goes to standard output, and each run's figures to standard error.
+many small peers. The turns of that node's engines are timed, without the provider's time, and so is
+its ranks' work. README.md has the method.
+The table goes to standard output, and each run's figures to standard error.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from pathlib import Path
 
 import fit
 import job
+import rank_work
 
 ALGORITHMS = ("latecomer", "grid", "grid-agreed", "binomial", "doubling", "halving")
 WARMUP_STEPS = 6
@@ -25,24 +27,48 @@ WARMUP_STEPS = 6
 LONGEST_STEP_US = 1500
 # Karsvik's fabric, as the slow clock tells it.
 FABRIC = {"RIG_GBIT": 200, "RIG_LATENCY_US": 2.5}
+FACTS_IN_TABLE = ("us for each end of a message, besides its bytes", "GB/s for memcpy",
+                  "us of the engines in a step", "us of the ranks in a step", "us for a step, by the slow clock")
 
 
-def ranks_of(options, turns):
+def ranks_of(options, turns, work):
     own = {"RIG_HOST": "measured", "RIG_GATHER_US": options.gather_us,
            "RIG_CARD_CORES": " ".join(map(str, options.peer_cores))}
     ranks = [job.Rank(0, [core], dict(own)) for core in options.node_cores]
     for rank, path in zip(ranks, turns):
         rank.variables["RIG_TURNS"] = path
+    for rank, path in zip(ranks, work):
+        rank.variables["RIG_WORK"] = path
     ranks[0].prefix = shlex.split(options.prefix)
     # The last peer has a rank more. A round number of ranks gives the halo its three dimensions.
     return ranks + [job.Rank(node, options.peer_cores, {"RIG_HOST": "peers"})
                     for node in (*range(1, options.nodes), options.nodes - 1)]
 
 
+def analyse(turn_paths: list[Path], work_paths: list[Path]) -> tuple[dict[str, float], ...]:
+    """The table's figures by key, the microseconds of a step that went into each, and some facts about the run."""
+    turns = fit.joined([fit.read_turns(path, WARMUP_STEPS) for path in turn_paths])
+    work = rank_work.read(work_paths, turns["end_ticks"].min(), turns["end_ticks"].max())
+    steps = turns["vector_commit"].sum() / len(turn_paths)
+    event_us, per_step, facts = fit.costs_of(turns, len(turn_paths))
+    costs = {f"{name}_us": cost for name, cost in event_us.items()}
+    step_us = {f"{name}_us": event_us[name] * count for name, count in per_step.items()}
+    memcpy_ns = rank_work.memcpy_byte_ns(work, work["in_turn"] == 1)
+    for end, byte_ns in fit.byte_costs_of(turns).items():
+        costs[f"{end}_copies"] = byte_ns / memcpy_ns
+        step_us[f"{end}_copies"] = byte_ns * turns[f"bytes_{end}"].sum() / steps / 1e3
+    rank_costs, rank_us = rank_work.costs_of(work)
+    facts["GB/s for memcpy"] = 1 / memcpy_ns
+    facts["us of the engines in a step"] = sum(step_us.values())
+    facts["us of the ranks in a step"] = sum(rank_us.values()) / steps
+    return costs | rank_costs, step_us | {key: us / steps for key, us in rank_us.items()}, facts
+
+
 def measure(options, algorithm, seed, folder):
     hosts = min(options.engines, len(options.node_cores))
     turns = [(options.turns or folder) / f"turns-{host}.csv" for host in range(hosts)]
-    ranks = ranks_of(options, turns)
+    work = [(options.turns or folder) / f"work-{rank}.csv" for rank in range(len(options.node_cores))]
+    ranks = ranks_of(options, turns, work)
     workload = folder / f"{algorithm}-{seed}"
     job.latecomer(options.build, "workload", options.workload, workload, "--ranks", len(ranks),
                   "--ranks-per-node", 1, "--steps", options.steps, "--seed", seed,
@@ -54,24 +80,28 @@ def measure(options, algorithm, seed, folder):
     variables["LATECOMER_ENGINES"] = options.engines  # A peer runs them all in its one process.
     variables["LATECOMER_DISABLE"] = "slow-relief"  # It would take the measured node's share away.
     summary = job.last_json(job.run(options.build, ranks, command, variables))
-    costs, per_step, facts = fit.costs_of(fit.joined([fit.read_turns(path, WARMUP_STEPS) for path in turns]), len(turns))
+    costs, step_us, facts = analyse(turns, work)
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]
     if algorithm in ALGORITHMS[:3] and summary["mean_step_us"] > LONGEST_STEP_US:
         print("warning: the peers were too slow, so these costs are too high", file=sys.stderr)
     if options.verbose:
-        print(f"{'':22}{'us':>8}{'a step':>9}{'us a step':>11}", file=sys.stderr)
-        for name, count in per_step.items():
-            print(f"{name:22}{costs[name]:8.3f}{count:9.1f}{costs[name] * count:11.1f}", file=sys.stderr)
-    print(f"{algorithm}:", "; ".join(f"{value:.3g} {name}" for name, value in facts.items()), file=sys.stderr)
-    return costs, next(iter(facts.values()))
+        print(f"{'':36}{'us a step':>11}", file=sys.stderr)
+        for key, us in step_us.items():
+            print(f"{key:28}{costs[key]:8.3f}{us:11.1f}", file=sys.stderr)
+    print(f"{algorithm}:", "; ".join(f"{value:.4g} {name}" for name, value in facts.items()), file=sys.stderr)
+    return costs, facts
 
 
 def print_section(algorithm, runs):
-    totals = sorted(total for _, total in runs)
-    print(f"\n[{algorithm}]  # For each end of a message, all told: {statistics.median(totals):.2f}"
-          f" ({totals[0]:.2f} to {totals[-1]:.2f})")
-    for name in runs[0][0]:
-        print(f"{name}_us = {statistics.median(costs[name] for costs, _ in runs):.3f}")
+    print(f"\n[{algorithm}]")
+    for name in FACTS_IN_TABLE:
+        values = [facts[name] for _, facts in runs]
+        print(f"# {statistics.median(values):.4g} {name} ({min(values):.4g} to {max(values):.4g})")
+    # Events that come together trade their costs from run to run, so medians would lose some of the total.
+    runs = sorted(runs, key=lambda run: run[1]["us of the engines in a step"])
+    middle = runs[len(runs) // 4:len(runs) - len(runs) // 4]
+    for key in middle[0][0]:
+        print(f"{key} = {statistics.mean(costs[key] for costs, _ in middle):.3f}")
 
 
 def parse_options():
@@ -82,11 +112,11 @@ def parse_options():
                         help="one for each rank of the measured node, which should have them to itself")
     parser.add_argument("--peer-cores", type=job.core_list, default=cores[8:], help="for all the others")
     parser.add_argument("--algorithms", nargs="+", choices=(*ALGORITHMS, "all"), default=["latecomer"])
-    parser.add_argument("--runs", type=int, default=1, help="the table has their medians")
+    parser.add_argument("--runs", type=int, default=1, help="the table has the means of their middle half")
     parser.add_argument("--steps", type=int, default=12)
     parser.add_argument("--nodes", type=int, default=256)
-    parser.add_argument("--row-nodes", type=int, default=4, help="as the library chooses among 1,024")
-    parser.add_argument("--piece-bytes", type=int, default=65536, help="likewise")
+    parser.add_argument("--row-nodes", type=int, default=8, help="as the library chooses among 1,024")
+    parser.add_argument("--piece-bytes", type=int, default=32768, help="likewise")
     parser.add_argument("--engines", type=int, default=3, help="as on a node of eight ranks")
     parser.add_argument("--workload", default="karsvik")
     parser.add_argument("--slowdown", type=float, default=200, help="of the clock that the library reads")
@@ -108,8 +138,8 @@ def main():
         for seed in range(1, options.runs + 1):
             for algorithm in algorithms:
                 runs[algorithm].append(measure(options, algorithm, seed, Path(folder)))
-    print("# What our engine and libfabric transport cost, from benchmarks/rig/engine_costs.py.")
-    print(f"# Medians of {options.runs} runs, on {options.nodes} nodes in rows of {options.row_nodes},"
+    print("# What our engines, libfabric transport and ranks cost, from benchmarks/rig/engine_costs.py.")
+    print(f"# The middle half of {options.runs} runs, on {options.nodes} nodes in rows of {options.row_nodes},"
           f" with pieces of {options.piece_bytes} bytes and {options.engines} engines.")
     print(f'processor = "{job.processor_name()}"')
     for algorithm in algorithms:

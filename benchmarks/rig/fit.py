@@ -5,6 +5,8 @@ squares then finds costs that add up to the time of all the turns, so nothing is
 bill, however the turns were cut. The transport's own packets count as control messages, as they
 do in the simulator. A turn that only hears of finished sends has no event to pay for it, so its time
 is spread over all the messages.
+
+A turn's passes over payloads are timed apart, and fitted in the same way to the bytes that it sent and received.
 """
 
 import numpy as np
@@ -13,7 +15,11 @@ import numpy as np
 LONGEST_GAP_NS = 2000
 # A turn that takes this much longer than its events explain has lost its core.
 LONGEST_EXCESS_NS = 50_000
-NOT_EVENTS = ("own_ns", "timing_ns", "provider_ns", "gap_ns", "posts", "completions", "arrivals", "own_work")
+NOT_EVENTS = ("own_ns", "timing_ns", "provider_ns", "gap_ns", "pass_ns", "pass_bytes", "end_ticks",
+              "posts", "completions", "arrivals", "own_work")
+PAYLOAD_ENDS = [f"{end}_{kind}" for end in ("send", "receive") for kind in ("contribution", "result", "halo")]
+# If the engines pass over less of some payloads' bytes, that is the fit's noise, or a root's own results.
+LEAST_SHARE_TOUCHED = 0.05
 
 
 def read_turns(path, warmup_steps):
@@ -58,10 +64,26 @@ def uninterrupted(counts, times):
     return kept
 
 
+def byte_costs_of(turns: dict[str, np.ndarray]) -> dict[str, float]:
+    """Nanoseconds for a byte of a payload, by the end of its message."""
+    kept = (turns["own_work"] == 0) & uninterrupted(turns["pass_bytes"][:, None], turns["pass_ns"])
+    sizes = np.column_stack([turns[f"bytes_{end}"][kept] for end in PAYLOAD_ENDS])
+    times, passed = turns["pass_ns"][kept], turns["pass_bytes"][kept]
+    shares = nonnegative_fit(sizes, passed)
+    shares[shares < LEAST_SHARE_TOUCHED] = 0
+    if not shares.any():
+        return dict.fromkeys(PAYLOAD_ENDS, 0.0)
+    costs = nonnegative_fit(sizes * (shares > 0), times)
+    # A zero says that the engines leave those bytes alone, so noise must not make one.
+    costs = np.where(costs > 0, costs, shares * times.sum() / passed.sum())
+    costs *= times.sum() / (sizes @ costs).sum()  # Without a constant, least squares does not keep the total.
+    return dict(zip(PAYLOAD_ENDS, costs))
+
+
 def costs_of(turns, engines=1):
     """Microseconds by name, how often each comes in a step, and some facts about the run."""
     turns = with_transports_packets(turns)
-    events = [name for name in turns if name not in NOT_EVENTS]
+    events = [name for name in turns if name not in NOT_EVENTS and not name.startswith("bytes_")]
     counts = np.column_stack([np.ones_like(turns["own_ns"]), *(turns[name] for name in events)])
     gaps = turns["gap_ns"]
     times = turns["own_ns"] + np.where(gaps < LONGEST_GAP_NS, gaps, np.median(gaps))
@@ -80,7 +102,7 @@ def costs_of(turns, engines=1):
     costs[is_message] += max(transport_ns, 0) / ends
 
     steps = turns["vector_commit"].sum() / engines
-    facts = {"us for each end of a message, all told": counts.sum(axis=0) @ costs / ends / 1e3,
+    facts = {"us for each end of a message, besides its bytes": counts.sum(axis=0) @ costs / ends / 1e3,
              "of which in turns of the transport alone": transport_ns / ends / 1e3,
              "percent of turns interrupted": 100 * (1 - kept.mean()),
              "percent of turns with a sum or packing": 100 * (~usable).sum() / counted.sum()}

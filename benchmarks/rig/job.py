@@ -57,7 +57,7 @@ def run(build, ranks, command, variables, timeout_s=300):
         shared = {**os.environ, **variables, "WORLD_SIZE": len(ranks),
                   "RIG_WIRE": f"/proc/{os.getpid()}/fd/{wire.fileno()}",
                   "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port, "LATECOMER_INTERFACE": "lo",
-                  "LATECOMER_SECRET": secrets.token_hex(), "LATECOMER_TRANSPORT": "libfabric"}
+                  "LATECOMER_JOB": "rig", "LATECOMER_SECRET": secrets.token_hex(), "LATECOMER_TRANSPORT": "libfabric"}
         processes = []
         try:
             for number, rank in enumerate(ranks):
@@ -66,7 +66,7 @@ def run(build, ranks, command, variables, timeout_s=300):
                          "env", f"LD_PRELOAD={stand_in}", *command]
                 processes.append(subprocess.Popen(map(str, words), stdout=output, stderr=errors,
                                                   env={name: str(value) for name, value in own.items()}))
-            timed = [number for number, rank in enumerate(ranks) if "RIG_TURNS" in rank.variables]
+            timed = [number for number, rank in enumerate(ranks) if "RIG_WORK" in rank.variables]
             await_success(processes, [0, *timed], time.monotonic() + timeout_s)
         except (RuntimeError, TimeoutError) as error:
             errors.seek(0)

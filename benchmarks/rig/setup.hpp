@@ -21,11 +21,12 @@ struct Setup {
   std::string workload = text("RIG_WORKLOAD");  // A folder, whose bursts take their share of links.
   std::string late_path = text("RIG_LATE");  // Each card adds the share of payloads that were late.
 
-  // The rest is for measuring costs: see slow_motion.cpp and turn_log.hpp.
+  // The rest is for measuring costs: see slow_motion.cpp, turn_log.hpp and work_log.cpp.
   double slowdown = number("RIG_SLOWDOWN", 1);
   std::string host = text("RIG_HOST");
   Duration gather = microseconds("RIG_GATHER_US");  // See Endpoint::poll_gathered.
   std::string turns_path = text("RIG_TURNS");
+  std::string work_path = text("RIG_WORK");
 
   bool in_slow_motion() const { return slowdown > 1; }
 

@@ -21,6 +21,9 @@ struct Turn {
   uint64_t start_ticks = 0;
   uint64_t end_ticks = 0;
   uint64_t provider_ticks = 0;
+  uint64_t pass_ticks = 0;
+  uint64_t pass_bytes = 0;
+  uint64_t logging_ticks = 0;
   uint64_t gap_ticks = 0;
   uint32_t calls = 0;  // Of the provider, among which are the posts.
   uint32_t posts = 0;
@@ -36,6 +39,9 @@ double real_ns() {
   ::clock_gettime(CLOCK_MONOTONIC_RAW, &now);
   return 1e9 * now.tv_sec + now.tv_nsec;
 }
+
+const double kFirstNs = real_ns();
+const uint64_t kFirstTicks = __rdtsc();
 
 class TurnLog {
  public:
@@ -85,25 +91,29 @@ class TurnLog {
     const std::vector<Turn> rows = std::move(rows_);
     const double turn_ticks = overhead_ticks(0);
     const double call_ticks = (overhead_ticks(8) - turn_ticks) / 8;
-    const double tick_ns = (real_ns() - first_ns_) / (__rdtsc() - first_ticks_);
+    const double tick_ns = ns_per_tick();
     std::ofstream file(setup().turns_path);
-    file << "own_ns,timing_ns,provider_ns,gap_ns,posts,completions,arrivals";
+    file << "own_ns,timing_ns,provider_ns,gap_ns,pass_ns,pass_bytes,end_ticks,posts,completions,"
+            "arrivals";
     for (const std::string_view name : engine::kEventNames) file << ',' << name;
+    for (size_t end = 0; end < engine::kMessageEvents; ++end)
+      file << ",bytes_" << engine::kEventNames[end];
     for (const Turn& row : rows) {
-      const double timing_ticks = turn_ticks + row.calls * call_ticks;
-      const double own_ticks = row.end_ticks - row.start_ticks - row.provider_ticks - timing_ticks;
+      const double timing_ticks = turn_ticks + row.calls * call_ticks + row.logging_ticks;
+      const double own_ticks =
+          row.end_ticks - row.start_ticks - row.provider_ticks - row.pass_ticks - timing_ticks;
       file << '\n';
-      for (const double ticks :
-           {own_ticks, timing_ticks, 1.0 * row.provider_ticks, 1.0 * row.gap_ticks})
+      for (const double ticks : {own_ticks, timing_ticks, 1.0 * row.provider_ticks,
+                                 1.0 * row.gap_ticks, 1.0 * row.pass_ticks})
         file << static_cast<int64_t>(ticks * tick_ns) << ',';
+      file << row.pass_bytes << ',' << row.end_ticks << ',';
       file << row.posts << ',' << row.completions << ',' << row.arrivals;
       for (const uint32_t count : row.tally.counts) file << ',' << count;
+      for (const uint64_t bytes : row.tally.payload_bytes) file << ',' << bytes;
     }
     file << '\n';
   }
 
-  double first_ns_ = real_ns();
-  uint64_t first_ticks_ = __rdtsc();
   uint64_t next_empty_ticks_ = 0;
   std::vector<Turn> rows_;
 };
@@ -112,6 +122,16 @@ TurnLog turn_log;
 [[gnu::tls_model("initial-exec")]] thread_local bool in_turn = false;
 
 }  // namespace
+
+double ns_per_tick() { return (real_ns() - kFirstNs) / (__rdtsc() - kFirstTicks); }
+
+bool is_in_turn() { return in_turn; }
+
+void take_out_of_turn(uint64_t bytes, uint64_t ticks, uint64_t logging_ticks) {
+  turn_log.turn.pass_bytes += bytes;
+  turn_log.turn.pass_ticks += ticks;
+  turn_log.turn.logging_ticks += logging_ticks;
+}
 
 ProviderTime::ProviderTime(Kind kind) : kind_(kind) {
   if (!in_turn) return;

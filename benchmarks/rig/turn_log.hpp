@@ -2,12 +2,20 @@
 
 // With RIG_TURNS set, times the turns of this process's engine
 // (runtime/turn_timer.hpp), and writes them to that file as the process ends. A row has the turn's
-// time without the provider's or that of the timing itself, the gap until the next turn, and the
-// counts of what was done.
+// time without the provider's, that of its passes over payloads, or that of the timing itself. It
+// also has those passes' time and bytes, the gap until the next turn, and the counts of what was
+// done.
 
 #include <cstdint>
 
 namespace lc::rig {
+
+double ns_per_tick();
+
+// Of this thread.
+bool is_in_turn();
+// The turn has spent `ticks` on a pass over so many bytes, and `logging_ticks` on noting that.
+void take_out_of_turn(uint64_t bytes, uint64_t ticks, uint64_t logging_ticks);
 
 // Lives for one call of the provider, whose time is left out of the turn's.
 class ProviderTime {

@@ -59,10 +59,18 @@ inline Event receiving_of(const protocol::Message& message) {
   return Event(static_cast<int>(sending_of(message)) + static_cast<int>(Event::kReceiveControl));
 }
 
+// The first so many events are the ends of messages.
+inline constexpr size_t kMessageEvents = static_cast<size_t>(Event::kRelease);
+
 struct Tally {
   std::array<uint32_t, kEventNames.size()> counts{};
+  std::array<uint64_t, kMessageEvents> payload_bytes{};
 
   void add(Event event, uint32_t count = 1) { counts[static_cast<size_t>(event)] += count; }
+  void add(Event end, const protocol::Message& message) {
+    add(end);
+    if (message.payload) payload_bytes[static_cast<size_t>(end)] += message.payload->bytes;
+  }
 };
 
 }  // namespace lc::engine

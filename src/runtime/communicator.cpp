@@ -10,6 +10,7 @@
 #include "engine/rules.hpp"
 #include "runtime/failure_text.hpp"
 #include "shm/memory_budget.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::runtime {
 
@@ -149,9 +150,11 @@ bool Communicator::progress(Time now, WorkScope scope) {
     return true;
   }
   try {
-    if (complete_next(now) || deliver_next() || post_next(now)) return true;
+    sum::WorkTimer timer(sum::TimedWork::kLook);
+    if (timer.note(sum::TimedWork::kCall, complete_next(now) || deliver_next() || post_next(now)))
+      return true;
     if (scope == WorkScope::kOwnResults && copy_ahead()) return true;
-    if (scope == WorkScope::kWholeNode && help(now)) return true;
+    if (scope == WorkScope::kWholeNode && timer.note(sum::TimedWork::kHelp, help(now))) return true;
     check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.

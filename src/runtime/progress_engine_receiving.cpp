@@ -39,7 +39,7 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   const Time now = time_of_arrival(body.owner != nullptr);
   protocol::Message& message = incoming_.message;
   message.payload = payload_of(std::move(body));
-  tally_.add(engine::receiving_of(message));
+  tally_.add(engine::receiving_of(message), message);
   pacer_.handle_arrival(now, from, incoming_.stamp, message.payload ? message.payload->bytes : 0);
   if (!incoming_.stamp.has_message()) return;
   const CommId id = incoming_.comm;

@@ -66,7 +66,7 @@ bool ProgressEngine::send_envelopes() {
   while (std::optional<protocol::Envelope> envelope =
              pacer_.poll(now_, backlog_bytes, others_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
-    tally_.add(engine::sending_of(envelope->message));
+    tally_.add(engine::sending_of(envelope->message), envelope->message);
     send(*envelope);
     any = true;
     // Each peer has one of these at most. If they were stamped together and then written one after

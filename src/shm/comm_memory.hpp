@@ -20,6 +20,7 @@
 #include "shm/piece_flags.hpp"
 #include "shm/task_board.hpp"
 #include "shm/wait_queue.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
@@ -178,7 +179,9 @@ class CommMemory {
 
   // For bytes that the caller has just written or read, and that may be sent.
   Checksum checksum_if_wanted(ByteView bytes) const {
-    return header_->wants_checksums.load() ? checksum_of(bytes) : kNoChecksum;
+    if (!header_->wants_checksums.load()) return kNoChecksum;
+    const sum::WorkTimer timer(sum::TimedWork::kSeal, bytes.size());
+    return checksum_of(bytes);
   }
 
   // Room for both sides of a small operation's partial.

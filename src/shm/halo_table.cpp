@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
@@ -52,6 +53,7 @@ void copy_unless_failed(CommMemory& memory, Address place, const lc_tagged_send&
   if (send.bytes == 0) return;
   std::byte* to = memory.at(place, send.bytes).data();
   const auto* from = static_cast<const std::byte*>(send.data);
+  const sum::WorkTimer timer(sum::TimedWork::kHaloCopy, send.bytes);
   for (uint64_t done = 0; done < send.bytes; done += kPartBytes) {
     if (memory.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
     std::memcpy(to + done, from + done, std::min(kPartBytes, send.bytes - done));

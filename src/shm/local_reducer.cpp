@@ -1,6 +1,7 @@
 #include "shm/local_reducer.hpp"
 
 #include "sum/packing.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
@@ -44,8 +45,10 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   if (task.kind == TaskKind::kUnpack) {
     if (!sum::unpack(operands_[0].bytes, out)) task.output.bytes = TaskBoard::kFailed;
   } else {
-    task.output.bytes = sum::combine(task.reduction, task.count, operands_, task.output.form, out)
-                            .value_or(TaskBoard::kFailed);
+    sum::WorkTimer timer(sum::TimedWork::kSum);
+    const auto bytes = sum::combine(task.reduction, task.count, operands_, task.output.form, out);
+    timer.note_sum(task.reduction, task.count, operands_, task.output.form, bytes);
+    task.output.bytes = bytes.value_or(TaskBoard::kFailed);
     if (task.output.bytes != TaskBoard::kFailed)
       task.output.checksum = memory_.checksum_if_wanted(out.first(task.output.bytes));
   }

@@ -7,6 +7,7 @@
 
 #include "shm/halo_table.hpp"
 #include "shm/mismatch.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
@@ -104,6 +105,7 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own,
                 : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
   if (fold.before.ahead) {
     const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
+    const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
     std::memcpy(out.data(), last.data(), last.size());
     return last.size();
   }
@@ -133,7 +135,9 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, std::spa
   const sum::Form form = fold.final && info_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
   sum::Reduction reduction = info_.reduction(operation().call);
   reduction.truncation = truncation(memory_.ledger(), fold);
+  sum::WorkTimer timer(sum::TimedWork::kFold);
   const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, out);
+  timer.note_sum(reduction, operation().piece(piece).count, operands, form, bytes);
   if (!bytes) return fail_fold();
   return bytes;
 }

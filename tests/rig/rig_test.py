@@ -2,6 +2,7 @@
 
 import os
 import sys
+import tomllib
 import unittest
 from pathlib import Path
 
@@ -14,6 +15,7 @@ sys.path.insert(0, str(RIG))
 
 import fit
 import job
+import rank_work
 
 BUILD = Path(LATECOMER).parents[1]
 PLANTED_NS = {"send_control": 300, "send_result": 700, "receive_control": 450, "vector_commit": 5000}
@@ -59,6 +61,40 @@ class Fit(unittest.TestCase):
         surcharge_ns = sum((1e3 * costs[name] - cost) * turns[name].sum() for name, cost in PLANTED_NS.items())
         self.assertAlmostEqual(surcharge_ns / (1000 * finds_completions.sum()), 1, places=3)
 
+    def test_bytes_are_charged_to_the_ends_that_touch_them_and_not_to_messages(self):
+        turns = planted_turns()
+        turns |= {f"bytes_{end}": 32768.0 * np.random.default_rng(seed).poisson(0.4, 20_000)
+                  for seed, end in enumerate(fit.PAYLOAD_ENDS)}
+        planted = dict.fromkeys(fit.PAYLOAD_ENDS, 0) | {"send_contribution": 0.1, "receive_halo": 0.25}
+        turns["pass_ns"] = sum(cost * turns[f"bytes_{end}"] for end, cost in planted.items())
+        turns["pass_bytes"] = turns["bytes_send_contribution"] + turns["bytes_receive_halo"]
+        turns["pass_ns"][::100] += 400_000
+        for end, cost in fit.byte_costs_of(turns).items():
+            self.assertAlmostEqual(cost, planted[end], delta=1e-6 * planted[end], msg=end)
+        self.assert_finds_what_was_planted(turns)
+
+    def test_ranks_pay_for_their_own_work_against_the_memcpy_beside_it(self):
+        rows = 9 * [("take", 0, 0, 3000, 10_000, 0.1), ("take", 1, 0, 9000, 10_000, 0.1),
+                    ("seal", 1, 0, 500, 10_000, 0), ("sum", 0, 0, 30_000, 100_000, 0.2),
+                    ("help", 0, 0, 700, 0, 0), ("fold", 0, 0, 100, 50, 0)]
+        lost_its_core = ("sum", 0, 0, 900_000, 100_000, 0)
+        costs = rank_work.costs_of(np.array([*rows, lost_its_core], rank_work.COLUMNS))[0]
+        for key, cost in {"take_copies": 3, "seal_copies": 0, "sum_factor": 1.5, "help_us": 0.8}.items():
+            self.assertAlmostEqual(costs[f"rank_{key}"], cost, msg=key)
+
+
+# Prints how long a wait until 1 ms ahead of the slow clock really takes.
+TIMED_WAIT = """
+import ctypes, time
+libc = ctypes.CDLL(None)
+condition, mutex = (ctypes.create_string_buffer(64) for _ in range(2))
+libc.pthread_mutex_lock(mutex)
+start = time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+until = (ctypes.c_long * 2)(*divmod(time.monotonic_ns() + 10**6, 10**9))
+libc.pthread_cond_clockwait(condition, mutex, time.CLOCK_MONOTONIC, until)
+print(time.clock_gettime(time.CLOCK_MONOTONIC_RAW) - start)
+"""
+
 
 class Rig(ProgramTest):
     CORES = sorted(os.sched_getaffinity(0))
@@ -73,6 +109,11 @@ class Rig(ProgramTest):
         self.assertEqual(summary["wrong"], 0)
         self.assertGreater(summary["mean_step_us"], 8 * vector_bytes / gbit / 1e3)
 
+    def test_a_wait_until_a_time_lasts_in_slow_motion(self):
+        waited = run("env", f"LD_PRELOAD={BUILD}/rig/libfabric.so.1", "RIG_SLOWDOWN=200",
+                     sys.executable, "-c", TIMED_WAIT)
+        self.assertGreater(float(waited.stdout), 0.19, waited.stderr)
+
     def test_the_simulator_takes_the_table_that_is_measured(self):
         cores = ",".join(map(str, self.CORES))
         measured = run(sys.executable, "-B", RIG / "engine_costs.py", "--build", BUILD, "--nodes", 3, "--steps", 6,
@@ -80,6 +121,10 @@ class Rig(ProgramTest):
         self.assertEqual(measured.returncode, 0, measured.stderr)
         table = self.scratch / "costs.toml"
         table.write_text(measured.stdout)
+        costs = tomllib.loads(measured.stdout)["latecomer"]
+        self.assertGreater(costs["send_contribution_copies"] + costs["rank_seal_copies"], 0)
+        self.assertGreater(costs["receive_result_copies"] + costs["rank_take_copies"], 0)
+        self.assertGreater(costs["rank_call_us"], 0)
         folder = self.workload("calm", "--ranks", 32, "--steps", 2)
         charged, free = (self.summary_of(run(LATECOMER, "sim", folder, "--machine", "karsvik", "--json",
                                              "--engine-costs", costs)) for costs in (table, "none"))

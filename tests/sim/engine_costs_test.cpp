@@ -86,6 +86,75 @@ TEST(EngineCosts, EveryAlgorithmPaysWhatIsShipped) {
   EXPECT_ANY_THROW(costs_for(baselines::kGrid, {{Algorithm::kLatecomer, {}}}));
 }
 
+// What the mean node pays in a step for a change to a table in which no pass costs anything.
+template <typename Change>
+double surcharge_us(const char* key, Change change) {
+  EngineCosts costs;
+  costs.copies.emplace();
+  const double before = summary_of(job_with(costs))[key];
+  change(costs);
+  const workload::Summary after = summary_of(job_with(costs));
+  EXPECT_EQ(after["wrong"], 0);
+  return after[key].get<double>() - before;
+}
+
+double copy_us(double bytes) {
+  return workload::to_us(job_with({}).machine.host.core_copy.time_for(bytes));
+}
+
+TEST(ByteCosts, ResultsArePaidForOnceByWhoeverTakesThem) {
+  const double expected_us = 3 * copy_us(kMiB - 1.0 * kMiB / kNodes);
+  const auto with_engines_paying = [](double copies) {
+    return surcharge_us("node_message_cpu_us", [copies](EngineCosts& costs) {
+      costs.copies->at(static_cast<size_t>(Event::kReceiveResult)) = copies;
+      costs.copies->at(static_cast<size_t>(Event::kReceiveHalo)) = 1e-9;
+      costs.ranks.take_copies = 3;
+    });
+  };
+  EXPECT_NEAR(with_engines_paying(0) / expected_us, 1, 0.1);
+  EXPECT_NEAR(with_engines_paying(6) / expected_us, 2, 0.1);
+}
+
+TEST(ByteCosts, RanksTakeResultsSideBySide) {
+  const auto step_us = [](double engines_copies) {
+    EngineCosts costs{.ranks = {.take_copies = 100}};
+    costs.copies.emplace().fill(1e-9);
+    costs.copies->at(static_cast<size_t>(Event::kReceiveResult)) = engines_copies;
+    return summary_of(job_with(costs))["exposed_us"].get<double>();
+  };
+  EXPECT_LT(step_us(0), step_us(100) / 2);
+}
+
+TEST(ByteCosts, RanksPayToSealWhatTheyMake) {
+  const auto seal = [](EngineCosts& costs) { costs.ranks.seal_copies = 2; };
+  EXPECT_NEAR(surcharge_us("node_fold_us", seal) / copy_us(2 * kMiB), 1.1, 0.15);
+  EXPECT_NEAR(surcharge_us("node_sum_us", seal) / copy_us(2.0 * kMiB / kNodes), 1, 0.1);
+  EXPECT_GT(surcharge_us("node_copy_us", seal), 0);
+}
+
+TEST(ByteCosts, NothingOfTheRanksGoesUncharged) {
+  EXPECT_GT(surcharge_us("node_fold_us", [](auto& costs) { costs.ranks.fold_factor = 2; }), 100);
+  EXPECT_GT(surcharge_us("node_sum_us", [](auto& costs) { costs.ranks.sum_factor = 2; }), 10);
+  EXPECT_GT(surcharge_us("node_copy_us", [](auto& costs) { costs.ranks.halo_copies = 2; }), 10);
+  EXPECT_GT(surcharge_us("mean_step_us", [](auto& costs) { costs.ranks.call = 100us; }), 300);
+  EXPECT_GT(surcharge_us("mean_step_us", [](auto& costs) { costs.ranks.help = 100us; }), 300);
+}
+
+TEST(ByteCosts, ATableWithoutThemPaysTheMachinesChecksumAndOneCopy) {
+  const EngineCosts stored =
+      read_engine_costs(MACHINES "/costs/engine-epyc.toml").at(Algorithm::kLatecomer);
+  EXPECT_EQ(stored.events[static_cast<size_t>(Event::kSendContribution)], 12586ns);
+  EXPECT_FALSE(stored.copies);
+  EngineCosts spelt_out{stored.empty_turn, stored.turn, stored.events};
+  const double checksum = job_with({}).machine.host.core_copy.bytes_per_ns / kUsualChecksumGbyte;
+  spelt_out.copies = {0, checksum, 0, checksum, 0, 1 + checksum, 1 + checksum, 1 + checksum};
+  const auto step_us = [](const EngineCosts& costs) {
+    return summary_of(job_with(costs))["mean_step_us"].get<double>();
+  };
+  EXPECT_NEAR(bill_us(stored) / bill_us(spelt_out), 1, 0.01);
+  EXPECT_NEAR(step_us(stored) / step_us(spelt_out), 1, 0.01);
+}
+
 TEST(EngineThread, ResumesAtItsFirstLookAfterTheLease) {
   const auto delay_after_driving_for = [](Duration time) {
     EngineThread thread;

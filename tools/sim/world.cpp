@@ -21,6 +21,13 @@ protocol::Tuning tuning_of(const Scenario& scenario) {
   return tuning;
 }
 
+// Bytes and ranks are measured over libfabric, and sockets divide that work in another way.
+EngineCosts engine_costs_of(const Scenario& scenario) {
+  EngineCosts costs = costs_for(scenario.algorithm(), scenario.engine_costs);
+  if (!scenario.machine.host.copies_payloads()) return costs;
+  return {costs.empty_turn, costs.turn, costs.events};
+}
+
 }  // namespace
 
 World::World(const Scenario& run, Fabric::Listener& listener)
@@ -33,7 +40,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       neighbours(run.workload.ranks),
       program(run.workload, layout, run.play),
       costs(run),
-      engine_costs(costs_for(algorithm, run.engine_costs)),
+      engine_costs(engine_costs_of(run)),
       ledgers(layout.node_count()),
       values(run.workload),
       events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric),

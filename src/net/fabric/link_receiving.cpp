@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "net/fabric/link.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::net::fabric {
 namespace {
@@ -14,6 +15,11 @@ bool advance(uint32_t& acknowledged, uint32_t told, uint32_t sent) {
   if (told - acknowledged > sent - acknowledged) return false;
   acknowledged = told;
   return true;
+}
+
+Checksum copy_and_hash(ByteView landed, std::byte* to, const Seals& seals) {
+  const sum::WorkTimer timer(sum::TimedWork::kTake, landed.size());
+  return seals.checksum({to, copy_bytes(landed, to)});
 }
 
 }  // namespace
@@ -161,7 +167,7 @@ bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
 
 // If the body is the sealed one, this ends the grant and returns its checksum.
 std::optional<Checksum> Link::copy_out(const Header& header, ByteView landed, std::byte* to) {
-  const Checksum checksum = station_.seals.checksum({to, copy_bytes(landed, to)});
+  const Checksum checksum = copy_and_hash(landed, to, station_.seals);
   if (!station_.seals.is_body(station_.self, header, checksum)) {
     inbox_.note_damage();
     return std::nullopt;

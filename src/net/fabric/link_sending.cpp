@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "net/fabric/link.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::net::fabric {
 namespace {
@@ -14,9 +15,11 @@ bool has_room_for(const Composer& out, size_t most_bytes) {
 }
 
 Checksum checksum_of_body(const Body& body, const Seals& seals) {
-  if (body.checksum == nullptr) return seals.checksum(body.bytes);
-  if (!*body.checksum) *body.checksum = seals.checksum(body.bytes);
-  return **body.checksum;
+  if (body.checksum != nullptr && *body.checksum) return **body.checksum;
+  const sum::WorkTimer timer(sum::TimedWork::kSeal, body.bytes.size());
+  const Checksum checksum = seals.checksum(body.bytes);
+  if (body.checksum != nullptr) *body.checksum = checksum;
+  return checksum;
 }
 
 }  // namespace

@@ -4,6 +4,16 @@ namespace lc::sim {
 
 using kernel_costs::kRecordedPackingCosts;
 
+kernel_costs::Call call_of(uint64_t count, OperandSizes operands, OperandSizes output, bool exact) {
+  const double partial_bytes = operands.partial_bytes;
+  return {.raws = operands.raws,
+          .partials = operands.partials,
+          .partial_width = operands.partials > 0 ? partial_bytes / operands.partials / count : 0,
+          .out_form = output.raws > 0 ? sum::Form::kRaw : sum::Form::kPartial,
+          .out_width = 1.0 * output.bytes / count,
+          .exact = exact};
+}
+
 Costs::Costs(const Scenario& scenario)
     : copy_rate_(scenario.machine.host.core_copy),
       kernels_(kernel_costs::recorded_costs(scenario.workload.data)),
@@ -21,18 +31,12 @@ Effort Costs::unpack(uint64_t bytes, uint64_t packed_bytes) const {
   return {copy_rate_.time_for(kRecordedPackingCosts.unpack * bytes), bytes + packed_bytes};
 }
 
-Effort Costs::combine(uint64_t count, OperandSizes operands, OperandSizes output) const {
+Effort Costs::combine(uint64_t count, OperandSizes operands, OperandSizes output,
+                      double factor) const {
   const uint64_t raw_bytes = count * sizeof(double);
-  const double partial_bytes = operands.partial_bytes;
-  const kernel_costs::Call call{
-      .raws = operands.raws,
-      .partials = operands.partials,
-      .partial_width = operands.partials > 0 ? partial_bytes / operands.partials / count : 0,
-      .out_form = output.raws > 0 ? sum::Form::kRaw : sum::Form::kPartial,
-      .out_width = 1.0 * output.bytes / count,
-      .exact = exact_};
+  const kernel_costs::Call call = call_of(count, operands, output, exact_);
   const Duration fixed(static_cast<int64_t>(kernels_.fixed_ns(call)));
-  return {fixed + copy_rate_.time_for(kernels_.copies(call) * raw_bytes),
+  return {fixed + time_of(factor * kernels_.copies(call), raw_bytes),
           operands.bytes + output.bytes};
 }
 

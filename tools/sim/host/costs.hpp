@@ -30,15 +30,24 @@ struct OperandSizes {
   }
 };
 
+kernel_costs::Call call_of(uint64_t count, OperandSizes operands, OperandSizes output, bool exact);
+
 class Costs {
  public:
   explicit Costs(const Scenario& scenario);
 
-  Effort copy(uint64_t bytes) const { return {copy_rate_.time_for(bytes), 2 * bytes}; }
+  // One that takes as long as so many plain `copies`.
+  Effort copy(uint64_t bytes, double copies = 1) const {
+    return {time_of(copies, bytes), 2 * bytes};
+  }
+  Duration time_of(double copies, uint64_t bytes) const {
+    return copy_rate_.time_for(copies * bytes);
+  }
   // `packed_bytes` is zero if packing is tried and does not pay.
   Effort pack(uint64_t bytes, uint64_t packed_bytes) const;
   Effort unpack(uint64_t bytes, uint64_t packed_bytes) const;
-  Effort combine(uint64_t count, OperandSizes operands, OperandSizes output) const;
+  Effort combine(uint64_t count, OperandSizes operands, OperandSizes output,
+                 double factor = 1) const;
 
  private:
   Rate copy_rate_;

@@ -25,6 +25,49 @@ void for_each_cost(std::string_view section, EngineCosts& costs, Visit visit) {
   }
 }
 
+// Likewise for those of bytes and ranks, and with whether the scale applies.
+template <typename Visit>
+void for_each_further_cost(std::string_view section, EngineCosts& costs, Visit visit) {
+  const auto key = [&](std::string_view name) { return fmt::format("{}.{}", section, name); };
+  auto& copies = costs.copies.emplace();
+  for (size_t end = 0; end < copies.size(); ++end) {
+    if (!engine::kEventNames[end].ends_with("control"))
+      visit(key(engine::kEventNames[end]) + "_copies", copies[end], true);
+  }
+  visit(key("rank_call_us"), costs.ranks.call, true);
+  visit(key("rank_help_us"), costs.ranks.help, true);
+  visit(key("rank_fold_factor"), costs.ranks.fold_factor, false);
+  visit(key("rank_sum_factor"), costs.ranks.sum_factor, false);
+  visit(key("rank_halo_copies"), costs.ranks.halo_copies, false);
+  visit(key("rank_seal_copies"), costs.ranks.seal_copies, true);
+  visit(key("rank_take_copies"), costs.ranks.take_copies, true);
+}
+
+struct Reader {
+  static constexpr double kMostCopies = 1000;
+
+  void operator()(const std::string& key, Duration& cost, bool scales = true) const {
+    cost = scaled(keys.time(key), scales ? scale : 1);
+  }
+  void operator()(const std::string& key, double& copies, bool scales) const {
+    copies = keys.number(key, 0, kMostCopies) * (scales ? scale : 1);
+  }
+
+  const workload::KeyFile& keys;
+  double scale;
+};
+
+EngineCosts read_section(std::string_view section, const Reader& read) {
+  EngineCosts costs;
+  for_each_cost(section, costs, read);
+  EngineCosts unused;
+  bool has_further = false;
+  for_each_further_cost(
+      section, unused, [&](const std::string& key, auto...) { has_further |= read.keys.has(key); });
+  if (has_further) for_each_further_cost(section, costs, read);
+  return read.scale > 0 ? costs : EngineCosts();
+}
+
 }  // namespace
 
 Duration EngineCosts::of(const engine::Tally& tally) const {
@@ -38,18 +81,16 @@ EngineCostTable read_engine_costs(const std::filesystem::path& path, double scal
   std::vector<std::string> names{"processor"};
   for (const std::string_view section : kSections) {
     EngineCosts unused;
-    for_each_cost(section, unused,
-                  [&](std::string key, Duration) { names.push_back(std::move(key)); });
+    const auto note = [&](std::string key, auto...) { names.push_back(std::move(key)); };
+    for_each_cost(section, unused, note);
+    for_each_further_cost(section, unused, note);
   }
   const workload::KeyFile keys(path, std::vector<std::string_view>(names.begin(), names.end()));
-  const auto read = [&](const std::string& key, Duration& cost) {
-    cost = scaled(keys.time(key), scale);
-  };
   EngineCostTable table;
   for (const std::string_view section : kSections) {
     const auto algorithm = baselines::named(section);
     if (keys.has(section) || algorithm == protocol::Algorithm::kLatecomer)
-      for_each_cost(section, table[algorithm], read);
+      table[algorithm] = read_section(section, {keys, scale});
   }
   return table;
 }

@@ -46,7 +46,8 @@ SimEngine::SimEngine(World& world, Node& node, uint32_t number)
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.stripes(),
                node.memory.tasks(number), pacer_, tally_, node.memory, *this, *this},
               options_of(world, node.id, number)) {
-  if (!copies_payloads_ && costs_.turn > Duration::zero()) wire_.emplace(world.engines);
+  if (!copies_payloads_ && (costs_.copies || costs_.turn > Duration::zero()))
+    wire_.emplace(world.engines);
   if (world.scenario.play.victim_pause && number == 0)
     victim_ = std::make_unique<Victim>(world, node.id, pacer_);
 }
@@ -199,10 +200,15 @@ bool SimEngine::poll_engines() {
   const bool released = !released_.empty();
   for (const Seq seq : released_) engine_.handle_sent(now, seq);
   released_.clear();
+  const bool took = !taken_.empty();
+  while (!taken_.empty()) {
+    Landed landed = landed_.take(taken_.pop());
+    engine_.handle_message(now, landed.from, std::move(landed.message));
+  }
   const bool progressed = engine_.poll(now);
   if (wire_) wire_->catch_up(now);
   if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
-  return released || progressed;
+  return released || took || progressed;
 }
 
 bool SimEngine::send_envelopes() {
@@ -210,6 +216,11 @@ bool SimEngine::send_envelopes() {
   others_backlog_bytes_ = engine_.backlog_of_others();
   sending_ = true;
   return start_sending();
+}
+
+// A payload can land before the node has entered its operation.
+bool SimEngine::help() {
+  return engine_.help() || (node_.memory.has_takes(number_) && awake_ranks() == 0 && run_task());
 }
 
 bool SimEngine::receive(bool /*idle*/) {

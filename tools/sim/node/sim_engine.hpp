@@ -32,6 +32,11 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   void wake() { has_news_ = true; }
   void deliver(const Transfer& transfer);
   void note_gone(uint32_t receipt);
+  // A rank has taken a payload out of its slot.
+  void note_taken(uint32_t number) {
+    taken_.push(number);
+    wake();
+  }
   void note_loss(NodeId to) { pacer_.handle_loss(address_of(to)); }
   // Unless the thread is busy: goes on until it is, or has nothing to do.
   void proceed();
@@ -47,7 +52,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   bool poll_engines();
   bool send_envelopes();
   void tell_ranks_of_commits() { engine_.tell_ranks_of_commit(); }
-  bool help() { return engine_.help(); }
+  bool help();
   bool receive(bool idle);
 
   // With its process. `end` may be never.
@@ -61,6 +66,11 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
     uint64_t bytes;
     JobRank to;
     Time departure;
+  };
+
+  struct Landed {
+    NodeId from;
+    protocol::Message message;
   };
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
@@ -96,7 +106,10 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   void occupy(Stage stage, Effort effort);
   void vacate();
   void start_posting(Parcel&& parcel);
+  Effort effort_of_body(const Parcel& parcel, bool receiving) const;
   Effort effort_of_copying(const Parcel& parcel, bool receiving) const;
+  bool has_measured_body(const Parcel& parcel) const;
+  bool needs_rank(const Parcel& parcel) const;
   void check_sent_once(const protocol::Message& message);
   Duration byte_cost(uint64_t bytes) const;
   Duration checksum_cost(const protocol::Envelope& envelope) const;
@@ -140,6 +153,8 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   Pool<Outgoing> outgoing_;    // By receipt.
   Fifo<Transfer> arrived_control_;
   Fifo<Transfer> arrived_bulk_;
+  Pool<Landed> landed_;  // Until a rank has taken the payload.
+  Fifo<uint32_t> taken_;
   Transfer transfer_{};  // The one in hand.
   std::optional<Work> work_;
   std::optional<SimWire> wire_;  // Where our own code's costs are charged.

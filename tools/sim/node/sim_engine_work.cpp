@@ -68,6 +68,32 @@ void SimEngine::on_free(uint32_t /*unused*/) {
   node_.settle();
 }
 
+// The table has no figures for short bodies.
+bool SimEngine::has_measured_body(const Parcel& parcel) const {
+  return costs_.copies && parcel.way != Parcel::Way::kPacket && parcel.body_bytes() > 0;
+}
+
+// A contribution that the engine leaves alone is verified by the sum that reads it.
+bool SimEngine::needs_rank(const Parcel& parcel) const {
+  const engine::Event end = engine::receiving_of(parcel.envelope.message);
+  return has_measured_body(parcel) && end != engine::Event::kReceiveContribution &&
+         costs_.leaves_to_ranks(end);
+}
+
+Effort SimEngine::effort_of_body(const Parcel& parcel, bool receiving) const {
+  const protocol::Message& message = parcel.envelope.message;
+  const engine::Event end = receiving ? engine::receiving_of(message) : engine::sending_of(message);
+  if (has_measured_body(parcel)) {
+    const double copies = costs_.copies.value()[static_cast<size_t>(end)];
+    if (receiving && copies > 0) return world_.costs.copy(parcel.body_bytes(), copies);
+    return {world_.costs.time_of(copies, parcel.body_bytes())};
+  }
+  // A result is passed on with the checksum that it came with. Its root's one pass is left out.
+  const bool hashes = end != engine::Event::kSendResult;
+  return effort_of_copying(parcel, receiving) +
+         Effort{hashes ? checksum_cost(parcel.envelope) : Duration::zero()};
+}
+
 // A short body is copied into its packet, into the port's buffer, and out again. A longer one is
 // copied out of its slot.
 Effort SimEngine::effort_of_copying(const Parcel& parcel, bool receiving) const {
@@ -122,11 +148,8 @@ void SimEngine::start_posting(Parcel&& parcel) {
                .bulk = parcel.envelope.message.payload != nullptr,
                .acknowledged = !copies_payloads_,
                .receipt = parcel.receipt};
-  // A result is passed on with the checksum that it came with. Its root's one pass is left out.
-  const bool is_result = std::holds_alternative<protocol::Result>(parcel.envelope.message.topic);
-  const Duration hashing = is_result ? Duration::zero() : checksum_cost(parcel.envelope);
-  const Effort effort = effort_of_copying(parcel, /*receiving=*/false) +
-                        Effort{world_.host.message_cpu + take_bill() + hashing};
+  const Effort effort =
+      effort_of_body(parcel, /*receiving=*/false) + Effort{world_.host.message_cpu + take_bill()};
   transfer_.content = make_recycled(std::move(parcel));
   occupy<&SimEngine::on_posted>(cpu_stage(transfer_), effort);
 }
@@ -158,18 +181,16 @@ bool SimEngine::start_receiving() {
   const Time reading_since = std::max(worked_until_, transfer_.head_arrived);
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
   const Parcel& parcel = transfer_.as<Parcel>();
-  const Duration hashing = checksum_cost(parcel.envelope);
   const protocol::Message& message = parcel.envelope.message;
   Effort effort =
-      effort_of_adding(message, world_.costs) + effort_of_copying(parcel, /*receiving=*/true);
+      effort_of_adding(message, world_.costs) + effort_of_body(parcel, /*receiving=*/true);
   for (const protocol::Message& more : message.merged)
     effort.core += effort_of_adding(more, world_.costs).core;
   tally_.add(engine::receiving_of(message));
   // The measured halo messages have one block. Each further one costs a look at a rank's memory.
   if (const auto* halo = std::get_if<protocol::Halo>(&message.topic))
     tally_.add(engine::Event::kLocalPiece, halo->count - 1);
-  effort.core +=
-      world_.host.message_cpu + take_bill() + std::max(Duration::zero(), unread) + hashing;
+  effort.core += world_.host.message_cpu + take_bill() + std::max(Duration::zero(), unread);
   occupy<&SimEngine::on_received>(cpu_stage(transfer_), effort);
   return true;
 }
@@ -178,6 +199,7 @@ void SimEngine::on_received(uint32_t /*unused*/) {
   auto& parcel = transfer_.as<Parcel>();
   if (wire_) wire_->receive(transfer_.from, parcel);
   if (!parcel.has_envelope()) return on_free(0);
+  const bool for_rank = needs_rank(parcel);
   protocol::Envelope envelope = std::move(parcel.envelope);
   check_sent_once(envelope.message);
   pacer_.handle_arrival(world_.now(), address_of(transfer_.from), envelope.stamp,
@@ -185,6 +207,10 @@ void SimEngine::on_received(uint32_t /*unused*/) {
   node_.cores.set_tunnelled(pacer_.link().runs_in_software());
   if (envelope.comm == Victim::kId) {
     victim_->handle_message(transfer_.from, std::move(envelope.message));
+  } else if (for_rank) {
+    const Work::Take take{number_, landed_.put({transfer_.from, envelope.message})};
+    node_.memory.post_take(envelope.message.seq, take, payload_bytes(envelope));
+    if (awake_ranks() == 0) wake_ranks(1);
   } else if (envelope.stamp.has_message()) {
     engine_.handle_message(world_.now(), transfer_.from, std::move(envelope.message));
   }

@@ -1,6 +1,7 @@
 #include "sim/node/sim_memory.hpp"
 
 #include "base/wire.hpp"
+#include "net/fabric/flow_rules.hpp"
 #include "sim/clock/recycler.hpp"
 #include "sim/node/halo_lists.hpp"
 #include "sim/node/node.hpp"
@@ -72,6 +73,17 @@ void SimMemory::prepare_task(Work::TaskPlace place, const protocol::ReduceTask& 
   }
   combine(work, task.addends, {}, task.final ? Form::kRaw : Form::kPartial,
           op_state(task.seq).truncation(node_.ledger, task));
+  work.effort = work.effort + sealing(work.output->bytes);
+}
+
+void SimMemory::post_take(Seq seq, Work::Take take, uint64_t bytes) {
+  const Effort effort = world_.costs.copy(bytes, world_.engine_costs.ranks.take_copies);
+  tasks_[take.engine].takes.push({.seq = seq, .piece = 0, .what = take, .effort = effort});
+}
+
+Effort SimMemory::sealing(uint64_t bytes) const {
+  if (node_.engines.empty() || net::fabric::is_copied(bytes)) return {};
+  return {world_.costs.time_of(world_.engine_costs.ranks.seal_copies, bytes)};
 }
 
 Payload SimMemory::pack(const Payload& doubles, Effort& effort) const {
@@ -88,11 +100,14 @@ std::optional<Work> SimMemory::claim_task() {
 }
 
 std::optional<Work> SimMemory::claim_task_of(uint32_t engine) {
-  const std::optional<uint32_t> place = tasks(engine).claim();
-  if (!place) return std::nullopt;
-  Work& work = work_at({engine, *place});
-  work.start = world_.now();
-  return std::move(work);
+  std::optional<Work> work;
+  if (Fifo<Work>& takes = tasks_[engine].takes; !takes.empty()) {
+    work = takes.pop();
+  } else if (const std::optional<uint32_t> place = tasks(engine).claim()) {
+    work = std::move(work_at({engine, *place}));
+  }
+  if (work) work->start = world_.now();
+  return work;
 }
 
 std::optional<Work> SimMemory::claim_final() {
@@ -122,7 +137,8 @@ Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
   if (fold.before.ahead) {
     const Payload last = world_.values.input(op_state.piece(work.piece), op_state.entered.back());
     work.output = last;
-    work.effort = work.effort + world_.costs.copy(last->bytes);
+    work.effort = world_.costs.copy(last->bytes, world_.engine_costs.ranks.fold_factor) +
+                  sealing(last->bytes);
     return work;
   }
   const Addend before{op_state.partials[fold.position], Form::kPartial, fold.before.inputs};
@@ -130,6 +146,8 @@ Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
           std::span(op_state.entered).subspan(before.ranks, fold.inputs - before.ranks),
           fold.final && node_.engines.empty() ? Form::kRaw : Form::kPartial,
           op_state.truncation(node_.ledger, fold));
+  if (op_state.scheduled() && op_state.concerns_engine(fold))
+    work.effort = work.effort + sealing(work.output->bytes);
   return work;
 }
 
@@ -147,10 +165,17 @@ void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<c
                                       {.exact = exact, .truncation = truncation}, form);
   OperandSizes output;
   output.add(form, work.output->bytes);
-  work.effort = world_.costs.combine(count, operands, output);
+  const RankCosts& measured = world_.engine_costs.ranks;
+  work.effort = world_.costs.combine(
+      count, operands, output,
+      work.stage() == Stage::kFold ? measured.fold_factor : measured.sum_factor);
 }
 
 std::optional<Work> SimMemory::publish(Work work) {
+  if (const auto* take = std::get_if<Work::Take>(&work.what)) {
+    node_.engines[take->engine]->note_taken(take->number);
+    return std::nullopt;
+  }
   if (const auto* place = std::get_if<Work::TaskPlace>(&work.what)) {
     work_at(*place).output = std::move(work.output);
     tasks(place->engine).finish(place->place);
@@ -167,7 +192,7 @@ std::optional<Work> SimMemory::publish(Work work) {
 }
 
 void SimMemory::record(const Work& work, int64_t rank) {
-  if (!world_.recorder) return;
+  if (!world_.recorder || std::holds_alternative<Work::Take>(work.what)) return;
   const Fold* fold = std::get_if<Fold>(&work.what);
   const char* what = !fold ? "sum" : fold->final ? "fold_final" : "fold_early";
   world_.recorder->note_work(work.seq, what, node_.id, rank, work.piece, work.start, world_.now());

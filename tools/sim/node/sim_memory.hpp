@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/cache.hpp"
+#include "base/fifo.hpp"
 #include "engine/halo_bundles.hpp"
 #include "engine/node.hpp"
 #include "engine/stripe_board.hpp"
@@ -15,21 +16,28 @@ namespace lc::sim {
 
 class Node;
 
-// A fold or a task. Its output is computed at the start, and published when its time is up.
+// A fold, a task, or a take of a payload out of its slot. Its output is computed at the start, and
+// published when its time is up.
 struct Work {
   struct TaskPlace {
     uint32_t engine;
     uint32_t place;
   };
+  struct Take {
+    uint32_t engine;
+    uint32_t number;  // Among what has landed there.
+  };
 
   Seq seq;
   uint32_t piece;
-  std::variant<protocol::Fold, TaskPlace> what;
+  std::variant<protocol::Fold, TaskPlace, Take> what;
   protocol::Payload output;
   Effort effort;
   Time start;
 
-  Stage stage() const { return what.index() == 0 ? Stage::kFold : Stage::kSum; }
+  Stage stage() const {
+    return std::array{Stage::kFold, Stage::kSum, Stage::kMessageCpu}[what.index()];
+  }
 };
 
 class SimMemory final : public engine::NodeMemory {
@@ -55,12 +63,17 @@ class SimMemory final : public engine::NodeMemory {
   engine::TaskQueue& tasks(uint32_t number) { return tasks_[number].queue; }
   void prepare_task(Work::TaskPlace place, const protocol::ReduceTask& task);
   protocol::Payload take_output(Work::TaskPlace place) { return std::move(work_at(place).output); }
+  void post_take(Seq seq, Work::Take take, uint64_t bytes);
+  // What a rank pays to seal so many bytes that it has made.
+  Effort sealing(uint64_t bytes) const;
   // Adds the cost of trying to `effort`. Nothing if it does not pay.
   protocol::Payload pack(const protocol::Payload& doubles, Effort& effort) const;
 
   bool has_tasks() const {
-    return std::ranges::any_of(tasks_, [](const Tasks& some) { return some.queue.waiting() > 0; });
+    return std::ranges::any_of(
+        tasks_, [](const Tasks& some) { return some.queue.waiting() > 0 || !some.takes.empty(); });
   }
+  bool has_takes(uint32_t engine) const { return !tasks_[engine].takes.empty(); }
   bool may_have_finals() const { return may_have_finals_; }
   std::optional<Work> claim_task();
   std::optional<Work> claim_task_of(uint32_t engine);
@@ -82,6 +95,7 @@ class SimMemory final : public engine::NodeMemory {
   struct Tasks {
     engine::TaskQueue queue{};
     std::vector<Work> work;  // By place.
+    Fifo<Work> takes;
   };
 
   Work& work_at(Work::TaskPlace at) { return tasks_[at.engine].work[at.place]; }

@@ -144,7 +144,7 @@ void SimRanks::start_own(Member& member) {
   } else if (may_post(member)) {
     const bool halo = world_.program[member.posted + 1].role == Role::kHalo;
     // Claiming room in a bundle may move a cache line for each block.
-    start(member, Activity::kPost, Stage::kCopy, halo ? halo_copy() : Effort{},
+    start(member, Activity::kPost, Stage::kCopy, halo ? halo_copy() + halo_sealing() : Effort{},
           halo ? 1 + workload::NeighbourGrid::kDirections : 1);
   } else if (has_output(member)) {
     start_delivery(member, Activity::kDeliver);
@@ -164,8 +164,22 @@ Effort SimRanks::copy_of(const SimOp& op_state, uint32_t pieces) const {
 }
 
 Effort SimRanks::halo_copy() const {
-  return world_.costs.copy(workload::NeighbourGrid::kDirections *
-                           world_.scenario.workload.halo_bytes);
+  return world_.costs.copy(
+      workload::NeighbourGrid::kDirections * world_.scenario.workload.halo_bytes,
+      world_.engine_costs.ranks.halo_copies);
+}
+
+Effort SimRanks::halo_sealing() const {
+  if (!world_.engine_costs.leaves_to_ranks(engine::Event::kSendHalo)) return {};
+  return node_.memory.sealing(workload::NeighbourGrid::kDirections *
+                              world_.scenario.workload.halo_bytes);
+}
+
+// As measured, so with the handoffs.
+Duration SimRanks::bookkeeping(Activity activity) const {
+  if (activity == Activity::kCopyIn || activity == Activity::kCopyOut) return Duration::zero();
+  const RankCosts& measured = world_.engine_costs.ranks;
+  return activity == Activity::kWork ? measured.help : measured.call;
 }
 
 // One handoff to learn of the work, and one for others to learn that it is done.
@@ -175,8 +189,9 @@ void SimRanks::start_work(Member& member, Work work) {
 }
 
 void SimRanks::start(Member& member, Activity activity, Stage stage, Effort effort, int handoffs) {
+  const Duration handing_off = handoffs * world_.host.shared_memory_latency;
   const Time begin =
-      std::max(world_.now(), member.until) + handoffs * world_.host.shared_memory_latency;
+      std::max(world_.now(), member.until) + std::max(handing_off, bookkeeping(activity));
   if (member.may_drive) set_driving(member, false);
   --idle_;
   node_.cores.take();
@@ -239,7 +254,13 @@ void SimRanks::start_staging(Member& member) {
   SimOp& op_state = node_.memory.op_state(member.posted);
   const auto [position, fold] = member.staging.next(&op_state);
   member.copying_in = op_state.order().piece_at(position);
-  if (!fold) return start(member, Activity::kCopyIn, Stage::kCopy, copy_of(op_state, 1), 0);
+  if (!fold) {
+    const bool is_sent = member.ticket + 1 == members_.size() &&
+                         (op_state.passes_through() || op_state.board().went_ahead(position));
+    const uint64_t sent_bytes = is_sent ? op_state.operation().bytes() / op_state.piece_count() : 0;
+    return start(member, Activity::kCopyIn, Stage::kCopy,
+                 copy_of(op_state, 1) + node_.memory.sealing(sent_bytes), 0);
+  }
   start_work(member, node_.memory.prepare(op_state, *fold));
   member.direct_folds_resume =
       member.posted +

@@ -116,6 +116,8 @@ class SimRanks {
   void start_copy_out(Member& member);
   Effort copy_of(const SimOp& op_state, uint32_t pieces) const;
   Effort halo_copy() const;
+  Effort halo_sealing() const;
+  Duration bookkeeping(Activity activity) const;
   void start_work(Member& member, Work work);
   void start_compute(Member& member);
   bool has_part_work(const Member& member) const;

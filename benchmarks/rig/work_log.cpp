@@ -1,0 +1,143 @@
+// With RIG_WORK set, times this process's work (sum/work_timer.hpp), and writes it to that file as
+// the process ends. A row has the time without that of inner timers, and the *nominal* bytes: those
+// of the payload, or for a sum as many as memcpy moves in the time that the kernels' model gives.
+//
+// Now and then a thread times a memcpy out of cache right after its work. That meets the same
+// neighbours and the same load on the memory, so their ratio can be carried to another machine.
+
+#include <x86intrin.h>
+
+#include <cstring>
+#include <fstream>
+#include <mutex>
+
+#include "base/cache.hpp"
+#include "rig/setup.hpp"
+#include "rig/turn_log.hpp"
+#include "sim/host/costs.hpp"
+#include "sum/work_timer.hpp"
+
+namespace lc::rig {
+namespace {
+
+using sum::TimedWork;
+
+constexpr auto kKindNames = std::to_array<std::string_view>(
+    {"look", "call", "help", "fold", "sum", "halo", "seal", "take"});
+static_assert(kKindNames.size() == TimedWork::kTake + 1);
+
+constexpr size_t kMostRows = 1 << 18;
+// More often would disturb the caches. Odd, so that it falls in step with no schedule.
+constexpr uint32_t kRowsPerMemcpy = 7;
+constexpr size_t kMemcpyBytes = 32 * kKiB;
+constexpr size_t kMemcpyRoomBytes = 32 * kMiB;
+
+uint64_t fenced_ticks() {
+  _mm_mfence();
+  _mm_lfence();
+  return __rdtsc();
+}
+
+class WorkLog {
+ public:
+  WorkLog() {
+    if (!enabled) return;
+    rows_.reserve(kMostRows);
+    room_.resize(kMemcpyRoomBytes, std::byte{1});
+    for (size_t at = 0; at < room_.size(); at += kCacheLineBytes) _mm_clflush(&room_[at]);
+  }
+  ~WorkLog() {
+    if (!rows_.empty()) write();
+  }
+
+  void add(const TimedWork& work, uint64_t end_ticks, uint64_t ticks) {
+    Row row{work.kind, is_in_turn(), end_ticks, ticks, 1.0 * work.bytes};
+    if (work.count > 0) describe_sum(work, row);
+    const std::lock_guard lock(mutex_);
+    if (work.bytes > 0 && seen_[work.kind]++ % kRowsPerMemcpy == 0)
+      row.memcpy_ticks = time_memcpy();
+    if (rows_.size() < kMostRows) rows_.push_back(row);
+  }
+
+  const bool enabled = !setup().work_path.empty();
+
+ private:
+  struct Row {
+    TimedWork::Kind kind;
+    bool in_turn;
+    uint64_t end_ticks;
+    uint64_t ticks;
+    double nominal_bytes;
+    double fixed_ns = 0;  // What the simulator charges for a sum, whatever its length.
+    uint64_t memcpy_ticks = 0;
+  };
+
+  static void describe_sum(const TimedWork& work, Row& row) {
+    sim::OperandSizes operands;
+    for (const sum::Operand& operand : work.operands)
+      operands.add(operand.form, operand.bytes.size());
+    sim::OperandSizes output;
+    output.add(work.out_form, work.bytes);
+    const kernel_costs::Call call = sim::call_of(work.count, operands, output, work.exact);
+    const auto kernels = kernel_costs::recorded_costs(workload::DataKind::kForces);
+    row.nominal_bytes = kernels.copies(call) * work.count * sizeof(double);
+    row.fixed_ns = kernels.fixed_ns(call);
+  }
+
+  uint64_t time_memcpy() {
+    std::byte* from = &room_[2 * kMemcpyBytes * memcpys_++ % room_.size()];
+    const uint64_t start = fenced_ticks();
+    std::memcpy(from + kMemcpyBytes, from, kMemcpyBytes);
+    return fenced_ticks() - start;
+  }
+
+  void write() const {
+    const double tick_ns = ns_per_tick();
+    std::ofstream file(setup().work_path);
+    file << "kind,in_turn,end_ticks,ns,nominal_bytes,memcpy_byte_ns\n";
+    for (const Row& row : rows_) {
+      file << kKindNames[row.kind] << ',' << row.in_turn << ',' << row.end_ticks << ','
+           << row.ticks * tick_ns - row.fixed_ns << ',' << row.nominal_bytes << ','
+           << row.memcpy_ticks * tick_ns / kMemcpyBytes << '\n';
+    }
+  }
+
+  std::mutex mutex_;
+  std::vector<Row> rows_;
+  std::array<uint32_t, kKindNames.size()> seen_{};
+  Bytes room_;
+  size_t memcpys_ = 0;
+};
+
+struct OpenTimer {
+  uint64_t start_ticks;
+  uint64_t inner_ticks;
+};
+
+WorkLog work_log;
+[[gnu::tls_model("initial-exec")]] thread_local std::array<OpenTimer, 8> open_timers;
+[[gnu::tls_model("initial-exec")]] thread_local size_t depth = 0;
+
+void end_timer(const TimedWork& work) {
+  const OpenTimer timer = open_timers[--depth];
+  if (work.kind == TimedWork::kLook) return;
+  const uint64_t end = fenced_ticks();
+  const uint64_t own_ticks = end - timer.start_ticks - timer.inner_ticks;
+  work_log.add(work, end, own_ticks);
+  const uint64_t logging_ticks = fenced_ticks() - end;
+  if (depth > 0) open_timers[depth - 1].inner_ticks += end - timer.start_ticks + logging_ticks;
+  if (is_in_turn()) take_out_of_turn(work.bytes, own_ticks, logging_ticks);
+}
+
+}  // namespace
+}  // namespace lc::rig
+
+void lc_work_begins() {
+  if (!lc::rig::work_log.enabled) return;
+  _mm_lfence();
+  lc::rig::open_timers.at(lc::rig::depth++) = {__rdtsc(), 0};
+}
+
+void lc_work_ends(const lc::sum::TimedWork* work) {
+  if (lc::rig::work_log.enabled) lc::rig::end_timer(*work);
+}
