@@ -111,19 +111,22 @@ def add_store_to_launcher() -> None:
     handlers["env"] = handler
 
 
-def _init_unrecorded() -> Communicator:
-    """The recording's folder is for the program's own first group."""
+def _init_for_the_store() -> Communicator:
+    """The recording's folder is for the program's own first group. And as on any back end, the ranks meet
+    whatever their commands are."""
     trace = os.environ.pop("LATECOMER_TRACE", None)
+    os.environ["LATECOMER_INTERNAL_FOR_PYTORCH"] = "1"
     try:
         return init()
     finally:
+        del os.environ["LATECOMER_INTERNAL_FOR_PYTORCH"]
         if trace is not None:
             os.environ["LATECOMER_TRACE"] = trace
 
 
 def _open_store(timeout: timedelta) -> tuple[dist.Store, int, int]:
     route = os.environ["LATECOMER_INTERNAL_ROUTE"]
-    with _init_unrecorded() as comm:
+    with _init_for_the_store() as comm:
         store = _store_in_a_file(comm) if route == "0.0.0.0" else _store_at(route, comm, timeout)
         store.set_timeout(timeout)
         return store, comm.rank, comm.size
