@@ -31,6 +31,21 @@ std::filesystem::path find_pmi_library() {
                                                      : folder / "../lib" / installed.filename();
 }
 
+// An MPI that finds no launcher of its own kind runs each process as a job of one rank. Open MPI 5,
+// and MPICH if built for PMIx, do so when PMIx_Init cannot reach a server. Given a namespace and no
+// rank, that call fails with another error, which they take as fatal. A launcher below us sets
+// both. See journal/bugs/open-mpi-5-ranks-run-alone.md.
+Variables variables_against_running_alone() {
+  return {
+      {"PMIX_NAMESPACE", "start-this-program-with-mpirun"},
+      // These two speak PMI-1 too, and must not take the namespace for an offer of PMIx.
+      {"MPIR_CVAR_PMI_VERSION", "1"},
+      {"OMPI_MCA_pmix_flux_priority", "101"},
+      // Open MPI 4 opens this only if it is about to run alone, and then shows the name.
+      {"OMPI_MCA_ess_singleton_server", "file:/dev/null/start-this-program-with-mpirun"},
+  };
+}
+
 }  // namespace
 
 MpiFolders::MpiFolders() {
@@ -74,6 +89,7 @@ Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t j
       // By this PSM and libfabric tell jobs apart. Open MPI would make it from that id.
       {"OMPI_MCA_orte_precondition_transports", fmt::format("{0:016x}-{0:016x}", job)},
   };
+  if (job_ranks > 1) variables.merge(variables_against_running_alone());
   constexpr const char* kYield = "OMPI_MCA_mpi_yield_when_idle";
   if (oversubscribed && !environment_value(kYield)) variables.emplace(kYield, "1");
   return variables;

@@ -23,8 +23,8 @@ class MpiFolders {
   std::map<std::string, std::filesystem::path> tops_;  // By variable.
 };
 
-// What makes MPICH, and Open MPI 4, turn to the PMI server at `pmi_fd`. Harmless to other programs.
-// `job` is random, and the same on every machine.
+// What makes MPICH, and Open MPI 4, turn to the PMI server at `pmi_fd`, and an MPI that cannot do
+// so fail. Harmless to other programs. `job` is random, and the same on every machine.
 Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t job_ranks,
                         int pmi_fd, bool oversubscribed);
 
