@@ -39,8 +39,10 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs NextJobOpenBugs ReplacementOpenBugs)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
-  lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters FilterOpenBugs)
+  lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)
+  lc_program_tests(launch input_test.py RestartsAndInput)
+  lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
   set_property(TEST launch.ExitCodeOpenBugs launch.NextJobOpenBugs launch.ReplacementOpenBugs
-               launch.ResetOpenBugs launch.FilterOpenBugs launch.StageOpenBugs
+               launch.ResetOpenBugs launch.MpirunOpenBugs launch.StageOpenBugs
                APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -136,7 +136,7 @@ TEST(Launcher, SignalsArePassedOn) {
   ::kill(job.pid(), SIGUSR1);
   ASSERT_TRUE(await_lines(job, 4));
   ::kill(job.pid(), SIGTERM);
-  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.wait(), 128 + SIGTERM);
   EXPECT_THAT(job.lines(), ElementsAre("ready", "ready", "usr1", "usr1", "term", "term"));
 }
 
@@ -153,7 +153,8 @@ TEST(Launcher, RanksThatIgnoreASignalAreKilled) {
   Command job("exec " + kRun + "-n 2 --grace 0.1 sh -c 'trap \"\" INT; echo ready; sleep 1000'");
   ASSERT_TRUE(await_lines(job, 2));
   ::kill(job.pid(), SIGINT);
-  EXPECT_EQ(job.wait(), 128 + SIGKILL);
+  EXPECT_EQ(job.wait(), 128 + SIGINT);
+  EXPECT_THAT(job.err(), HasSubstr("ranks 0-1 killed by SIGKILL"));
 }
 
 TEST(Launcher, RankZeroHasTheTerminalAndOnlyASecondCtrlCKills) {
@@ -187,12 +188,13 @@ TEST(Launcher, CtrlCReachesARankInAProcessGroupOfItsOwn) {
                   kRun, ::ptsname(keyboard.get())));
   ASSERT_TRUE(await_lines(job, 1));
   ASSERT_EQ(::write(keyboard.get(), "\003", 1), 1);
-  EXPECT_EQ(job.wait(), 7);
+  EXPECT_EQ(job.wait(), 128 + SIGINT);
+  EXPECT_THAT(job.err(), HasSubstr("rank 0 exited with status 7"));
 }
 
 TEST(Launcher, LeavesNoDaemonBehind) {
   Command job(kRun + "-n 2 --grace 0.2 --label none sh -c 'env -i setsid sleep 1000 & echo $!'");
-  ASSERT_EQ(job.wait(), 0);
+  ASSERT_EQ(job.wait(), 1);
   EXPECT_THAT(job.err(), HasSubstr("killing what has outlived the ranks"));
   EXPECT_THAT(job.lines(), AllOf(SizeIs(2), Each(Truly(is_gone))));
 }

@@ -101,7 +101,7 @@ TEST_F(Output, PassesThroughAFilterWhosePipeAMonitorHoldsOpen) {
   Command job = start(kRun +
                       "-n 1 --grace 2 bash -c 'mkfifo up; exec > >(echo >up; exec tac); read <up; "
                       "sleep 1000 </dev/null & seq 2'");
-  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.wait(), 1);  // For the monitor.
   EXPECT_EQ(job.out(), "2\n1\n");
 }
 
@@ -109,7 +109,7 @@ TEST_F(Output, PassesThroughANamedPipeThatAMonitorHoldsOpen) {
   Command job = start(kRun +
                       "-n 1 --grace 2 bash -c 'mkfifo log; tac <log & exec >log; "
                       "sleep 1000 </dev/null & seq 2'");
-  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.wait(), 1);  // For the monitor.
   EXPECT_EQ(job.out(), "2\n1\n");
 }
 
@@ -117,7 +117,7 @@ TEST_F(Output, PassesThroughAFilterThatOpensItsNamedPipeItself) {
   Command job = start(kRun +
                       "-n 1 --grace 2 bash -c 'mkfifo log; sort -r log & exec >log; "
                       "sleep 1000 </dev/null & seq 2'");
-  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.wait(), 1);  // For the monitor.
   EXPECT_EQ(job.out(), "2\n1\n");
 }
 
@@ -137,10 +137,10 @@ TEST_F(Output, InAFilterThatASignalEndsFailsTheJob) {
 
 TEST_F(Output, InAFilterThatCatchesASignalAndThenDiesFailsTheJob) {
   // The filter outlives its parent, so that it is the launcher which learns how it ends.
-  Command job = start(kRun + R"sh(-n 1 bash -c 'mkfifo up; trap "exit 0" TERM
-      exec > >(trap "while kill -0 $$; do sleep 0.05; done; exit 143" TERM; echo >up
+  Command job = start(kRun + R"sh(-n 1 bash -c 'mkfifo up; trap "exit 0" USR1
+      exec > >(trap "while kill -0 $$; do sleep 0.05; done; exit 143" USR1; echo >up
                while :; do sleep 0.05 </dev/null; done)
-      read <up; exec 3<>up; kill $PPID; while :; do read -t 0.05 <&3; done')sh");
+      read <up; exec 3<>up; kill -USR1 $PPID; while :; do read -t 0.05 <&3; done')sh");
   EXPECT_EQ(job.wait(), 1);
   EXPECT_THAT(job.err(), HasSubstr("output may be cut short"));
 }

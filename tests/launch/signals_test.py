@@ -5,7 +5,6 @@ import struct
 import sys
 import unittest
 
-from open_bugs import expected_to_fail, promise
 from programs import LATECOMER, ProgramTest, run
 
 # The launcher is held until the signal has ended the filter, which it usually does first.
@@ -15,6 +14,9 @@ kill -STOP $PPID; kill -USR1 0
 while grep -qs State /proc/$filter/status; do sleep 0.01; done; kill -CONT $PPID
 """
 FILTER = "mkfifo up; exec > >(echo $BASHPID >up; exec tac)"
+AFTER_THE_RANK = "while [ -e /proc/$$ ]; do sleep 0.01; done"
+# The launcher has dealt with that once it waits again.
+AFTER_A_LOOK = "until grep -q sleeping /proc/$PPID/status; do sleep 0.01; done"
 
 # Like most programs, it collects no child that it has not started.
 PROGRAM = """
@@ -26,15 +28,6 @@ os.kill(os.getppid(), signal.SIGSTOP)
 os.killpg(0, signal.SIGUSR1)
 os.waitid(os.P_PID, int(filter), os.WEXITED | os.WNOWAIT)
 os.kill(os.getppid(), signal.SIGCONT)
-"""
-
-ENDS_ITS_HELPER = """
-import os, signal, sys
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-os.kill(int(sys.argv[1]), signal.SIGUSR1)
-os.waitid(os.P_PID, int(sys.argv[1]), os.WEXITED | os.WNOWAIT)
-os.kill(os.getppid(), signal.SIGUSR1)
-signal.sigwait([signal.SIGUSR1])
 """
 
 SAVES_SLOWLY = """
@@ -98,15 +91,11 @@ class HungFileServer(ProgramTest):
 
 class Script(ProgramTest):
     def play(self, *script, restarts=0):
-        return run("env", "-C", self.scratch, "setsid", "--wait", LATECOMER, "run", "-n", 1,
+        return run("env", "-C", self.scratch, "--default-signal", "setsid", "--wait", LATECOMER, "run", "-n", 1,
                    *(["--max-restarts", restarts] if restarts else []), "bash", "-c", *script)
 
 
 class SignalsAndFilters(Script):
-    def test_a_helper_that_had_ended_before_is_no_filter(self):
-        job = self.play('sleep 1000 & exec "$0" -c "$1" $!', sys.executable, ENDS_ITS_HELPER)
-        self.assertEqual(job.returncode, 0, job.stderr)
-
     def test_a_child_that_has_only_inherited_the_ranks_input_is_no_filter(self):
         self.assertEqual(self.output_of(self.play(HERE_DOCUMENT)), "saved\n")
 
@@ -121,19 +110,68 @@ class SignalsAndFilters(Script):
         job = self.play('[ $LATECOMER_RESTART_COUNT = 1 ] || kill -USR1 $$; echo again', restarts=1)
         self.assertEqual(self.output_of(job), "again\n")
 
+    def assert_cut_short(self, job):
+        self.assertNotIn("result", job.stdout)
+        self.assertEqual(job.returncode, 1, job.stderr)
+        self.assertIn("output may be cut short", job.stderr)
 
-class FilterOpenBugs(Script):
-    @expected_to_fail
     def test_a_signal_to_the_group_that_ends_a_filter_fails_the_job(self):
-        job = self.play('mkfifo up; exec "$0" -c "$1" > >(echo $BASHPID >up; exec tac)', sys.executable, PROGRAM)
-        self.assertNotIn("result", job.stdout)
-        promise(job.returncode != 0, "the output is lost, with exit code 0")
+        self.assert_cut_short(
+            self.play('mkfifo up; exec "$0" -c "$1" > >(echo $BASHPID >up; exec tac)', sys.executable, PROGRAM))
 
-    @expected_to_fail
     def test_a_signal_to_the_group_fails_the_job_though_the_script_collects_the_filter(self):
-        job = self.play(FILTER + TO_THE_GROUP)
-        self.assertNotIn("result", job.stdout)
-        promise(job.returncode != 0, "the output is lost, with exit code 0")
+        self.assert_cut_short(self.play(FILTER + TO_THE_GROUP))
+
+    def test_also_if_the_script_has_ended_before_the_launcher_looks(self):
+        later = "{ until grep -q zombie /proc/$$/status; do sleep 0.01; done; kill -CONT $PPID; } >/dev/null &"
+        self.assert_cut_short(self.play(FILTER + TO_THE_GROUP.replace("kill -CONT $PPID", later)))
+
+    def test_also_if_it_goes_on_and_the_filter_had_another_descriptor(self):
+        until_passed_on = "trap 'exit 0' USR1; kill -CONT $PPID; while :; do sleep 0.01; done"
+        script = FILTER.replace("exec >", "exec 7>") + TO_THE_GROUP.replace("result", "result >&7")
+        self.assert_cut_short(self.play(script.replace("kill -CONT $PPID", until_passed_on)))
+
+    def test_a_signal_to_the_group_fails_no_plain_program_however_soon_it_ends(self):
+        self.output_of(self.play("""
+            trap '' USR1; kill -STOP $PPID; kill -USR1 0
+            { until grep -q zombie /proc/$$/status; do sleep 0.01; done; kill -CONT $PPID; } &"""))
+
+    def test_a_background_writer_that_the_signal_ends_fails_the_job(self):
+        self.assert_cut_short(self.play(f"{{ {AFTER_THE_RANK}; kill -USR1 $PPID; while :; do sleep 0.01; done; }} &"))
+
+    def test_a_filter_that_crashes_fails_the_job(self):
+        self.assert_cut_short(self.play(f"ulimit -c 0; exec > >({AFTER_THE_RANK}; kill -SEGV $BASHPID); echo result"))
+
+    def test_a_filter_that_is_killed_after_its_rank_fails_the_job(self):
+        self.assert_cut_short(self.play(f"""
+            mkfifo up; exec > >(echo >up; {AFTER_THE_RANK}; {AFTER_A_LOOK}; kill -9 $BASHPID)
+            read line <up; echo result"""))
+
+    def test_a_helper_that_its_script_ends_fails_no_job(self):
+        for name in ("TERM", "KILL"):
+            for helper in ("sleep 1000", "true | sleep 1000"):
+                with self.subTest(name=name, helper=helper):
+                    self.output_of(self.play(f"{helper} & until grep -q sleep /proc/$!/comm; do :; done; kill -{name} $!"))
+
+
+class ExitCodes(Script):
+    def test_a_signal_that_ends_the_job_gives_the_code_though_the_rank_has_saved(self):
+        for name, number in (("HUP", 1), ("INT", 2), ("QUIT", 3), ("TERM", 15)):
+            for whom in ("$PPID", "0"):
+                with self.subTest(name=name, whom=whom):
+                    job = self.play(f"""
+                        ulimit -c 0; trap 'trap "" {name}; echo saved; exit 0' {name}; kill -{name} {whom}
+                        while :; do sleep 0.01; done""")
+                    self.assertEqual((job.stdout, job.returncode), ("saved\n", 128 + number), job.stderr)
+
+    def test_also_if_it_comes_after_the_last_rank(self):
+        job = self.play(f"{{ trap '' TERM; {AFTER_THE_RANK}; kill $PPID; }} &")
+        self.assertEqual(job.returncode, 143, job.stderr)
+
+    def test_a_leftover_that_must_be_killed_gives_1(self):
+        job = run(LATECOMER, "run", "-n", 1, "--grace", 0.1, "sh", "-c", "sleep 1000 </dev/null >/dev/null &")
+        self.assertEqual(job.returncode, 1)
+        self.assertIn("`wait` for it", job.stderr)
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@
 #include "launch/output_relay.hpp"
 #include "launch/pmi_server.hpp"
 #include "launch/rank_environment.hpp"
+#include "launch/rank_input.hpp"
 #include "launch/reaper.hpp"
 #include "launch/rejoin_server.hpp"
 #include "launch/shutdown.hpp"
@@ -93,7 +94,9 @@ class Launcher {
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
         rejoin_(std::move(met.rejoin), settings, name_),
         pmi_(allgather_, job_, welcome_.nodes, [this] { prepare_for_mpi(); }),
-        shutdown_(reaper_, running_, options.grace, [this](const auto& text) { say(text); }) {}
+        lost_output_(running_, [this](const auto& text) { say(text); }),
+        shutdown_(reaper_, running_, lost_output_, options.grace,
+                  [this](const auto& text) { say(text); }) {}
 
   int run() {
     if (options_.max_restarts > 0) allgather_.fail("MPI programs cannot run with --max-restarts");
@@ -111,16 +114,24 @@ class Launcher {
     reap();
     reaper_.sweep();
     allgather_.await_delivery();
+    return conclude();
+  }
+
+ private:
+  // Returns the exit code.
+  int conclude() {
+    const std::optional<std::string> lost_input = input_.finish();
+    if (lost_input) say(*lost_input);
     if (exit_statuses_.failures() > failures_told_)
       say(fmt::format("on {}: {}", host_, exit_statuses_.summary()));
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
-    const bool all_written = relay_.finish() && !log_losses_.any() && !shutdown_.cut_output_short();
+    const bool all_written = relay_.finish() && !log_losses_.any() && !lost_output_.any();
+    if (const auto signal = signals_.take_ending()) return 128 + *signal;
     const int code = exit_statuses_.exit_code(shutdown_.abort_code());
-    return code == 0 && !all_written ? EXIT_FAILURE : code;
+    return code == 0 && (lost_input || !all_written) ? EXIT_FAILURE : code;
   }
 
- private:
   void start_ranks() {
     const std::vector<Cpus> cpus = plan_binding(options_.ranks, options_.binding);
     for (const RankPlacement& placement : place_ranks(options_, welcome_)) {
@@ -140,7 +151,10 @@ class Launcher {
 
   void start_rank(RankSlot& slot) {
     const RankPlacement& placement = slot.placement;
-    if (slot.restarts > 0) reset_streams(slot);
+    input_.prepare(placement.rank, slot.restarts > 0);
+    if (slot.restarts > 0) {
+      for (const Fd& stream : slot.streams) relay_.end_line(stream);
+    }
     ProcessSpec spec{.command = options_.command, .cpus = slot.cpus, .open_files = open_files_};
     std::ranges::transform(slot.streams, spec.streams.begin(), &Fd::get);
     Ends link = open_socket_pair();
@@ -155,25 +169,18 @@ class Launcher {
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables[LogLosses::kVariable] = log_losses_.address();
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
+    Fd stages = bootstrap::create_stages_file();
+    spec.inherited_fds.push_back(stages.get());
+    spec.variables[bootstrap::kStagesFdVariable] = std::to_string(stages.get());
     if (options_.max_restarts > 0) {
       slot.was_in_a_world |= slot.stages && bootstrap::has_joined_a_stage(slot.stages);
-      slot.stages = bootstrap::create_stages_file();
-      spec.inherited_fds.push_back(slot.stages.get());
-      spec.variables[bootstrap::kStagesFdVariable] = std::to_string(slot.stages.get());
+      slot.stages = std::move(stages);
       spec.variables[bootstrap::kAfterAWorldVariable] = fmt::format("{:d}", slot.was_in_a_world);
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
     }
     running_[spawn(spec)] = placement.rank;
     allgather_.add_leaf(bootstrap::Link(std::move(link.ours)));
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
-  }
-
-  // A rank's new process goes on with nothing that the old one has left half read or half written.
-  void reset_streams(const RankSlot& slot) {
-    if (slot.placement.rank == 0 && input_offset_ >= 0) {
-      ::lseek(STDIN_FILENO, input_offset_, SEEK_SET);
-    }
-    for (const Fd& stream : slot.streams) relay_.end_line(stream);
   }
 
   void prepare_for_mpi() {
@@ -222,14 +229,16 @@ class Launcher {
 
   void reap() {
     pmi_.service();  // A rank's last request may explain its end.
+    const size_t ranks_before = running_.size();
     int status = 0;
     for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
       if (const auto ended = running_.extract(pid)) {
         handle_end(ended.mapped(), pid, status);
-      } else if (exit_code_of(status) > 128) {
-        shutdown_.handle_killed(pid);
+      } else {
+        lost_output_.handle_orphan_ended(pid, status, !restarts_.empty());
       }
     }
+    if (running_.size() < ranks_before) lost_output_.handle_orphans(reaper_.processes(running_));
   }
 
   void handle_end(JobRank rank, pid_t pid, int status) {
@@ -289,7 +298,7 @@ class Launcher {
       if (!may_restart(end)) {
         handle_final_end(end);
       } else if (const auto filters = reaper_.remains_of(end.rank); filters.empty() || now >= due) {
-        shutdown_.report_remains(filters);
+        lost_output_.handle_leftovers(filters);
         restart(end);
       } else {
         restarts_.emplace(due, std::move(end));
@@ -315,12 +324,12 @@ class Launcher {
   const std::string host_ = bootstrap::host_name();
   const std::string name_ = fmt::format("the launcher of node {} ({})", options_.launcher, host_);
   const rlimit open_files_;
-  const off_t input_offset_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);  // Negative unless it is a file.
   const bootstrap::Welcome welcome_;
   const uint64_t job_;
   const MpiFolders mpi_folders_;
   const LogLosses log_losses_;
   Signals signals_;
+  RankInput input_{options_.max_restarts > 0};
   OutputRelay relay_;
   std::vector<RankSlot> slots_;
   Fd voice_;
@@ -328,10 +337,11 @@ class Launcher {
   bootstrap::AllgatherTree allgather_;
   RejoinServer rejoin_;
   PmiServer pmi_;
-  Shutdown::Ranks running_;
+  RunningRanks running_;
   std::multimap<Time, End> restarts_;  // By the end of their filters' grace.
   ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
+  LostOutput lost_output_;
   Shutdown shutdown_;
 };
 

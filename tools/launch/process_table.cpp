@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -29,24 +30,62 @@ std::optional<Pipe> pipe_at(const std::string& path) {
   return Pipe{file.stx_dev_major, file.stx_dev_minor, file.stx_ino};
 }
 
+// The union of the masks that follow `labels` in a file of /proc.
+uint64_t bits_after(std::initializer_list<std::string_view> labels, const std::string& path,
+                    int base) {
+  std::ifstream file(path);
+  uint64_t bits = 0;
+  for (std::string line; std::getline(file, line);) {
+    for (const std::string_view label : labels) {
+      if (line.starts_with(label)) bits |= std::stoull(line.substr(label.size()), nullptr, base);
+    }
+  }
+  return bits;
+}
+
+// /proc/PID/stat, by the numbers of proc(5): "PID (NAME) STATE ...", where the name may hold
+// anything.
+class Stat {
+ public:
+  enum Field {
+    kState = 3,
+    kParent = 4,
+    kFlags = 9,
+    kChildrensFaults = 11,
+    kThreads = 20,
+    kStart = 22,
+    kExitStatus = 52
+  };
+
+  explicit Stat(pid_t pid) {
+    std::string line;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
+    std::istringstream words(line.substr(line.rfind(')') + 1));
+    while (words >> line) fields_.push_back(line);
+  }
+
+  bool exists() const { return fields_.size() > kExitStatus - kState; }
+  char state() const { return fields_[0][0]; }
+  uint64_t operator[](Field field) const {
+    return parse_number<uint64_t>(fields_[field - kState]).value_or(0);
+  }
+
+ private:
+  std::vector<std::string> fields_;
+};
+
 }  // namespace
 
 ProcessTable::ProcessTable() {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
     const auto pid = parse_number<pid_t>(entry.path().filename().native());
-    std::string line;
-    if (!pid || !std::getline(std::ifstream(entry.path() / "stat"), line, '\0')) continue;
-    // "PID (NAME) STATE PARENT ...", where the name may hold anything. The start is field 22.
-    Process& process = processes_[*pid];
-    pid_t parent = 0;
-    std::istringstream fields(line.substr(line.rfind(')') + 1));
-    fields >> process.state >> parent;
-    for (int field = 5; field < 20; ++field) fields >> line;
-    int threads = 0;
-    fields >> threads >> line >> process.started_ticks;
-    if (process.state == 'Z' && threads > 1) process.state = 'S';  // Only the first has ended.
-    children_.emplace(parent, *pid);
+    if (!pid) continue;
+    const Stat stat(*pid);
+    if (!stat.exists()) continue;
+    const bool only_first_thread_ended = stat.state() == 'Z' && stat[Stat::kThreads] > 1;
+    processes_[*pid] = {only_first_thread_ended ? 'S' : stat.state(), stat[Stat::kStart]};
+    children_.emplace(stat[Stat::kParent], *pid);
   }
 }
 
@@ -106,6 +145,20 @@ Pipe pipe_of(const struct stat& file) {
 
 std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }
 
+std::vector<PipeEnd> inheritable_pipes_of(pid_t pid) {
+  const std::string folder = proc_folder(pid);
+  std::vector<PipeEnd> ends;
+  for (const std::string& number : names_in(folder + "/fd")) {
+    const std::string path = fmt::format("{}/fd/{}", folder, number);
+    const std::optional<Pipe> pipe = pipe_at(path);
+    if (!pipe) continue;
+    const uint64_t flags = bits_after({"flags:"}, fmt::format("{}/fdinfo/{}", folder, number), 8);
+    if ((flags & O_CLOEXEC) == 0)
+      ends.push_back({std::stoi(number), path, *pipe, (flags & O_ACCMODE) != O_RDONLY});
+  }
+  return ends;
+}
+
 bool has_called_lc_init(pid_t pid) {
   const std::string mark = fmt::format("/memfd:{}", bootstrap::kProgramMark);
   const std::string folder = proc_folder(pid) + "/fd/";
@@ -117,13 +170,22 @@ bool has_called_lc_init(pid_t pid) {
 }
 
 bool would_die_of(pid_t pid, int signal) {
-  std::ifstream status(proc_folder(pid) + "/status");
-  uint64_t handled = 0;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("SigBlk:") || line.starts_with("SigIgn:") || line.starts_with("SigCgt:"))
-      handled |= std::stoull(line.substr(line.find(':') + 1), nullptr, 16);
-  }
+  const std::string status = proc_folder(pid) + "/status";
+  const uint64_t handled = bits_after({"SigBlk:", "SigIgn:", "SigCgt:"}, status, 16);
   return (handled >> (signal - 1) & 1) == 0;
+}
+
+bool has_a_signal_pending(pid_t pid) {
+  const uint64_t pending = bits_after({"ShdPnd:"}, proc_folder(pid) + "/status", 16);
+  return (pending & ~(uint64_t{1} << (SIGCHLD - 1))) != 0;
+}
+
+bool has_succeeded_after_children(pid_t pid) {
+  constexpr uint64_t kExiting = 4;  // The kernel's PF_EXITING, which is of the first thread only.
+  if (!names_in(proc_folder(pid) + "/fd").empty()) return false;
+  const Stat stat(pid);
+  return stat.exists() && (stat[Stat::kFlags] & kExiting) != 0 && stat[Stat::kExitStatus] == 0 &&
+         stat[Stat::kChildrensFaults] > 0;
 }
 
 }  // namespace lc::launch

@@ -22,6 +22,7 @@ class ProcessTable {
 
   ProcessTable();
 
+  bool contains(pid_t pid) const { return processes_.contains(pid); }
   Identity identity(pid_t pid) const { return {pid, processes_.at(pid).started_ticks}; }
   // All but those that only wait to be reaped, in ascending order.
   std::vector<pid_t> living() const;
@@ -45,11 +46,22 @@ std::string name_of(pid_t pid);
 using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
 Pipe pipe_of(const struct stat& file);
 std::optional<Pipe> input_pipe_of(pid_t pid);
+struct PipeEnd {
+  int fd;
+  std::string path;  // In /proc.
+  Pipe pipe;
+  bool writes;
+};
+// Those that stay open across exec, as a shell's do. A program's private ones seldom do.
+std::vector<PipeEnd> inheritable_pipes_of(pid_t pid);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
 // Under --max-restarts. With an allgather of its own, it must be in a world.
 bool has_called_lc_init(pid_t pid);
 // For a signal that ends a process which has not prepared for it.
 bool would_die_of(pid_t pid, int signal);
+bool has_a_signal_pending(pid_t pid);
+// Whether it has collected a child at some time, and has exited with 0. Ask before collecting it.
+bool has_succeeded_after_children(pid_t pid);
 
 }  // namespace lc::launch

@@ -148,8 +148,13 @@ void Reaper::watch_launcher(int lifeline) const {
   ::_exit(EXIT_SUCCESS);
 }
 
-std::vector<pid_t> Reaper::processes() const {
-  std::vector<pid_t> job = ProcessTable().descendants(::getpid(), spared_);
+std::vector<pid_t> Reaper::processes(const RunningRanks& apart_from) const {
+  const ProcessTable table;
+  std::set<ProcessTable::Identity> left_out = spared_;
+  for (const auto& [pid, rank] : apart_from) {
+    if (table.contains(pid)) left_out.insert(table.identity(pid));
+  }
+  std::vector<pid_t> job = table.descendants(::getpid(), left_out);
   std::erase(job, pid_);
   return job;
 }

@@ -18,6 +18,8 @@
 
 namespace lc::launch {
 
+using RunningRanks = std::map<pid_t, JobRank>;
+
 class Reaper {
  public:
   // Forks, so the process must have one thread. `folders` go with the job.
@@ -27,8 +29,9 @@ class Reaper {
   // Every rank must start so.
   void mark(JobRank rank, ProcessSpec& spec) const;
 
-  // The job's. The last of them to end is our child by then, so a SIGCHLD tells of it.
-  std::vector<pid_t> processes() const;
+  // The job's, `apart_from` some ranks and their descendants. The last of all to end is our child
+  // by then, so a SIGCHLD tells of it.
+  std::vector<pid_t> processes(const RunningRanks& apart_from = {}) const;
   // To all of them. Returns whether there were any.
   bool signal(int number) const;
   // What a rank that has ended may have left running, as when it was a script.

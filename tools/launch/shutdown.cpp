@@ -1,10 +1,8 @@
 #include "launch/shutdown.hpp"
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "bootstrap/rank_list.hpp"
@@ -14,34 +12,14 @@ namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
   const std::vector<pid_t> processes = reaper_.processes();
-  note_filters(processes, signal.number);
+  lost_output_.handle_signal(processes, signal.number);
   for (const pid_t pid : processes) {
     // The terminal has sent it to our process group, but `timeout`, for one, makes its own.
     if (!signal.from_terminal || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
   }
-  if (signal.number == SIGUSR1 || signal.number == SIGUSR2) return;
+  if (!ends_the_job(signal.number)) return;
   const bool second_ctrl_c = begun_ && signal.from_terminal;
   begin(second_ctrl_c ? now : now + grace_);
-}
-
-// A filter cannot be spared: it may be the program itself, with its input from a pipe.
-void Shutdown::note_filters(const std::vector<pid_t>& processes, int signal) {
-  std::set<Pipe> inputs;  // A rank's children inherit its input, and the rank answers for that.
-  for (const auto& [pid, rank] : running_) {
-    if (const auto input = input_pipe_of(pid)) inputs.insert(*input);
-  }
-  for (const pid_t pid : processes) {
-    if (running_.contains(pid) || !reads_a_pipe(pid, inputs)) continue;
-    signalled_filters_[pid] = name_of(pid);
-    if (would_die_of(pid, signal)) handle_killed(pid);
-  }
-}
-
-void Shutdown::handle_killed(pid_t pid) {
-  const auto filter = signalled_filters_.extract(pid);
-  if (!filter || std::exchange(cut_output_short_, true)) return;
-  say_(fmt::format("the signal ends {}, which reads a pipe; output may be cut short",
-                   filter.mapped()));
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {
@@ -78,27 +56,16 @@ bool Shutdown::free_filters() {
   std::vector<pid_t> others = reaper_.processes();
   const auto is_filter = [](pid_t pid) { return reads_a_pipe(pid); };
   if (std::erase_if(others, is_filter) == 0 || others.empty()) return false;
-  report_remains(others);
+  lost_output_.handle_leftovers(others);
   for (const pid_t pid : others) ::kill(pid, SIGKILL);
   return true;
 }
 
 void Shutdown::kill() {
-  if (running_.empty() && !has_killed_) report_remains(reaper_.processes());
+  if (running_.empty() && !has_killed_) lost_output_.handle_leftovers(reaper_.processes());
   kill_at_ = kNever;
   has_killed_ = true;
   reaper_.signal(SIGKILL);
-}
-
-void Shutdown::report_remains(const std::vector<pid_t>& remains) {
-  std::set<std::string> names;
-  for (const pid_t pid : remains) {
-    names.insert(name_of(pid));
-    cut_output_short_ |= reads_a_pipe(pid);
-  }
-  if (names.empty()) return;
-  say_(fmt::format("killing what has outlived the ranks and --grace: {}{}", fmt::join(names, ", "),
-                   cut_output_short_ ? "; output may be cut short" : ""));
 }
 
 void Shutdown::begin(Time kill_at) {

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <functional>
-
 #include "bootstrap/messages.hpp"
+#include "launch/lost_output.hpp"
 #include "launch/reaper.hpp"
 #include "launch/signals.hpp"
 
@@ -15,35 +14,29 @@ namespace lc::launch {
 // rank may be a script, whose program is still saving its state, or whose filter is still writing.
 class Shutdown {
  public:
-  using Ranks = std::map<pid_t, JobRank>;
-  using Voice = std::function<void(const std::string&)>;
-
-  Shutdown(const Reaper& reaper, const Ranks& running, Duration grace, Voice say)
-      : reaper_(reaper), running_(running), grace_(grace), say_(std::move(say)) {}
+  Shutdown(const Reaper& reaper, const RunningRanks& running, LostOutput& lost_output,
+           Duration grace, Voice say)
+      : reaper_(reaper),
+        running_(running),
+        lost_output_(lost_output),
+        grace_(grace),
+        say_(std::move(say)) {}
 
   void handle_signal(Signals::Signal signal, Time now);
-  // For a process that is no rank. A filter may catch a signal, tidy up, and then die of it.
-  void handle_killed(pid_t pid);
   // These two may be repeated.
   void handle_abort(const bootstrap::Abort& abort, Time now);
   void handle_rank_ended_somewhere(Time now);
   void handle_last_rank_ended(Time now) { kill_at_ = std::min(kill_at_, now + grace_); }
-
-  // For processes that have had their grace, and are about to be killed.
-  void report_remains(const std::vector<pid_t>& remains);
 
   Time next_timer() const { return std::min({abort_at_, check_at_, kill_at_}); }
   void handle_timers(Time now);
 
   bool begun() const { return begun_; }
   bool has_killed() const { return has_killed_; }
-  // Whether a filter was killed, by a signal that we passed on or for outliving the ranks.
-  bool cut_output_short() const { return cut_output_short_; }
   // If it was an abort that began it.
   std::optional<int> abort_code() const { return abort_code_; }
 
  private:
-  void note_filters(const std::vector<pid_t>& processes, int signal);
   void begin(Time kill_at);
   void kill();
   bool free_filters();
@@ -51,14 +44,13 @@ class Shutdown {
   void check_for_stopped_ranks(Time now);
 
   const Reaper& reaper_;
-  const Ranks& running_;
+  const RunningRanks& running_;
+  LostOutput& lost_output_;
   Duration grace_;
   Voice say_;
   bool begun_ = false;
   bool has_killed_ = false;
   bool has_freed_filters_ = false;
-  bool cut_output_short_ = false;
-  std::map<pid_t, std::string> signalled_filters_;  // With their names.
   std::optional<bootstrap::Abort> abort_;
   std::optional<int> abort_code_;
   Time abort_at_ = kNever;

@@ -29,12 +29,18 @@ std::optional<Signals::Signal> Signals::take() {
   signalfd_siginfo info{};
   if (::read(fd_.get(), &info, sizeof info) != sizeof info) return std::nullopt;
   const auto number = static_cast<int>(info.ssi_signo);
+  if (!ending_ && ends_the_job(number)) ending_ = number;
   return Signal{number, info.ssi_code == SI_KERNEL && (number == SIGINT || number == SIGQUIT)};
 }
 
-void Signals::release() {
+std::optional<int> Signals::take_ending() {
   while (take()) {
   }
+  return ending_;
+}
+
+void Signals::release() {
+  take_ending();
   ::pthread_sigmask(SIG_UNBLOCK, &caught_, nullptr);
 }
 

@@ -7,6 +7,10 @@
 
 namespace lc::launch {
 
+inline bool ends_the_job(int signal) {
+  return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
+}
+
 // Turns SIGCHLD, and the signals that are meant for the ranks, into something to poll. Threads that
 // start while it exists leave those signals to it.
 class Signals {
@@ -21,12 +25,15 @@ class Signals {
 
   int fd() const { return fd_.get(); }
   std::optional<Signal> take();
+  // The first to have come of those that end the job. Takes all that are waiting.
+  std::optional<int> take_ending();
   // From now on they act on this process again.
   void release();
 
  private:
   sigset_t caught_;
   Fd fd_;
+  std::optional<int> ending_;
 };
 
 }  // namespace lc::launch

@@ -1,0 +1,99 @@
+"""What a restarted rank reads."""
+
+import hashlib
+import os
+import random
+import socket
+import subprocess
+import unittest
+
+from programs import LATECOMER, ProgramTest, run
+
+KEPT_BYTES = 64 << 20
+FIRST = "[ $LATECOMER_RESTART_COUNT = 0 ]"
+CRASHES_AFTER_A_LINE = f"if {FIRST}; then read line; kill -9 $$; fi; cat"
+
+
+class RestartsAndInput(ProgramTest):
+    def play(self, line, script):
+        """`job` in `line` runs `script` as a rank."""
+        job = 'latecomer=$0 script=$1; job() { "$latecomer" run -n 1 --max-restarts 2 -- bash -c "$script" "$@"; }\n'
+        return run("env", "-C", self.scratch, "bash", "-c", job + line, LATECOMER, script)
+
+    def play_on(self, stdin, script):
+        return subprocess.run([LATECOMER, "run", "-n", "1", "--max-restarts", "1", "bash", "-c", script],
+                              stdin=stdin, capture_output=True, text=True, timeout=240, check=False)
+
+    def test_a_pipe_is_read_again(self):
+        for line in ("seq 3 | job", "mkfifo in; seq 3 >in & job <in", "job <<<$'1\\n2\\n3'"):
+            with self.subTest(line):
+                self.assertEqual(self.output_of(self.play(line, CRASHES_AFTER_A_LINE)), "1\n2\n3\n")
+
+    def test_also_if_it_had_ended_and_by_every_restart(self):
+        job = self.play("seq 2 | job", "cat /dev/stdin; [ $LATECOMER_RESTART_COUNT = 2 ]")
+        self.assertEqual(self.output_of(job), "1\n2\n" * 3)
+
+    def test_also_if_the_rest_comes_after_the_restart(self):
+        job = self.play("mkfifo again; { echo 1; cat again; } | job",
+                        f"read line; {FIRST} && exit 1; echo $line; echo 2 >again; cat")
+        self.assertEqual(self.output_of(job), "1\n2\n")
+
+    def test_a_socket_is_read_again(self):
+        for kind in (socket.SOCK_STREAM, socket.SOCK_SEQPACKET):
+            ours, theirs = socket.socketpair(type=kind)
+            with self.subTest(kind), ours, theirs:
+                ours.sendall(b"1\n2\n")
+                ours.sendall(b"3\n")
+                ours.shutdown(socket.SHUT_WR)
+                self.assertEqual(self.output_of(self.play_on(theirs, CRASHES_AFTER_A_LINE)), "1\n2\n3\n")
+
+    def test_a_socket_that_is_reset_fails_the_job(self):
+        ours, theirs = socket.socketpair()
+        with theirs:
+            with ours:
+                ours.sendall(b"1\n")
+                theirs.sendall(b"closing with this unread is a reset")
+            job = self.play_on(theirs, "cat")
+        self.assertEqual(job.returncode, 1)
+        self.assertIn("standard input is cut short", job.stderr)
+
+    def test_long_input_is_read_again_byte_for_byte(self):
+        data = random.Random(1).randbytes(3_000_001)
+        (self.scratch / "in").write_bytes(data)
+        job = self.play("cat in | job", f"if {FIRST}; then head -c 1234567 >/dev/null; exit 1; fi; sha256sum")
+        self.assertEqual(self.output_of(job).split()[0], hashlib.sha256(data).hexdigest())
+
+    def test_endless_input_takes_bounded_memory_and_allows_no_restart(self):
+        job = self.play("yes | job", f"head -c {3 * KEPT_BYTES} | wc -c; grep VmHWM /proc/$PPID/status; exit 7")
+        self.assertEqual(job.returncode, 7)
+        self.assertIn("rank 0 cannot be restarted", job.stderr)
+        count, _, peak_kib, _ = job.stdout.split()
+        self.assertEqual(int(count), 3 * KEPT_BYTES)
+        self.assertLess(int(peak_kib) << 10, 2 * KEPT_BYTES)
+
+    def test_endless_input_allows_one_if_little_was_read(self):
+        self.assertEqual(self.output_of(self.play("seq inf | job", f"head -n 1; ! {FIRST}")), "1\n1\n")
+
+    def test_what_the_job_has_not_read_is_left_for_the_next_command(self):
+        self.assertEqual(self.output_of(self.play("seq 3 | { job; cat; }", "true")), "1\n2\n3\n")
+        self.assertEqual(self.output_of(self.play("seq 3 | { job; cat; }", f"read line; ! {FIRST}")), "2\n3\n")
+
+    def test_input_that_never_comes_holds_nothing_up(self):
+        reader, writer = os.pipe()
+        self.addCleanup(os.close, reader)
+        self.addCleanup(os.close, writer)
+        self.output_of(self.play_on(reader, f"! {FIRST}"))
+
+    def test_a_child_that_has_inherited_it_is_no_filter(self):
+        job = self.play("seq 2 | job", f"if {FIRST}; then sleep 1000 <&0 & exit 1; fi; cat")
+        self.assertEqual(self.output_of(job), "1\n2\n")
+
+    def test_another_pipe_allows_no_restart_once_it_has_been_read(self):
+        job = self.play("job <(seq 3)", f"exec <$0; {CRASHES_AFTER_A_LINE}")
+        self.assertEqual((job.stdout, job.returncode), ("", 137))
+        self.assertIn("cannot be read again", job.stderr)
+        self.assertEqual(self.output_of(self.play("job <(seq 3)", f"! {FIRST} && cat $0")), "1\n2\n3\n")
+
+
+if __name__ == "__main__":
+    unittest.main()
