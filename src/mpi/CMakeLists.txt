@@ -1,6 +1,6 @@
 # The MPI shim, built once for each MPI that is installed, because their handles differ.
 
-lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp pairs.cpp LINKS lc_base)
+lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp pairs.cpp slots.cpp LINKS lc_base lc_sum)
 
 # lc_mpi_shim(NAME PACKAGE): build/lib/liblatecomer-NAME.so, if pkg-config knows PACKAGE.
 function(lc_mpi_shim name package)
@@ -11,21 +11,29 @@ function(lc_mpi_shim name package)
   endif()
   add_library(latecomer-${name} SHARED
     allocations.cpp
+    backlog.cpp
+    carried_sum.cpp
     collectives.cpp
     comm_pool.cpp
     communicator.cpp
     directory.cpp
+    float_sum.cpp
     group_calls.cpp
     intercepted_call.cpp
     interpose_collectives.cpp
     interpose_files.cpp
+    interpose_flushing.cpp
     interpose_fortran.cpp
     interpose_other_collectives.cpp
+    interpose_persistent.cpp
     interpose_point_to_point.cpp
     interpose_requests.cpp
     interpose_session.cpp
     interpose_watched.cpp
     loss_alarm.cpp
+    newer_calls.cpp
+    persistent_sum.cpp
+    process.cpp
     reductions.cpp
     requests.cpp
     session.cpp

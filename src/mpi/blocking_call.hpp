@@ -8,12 +8,15 @@
 
 namespace lc::mpi {
 
+inline bool must_poll() {
+  return LossAlarm::instance().program_handles_errors() || !Backlog::empty();
+}
+
 // `polled` does what `blocking` does, through LossAlarm::poll.
 template <typename Blocking, typename Polled>
 int block_in_mpi(Blocking blocking, Polled polled) {
   LossAlarm& alarm = LossAlarm::instance();
-  return wait_clock.time(
-      [&] { return alarm.program_handles_errors() ? polled(alarm) : blocking(); });
+  return wait_clock.time([&] { return must_poll() ? polled(alarm) : blocking(); });
 }
 
 // For a call that cannot be made by polling.
@@ -26,6 +29,7 @@ int block_in_mpi(Blocking blocking) {
 // Its own collectives read too, and programs count on finding what was sent before one of those.
 template <typename Look>
 int look_twice(const int* found, Look look) {
+  Backlog::advance();
   const int code = look();
   return code != MPI_SUCCESS || *found != 0 ? code : look();
 }

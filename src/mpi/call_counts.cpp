@@ -10,21 +10,27 @@ namespace {
 
 constexpr std::array<std::string_view, kDispositions> kDispositionTexts{
     "taken",
-    "passed on: MPI may be faster",
-    "passed on: left out by LATECOMER_MPI_CALLS",
-    "passed on: Latecomer has no such collective",
-    "passed on: a product, or an operation of the program's own",
-    "passed on: a datatype that Latecomer cannot reduce with that operation",
-    "passed on: no data",
-    "passed on: 2 GiB or more to copy",
-    "passed on: invalid arguments",
-    "passed on: a communicator of one rank",
-    "passed on: an intercommunicator, or ranks from outside MPI_COMM_WORLD",
-    "passed on: no blocking collective had set the communicator up yet",
-    "passed on: a rank lacked the resources to set the communicator up",
-    "passed on: too many communicators at once"};
+    "carried by MPI: exact, but not agreed",
+    "MPI may be faster",
+    "left out by LATECOMER_MPI_CALLS",
+    "Latecomer has no such collective",
+    "a product, or an operation of the program's own",
+    "a datatype that Latecomer cannot reduce with that operation",
+    "no data",
+    "invalid arguments",
+    "a communicator of one rank",
+    "2 GiB or more to copy",
+    "the program uses MPI's sessions",
+    "an intercommunicator, or ranks from outside MPI_COMM_WORLD",
+    "no blocking collective had set the communicator up yet",
+    "a rank lacked the resources to set the communicator up",
+    "too many communicators at once"};
 
 }  // namespace
+
+std::string_view text_of(Disposition disposition) {
+  return kDispositionTexts[static_cast<size_t>(disposition)];
+}
 
 void CallCounts::count(Call call, bool nonblocking, Disposition disposition,
                        std::string type_and_op, uint64_t times) {
@@ -41,6 +47,11 @@ std::string CallCounts::serialise() const {
                         static_cast<int>(disposition), times, type_and_op);
   }
   return text;
+}
+
+void CallCounts::clear() {
+  const std::lock_guard lock(mutex_);
+  counts_.clear();
 }
 
 void CallCounts::add(const std::string& serialised) {
@@ -60,10 +71,11 @@ std::string CallCounts::describe() const {
   std::string text;
   for (const auto& [key, times] : counts_) {
     const auto& [call, nonblocking, disposition, type_and_op] = key;
-    text += fmt::format("latecomer: {:<21} {:>10} {}{}\n",
-                        fmt::format("{}{}", nonblocking ? "i" : "", name_of(call)), times,
-                        kDispositionTexts[static_cast<size_t>(disposition)],
-                        type_and_op.empty() ? "" : fmt::format(" ({})", type_and_op));
+    text +=
+        fmt::format("latecomer: {:<21} {:>10} {}{}{}\n",
+                    fmt::format("{}{}", nonblocking ? "i" : "", name_of(call)), times,
+                    disposition > Disposition::kCarried ? "passed on: " : "", text_of(disposition),
+                    type_and_op.empty() ? "" : fmt::format(" ({})", type_and_op));
   }
   return text;
 }

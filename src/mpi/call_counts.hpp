@@ -11,12 +11,15 @@
 
 namespace lc::mpi {
 
+std::string_view text_of(Disposition disposition);
+
 // Thread-safe.
 class CallCounts {
  public:
   // `type_and_op` names the operation and datatype in one line, or is empty.
   void count(Call call, bool nonblocking, Disposition disposition, std::string type_and_op,
              uint64_t times = 1);
+  void clear();
 
   // `add` takes what `serialise` gave on any number of ranks, one after the other.
   std::string serialise() const;

@@ -15,8 +15,15 @@ constexpr std::array<std::string_view, kCalls> kCallNames{
     "allreduce", "reduce",     "reduce_scatter", "reduce_scatter_block", "bcast",
     "allgather", "allgatherv", "barrier",        "neighbor_alltoall"};
 
-constexpr std::array<std::string_view, 5> kOtherNames{"gather", "scatter", "alltoall",
-                                                      "neighbor_allgather", "scan"};
+constexpr std::array<std::string_view, 9> kOtherNames{"gather",
+                                                      "scatter",
+                                                      "alltoall",
+                                                      "neighbor_allgather",
+                                                      "scan",
+                                                      "allreduce_init",
+                                                      "reduce_init",
+                                                      "reduce_scatter_init",
+                                                      "reduce_scatter_block_init"};
 
 constexpr int64_t kKiB = 1024;
 constexpr int64_t kNever = Choice::kNever;

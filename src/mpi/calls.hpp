@@ -24,24 +24,36 @@ enum class Call : uint8_t {
   kAlltoall,
   kNeighborAllgather,
   kScan,
+  // The starts of the first four's persistent forms.
+  kAllreduceInit,
+  kReduceInit,
+  kReduceScatterInit,
+  kReduceScatterBlockInit,
 };
 // Those that can be taken.
 inline constexpr size_t kCalls = static_cast<size_t>(Call::kNeighborAlltoall) + 1;
 
 std::string_view name_of(Call call);
 
+constexpr Call persistent_form_of(Call reduction) {
+  return static_cast<Call>(static_cast<int>(reduction) + static_cast<int>(Call::kAllreduceInit));
+}
+
 // Taken, or the reason why not. In a correct program it is the same on all ranks.
 enum class Disposition : uint8_t {
   kTaken,
+  kCarried,  // See carried_sum.hpp.
   kSlower,
   kNotChosen,
   kOtherCollective,
   kOperation,
   kDatatype,
   kEmpty,
-  kHuge,
   kInvalid,
   kOneRank,
+  // For these reasons, a floating-point sum is carried instead.
+  kHuge,
+  kNoWorld,
   kForeignComm,
   kNotSetUp,
   kSetUpFailed,

@@ -34,8 +34,7 @@ std::optional<Vector> check_reduction(InterceptedCall& intercepted, int64_t coun
   if (!intercepted.require(our_op.has_value(), Disposition::kOperation)) return std::nullopt;
   const std::optional<Reduction> reduction = reduction_of(type, *our_op);
   if (!intercepted.require(reduction.has_value(), Disposition::kDatatype)) return std::nullopt;
-  if (reduction->op == LC_SUM && (reduction->type == LC_FLOAT64 || reduction->type == LC_FLOAT32))
-    intercepted.note_exact_sum();
+  if (reduction->adds_floats()) intercepted.note_exact_sum();
   const uint64_t lanes = reduction->pair ? reduction->pair->copies() : reduction->lanes;
   return Vector{count * lanes, reduction->type, reduction->op, reduction->pair};
 }
@@ -72,7 +71,7 @@ Division check_division(InterceptedCall& intercepted, const Counts& counts) {
 
 // For the two reductions with a result on every rank.
 template <typename Blocking, typename Nonblocking>
-MaybeStatus reduce_for_all(InterceptedCall intercepted, Blocking blocking, Nonblocking nonblocking,
+MaybeStatus reduce_for_all(InterceptedCall& intercepted, Blocking blocking, Nonblocking nonblocking,
                            const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op) {
   const std::optional<Vector> vector = check_reduction(intercepted, count, type, op);
   if (!vector) return std::nullopt;
@@ -85,25 +84,10 @@ MaybeStatus reduce_for_all(InterceptedCall intercepted, Blocking blocking, Nonbl
   });
 }
 
-}  // namespace
-
-MaybeStatus allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
-                      MPI_Comm comm, MPI_Request* request) {
-  return reduce_for_all({Call::kAllreduce, comm, request, {type, op}}, lc_allreduce, lc_iallreduce,
-                        in, out, count, type, op);
-}
-
-MaybeStatus reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type,
-                                 MPI_Op op, MPI_Comm comm, MPI_Request* request) {
-  return reduce_for_all({Call::kReduceScatterBlock, comm, request, {type, op}}, lc_reduce_scatter,
-                        lc_ireduce_scatter, in, out, count, type, op);
-}
-
 // The library's blocks are equal. Padding to the longest could multiply the vector by the number of
 // ranks, so with unequal ones every rank gets the whole result and keeps its own block.
-MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
-                           MPI_Op op, MPI_Comm comm, MPI_Request* request) {
-  InterceptedCall intercepted(Call::kReduceScatter, comm, request, {type, op});
+MaybeStatus take_reduce_scatter(InterceptedCall& intercepted, const void* in, void* out,
+                                const Counts& counts, MPI_Datatype type, MPI_Op op) {
   const Division division = check_division(intercepted, counts);
   if (!intercepted.open()) return std::nullopt;
   const int64_t own = counts(intercepted.comm().rank());
@@ -125,9 +109,8 @@ MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_
   });
 }
 
-MaybeStatus reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
-                   MPI_Comm comm, MPI_Request* request) {
-  InterceptedCall intercepted(Call::kReduce, comm, request, {type, op});
+MaybeStatus take_reduce(InterceptedCall& intercepted, const void* in, void* out, int64_t count,
+                        MPI_Datatype type, MPI_Op op, int root) {
   check_root(intercepted, root);
   const std::optional<Vector> vector = check_reduction(intercepted, count, type, op);
   if (!vector) return std::nullopt;
@@ -138,6 +121,51 @@ MaybeStatus reduce(const void* in, void* out, int64_t count, MPI_Datatype type, 
                        vector->source(staging, in == MPI_IN_PLACE ? result : in),
                        result ? vector->target(staging, result) : nullptr, vector->count,
                        vector->type, vector->op, root);
+  });
+}
+
+// `take(intercepted)` tries to have the library do the reduction.
+template <typename Take>
+MaybeStatus take_or_carry(const ReductionCall& call, MPI_Request* request, Take take) {
+  InterceptedCall intercepted(call.call, call.comm, request, call.type_and_op);
+  const MaybeStatus code = take(intercepted);
+  if (!intercepted.may_be_carried()) return code;
+  const std::optional<FloatSum> sum = FloatSum::of(call);
+  return sum ? intercepted.carry(*sum) : std::nullopt;
+}
+
+}  // namespace
+
+MaybeStatus allreduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op,
+                      MPI_Comm comm, MPI_Request* request) {
+  const ReductionCall call{Call::kAllreduce, in, out, counts_of(count), {type, op}, comm};
+  return take_or_carry(call, request, [&](InterceptedCall& intercepted) {
+    return reduce_for_all(intercepted, lc_allreduce, lc_iallreduce, in, out, count, type, op);
+  });
+}
+
+MaybeStatus reduce_scatter_block(const void* in, void* out, int64_t count, MPI_Datatype type,
+                                 MPI_Op op, MPI_Comm comm, MPI_Request* request) {
+  const ReductionCall call{Call::kReduceScatterBlock, in, out, counts_of(count), {type, op}, comm};
+  return take_or_carry(call, request, [&](InterceptedCall& intercepted) {
+    return reduce_for_all(intercepted, lc_reduce_scatter, lc_ireduce_scatter, in, out, count, type,
+                          op);
+  });
+}
+
+MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
+                           MPI_Op op, MPI_Comm comm, MPI_Request* request) {
+  const ReductionCall call{Call::kReduceScatter, in, out, counts, {type, op}, comm};
+  return take_or_carry(call, request, [&](InterceptedCall& intercepted) {
+    return take_reduce_scatter(intercepted, in, out, counts, type, op);
+  });
+}
+
+MaybeStatus reduce(const void* in, void* out, int64_t count, MPI_Datatype type, MPI_Op op, int root,
+                   MPI_Comm comm, MPI_Request* request) {
+  const ReductionCall call{Call::kReduce, in, out, counts_of(count), {type, op}, comm, root};
+  return take_or_carry(call, request, [&](InterceptedCall& intercepted) {
+    return take_reduce(intercepted, in, out, count, type, op, root);
   });
 }
 

@@ -22,17 +22,13 @@ MaybeStatus allgather(const void* in, int64_t in_count, MPI_Datatype in_type, vo
                       MPI_Request* request);
 MaybeStatus barrier(MPI_Comm comm, MPI_Request* request);
 
-// The count for each rank. Empty if the program's array is null.
-using Counts = std::function<int64_t(int rank)>;
-
 MaybeStatus reduce_scatter(const void* in, void* out, const Counts& counts, MPI_Datatype type,
                            MPI_Op op, MPI_Comm comm, MPI_Request* request);
 
 template <typename Count>
 MaybeStatus reduce_scatter(const void* in, void* out, const Count* counts, MPI_Datatype type,
                            MPI_Op op, MPI_Comm comm, MPI_Request* request) {
-  const Counts each = [counts](int rank) { return counts[rank]; };
-  return reduce_scatter(in, out, counts ? each : nullptr, type, op, comm, request);
+  return reduce_scatter(in, out, counts_of(counts), type, op, comm, request);
 }
 
 // The elements for, or from, this rank or the neighbour with this index in the topology.

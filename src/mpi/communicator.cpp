@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "mpi/blocking_call.hpp"
+#include "mpi/session.hpp"
 
 namespace lc::mpi {
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr size_t kMostInUse = 128;
 constexpr size_t kFewInUse = 8;
+constexpr size_t kMostForRequests = 32;
 
 // Nothing if some are from another job.
 std::optional<std::vector<int>> world_ranks_of(MPI_Comm comm, int size) {
@@ -105,6 +107,15 @@ Communicator::~Communicator() {
   if (pool_ && library_) pool_->park(library_);
 }
 
+std::shared_ptr<Communicator> Communicator::for_one_request(
+    const std::shared_ptr<Communicator>& parent, std::shared_ptr<CommPool> pool) {
+  auto made = std::make_shared<Communicator>(parent->comm_, std::move(pool));
+  made->parent_ = parent;
+  if (made->awaits_set_up() && !made->lease(kMostForRequests))
+    made->disposition_ = Disposition::kNoRoom;
+  return made;
+}
+
 bool Communicator::on_one_node() {
   if (!on_one_node_) {
     const lc_comm* world = pool_ ? pool_->world() : library_;
@@ -136,10 +147,8 @@ bool Communicator::lease(size_t limit) {
     library_ = pool_->lease(comm_, *members, limit);
     if (!library_) return false;
     disposition_ = Disposition::kTaken;
-  } catch (const Error& error) {
+  } catch (const Error&) {
     disposition_ = Disposition::kSetUpFailed;
-    set_up_error_ =
-        fmt::format("no exact sum, since the communicator could not be set up: {}", error.what());
   }
   return true;
 }
@@ -155,7 +164,11 @@ const std::optional<Neighbourhood>& Communicator::neighbourhood() {
 }
 
 int Communicator::raise(const std::string& text) const {
-  return raise_on(freed_ ? MPI_COMM_WORLD : comm_, text);
+  return raise_on((parent_ ? parent_->freed_ : freed_) ? MPI_COMM_WORLD : comm_, text);
+}
+
+int raise_for_request(MPI_Comm comm, const std::string& text) {
+  return raise_on(Session::current() ? MPI_COMM_WORLD : comm, text);
 }
 
 int raise_on(MPI_Comm comm, const std::string& text) {

@@ -32,6 +32,10 @@ class Communicator {
   Communicator(const Communicator&) = delete;
   ~Communicator();
 
+  // Another with the members of `parent`, set up if the pool has room. Collective, and blocks.
+  static std::shared_ptr<Communicator> for_one_request(const std::shared_ptr<Communicator>& parent,
+                                                       std::shared_ptr<CommPool> pool);
+
   int rank() const { return rank_; }
   int size() const { return size_; }
   // Known without setting up, and the same on all ranks.
@@ -42,8 +46,6 @@ class Communicator {
   bool awaits_set_up() const {
     return disposition_ == Disposition::kNotSetUp || disposition_ == Disposition::kSetUpFailed;
   }
-  // Why the disposition is kSetUpFailed.
-  const std::string& set_up_error() const { return set_up_error_; }
   lc_comm* library() const { return library_; }
   // Nothing without a topology.
   const std::optional<Neighbourhood>& neighbourhood();
@@ -61,12 +63,12 @@ class Communicator {
   bool lease(size_t limit);
 
   MPI_Comm comm_;
+  std::shared_ptr<Communicator> parent_;  // Which is told when `comm_` is freed.
   std::atomic<bool> freed_ = false;
   std::shared_ptr<CommPool> pool_;
   int rank_ = 0;
   int size_ = 0;
   Disposition disposition_ = Disposition::kNotSetUp;
-  std::string set_up_error_;
   lc_comm* library_ = nullptr;
   std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;
@@ -74,6 +76,9 @@ class Communicator {
 
 // Calls the error handler of `comm` with a code of the shim's own class, whose string is `text`.
 int raise_on(MPI_Comm comm, const std::string& text);
+
+// For a request on `comm`, which may have been freed: on the world, if there is one.
+int raise_for_request(MPI_Comm comm, const std::string& text);
 
 // With MPI_UNDEFINED for the ranks of another job.
 std::vector<int> world_ranks_in(MPI_Comm comm, int size);

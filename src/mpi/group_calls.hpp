@@ -41,6 +41,7 @@ class GroupCall {
 // For a call that cannot be polled, and whose members are not known.
 template <typename Call>
 int watch_over(Call call) {
+  Backlog::flush();
   if (!LossAlarm::instance().program_handles_errors() || LossAlarm::InFileCall::holds)
     return call();
   const GroupCall watched(anyone());
@@ -75,6 +76,7 @@ class Memberships {
   }
   template <typename Call>
   int use(Handle handle, Call call) {
+    Backlog::flush();
     if (!LossAlarm::instance().program_handles_errors()) return call();
     const GroupCall watched(find(handle));
     return call();

@@ -1,22 +1,38 @@
 #include "mpi/intercepted_call.hpp"
 
+#include <fmt/format.h>
+
 #include "base/float_traps.hpp"
-#include "mpi/wait_clock.hpp"
+#include "mpi/blocking_call.hpp"
+#include "mpi/carried_sum.hpp"
 
 namespace lc::mpi {
 
 InterceptedCall::InterceptedCall(Call call, MPI_Comm comm, MPI_Request* request,
                                  TypeAndOp type_and_op)
     : call_(call), request_(request), type_and_op_(type_and_op) {
+  if (!session_ && process_.has_started()) disposition_ = Disposition::kNoWorld;
   if (!session_ || comm == MPI_COMM_NULL) return;
   comm_ = &session_->directory().find(comm);
   const Disposition disposition = (*comm_)->disposition();
   require(disposition == Disposition::kTaken || (*comm_)->awaits_set_up(), disposition);
 }
 
+InterceptedCall::InterceptedCall(Call call, const std::shared_ptr<Communicator>& comm,
+                                 Disposition disposition, MPI_Request* request,
+                                 TypeAndOp type_and_op)
+    : call_(call),
+      request_(request),
+      type_and_op_(type_and_op),
+      exact_sum_(true),
+      persistent_(true),
+      comm_(&comm) {
+  require(disposition == Disposition::kTaken, disposition);
+}
+
 bool InterceptedCall::require(bool condition, Disposition otherwise) {
   if (open() && !condition) {
-    count(otherwise);
+    disposition_ = otherwise;
     comm_ = nullptr;
   }
   return open();
@@ -24,18 +40,17 @@ bool InterceptedCall::require(bool condition, Disposition otherwise) {
 
 bool InterceptedCall::accept(int64_t bytes) {
   if (!open()) return false;
-  const Case shape = comm().on_one_node() ? Case::kOneNode : Case::kSeveralNodes;
-  const Disposition chosen =
-      session_->choice().disposition(call_, exact_sum_ ? Case::kExactSum : shape, bytes);
+  // The communicator of a persistent sum may have been freed, and then cannot tell its shape.
+  Case which = Case::kExactSum;
+  if (!exact_sum_) which = comm().on_one_node() ? Case::kOneNode : Case::kSeveralNodes;
+  const Disposition chosen = process_.choice().disposition(call_, which, bytes);
   // Setting up waits for the other ranks, which a nonblocking call must not do. A barrier does it
   // even if it is passed on, for the sake of the nonblocking sums that may follow.
   if (!request_ && (chosen == Disposition::kTaken || call_ == Call::kBarrier)) comm().set_up();
   if (!require(chosen == Disposition::kTaken, chosen)) return false;
-  // MPI would round a sum, so that is accepted in order to fail. Other calls get the same from MPI.
   const Disposition found = comm().disposition();
-  const bool must_fail = exact_sum_ && found == Disposition::kSetUpFailed;
-  if (!require(found == Disposition::kTaken || must_fail, found)) return false;
-  count(Disposition::kTaken);
+  if (!require(found == Disposition::kTaken, found)) return false;
+  disposition_ = Disposition::kTaken;
   // As MPI's own call would. The rank that comes last never waits, and so never gets to the hook.
   session_->keep_mpi_moving();
   if (const Duration waited = wait_clock.take(); waited > Duration(0)) {
@@ -45,13 +60,41 @@ bool InterceptedCall::accept(int64_t bytes) {
   return true;
 }
 
-void InterceptedCall::count(Disposition disposition) const {
-  CallCounts* call_counts = session_->call_counts();
-  if (!call_counts) return;
-  // In the last two cases, the handles may be anything.
-  const bool named = disposition != Disposition::kTaken && disposition != Disposition::kInvalid &&
-                     disposition != Disposition::kForeignComm;
-  call_counts->count(call_, request_ != nullptr, disposition, named ? type_and_op_.describe() : "");
+MaybeStatus InterceptedCall::carry(const FloatSum& sum,
+                                   const std::shared_ptr<CarriedSum>& restarted) {
+  const Disposition chosen =
+      process_.choice().disposition(call_, Case::kExactSum, sum.chosen_bytes);
+  carried_ = chosen == Disposition::kTaken;
+  if (!carried_) {
+    disposition_ = chosen;
+    return std::nullopt;
+  }
+  try {
+    if (!request_) return LC_BLOCKING(CarriedSum::run(sum));
+    *request_ = MPI_REQUEST_NULL;
+    if (restarted) restarted->rewind();
+    const auto pending = std::make_shared<Pending>();
+    pending->carrier = sum.comm;
+    pending->carried = restarted ? restarted : std::make_shared<CarriedSum>(sum);
+    *request_ = process_.requests().add(pending);
+    Backlog::add(pending->carried);
+    return MPI_SUCCESS;
+  } catch (const std::exception& error) {
+    return (persistent_ ? raise_for_request : raise_on)(sum.comm, error.what());
+  }
+}
+
+void InterceptedCall::count() const {
+  using enum Disposition;
+  const Disposition why = *disposition_;
+  std::string detail;
+  if (carried_) {
+    detail = fmt::format("{}; {}", type_and_op_.describe(), text_of(why));
+  } else if (why != kTaken && why != kInvalid && why != kForeignComm && why != kNoWorld) {
+    detail = type_and_op_.describe();  // In the last three cases, the handles may be anything.
+  }
+  process_.call_counts()->count(persistent_ ? persistent_form_of(call_) : call_,
+                                request_ && !persistent_, carried_ ? kCarried : why, detail);
 }
 
 }  // namespace lc::mpi

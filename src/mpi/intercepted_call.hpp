@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mpi/reductions.hpp"
+#include "mpi/float_sum.hpp"
 #include "mpi/session.hpp"
 
 namespace lc::mpi {
@@ -9,12 +9,20 @@ namespace lc::mpi {
 using MaybeStatus = std::optional<int>;
 
 // One collective call on its way through the shim: first the checks, any of which may decline it,
-// then `take`. A check may look only at what MPI requires to be equal on all ranks.
-// interpose_collectives.cpp defines MPI_Allreduce and the rest, and collectives.cpp their checks.
+// then `take`, and for a sum that was not taken `carry`. A check may look only at what MPI requires
+// to be equal on all ranks. interpose_collectives.cpp defines MPI_Allreduce and the rest, and
+// collectives.cpp their checks.
 class InterceptedCall {
  public:
   // `request` is null for a blocking call.
   InterceptedCall(Call call, MPI_Comm comm, MPI_Request* request, TypeAndOp type_and_op = {});
+  // The start of a persistent sum, which is taken on `comm` if its `disposition` says so.
+  InterceptedCall(Call call, const std::shared_ptr<Communicator>& comm, Disposition disposition,
+                  MPI_Request* request, TypeAndOp type_and_op);
+  InterceptedCall(const InterceptedCall&) = delete;
+  ~InterceptedCall() {
+    if (disposition_ && process_.call_counts()) count();
+  }
 
   // Whether no check has declined the call yet. Once one has, the arguments must be left alone: on
   // an intercommunicator some mean nothing.
@@ -33,10 +41,6 @@ class InterceptedCall {
   template <typename Issue>
   MaybeStatus take(int64_t bytes, Issue issue) {
     if (!accept(bytes)) return std::nullopt;
-    if (comm().disposition() == Disposition::kSetUpFailed) {
-      if (request_) *request_ = MPI_REQUEST_NULL;
-      return comm().raise(comm().set_up_error());
-    }
     std::shared_ptr<Pending> pending;
     try {
       if (!request_) {
@@ -48,7 +52,7 @@ class InterceptedCall {
       pending = std::make_shared<Pending>();
       pending->comm = *comm_;
       const lc_status status = issue(comm().library(), pending->staging, &pending->request);
-      *request_ = status == LC_OK ? session_->requests().add(pending) : MPI_REQUEST_NULL;
+      *request_ = status == LC_OK ? process_.requests().add(pending) : MPI_REQUEST_NULL;
       return code_for(status);
     } catch (const std::exception& error) {
       // The other ranks would wait for this one for ever.
@@ -58,18 +62,27 @@ class InterceptedCall {
     }
   }
 
+  // Whether it was declined for a reason for which a floating-point sum is carried.
+  bool may_be_carried() const { return disposition_ >= Disposition::kHuge; }
+  // Unless the choice leaves it out. `restarted` is null, or the sum as a persistent request.
+  MaybeStatus carry(const FloatSum& sum, const std::shared_ptr<CarriedSum>& restarted = nullptr);
+
  private:
   bool accept(int64_t bytes);
-  void count(Disposition disposition) const;
+  void count() const;
   int code_for(lc_status status) const {
     return status == LC_OK ? MPI_SUCCESS : comm().raise(lc_last_error());
   }
 
+  Process& process_ = Process::instance();
   Session* session_ = Session::current();
   Call call_;
   MPI_Request* request_;
   TypeAndOp type_and_op_;
   bool exact_sum_ = false;
+  bool persistent_ = false;
+  bool carried_ = false;
+  std::optional<Disposition> disposition_;  // Once it is taken or declined.
   const std::shared_ptr<Communicator>* comm_ = nullptr;
 };
 

@@ -11,6 +11,7 @@
   }                                                                                           \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                                    \
     const auto code = request ? lc::mpi::function(LC_LIST arguments, request) : std::nullopt; \
+    if (!code) lc::mpi::Backlog::flush();                                                     \
     return code ? *code : LC_REAL(Iname)(LC_LIST arguments, request);                         \
   }
 

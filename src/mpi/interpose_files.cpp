@@ -2,12 +2,11 @@
 
 #include "mpi/forwarding.hpp"
 #include "mpi/group_calls.hpp"
-#include "mpi/session.hpp"
+#include "mpi/process.hpp"
 
 namespace {
 
 using lc::mpi::LossAlarm;
-using lc::mpi::Session;
 using Files = lc::mpi::Memberships<MPI_File>;
 
 template <typename Call>
@@ -19,9 +18,8 @@ auto marked(Call call) {
 }
 
 int note_request(int code, const MPI_Request* request) {
-  Session* session = Session::current();
-  if (code == MPI_SUCCESS && session && *request != MPI_REQUEST_NULL)
-    session->requests().add_polled_request(*request);
+  if (code == MPI_SUCCESS && *request != MPI_REQUEST_NULL)
+    lc::mpi::Process::instance().requests().add_polled_request(*request);
   return code;
 }
 
@@ -63,8 +61,11 @@ LC_WRAP(File_close, 1) {
     return marked([&] { return LC_FORWARD(File_##Name, count); })(); \
   }
 
-#define LC_BEGUN(Name, count, request) \
-  LC_WRAP(File_##Name, count) { return note_request(LC_FORWARD(File_##Name, count), request); }
+#define LC_BEGUN(Name, count, request)                            \
+  LC_WRAP(File_##Name, count) {                                   \
+    lc::mpi::Backlog::flush();                                    \
+    return note_request(LC_FORWARD(File_##Name, count), request); \
+  }
 
 #define LC_COUNTED_CALLS(suffix)            \
   LC_SHARED(read_all##suffix, 5)            \

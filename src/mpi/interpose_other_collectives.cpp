@@ -10,8 +10,7 @@ using lc::mpi::Call;
 
 void count_passed_on(Call call, MPI_Comm comm, MPI_Request* request,
                      lc::mpi::TypeAndOp type_and_op) {
-  lc::mpi::Session* session = lc::mpi::Session::current();
-  if (session && session->call_counts())
+  if (lc::mpi::Process::instance().call_counts())
     lc::mpi::InterceptedCall(call, comm, request, type_and_op)
         .require(false, lc::mpi::Disposition::kOtherCollective);
 }
@@ -26,6 +25,7 @@ void count_passed_on(Call call, MPI_Comm comm, MPI_Request* request,
   }                                                                       \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Comm comm, MPI_Request* request) { \
     count_passed_on(Call::call, comm, request, {LC_LIST type_and_op});    \
+    lc::mpi::Backlog::flush();                                            \
     return LC_REAL(Iname)(LC_LIST arguments, comm, request);              \
   }
 

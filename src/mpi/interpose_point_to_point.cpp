@@ -1,5 +1,5 @@
 // Blocking sends and receives, and probes. They always go to MPI, and are seen only for the sake of
-// loss_alarm.hpp and wait_clock.hpp.
+// loss_alarm.hpp, wait_clock.hpp and backlog.hpp.
 
 #include "mpi/blocking_call.hpp"
 #include "mpi/forwarding.hpp"
@@ -31,7 +31,8 @@ bool test_misdirects_errors([[maybe_unused]] MPI_Comm comm) {
 }
 
 bool may_poll(const LossAlarm& alarm, MPI_Comm comm) {
-  return !test_misdirects_errors(comm) || alarm.world_returns_errors();
+  return !test_misdirects_errors(comm) || alarm.world_returns_errors() ||
+         !alarm.program_handles_errors();
 }
 
 // `code` is that of the call which has begun the request.
@@ -68,12 +69,6 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
     if (code == MPI_SUCCESS) code = finish(alarm, begin_send(&send), send, comm, MPI_STATUS_IGNORE);
     return finish(alarm, code, receive, comm, status);
   });
-}
-
-// A program may count on a collective to free the room of the buffered sends that were received
-// before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the next.
-void free_buffer_room() {
-  if (const lc::mpi::Session* session = lc::mpi::Session::current()) session->keep_mpi_moving();
 }
 
 }  // namespace
@@ -117,7 +112,7 @@ void free_buffer_room() {
   LC_INTERPOSE(Sendrecv##suffix, const void* in, Count in_count, MPI_Datatype in_type, int to,  \
                int in_tag, void* out, Count out_count, MPI_Datatype out_type, int from,         \
                int out_tag, MPI_Comm comm, MPI_Status* status) {                                \
-    if (from == MPI_PROC_NULL && LossAlarm::instance().program_handles_errors()) {              \
+    if (from == MPI_PROC_NULL && lc::mpi::must_poll()) {                                        \
       const int code = PMPI_Send##suffix(in, in_count, in_type, to, in_tag, comm);              \
       return code != MPI_SUCCESS                                                                \
                  ? code                                                                         \
@@ -149,39 +144,22 @@ LC_TRANSFERS(, int)
 LC_TRANSFERS(_c, MPI_Count)
 #endif
 
-#define LC_BUFFERED(Name, count)    \
-  LC_WRAP(Name, count) {            \
-    free_buffer_room();             \
-    return LC_FORWARD(Name, count); \
+#define LC_BUFFERED(Name, count)          \
+  LC_WRAP(Name, count) {                  \
+    lc::mpi::Session::free_buffer_room(); \
+    return LC_FORWARD(Name, count);       \
   }
 
 LC_BUFFERED(Bsend, 6)
 LC_BUFFERED(Ibsend, 7)
 
-// MPICH looks for room by itself. A request does not tell whether it is of a buffered send.
-#ifdef OPEN_MPI
-static std::atomic<bool> starts_buffered_sends = false;
-
-LC_WRAP(Bsend_init, 7) {
-  starts_buffered_sends = true;
-  return LC_FORWARD(Bsend_init, 7);
-}
-
-LC_WRAP(Start, 1) {
-  if (starts_buffered_sends) free_buffer_room();
-  return LC_FORWARD(Start, 1);
-}
-
-LC_WRAP(Startall, 2) {
-  if (starts_buffered_sends) free_buffer_room();
-  return LC_FORWARD(Startall, 2);
-}
-#endif
-
 LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
   const auto look = [&] { return LC_REAL(Iprobe)(from, tag, comm, found, status); };
   // A program that calls the library itself would never see an error in the library's probe.
-  if (tag == lc::runtime::IdleHook::kRareTag) return look();
+  if (tag == lc::runtime::IdleHook::kRareTag) {
+    lc::mpi::Backlog::advance();
+    return look();
+  }
   const int code = look_twice(found, look);
   return code != MPI_SUCCESS || *found != 0 ? code : LossAlarm::instance().raise_if_untold(comm);
 }

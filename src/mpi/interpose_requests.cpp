@@ -4,7 +4,8 @@
 
 #include "mpi/blocking_call.hpp"
 #include "mpi/forwarding.hpp"
-#include "mpi/session.hpp"
+#include "mpi/newer_calls.hpp"
+#include "mpi/process.hpp"
 
 namespace {
 
@@ -12,10 +13,7 @@ using lc::mpi::Batch;
 using lc::mpi::LossAlarm;
 using WaitMode = lc::mpi::Pending::WaitMode;
 
-lc::mpi::Requests* known_requests() {
-  lc::mpi::Session* session = lc::mpi::Session::current();
-  return session ? &session->requests() : nullptr;
-}
+lc::mpi::Requests& known_requests() { return lc::mpi::Process::instance().requests(); }
 
 // `test(done)` is the nonblocking form of `wait()`. A request does not tell its communicator.
 template <typename Wait, typename Test>
@@ -44,6 +42,16 @@ int after_test(const Batch& batch, int code, const int* found) {
   if (*found != 0 || !alarm.has_news() || batch.is_all_ours()) return code;
   const bool is_due = !alarm.has_told() || batch.has_been_tested_for(alarm.patience());
   return is_due ? alarm.raise(MPI_COMM_WORLD) : code;
+}
+
+// For the tests that free nothing, and may not write to the program's array.
+template <typename Test>
+int get_status(int count, const MPI_Request* requests, const int* found, Test test) {
+  if (count <= 0 || !requests) return test(requests);
+  std::vector<MPI_Request> copy(requests, requests + count);
+  Batch batch(known_requests(), count, copy.data());
+  batch.settle(WaitMode::kTest);
+  return batch.conclude_kept(after_test(batch, test(copy.data()), found));
 }
 
 // MPI_Waitall by polling one request after another. MPI_Testall will not do: MPICH 4.0's aborts on
@@ -141,13 +149,14 @@ LC_WRAP(Recv_init, 7) {
 }
 #endif
 
-// The batch forgets a polled request, whose handle MPI will give to another.
-#ifdef MPICH
 LC_INTERPOSE(Request_free, MPI_Request* request) {
+  // MPI forbids freeing a collective that is under way, but it may have ended without a wait.
+  if (const auto ours = request ? known_requests().remove_persistent(*request) : nullptr)
+    PMPI_Wait(&ours->started, MPI_STATUS_IGNORE);
+  // The batch forgets a polled request, whose handle MPI will give to another.
   const Batch batch(known_requests(), 1, request);
   return LC_REAL(Request_free)(request);
 }
-#endif
 
 LC_INTERPOSE(Wait, MPI_Request* request, MPI_Status* status) {
   Batch batch(known_requests(), 1, request);
@@ -164,17 +173,37 @@ LC_INTERPOSE(Test, MPI_Request* request, int* done, MPI_Status* status) {
 }
 
 LC_INTERPOSE(Request_get_status, MPI_Request request, int* done, MPI_Status* status) {
-  Batch batch(known_requests(), 1, &request);
-  batch.settle(WaitMode::kTest);
-  const int code = LC_REAL(Request_get_status)(request, done, status);
-  return batch.conclude_kept(after_test(batch, code, done));
+  return get_status(1, &request, done, [&](const MPI_Request* real) {
+    return LC_REAL(Request_get_status)(*real, done, status);
+  });
+}
+
+LC_INTERPOSE_NEWER(Request_get_status_all, int count, const MPI_Request requests[], int* done,
+                   MPI_Status* statuses) {
+  return get_status(count, requests, done, [&](const MPI_Request* real) {
+    return LC_REAL_NEWER(Request_get_status_all)(count, real, done, statuses);
+  });
+}
+
+LC_INTERPOSE_NEWER(Request_get_status_any, int count, const MPI_Request requests[], int* index,
+                   int* done, MPI_Status* status) {
+  return get_status(count, requests, done, [&](const MPI_Request* real) {
+    return LC_REAL_NEWER(Request_get_status_any)(count, real, index, done, status);
+  });
+}
+
+LC_INTERPOSE_NEWER(Request_get_status_some, int count, const MPI_Request requests[], int* completed,
+                   int indices[], MPI_Status* statuses) {
+  return get_status(count, requests, completed, [&](const MPI_Request* real) {
+    return LC_REAL_NEWER(Request_get_status_some)(count, real, completed, indices, statuses);
+  });
 }
 
 LC_INTERPOSE(Waitall, int count, MPI_Request requests[], MPI_Status* statuses) {
   if (count <= 0 || !requests) return LC_REAL(Waitall)(count, requests, statuses);
   Batch batch(known_requests(), count, requests);
   const auto at_once = [&] { return LC_REAL(Waitall)(count, requests, statuses); };
-  const bool polls = !batch.empty() || LossAlarm::instance().program_handles_errors();
+  const bool polls = !batch.empty() || lc::mpi::must_poll();
   const int code =
       polls ? WaitInTurn(count, requests, statuses).run(batch) : lc::mpi::wait_clock.time(at_once);
   return batch.conclude_many(code, count, nullptr, statuses);

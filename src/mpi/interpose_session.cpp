@@ -1,16 +1,20 @@
 // Start-up, error handlers, memory, and the calls that make and free communicators.
 
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 
 #include "mpi/allocations.hpp"
 #include "mpi/blocking_call.hpp"
+#include "mpi/newer_calls.hpp"
 #include "mpi/session.hpp"
 
 namespace {
 
 using lc::mpi::Allocations;
 using lc::mpi::LossAlarm;
+using lc::mpi::Process;
 using lc::mpi::Session;
 
 // With the other MPI's shim, the first handle that we passed would crash the program.
@@ -39,6 +43,7 @@ int construct(const MPI_Comm* made, Constructor constructor) {
 }
 
 int destruct(MPI_Comm* comm, int (*destructor)(MPI_Comm*)) {
+  lc::mpi::Backlog::flush();
   Session* session = Session::current();
   if (!session || !comm || *comm == MPI_COMM_NULL) return destructor(comm);
   return session->directory().free(comm, destructor);
@@ -62,6 +67,35 @@ LC_INTERPOSE(Finalize, void) {
   LossAlarm::instance().note_finalizing();
   const int code = LC_BLOCKING(LC_REAL(Finalize)());
   LossAlarm::instance().note_finalized();
+  return code;
+}
+
+// It is not collective, so the library cannot start here.
+LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* session) {
+  require_our_mpi();
+  try {
+    Process::instance().start();
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "latecomer: %s\n", error.what());
+    if (handler == MPI_ERRORS_RETURN) return MPI_ERR_OTHER;
+    std::exit(EXIT_FAILURE);
+  }
+  const int code = LC_REAL_NEWER(Session_init)(hints, handler, session);
+  if (code == MPI_SUCCESS) Process::instance().note_mpi_session_opened();
+  return code;
+}
+
+// Without a world there is nothing to add the counts over, so each process prints its own.
+LC_INTERPOSE_NEWER(Session_finalize, void* session) {
+  lc::mpi::Backlog::flush();
+  const int code = LC_REAL_NEWER(Session_finalize)(session);
+  if (code != MPI_SUCCESS || !Process::instance().note_mpi_session_closed()) return code;
+  lc::mpi::CallCounts* counts = Process::instance().call_counts();
+  const std::string lines = counts && !Session::current() ? counts->describe() : "";
+  if (lines.empty()) return code;
+  counts->clear();
+  std::fprintf(stderr, "latecomer: MPI collectives under sessions, counted in process %d\n%s",
+               ::getpid(), lines.c_str());
   return code;
 }
 

@@ -91,6 +91,7 @@ LC_WRAP(Win_free, 1) {
 
 #if MPI_VERSION >= 4
 LC_INTERPOSE(Parrived, MPI_Request request, int partition, int* done) {
+  lc::mpi::Backlog::advance();
   const int code = LC_REAL(Parrived)(request, partition, done);
   return code != MPI_SUCCESS || *done != 0 ? code
                                            : LossAlarm::instance().raise_if_untold(MPI_COMM_WORLD);

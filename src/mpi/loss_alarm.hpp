@@ -21,6 +21,7 @@
 #include "base/clock.hpp"
 #include "base/thread.hpp"
 #include "latecomer/latecomer.h"
+#include "mpi/backlog.hpp"
 #include "mpi/real_mpi.hpp"
 #include "mpi/survivors.hpp"
 
@@ -66,6 +67,7 @@ class LossAlarm {
     for (Time limit = kNever;;) {
       int done = 0;
       if (const int code = test(&done); done || code != MPI_SUCCESS) return code;
+      Backlog::advance();
       if (!has_news()) continue;
       const Time now = monotonic_now();
       limit = std::min(limit, now + patience());
@@ -79,6 +81,7 @@ class LossAlarm {
   bool is_overdue() const;
   // Only once it has sounded.
   bool has_lost_any(std::span<const int> ranks) const { return survivors_->has_lost_any(ranks); }
+  const char* text() const { return text_; }
   int raise(MPI_Comm comm) const;
   // For a probe that has found nothing: a program that loops over one is blocked as well.
   int raise_if_untold(MPI_Comm comm) const;

@@ -22,6 +22,8 @@ struct Reduction {
   lc_op op;
   uint32_t lanes;  // Elements of `type` in one of MPI's: a complex sum is two real ones.
   std::optional<PairLayout> pair;  // If the elements cannot be reduced where they are.
+
+  bool adds_floats() const { return op == LC_SUM && (type == LC_FLOAT64 || type == LC_FLOAT32); }
 };
 
 // MPI requires the same datatype and operation on every rank, so all get the same answers.

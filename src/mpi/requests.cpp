@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "mpi/carried_sum.hpp"
 #include "mpi/loss_alarm.hpp"
+#include "mpi/wait_clock.hpp"
 
 namespace lc::mpi {
 
@@ -29,15 +31,58 @@ lc_status advance(lc_request*& request, Pending::WaitMode mode) {
   return lc_test(&request, &done);
 }
 
+void settle_taken(Pending& pending, Pending::WaitMode mode) {
+  const lc_status status = advance(pending.request, mode);
+  if (pending.request) return;
+  if (status != LC_OK) pending.error = lc_last_error();
+  try {
+    pending.staging.finish(!pending.error);
+  } catch (const std::exception& error) {
+    pending.error = error.what();
+  }
+}
+
+// After a loss it has the patience of any call of MPI's. The sum may then go on without its
+// request.
+void test_carried(Pending& pending) {
+  CarriedSum& sum = *pending.carried;
+  Backlog::advance();
+  const bool is_ours = !sum.in_backlog;
+  if (is_ours) sum.advance(0);
+  const LossAlarm& alarm = LossAlarm::instance();
+  if (is_ours && sum.has_ended()) {
+    pending.error = sum.error();
+    pending.carried.reset();
+  } else if (alarm.has_news()) {
+    const Time now = monotonic_now();
+    pending.gives_up_at = std::min(pending.gives_up_at, now + alarm.patience());
+    if (now < pending.gives_up_at) return;
+    pending.error = alarm.text();
+    pending.carried.reset();
+  }
+}
+
+void settle_carried(Pending& pending, Pending::WaitMode mode) {
+  test_carried(pending);
+  if (mode == Pending::WaitMode::kTest) return;
+  wait_clock.time([&] {
+    while (pending.carried &&
+           (mode == Pending::WaitMode::kWait || !LossAlarm::instance().has_news()))
+      test_carried(pending);
+    return MPI_SUCCESS;
+  });
+}
+
 }  // namespace
 
 void Pending::settle(WaitMode mode) {
-  if (!request) return;
-  const lc_status status = advance(request, mode);
-  if (request) return;
-  if (status != LC_OK) error = lc_last_error();
-  staging.finish(!error);
-  PMPI_Grequest_complete(handle);
+  if (is_settled()) return;
+  (carried ? settle_carried : settle_taken)(*this, mode);
+  if (is_settled()) PMPI_Grequest_complete(handle);
+}
+
+int Pending::raise() const {
+  return comm ? comm->raise(*error) : raise_for_request(carrier, *error);
 }
 
 MPI_Request Requests::add(const std::shared_ptr<Pending>& pending) {
@@ -47,6 +92,36 @@ MPI_Request Requests::add(const std::shared_ptr<Pending>& pending) {
   by_handle_[pending->handle] = pending;
   recount();
   return pending->handle;
+}
+
+int Requests::add(const std::shared_ptr<Persistent>& persistent, MPI_Comm comm,
+                  MPI_Request* handle) {
+  // Not from MPI_PROC_NULL: in MPICH 4.0, the next persistent collective would then never end.
+  const int code = LC_REAL(Recv_init)(nullptr, 0, MPI_BYTE, MPI_ANY_SOURCE, 0, comm, handle);
+  if (code != MPI_SUCCESS) return code;
+  persistent->comm = comm;
+  const std::lock_guard lock(mutex_);
+  const bool is_new = persistent_.emplace(*handle, persistent).second;
+  LC_CHECK(is_new);
+  has_persistent_ = true;
+  recount();
+  return code;
+}
+
+std::shared_ptr<Persistent> Requests::find_persistent(MPI_Request handle) {
+  if (!has_persistent_) return nullptr;
+  const std::lock_guard lock(mutex_);
+  const auto entry = persistent_.find(handle);
+  return entry == persistent_.end() ? nullptr : entry->second;
+}
+
+std::shared_ptr<Persistent> Requests::remove_persistent(MPI_Request handle) {
+  if (!has_persistent_) return nullptr;
+  const std::lock_guard lock(mutex_);
+  const auto entry = persistent_.extract(handle);
+  has_persistent_ = !persistent_.empty();
+  recount();
+  return entry ? entry.mapped() : nullptr;
 }
 
 int Requests::forget(void* pending) {
@@ -64,23 +139,29 @@ void Requests::add_polled_request(MPI_Request handle) {
   recount();
 }
 
-Batch::Batch(Requests* requests, int count, const MPI_Request* handles)
-    : requests_(requests), handles_(handles, handles ? std::max(count, 0) : 0) {
-  if (!requests || requests->count_ == 0) return;
-  const std::lock_guard lock(requests->mutex_);
+Batch::Batch(Requests& requests, int count, MPI_Request* handles)
+    : requests_(&requests), handles_(handles, handles ? std::max(count, 0) : 0) {
+  Backlog::advance();
+  if (requests.count_ == 0) return;
+  const std::lock_guard lock(requests.mutex_);
   for (int index = 0; index < std::ssize(handles_); ++index) {
-    const MPI_Request handle = handles_[index];
-    if (const auto ours = requests->by_handle_.find(handle); ours != requests->by_handle_.end())
+    MPI_Request& handle = handles_[index];
+    const auto kept = requests.persistent_.find(handle);
+    if (kept != requests.persistent_.end() && kept->second->started != MPI_REQUEST_NULL)
+      replaced_.push_back({index, std::exchange(handle, kept->second->started), kept->second});
+    if (const auto ours = requests.by_handle_.find(handle); ours != requests.by_handle_.end())
       members_.emplace_back(index, ours->second);
-    else if (requests->polled_requests_.contains(handle))
+    else if (requests.polled_requests_.contains(handle))
       polled_.emplace_back(index, handle);
-    if (const auto tested = requests->tested_since_.extract(handle))
+    if (const auto tested = requests.tested_since_.extract(handle))
       tested_since_ = std::min(tested_since_, tested.mapped());
   }
-  requests->recount();
+  requests.recount();
 }
 
 Batch::~Batch() {
+  for (const auto& [index, handle, persistent] : replaced_)
+    persistent->started = std::exchange(handles_[index], handle);
   for (const auto& [index, handle] : polled_) {
     if (handles_[index] != MPI_REQUEST_NULL) continue;
     const std::lock_guard lock(requests_->mutex_);
@@ -108,12 +189,10 @@ std::vector<int> Batch::other_requests() const {
 }
 
 bool Batch::is_settled() const {
-  return std::ranges::none_of(members_,
-                              [](const auto& member) { return member.second->request != nullptr; });
+  return std::ranges::all_of(members_ | std::views::values, &Pending::is_settled);
 }
 
 bool Batch::has_been_tested_for(Duration patience) const {
-  if (!requests_) return false;
   const Time now = monotonic_now();
   const Time since = std::min(tested_since_, now);
   if (now - since >= patience) return true;
@@ -132,8 +211,7 @@ void Batch::settle(Pending::WaitMode mode) {
 
 int Batch::conclude_one(int code) const {
   for (const auto& [index, pending] : members_) {
-    if (handles_[index] == MPI_REQUEST_NULL && pending->error)
-      return pending->comm->raise(*pending->error);
+    if (handles_[index] == MPI_REQUEST_NULL && pending->error) return pending->raise();
   }
   return code;
 }
@@ -146,7 +224,7 @@ int Batch::conclude_many(int code, int completed, const int* indices, MPI_Status
     for (int i = 0; reports && code == MPI_SUCCESS && i < completed; ++i)
       statuses[i].MPI_ERROR = MPI_SUCCESS;
     code = MPI_ERR_IN_STATUS;
-    const int error = pending->comm->raise(*pending->error);
+    const int error = pending->raise();
     const int place = indices ? std::find(indices, indices + completed, index) - indices : index;
     if (reports) statuses[place].MPI_ERROR = error;
   }
@@ -154,8 +232,10 @@ int Batch::conclude_many(int code, int completed, const int* indices, MPI_Status
 }
 
 int Batch::conclude_kept(int code) const {
-  const Pending* pending = empty() ? nullptr : members_.front().second.get();
-  return pending && pending->error ? pending->comm->raise(*pending->error) : code;
+  for (const auto& [index, pending] : members_) {
+    if (pending->error) return pending->raise();
+  }
+  return code;
 }
 
 }  // namespace lc::mpi

@@ -1,9 +1,14 @@
 #pragma once
 
-// A nonblocking call that is taken returns one of MPI's own *generalised* requests, so that it can
-// be converted for Fortran and stand in any array. Each wait or test first *settles* those of ours
-// that it is given, by telling MPI that they are complete, and then lets the real MPI do the rest.
-// The library advances a request by itself, so a rank may block in any other MPI call meanwhile.
+// A nonblocking call that is taken or carried returns one of MPI's own *generalised* requests, so
+// that it can be converted for Fortran and stand in any array. Each wait or test first *settles*
+// those of ours that it is given, by telling MPI that they are complete, and then lets the real MPI
+// do the rest. The library advances a request by itself, so a rank may block in any other MPI call
+// meanwhile.
+//
+// A generalised request cannot be persistent. So the program holds a persistent request of MPI's
+// that is never started, and each start makes a generalised one. A wait or test puts that in the
+// other's place while it lasts.
 
 #include <atomic>
 #include <mutex>
@@ -16,6 +21,7 @@
 
 namespace lc::mpi {
 
+class CarriedSum;
 class Requests;
 
 // MPI lets only one thread at a time wait for a request, so this needs no lock.
@@ -23,19 +29,45 @@ struct Pending {
   enum class WaitMode : uint8_t { kTest, kWait, kWaitUntilALoss };
 
   void settle(WaitMode mode);
+  bool is_settled() const { return !request && !carried; }
+  // Calls the error handler with `error`, and returns the code for the program.
+  int raise() const;
 
+  // If it is taken.
   std::shared_ptr<Communicator> comm;
   Staging staging;
   lc_request* request = nullptr;  // Null once settled.
+
+  // If it is carried.
+  MPI_Comm carrier = MPI_COMM_NULL;
+  std::shared_ptr<CarriedSum> carried;  // Null once settled.
+  Time gives_up_at = kNever;            // After a loss.
+
   std::optional<std::string> error;
   Requests* owner = nullptr;
   MPI_Request handle = MPI_REQUEST_NULL;
+};
+
+class Persistent {
+ public:
+  virtual ~Persistent() = default;
+  // Makes a nonblocking call, and returns MPI's code.
+  virtual int start(MPI_Request* request) = 0;
+
+  MPI_Comm comm = MPI_COMM_NULL;
+  MPI_Request started = MPI_REQUEST_NULL;  // Null while it is inactive.
 };
 
 // The requests that MPI has not freed yet. Thread-safe.
 class Requests {
  public:
   MPI_Request add(const std::shared_ptr<Pending>& pending);
+  // Returns MPI's code.
+  int add(const std::shared_ptr<Persistent>& persistent, MPI_Comm comm, MPI_Request* handle);
+  bool has_persistent() const { return has_persistent_; }
+  // Both give null for a request that is not ours.
+  std::shared_ptr<Persistent> find_persistent(MPI_Request handle);
+  std::shared_ptr<Persistent> remove_persistent(MPI_Request handle);
   // One of MPI's own that advances only while it is waited for, as collective file access does.
   void add_polled_request(MPI_Request handle);
 
@@ -43,20 +75,24 @@ class Requests {
   friend class Batch;
 
   static int forget(void* pending);
-  void recount() { count_ = by_handle_.size() + polled_requests_.size() + tested_since_.size(); }
+  void recount() {
+    count_ =
+        by_handle_.size() + persistent_.size() + polled_requests_.size() + tested_since_.size();
+  }
 
   std::mutex mutex_;
   std::unordered_map<MPI_Request, std::shared_ptr<Pending>> by_handle_;
+  std::unordered_map<MPI_Request, std::shared_ptr<Persistent>> persistent_;
   std::unordered_multiset<MPI_Request> polled_requests_;  // MPI may reuse one before we drop it.
   std::unordered_map<MPI_Request, Time> tested_since_;    // In vain, and after a loss.
-  std::atomic<size_t> count_ = 0;                         // Of all three.
+  std::atomic<size_t> count_ = 0;                         // Of all four.
+  std::atomic<bool> has_persistent_ = false;
 };
 
 // What the shim knows of the arguments of one wait or test. Its members are those that are ours.
 class Batch {
  public:
-  // `requests` is null while the shim is not running.
-  Batch(Requests* requests, int count, const MPI_Request* handles);
+  Batch(Requests& requests, int count, MPI_Request* handles);
   Batch(const Batch&) = delete;
   ~Batch();
 
@@ -83,10 +119,18 @@ class Batch {
   int conclude_kept(int code) const;
 
  private:
+  // A persistent request whose place its started one has.
+  struct Replaced {
+    int index;
+    MPI_Request handle;
+    std::shared_ptr<Persistent> persistent;
+  };
+
   Requests* requests_;
-  std::span<const MPI_Request> handles_;
+  std::span<MPI_Request> handles_;
   Time tested_since_ = kNever;
   std::vector<std::pair<int, MPI_Request>> polled_;
+  std::vector<Replaced> replaced_;
   std::vector<std::pair<int, std::shared_ptr<Pending>>> members_;  // With their indices.
 };
 

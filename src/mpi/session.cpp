@@ -46,6 +46,7 @@ Session::Session() {
   // Not of MPI_COMM_SELF: MPICH answers a probe of one rank without polling the network.
   LC_REAL(Comm_dup)(MPI_COMM_WORLD, &silent_comm_);
   pool_ = std::make_shared<CommPool>(join());
+  request_pool_ = std::make_shared<CommPool>(world());
   directory_.emplace(pool_);
   Allocations::instance().open(world());
   spare_ = copy_world();
@@ -54,15 +55,12 @@ Session::Session() {
 
 // A launcher may forward a variable to some machines only.
 void Session::agree_on_settings() {
+  Process::instance().start();
+  Process::instance().agree_on_settings();
   const Settings settings = read_settings();
-  choice_ = Choice::parse(settings.mpi_calls);
-  summary_ = settings.mpi_summary;
   // Plain MPI waits for a stopped rank, so the shim does unless some rank is told not to.
   wait_for_stopped_ = settings.wait_for_stopped || !environment_value("LATECOMER_WAIT_FOR_STOPPED");
   LC_REAL(Allreduce)(MPI_IN_PLACE, &wait_for_stopped_, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
-  LC_REAL(Allreduce)
-  (MPI_IN_PLACE, &choice_, sizeof choice_ / sizeof(int64_t), MPI_INT64_T, MPI_MAX, MPI_COMM_WORLD);
-  LC_REAL(Allreduce)(MPI_IN_PLACE, &summary_, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
 }
 
 lc_comm* Session::join() {
@@ -96,6 +94,7 @@ lc_comm* Session::copy_world() const {
 
 void Session::keep_mpi_moving() const {
   if (Survivors::is_own_thread()) return;
+  Backlog::advance();
   int found = 0;
   LC_REAL(Iprobe)(MPI_ANY_SOURCE, MPI_ANY_TAG, silent_comm_, &found, MPI_STATUS_IGNORE);
 }
@@ -118,14 +117,17 @@ void Session::stop() {
   running = nullptr;
   Allocations::instance().close();
   pool_->close();
+  request_pool_->close();
   const std::string transport = lc_comm_transport(world());
   free_world();
-  if (summary_ && !LossAlarm::instance().has_sounded()) print_summary(transport);
+  CallCounts* counts = Process::instance().call_counts();
+  if (counts && !LossAlarm::instance().has_sounded()) print_summary(*counts, transport);
   LC_REAL(Comm_free)(&silent_comm_);
 }
 
-void Session::print_summary(const std::string& transport) const {
-  const std::string own = call_counts_.serialise();
+void Session::print_summary(CallCounts& counts, const std::string& transport) {
+  const std::string own = counts.serialise();
+  counts.clear();
   const int own_bytes = own.size();
   int rank = 0;
   int size = 0;

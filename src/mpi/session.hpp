@@ -1,26 +1,29 @@
 #pragma once
 
-#include "mpi/call_counts.hpp"
 #include "mpi/directory.hpp"
-#include "mpi/requests.hpp"
+#include "mpi/process.hpp"
 
 namespace lc::mpi {
 
-// The shim's state, from MPI_Init to MPI_Finalize.
+// The shim's state that depends on the world, from MPI_Init to MPI_Finalize.
 class Session {
  public:
   // After the real MPI has started. Returns an MPI code.
   static int start();
-  // Null outside that time, when every call goes to the real MPI.
+  // Null outside that time, when no call is taken.
   static Session* current() { return running; }
 
   Directory& directory() { return *directory_; }
   lc_comm* world() const { return pool_->world(); }
-  const Choice& choice() const { return choice_; }
-  // Null unless a summary is wanted.
-  CallCounts* call_counts() { return summary_ ? &call_counts_ : nullptr; }
-  Requests& requests() { return requests_; }
+  // For persistent sums, so that they do not crowd out the program's communicators.
+  const std::shared_ptr<CommPool>& request_pool() const { return request_pool_; }
   void keep_mpi_moving() const;
+  // A program may count on a collective to free the room of the buffered sends that were received
+  // before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the
+  // next.
+  static void free_buffer_room() {
+    if (running) running->keep_mpi_moving();
+  }
 
  private:
   Session();
@@ -29,19 +32,16 @@ class Session {
   lc_comm* copy_world() const;
   void free_world();
   void stop();
-  void print_summary(const std::string& transport) const;
+  static void print_summary(CallCounts& counts, const std::string& transport);
 
   static inline Session* running = nullptr;
 
-  Choice choice_;
-  int summary_ = 0;
   int wait_for_stopped_ = 0;
   MPI_Comm silent_comm_ = MPI_COMM_NULL;  // Carries no message, so a probe of it always polls.
   std::shared_ptr<CommPool> pool_;
+  std::shared_ptr<CommPool> request_pool_;
   lc_comm* spare_ = nullptr;  // See LossAlarm::watch.
   std::optional<Directory> directory_;
-  CallCounts call_counts_;
-  Requests requests_;
 };
 
 }  // namespace lc::mpi

@@ -164,13 +164,17 @@ void Staging::finish(bool succeeded) {
     }
   }
   excerpts_.clear();
+  bool is_whole = true;
   for (auto& [packed, datatype] : targets_) {
     int position = 0;
     if (succeeded)
       PMPI_Unpack(packed.data(), packed.size(), &position, this, 1, datatype, MPI_COMM_SELF);
+    is_whole &= std::cmp_equal(position, packed.size());
     PMPI_Type_free(&datatype);
   }
   targets_.clear();
+  if (succeeded && !is_whole)
+    throw Error(LC_ERR_RESOURCE, "MPI has unpacked only part of a derived datatype");
 }
 
 }  // namespace lc::mpi

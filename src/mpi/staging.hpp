@@ -47,6 +47,7 @@ class Staging {
   void* target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes,
                       std::optional<PairLayout> pair);
   // Unpacks the targets if the call has succeeded. Nothing calls MPI after this.
+  // Throws if MPI has not unpacked all of one.
   void finish(bool succeeded);
 
  private:

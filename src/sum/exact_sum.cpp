@@ -13,9 +13,11 @@ constexpr size_t kMostTwoTermElements = 7;
 constexpr size_t kStackBytes = 32 * kKiB;
 
 template <typename T>
-size_t block_capacity_bytes(size_t count, uint64_t ranks) {
+size_t block_capacity_bytes(size_t count, uint64_t ranks, int spread) {
   if (count == 0) return 0;
-  const int width = kHighestBit<T> - kLowestBit<T> + std::bit_width(ranks) + 1;
+  const int bits =
+      std::min(kHighestBit<T> - kLowestBit<T>, spread + std::numeric_limits<T>::digits);
+  const int width = bits + std::bit_width(ranks) + 1;
   const SectionHeader all_masks{SectionHeader::kInfinities | SectionHeader::kMinusZeros};
   const size_t packed = SectionHeader::kBytes + all_masks.mask_bytes() +
                         PlaneLayout{width, count}.bytes() + sizeof(double);
@@ -24,9 +26,9 @@ size_t block_capacity_bytes(size_t count, uint64_t ranks) {
 }
 
 template <typename T>
-size_t capacity_bytes(size_t count, uint64_t ranks) {
-  return count / kBlockElements * block_capacity_bytes<T>(kBlockElements, ranks) +
-         block_capacity_bytes<T>(count % kBlockElements, ranks);
+size_t capacity_bytes(size_t count, uint64_t ranks, int spread) {
+  return count / kBlockElements * block_capacity_bytes<T>(kBlockElements, ranks, spread) +
+         block_capacity_bytes<T>(count % kBlockElements, ranks, spread);
 }
 
 // Not inlined, so that small sums do without its large stack frame.
@@ -72,8 +74,8 @@ auto with_element(lc_type type, Use use) {
 
 }  // namespace
 
-size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks) {
-  return with_element(type, [&]<typename T>(T) { return capacity_bytes<T>(count, ranks); });
+size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks, int spread) {
+  return with_element(type, [&]<typename T>(T) { return capacity_bytes<T>(count, ranks, spread); });
 }
 
 std::optional<size_t> sum_exactly(Reduction reduction, size_t count,

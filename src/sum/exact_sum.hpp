@@ -6,7 +6,9 @@ namespace lc::sum {
 
 // partial_capacity_bytes() and combine() for the exact sums and averages. The type is a float, the
 // sizes of raw buffers have been checked, and the floating-point environment is the default.
-size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks);
+// Partials need less room if it is known that the exponents of the inputs that are finite and not
+// zero differ by at most `spread`.
+size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks, int spread = INT16_MAX);
 std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
                                   std::span<const Operand> operands, Form out_form,
                                   std::span<std::byte> out);

@@ -83,6 +83,8 @@ foreach(mpi openmpi mpich)
   endif()
 endforeach()
 
+include(sums.cmake)
+
 if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND mpif90_mpich AND NOT LATECOMER_SANITIZE)
   mpi_test(wrong_shim ${launch} mpich 1 1 LD_PRELOAD=$<TARGET_FILE:latecomer-openmpi>
            ${PROJECT_BINARY_DIR}/tests/fortran_mpich_use_f08)

@@ -35,11 +35,11 @@ class Shortage : public testing::Test {
   MPI_Comm part = MPI_COMM_NULL;  // Never freed, or the next test would take it over.
 };
 
-TEST_F(Shortage, ASumFailsOnEveryRankAndIsExactOnceItIsOver) {
+TEST_F(Shortage, ASumIsExactDuringItAndOnceItIsOver) {
   double value = telltale(part);
-  EXPECT_NE(sum_by_request(value), MPI_SUCCESS);
-  EXPECT_NE(MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, part), MPI_SUCCESS);
-  EXPECT_EQ(value, telltale(part));
+  EXPECT_EQ(sum_by_request(value), MPI_SUCCESS);
+  EXPECT_EQ(value, kExactSum);
+  EXPECT_EQ(telltale_sum(part), kExactSum);
   relieve();
   EXPECT_EQ(telltale_sum(part), kExactSum);
 }

@@ -1,0 +1,60 @@
+#include "mpi/backlog.hpp"
+
+#include <algorithm>
+#include <mutex>
+
+#include "mpi/carried_sum.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+struct Queue {
+  std::mutex mutex;
+  std::list<std::shared_ptr<CarriedSum>> sums;  // The oldest first.
+};
+
+// Never destroyed: a program may reduce in a handler that runs at its exit.
+Queue& queue() {
+  static auto* const only = new Queue;
+  return *only;
+}
+
+// While MPI tests a round it may poll a file's request, which makes calls through the shim.
+thread_local bool is_starting_rounds = false;
+
+}  // namespace
+
+void Backlog::add(std::shared_ptr<CarriedSum> sum) {
+  sum->in_backlog = true;
+  {
+    const std::lock_guard lock(queue().mutex);
+    queue().sums.push_back(std::move(sum));
+    has_sums = true;
+  }
+  advance();
+}
+
+void Backlog::start_rounds(size_t most) {
+  if (is_starting_rounds) return;
+  const std::lock_guard lock(queue().mutex);
+  is_starting_rounds = true;
+  std::vector<MPI_Comm> held_up;
+  auto& sums = queue().sums;
+  for (auto next = sums.begin(); next != sums.end();) {
+    const auto entry = next++;
+    CarriedSum& sum = **entry;
+    if (std::ranges::count(held_up, sum.comm()) > 0) continue;
+    sum.advance(most);
+    if (sum.has_started_all()) {
+      sum.in_backlog = false;
+      sums.erase(entry);
+    } else {
+      held_up.push_back(sum.comm());
+    }
+  }
+  has_sums = !sums.empty();
+  is_starting_rounds = false;
+}
+
+}  // namespace lc::mpi

@@ -1,0 +1,168 @@
+#include "mpi/carried_sum.hpp"
+
+#include "base/error.hpp"
+#include "mpi/newer_calls.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+// journal/carried-sums.md has the measurements for both.
+constexpr uint64_t kRoundBytes = kMiB;
+// Below this, the widest slots cost less than another collective.
+constexpr uint64_t kLeastBytesToMeasure = 32 * kKiB;
+
+void add_slots(void* terms, void* sums, int* count, MPI_Datatype* slot_type) {
+  int size = 0;
+  PMPI_Type_size(*slot_type, &size);
+  const size_t bytes = size;
+  for (int i = 0; i < *count; ++i) {
+    Slots::add({static_cast<const std::byte*>(terms) + i * bytes, bytes},
+               {static_cast<std::byte*>(sums) + i * bytes, bytes});
+  }
+}
+
+// On an intercommunicator a group gets the other's maximum, and so its own only the second time.
+int agree_on(Exponents& exponents, const FloatSum& sum) {
+  for (int times = sum.inter ? 2 : 1; times > 0; --times) {
+    Exponents all;
+    const int code = LC_REAL(Allreduce)(&exponents, &all, 2, MPI_INT, MPI_MAX, sum.comm);
+    if (code != MPI_SUCCESS) return code;
+    exponents = {std::max(exponents.negated_least, all.negated_least),
+                 std::max(exponents.greatest, all.greatest)};
+  }
+  return MPI_SUCCESS;
+}
+
+std::string text_of(int code) {
+  char text[MPI_MAX_ERROR_STRING] = {};
+  int length = 0;
+  PMPI_Error_string(code, text, &length);
+  return text;
+}
+
+}  // namespace
+
+int CarriedSum::run(const FloatSum& sum) {
+  sum.require_host_buffers();
+  Slots slots(sum.type, sum.count, sum.ranks);
+  if (slots.size() * slots.bytes_each() >= kLeastBytesToMeasure && !sum.has_bystanders) {
+    Exponents exponents = exponents_of(sum.type, sum.in);
+    if (const int code = agree_on(exponents, sum); code != MPI_SUCCESS) return code;
+    slots = Slots(sum.type, sum.count, sum.ranks, exponents);
+  }
+  CarriedSum self(sum, slots);
+  while (!self.has_started_all()) {
+    Round& round = self.lay_out_next();
+    self.fill(round);
+    const int code = self.call_mpi(LC_REAL(Reduce), LC_REAL(Allreduce), round);
+    if (code != MPI_SUCCESS) return code;
+    self.deliver(round);
+  }
+  if (self.error_) throw Error(LC_ERR_ARGUMENT, *self.error_);
+  return MPI_SUCCESS;
+}
+
+// A bystander does nothing in a blocking call, but must count the nonblocking ones as the rest do.
+CarriedSum::CarriedSum(const FloatSum& sum) : CarriedSum(sum, {sum.type, sum.count, sum.ranks}) {
+  sum.require_host_buffers();
+  if (sum.has_bystanders) slots_in_round_ = slots_.size();
+}
+
+// The handles are not kept for the next sum, because the end of a session may end them.
+CarriedSum::CarriedSum(const FloatSum& sum, Slots slots)
+    : sum_(sum), slots_(slots), slots_in_round_(kRoundBytes / slots.bytes_each()) {
+  PMPI_Type_contiguous(slots.bytes_each(), MPI_BYTE, &slot_type_);
+  PMPI_Type_commit(&slot_type_);
+  PMPI_Op_create(add_slots, /*commute=*/1, &add_);
+}
+
+CarriedSum::~CarriedSum() {
+  if (!under_way_.empty()) {
+    // A collective cannot be cancelled, so MPI keeps all that it was given.
+    [[maybe_unused]] static std::atomic<std::list<Round>*> abandoned;
+    abandoned = new std::list<Round>(std::move(under_way_));
+    return;
+  }
+  if (persistent_) LC_REAL(Request_free)(&idle_.front().request);
+  PMPI_Op_free(&add_);
+  PMPI_Type_free(&slot_type_);
+}
+
+template <typename Reduce, typename Allreduce, typename... More>
+int CarriedSum::call_mpi(Reduce reduce, Allreduce allreduce, Round& round, More... more) const {
+  const void* in = round.in.data();
+  void* out = round.out.data();
+  return sum_.root ? reduce(in, out, round.slots, slot_type_, add_, *sum_.root, sum_.comm, more...)
+                   : allreduce(in, out, round.slots, slot_type_, add_, sum_.comm, more...);
+}
+
+int CarriedSum::make_persistent() {
+  Round& round = lay_out_next();
+  const int code = call_mpi(LC_REAL_NEWER(Reduce_init), LC_REAL_NEWER(Allreduce_init), round,
+                            MPI_INFO_NULL, &round.request);
+  persistent_ = code == MPI_SUCCESS;
+  return code;
+}
+
+void CarriedSum::rewind() {
+  if (!has_ended()) throw Error(LC_ERR_ARGUMENT, "this persistent sum has lost a rank; free it");
+  next_slot_ = 0;
+  error_.reset();
+}
+
+CarriedSum::Round& CarriedSum::lay_out_next() {
+  Round& round = idle_.empty() ? idle_.emplace_back() : idle_.front();
+  round.first_slot = next_slot_;
+  round.slots = std::min(slots_in_round_, slots_.size() - next_slot_);
+  // MPI refuses two null buffers, even where it uses neither.
+  const size_t bytes = round.slots * slots_.bytes_each();
+  round.in.resize(sum_.in.empty() ? 1 : bytes);
+  round.out.resize(sum_.root && sum_.out.empty() ? 1 : bytes);
+  next_slot_ += round.slots;
+  return round;
+}
+
+void CarriedSum::fill(Round& round) const {
+  for (int i = 0; i < round.slots && !sum_.in.empty(); ++i)
+    slots_.fill(round.first_slot + i, sum_.in.data(), &round.in[i * slots_.bytes_each()]);
+}
+
+void CarriedSum::deliver(const Round& round) {
+  for (int i = 0; i < round.slots && !sum_.out.empty() && !error_; ++i) {
+    const std::byte* slot = &round.out[i * slots_.bytes_each()];
+    if (slots_.round(round.first_slot + i, slot, sum_.out_offset, sum_.out)) continue;
+    error_ =
+        "the ranks of a floating-point sum disagree. All need the same count and datatype, the "
+        "shim, and the same LATECOMER_MPI_CALLS, also those that were spawned or connected";
+  }
+}
+
+void CarriedSum::start_next() {
+  Round& round = lay_out_next();
+  fill(round);
+  const int code = persistent_
+                       ? LC_REAL(Start)(&round.request)
+                       : call_mpi(LC_REAL(Ireduce), LC_REAL(Iallreduce), round, &round.request);
+  if (code != MPI_SUCCESS) throw Error(LC_ERR_ARGUMENT, text_of(code));
+  under_way_.splice(under_way_.end(), idle_, idle_.begin());
+}
+
+void CarriedSum::advance(size_t most) {
+  while (!under_way_.empty()) {
+    int done = 0;
+    const int code = LC_REAL(Test)(&under_way_.front().request, &done, MPI_STATUS_IGNORE);
+    if (code == MPI_SUCCESS && !done) break;
+    if (code != MPI_SUCCESS) error_ = text_of(code);
+    deliver(under_way_.front());
+    idle_.splice(idle_.begin(), under_way_, under_way_.begin());
+  }
+  try {
+    while (!has_started_all() && under_way_.size() < most) start_next();
+  } catch (const std::exception& error) {
+    error_ = error.what();
+    next_slot_ = slots_.size();
+  }
+}
+
+}  // namespace lc::mpi

@@ -1,0 +1,78 @@
+#pragma once
+
+// A floating-point sum that Latecomer cannot take is *carried*: MPI reduces slots (slots.hpp) with
+// an operation of ours, and each rank rounds what it gets. So it has the bits of a sum that is
+// taken, but is not agreed.
+//
+// A long vector goes in *rounds*, each one collective of MPI's, so that only a few of them need
+// memory at a time. backlog.hpp says who starts the later rounds of a nonblocking sum.
+
+#include <atomic>
+#include <list>
+#include <string>
+
+#include "mpi/float_sum.hpp"
+#include "mpi/slots.hpp"
+
+namespace lc::mpi {
+
+// Only one thread may use it at a time.
+class CarriedSum {
+ public:
+  // A blocking sum. Returns MPI's code, or throws.
+  static int run(const FloatSum& sum);
+
+  // The others cannot wait to learn the range of the data, and so need the widest slots.
+  explicit CarriedSum(const FloatSum& sum);
+  CarriedSum(const CarriedSum&) = delete;
+  ~CarriedSum();
+
+  MPI_Comm comm() const { return sum_.comm; }
+  bool has_one_round() const { return slots_in_round_ >= slots_.size(); }
+
+  // Collective, and only with one round, which becomes a persistent request of MPI's. Returns MPI's
+  // code. The sum can then be rewound whenever it has ended.
+  int make_persistent();
+  void rewind();
+
+  // Collects the rounds that have ended, and starts more until `most` are under way.
+  void advance(size_t most);
+  bool has_started_all() const { return next_slot_ == slots_.size(); }
+  bool has_ended() const { return has_started_all() && under_way_.empty(); }
+  const std::optional<std::string>& error() const { return error_; }
+
+  // While this is set, only the backlog may use the rest.
+  std::atomic<bool> in_backlog = false;
+
+ private:
+  struct Round {
+    uint64_t first_slot = 0;
+    int slots = 0;
+    Bytes in;
+    Bytes out;
+    MPI_Request request = MPI_REQUEST_NULL;
+  };
+
+  CarriedSum(const FloatSum& sum, Slots slots);
+
+  // In the first idle round.
+  Round& lay_out_next();
+  void fill(Round& round) const;
+  void start_next();
+  void deliver(const Round& round);
+  template <typename Reduce, typename Allreduce, typename... More>
+  int call_mpi(Reduce reduce, Allreduce allreduce, Round& round, More... more) const;
+
+  FloatSum sum_;
+  Slots slots_;
+  uint64_t slots_in_round_;
+  MPI_Datatype slot_type_ = MPI_DATATYPE_NULL;
+  MPI_Op add_ = MPI_OP_NULL;
+  bool persistent_ = false;
+  uint64_t next_slot_ = 0;
+  std::list<Round> under_way_;  // The oldest first.
+  std::list<Round> idle_;
+  std::optional<std::string> error_;
+};
+
+}  // namespace lc::mpi

@@ -1,0 +1,66 @@
+// The calls that are collective or may block, and that the shim has no other reason to see. They
+// always go to MPI, once they have flushed the backlog.
+
+#include "mpi/backlog.hpp"
+#include "mpi/forwarding.hpp"
+#include "mpi/newer_calls.hpp"
+
+// Every parameter is an integer or a pointer, and so is passed as one word.
+#define LC_WORDS_1 uintptr_t a0
+#define LC_WORDS_2 LC_WORDS_1, uintptr_t a1
+#define LC_WORDS_3 LC_WORDS_2, uintptr_t a2
+#define LC_WORDS_4 LC_WORDS_3, uintptr_t a3
+#define LC_WORDS_5 LC_WORDS_4, uintptr_t a4
+#define LC_WORDS_6 LC_WORDS_5, uintptr_t a5
+#define LC_WORDS_7 LC_WORDS_6, uintptr_t a6
+#define LC_WORDS_8 LC_WORDS_7, uintptr_t a7
+#define LC_WORDS_9 LC_WORDS_8, uintptr_t a8
+#define LC_WORDS_10 LC_WORDS_9, uintptr_t a9
+#define LC_WORDS_11 LC_WORDS_10, uintptr_t a10
+
+#define LC_FLUSHING_AS(INTERPOSE, Name, count)        \
+  INTERPOSE(Name, LC_WORDS_##count) {                 \
+    lc::mpi::Backlog::flush();                        \
+    return LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count); \
+  }
+#define LC_FLUSHING(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_NEWER, Name, count)
+#define LC_INIT(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_PERSISTENT, Name, count)
+
+#define LC_COUNTED_CALLS(suffix)                \
+  LC_INIT(Bcast_init##suffix, 7)                \
+  LC_INIT(Gather_init##suffix, 10)              \
+  LC_INIT(Gatherv_init##suffix, 11)             \
+  LC_INIT(Scatter_init##suffix, 10)             \
+  LC_INIT(Scatterv_init##suffix, 11)            \
+  LC_INIT(Allgather_init##suffix, 9)            \
+  LC_INIT(Allgatherv_init##suffix, 10)          \
+  LC_INIT(Alltoall_init##suffix, 9)             \
+  LC_INIT(Alltoallv_init##suffix, 11)           \
+  LC_INIT(Alltoallw_init##suffix, 11)           \
+  LC_INIT(Scan_init##suffix, 8)                 \
+  LC_INIT(Exscan_init##suffix, 8)               \
+  LC_INIT(Neighbor_allgather_init##suffix, 9)   \
+  LC_INIT(Neighbor_allgatherv_init##suffix, 10) \
+  LC_INIT(Neighbor_alltoall_init##suffix, 9)    \
+  LC_INIT(Neighbor_alltoallv_init##suffix, 11)  \
+  LC_INIT(Neighbor_alltoallw_init##suffix, 11)
+
+LC_INIT(Barrier_init, 3)
+LC_COUNTED_CALLS()
+LC_FLUSHING(Comm_idup, 3)
+LC_FLUSHING(Comm_idup_with_info, 4)
+LC_FLUSHING(Comm_set_info, 2)
+LC_FLUSHING(Comm_join, 2)
+#if MPI_VERSION >= 4
+LC_COUNTED_CALLS(_c)
+LC_FLUSHING(Comm_flush_buffer, 1)
+LC_FLUSHING(Session_flush_buffer, 1)
+LC_FLUSHING(Comm_detach_buffer, 3)
+LC_FLUSHING(Comm_detach_buffer_c, 3)
+LC_FLUSHING(Session_detach_buffer, 3)
+LC_FLUSHING(Session_detach_buffer_c, 3)
+LC_FLUSHING(Buffer_flush, 1)  // It has none, and a spare one does no harm.
+#else                         // Otherwise interpose_watched.cpp has these.
+LC_FLUSHING(Comm_create_from_group, 5)
+LC_FLUSHING(Intercomm_create_from_groups, 8)
+#endif
