@@ -2,20 +2,23 @@
 
 #include <pthread.h>
 
-#include "base/error.hpp"
+#include <mutex>
+#include <vector>
+
+#include "base/fd.hpp"
 
 namespace lc::runtime {
 
 namespace {
 
-struct Heaps {
+struct Followers {
   std::mutex mutex;
-  std::vector<shm::Heap*> all;
+  std::vector<shm::CopiedAtFork*> all;
 };
 
 // Never destroyed, because communicators may be freed by other static objects' destructors.
-Heaps& heaps() {
-  static auto* const instance = new Heaps;
+Followers& followers() {
+  static auto* const instance = new Followers;
   return *instance;
 }
 
@@ -24,28 +27,28 @@ Heaps& heaps() {
 uint32_t forks = 0;
 
 void before_fork() {
-  heaps().mutex.lock();
-  for (shm::Heap* heap : heaps().all) heap->before_fork();
+  followers().mutex.lock();
+  for (shm::CopiedAtFork* memory : followers().all) memory->before_fork();
 }
 
 void in_parent() {
-  for (shm::Heap* heap : heaps().all) heap->after_fork(false);
-  heaps().mutex.unlock();
+  for (shm::CopiedAtFork* memory : followers().all) memory->after_fork(false);
+  followers().mutex.unlock();
 }
 
 void in_child() {
   ++forks;
-  for (shm::Heap* heap : heaps().all) heap->after_fork(true);
-  heaps().all.clear();
+  for (shm::CopiedAtFork* memory : followers().all) memory->after_fork(true);
+  followers().all.clear();
   disconnect_owned_descriptors();
-  heaps().mutex.unlock();
+  followers().mutex.unlock();
 }
 
 }  // namespace
 
 ForkGuard::ForkGuard() : forks_(forks) {
   [[maybe_unused]] static const bool installed = [] {
-    heaps();
+    followers();
     if (::pthread_atfork(before_fork, in_parent, in_child) != 0) throw std::bad_alloc();
     return true;
   }();
@@ -53,14 +56,14 @@ ForkGuard::ForkGuard() : forks_(forks) {
 
 bool ForkGuard::inherited() const { return forks_ != forks; }
 
-HeapAtFork::HeapAtFork(shm::Heap& heap) : heap_(heap) {
-  const std::lock_guard lock(heaps().mutex);
-  heaps().all.push_back(&heap);
+ForkFollower::ForkFollower(shm::CopiedAtFork& memory) : memory_(memory) {
+  const std::lock_guard lock(followers().mutex);
+  followers().all.push_back(&memory);
 }
 
-HeapAtFork::~HeapAtFork() {
-  const std::lock_guard lock(heaps().mutex);
-  std::erase(heaps().all, &heap_);
+ForkFollower::~ForkFollower() {
+  const std::lock_guard lock(followers().mutex);
+  std::erase(followers().all, &memory_);
 }
 
 }  // namespace lc::runtime

@@ -3,10 +3,12 @@
 // A forked child is no part of its parent's job. It has none of the library's threads, and it is
 // cut off from the rest at the fork: its copies of the descriptors lead nowhere, so that sockets
 // close when the parent dies; the communicators' memory is not mapped in it; and library buffers
-// become its own. What it has inherited is never destroyed, since that would say goodbye for the
-// parent. Children made by posix_spawn, system or vfork skip all this, and only exec.
+// and shared results become its own. What it has inherited is never destroyed, since that would say
+// goodbye for the parent. Children of posix_spawn, system or vfork skip all this, and only exec.
 
-#include "shm/heap.hpp"
+#include <cstdint>
+
+#include "shm/copied_at_fork.hpp"
 
 namespace lc::runtime {
 
@@ -21,15 +23,15 @@ class ForkGuard {
   uint32_t forks_;
 };
 
-// Has a heap follow every fork, for as long as this lives.
-class HeapAtFork {
+// Has `memory` follow every fork, for as long as this lives.
+class ForkFollower {
  public:
-  explicit HeapAtFork(shm::Heap& heap);
-  HeapAtFork(const HeapAtFork&) = delete;
-  ~HeapAtFork();
+  explicit ForkFollower(shm::CopiedAtFork& memory);
+  ForkFollower(const ForkFollower&) = delete;
+  ~ForkFollower();
 
  private:
-  shm::Heap& heap_;
+  shm::CopiedAtFork& memory_;
 };
 
 }  // namespace lc::runtime

@@ -94,13 +94,12 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       std::ranges::min(roster_.cards, {}, &bootstrap::BusinessCard::safe_datagram_bytes)
           .safe_datagram_bytes);
   watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
-  const auto self = std::make_shared<shm::LocalProcess>(std::move(heap_file), std::move(doorbell),
-                                                        shm::Mapping::Access::kUsersBuffers);
+  const auto self = std::make_shared<shm::LocalProcess>(std::move(heap_file), std::move(doorbell));
   local_processes_.emplace(roster_.self, self);
   open_local_processes();
   core_budget_ = CoreBudget::of(roster_);
   heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks));
-  heap_at_fork_ = std::make_shared<HeapAtFork>(*heap_);
+  heap_at_fork_ = std::make_shared<ForkFollower>(*heap_);
   open_recordings();
   summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0,
                                                    roster_.hosts.size() > 1 ? transport_text_ : "");

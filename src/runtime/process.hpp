@@ -92,7 +92,7 @@ class Process {
   Fd world_file_;
   std::map<JobRank, std::shared_ptr<shm::LocalProcess>> local_processes_;
   std::shared_ptr<shm::Heap> heap_;
-  std::shared_ptr<HeapAtFork> heap_at_fork_;
+  std::shared_ptr<ForkFollower> heap_at_fork_;
   std::unique_ptr<shm::PathLog> paths_;
   std::unique_ptr<status::ExitSummary> summary_;
   std::unique_ptr<Trace> trace_;

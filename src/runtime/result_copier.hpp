@@ -1,7 +1,9 @@
 #pragma once
 
+#include <mutex>
 #include <unordered_map>
 
+#include "runtime/fork.hpp"
 #include "runtime/group.hpp"
 #include "runtime/request.hpp"
 #include "shm/small_exchange.hpp"
@@ -9,7 +11,7 @@
 namespace lc::runtime {
 
 // Copies results from the node's shared memory to one rank's output buffers.
-class ResultCopier {
+class ResultCopier final : shm::CopiedAtFork {
  public:
   explicit ResultCopier(const Group& group, const shm::SmallExchange& exchange);
 
@@ -35,8 +37,12 @@ class ResultCopier {
     std::optional<uint32_t> block;
     Bytes copy;
     Seq last_seq = 0;  // The engine may send from the block until this has been completed.
+    ByteView shared;   // Where the user reads it, unless it is our own.
+    shm::Mapping copy_for_child;
   };
 
+  void before_fork() noexcept override;
+  void after_fork(bool in_child) noexcept override;
   protocol::ElementRange wanted(const protocol::Operation& operation) const;
   bool has_halo_blocks(Posted& posted);
   bool has_pieces(Posted& posted);
@@ -58,8 +64,10 @@ class ResultCopier {
   const shm::SmallExchange& exchange_;
   shm::RankState& rank_state_;
   std::array<shm::PieceFlags::Taken, protocol::kWindow> copied_{};  // Ahead, by slot.
+  std::mutex held_mutex_;  // Against a fork by another thread.
   std::unordered_map<const void*, Held> held_;
   std::vector<Held> released_;  // By the user, but still needed by the node.
+  ForkFollower fork_follower_{*this};
 };
 
 }  // namespace lc::runtime

@@ -203,6 +203,7 @@ class CommMemory {
   ByteView read_only_result(Address address, uint64_t bytes) {
     return read_only_blocks_.at(address.offset, bytes);
   }
+  Region& read_only_blocks() { return read_only_blocks_; }
   Address control_address(const void* field) const;
   uint64_t file_offset_of(const void* field) const {
     return control_offset_ + control_address(field).offset;

@@ -1,7 +1,6 @@
 #include "shm/heap.hpp"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstring>
@@ -30,8 +29,7 @@ void* Heap::allocate(uint64_t bytes) {
   }
   const uint64_t offset = gap->first;
   Buffer buffer{offset, length};
-  if (length > region_.window_bytes())
-    buffer.own_mapping = Mapping(region_.fd(), offset, length, Mapping::Access::kUsersBuffers);
+  if (length > region_.window_bytes()) buffer.own_mapping = Mapping(region_.fd(), offset, length);
   std::byte* data =
       buffer.own_mapping.size() > 0 ? buffer.own_mapping.data() : region_.at(offset, length).data();
   buffers_.emplace(data, std::move(buffer));
@@ -82,7 +80,11 @@ std::optional<uint64_t> Heap::offset_of(ByteView bytes) const {
 
 void Heap::before_fork() noexcept {
   mutex_.lock();
-  for (auto& [data, buffer] : buffers_) buffer.copy_for_child = copy_of(data, buffer);
+  for (auto& [data, buffer] : buffers_) {
+    buffer.copy_for_child = copy_of(data, buffer);
+    buffer.own_mapping.before_fork();
+  }
+  region_.before_fork();
 }
 
 // Pages that were never touched are skipped: reading them would allocate them.
@@ -103,12 +105,10 @@ Mapping Heap::copy_of(const std::byte* data, const Buffer& buffer) const {
 }
 
 void Heap::after_fork(bool in_child) noexcept {
+  region_.after_fork(in_child);
   for (auto& [data, buffer] : buffers_) {
-    // Without room for a copy the child sees what its parent writes later, but still writes alone.
-    if (in_child && !buffer.copy_for_child.move_to(data)) {
-      std::ignore = ::mmap(data, buffer.bytes, PROT_READ | PROT_WRITE,
-                           MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, region_.fd(), buffer.offset);
-    }
+    buffer.own_mapping.after_fork(in_child);
+    if (in_child) buffer.copy_for_child.move_to(data);
     buffer.copy_for_child = {};
   }
   mutex_.unlock();

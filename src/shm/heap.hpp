@@ -3,12 +3,13 @@
 #include <map>
 #include <optional>
 
+#include "shm/copied_at_fork.hpp"
 #include "shm/local_process.hpp"
 
 namespace lc::shm {
 
 // This process's library buffers. Thread-safe.
-class Heap {
+class Heap final : public CopiedAtFork {
  public:
   // Other ranks are only asked to read the first `shared_bytes`.
   Heap(LocalProcess& self, uint64_t shared_bytes);
@@ -20,10 +21,8 @@ class Heap {
   // Where `bytes` is in the heap's region, if it lies within one library buffer that is shared.
   std::optional<uint64_t> offset_of(ByteView bytes) const;
 
-  // A forked child must find the buffers as it would ordinary memory: as they were at the fork, and
-  // its own. The kernel does not do that for shared pages, so they are copied beforehand.
-  void before_fork() noexcept;
-  void after_fork(bool in_child) noexcept;
+  void before_fork() noexcept override;
+  void after_fork(bool in_child) noexcept override;
 
  private:
   struct Buffer {

@@ -13,7 +13,7 @@ class LocalProcess {
   static constexpr uint64_t kHeapStartBytes = 64 * kKiB;  // The largest size of a page.
 
   // `doorbell` is a pipe opened for both reading and writing, so that writing never raises SIGPIPE.
-  LocalProcess(Fd heap_file, Fd doorbell, Mapping::Access access = Mapping::Access::kReadWrite);
+  LocalProcess(Fd heap_file, Fd doorbell);
 
   Region& heap() { return heap_; }
   int doorbell_fd() const { return doorbell_.get(); }

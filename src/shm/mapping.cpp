@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/check.hpp"
 #include "base/error.hpp"
 #include "base/limits.hpp"
 
@@ -12,6 +14,12 @@ namespace lc::shm {
 namespace {
 uint64_t within_page(uint64_t place) { return place % ::sysconf(_SC_PAGESIZE); }
 }  // namespace
+
+std::span<std::byte> pages_of(ByteView bytes) {
+  const uint64_t lead = within_page(reinterpret_cast<uintptr_t>(bytes.data()));
+  return {const_cast<std::byte*>(bytes.data()) - lead,
+          round_up(lead + bytes.size(), ::sysconf(_SC_PAGESIZE))};
+}
 
 Mapping::Mapping(int fd, uint64_t offset, uint64_t bytes, Access access) {
   const uint64_t lead = within_page(offset);
@@ -24,7 +32,7 @@ Mapping::Mapping(int fd, uint64_t offset, uint64_t bytes, Access access) {
   }
   // A core dump would touch, and so allocate, every page.
   ::madvise(base, lead + bytes, MADV_DONTDUMP);
-  if (access == Access::kReadWrite) ::madvise(base, lead + bytes, MADV_DONTFORK);
+  ::madvise(base, lead + bytes, MADV_DONTFORK);
   bytes_ = {static_cast<std::byte*>(base) + lead, bytes};
 }
 
@@ -38,16 +46,34 @@ Mapping Mapping::anonymous(uint64_t bytes) {
 
 Mapping::~Mapping() {
   if (bytes_.empty()) return;
-  const uint64_t lead = within_page(reinterpret_cast<uintptr_t>(data()));
-  ::munmap(data() - lead, lead + size());
+  const std::span pages = pages_of(bytes_);
+  ::munmap(pages.data(), pages.size());
 }
 
-bool Mapping::move_to(void* place) {
-  if (bytes_.empty()) return false;
-  if (::mremap(data(), size(), size(), MREMAP_MAYMOVE | MREMAP_FIXED, place) == MAP_FAILED)
-    return false;
-  bytes_ = {};
-  return true;
+// A new child asks the kernel directly, here and below. MPIs replace libc's mmap and mremap by
+// hooks, which take locks that a thread of the parent may have held.
+void Mapping::move_to(const void* place) {
+  if (bytes_.empty()) return;
+  if (::syscall(SYS_mremap, data(), size(), size(), MREMAP_MAYMOVE | MREMAP_FIXED, place) != -1)
+    bytes_ = {};
+}
+
+void Mapping::before_fork() const noexcept {
+  if (bytes_.empty()) return;
+  const std::span pages = pages_of(bytes_);
+  ::madvise(pages.data(), pages.size(), MADV_DOFORK);
+}
+
+void Mapping::after_fork(bool in_child) const noexcept {
+  if (bytes_.empty()) return;
+  const std::span pages = pages_of(bytes_);
+  constexpr long kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
+  if (!in_child) {
+    ::madvise(pages.data(), pages.size(), MADV_DONTFORK);
+  } else if (::syscall(SYS_mmap, pages.data(), pages.size(), PROT_NONE, kFlags, -1L, 0L) == -1) {
+    // This needs no address space, but keeps the file's pages for as long as the child lives.
+    LC_CHECK(::mprotect(pages.data(), pages.size(), PROT_NONE) == 0);
+  }
 }
 
 }  // namespace lc::shm

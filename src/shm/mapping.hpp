@@ -8,14 +8,13 @@ namespace lc::shm {
 
 inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
-// Owns one range of this process's address space.
+// The whole pages of the system's size in which `bytes` lie.
+std::span<std::byte> pages_of(ByteView bytes);
+
+// Owns one range of this process's address space. No child process can read or write a shared one.
 class Mapping {
  public:
-  enum class Access : uint8_t {
-    kReadWrite,  // Absent in a forked child.
-    kReadOnly,
-    kUsersBuffers,  // Writable, and left to Heap to deal with at a fork.
-  };
+  enum class Access : uint8_t { kReadWrite, kReadOnly };
 
   Mapping() = default;
   // `offset` need not be that of a page.
@@ -31,8 +30,13 @@ class Mapping {
 
   std::byte* data() const { return bytes_.data(); }
   uint64_t size() const { return bytes_.size(); }
-  // Moves the pages over those at `place`, and no longer owns them. Returns whether it did.
-  bool move_to(void* place);
+  // Moves the pages over those at `place` if the system lets it, and then no longer owns them.
+  void move_to(const void* place);
+
+  // Around a fork, these reserve a shared mapping's addresses in the child. So a pointer into them
+  // faults there, and never comes to point at something else.
+  void before_fork() const noexcept;
+  void after_fork(bool in_child) const noexcept;
 
  private:
   std::span<std::byte> bytes_;

@@ -71,4 +71,14 @@ void Region::discard(uint64_t offset, uint64_t bytes) const {
   ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
 }
 
+void Region::before_fork() noexcept {
+  mutex_.lock();
+  for (const Window& window : windows_) window.mapping.before_fork();
+}
+
+void Region::after_fork(bool in_child) noexcept {
+  for (const Window& window : windows_) window.mapping.after_fork(in_child);
+  mutex_.unlock();
+}
+
 }  // namespace lc::shm

@@ -38,6 +38,10 @@ class Region {
   // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.
   void discard(uint64_t offset, uint64_t bytes) const;
 
+  // As Mapping's, for every window. No other is mapped between the two.
+  void before_fork() noexcept;
+  void after_fork(bool in_child) noexcept;
+
   int fd() const { return fd_; }
   uint64_t window_bytes() const { return uint64_t{1} << window_shift_; }
 

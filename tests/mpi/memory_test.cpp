@@ -1,5 +1,6 @@
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -62,6 +63,23 @@ TEST_F(Memory, MessagesFromReusedBlocksAreFresh) {
     EXPECT_EQ(std::count(block, block + kInts, 100 * round + previous), kInts);
     MPI_Free_mem(block);
   }
+}
+
+TEST_F(Memory, AForkedChildHasItsBlocksAsTheyWere) {
+  int go[2] = {};
+  EXPECT_EQ(pipe(go), 0);
+  int* block = allocate();
+  std::fill_n(block, kInts, 1);
+  const pid_t child = fork();
+  char byte = 0;
+  if (child == 0) _exit(read(go[0], &byte, 1) != 1 || std::count(block, block + kInts, 1) != kInts);
+  std::fill_n(block, kInts, 2);
+  EXPECT_EQ(write(go[1], &byte, 1), 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  for (const int end : go) close(end);
+  MPI_Free_mem(block);
 }
 
 // Open MPI attaches only 64 separate pages to a dynamic window.

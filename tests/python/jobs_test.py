@@ -73,6 +73,21 @@ class Jobs(ProgramTest):
             print(own.sum())"""))
         self.assertEqual(output.count("300000.0"), 3)
 
+    def test_a_child_of_multiprocessing_saves_the_step_at_which_it_started(self):
+        output = self.output_of(run_ranks("""
+            import multiprocessing
+            context, own = multiprocessing.get_context("fork"), comm.empty(100_000)
+            go = context.Event()
+            for step in range(1, 10):
+                own[:] = step
+                total = comm.allreduce_shared(own)
+                if step == 1:
+                    saver = context.Process(target=lambda: go.wait() and print("saved", own.max(), total.max()))
+                    saver.start()
+            go.set()
+            saver.join()"""))
+        self.assertEqual(output.count("saved 1.0 3.0"), 3, output)
+
 
 class Failures(ProgramTest):
     def test_survivors_learn_who_died_and_go_on_without_it(self):

@@ -1,5 +1,7 @@
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -10,8 +12,60 @@
 namespace lc::test {
 namespace {
 
+bool all_are(std::span<const double> values, double expected) {
+  return std::ranges::count(values, expected) == std::ssize(values);
+}
+
+// How a child ends that runs `is_right` and nothing else: 0 if that returns true.
+template <typename Check>
+int status_of_child(Check is_right, pid_t (*make_child)() = fork) {
+  const pid_t pid = make_child();
+  if (pid == 0) {
+    const rlimit no_core{};
+    setrlimit(RLIMIT_CORE, &no_core);
+    signal(SIGSEGV, SIG_DFL);
+    alarm(20);
+    _exit(is_right() ? 0 : 1);
+  }
+  int status = -1;
+  waitpid(pid, &status, 0);
+  return status;
+}
+
+bool child_faults_on(const volatile double* place, pid_t (*make_child)() = fork) {
+  const int status = status_of_child([&] { return *place != 0; }, make_child);
+  return WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV;
+}
+
+template <int SpareMebibytes>
+pid_t fork_short_of_addresses() {
+  int64_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  rlimit old{};
+  getrlimit(RLIMIT_AS, &old);
+  const rlimit tight{rlim_t(pages * getpagesize() + SpareMebibytes * (1L << 20)), old.rlim_max};
+  setrlimit(RLIMIT_AS, &tight);
+  const pid_t pid = fork();
+  setrlimit(RLIMIT_AS, &old);
+  return pid;
+}
+
 class Fork : public Job {
  protected:
+  std::span<const double> shared_sum(size_t count, double value) {
+    const std::vector<double> in(count, value);
+    const void* result = nullptr;
+    EXPECT_EQ(lc_allreduce_shared(comm.get(), in.data(), &result, count, LC_FLOAT64, LC_SUM),
+              LC_OK);
+    return {static_cast<const double*>(result), count};
+  }
+
+  void release_and_go_on(std::span<const double> result) {
+    EXPECT_EQ(lc_release(comm.get(), result.data()), LC_OK);
+    for (int step = 2; step < 10; ++step)
+      EXPECT_EQ(lc_release(comm.get(), shared_sum(result.size(), step).data()), LC_OK);
+  }
+
   // The child returns whether all was as it should be, and exits as programs do: with the
   // destructors of static objects, among which is the world.
   template <typename Child, typename Parent>
@@ -84,6 +138,81 @@ TEST_F(Fork, LibraryBuffersAreCopiedLikeAnyMemory) {
   }
 }
 
+TEST_F(Fork, SharedResultsStayAsTheyWereAlsoInAGrandchild) {
+  for (const size_t count : {1, 1001, 65'536, 600'000}) {
+    const std::span first = shared_sum(count, 1);
+    const std::span second = shared_sum(count, -1);
+    const auto unchanged = [&] { return all_are(first, size) && all_are(second, -size); };
+    in_child([&] { return unchanged() && status_of_child(unchanged) == 0; },
+             [&] {
+               release_and_go_on(second);
+               release_and_go_on(first);
+             });
+  }
+}
+
+TEST_F(Fork, AResultThatIsOnlyReadyStaysToo) {
+  const std::vector<double> in(65'536, 1);
+  const void* shared = nullptr;
+  lc_request* request = nullptr;
+  lc_iallreduce_shared(comm.get(), in.data(), &shared, in.size(), LC_FLOAT64, LC_SUM, &request);
+  EXPECT_EQ(lc_wait_local(request), LC_READY);
+  const std::span result(static_cast<const double*>(shared), in.size());
+  in_child([&] { return all_are(result, size); },
+           [&] {
+             EXPECT_EQ(lc_wait(&request), LC_OK);
+             release_and_go_on(result);
+           });
+}
+
+TEST_F(Fork, AnotherThreadMayForkAtAnyMoment) {
+  std::array<std::span<const double>, 2> results = {shared_sum(20'000, 0)};
+  std::atomic<int> latest = 0;
+  std::atomic<int> forks = 0;
+  const std::jthread saver([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++forks)
+      EXPECT_EQ(status_of_child([&] { return all_are(results[latest % 2], latest * size); }), 0);
+  });
+  for (int step = 1; comm.allreduce(forks.load()) < 50 * size; ++step) {
+    results[step % 2] = shared_sum(20'000, step);
+    latest = step;
+    EXPECT_EQ(lc_release(comm.get(), results[1 - step % 2].data()), LC_OK);
+  }
+}
+
+TEST_F(Fork, WithoutRoomForCopiesAChildFaults) {
+  constexpr size_t kCount = 3'000'000;
+  auto buffer = comm.allocate<double>(kCount);
+  const std::span<const double> own = std::span<double>(buffer);
+  for (const std::span held : {own, shared_sum(kCount, 1)}) {
+    comm.barrier();
+    EXPECT_TRUE(child_faults_on(&held.front(), fork_short_of_addresses<8>));
+    EXPECT_TRUE(child_faults_on(&held.back(), fork_short_of_addresses<8>));
+    EXPECT_EQ(status_of_child([] { return true; }, fork_short_of_addresses<8>), 0);
+  }
+}
+
+TEST_F(Fork, AChildFaultsOnWhatItsParentHadGivenBack) {
+  void* buffer = nullptr;
+  EXPECT_EQ(lc_alloc(comm.get(), 8, &buffer), LC_OK);
+  const std::span result = shared_sum(65'536, 1);
+  lc_free(comm.get(), buffer);
+  lc_release(comm.get(), result.data());
+  EXPECT_TRUE(child_faults_on(static_cast<double*>(buffer)));
+  EXPECT_TRUE(child_faults_on(result.data()));
+}
+
+TEST_F(Fork, AChildThatSkipsTheHandlersFaults) {
+  const auto bare_clone = [] { return pid_t(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); };
+  auto buffer = comm.allocate<double>(10);
+  const std::span<const double> own = std::span<double>(buffer);
+  for (const std::span held : {own, shared_sum(65'536, 1)}) {
+    EXPECT_TRUE(child_faults_on(held.data(), bare_clone));
+    EXPECT_FALSE(child_faults_on(held.data()));
+    EXPECT_TRUE(child_faults_on(held.data(), bare_clone));
+  }
+}
+
 // As a daemon does, it gives the descriptors' numbers to a file of its own.
 TEST_F(Fork, FreeingABufferInAChildSparesItsFiles) {
   auto buffer = comm.allocate<double>(1000);
@@ -105,14 +234,15 @@ TEST_F(Fork, AChildHoldsNothingOfTheJob) {
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
       std::error_code gone;
       const std::string target = read_symlink(entry, gone);
-      int domain = AF_UNIX;  // Those are the launcher's.
+      if (target.starts_with("/memfd:latecomer-stages")) continue;  // That is the launcher's.
+      int domain = AF_UNIX;                                         // So are those.
       socklen_t bytes = sizeof domain;
       getsockopt(std::stoi(entry.path().filename()), SOL_SOCKET, SO_DOMAIN, &domain, &bytes);
       if (domain != AF_UNIX || target.starts_with("/memfd:latecomer")) return false;
     }
     std::ifstream maps("/proc/self/maps");
     for (std::string line; std::getline(maps, line);) {
-      if (line.find("rw-s") != line.npos && line.find("latecomer-comm") != line.npos) return false;
+      if (line.find("/memfd:latecomer") != line.npos) return false;
     }
     return true;
   });
