@@ -48,7 +48,11 @@ def check(tensor: Tensor) -> Tensor:
 
 
 def _is_plain(tensor: Tensor) -> bool:
-    return check(tensor).is_contiguous() and not (tensor.is_conj() or tensor.is_neg())
+    plain = check(tensor).is_contiguous() and not (tensor.is_conj() or tensor.is_neg())
+    if plain and tensor._python_dispatch and tensor.numel():  # Its address may be a mere offset.
+        require(tensor.data_ptr() > tensor.storage_offset() * tensor.element_size(),
+                f"a {type(tensor).__name__} has no memory of its own: pass an ordinary tensor")
+    return plain
 
 
 def _name_of(dtype: torch.dtype) -> str:

@@ -11,6 +11,8 @@ import torch.distributed as dist
 from torch import Tensor
 
 from .._communicator import Communicator
+from . import _tracing, _wait_tensor
+from ._arguments import _only, _op, _root
 from ._collective import Collective, check, require, size_bytes
 from ._futures import (callbacks_added_before, label_for, place_in_running_callback, running_callback_is_older_than,
                        running_callback_passes_another)
@@ -27,12 +29,18 @@ _SMALL_BLOCK_BYTES = 64 * 1024
 def _collective(method: Callable[..., Tensors]) -> Callable[..., Work]:
     """The method is given a Collective to issue, and returns the tensors that its future will hold."""
 
+    @_tracing.outside_compiled_graphs
     @functools.wraps(method)
     def issue(self: ProcessGroup, *arguments: Any, **keywords: Any) -> Work:
         require(self._release.alive, "the group has been destroyed")
+        if recorded := _tracing.recorded(self, method.__name__, *arguments, **keywords):
+            return recorded
+        if _tracing.is_fake():
+            _tracing.refuse_if_traced(method.__name__)
         call = Collective(self.communicator._handle, self._run)
         try:
             try:
+                _tracing.refuse_if_traced(method.__name__)
                 outputs = method(self, call, *arguments, **keywords)
             except Exception as error:
                 call.refusal = error
@@ -45,22 +53,6 @@ def _collective(method: Callable[..., Tensors]) -> Callable[..., Work]:
             raise
 
     return issue
-
-
-def _only(items: Any) -> Any:
-    """PyTorch passes a list with an entry for each of this rank's devices, or sometimes a tensor."""
-    if isinstance(items, Tensor):
-        return items
-    require(len(items) == 1, "the latecomer back end takes one tensor for each rank")
-    return items[0]
-
-
-def _op(opts: Any) -> dist.ReduceOp:
-    return dist.ReduceOp.SUM if opts is None else getattr(opts, "reduceOp", opts)
-
-
-def _root(opts: Any) -> int:
-    return 0 if opts is None else getattr(opts, "rootRank", opts)
 
 
 def _are_small_and_alike(blocks: Tensors) -> bool:
@@ -236,12 +228,15 @@ class ProcessGroup(dist.ProcessGroup):
     reduce_scatter_single_coalesced = reduce_scatter_tensor_coalesced
     all_to_all_single = alltoall_base
 
+    @_tracing.outside_compiled_graphs
     def send(self, tensors: Tensors, to: int, tag: int) -> Transfer:
         return self._point_to_point.send(check(_only(tensors)), to, tag)
 
+    @_tracing.outside_compiled_graphs
     def recv(self, tensors: Tensors, source: int, tag: int) -> Transfer:
         return self._point_to_point.receive("recv", check(_only(tensors)), source, tag)
 
+    @_tracing.outside_compiled_graphs
     def recv_anysource(self, tensors: Tensors, tag: int) -> Transfer:
         return self._point_to_point.receive("recv_anysource", check(_only(tensors)), tag)
 
@@ -260,6 +255,7 @@ class ProcessGroup(dist.ProcessGroup):
         error = work.exception()
         if error and getattr(error, "status", None) == "argument":  # The library has refused it.
             raise error
+        _wait_tensor.register(work, outputs)
         return work
 
     def _run(self, call: Collective) -> None:

@@ -12,7 +12,9 @@ import torch.distributed as dist
 from torch import Tensor
 
 from .._errors import Error
+from . import _wait_tensor
 from ._leaving import watched
+from ._tracing import refuse_if_traced
 
 # Gloo connects every two ranks before the first message, so large groups must ask for it.
 _MOST_RANKS_UNASKED = 128
@@ -43,15 +45,19 @@ class PointToPoint:
         return self._gloo
 
     def send(self, tensor: Tensor, to: int, tag: int) -> Transfer:
+        refuse_if_traced("send")
         message = _message_for(tensor)
         _header(message).copy_(torch.tensor([_type_hash(tensor), tensor.numel()]))
         _body(message, tensor).copy_(tensor.detach())
         return Transfer(self.gloo().send([message], to, tag), self._timeout)
 
     def receive(self, name: str, tensor: Tensor, *arguments: int) -> Transfer:
+        refuse_if_traced("recv")
         message = _message_for(tensor)
         work = getattr(self.gloo(), name)([message], *arguments)
-        return Transfer(work, self._timeout, lambda: _unpack(message, tensor))
+        transfer = Transfer(work, self._timeout, lambda: _unpack(message, tensor))
+        _wait_tensor.register(transfer, [tensor])
+        return transfer
 
     def close(self) -> None:
         self._gloo, self._obstacle = None, "the group has been destroyed"
@@ -63,12 +69,14 @@ class Transfer(dist.Work):
     def __init__(self, work: dist.Work, timeout: timedelta, finish: Callable[[], None] = lambda: None) -> None:
         super().__init__()
         self._work, self._timeout, self._finish = work, timeout, finish
+        self._has_ended = False  # Gloo would take a second wait for one for another message.
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        completed = self._work.wait(timeout or self._timeout)
-        if completed:
+        if not self._has_ended and self._work.wait(timeout or self._timeout):
             self._finish()
-        return completed
+            self._has_ended = True
+            _wait_tensor.unregister(self)
+        return self._has_ended
 
     def is_completed(self) -> bool:
         return self._work.is_completed()

@@ -12,7 +12,7 @@ import torch.distributed as dist
 
 from .._errors import Error
 from .._request import Request, wait_all
-from . import _futures
+from . import _futures, _wait_tensor
 from ._collective import Collective
 from ._order import Order, Turn
 from ._place import Place
@@ -48,6 +48,7 @@ class Work(dist.Work):
         if not self._order.wait_for(self._turn, timeout.total_seconds() if timeout else None):
             raise TimeoutError(f"the collective has not completed within {timeout}, and goes on")
         self._turn.result()
+        _wait_tensor.unregister(self)
         return True
 
     def get_future(self) -> torch.futures.Future:

@@ -1,0 +1,165 @@
+"""Two ranks run this. Every collective's plain, blocking result is the reference for its other forms."""
+
+import gc
+import time
+import unittest
+from datetime import timedelta
+
+import latecomer.torch
+import torch
+import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
+from torch._subclasses import FakeTensorMode
+from torch.fx.experimental.proxy_tensor import make_fx
+
+dist.init_process_group("latecomer", timeout=timedelta(seconds=120))
+RANK = dist.get_rank()
+
+
+def transfer(x, y, async_op):
+    if RANK == 1:
+        return dist.send(x, 0)
+    return dist.irecv(y, 1) if async_op else dist.recv(y, 1)
+
+
+# Each reads x or y, and writes y on rank 0 at least.
+CALLS = {
+    "all_reduce": lambda x, y, **how: dist.all_reduce(y, **how),
+    "maximum_of_a_column": lambda x, y, **how: dist.all_reduce(y[::2], dist.ReduceOp.MAX, **how),
+    "all_reduce_coalesced": lambda x, y, **how: dist.all_reduce_coalesced([x, y], **how),
+    "reduce": lambda x, y, **how: dist.reduce(y, 0, **how),
+    "broadcast": lambda x, y, **how: dist.broadcast(y, 1, **how),
+    "all_gather": lambda x, y, **how: dist.all_gather([y[:2], y[2:]], x[:2], **how),
+    "all_gather_single": lambda x, y, **how: dist.all_gather_single(y, x[:2], **how),
+    "reduce_scatter": lambda x, y, **how: dist.reduce_scatter(y[:2], [x[:2], x[2:]], **how),
+    "reduce_scatter_single": lambda x, y, **how: dist.reduce_scatter_single(y[:2], x, **how),
+    "gather": lambda x, y, **how: dist.gather(x[:2], None if RANK else [y[:2], y[2:]], 0, **how),
+    "scatter": lambda x, y, **how: dist.scatter(y[:2], [x[:2], x[2:]] if RANK else None, 1, **how),
+    "all_to_all": lambda x, y, **how: dist.all_to_all([y[:2], y[2:]], [x[:2], x[2:]], **how),
+    "all_to_all_single": lambda x, y, **how: dist.all_to_all_single(y, x, **how),
+    "transfer": transfer,
+}
+KEPT = {"all_reduce", "maximum_of_a_column", "broadcast", "all_gather_single", "reduce_scatter_single"}
+
+
+def data():
+    return torch.arange(4.0) + 10 * RANK
+
+
+class Model(torch.nn.Module):
+    def __init__(self, call):
+        super().__init__()
+        self.call = call
+
+    def forward(self, x):
+        y = x * 2
+        self.call(x + 1, y, async_op=False)
+        return y + 0
+
+
+class WaitTensor(unittest.TestCase):
+    def start_early(self, call):
+        """Rank 0 gets here while its output cannot be ready."""
+        dist.barrier()
+        time.sleep(0.05 * RANK)
+        y = data() * 2
+        with functional.allow_inflight_collective_as_graph_input_ctx():
+            return y, call(data() + 1, y, async_op=True)
+
+    def tearDown(self):
+        self.assertEqual(torch._C._distributed_c10d._get_work_registry_size(), 0)
+
+    def test_it_waits_for_every_call_though_the_handle_is_gone(self):
+        def finish(y):
+            return functional.wait_tensor(y) + 0
+
+        compiled = torch.compile(finish, fullgraph=True, backend="aot_eager")
+        compiled(data())
+        for name, call in CALLS.items():
+            for wait in finish, compiled:
+                with self.subTest(name):
+                    expected = Model(call)(data())
+                    y = self.start_early(call)[0]
+                    gc.collect(0)
+                    self.assertEqual(wait(y).tolist(), expected.tolist())
+
+    def test_a_handles_wait_leaves_nothing_registered_and_spares_a_later_call(self):
+        y, first = self.start_early(CALLS["all_reduce"])
+        time.sleep(0.2 * RANK)
+        with functional.allow_inflight_collective_as_graph_input_ctx():
+            dist.broadcast(y[:0], 1, async_op=True)
+            last = dist.broadcast(y[:0], 1, async_op=True)
+            first.wait()
+            functional.wait_tensor(y)
+            self.assertTrue(last.is_completed())
+            dist.all_reduce(y)
+            self.assertEqual(functional.all_reduce(y, "sum", dist.group.WORLD).tolist(), [80, 96, 112, 128])
+
+    def test_a_transfer_may_be_waited_for_in_both_ways(self):
+        y, work = self.start_early(transfer)
+        functional.wait_tensor(y)
+        self.assertTrue(RANK or work.wait(timedelta(seconds=10)))
+
+
+class Tracing(unittest.TestCase):
+    def check(self, trace, kept):
+        for name, call in CALLS.items():
+            with self.subTest(name):
+                expected = Model(call)(data())
+                try:
+                    traced = trace(Model(call), torch.ones(4))
+                except latecomer.ArgumentError as error:
+                    self.assertIn("outside the traced function", str(error))
+                    self.assertNotIn(name, kept)
+                else:
+                    self.assertEqual(traced(data()).tolist(), expected.tolist())
+
+    def test_make_fx(self):
+        for options in {}, {"pre_dispatch": True}, {"tracing_mode": "fake"}, {"tracing_mode": "symbolic"}:
+            def trace(model, x, options=options):
+                traced = make_fx(model, **options)(x)
+                traced.graph.eliminate_dead_code()
+                traced.recompile()
+                return traced
+
+            with self.subTest(**options):
+                self.check(trace, KEPT)
+
+    def test_jit_trace(self):
+        self.check(lambda model, x: torch.jit.trace(model, x, check_trace=False), set())
+
+    def test_export(self):
+        self.check(lambda model, x: torch.export.export(model, (x,)).run_decompositions({}).module(), KEPT)
+
+    def test_compile(self):
+        def trace(model, x):
+            torch.compiler.reset()
+            compiled = torch.compile(model, backend="aot_eager")
+            compiled(x)
+            return compiled
+
+        self.check(trace, CALLS)
+
+    def test_functional_collectives_are_kept(self):
+        def total(x):
+            operators = torch.ops._c10d_functional
+            return operators.wait_tensor(operators.all_reduce(x, "sum", dist.group.WORLD.group_name))
+
+        self.assertEqual(make_fx(total)(torch.ones(4))(data()).tolist(), [10, 12, 14, 16])
+
+    def test_one_rank_alone_may_trace_with_fake_tensors(self):
+        if RANK == 0:
+            with FakeTensorMode():
+                dist.all_reduce(torch.ones(4))
+                self.assertRaises(latecomer.ArgumentError, dist.barrier)
+        dist.all_reduce(total := data())
+        self.assertEqual(total.tolist(), [10, 12, 14, 16])
+
+    def test_a_fake_tensor_outside_its_mode_is_refused(self):
+        with FakeTensorMode():
+            far_inside = torch.ones(1 << 21)[1 << 20:]
+        self.assertRaisesRegex(latecomer.ArgumentError, "no memory", dist.all_reduce, far_inside)
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")
