@@ -15,8 +15,8 @@ while grep -qs State /proc/$filter/status; do sleep 0.01; done; kill -CONT $PPID
 """
 FILTER = "mkfifo up; exec > >(echo $BASHPID >up; exec tac)"
 AFTER_THE_RANK = "while [ -e /proc/$$ ]; do sleep 0.01; done"
-# The launcher has dealt with that once it waits again.
-AFTER_A_LOOK = "until grep -q sleeping /proc/$PPID/status; do sleep 0.01; done"
+# The launcher has dealt with that once it answers.
+AFTER_A_LOOK = "echo cmd=get_appnum >&$PMI_FD; read -u $PMI_FD"
 
 # Like most programs, it collects no child that it has not started.
 PROGRAM = """
