@@ -1,0 +1,22 @@
+# Output was lost, and the launcher exited with 0
+
+**Showed.** Ctrl-C ended a script's `tac`, the program caught the signal and exited with 0, and so did the launcher. A background copy of the results was killed after `--grace`, with a message and exit code 0.
+
+**Cause.** The launcher counted a loss only if it saw a live process that read a pipe. A signal to the whole group ends that before the launcher looks, and a writer need read no pipe.
+
+**Fix.** Two rules need no looking. After INT, TERM, HUP or QUIT the exit code is 128 plus the first such signal, whatever the ranks did; their statuses are in the summary. Killing any leftover gives 1.
+USR1 and USR2 do not end a job, so for those `tools/launch/lost_output.cpp` looks for traces: an inheritable pipe that has no reader, or a process that died of the signal and is left for the launcher to collect.
+Such a process also counts if it crashed, or died of any signal after it was seen to read a pipe.
+
+**Options that lost.**
+- *128 plus the signal only in place of 0.* The code would then depend on how each rank took the signal.
+- *Count every rank that has ended before the launcher could look.* A plain program that saves quickly would fail by chance. It counts only if the rank has ever collected a child, which its children's page faults show.
+- *Count every orphan that dies of a signal.* `monitor & ...; kill $!` would fail by chance, depending on who collects the monitor.
+- *Count a filter's own exit status.* `grep` gives 1 when nothing matches.
+
+**Test.** `launch.ExitCodes` and `launch.SignalsAndFilters`; ten of their tests failed without the fix. Those that expected 0, or a rank's own code, after such a signal or a killed leftover expect the new codes.
+
+**Cost.** A script that leaves a daemon fails. The launcher reads `/proc` once for each batch of ranks that end: with 256 ranks that end over 0.26 s, a job took 0.69 to 0.82 s against 0.72 to 0.75 s,
+and 1.2 to 1.5 s of processor time against 1.0 s (three runs each, three cores of a busy machine).
+
+**What is left.** A script that collects a dead child, ignores its status and closes the pipe before the launcher looks has hidden the loss. So has one whose filter is killed by TERM or KILL while the rank runs, and which writes no more.
