@@ -119,7 +119,7 @@ def parse_options():
     parser.add_argument("--piece-bytes", type=int, default=32768, help="likewise")
     parser.add_argument("--engines", type=int, default=3, help="as on a node of eight ranks")
     parser.add_argument("--workload", default="karsvik")
-    parser.add_argument("--slowdown", type=float, default=200, help="of the clock that the library reads")
+    parser.add_argument("--slowdown", type=float, default=400, help="of the clock that the library reads")
     parser.add_argument("--gather-us", type=float, default=20, help="of traffic, handled back to back")
     parser.add_argument("--prefix", default="", help="for the rank that drives, such as 'perf record -g'")
     parser.add_argument("--turns", type=Path, help="keep the last run's turns in this folder")
