@@ -10,12 +10,11 @@ namespace lc::bootstrap {
 
 // Which of a rank's calls of lc_init a world stands for. See stage.hpp.
 struct Stage {
-  uint16_t number = 0;   // Zero if it is not known.
-  uint32_t command = 0;  // A hash. Zero if that does not tell this stage from the others.
-  uint32_t program = 0;  // A hash of its name.
-  uint8_t is_all_ranks_program = 0;  // Known only once the world has been made.
+  uint64_t name = 0;    // A hash, or zero if it has none.
+  uint16_t number = 0;  // Of earlier worlds with that name. Counted only under --max-restarts.
 
-  auto fields() { return std::tie(number, command, program, is_all_ranks_program); }
+  bool operator==(const Stage&) const = default;
+  auto fields() { return std::tie(name, number); }
 };
 
 // What a process tells the others about itself at start.
@@ -24,7 +23,7 @@ struct BusinessCard {
   net::Endpoint control;             // Its DatagramSocket...
   uint32_t safe_datagram_bytes = 0;  // ...and that socket's safe_bytes.
   uint64_t rejoins_at_ms = 0;  // By its wall clock. Zero unless it has been in the job before.
-  Stage stage{.number = 1};
+  Stage stage;
   // These mean something only on its own node, where /proc/PID/fd opens them.
   int32_t pid = 0;
   ExportedFd heap_fd;       // Its library buffers.

@@ -1,46 +1,45 @@
 #include "bootstrap/stage.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
-#include <bitset>
-#include <cerrno>
 #include <climits>
 
-#include "base/hash.hpp"
+#include "base/environment.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/variables.hpp"
+#include "net/auth.hpp"
 
 namespace lc::bootstrap {
 namespace {
 
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file of the user's.
-constexpr size_t kCommandBits = 1 << 16;
-// Ranks that have met in spite of a void count go on from here, where no restarted rank is.
-constexpr uint16_t kNumberAfterAVoid = 0x8000;
+constexpr uint64_t kNameless = 0;
+// Set while the PyTorch back end makes the world in which its ranks agree on a store.
+constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
 
-// The file's contents. It begins empty, which stands for zeros.
-struct Stages {
-  Stage latest;
-  bool count_is_lost = false;
+// The file is a Header and then a list of Uses. It begins empty, which stands for zeros.
+struct Header {
+  bool has_ended = false;  // The only field that the launcher writes.
   bool has_joined = false;
-  struct stat input {};                // The latest program's.
-  std::bitset<kCommandBits> commands;  // Of all ranks. One too many can only cause an error.
+  struct stat input {};  // The latest program's.
 };
 
-// The launcher writes a byte there, out of the way of the rank's own writes.
-constexpr off_t kEndedOffset = sizeof(Stages);
-
-// A process whose lc_init has failed is still at that stage when it calls again.
-std::atomic<bool> is_within_a_stage = false;
+// What a rank has done under one name.
+struct Use {
+  uint64_t name = 0;
+  uint64_t process = 0;  // The latest. Zero ends the list.
+  uint32_t worlds = 0;
+  uint32_t is_joining = 0;
+};
 
 int stages_fd() {
-  launcher_socket(kRejoinFdVariable);  // It may be of another version.
+  launcher_socket(kLauncherFdVariable);  // It may be of another version.
   const auto fd = static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX));
   if ((::fcntl(fd, F_GET_SEALS) & (kSeals | F_SEAL_GROW)) == kSeals) return fd;
   throw Error(LC_ERR_STARTUP,
@@ -49,34 +48,91 @@ int stages_fd() {
                           kStagesFdVariable, fd));
 }
 
-template <typename Change>
-Stage update_stages(Change change) {
-  const int fd = stages_fd();
-  Stages stages;
-  if (::pread(fd, &stages, sizeof stages, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
-  change(stages);
-  if (::pwrite(fd, &stages, sizeof stages, 0) != sizeof stages) {
-    throw_errno(LC_ERR_RESOURCE, "note the stage");
+// Holds the file's lock, since a script may run programs side by side.
+class StagesFile {
+ public:
+  StagesFile() {
+    if (!set_lock(F_WRLCK)) throw_errno(LC_ERR_RESOURCE, "lock the rank's stages");
   }
-  return stages.latest;
+  StagesFile(const StagesFile&) = delete;
+  ~StagesFile() { set_lock(F_UNLCK); }
+
+  template <typename T>
+  void write(off_t offset, const T& value) const {
+    if (::pwrite(fd_, &value, sizeof value, offset) != sizeof value) {
+      throw_errno(LC_ERR_RESOURCE, "note the stage");
+    }
+  }
+
+  // The name's Use and its offset. If it has none, a blank one at the end of the list.
+  std::pair<Use, off_t> find(uint64_t name) const {
+    for (off_t offset = sizeof(Header);; offset += sizeof(Use)) {
+      Use use;
+      if (::pread(fd_, &use, sizeof use, offset) < 0)
+        throw_errno(LC_ERR_RESOURCE, "read the stage");
+      if (use.process == 0 || use.name == name) return {use, offset};
+    }
+  }
+
+ private:
+  bool set_lock(int16_t type) const {
+    const struct flock whole_file = {.l_type = type};
+    return TEMP_FAILURE_RETRY(::fcntl(fd_, F_SETLKW, &whole_file)) == 0;
+  }
+
+  const int fd_ = stages_fd();
+};
+
+// Never zero. Two texts have the same one with a chance of 2^-63.
+uint64_t digest(std::string_view purpose, std::string_view text) {
+  const net::Mac hash = net::compute_mac({}, purpose, {std::as_bytes(std::span(text))});
+  return WireReader(hash).get<uint64_t>() | 1;
 }
 
-uint32_t own_command() {
+std::string own_command() {
   const Fd file(::open("/proc/thread-self/cmdline", O_RDONLY | O_CLOEXEC));
-  if (!file) throw_errno(LC_ERR_RESOURCE, "read this process's command");
-  uint64_t hash = 0;
-  std::array<unsigned char, 512> chunk{};
-  for (ssize_t bytes = 0; (bytes = ::read(file.get(), chunk.data(), chunk.size())) > 0;) {
-    for (const unsigned char byte : std::span(chunk).first(bytes)) hash = mix(hash, byte);
+  std::string command;
+  std::array<char, 512> chunk{};
+  ssize_t bytes = -1;
+  while (file && (bytes = ::read(file.get(), chunk.data(), chunk.size())) > 0) {
+    command.append(chunk.data(), bytes);
   }
-  return static_cast<uint32_t>(hash);
+  if (bytes < 0) throw_errno(LC_ERR_RESOURCE, "read this process's command");
+  return command;
 }
 
-uint32_t own_program() {
-  uint64_t hash = 0;
-  for (const unsigned char byte : std::string_view(program_invocation_short_name))
-    hash = mix(hash, byte);
-  return static_cast<uint32_t>(hash);
+bool has_called_mpi_init() {
+  const auto ask = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_DEFAULT, "PMPI_Initialized"));
+  int has = 0;
+  return ask != nullptr && ask(&has) == 0 && has != 0;
+}
+
+uint64_t own_name(const lc_config& config, const Settings& settings) {
+  if (!settings.stage.empty()) return digest("stage", settings.stage);
+  if (config.allgather != nullptr || environment_value(kPyTorchVariable) || has_called_mpi_init()) {
+    return kNameless;
+  }
+  return digest("command", own_command());
+}
+
+// Never zero. A pid comes again, as in each new container, and a forked child has the random part.
+uint64_t own_process() {
+  static const auto kRandom = WireReader(net::random_nonce()).get<uint64_t>();
+  return (kRandom + ::getpid()) << 1 | 1;
+}
+
+// Nameless stages have only their number, so they may follow each other while that can be trusted.
+void require_distinct_from(const Use& earlier, const Settings& settings) {
+  if (environment_value("WORLD_SIZE") == "1") return;
+  if (earlier.name == kNameless && (earlier.is_joining == 0 || !is_restartable())) return;
+  std::string what = "the same program and arguments";
+  if (earlier.name == kNameless) what = "no name for its stage either, and failed to join";
+  if (!settings.stage.empty()) what = fmt::format("LATECOMER_STAGE={} too", settings.stage);
+  throw Error(LC_ERR_STARTUP,
+              fmt::format("an earlier process of this rank had {}, so other ranks could take one "
+                          "for the other. Give each stage of the script a name of its own, as in "
+                          "`LATECOMER_STAGE=1 ./program; LATECOMER_STAGE=2 ./program`",
+                          what));
 }
 
 // The process shows itself before it looks, and the launcher does the reverse. So a program that
@@ -87,7 +143,7 @@ void require_living_rank() {
     throw_errno(LC_ERR_RESOURCE, "create a file in memory");
   }
   is_marked = true;
-  if (char ended = 0; ::pread(stages_fd(), &ended, 1, kEndedOffset) == 1) {
+  if (Header header; ::pread(stages_fd(), &header, sizeof header, 0) > 0 && header.has_ended) {
     throw Error(LC_ERR_STARTUP, "this program's rank has ended, and the launcher starts it anew");
   }
 }
@@ -95,7 +151,7 @@ void require_living_rank() {
 }  // namespace
 
 Fd create_stages_file() {
-  Fd file(::memfd_create("latecomer-stages", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  Fd file(::memfd_create("launcher-stages", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ::fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 ||
       ::fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
     throw_errno(LC_ERR_RESOURCE, "create a file in memory");
@@ -104,76 +160,62 @@ Fd create_stages_file() {
 }
 
 bool has_joined_a_stage(const Fd& file) {
-  Stages stages;
-  return ::pread(file.get(), &stages, sizeof stages, 0) < 0 || stages.has_joined;
+  Header header;
+  return ::pread(file.get(), &header, sizeof header, 0) < 0 || header.has_joined;
 }
 
 struct stat input_of_latest_stage(const Fd& file) {
-  Stages stages;
-  std::ignore = ::pread(file.get(), &stages, sizeof stages, 0);
-  return stages.input;
+  Header header;
+  std::ignore = ::pread(file.get(), &header, sizeof header, 0);
+  return header.input;
 }
 
-void end_stages(const Fd& file) { std::ignore = ::pwrite(file.get(), "", 1, kEndedOffset); }
+void end_stages(const Fd& file) {
+  const bool has_ended = true;
+  std::ignore = ::pwrite(file.get(), &has_ended, sizeof has_ended, offsetof(Header, has_ended));
+}
+
+Stage begin_stage(const lc_config& config, const Settings& settings) {
+  const uint64_t name = own_name(config, settings);
+  if (config.allgather != nullptr || !environment_value(kLauncherFdVariable)) return {name};
+  if (is_restartable()) require_living_rank();
+  const StagesFile file;
+  const auto [use, offset] = file.find(name);
+  if (use.process != 0 && use.process != own_process()) require_distinct_from(use, settings);
+  file.write(offset, Use{name, own_process(), use.worlds, /*is_joining=*/1});
+  struct stat input {};
+  ::fstat(STDIN_FILENO, &input);
+  file.write(offsetof(Header, input), input);
+  return {name, static_cast<uint16_t>(use.worlds)};
+}
 
 Stage common_stage(const Roster& roster) {
   const Stage own = roster.cards[roster.self].stage;
-  Stage common{
-      .number = 1, .command = own.command, .program = own.program, .is_all_ranks_program = 1};
-  const bool needs_one_program = std::ranges::any_of(
-      roster.cards, [](const BusinessCard& card) { return card.stage.is_all_ranks_program != 0; });
   std::vector<JobRank> elsewhere;
+  bool names_differ = false;
   for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
-    const Stage& stage = roster.cards[rank].stage;
-    common.number = std::max(common.number, stage.number == 0 ? kNumberAfterAVoid : stage.number);
-    if (stage.command != own.command) common.command = 0;
-    if (stage.program != own.program) common.is_all_ranks_program = 0;
-    if (rank != roster.self && (stage.number != own.number || own.number == 0 ||
-                                (needs_one_program && stage.program != own.program))) {
-      elsewhere.push_back(rank);
-    }
+    if (roster.cards[rank].stage != own) elsewhere.push_back(rank);
+    names_differ |= roster.cards[rank].stage.name != own.name;
   }
-  if (elsewhere.empty() || common.command != 0) return common;
-  const std::string text = fmt::format(
-      "this rank is at another stage of its script or program than {}: they have not called "
-      "lc_init equally often since they were last started, or one runs another program now. A "
-      "restarted rank must go straight to the command that the others are running, or else all "
-      "must exit and be restarted",
-      name_all("rank", elsewhere));
-  throw StagesDiffer(text, std::move(elsewhere));
+  if (elsewhere.empty()) return own;
+  const char* reason =
+      names_differ ? "their programs, arguments or LATECOMER_STAGE differ. If they are meant to "
+                     "meet, give all of them one name, as in `LATECOMER_STAGE=md ./program`"
+                   : "they have not called lc_init equally often since they were last started. Let "
+                     "all ranks exit and be restarted, or set another LATECOMER_STAGE for each "
+                     "lc_init and have a restarted rank skip to that of the others";
+  const std::string text =
+      fmt::format("this rank is at another stage of its script or program than {}: {}",
+                  name_all("rank", elsewhere), reason);
+  throw RanksMissing(text, std::move(elsewhere));
 }
 
-Stage begin_stage() {
-  require_living_rank();
-  return update_stages([](Stages& stages) {
-    const uint32_t command = own_command();
-    if (is_within_a_stage.exchange(true)) return;
-    if (!stages.count_is_lost) stages.latest.number = stages.latest.number % UINT16_MAX + 1;
-    stages.latest.command = stages.commands[command % kCommandBits] ? 0 : command;
-    stages.commands.set(command % kCommandBits);
-    stages.latest.program = own_program();
-    stages.latest.is_all_ranks_program = 0;
-    if (::fstat(STDIN_FILENO, &stages.input) != 0) stages.input = {};
-  });
-}
-
-void note_stage_joined(const Roster& roster) {
-  update_stages([&](Stages& stages) {
-    stages.latest = common_stage(roster);
-    stages.count_is_lost = false;
-    stages.has_joined = true;
-    for (const BusinessCard& card : roster.cards) {
-      stages.commands.set(card.stage.command % kCommandBits);
-    }
-  });
-  is_within_a_stage = false;
-}
-
-void note_stages_differed() {
-  update_stages([](Stages& stages) {
-    stages.latest.number = 0;
-    stages.count_is_lost = true;
-  });
+void note_stage_joined(Stage stage) {
+  const StagesFile file;
+  // It never comes back to zero, where a restarted rank is.
+  const uint32_t worlds = stage.number % UINT16_MAX + 1;
+  file.write(file.find(stage.name).second, Use{stage.name, own_process(), worlds});
+  file.write(offsetof(Header, has_joined), true);
 }
 
 }  // namespace lc::bootstrap

@@ -2,17 +2,18 @@
 
 // Keeps apart the worlds that one rank goes through in turn.
 //
-// Under --max-restarts, an lc_init may meet ranks that are rejoining, and must then stand for the
-// same lc_init that they once called. But a script may run several programs, a program may call
-// lc_init twice, and a restart begins at the top. So each lc_init is a *stage*, and a rejoin is the
-// stage of the world that failed. Ranks are at the same stage if either holds:
+// A rank's script may run several programs. One of them may die before its lc_init, and a restart
+// begins at the top or skips ahead, so the next lc_init of one rank need not belong with that of
+// another. Each lc_init is therefore a *stage*, a rejoin is the stage of the world that failed, and
+// ranks meet only at the same stage.
 //
-// - They have called lc_init equally often since the launcher last started them. Their commands may
-//   differ, as when a restarted script adds an option. But if all ranks of a world ran one program,
-//   only that program can rejoin it.
-// - They all run one command, which was in no earlier stage. So a script may skip what is finished.
+// A stage's name is LATECOMER_STAGE, or else the program and its arguments. Two processes of a rank
+// with one name could be taken for each other, so under our launcher the second is refused, even if
+// nothing has failed. For that, the names are in a file that all processes of the rank inherit.
+// Where ranks are restarted, the file also numbers the worlds that were made under each name.
 //
-// What a rank has been through is in a file that all its processes inherit.
+// MPI and PyTorch pair processes whatever their commands are. So unless it is declared, their stage
+// has no name, and any number of processes may have it in turn.
 
 #include <sys/stat.h>
 
@@ -22,7 +23,7 @@
 namespace lc::bootstrap {
 
 inline constexpr const char* kStagesFdVariable = "LATECOMER_INTERNAL_STAGES_FD";
-// An empty file in memory, which a process holds from its first stage on.
+// An empty file in memory, which a restartable process holds from its first stage on.
 inline constexpr const char* kProgramMark = "latecomer-program";
 
 // For the launcher, each time that it starts a rank.
@@ -34,18 +35,11 @@ struct stat input_of_latest_stage(const Fd& file);
 // The rank has ended. What it has left running can begin no stage.
 void end_stages(const Fd& file);
 
-class StagesDiffer : public RanksMissing {
- public:
-  using RanksMissing::RanksMissing;
-};
-
-// Throws StagesDiffer, on all ranks alike, if there is none.
+// For each lc_init. A process whose lc_init has failed is still at that stage when it calls again.
+Stage begin_stage(const lc_config& config, const Settings& settings);
+// Throws RanksMissing, on all ranks alike, if there is none.
 Stage common_stage(const Roster& roster);
-
-// An lc_init calls the first of these, and one of the others once it knows the ranks' stages.
-Stage begin_stage();
-void note_stage_joined(const Roster& roster);
-// From now on the count says nothing: the script may go on, or may try again.
-void note_stages_differed();
+// For an lc_init that has succeeded under --max-restarts.
+void note_stage_joined(Stage stage);
 
 }  // namespace lc::bootstrap

@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "base/out_of_memory.hpp"
 #include "bootstrap/rejoin_request.hpp"
+#include "bootstrap/stage.hpp"
 #include "runtime/create_exchange.hpp"
 #include "runtime/rejoin.hpp"
 
@@ -166,12 +167,12 @@ std::unique_ptr<Communicator> join_job(const lc_config& config) {
   reserve_standard_streams();
   if (!exchange && bootstrap::is_restartable()) return join_restartable_job(config);
   const Settings settings = load_settings(config);
+  const bootstrap::Stage stage = bootstrap::begin_stage(config, settings);
   const auto connect = [&] {
     return exchange ? std::move(exchange) : bootstrap::find_exchange(config, settings);
   };
   auto world = open_world(std::make_shared<Process>(config, settings, settings.startup_timeout,
-                                                    /*rejoins=*/false,
-                                                    bootstrap::Stage{.number = 1}, connect));
+                                                    /*rejoins=*/false, stage, connect));
   pass_first_barrier(*world);
   return world;
 }

@@ -52,18 +52,13 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
 }  // namespace
 
 std::unique_ptr<Communicator> join_restartable_job(const lc_config& config) {
-  const bootstrap::Stage stage = bootstrap::begin_stage();
   const Settings settings = load_settings(config);
+  const bootstrap::Stage stage = bootstrap::begin_stage(config, settings);
   std::atomic<bool> nothing_to_supersede = false;
-  try {
-    auto world = try_until(config, settings, monotonic_now() + settings.startup_timeout,
-                           bootstrap::was_restarted(), stage, nothing_to_supersede);
-    bootstrap::note_stage_joined(world->process()->roster());
-    return world;
-  } catch (const bootstrap::StagesDiffer&) {
-    bootstrap::note_stages_differed();
-    throw;
-  }
+  auto world = try_until(config, settings, monotonic_now() + settings.startup_timeout,
+                         bootstrap::was_restarted(), stage, nothing_to_supersede);
+  bootstrap::note_stage_joined(stage);
+  return world;
 }
 
 std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) {

@@ -1,4 +1,4 @@
-"""Ranks that are scripts, under --max-restarts."""
+"""Ranks that are scripts."""
 
 import unittest
 
@@ -26,7 +26,8 @@ class Stages(Script):
         self.assert_refused('first && export CRASH=10; "$0" 1 && "$0" 10; [ $? != 137 ]', ["2"])
 
     def test_nor_if_they_have_the_same_command(self):
-        self.assert_refused('"$0" 1 && { first && export CRASH=1; "$0" 1; }; [ $? != 137 ]', ["2"])
+        self.assert_refused(
+            'LATECOMER_STAGE=a "$0" 1 && { first && export CRASH=1; LATECOMER_STAGE=b "$0" 1; }; [ $? != 137 ]', ["2"])
 
     def test_nor_does_a_programs_first_lc_init_join_its_second(self):
         self.assert_refused('first && export CRASH=10; "$0" 1 10; [ $? != 137 ]', ["2"])
@@ -46,7 +47,7 @@ class Stages(Script):
         self.assertEqual(job.stderr.count(MISMATCH), 4, job.stderr)
 
     def test_ranks_that_have_met_after_that_error_count_together_again(self):
-        job = self.play('CRASH=1 "$0" 1; [ $RANK = 0 ] || "$0" 10; "$0" 100 && "$0" 1000 rank-$RANK')
+        job = self.play('CRASH=1 "$0" 1; [ $RANK = 0 ] || "$0" 10; "$0" 100 && LATECOMER_STAGE=a "$0" 1000 rank-$RANK')
         self.assertEqual(self.output_of(job).split(), ["200", "2000"])
 
     def test_a_restart_that_skips_to_another_program_does_not_join_the_first(self):
@@ -55,33 +56,72 @@ class Stages(Script):
             if first; then CRASH=1 "$0" 1; else ./second1 10; fi; [ $? != 137 ]''', [])
 
     def test_ranks_with_different_programs_rejoin(self):
-        job = self.play('first && export CRASH=1; ln -sf "$0" own$RANK; ./own$RANK 1')
+        job = self.play('first && export CRASH=1; ln -sf "$0" own$RANK; LATECOMER_STAGE=a ./own$RANK 1')
         self.assertEqual(self.output_of(job), "2\n")
 
     def test_a_restarted_rank_may_have_other_arguments(self):
-        job = self.play('first && export CRASH=1; "$0" 1 pid-$$ && "$0" 10 rank-$RANK')
+        job = self.play(
+            'first && export CRASH=1; LATECOMER_STAGE=a "$0" 1 pid-$$ && LATECOMER_STAGE=b "$0" 10 rank-$RANK')
         self.assertEqual(self.output_of(job).split(), ["2", "20"])
 
     def test_a_restarted_script_may_skip_what_is_finished(self):
-        job = self.play('if first; then "$0" 1; export CRASH=10; fi; "$0" 10 && "$0" 100 rank-$RANK')
+        job = self.play(
+            'if first; then "$0" 1; export CRASH=10; fi; "$0" 10 && LATECOMER_STAGE=a "$0" 100 rank-$RANK')
         self.assertEqual(self.output_of(job).split(), ["2", "20", "200"])
 
     def test_ranks_that_all_exit_on_that_error_begin_again_together(self):
         job = self.play('first && export CRASH=10; "$0" 1 && "$0" 10', restarts=2)
         self.assertEqual(self.output_of(job).split(), ["2", "2", "20"])
 
+    def test_a_restart_that_skips_to_other_arguments_joins_no_earlier_stage(self):
+        self.assert_refused('if first; then CRASH=1 "$0" 1; else "$0" 10; fi; [ $? != 137 ]', [])
+
+    def with_and_without_restarts(self, script, **options):
+        return [self.play(script, restarts=restarts, **options) for restarts in (0, 1)]
+
+    def assert_always_refused(self, script, sums, error):
+        for job in self.with_and_without_restarts(script + "; true"):
+            self.assertEqual(job.stdout.split(), sums, job.stderr)
+            self.assertEqual(job.stderr.count(error), 2, job.stderr)
+            self.assertIn("LATECOMER_STAGE=", job.stderr)
+
+    def assert_always_sums(self, script, sums, **options):
+        for job in self.with_and_without_restarts(script, **options):
+            self.assertEqual(self.output_of(job).split(), sums)
+
+    def test_a_script_that_goes_on_after_a_crash_before_lc_init_joins_no_earlier_program(self):
+        self.assert_always_refused(
+            'if [ $RANK = 0 ]; then "$0" 1; else sh -c "kill -9 \\$\\$"; "$0" 10; fi', [], MISMATCH)
+
+    def test_arguments_are_compared_word_by_word_and_to_their_end(self):
+        self.assert_always_refused('if [ $RANK = 0 ]; then "$0" 1 a b; else "$0" 1 "a b"; fi', [], MISMATCH)
+        self.assert_always_refused('"$0" 1 $(printf x%020000d $RANK)', [], MISMATCH)
+
+    def test_one_command_does_not_meet_under_two_names(self):
+        self.assert_always_refused('LATECOMER_STAGE=$RANK "$0" 1', [], MISMATCH)
+        self.assert_always_refused('[ $RANK = 0 ] && export LATECOMER_STAGE=a; "$0" 1', [], MISMATCH)
+
+    def test_two_commands_meet_under_one_name(self):
+        self.assert_always_sums('LATECOMER_STAGE=a "$0" $((RANK + 1))', ["3"])
+
+    def test_a_repeated_command_needs_a_name_each_time(self):
+        self.assert_always_refused('"$0" 1; "$0" 10; "$0" 1', ["2", "20"], "had the same program and arguments")
+        self.assert_always_refused('export LATECOMER_STAGE=a; "$0" 1; "$0" 10', ["2"], "had LATECOMER_STAGE=a too")
+        self.assert_always_sums('for stage in a b; do LATECOMER_STAGE=$stage "$0" 1; done', ["2", "2"])
+
+    def test_but_not_in_one_process_or_in_a_job_of_one_rank(self):
+        self.assert_always_sums('"$0" 1 1', ["2", "2"])
+        self.assert_always_sums('"$0" 1 && "$0" 1', ["1", "1"], ranks=1)
+
+    def test_mpi_programs_meet_whatever_their_commands(self):
+        program, library = BIN.parent / "tests/mpi_program_mpich", BIN.parent / "lib/liblatecomer.so"
+        if not program.exists():
+            self.skipTest("MPICH is not installed")
+        self.output_of(run("mpiexec.mpich", "-n", 1, program, "one", library, ":", "-n", 1, program, "other", library))
+        self.output_of(self.play(f'"{program}" rank-$RANK "{library}"', restarts=0))
+
 
 class StageOpenBugs(Script):
-    @expected_to_fail
-    def test_a_script_that_goes_on_after_a_crash_before_lc_init_joins_no_earlier_program(self):
-        job = self.play('if [ $RANK = 0 ]; then "$0" 1; else sh -c "kill -9 \\$\\$"; "$0" 10; fi')
-        promise("11" not in job.stdout.split(), "they were taken for ranks with different programs")
-
-    @expected_to_fail
-    def test_a_restart_that_skips_to_other_arguments_joins_no_earlier_stage(self):
-        job = self.play('if first; then CRASH=1 "$0" 1; else "$0" 10; fi')
-        promise("11" not in job.stdout.split(), "it was taken for a restart with --resume")
-
     @expected_to_fail
     def test_a_program_that_reads_a_pipe_and_is_long_before_its_lc_init_is_no_filter(self):
         job = self.play('''
@@ -118,7 +158,7 @@ class RestartsAndFilters(Script):
     def test_a_signal_meanwhile_calls_the_restart_off(self):
         job = self.with_filter("cat >>log; while [ -e /proc/$$ ]; do sleep 0.01; done; kill $PPID; sleep 1000",
                                "--grace", 1000)
-        self.assertEqual(job.returncode, 137)
+        self.assertEqual(job.returncode, 143)
         self.assertEqual((self.scratch / "log").read_text(), "old\n")
 
     def test_a_program_that_reads_a_pipe_is_no_filter(self):

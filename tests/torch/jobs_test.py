@@ -152,6 +152,10 @@ class Training(ProgramTest):
                 print("total", total.item())""")))
         self.assertEqual(output.count("total 3"), 4)
 
+    def test_a_script_may_repeat_a_command_with_each_ranks_own_argument(self):
+        twice = ("sh", "-ec", 'for i in 1 2; do "$@" --local-rank=$LOCAL_RANK; done', "sh")
+        self.assertEqual(self.output_of(run_job(2, 1, *twice, *program("print('done')"))).count("done"), 4)
+
     def test_destroyed_groups_give_back_their_threads_files_and_memory(self):
         self.output_of(run_job(2, 2, *program("""
             def usage():
