@@ -28,3 +28,5 @@ program dies before its `lc_init` and the script goes on. The library then sees 
 Nor can a restart that skips to other arguments of the same program or interpreter be told from one that adds `--resume`. Both have marked tests.
 
 That PyTorch's survivors are refused is a regression, which a tester of the fix found. We kept it, since the wrong sums were worse (`torch.OpenBugs.test_a_survivor_may_make_its_group_again_with_a_restarted_rank`).
+
+The counts were later [replaced by names](equal-counts-join-two-stages.md).
