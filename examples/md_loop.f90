@@ -7,12 +7,12 @@ program md_loop
   integer, parameter :: leftwards = 0, rightwards = 1
 
   ! Ranks form a ring. Column 1 is the left side, and 2 the right.
-  real(c_double), target, asynchronous :: border(ghost_count, 2), ghosts(ghost_count, 2)
-  real(c_double), target, asynchronous :: energy
-  real(c_double), pointer, asynchronous :: grid(:), total(:)
+  real(c_double) :: border(ghost_count, 2), ghosts(ghost_count, 2)
+  real(c_double) :: energy
+  real(c_double), pointer :: grid(:), total(:)
   real(c_double) :: state  ! Stands in for the atoms.
-  type(c_ptr) :: comm, buffer, requests(3)
-  type(c_ptr), target, asynchronous :: result
+  type(c_ptr) :: comm, buffer, result
+  type(lc_request) :: requests(3)
   type(lc_block) :: sends(2), receives(2)
   integer :: rank, left, right, step
 
@@ -20,18 +20,19 @@ program md_loop
   rank = lc_comm_rank(comm)
   left = modulo(rank - 1, lc_comm_size(comm))
   right = modulo(rank + 1, lc_comm_size(comm))
-  sends = [side(left, leftwards, border(:, 1)), side(right, rightwards, border(:, 2))]
-  receives = [side(left, rightwards, ghosts(:, 1)), side(right, leftwards, ghosts(:, 2))]
+  sends = [lc_block(left, leftwards, ghost_count), lc_block(right, rightwards, ghost_count)]
+  receives = [lc_block(left, rightwards, ghost_count), lc_block(right, leftwards, ghost_count)]
   call check(lc_alloc(comm, grid_count * c_sizeof(state), buffer))
   call c_f_pointer(buffer, grid, [grid_count])
 
   state = 1d0 / (rank + 3)
   do step = 1, steps
     call compute()
-    call check(lc_ihalo(comm, sends, receives, requests(1)))
-    call check(lc_iallreduce(comm, energy, energy, 1, LC_FLOAT64, LC_SUM, requests(2)))
-    call check(lc_iallreduce_shared(comm, grid, result, size(grid), LC_FLOAT64, LC_SUM, requests(3)))
-    call check(lc_wait_all(requests))
+    call check(lc_ihalo(comm, border, sends, receives, requests(1)))
+    call check(lc_iallreduce(comm, energy, LC_SUM, requests(2)))
+    call check(lc_iallreduce_shared(comm, grid, LC_SUM, requests(3)))
+    call check(lc_wait(requests(3), result))
+    call check(lc_wait_all(requests(:2), ghosts, energy))
     call c_f_pointer(result, total, [grid_count])
     state = (((ghosts(2, 1) + 2 * ghosts(2, 2)) + total(1)) + total(grid_count)) / (1 + energy)
     call check(lc_release(comm, result))
@@ -49,12 +50,6 @@ contains
     grid = [(state / i, i = 1, grid_count)]
     energy = state * state
   end subroutine
-
-  type(lc_block) function side(neighbour, tag, values)
-    integer, intent(in) :: neighbour, tag
-    real(c_double), intent(in), pointer, contiguous :: values(:)  ! Never a copy, and never with gaps.
-    side = lc_block(neighbour, tag, c_loc(values), size(values) * c_sizeof(values(1)))
-  end function
 
   subroutine check(status)
     integer, intent(in) :: status

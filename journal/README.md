@@ -107,6 +107,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 
 | Question | Outcome |
 |---|---|
+| [How can Fortran's requests be safe?](fortran-outputs-at-the-wait.md) | The output is named at the wait, so no address outlives its call. A step takes about as long as from C. |
 | [How does the MPI shim reach Fortran?](mpi-shim.md) | It defines the `PMPI_` names too, so each MPI's own bindings do the work. |
 | [And if it is linked, not preloaded?](linking-the-shim.md) | Linkers dropped it. It now defines one Fortran procedure, so that they keep it. |
 | [What about ranks that are blocked in MPI?](blocked-in-mpi.md) | After a loss a thread ends the job, or polled calls return the error. Time in MPI is not lateness. |

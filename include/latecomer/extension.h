@@ -14,11 +14,6 @@ extern "C" {
 LC_API lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version,
                                             const void* algorithm, lc_comm** copy);
 
-/* For Fortran, where a request's input may be a temporary that nothing tells from a variable. If
- * the library has yet to read a private input, it takes a copy, so that the input may then vanish.
- * Without the memory for that, the request fails. `request` may be NULL. */
-LC_API void lc_keep_input(lc_request* request);
-
 /* Frees these communicators when the process exits. If its exit status is not 0, they are aborted
  * first, so that it waits for nobody. Python's own exit handlers are not told the status, and run
  * while the program may still read library buffers. */

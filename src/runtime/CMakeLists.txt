@@ -11,11 +11,16 @@ add_library(latecomer SHARED
   arguments.cpp
   comm_driver.cpp
   communicator.cpp
+  communicator_buffers.cpp
   communicator_failure.cpp
   communicator_waiting.cpp
   create_exchange.cpp
   failure_monitor.cpp
   fork.cpp
+  fortran/api.cpp
+  fortran/array.cpp
+  fortran/collective.cpp
+  fortran/output.cpp
   group.cpp
   history.cpp
   idle_hook.cpp

@@ -1,43 +1,13 @@
 #include <ranges>
 
 #include "base/clock.hpp"
-#include "latecomer/extension.h"
-#include "runtime/api_support.hpp"
+#include "runtime/issue.hpp"
 #include "runtime/lifecycle.hpp"
 
 using lc::protocol::Kind;
 using namespace lc::runtime;
 
 namespace {
-
-// `prepare` fills in a request from the user's arguments.
-template <typename Prepare>
-lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
-  return guarded_collective(function, handle, [&](Communicator& comm) {
-    Request request;
-    check_or_refuse(comm, [&] { prepare(request, comm.group()); });
-    const Trace::InLibrary in_library(comm.process()->trace());
-    in_library.note(request, comm.group().members.size(), /*blocking=*/true);
-    comm.run(request);
-    check(request);
-  });
-}
-
-template <typename Prepare>
-lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_request** started) {
-  if (started) *started = nullptr;
-  return guarded_collective(function, handle, [&](Communicator& comm) {
-    auto request = std::make_unique<Request>();
-    check_or_refuse(comm, [&] {
-      require(started != nullptr, "the pointer for the request is null");
-      prepare(*request, comm.group());
-    });
-    const Trace::InLibrary in_library(comm.process()->trace());
-    in_library.note(*request, comm.group().members.size(), /*blocking=*/false);
-    comm.start(*request);
-    *started = reinterpret_cast<lc_request*>(request.release());
-  });
-}
 
 auto vector(VectorArguments arguments) {
   return [=](Request& request, const Group& group) { prepare(request, group, arguments); };
@@ -163,11 +133,6 @@ lc_status lc_test_local(lc_request* request) {
 lc_status lc_wait_local_for(lc_request* request, double timeout_s) {
   return complete_locally(__func__, request, /*polling=*/false,
                           [&](Request& own) { own.comm->wait_local(own, limit_after(timeout_s)); });
-}
-
-void lc_keep_input(lc_request* handle) {
-  auto* request = reinterpret_cast<Request*>(handle);
-  if (request && request->pending()) request->comm->keep_input(*request);
 }
 
 lc_status lc_comm_agree(lc_comm* comm) {

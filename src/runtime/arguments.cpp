@@ -28,12 +28,6 @@ struct Extent {
   }
 };
 
-void require_buffer(const void* data, uint64_t bytes, const char* what) {
-  if (bytes == 0) return;
-  if (data == nullptr) throw Error(LC_ERR_ARGUMENT, fmt::format("{} is null", what));
-  require_host_memory(data, what);
-}
-
 void require_rank(int rank, const Group& group, const char* role) {
   if (rank >= 0 && std::cmp_less(rank, group.members.size())) return;
   throw Error(LC_ERR_ARGUMENT, fmt::format("the {} is {}, but the ranks are 0 to {}", role, rank,
@@ -87,7 +81,14 @@ std::vector<Tagged> checked_list(const Spec* specs, size_t count, const Group& g
   return list;
 }
 
-// The request's call and `given` must be set.
+}  // namespace
+
+void require_buffer(const void* data, uint64_t bytes, const char* what) {
+  if (bytes == 0) return;
+  if (data == nullptr) throw Error(LC_ERR_ARGUMENT, fmt::format("{} is null", what));
+  require_host_memory(data, what);
+}
+
 void set_buffers(Request& request, const Group& group, const VectorArguments& arguments) {
   const Call& call = request.call;
   request.in = static_cast<const std::byte*>(arguments.in);
@@ -111,15 +112,13 @@ void set_call(Request& request, const Group& group, const VectorArguments& argum
   request.given = request.call.input_of(group.info.rank, group.members.size());
 }
 
-}  // namespace
-
 void prepare(Request& request, const Group& group, const VectorArguments& arguments) {
   set_call(request, group, arguments);
   set_buffers(request, group, arguments);
 }
 
-void prepare_allgatherv(Request& request, const Group& group, VectorArguments arguments,
-                        const uint64_t* counts) {
+void set_allgatherv_call(Request& request, const Group& group, VectorArguments arguments,
+                         const uint64_t* counts) {
   require(counts != nullptr, "the list of counts is null");
   const size_t size = sum::element_bytes(arguments.type);
   uint64_t hash = 0;
@@ -131,6 +130,11 @@ void prepare_allgatherv(Request& request, const Group& group, VectorArguments ar
   }
   request.call = checked_call(group, arguments);
   request.call.root = hash;
+}
+
+void prepare_allgatherv(Request& request, const Group& group, VectorArguments arguments,
+                        const uint64_t* counts) {
+  set_allgatherv_call(request, group, arguments, counts);
   set_buffers(request, group, arguments);
 }
 

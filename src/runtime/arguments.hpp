@@ -29,6 +29,14 @@ template <typename Send, typename Receive>
 void prepare_halo(Request& request, const Group& group, const Send* sends, size_t send_count,
                   const Receive* receives, size_t receive_count);
 
+// The halves of `prepare` and `prepare_allgatherv`. The call, which needs no buffer, comes first.
+void set_call(Request& request, const Group& group, const VectorArguments& arguments);
+void set_allgatherv_call(Request& request, const Group& group, VectorArguments arguments,
+                         const uint64_t* counts);
+void set_buffers(Request& request, const Group& group, const VectorArguments& arguments);
+
+void require_buffer(const void* data, uint64_t bytes, const char* what);
+
 inline void require(bool condition, const char* otherwise) {
   if (!condition) throw Error(LC_ERR_ARGUMENT, otherwise);
 }

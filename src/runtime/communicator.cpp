@@ -78,21 +78,6 @@ void Communicator::run(Request& request) {
   wait(request);
 }
 
-// Posting reads a private input to its end, so only the backlog needs a copy.
-void Communicator::keep_input(Request& request) noexcept {
-  const std::lock_guard lock(mutex_);
-  if (request.last_seq != 0 || request.in == request.out) return;
-  const ByteView input(request.in,
-                       request.given.count * sum::element_bytes(request.call.reduction().type));
-  if (process_->heap().offset_of(input)) return;
-  try {
-    request.kept_input.assign(input.begin(), input.end());
-    request.in = request.kept_input.data();
-  } catch (const std::bad_alloc& error) {
-    abort(error);
-  }
-}
-
 uint64_t Communicator::refuse() {
   const std::lock_guard lock(mutex_);
   refused_.remove_if([](const Request& request) { return !request.pending(); });
@@ -274,8 +259,9 @@ bool Communicator::post_next(Time now) {
 }
 
 bool Communicator::copy_ahead() {
-  return std::ranges::any_of(std::views::drop(in_flight_, delivered_),
-                             [&](Posted& posted) { return copier_.copy_ahead(posted); });
+  return std::ranges::any_of(std::views::drop(in_flight_, delivered_), [&](Posted& posted) {
+    return !posted.request->output_may_move && copier_.copy_ahead(posted);
+  });
 }
 
 bool Communicator::help(Time now) {

@@ -41,7 +41,11 @@ class Communicator {
   // Only a request that has not been queued is ever left by an exception: from then on, whatever
   // goes wrong fails the communicator, and so ends the request.
   void start(Request& request);
-  void keep_input(Request& request) noexcept;  // See lc_keep_input.
+  // Copies what has yet to be read of a private input, so that the input may vanish. Without the
+  // memory for that, the request fails.
+  void keep_input(Request& request) noexcept;
+  // Has the output that would go to `from` go to `to`, unless some of it has been written already.
+  bool move_output(Request& request, const std::byte* from, std::span<std::byte> to);
   // These three return once the request has ended, at `limit`, or as soon as there is nothing to
   // do.
   void run(Request& request);

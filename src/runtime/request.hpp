@@ -17,8 +17,9 @@ struct Request {
   protocol::Call call;
   const std::byte* in = nullptr;      // This rank's part of the vector...
   protocol::ElementRange given;       // ...and where in the vector that lies.
-  std::vector<std::byte> kept_input;  // What `in` points to after lc_keep_input, if it had to copy.
+  std::vector<std::byte> kept_input;  // Holds `in` or the sends, if `keep_input` had to copy.
   std::byte* out = nullptr;
+  bool output_may_move = false;  // Nothing is copied out ahead: see `move_output`.
   const void** shared_result = nullptr;
   std::vector<lc_tagged_send> sends;
   std::vector<lc_tagged_receive> receives;

@@ -1,5 +1,4 @@
 import re
-import shutil
 import unittest
 from pathlib import Path
 
@@ -31,7 +30,7 @@ class Guides(ProgramTest):
             return " ".join(text.split())
 
         examples = words(" ".join(path.read_text() for path in (ROOT / "examples").rglob("*.*")))
-        for guide, least_blocks in ("README.md", 1), ("docs/md-loop.md", 3), ("docs/api.md", 3):
+        for guide, least_blocks in ("README.md", 1), ("docs/md-loop.md", 3), ("docs/api.md", 3), ("docs/fortran.md", 2):
             text = (ROOT / guide).read_text()
             blocks = re.findall(r"```(?:c|cpp|fortran|python)\n(.*?)```", text, re.S)
             self.assertGreaterEqual(len(blocks), least_blocks)
@@ -44,35 +43,6 @@ class Guides(ProgramTest):
         self.output_of(run("cc", "-I", ROOT / "include", "-I", self.scratch, HERE / "failing_step.c",
                            "-o", self.scratch / "program"))
         self.assertEqual(self.output_of(run(self.scratch / "program")), "rolled back\n" * 2)
-
-
-@unittest.skipUnless(shutil.which("gfortran"), "needs gfortran")
-class Fortran(ProgramTest):
-    MODULE = ROOT / "include/latecomer/latecomer.f90"
-
-    def build(self, source):
-        lib = BIN.parent / "lib"
-        self.output_of(run("gfortran", "-std=f2018", "-O2", "-Wall", "-Werror", "-ffp-contract=off", "-J", self.scratch,
-                           self.MODULE, source, f"-L{lib}", f"-Wl,-rpath,{lib}", "-llatecomer",
-                           "-o", self.scratch / "program"))
-        return self.scratch / "program"
-
-    def test_the_loop_gives_the_bits_that_it_does_in_c(self):
-        program = self.build(ROOT / "examples/md_loop.f90")
-        for ranks in 2, 5:  # Of two, both neighbours are the same rank.
-            in_c = self.output_of(run_job(ranks, 2, BIN / "example-md-loop")).split()[-1]
-            self.assertEqual(float(self.output_of(run_job(ranks, 2, program)).split()[-1]), float.fromhex(in_c))
-
-    def test_every_wrapper_works(self):
-        self.output_of(run_job(3, 2, self.build(Path(__file__).with_name("module_test.f90"))))
-
-    def test_the_module_has_all_of_the_header(self):
-        header, module = (ROOT / "include/latecomer/latecomer.h").read_text(), self.MODULE.read_text()
-        functions = {name.removesuffix("_tagged") for name in re.findall(r"^LC_API .*?(lc_\w+)\(", header, re.M)}
-        self.assertEqual(set(re.findall(r"function (lc_\w+)", module)), functions)
-        code = re.sub(r"/\*.*?\*/", "", header, flags=re.S)
-        self.assertEqual([re.findall(r"LC_\w+", body) for body in re.findall(r"enum, bind(.*?)end enum", module, re.S)],
-                         [re.findall(r"LC_\w+", body) for body in re.findall(r"enum \w* ?{(.*?)}", code, re.S)])
 
 
 class MolecularDynamics(ProgramTest):

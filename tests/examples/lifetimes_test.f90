@@ -1,157 +1,228 @@
-! Buffers that the library uses out of the compiler's sight. For three ranks; prints what is wrong.
+! No array is used after the call that was given it, however a request ends. For three ranks.
 program lifetimes_test
-  use own_wrappers
+  use checks
   implicit none
-  type(c_ptr) :: world
+  type(c_ptr) :: world, gate
   integer :: rank, way
-  real(c_double), target, asynchronous :: pair(2) = [1, 2]
 
-  if (lc_init(world) /= LC_OK) error stop lc_last_error()
+  call ok(lc_init(world))
+  call ok(lc_comm_dup(world, gate))
   rank = lc_comm_rank(world)
   call ghost_cells()
-  do way = 1, 5
-    call ways_to_end(way)
+  do way = 1, 9
+    call ways_to_end(way, 2)
+    call ways_to_end(way, 70000)
   end do
-  call expressions_as_inputs()
+  call pending_names_nothing()
+  call queued_inputs()
   call long_expression()
-  call empty_and_unsized(pair)
-  call refusal_on_one_rank()
-  if (lc_comm_free(world) /= LC_OK) error stop lc_last_error()
+  call library_buffers()
+  call failure()
+  call ok(lc_comm_free(gate))
+  call ok(lc_comm_free(world))
 
 contains
 
+  function to_right(count)
+    integer, intent(in) :: count
+    type(lc_block) :: to_right(1)
+    to_right = lc_block(modulo(rank + 1, 3), 0, count)
+  end function
+
+  function from_left(count)
+    integer, intent(in) :: count
+    type(lc_block) :: from_left(1)
+    from_left = lc_block(modulo(rank - 1, 3), 0, count)
+  end function
+
+  ! The optimiser must not go on with the values from before the call.
   subroutine ghost_cells()
-    real(c_double), target :: border(2), blocking(2), wrapped(2)
-    real(c_double), target, asynchronous :: started(2)
-    type(lc_block) :: sends(1), receives(1)
-    type(c_ptr) :: request
-    integer :: left, status
-    left = modulo(rank - 1, 3)
+    real(c_double) :: border(3), ghosts(3)
     border = 7
-    sends(1) = lc_block(modulo(rank + 1, 3), 0, c_loc(border), 16)
-
-    blocking = 0
-    receives(1) = lc_block(left, 0, c_loc(blocking), 16)
-    status = lc_halo(world, sends, receives)
-    call expect(blocking(1) + blocking(2) == 14, "the ghost cells of lc_halo")
-
-    started = 0
-    status = lc_ihalo(world, sends, [lc_block(left, 0, c_loc(started), 16)], request)
-    status = lc_wait(request)
-    call expect(started(1) + started(2) == 14, "the ghost cells of lc_ihalo")
-
-    wrapped = 0
-    call exchange(world, plan(sends, [lc_block(left, 0, c_loc(wrapped), 16)]))
-    call expect(wrapped(1) + wrapped(2) == 14, "the ghost cells of the program's own halo")
+    ghosts = 0
+    call ok(lc_halo(world, border, ghosts, to_right(3), from_left(3)))
+    call expect(ghosts(1) + ghosts(2) + ghosts(3) == 21, "the ghost cells of lc_halo")
   end subroutine
 
-  subroutine ways_to_end(way)
+  ! Each start gets a copy that is gone before the wait, which gets another.
+  subroutine ways_to_end(way, n)
+    integer, intent(in) :: way, n
+    type atom
+      real(c_double) :: force = 1, ghost = 5, mass = 100
+    end type
+    type(atom), allocatable :: atoms(:)
+    type(lc_request) :: requests(3)
+    allocate(atoms(n))
+    call ok(lc_iallreduce(world, atoms%force, LC_SUM, requests(1)))
+    call ok(lc_ihalo(world, atoms%ghost, to_right(n), from_left(n), requests(3)))
+    atoms%force = 0
+    atoms%ghost = 0
+    if (way == 8) call ok(lc_comm_agree(world))
+    if (way == 9) then
+      call ok(lc_wait_all(requests(::2), atoms%force, atoms%ghost))
+    else
+      call end_by(way, requests(1), atoms%force)
+      call end_by(way, requests(3), atoms%ghost)
+    end if
+    call expect(all(atoms%force == 3 .and. atoms%ghost == 5 .and. atoms%mass == 100), "an output")
+    atoms = atom()
+    call ok(lc_wait_all(requests))
+    call expect(all(atoms%force == 1 .and. atoms%ghost == 5), "an output was written again")
+  end subroutine
+
+  subroutine end_by(way, request, x)
     integer, intent(in) :: way
-    real(c_double), asynchronous :: scalar
-    real(c_double), target, asynchronous :: in(2), out(2)
-    type(c_ptr) :: requests(3)
-    integer :: status, done
-    scalar = 1
-    in = 1
-    out = 0
-    requests(2) = c_null_ptr
-    status = lc_iallreduce(world, scalar, scalar, 1, LC_FLOAT64, LC_SUM, requests(1))
-    call start_sum(world, in, out, requests(3))
+    type(lc_request), intent(inout) :: request
+    real(c_double), intent(inout) :: x(:)
+    integer :: done
     done = 0
-    if (way == 1) status = lc_wait_all(requests(::2))
-    if (way == 2) status = lc_wait_local(requests(3))
-    if (way == 3) status = lc_comm_agree(world)
-    if (way == 4) status = lc_wait_for(requests(3), 600d0, done)
-    do while (way == 5 .and. done == 0)
-      status = lc_test(requests(3), done)
+    do while (done == 0)
+      select case (way)
+      case (1)
+        call ok(lc_test(request, done, x))
+      case (2)
+        call ok(lc_wait_for(request, 1d-4, done, x))
+      case (3)
+        done = ready(lc_wait_local(request, x))
+      case (4)
+        done = ready(lc_test_local(request, x))
+      case (5)
+        done = ready(lc_wait_local_for(request, 1d-4, x))
+      case (6)
+        call ok(lc_wait(request, x(size(x):1:-1)))
+        done = 1
+      case default
+        call ok(lc_wait(request, x))
+        done = 1
+      end select
     end do
-    call expect(scalar + out(1) + out(2) == 9, "the sums after the end of a request")
-    call expect(lc_wait_all(requests) == LC_OK, "the end of all requests")
   end subroutine
 
-  ! The other ranks come late, so most of rank 0's inputs are still unread when they vanish.
-  subroutine expressions_as_inputs()
+  integer function ready(status)
+    integer, intent(in) :: status
+    call expect(status == LC_READY .or. status == LC_PENDING, "local completion")
+    ready = merge(1, 0, status == LC_READY)
+  end function
+
+  subroutine pending_names_nothing()
+    real(c_double), volatile :: early(5000), late(5000)
+    type(lc_request) :: request
+    integer :: done(2)
+    early = 1
+    if (rank /= 0) call ok(lc_barrier(gate))
+    call ok(lc_iallreduce(world, early, LC_SUM, request))
+    if (rank == 0) then
+      call ok(lc_test(request, done(1), early))
+      call ok(lc_wait_for(request, 1d-3, done(2), early))
+      call expect(all(done == 0), "done before the others have come")
+      call expect(lc_test_local(request, early) == LC_PENDING, "test_local")
+      call expect(lc_wait_local_for(request, 1d-3, early) == LC_PENDING, "wait_local_for")
+      call ok(lc_barrier(gate))
+    end if
+    call ok(lc_wait(request, late))
+    call expect(all(early == 1 .and. late == 3), "the array of a call that was not done")
+  end subroutine
+
+  ! The other ranks come late, so most of rank 0's inputs are still unread when they change.
+  subroutine queued_inputs()
     integer, parameter :: steps = 40, n = 999
-    real(c_double), allocatable, target, asynchronous :: ones(:), got(:, :, :)
-    type(c_ptr), target, asynchronous :: results(steps)
+    real(c_double) :: x(3 * n), got(3 * n, 7)
     real(c_double), pointer :: shared(:)
-    type(c_ptr) :: requests(7, steps), gate
-    integer :: i, status(7)
-    allocate(ones(3 * n), got(3 * n, 6, steps))
-    ones = 1
-    call expect(lc_comm_dup(world, gate) == LC_OK, "dup")
-    if (rank /= 0) call expect(lc_barrier(gate) == LC_OK, "the gate")
+    type(lc_request) :: requests(8, steps)
+    type(c_ptr) :: result
+    integer :: i
+    if (rank /= 0) call ok(lc_barrier(gate))
     do i = 1, steps
-      status(1) = lc_iallreduce(world, i * ones, got(:, 1, i), n, LC_FLOAT64, LC_SUM, requests(1, i))
-      status(2) = lc_ireduce(world, i * ones, got(:, 2, i), n, LC_FLOAT64, LC_SUM, 0, requests(2, i))
-      status(3) = lc_ireduce_scatter(world, i * ones, got(:, 3, i), n, LC_FLOAT64, LC_SUM, requests(3, i))
-      status(4) = lc_iallgather(world, 3 * i * ones, got(:, 4, i), n, LC_FLOAT64, requests(4, i))
-      status(5) = lc_iallgatherv(world, 3 * i * ones, got(:, 5, i), int([n, 1, 1], c_int64_t), &
-          LC_FLOAT64, requests(5, i))
-      status(6) = lc_iallreduce(world, i * 1d0, got(1, 6, i), 1, LC_FLOAT64, LC_SUM, requests(6, i))
-      status(7) = lc_iallreduce_shared(world, i * ones, results(i), n, LC_FLOAT64, LC_SUM, requests(7, i))
-      call expect(all(status == LC_OK), "the starts")
+      x = 3 * i
+      call ok(lc_iallreduce(world, x / 3, LC_SUM, requests(1, i)))
+      call ok(lc_ireduce(world, x, LC_MAX, 0, requests(2, i)))
+      call ok(lc_ireduce_scatter(world, [x, x, x], LC_AVG, requests(3, i)))
+      call ok(lc_iallgather(world, x(::3), requests(4, i)))
+      call ok(lc_iallgatherv(world, x(:n), int([n, n, n], c_int64_t), requests(5, i)))
+      call ok(lc_ibroadcast(world, x, 0, requests(6, i)))
+      call ok(lc_ihalo(world, x, [to_right(n), to_right(2 * n)], &
+          [from_left(n), from_left(2 * n)], requests(7, i)))
+      call ok(lc_iallreduce_shared(world, x, LC_AVG, requests(8, i)))
+      x = -1
     end do
-    if (rank == 0) call expect(lc_barrier(gate) == LC_OK, "the gate")
+    if (rank == 0) call ok(lc_barrier(gate))
     do i = 1, steps
-      call expect(lc_wait_all(requests(:, i)) == LC_OK, "the waits")
-      call c_f_pointer(results(i), shared, [n])
-      if (rank == 0) call expect(all(got(:n, :5, i) == 3 * i) .and. got(1, 6, i) == 3 * i .and. &
-          all(shared == 3 * i), "the results of expressions")
+      got = 0
+      if (rank /= 0) got(:, 2) = 3 * i
+      call ok(lc_wait_all(requests(:7, i), got(:, 1), got(:, 2), got(:, 3), got(:, 4), &
+          got(:, 5), got(:, 6), got(:, 7)))
+      call ok(lc_wait(requests(8, i), result))
+      call c_f_pointer(result, shared, [3 * n])
+      call expect(all(got == 3 * i) .and. all(shared == 3 * i), "the results of queued inputs")
+      call ok(lc_release(world, result))
     end do
-    call expect(lc_comm_free(gate) == LC_OK, "free")
   end subroutine
 
-  ! Its first part is read at once, and the rest when it has gone.
+  ! Its first part is read at once, and the rest when it has gone. Ranks that test it first have
+  ! some of the output before they name its array.
   subroutine long_expression()
-    real(c_double), allocatable, target, asynchronous :: in(:), out(:)
-    type(c_ptr) :: request
-    integer :: i, status
+    real(c_double), allocatable :: in(:), out(:)
+    type(lc_request) :: request
+    integer :: i, done
     allocate(in(3000000), out(3000000))
     do i = 1, size(in)
       in(i) = i
     end do
-    status = lc_iallreduce(world, 2 * in, out, size(in), LC_FLOAT64, LC_SUM, request)
-    if (status == LC_OK) status = lc_wait(request)
-    call expect(status == LC_OK .and. all(out == 6 * in), "the sum of a long expression")
+    call ok(lc_iallreduce(world, 2 * in, LC_SUM, request))
+    call ok(lc_wait_for(request, rank * 2d-2, done, out))
+    if (done == 0) call ok(lc_wait(request, out))
+    call expect(all(out == 6 * in), "the sum of a long expression")
   end subroutine
 
-  subroutine empty_and_unsized(unsized)
-    real(c_double), intent(inout), target, asynchronous :: unsized(0:0, 0:*)
-    real(c_double), target, asynchronous :: out(2)
-    real(c_double), allocatable, asynchronous :: none(:)
-    type(c_ptr) :: request
-    integer :: status
-    allocate(none(0))
-    call expect(lc_allreduce(world, none, out(2:1), 0, LC_FLOAT64, LC_SUM) == LC_OK, "no elements")
-    status = lc_iallreduce(world, out(2:1:2), none, 0, LC_FLOAT64, LC_SUM, request)
-    call expect(status == LC_OK, "a request of no elements")
-    status = lc_wait(request)
-    status = lc_iallreduce(world, unsized, unsized, 2, LC_FLOAT64, LC_SUM, request)
-    status = lc_wait(request)
-    call expect(all(unsized(0, 0:1) == [3, 6]), "a request on an assumed size")
-    status = lc_iallreduce(world, out, out, 2.0, LC_FLOAT64, LC_SUM, request)
-    call expect(status == LC_ERR_ARGUMENT, "a request with a real count")
+  subroutine library_buffers()
+    integer, parameter :: n = 100000
+    real(c_double), pointer :: grid(:, :)
+    type(c_ptr) :: buffer
+    type(lc_request) :: requests(21)
+    integer :: i
+    call ok(lc_alloc(world, 2 * n * 8, buffer))
+    call c_f_pointer(buffer, grid, [n, 2])
+
+    ! A queued request has not read its input, so a change shows unless there was a copy.
+    grid = 1
+    if (rank /= 0) call ok(lc_barrier(gate))
+    do i = 2, 21
+      call ok(lc_ibarrier(world, requests(i)))
+    end do
+    call ok(lc_iallreduce(world, grid, LC_SUM, requests(1)))
+    if (rank == 0) grid = 5
+    if (rank == 0) call ok(lc_barrier(gate))
+    call ok(lc_wait_all(requests, grid))
+    call expect(all(grid == 7), "a library buffer was copied")
+
+    grid(:, 2) = 1
+    call ok(lc_iallreduce(world, grid(:, 1), LC_SUM, requests(1)))
+    call ok(lc_iallreduce(world, grid(:, 2), LC_SUM, requests(2)))
+    call ok(lc_wait_all(requests, grid(:, 2), grid(:, 1)))
+    call expect(all(grid(:, 2) == 21 .and. grid(:, 1) == 3), "outputs over each other's inputs")
+    call ok(lc_free(world, buffer))
   end subroutine
 
-  ! Rank 0's next call must not meet the others' first.
-  subroutine refusal_on_one_rank()
-    complex(c_double), target, asynchronous :: waves(2)
-    real(c_double), target, asynchronous :: plain(2)
-    type(c_ptr) :: comm, request
+  ! A failure frees its request, named or not, and takes nothing from one that had succeeded.
+  subroutine failure()
+    type(c_ptr) :: comm
+    type(lc_request) :: requests(3)
+    real(c_double) :: x
     integer :: status
-    call expect(lc_comm_dup(world, comm) == LC_OK, "dup")
-    waves = 1
-    plain = 1
-    if (rank == 0) then
-      status = lc_iallreduce(comm, waves%re, waves%re, 2, LC_FLOAT64, LC_SUM, request)
-      call expect(status == LC_ERR_ARGUMENT, "the refusal")
-    end if
-    status = lc_allreduce(comm, plain, plain, 2, LC_FLOAT64, LC_SUM)
-    if (status == LC_OK) error stop "WRONG: the calls are out of step"
-    call expect(status == LC_ERR_FAILED, "the call after a refusal")
-    call expect(lc_barrier(world) == LC_OK, "barrier")
+    call ok(lc_comm_dup(world, comm))
+    call ok(lc_iallreduce(comm, 1d0, LC_SUM, requests(1)))
+    call ok(lc_comm_agree(comm))
+    call ok(lc_barrier(gate))
+    call ok(lc_iallreduce(comm, 1d0, merge(LC_SUM, LC_MAX, rank == 0), requests(2)))
+    call ok(lc_iallreduce(comm, 1d0, LC_SUM, requests(3)))
+    call expect(lc_wait(requests(2), x) == LC_ERR_FAILED, "a mismatch")
+    call expect(lc_wait_all(requests) == LC_ERR_FAILED, "the failure among several")
+    call expect(.not. c_associated(requests(2)%handle), "a failed request was left open")
+    call expect(.not. c_associated(requests(3)%handle), "an unnamed one was left open")
+    call ok(lc_barrier(gate))
     status = lc_comm_free(comm)
+    call ok(lc_wait(requests(1), x))
+    call expect(x == 3, "the sum from before the failure")
   end subroutine
 
 end program

@@ -1,11 +1,11 @@
-! Every wrapper of the Fortran module, and every layout that it shares with C. For three ranks.
+! The calls that are as in C, and every layout that they share with it. For three ranks.
 program module_test
-  use latecomer
+  use checks
   implicit none
   real(c_double) :: x, many(6), own(2)
   integer :: numbers(6), done, rank
-  type(c_ptr) :: world, comm, request
-  type(c_ptr), target :: result
+  type(c_ptr) :: world, comm, result
+  type(lc_request) :: request
   type(lc_failure) :: failure
   integer(c_int), pointer :: blamed(:)
   real(c_double), pointer :: shared
@@ -39,12 +39,12 @@ program module_test
   x = rank
   call expect(lc_broadcast(comm, x, 1, LC_FLOAT64, 2) == LC_OK, "broadcast")
   call expect(x == 2, "its value")
-  call expect(lc_halo(comm, [lc_block(LC_NO_RANK, 0, c_null_ptr, 8)], [lc_block ::]) == LC_OK, "halo")
   call expect(lc_ibarrier(comm, request) == LC_OK, "ibarrier")
   call expect(lc_wait_for(request, 600d0, done) == LC_OK, "wait_for")
-  call expect(done == 1 .and. .not. c_associated(request), "its end")
+  call expect(done == 1 .and. .not. c_associated(request%handle), "its end")
 
-  call expect(lc_allreduce(comm, many(::2), many(::2), 3, LC_FLOAT64, LC_SUM) == LC_ERR_ARGUMENT, "gaps")
+  call expect(lc_allreduce(comm, many(3), own(1), 2, LC_FLOAT64, LC_SUM) == LC_OK, "first elements")
+  call expect(all(own == [9, 12]), "the sums from there on")
   call expect(lc_allreduce(comm, x, x, 1.0, LC_FLOAT64, LC_SUM) == LC_ERR_ARGUMENT, "a real count")
   call expect(lc_barrier(comm) == LC_OK, "barrier")
   call expect(lc_barrier(world) == LC_OK, "barrier")
@@ -56,13 +56,4 @@ program module_test
   call expect(failure%cause == LC_CAUSE_ABORTED .and. all(blamed == [2]), "its fields")
   call expect(lc_comm_free(comm) == LC_OK, "free")
   call expect(lc_comm_free(world) == LC_OK, "free")
-
-contains
-
-  subroutine expect(holds, what)
-    logical, intent(in) :: holds
-    character(*), intent(in) :: what
-    if (.not. holds) error stop what // ": " // lc_last_error()
-  end subroutine
-
 end program

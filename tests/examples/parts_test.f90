@@ -1,6 +1,7 @@
 ! Matrices that GFortran passes just as it does their transposed parts. For three ranks.
 program parts_test
   use latecomer
+  use latecomer_arguments, only: is_gfortran
   implicit none
   type atom
     real(c_double) :: mass = 1, charge = 2
@@ -13,17 +14,20 @@ program parts_test
   integer :: i
 
   if (lc_init(world) /= LC_OK) error stop lc_last_error()
-  call refused(lc_allreduce(world, transpose(one_atom%charge), got, 1, LC_FLOAT64, LC_SUM))
-  call refused(lc_allreduce(world, transpose(one%im), got, 1, LC_FLOAT64, LC_SUM))
-  call refused(lc_allgather(world, transpose(one%im), got, 1, LC_FLOAT64))
-  call refused(lc_allgatherv(world, transpose(one%im), got, [1_8, 1_8, 1_8], LC_FLOAT64))
+  if (is_gfortran) then
+    call refused(lc_allreduce(world, transpose(one_atom%charge), got, 1, LC_FLOAT64, LC_SUM))
+    call refused(lc_allreduce(world, transpose(one%im), got, 1, LC_FLOAT64, LC_SUM))
+    call refused(lc_allreduce(world, transpose(one%im), got(:1), LC_SUM))
+    call refused(lc_allgather(world, transpose(one%im), got, 1, LC_FLOAT64))
+    call refused(lc_allgatherv(world, transpose(one%im), got, [1_8, 1_8, 1_8], LC_FLOAT64))
+  end if
 
   call gives([3, 6], lc_allreduce(world, one_atom, got, 2, LC_FLOAT64, LC_SUM))
   call gives([3, 6], lc_allreduce(world, one, got, 2, LC_FLOAT64, LC_SUM))
   call gives([6], lc_allreduce(world, one_atom%charge, got, 1, LC_FLOAT64, LC_SUM))
   call gives([1, 2, 1, 2], lc_allgatherv(world, one, got, counts, LC_FLOAT64))
   call gives([3, 6, 3, 6, 3, 6], lc_allreduce(world, row(1:1:2, :), got, 6, LC_FLOAT64, LC_SUM))
-  call gives([3, 6], lc_allreduce(world, row(1:1:2, :), got, 2, LC_FLOAT64, LC_SUM))
+  call gives([3, 6], lc_allreduce(world, row(1, :), got, 2, LC_FLOAT64, LC_SUM))
   call gives([3, 6], lc_reduce_scatter(world, transpose(row), got, 2, LC_FLOAT64, LC_SUM))
 
   wide = reshape([(cmplx(i, -i, c_double), i = 1, 6)], shape(wide))

@@ -64,6 +64,13 @@ class Installed(PackageTest):
         self.output_of(run("cmake", "--build", self.scratch))
         self.assert_sums(self.scratch / "outside")
 
+    @unittest.skipUnless(shutil.which("gfortran"), "needs gfortran")
+    def test_a_fortran_program_builds_with_the_installed_module(self):
+        self.output_of(run("gfortran", "-J", self.scratch, self.prefix / "include/latecomer/latecomer.f90",
+                           ROOT / "examples/md_loop.f90", f"-L{self.lib}", f"-Wl,-rpath,{self.lib}", "-llatecomer",
+                           "-o", self.scratch / "program"))
+        self.assertIn("final state", self.output_of(run(self.latecomer, "run", "-n", 2, "--", self.scratch / "program")))
+
     def test_a_c_program_builds_with_pkg_config(self):
         flags = self.output_of(run("env", f"PKG_CONFIG_PATH={self.lib / 'pkgconfig'}", "pkg-config",
                                    "--cflags", "--libs", "latecomer"))

@@ -1,0 +1,274 @@
+! Describes a call and its arrays to the library, which checks, packs and unpacks them.
+! src/runtime/fortran/arguments.hpp has the same layouts, and explains their fields.
+module latecomer_arguments
+  use, intrinsic :: iso_fortran_env, only: compiler_version
+  use latecomer_c
+  implicit none
+
+  type, bind(c) :: lc_request
+    type(c_ptr) :: handle = c_null_ptr  ! Null unless the request is open. It is none of C's.
+  end type
+
+  ! `count` elements of a halo's array. They start at element `first`, which counts from 1 through
+  ! the whole array, or else where the previous block of the list ends.
+  type, bind(c) :: lc_block
+    integer(c_int) :: rank, tag
+    integer(c_int64_t) :: count
+    integer(c_int64_t) :: first = -huge(0_c_int64_t)
+  end type
+
+  enum, bind(c)
+    enumerator :: CALL_ALLREDUCE, CALL_ALLREDUCE_SHARED, CALL_REDUCE, CALL_REDUCE_SCATTER
+    enumerator :: CALL_BROADCAST, CALL_ALLGATHER, CALL_ALLGATHERV, CALL_BARRIER, CALL_HALO
+    enumerator :: CALL_WAIT, CALL_WAIT_ALL, CALL_TEST, CALL_WAIT_FOR
+    enumerator :: CALL_WAIT_LOCAL, CALL_TEST_LOCAL, CALL_WAIT_LOCAL_FOR
+  end enum
+  integer, parameter :: ANY_ELEMENT = 0, INTEGER_ELEMENT = 1, LOGICAL_ELEMENT = 2
+  integer, parameter :: REAL_ELEMENT = 3, COMPLEX_ELEMENT = 4, POINTER_ELEMENT = 5
+
+  type, bind(c) :: arguments
+    integer(c_int) :: function
+    integer(c_int) :: element(2)  ! Its category and its bytes.
+    type(c_ptr) :: comm = c_null_ptr
+    integer(c_int) :: op = LC_BIT_OR, root = 0, type = -1
+    integer(c_int64_t) :: count = 0
+    real(c_double) :: timeout_s = 0
+    integer(c_int) :: done = 0
+    integer(c_int64_t) :: request_count = 0
+  end type
+
+  type, bind(c) :: view_axis
+    integer(c_int64_t) :: extent, stride_bytes
+  end type
+  type, bind(c) :: array_view
+    logical(c_bool) :: given, may_be_unsized, has_parts
+    integer(c_int) :: rank
+    type(c_ptr) :: address
+    integer(c_int64_t) :: count, element_bytes
+    type(view_axis) :: axes(15)
+  end type
+
+  ! GFortran's description of an array, since version 8. Fortran itself does not show enough of it.
+  logical, parameter :: is_gfortran = index(compiler_version(), "GCC") == 1
+  type, bind(c) :: descriptor_axis
+    integer(c_intptr_t) :: stride, lower, upper
+  end type
+  type, bind(c) :: array_descriptor
+    type(c_ptr) :: address
+    integer(c_intptr_t) :: offset, element_bytes
+    integer(c_int32_t) :: version
+    integer(c_int8_t) :: rank, type
+    integer(c_intptr_t) :: span_bytes  ! The unit of the strides.
+    type(descriptor_axis) :: axes(15)
+  end type
+
+  interface
+    ! No intent(in): GFortran would conclude that nothing is written where a view points.
+    integer(c_int) function c_call(given, views, requests) bind(c, name="lc_fortran_call")
+      import
+      type(arguments), target :: given
+      type(array_view), target :: views(*)
+      type(lc_request), target :: requests(*)
+    end function
+    type(c_ptr) function c_memcpy(to, from, bytes) bind(c, name="memcpy")
+      import
+      type(c_ptr), value :: to, from
+      integer(c_size_t), value :: bytes
+    end function
+  end interface
+
+  ! Other compilers close an array's gaps themselves, for a `contiguous` argument. GFortran 16 does
+  ! that wrongly, and GFortran 12 even copies a library buffer, so there the library does it.
+  ! GFortran crashes on the other call even in a dead branch, so the kind of an argument chooses.
+  integer, parameter :: kind_of_choice = merge(c_int64_t, c_int32_t, is_gfortran)
+  interface pass_arrays
+    module procedure as_they_lie, without_gaps
+  end interface
+
+contains
+
+  integer(c_int) function run(given, in, out, list, receives)
+    type(arguments), intent(in) :: given
+    type(*), intent(in), target :: in(..)
+    type(*), intent(inout), target :: out(..)
+    type(*), intent(in), target, optional :: list(..), receives(..)
+    type(lc_request) :: none(0)
+    run = perform(given, none, out, in=in, list=list, receives=receives)
+  end function
+
+  integer(c_int) function start(given, request, in, list, receives, type)
+    type(arguments), intent(in) :: given
+    type(lc_request), intent(out) :: request
+    type(*), intent(in), target, optional :: in(..), list(..), receives(..)
+    integer(c_int), intent(in), optional :: type
+    type(arguments) :: with_type
+    type(lc_request) :: started(1)
+    with_type = given
+    if (present(type)) with_type%type = type
+    start = perform(with_type, started, in=in, list=list, receives=receives)
+    request = started(1)
+  end function
+
+  integer(c_int) function finish(given, request, out, done)
+    type(arguments), intent(in) :: given
+    type(lc_request), intent(inout) :: request
+    type(*), intent(inout), target, optional :: out(..)
+    integer(c_int), intent(out), optional :: done
+    type(lc_request) :: one(1)
+    one = request
+    finish = perform(given, one, out, done=done)
+    request = one(1)
+  end function
+
+  ! These two pass the result as an array: GFortran may take a scalar c_ptr for its own address.
+  integer(c_int) function run_shared(given, in, result)
+    type(arguments), intent(in) :: given
+    type(*), intent(in), target :: in(..)
+    type(c_ptr), intent(out) :: result
+    type(c_ptr) :: results(1)
+    results = c_null_ptr
+    run_shared = run(given, in, results)
+    result = results(1)
+  end function
+
+  integer(c_int) function finish_shared(given, request, result, done)
+    type(arguments), intent(in) :: given
+    type(lc_request), intent(inout) :: request
+    type(c_ptr), intent(out), optional :: result
+    integer(c_int), intent(out), optional :: done
+    type(c_ptr) :: results(1)
+    if (present(result)) then
+      results = c_null_ptr
+      finish_shared = finish(given, request, results, done)
+      result = results(1)
+    else
+      finish_shared = finish(given, request, done=done)
+    end if
+  end function
+
+  integer(c_int) function perform(given, requests, out1, out2, out3, out4, out5, out6, out7, &
+      out8, in, list, receives, done)
+    type(arguments), intent(in) :: given
+    type(lc_request), intent(inout) :: requests(:)
+    type(*), intent(inout), target, optional, dimension(..) :: out1, out2, out3, out4, out5, &
+        out6, out7, out8
+    type(*), intent(in), target, optional :: in(..), list(..), receives(..)
+    integer(c_int), intent(out), optional :: done
+    type(arguments) :: whole
+    whole = given
+    perform = pass_arrays(size(requests, kind=kind_of_choice), whole, requests, &
+        in, list, receives, out1, out2, out3, out4, out5, out6, out7, out8)
+    if (present(done)) done = whole%done
+  end function
+
+  integer(c_int) function without_gaps(request_count, given, requests, &
+      i1, i2, i3, o1, o2, o3, o4, o5, o6, o7, o8)
+    integer(c_int32_t), intent(in) :: request_count
+    type(arguments), intent(inout) :: given
+    type(lc_request), intent(inout) :: requests(:)
+    type(*), contiguous, target, optional, dimension(..) :: &
+        i1, i2, i3, o1, o2, o3, o4, o5, o6, o7, o8
+    intent(in) :: i1, i2, i3
+    without_gaps = as_they_lie(int(request_count, c_int64_t), given, requests, &
+        i1, i2, i3, o1, o2, o3, o4, o5, o6, o7, o8)
+  end function
+
+  integer(c_int) function as_they_lie(request_count, given, requests, &
+      i1, i2, i3, o1, o2, o3, o4, o5, o6, o7, o8)
+    integer(c_int64_t), intent(in) :: request_count
+    type(arguments), intent(inout) :: given
+    type(lc_request), intent(inout) :: requests(:)
+    type(*), target, optional, dimension(..) :: &
+        i1, i2, i3, o1, o2, o3, o4, o5, o6, o7, o8
+    intent(in) :: i1, i2, i3
+    type(array_view) :: views(11)
+    call describe(i1, views(1))
+    call describe(i2, views(2))
+    call describe(i3, views(3))
+    call describe(o1, views(4))
+    call describe(o2, views(5))
+    call describe(o3, views(6))
+    call describe(o4, views(7))
+    call describe(o5, views(8))
+    call describe(o6, views(9))
+    call describe(o7, views(10))
+    call describe(o8, views(11))
+    given%request_count = request_count
+    as_they_lie = c_call(given, views, requests)
+  end function
+
+  ! What is absent is described as empty, since GFortran 12 takes an empty constructor for absent.
+  subroutine describe(array, view)
+    type(*), intent(in), target, optional :: array(..)
+    type(array_view), intent(out) :: view
+    view%given = present(array)
+    view%rank = 0
+    view%address = c_null_ptr
+    view%may_be_unsized = .false.
+    view%count = 0
+    if (.not. present(array)) return
+    if (is_gfortran .and. rank(array) > 0) then
+      call read_descriptor(descriptor_of(array), view)
+    else
+      view%address = c_loc(array)
+      view%may_be_unsized = size(array, kind=c_int64_t) < 0
+      view%count = max(size(array, kind=c_int64_t), 0_c_int64_t)
+    end if
+  end subroutine
+
+  ! An array of assumed size ends at -1, as some empty ones do.
+  subroutine read_descriptor(descriptor, view)
+    type(array_descriptor), intent(in) :: descriptor
+    type(array_view), intent(inout) :: view
+    integer, parameter :: last_plain_type = 3  ! GFortran's integer, logical and real come first.
+    integer :: i
+    view%rank = descriptor%rank
+    view%address = descriptor%address
+    view%element_bytes = descriptor%element_bytes
+    view%has_parts = descriptor%type > last_plain_type
+    view%may_be_unsized = descriptor%axes(view%rank)%upper == -1
+    view%count = merge(0, 1, view%may_be_unsized)
+    do i = 1, view%rank
+      associate (axis => descriptor%axes(i))
+        view%axes(i)%extent = max(axis%upper - axis%lower + 1, 0_c_intptr_t)
+        view%axes(i)%stride_bytes = axis%stride * descriptor%span_bytes
+      end associate
+      view%count = view%count * view%axes(i)%extent
+    end do
+  end subroutine
+
+  ! GFortran passes an array as the address of its descriptor, so that is what memcpy copies.
+  type(array_descriptor) function descriptor_of(array) result(descriptor)
+    type(*), intent(in), target :: array(..)
+    abstract interface
+      type(c_ptr) function copy_of_descriptor(to, from, bytes)
+        import
+        type(array_descriptor), intent(inout), target :: to
+        type(*), intent(in), target :: from(..)
+        integer(c_size_t), value :: bytes
+      end function
+    end interface
+    procedure(copy_of_descriptor), pointer :: copy
+    type(c_ptr) :: ignored
+    call c_f_procpointer(c_funloc(c_memcpy), copy)
+    ignored = copy(descriptor, array, c_sizeof(descriptor) - &
+        (size(descriptor%axes) - rank(array)) * c_sizeof(descriptor%axes(1)))
+  end function
+
+  ! What is no integer becomes a count that the library refuses.
+  integer(c_int64_t) function count_of(count)
+    class(*), intent(in) :: count
+    count_of = -1
+    select type (count)
+    type is (integer(c_int8_t))
+      count_of = count
+    type is (integer(c_int16_t))
+      count_of = count
+    type is (integer(c_int32_t))
+      count_of = count
+    type is (integer(c_int64_t))
+      count_of = count
+    end select
+  end function
+
+end module

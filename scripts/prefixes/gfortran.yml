@@ -1,0 +1,4 @@
+# For the tests of the Fortran module with a current GFortran.
+channels: [conda-forge]
+dependencies:
+  - gfortran=16

@@ -1,0 +1,158 @@
+// The one entry point of the Fortran module's collectives and waits.
+//
+// Any array that Fortran passes may be a copy that lasts only for the call. So a start reads its
+// input before it returns, and a request holds its output until a wait names an array for it.
+
+#include <fmt/format.h>
+
+#include "runtime/fortran/collective.hpp"
+#include "runtime/issue.hpp"
+
+namespace lc::runtime::fortran {
+
+namespace {
+
+// In the order of `Function`: the name of each, and that of its form as a request.
+constexpr std::array<const char*, 2> kNames[] = {{"lc_allreduce", "lc_iallreduce"},
+                                                 {"lc_allreduce_shared", "lc_iallreduce_shared"},
+                                                 {"lc_reduce", "lc_ireduce"},
+                                                 {"lc_reduce_scatter", "lc_ireduce_scatter"},
+                                                 {"lc_broadcast", "lc_ibroadcast"},
+                                                 {"lc_allgather", "lc_iallgather"},
+                                                 {"lc_allgatherv", "lc_iallgatherv"},
+                                                 {"lc_barrier", "lc_ibarrier"},
+                                                 {"lc_halo", "lc_ihalo"},
+                                                 {"lc_wait"},
+                                                 {"lc_wait_all"},
+                                                 {"lc_test"},
+                                                 {"lc_wait_for"},
+                                                 {"lc_wait_local"},
+                                                 {"lc_test_local"},
+                                                 {"lc_wait_local_for"}};
+
+const char* name_of(const Arguments& arguments, bool starts = false) {
+  return kNames[static_cast<size_t>(arguments.function)][starts ? 1 : 0];
+}
+
+Request& request_of(OpenRequest& open) { return *reinterpret_cast<Request*>(open.request); }
+
+lc_status run_collective(const Arguments& arguments, const Views& views) {
+  OwnBuffers buffers;
+  const auto prepare = [&](Request& request, const Group&) {
+    prepare_collective(request, unwrap(arguments.comm), arguments, views, buffers);
+  };
+  const lc_status status = run(name_of(arguments), arguments.comm, prepare);
+  if (status == LC_OK) buffers.output.hand_over(views.outs[0]);
+  return status;
+}
+
+lc_status start_collective(const Arguments& arguments, const Views& views, OpenRequest*& started) {
+  started = nullptr;
+  std::unique_ptr<OpenRequest> open;
+  const auto prepare = [&](Request& request, const Group&) {
+    open = std::make_unique<OpenRequest>();
+    prepare_collective(request, unwrap(arguments.comm), arguments, views, open->buffers);
+  };
+  lc_request* request = nullptr;
+  const lc_status status =
+      start(name_of(arguments, /*starts=*/true), arguments.comm, prepare, &request);
+  if (status != LC_OK) return status;
+  open->request = request;
+  if (!open->buffers.input) unwrap(arguments.comm).keep_input(request_of(*open));
+  started = open.release();
+  return LC_OK;
+}
+
+// The call of C that `arguments` stand for.
+lc_status advance(Arguments& arguments, lc_request*& request) {
+  switch (arguments.function) {
+    case Function::kTest:
+      return lc_test(&request, &arguments.done);
+    case Function::kWaitFor:
+      return lc_wait_for(&request, arguments.timeout_s, &arguments.done);
+    case Function::kWaitLocal:
+      return lc_wait_local(request);
+    case Function::kTestLocal:
+      return lc_test_local(request);
+    case Function::kWaitLocalFor:
+      return lc_wait_local_for(request, arguments.timeout_s);
+    default:
+      return lc_wait(&request);
+  }
+}
+
+lc_status wait_for_one(Arguments& arguments, OpenRequest*& open, const View& out) {
+  lc_request* none = nullptr;
+  const lc_status status = advance(arguments, open ? open->request : none);
+  if (!open) return status;
+  if (status == LC_READY || (status == LC_OK && !open->request)) {
+    const lc_status handed =
+        guarded(name_of(arguments), nullptr, [&] { open->buffers.output.hand_over(out); });
+    if (handed != LC_OK) {
+      arguments.done = 0;
+      return handed;
+    }
+  }
+  if (!open->request && status != LC_READY) delete std::exchange(open, nullptr);
+  return status;
+}
+
+void check_outputs(const Arguments& arguments, const Views& views,
+                   std::span<OpenRequest*> requests) {
+  for (size_t i = 0; i < views.outs.size(); ++i) {
+    if (!views.outs[i].given) continue;
+    require(i < requests.size(), "there are more outputs than requests");
+    try {
+      require(requests[i] != nullptr,
+              "the request has ended or was never started, so it has no output to give");
+      requests[i]->buffers.output.check(views.outs[i], arguments.element);
+    } catch (const Error& error) {
+      if (requests.size() == 1) throw;
+      throw Error(error.status(), fmt::format("request {}: {}", i + 1, error.what()));
+    }
+  }
+}
+
+// Only a call that stays until the output is whole can let the request write into its array.
+void move_outputs(Function function, const Views& views, std::span<OpenRequest*> requests) {
+  using enum Function;
+  if (function != kWait && function != kWaitAll && function != kWaitLocal) return;
+  for (size_t i = 0; i < views.outs.size(); ++i) {
+    if (views.outs[i].given && requests[i]->request)
+      requests[i]->buffers.output.move_into(views.outs[i], request_of(*requests[i]));
+  }
+}
+
+lc_status wait_for_all(Arguments& arguments, const Views& views, std::span<OpenRequest*> requests) {
+  static constexpr View kUnnamed{};
+  lc_status first =
+      guarded(name_of(arguments), nullptr, [&] { check_outputs(arguments, views, requests); });
+  if (first != LC_OK) return first;
+  move_outputs(arguments.function, views, requests);
+  if (requests.size() == 1) return wait_for_one(arguments, requests[0], views.outs[0]);
+
+  ErrorText first_text;
+  // Backwards, as lc_wait_all does. An output that is not named must not hide a failure.
+  for (size_t i = requests.size(); i-- > 0;) {
+    const lc_status status =
+        wait_for_one(arguments, requests[i], i < views.outs.size() ? views.outs[i] : kUnnamed);
+    if (status == LC_OK || (first == LC_ERR_FAILED && status != first)) continue;
+    first = status;
+    first_text = last_error();
+  }
+  if (first != LC_OK) last_error() = first_text;
+  return first;
+}
+
+}  // namespace
+
+extern "C" LC_API lc_status lc_fortran_call(Arguments* arguments, const Views* views,
+                                            OpenRequest** requests) {
+  const size_t count = arguments->request_count;
+  if (arguments->function >= Function::kWait)
+    return wait_for_all(*arguments, *views, {requests, count});
+  return count == 0 ? run_collective(*arguments, *views)
+                    : start_collective(*arguments, *views, *requests);
+}
+
+}  // namespace lc::runtime::fortran

@@ -1,0 +1,214 @@
+#include "runtime/fortran/collective.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "runtime/arguments.hpp"
+
+namespace lc::runtime::fortran {
+
+namespace {
+
+using protocol::Kind;
+using enum Element::Category;
+
+// In the order of `Function`.
+constexpr std::array kKinds = {Kind::kAllreduce,     Kind::kAllreduce, Kind::kReduce,
+                               Kind::kReduceScatter, Kind::kBroadcast, Kind::kAllgather,
+                               Kind::kAllgatherv,    Kind::kBarrier};
+
+// No machine has room for more, and positions below it cannot overflow.
+constexpr int64_t kMostElements = int64_t{1} << 52;
+
+// Nothing if no type of C's gives what `op` means for such elements.
+std::optional<lc_type> type_to_reduce(Element element, lc_op op) {
+  const bool pairs = op == LC_MINLOC || op == LC_MAXLOC;
+  const bool logical = op == LC_LOGICAL_AND || op == LC_LOGICAL_OR || op == LC_LOGICAL_XOR;
+  if (element.category == kComplex) {
+    if (op != LC_SUM && op != LC_AVG) return std::nullopt;
+    element = {kReal, element.bytes / 2};
+  }
+  if (element.category == kLogical && !logical) return std::nullopt;
+  if (element == Element{kReal, 8}) return pairs ? LC_FLOAT64_PAIR : LC_FLOAT64;
+  if (element == Element{kReal, 4}) return pairs ? LC_FLOAT32_PAIR : LC_FLOAT32;
+  if (element.bytes == 4) return pairs ? LC_INT32_INDEX : LC_INT32;
+  if (pairs) return std::nullopt;
+  if (element.bytes == 8) return LC_INT64;
+  if (element.bytes == 1 && op != LC_MIN && op != LC_MAX) return LC_BYTE;  // It has no sign.
+  return std::nullopt;
+}
+
+lc_type type_of(const Arguments& arguments) {
+  const Element element = arguments.element;
+  if (arguments.type != Arguments::kTypeOfArray || element.category == kAny)
+    return static_cast<lc_type>(arguments.type);
+  if (arguments.function >= Function::kBroadcast) {
+    const lc_op any_op = element.category == kLogical ? LC_LOGICAL_OR : LC_SUM;
+    return type_to_reduce(element, any_op).value_or(LC_BYTE);
+  }
+  if (const auto type = type_to_reduce(element, arguments.op)) return *type;
+  throw Error(LC_ERR_ARGUMENT, fmt::format("{} is not defined on {}", sum::name_of(arguments.op),
+                                           describe(element)));
+}
+
+template <typename Item>
+std::vector<Item> items_of(const View& view) {
+  const Array array(view, {kAny, sizeof(Item)}, "a list");
+  const uint64_t bytes = view.count * sizeof(Item);
+  const Footprint all{bytes, false, {{0, bytes}}};
+  array.require_fit(all);
+  std::vector<Item> items(view.count);
+  array.pack(all, reinterpret_cast<std::byte*>(items.data()));
+  return items;
+}
+
+// The blocks of one side of a halo, each with its part of the array.
+struct HaloSide {
+  std::vector<Block> blocks;
+  Footprint footprint;
+
+  explicit HaloSide(const View& list, uint64_t element_bytes) : blocks(items_of<Block>(list)) {
+    footprint.parts.reserve(blocks.size());
+    footprint.may_be_longer = blocks.empty();
+    int64_t next = 0;
+    for (const Block& block : blocks) {
+      if (block.first != Block::kAfterPrevious) {
+        require(block.first > 0, "a halo block's first counts from 1, whatever the array's bounds");
+        next = block.first - 1;
+        footprint.may_be_longer = true;
+      }
+      require(block.count >= 0, "a halo block's count is negative");
+      require(block.count < kMostElements - next, "a halo block is too large");
+      footprint.parts.push_back(
+          {next * element_bytes, block.rank < 0 ? 0 : block.count * element_bytes});
+      next += block.count;
+      footprint.bytes = std::max(footprint.bytes, next * element_bytes);
+    }
+  }
+
+  template <typename Tagged, typename Byte>
+  std::vector<Tagged> at(Byte* packed) const {
+    std::vector<Tagged> list(blocks.size());
+    for (size_t i = 0; i < list.size(); ++i) {
+      const ByteRange part = footprint.parts[i];
+      list[i] = {blocks[i].rank, blocks[i].tag, packed + part.first, part.bytes};
+    }
+    return list;
+  }
+};
+
+struct Preparation {
+  Request& request;
+  Communicator& comm;
+  const Arguments& arguments;
+  const Views& views;
+  OwnBuffers& buffers;
+
+  const Group& group = comm.group();
+  const Array in{views.in, arguments.element, "the input"};
+  const bool blocking = arguments.request_count == 0;
+  const bool counted = arguments.element.category == kAny;
+
+  Footprint start_of_array(uint64_t bytes) const { return {bytes, counted, {{0, bytes}}}; }
+
+  // Where the request reads its input. If `lasting`, it may do so after this call.
+  const std::byte* input(const Footprint& footprint, bool lasting = false) {
+    in.require_fit(footprint);
+    if (in.is_contiguous() &&
+        (!lasting || comm.process()->heap().offset_of({in.address(), footprint.bytes})))
+      return in.address();
+    buffers.input = std::make_unique_for_overwrite<std::byte[]>(footprint.bytes);
+    in.pack(footprint, buffers.input.get());
+    return buffers.input.get();
+  }
+
+  // Where the request writes its output.
+  std::byte* output(Element element, Footprint footprint) {
+    request.output_may_move = !blocking;
+    if (blocking) {
+      const Array out(views.outs[0], element, "the output");
+      out.require_fit(footprint);
+      if (out.is_contiguous()) return out.address();
+    }
+    return buffers.output.make_room(element, std::move(footprint));
+  }
+
+  uint64_t count_of(lc_type type) const {
+    if (counted) return arguments.count;
+    const uint64_t blocks =
+        arguments.function == Function::kReduceScatter ? group.members.size() : 1;
+    const uint64_t unit_bytes = sum::element_bytes(type) * blocks;
+    require(unit_bytes > 0, "the type is unknown");
+    if (in.known_bytes() % unit_bytes == 0) return in.known_bytes() / unit_bytes;
+    const uint64_t size = arguments.element.bytes;
+    throw Error(LC_ERR_ARGUMENT,
+                fmt::format("the input must have a multiple of {} elements, but has {}",
+                            std::lcm(unit_bytes, size) / size, views.in.count));
+  }
+
+  // All but the buffers.
+  VectorArguments set_vector_call() {
+    VectorArguments vector{.kind = kKinds.at(static_cast<size_t>(arguments.function)),
+                           .type = type_of(arguments),
+                           .op = arguments.op,
+                           .root = arguments.root};
+    if (vector.kind == Kind::kAllgatherv) {
+      const auto counts = items_of<uint64_t>(views.list);
+      require(counts.size() == group.members.size(), "there must be one count for each rank");
+      set_allgatherv_call(request, group, vector, counts.data());
+    } else {
+      vector.count = count_of(vector.type);
+      set_call(request, group, vector);
+    }
+    return vector;
+  }
+
+  void prepare_vector() {
+    VectorArguments vector = set_vector_call();
+    const size_t size = sum::element_bytes(request.call.reduction().type);
+    const uint64_t given = request.given.count * size;
+    const uint64_t wanted =
+        request.call.output_of(group.info.rank, group.members.size()).count * size;
+    const bool is_root = std::cmp_equal(arguments.root, group.info.rank);
+    const bool broadcasts = vector.kind == Kind::kBroadcast;
+
+    if (is_root || !broadcasts) vector.in = input(start_of_array(given), broadcasts && !blocking);
+    if (arguments.function == Function::kAllreduceShared) {
+      std::byte* result = output({kPointer, sizeof(void*)}, start_of_array(sizeof(void*)));
+      return prepare_shared(request, group, vector, reinterpret_cast<const void**>(result));
+    }
+    if (broadcasts && is_root) {
+      // Its wait may name another array than its start did.
+      const auto* data = static_cast<const std::byte*>(vector.in);
+      if (!blocking) buffers.output.hold(arguments.element, start_of_array(given), data);
+    } else if (vector.kind == Kind::kReduce && !is_root) {
+      buffers.output.ignore();
+    } else {
+      vector.out = output(arguments.element, start_of_array(wanted));
+    }
+    set_buffers(request, group, vector);
+  }
+
+  void prepare_blocks() {
+    const HaloSide sent(views.list, arguments.element.bytes);
+    const HaloSide received(views.receives, arguments.element.bytes);
+    const auto sends = sent.at<lc_tagged_send>(input(sent.footprint));
+    const auto receives =
+        received.at<lc_tagged_receive>(output(arguments.element, received.footprint));
+    prepare_halo(request, group, sends.data(), sends.size(), receives.data(), receives.size());
+  }
+};
+
+}  // namespace
+
+void prepare_collective(Request& request, Communicator& comm, const Arguments& arguments,
+                        const Views& views, OwnBuffers& buffers) {
+  if (arguments.function == Function::kBarrier)
+    return prepare(request, comm.group(), {Kind::kBarrier});
+  Preparation preparation{request, comm, arguments, views, buffers};
+  arguments.function == Function::kHalo ? preparation.prepare_blocks()
+                                        : preparation.prepare_vector();
+}
+
+}  // namespace lc::runtime::fortran

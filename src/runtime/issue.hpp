@@ -1,0 +1,39 @@
+#pragma once
+
+// The two ways in which the API issues a collective: blocking, and as a request.
+
+#include "runtime/api_support.hpp"
+#include "runtime/lifecycle.hpp"
+
+namespace lc::runtime {
+
+// `prepare` fills in a request from the user's arguments.
+template <typename Prepare>
+lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
+  return guarded_collective(function, handle, [&](Communicator& comm) {
+    Request request;
+    check_or_refuse(comm, [&] { prepare(request, comm.group()); });
+    const Trace::InLibrary in_library(comm.process()->trace());
+    in_library.note(request, comm.group().members.size(), /*blocking=*/true);
+    comm.run(request);
+    check(request);
+  });
+}
+
+template <typename Prepare>
+lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_request** started) {
+  if (started) *started = nullptr;
+  return guarded_collective(function, handle, [&](Communicator& comm) {
+    auto request = std::make_unique<Request>();
+    check_or_refuse(comm, [&] {
+      require(started != nullptr, "the pointer for the request is null");
+      prepare(*request, comm.group());
+    });
+    const Trace::InLibrary in_library(comm.process()->trace());
+    in_library.note(*request, comm.group().members.size(), /*blocking=*/false);
+    comm.start(*request);
+    *started = reinterpret_cast<lc_request*>(request.release());
+  });
+}
+
+}  // namespace lc::runtime
