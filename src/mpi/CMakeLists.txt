@@ -30,10 +30,12 @@ function(lc_mpi_shim name package)
     interpose_requests.cpp
     interpose_session.cpp
     interpose_watched.cpp
+    loaded_object.cpp
     loss_alarm.cpp
     newer_calls.cpp
     persistent_sum.cpp
     process.cpp
+    redirection.cpp
     reductions.cpp
     requests.cpp
     session.cpp
@@ -42,7 +44,8 @@ function(lc_mpi_shim name package)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls PkgConfig::mpi_${name}
                                                   ${CMAKE_DL_LIBS})
-  target_link_options(latecomer-${name} PRIVATE
+  # Never unloaded, since MPI's symbols point into it.
+  target_link_options(latecomer-${name} PRIVATE LINKER:-z,nodelete
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 endfunction()
 

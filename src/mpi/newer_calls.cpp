@@ -7,8 +7,8 @@
 namespace lc::mpi {
 
 void* find_newer(const char* name) {
-  void* standard = dlsym(RTLD_NEXT, fmt::format("PMPI_{}", name).c_str());
-  return standard ? standard : dlsym(RTLD_NEXT, fmt::format("PMPIX_{}", name).c_str());
+  void* standard = real_definition(fmt::format("PMPI_{}", name).c_str());
+  return standard ? standard : real_definition(fmt::format("PMPIX_{}", name).c_str());
 }
 
 int raise_lack_of(const char* name) {

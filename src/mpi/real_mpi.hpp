@@ -10,12 +10,13 @@
 #include <mpi.h>
 
 #include "base/check.hpp"
+#include "mpi/redirection.hpp"
 
 namespace lc::mpi {
 
 template <auto* Ours>
 auto* next_definition(const char* name) {
-  static auto* const next = reinterpret_cast<decltype(Ours)>(dlsym(RTLD_NEXT, name));
+  static auto* const next = reinterpret_cast<decltype(Ours)>(real_definition(name));
   LC_CHECK(next != nullptr);
   return next;
 }

@@ -44,6 +44,9 @@ function(whole_step_tests mpi)
   lc_program_tests(mpi whole_step_test.py ${class}Errors ${class}Guide)
   set_property(TEST mpi.${class}Errors mpi.${class}Guide APPEND PROPERTY ENVIRONMENT
                ASAN_OPTIONS=detect_leaks=0)
+  if(NOT LATECOMER_SANITIZE)
+    lc_program_tests(mpi plug_ins_test.py ${class}PlugIns)
+  endif()
 endfunction()
 
 foreach(mpi openmpi mpich)

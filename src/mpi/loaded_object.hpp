@@ -1,0 +1,59 @@
+#pragma once
+
+#include <link.h>
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace lc::mpi {
+
+// The dynamic linker's tables of the program or of one shared library, as they lie in memory.
+class LoadedObject {
+ public:
+  using Symbol = Elf64_Sym;
+  // A word that the linker fills with the address of another object's symbol.
+  struct Reference {
+    const Symbol& symbol;
+    void*& target;
+  };
+
+  static std::vector<LoadedObject> all();
+
+  const char* path() const { return info_.dlpi_name; }
+  bool holds(const void* address) const { return segment_at(address) != nullptr; }
+
+  std::span<Symbol> exported_symbols() const;
+  const char* name_of(const Symbol& symbol) const { return names_ + symbol.st_name; }
+  void* address_of(const Symbol& symbol) const { return at<void>(symbol.st_value); }
+  std::vector<Reference> references() const;
+
+  // These return false if the system forbids the change. `address` may be in any object.
+  bool redefine(Symbol& symbol, void* address) const;
+  bool rebind(const Reference& reference, void* address) const;
+
+ private:
+  explicit LoadedObject(const dl_phdr_info& info);
+
+  template <typename T>
+  T* at(uint64_t offset) const {
+    return reinterpret_cast<T*>(info_.dlpi_addr + offset);  // NOLINT(performance-no-int-to-ptr)
+  }
+  uint64_t offset_of(const void* address) const {
+    return reinterpret_cast<uintptr_t>(address) - info_.dlpi_addr;
+  }
+  std::span<const Elf64_Phdr> segments() const { return {info_.dlpi_phdr, info_.dlpi_phnum}; }
+  const Elf64_Phdr* segment_at(const void* address) const;
+  uint64_t dynamic_entry(int64_t tag) const;  // Zero if there is none.
+  template <typename T>
+  T* table(int64_t tag) const;
+  int protection_at(const void* address) const;
+  bool write(void* word, uint64_t value) const;
+
+  dl_phdr_info info_;
+  Symbol* symbols_;
+  const char* names_;
+};
+
+}  // namespace lc::mpi

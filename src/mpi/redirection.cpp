@@ -1,0 +1,104 @@
+#include "mpi/redirection.hpp"
+
+#include <dlfcn.h>
+#include <mpi.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+
+#include "mpi/loaded_object.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+struct Function {
+  void* real;
+  void* ours;
+};
+
+using Functions = std::map<std::string_view, Function>;
+
+Functions functions_of(const LoadedObject& shim) {
+  Functions functions;
+  for (const LoadedObject::Symbol& symbol : shim.exported_symbols()) {
+    const std::string_view name = shim.name_of(symbol);
+    if (!name.starts_with("MPI") && !name.starts_with("PMPI")) continue;
+    if (void* real = dlsym(RTLD_NEXT, name.data()))
+      functions[name] = {real, shim.address_of(symbol)};
+  }
+  return functions;
+}
+
+// Only the definitions that the shim calls. Any others lie beneath those, as under a library that
+// translates one MPI's interface to another's. Returns whether the system allowed all changes.
+bool redirect(const LoadedObject& object, const Functions& functions) {
+  const auto ours_for = [&](const LoadedObject::Symbol& symbol, const void* address) -> void* {
+    const auto found = functions.find(object.name_of(symbol));
+    return found != functions.end() && found->second.real == address ? found->second.ours : nullptr;
+  };
+  bool allowed = true;
+  if (std::ranges::any_of(functions, [&](auto& one) { return object.holds(one.second.real); })) {
+    for (LoadedObject::Symbol& symbol : object.exported_symbols()) {
+      if (void* ours = ours_for(symbol, object.address_of(symbol)))
+        allowed &= object.redefine(symbol, ours);
+    }
+  }
+  for (const LoadedObject::Reference& reference : object.references()) {
+    if (void* ours = ours_for(reference.symbol, reference.target))
+      allowed &= object.rebind(reference, ours);
+  }
+  return allowed;
+}
+
+// MPI has been started behind the shim's back. That is as it should be if the shim has merely come
+// with a plug-in, into a program that runs without it.
+void refuse_if_the_program_calls(const LoadedObject& shim) {
+  if (!shim.holds(dlsym(dlopen(nullptr, RTLD_LAZY), "PMPI_Init"))) return;
+  std::fputs(
+      "latecomer: a plug-in has started MPI before the shim was ready, so its sums are not exact. "
+      "Open it from main, or link the shim to the library whose constructor opens it\n",
+      stderr);
+  std::exit(EXIT_FAILURE);
+}
+
+Functions redirect_everything() {
+  const std::vector<LoadedObject> objects = LoadedObject::all();
+  const LoadedObject& shim = *std::ranges::find_if(objects, [](const LoadedObject& object) {
+    return object.holds(reinterpret_cast<void*>(&redirect_everything));
+  });
+  Functions functions = functions_of(shim);
+  int started = 0;
+  PMPI_Initialized(&started);
+  if (started != 0) {
+    refuse_if_the_program_calls(shim);
+    return functions;
+  }
+  for (const LoadedObject& object : objects) {
+    if (redirect(object, functions)) continue;
+    std::fprintf(stderr,
+                 "latecomer: the system does not let the shim change the symbols of '%s', so sums "
+                 "from a plug-in are exact only if it is opened without RTLD_DEEPBIND\n",
+                 object.path());
+  }
+  return functions;
+}
+
+// Another library's constructor may call MPI before ours has run, or its destructor after ours.
+const Functions& functions() {
+  static const auto* const only = new Functions(redirect_everything());
+  return *only;
+}
+
+[[gnu::constructor]] void redirect_when_loaded() { functions(); }
+
+}  // namespace
+
+void* real_definition(const char* name) {
+  const auto found = functions().find(name);
+  return found == functions().end() ? dlsym(RTLD_NEXT, name) : found->second.real;
+}
+
+}  // namespace lc::mpi

@@ -1,0 +1,33 @@
+/* A program, and with -DOPENER its library that opens $PLUG_IN, as LAMMPS opens PLUMED. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+#ifdef OPENER
+static void* open_plug_in(void) {
+  void* plug_in =
+      dlopen(getenv("PLUG_IN"), RTLD_DEEPBIND | (getenv("LAZY") ? RTLD_LAZY : RTLD_NOW));
+  if (!plug_in) exit(fprintf(stderr, "%s\n", dlerror()) > 0);
+  return plug_in;
+}
+
+const char* whose_symbol(void) { return "host's"; }
+
+void run_plug_in(void) { ((void (*)(void))dlsym(open_plug_in(), "run"))(); }
+
+/* This runs before the shim's constructor. */
+__attribute__((constructor)) static void when_loaded(void) {
+  if (getenv("OPEN_EARLY")) open_plug_in();
+}
+#else
+#include <mpi.h>
+
+void run_plug_in(void);
+
+int main(void) {
+  if (!getenv("PLUG_IN_STARTS_MPI")) MPI_Init(NULL, NULL);
+  run_plug_in();
+  return MPI_Finalize();
+}
+#endif

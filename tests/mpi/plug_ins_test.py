@@ -1,0 +1,85 @@
+"""Sums from plug-ins that are opened with RTLD_DEEPBIND go through the shim."""
+
+import shutil
+import tempfile
+import unittest
+from pathlib import Path
+
+from programs import BIN, ProgramTest, run
+
+HERE = Path(__file__).parent
+LIB = BIN.parent / "lib"
+
+
+class PlugIns:
+    @classmethod
+    def build(cls, compiler, source, output, *options):
+        finished = run(f"{compiler}.{cls.mpi}", "-fPIC", HERE / source, "-o", cls.folder / output, *options)
+        assert finished.returncode == 0, finished.stderr
+
+    @classmethod
+    def setUpClass(cls):
+        """Only the opener's RUNPATH leads to the plug-ins."""
+        if not shutil.which(f"mpif90.{cls.mpi}"):
+            raise unittest.SkipTest("needs this MPI's compilers")
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        (cls.folder / "plug-ins").mkdir()
+        cls.build("mpicc", "plug_in.c", "plug-ins/dependency.so", "-shared", "-DDEPENDENCY")
+        cls.build("mpicc", "plug_in.c", "plug-ins/c.so", "-shared", cls.folder / "plug-ins/dependency.so")
+        cls.build("mpicc", "plug_in_host.c", "opener.so", "-shared", "-DOPENER",
+                  "-Wl,--enable-new-dtags,-rpath,$ORIGIN/plug-ins")
+        cls.build("mpicc", "plug_in_host.c", "plain", cls.folder / "opener.so")
+        cls.build("mpicc", "plug_in_host.c", "linked", f"-L{LIB}", f"-llatecomer-{cls.mpi}", f"-Wl,-rpath,{LIB}",
+                  cls.folder / "opener.so")
+
+    def launch(self, *settings, linked=False):
+        preload = [] if linked else [f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so"]
+        return run(HERE / "launch", self.mpi, 3, 2, "LATECOMER_MPI_SUMMARY=1", "PLUG_IN=c.so", *preload, *settings,
+                   self.folder / ("linked" if linked else "plain"))
+
+    def assert_exact(self, finished, in_constructor=1):
+        output = self.output_of(finished)
+        self.assertEqual(output.count(f"constructor {in_constructor}"), 3, output)
+        self.assertEqual(output.count("exact 1 1 1, own symbol"), 3, output)
+        self.assertRegex(finished.stderr, " allreduce +6 taken")
+        self.assertRegex(finished.stderr, f"iallreduce +{6 if in_constructor == 1 else 3} taken")
+
+    def test_with_a_preloaded_shim(self):
+        self.assert_exact(self.launch())
+
+    def test_with_lazy_binding_and_a_path_from_the_openers_folder(self):
+        self.assert_exact(self.launch("LAZY=1", "PLUG_IN=$ORIGIN/plug-ins/c.so"))
+
+    def test_with_a_linked_shim(self):
+        self.assert_exact(self.launch(linked=True))
+
+    def test_if_it_is_opened_before_the_shims_constructor_has_run(self):
+        for binding in [], ["LAZY=1"]:
+            self.assert_exact(self.launch("OPEN_EARLY=1", *binding), in_constructor=-1)
+
+    def test_if_it_starts_mpi(self):
+        self.assert_exact(self.launch("PLUG_IN_STARTS_MPI=1"))
+
+    def test_starting_mpi_before_the_shims_constructor_is_refused(self):
+        finished = self.launch("OPEN_EARLY=1", "PLUG_IN_STARTS_MPI=1")
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn("before the shim was ready", finished.stderr)
+
+    def test_in_fortran(self):
+        for binding in "mpi", "mpi_f08":
+            self.build("mpif90", "plug_in.F90", f"plug-ins/{binding}.so", "-shared", f"-DBINDING={binding}")
+            finished = self.launch(f"PLUG_IN={binding}.so")
+            self.assertEqual(self.output_of(finished).count("exact T"), 3, finished.stdout)
+            self.assertRegex(finished.stderr, "allreduce +3 taken")
+
+
+class OpenMpiPlugIns(PlugIns, ProgramTest):
+    mpi = "openmpi"
+
+
+class MpichPlugIns(PlugIns, ProgramTest):
+    mpi = "mpich"
+
+
+if __name__ == "__main__":
+    unittest.main()
