@@ -68,11 +68,14 @@ typedef struct lc_config {
   void (*idle)(void* context);
   void* idle_context;
   int wait_for_stopped; /* As LATECOMER_WAIT_FOR_STOPPED. */
+  /* 1 if others can reach the allgather, as when it goes through a store at an open port. The ranks
+   * then use a secret even without LATECOMER_SECRET, and compare their job's name. */
+  size_t allgather_is_public;
 } lc_config;
 
 #ifdef __cplusplus
 #define LC_CONFIG_INIT \
-  { sizeof(lc_config), nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0, nullptr, nullptr, 0 }
+  { sizeof(lc_config), nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0, nullptr, nullptr, 0, 0 }
 #else
 #define LC_CONFIG_INIT \
   { .struct_bytes = sizeof(lc_config) }

@@ -18,7 +18,8 @@ Notify = CFUNCTYPE(None, c_int, c_char_p, c_void_p)  # cause, text, context
 class Config(Structure):
     _fields_ = [("struct_bytes", c_size_t), ("allgather", Allgather), ("allgather_context", c_void_p),
                 ("rank", c_int), ("size", c_int), ("interface", c_char_p), ("ports", c_char_p),
-                ("timeout_s", c_double), ("deadline_s", c_double)]
+                ("timeout_s", c_double), ("deadline_s", c_double), ("idle", c_void_p),
+                ("idle_context", c_void_p), ("wait_for_stopped", c_int), ("allgather_is_public", c_size_t)]
 
 
 class Failure(Structure):

@@ -30,7 +30,9 @@ class CallerExchange : public Exchange {
   explicit CallerExchange(const lc_config& config)
       : allgather_(config.allgather),
         context_(config.allgather_context),
-        place_{static_cast<JobRank>(config.rank), static_cast<uint32_t>(config.size)},
+        place_{.rank = static_cast<JobRank>(config.rank),
+               .size = static_cast<uint32_t>(config.size),
+               .is_public = config.allgather_is_public != 0 && config.size > 1},
         slots_(place_.size) {}
   ~CallerExchange() override {
     if (!is_over_) if_memory_allows([&] { play_round({.stage = Stage::kGivenUp}); });

@@ -6,10 +6,12 @@
 #include <unordered_map>
 
 #include "base/codec.hpp"
+#include "base/environment.hpp"
 #include "base/error.hpp"
 #include "bootstrap/identity.hpp"
 #include "bootstrap/interface.hpp"
 #include "bootstrap/rank_list.hpp"
+#include "bootstrap/secret.hpp"
 #include "net/auth.hpp"
 
 namespace lc::bootstrap {
@@ -24,8 +26,9 @@ struct Introduction {
   Identity identity;
   Bytes key_seed;  // A whole key from rank 0. From the others, enough to tell a replay.
   uint8_t chooses_transport = 0;  // That takes further rounds, so it must be compared first.
+  std::vector<JobName> name;      // One if the exchange is public, and otherwise none.
 
-  auto fields() { return std::tie(rank, identity, key_seed, chooses_transport); }
+  auto fields() { return std::tie(rank, identity, key_seed, chooses_transport, name); }
 };
 
 struct Signed {
@@ -73,12 +76,30 @@ std::vector<T> decode(const std::vector<Bytes>& records) {
                           rank));
 }
 
+std::vector<JobName> name_to_show(const Place& place, const Settings& settings) {
+  if (!place.is_public) return {};
+  const JobName name = find_job_name(settings, place.size);
+  // Our launchers have compared Slurm's parts already, and have allowed for replacements.
+  return {environment_value(kLauncherFdVariable) ? JobName{.given = name.given} : name};
+}
+
+void require_one_job(const std::vector<Introduction>& all) {
+  for (const Introduction& other : all) {
+    if (other.name.empty() || all.front().name.empty()) continue;
+    if (const auto mismatch = name_mismatch(other.name.front(), all.front().name.front())) {
+      throw Error(LC_ERR_STARTUP, fmt::format("rank {} belongs to another job than rank 0: {}",
+                                              other.rank, *mismatch));
+    }
+  }
+}
+
 std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings) {
   const JobRank self = exchange.place().rank;
   Bytes seed = to_bytes(net::random_key());
   if (self != 0) seed.resize(kNonceBytes);
-  const Bytes mine = to_bytes(
-      Introduction{self, own_identity(settings), std::move(seed), settings.chooses_transport()});
+  const Bytes mine = to_bytes(Introduction{self, own_identity(settings), std::move(seed),
+                                           settings.chooses_transport(),
+                                           name_to_show(exchange.place(), settings)});
   const std::vector<Bytes> records = exchange.allgather(mine);
   std::vector<Introduction> all = decode<Introduction>(records);
   for (JobRank rank = 0; rank < all.size(); ++rank) {
@@ -102,12 +123,13 @@ void require_no_withdrawal(const std::vector<Bytes>& records) {
 // Such ranks would take each other for strangers, and so for dead, or send to engines that the
 // others do not run.
 template <typename Record, typename Field>
-void require_same(const std::vector<Record>& all, Field Record::*terms) {
+void require_same(const std::vector<Record>& all, Field Record::*terms,
+                  std::string_view advice = "") {
   if (std::ranges::count(all, all.front().*terms, terms) == std::ssize(all)) return;
   const auto differs = [&](JobRank rank) { return all[rank].*terms != all.front().*terms; };
   throw Error(LC_ERR_STARTUP, fmt::format("LATECOMER_SECRET, LATECOMER_ENGINES, LATECOMER_DISABLE "
-                                          "or LATECOMER_TRANSPORT differs between rank 0 and {}",
-                                          name_those("rank", all.size(), differs)));
+                                          "or LATECOMER_TRANSPORT differs between rank 0 and {}{}",
+                                          name_those("rank", all.size(), differs), advice));
 }
 
 }  // namespace
@@ -116,6 +138,7 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
     : exchange_(std::move(exchange)) {
   roster_.self = exchange_->place().rank;
   const std::vector<Introduction> all = introduce(*exchange_, settings);
+  require_one_job(all);
   require_same(all, &Introduction::chooses_transport);
   std::unordered_map<uint64_t, uint32_t> numbers;
   for (const Introduction& process : all) {
@@ -123,7 +146,9 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
     if (is_new) leaders_.push_back(process.rank);
     roster_.node_of.push_back(entry->second);
   }
-  roster_.key = net::derive_key(net::key_from_secret(settings.secret), "job", {to_bytes(all)});
+  const std::string secret =
+      exchange_->place().is_public ? shared_secret(settings) : settings.secret;
+  roster_.key = net::derive_key(net::key_from_secret(secret), "job", {to_bytes(all)});
   const std::string shared =
       fmt::format("{} {} {}", settings.transport, settings.engines, settings.disable);
   const net::Mac terms = net::compute_mac(roster_.key, "terms", {std::as_bytes(std::span(shared))});
@@ -164,7 +189,10 @@ std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
       is_last ? exchange_->last_allgather(own) : exchange_->allgather(own);
   require_no_withdrawal(table);
   std::vector<Signed> all = decode<Signed>(table);
-  if (is_last) require_same(all, &Signed::terms);
+  if (is_last) {
+    const bool is_public = exchange_->place().is_public;
+    require_same(all, &Signed::terms, is_public ? fmt::format(" ({})", kHowToShareASecret) : "");
+  }
   std::vector<Bytes> records;
   for (auto& [terms, given, record] : all) {
     const JobRank rank = records.size();

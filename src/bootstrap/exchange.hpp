@@ -12,7 +12,8 @@ namespace lc::bootstrap {
 struct Place {
   JobRank rank = 0;
   uint32_t size = 1;
-  uint32_t route_ip = 0;  // An address of ours that the other machines are known to reach, or 0.
+  uint32_t route_ip = 0;   // An address of ours that the other machines are known to reach, or 0.
+  bool is_public = false;  // Whether the ranks meet where other users, or other jobs, can come too.
 };
 
 // Start-up has failed for the loss of a process or of a connection, so another try may succeed.

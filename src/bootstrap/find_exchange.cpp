@@ -33,6 +33,8 @@ std::unique_ptr<Exchange> through_rendezvous(Place place, const Settings& settin
     // torchrun keeps its own store at MASTER_PORT.
     const uint16_t shift = environment_value("TORCHELASTIC_USE_AGENT_STORE") == "True" ? 1 : 0;
     rendezvous.address.port = number_variable("MASTER_PORT", 1, UINT16_MAX - shift) + shift;
+    rendezvous.name = founders_job_name(settings, place.size);
+    place.is_public = true;
   }
   JoinResult joined = form_tree(rendezvous, settings);
   place.route_ip = joined.welcome.route_ip;

@@ -72,17 +72,18 @@ bool has_command_in(const Commands& commands, const Presence& launcher) {
 
 Selection choose(Launchers launchers, uint64_t job) {
   Selection selection{.chosen = std::vector<const Presence*>(launchers.front()->join.members),
-                      .job = job};
-  if (job == 0) selection.allocation = launchers.front()->join.allocation;
+                      .job = job,
+                      .name = launchers.front()->join.name};
   const Presence* newest = launchers.front();
   for (const Presence* launcher : launchers) {
     if (launcher->job != job) continue;
     if (launcher->generation > newest->generation) newest = launcher;
     if (selection.commands.empty()) selection.commands = launcher->job_commands;
-    if (job != 0 && launcher->launcher == 0) selection.allocation = launcher->join.allocation;
+    if (job != 0) selection.name = launcher->join.name;
   }
+  selection.has_had_a_world = newest->generation > 1;
   for (const Presence* launcher : launchers) {
-    if (!may_belong_to(*launcher, selection)) continue;
+    if (job_mismatch(*launcher, selection)) continue;
     if (!is_numbered(*launcher) && !newest->replaceable) continue;
     const Presence*& place = selection.chosen[launcher->join.member];
     if (was_replaced(*launcher, *newest)) {
@@ -129,12 +130,17 @@ uint64_t launcher_in(const Lineup& lineup, uint32_t member) {
   return found != lineup.end() && found->member == member ? found->launcher : 0;
 }
 
-bool may_belong_to(const Presence& launcher, const Selection& selection) {
-  if (is_numbered(launcher)) return launcher.job == selection.job;
-  if (launcher.only_replaces != 0) return true;
-  const Allocation its = launcher.join.allocation;
-  if (selection.job == 0) return !allocations_differ(its, selection.allocation);
-  return !steps_differ(its, selection.allocation) && has_command_in(selection.commands, launcher);
+std::optional<std::string> job_mismatch(const Presence& launcher, const Selection& selection) {
+  if (is_numbered(launcher)) {
+    if (launcher.job == selection.job) return std::nullopt;
+    return "only a --replacement takes a place in one that has begun";
+  }
+  const JobName& name = launcher.join.name;
+  if (launcher.only_replaces != 0) return replacements_name_mismatch(name, selection.name);
+  if (auto mismatch = name_mismatch(name, selection.name)) return mismatch;
+  const bool may_have_founded = launcher.lost_an_answer != 0 && !selection.has_had_a_world;
+  if (selection.job == 0 || may_have_founded) return std::nullopt;
+  return "that has begun, so only a --replacement takes a place in it";
 }
 
 Selection select_launchers(Launchers launchers) {
@@ -149,7 +155,7 @@ Selection select_launchers(Launchers launchers) {
   std::optional<Selection> best;
   for (const uint64_t job : jobs) {
     Selection selection = select_for(launchers, job);
-    if (!may_belong_to(*launchers.front(), selection)) continue;
+    if (job_mismatch(*launchers.front(), selection)) continue;
     if (selection.step != Selection::Step::kWait) return selection;
     if (!best || absent(selection) < absent(*best)) best = std::move(selection);
   }

@@ -14,9 +14,9 @@
 // Launchers that remember no lineup found a new job, unless one of them knows that it is a
 // replacement: from its command line, or because a job has given it its numbers.
 //
-// The next job may have the address and the secret of this one. So a new launcher takes a place
-// only if it runs what the founder in that place ran. Founders may run different
-// things, so only a scheduler can say that they are of two jobs.
+// The next job may have the address, the secret and the command of this one, and by mistake its
+// name too. So only a launcher that says it is a replacement takes a place. Until the job's first
+// world, a founder that may have missed its Admission gets one as well.
 
 #include "bootstrap/messages.hpp"
 
@@ -48,15 +48,16 @@ struct Selection {
   std::vector<const Presence*> chosen;  // By member. Null if nobody has come for it.
   std::vector<std::pair<const Presence*, std::string>> refused;  // For good, and why.
   uint64_t job = 0;                                              // Zero if it is a new one.
-  Commands commands;                                             // The job's.
-  Allocation allocation;                                         // A founder's.
+  Commands commands;                                             // These two are...
+  JobName name;                                                  // ...the job's.
+  bool has_had_a_world = false;
   bool lacks_majority = false;
 };
 
 uint64_t launcher_in(const Lineup& lineup, uint32_t member);
 
-// One that has been told to replace a machine may, until it is refused.
-bool may_belong_to(const Presence& launcher, const Selection& selection);
+// Why the launcher is of another job, if it is. Otherwise it may still be refused.
+std::optional<std::string> job_mismatch(const Presence& launcher, const Selection& selection);
 
 // The first of `launchers` is the host. Others that claim a member's place are passed over: a
 // second machine may be needed yet, and one of another job is none of our business.

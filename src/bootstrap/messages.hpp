@@ -9,24 +9,17 @@
 #include <variant>
 
 #include "base/codec.hpp"
+#include "bootstrap/job_name.hpp"
 #include "bootstrap/rank_bits.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::bootstrap {
 
 // Of everything in this file.
-inline constexpr char kVersion = '5';
+inline constexpr char kVersion = '6';
 
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
-
-// A scheduler's numbers for the machines that it has given to the whole job, or zeros.
-struct Allocation {
-  uint64_t id = 0;
-  uint64_t step = 0;  // Within that, counted from one.
-
-  auto fields() { return std::tie(id, step); }
-};
 
 // A member's first message to the rendezvous.
 struct Join {
@@ -35,19 +28,10 @@ struct Join {
   uint32_t ranks = 0;  // That this member stands for,
   uint32_t nodes = 0;  // and the nodes that they make up.
   uint16_t port = 0;   // Where its children should attach, if it has any.
-  Allocation allocation;
+  JobName name;
 
-  auto fields() { return std::tie(member, members, ranks, nodes, port, allocation); }
+  auto fields() { return std::tie(member, members, ranks, nodes, port, name); }
 };
-
-// Then they are of two jobs, though they have one address and secret.
-constexpr bool steps_differ(Allocation one, Allocation other) {
-  return one.id == other.id && one.step != 0 && other.step != 0 && one.step != other.step;
-}
-// And so are founders of which this holds. A replacement may come from any allocation.
-constexpr bool allocations_differ(Allocation one, Allocation other) {
-  return (one.id != 0 && other.id != 0 && one.id != other.id) || steps_differ(one, other);
-}
 
 // Consecutive nodes with the same number of ranks.
 struct NodeRun {
@@ -149,6 +133,7 @@ struct Presence {
   uint64_t launcher = 0;         // Zero for one that started the job.
   uint8_t replaceable = 0;       // Whether the job takes replacements.
   uint8_t only_replaces = 0;     // It has been told that the job exists, so it founds none.
+  uint8_t lost_an_answer = 0;    // A call of its has broken, so it may have missed its Admission.
   uint64_t command = 0;          // A hash of what its ranks run.
   uint64_t job = 0;              // Zero until it has been given...
   JobRank first_rank = 0;        // ...these...
@@ -160,8 +145,8 @@ struct Presence {
   uint8_t in_a_hurry = 0;        // One of them will soon give up.
 
   auto fields() {
-    return std::tie(join, launcher, replaceable, only_replaces, command, job, first_rank, job_ranks,
-                    job_commands, generation, lineups, waiting, in_a_hurry);
+    return std::tie(join, launcher, replaceable, only_replaces, lost_an_answer, command, job,
+                    first_rank, job_ranks, job_commands, generation, lineups, waiting, in_a_hurry);
   }
 };
 
@@ -189,9 +174,10 @@ struct Admission {
   uint64_t job = 0;
   uint64_t generation = 0;  // Zero for a replacement that is only being given its numbers.
   Lineup lineup;
-  Commands job_commands;  // With a launcher's numbers.
+  Commands job_commands;  // These two come...
+  JobName name;           // ...with a launcher's numbers.
 
-  auto fields() { return std::tie(job, generation, lineup, job_commands); }
+  auto fields() { return std::tie(job, generation, lineup, job_commands, name); }
 };
 
 // From a launcher to a rank that has asked to rejoin: all have, so start-up begins.

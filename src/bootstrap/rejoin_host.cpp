@@ -15,9 +15,6 @@
 namespace lc::bootstrap {
 namespace {
 
-constexpr const char* kOfAnotherJob =
-    "belongs to another job, or has another program or other arguments";
-
 std::vector<Join> joins_of(const Selection& selection) {
   std::vector<Join> joins;
   joins.reserve(selection.chosen.size());
@@ -73,11 +70,12 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
       continue;
     }
     const Attendance attendance = attendance_at(selection);
-    const Attendance for_others{.obstacle = fmt::format("it {}", kOfAnotherJob)};
     for (auto& [client, visitor] : visitors_) {
       if (std::exchange(visitor.answered, true)) continue;
-      const bool is_ours = may_belong_to(visitor.presence, selection);
-      listener_->link(client).send(is_ours ? attendance : for_others);
+      const auto mismatch = job_mismatch(visitor.presence, selection);
+      listener_->link(client).send(
+          mismatch ? Attendance{.obstacle = "it belongs to another job: " + *mismatch}
+                   : attendance);
     }
     if (monotonic_now() < due_at) continue;
     ranks.inform(attendance);
@@ -224,11 +222,11 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
   }
   if (!absent.empty()) {
     attendance.obstacle = name_all("node", absent) + " did not come to the rendezvous";
-    const auto is_ours = [&](const auto& each) {
-      return may_belong_to(each.second.presence, selection);
-    };
-    if (!std::ranges::all_of(visitors_, is_ours)) {
-      attendance.obstacle += fmt::format(", and a caller {}", kOfAnotherJob);
+    for (const auto& [client, visitor] : visitors_) {
+      const auto mismatch = job_mismatch(visitor.presence, selection);
+      if (!mismatch) continue;
+      attendance.obstacle += ", and a caller belongs to another job: " + *mismatch;
+      break;
     }
   } else if (selection.lacks_majority) {
     attendance.obstacle =
@@ -244,7 +242,8 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
   const bool is_new_job = selection.job == 0;
   admission_ = {.job = is_new_job ? random_id() : selection.job,
                 .generation = is_new_job ? 1U : 0,
-                .job_commands = commands_of(selection.chosen)};
+                .job_commands = commands_of(selection.chosen),
+                .name = selection.name};
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
   for (const auto& [client, member] : clients_of(selection.chosen)) {
     if (is_numbered(visitors_.at(client).presence)) continue;

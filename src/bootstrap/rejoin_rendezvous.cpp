@@ -9,6 +9,7 @@
 #include "base/wire.hpp"
 #include "bootstrap/lineup.hpp"
 #include "bootstrap/rejoin_host.hpp"
+#include "bootstrap/secret.hpp"
 #include "net/auth.hpp"
 
 namespace lc::bootstrap {
@@ -64,15 +65,12 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
       settings_(std::move(settings)),
       address_(address_of(rendezvous_)),
       port_(take_hosts_port(rendezvous_)),
-      key_(net::key_from_secret(settings_.secret)),
+      key_(rendezvous_key(rendezvous_, settings_)),
       own_{.join = join_of(rendezvous_),
            .launcher = random_id(),
            .replaceable = 1,
            .only_replaces = only_replaces,
            .command = hash_of(command)} {
-  if (rendezvous_.member == 0 && rendezvous_.members > 1) {
-    warn_if_open_to_all(rendezvous_, settings_, "whenever the job is forming or rejoining");
-  }
   NoRanksYet nobody(monotonic_now() + settings_.startup_timeout);
   std::optional<Answer> answer = attend(nobody, settings_.startup_timeout);
   if (!answer) {
@@ -85,6 +83,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
     own_.lineups = {Lineup()};
   }
   own_.job_commands = answer->admission.job_commands;
+  own_.join.name = answer->admission.name;
   set_numbers(answer->admission.job, std::move(answer->joined.welcome));
 }
 
@@ -193,6 +192,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
                                                                        WaitingRanks& ranks) {
   host.send(Attach{rendezvous_.member});  // A stranger's first message must be short.
   std::optional<Admission> admission;
+  bool may_be_our_job = true;
   Time heard_at = monotonic_now();
   Time due_at = heard_at;
   while (host.state() == Link::State::kOpen &&
@@ -210,8 +210,8 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
     if (!message) continue;
     heard_at = monotonic_now();
     if (const auto* attendance = std::get_if<Attendance>(&*message)) {
-      ranks.inform(attendance->from_host ? *attendance
-                                         : attendance_without_host(attendance->obstacle));
+      may_be_our_job = attendance->from_host != 0;
+      ranks.inform(may_be_our_job ? *attendance : attendance_without_host(attendance->obstacle));
     }
     if (const auto* refusal = std::get_if<Failure>(&*message)) throw Refused(refusal->reason);
     if (auto* admitted = std::get_if<Admission>(&*message)) admission = std::move(*admitted);
@@ -219,13 +219,20 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
       return Answer{std::move(*admission), {.welcome = std::move(*welcome)}};
     }
   }
-  const bool refused = host.state() == Link::State::kRefused;
-  const char* obstacle =
-      refused ? "its LATECOMER_SECRET differs, or its job was started without --max-restarts"
-              : "it has stopped answering";
-  if (refused && !is_numbered(own_)) throw Refused(attendance_without_host(obstacle).obstacle);
-  ranks.inform(attendance_without_host(obstacle));
+  if (may_be_our_job) own_.lost_an_answer = 1;
+  report_end_of_call(host, ranks);
   return std::nullopt;
+}
+
+void RejoinRendezvous::report_end_of_call(const Link& host, WaitingRanks& ranks) const {
+  if (host.state() != Link::State::kRefused) {
+    return ranks.inform(attendance_without_host("it has stopped answering"));
+  }
+  const Attendance attendance = attendance_without_host(fmt::format(
+      "its LATECOMER_SECRET differs ({}), or its job was started without --max-restarts",
+      kHowToShareASecret));
+  if (!is_numbered(own_)) throw Refused(attendance.obstacle);
+  ranks.inform(attendance);
 }
 
 Attendance RejoinRendezvous::attendance_without_host(const std::string& obstacle) const {

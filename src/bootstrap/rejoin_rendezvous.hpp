@@ -9,9 +9,8 @@
 // for a hang-up. Only when every rank is waiting does the host send an Admission and a Welcome, and
 // what follows is a *try*: it has a time limit, and if it fails everyone comes back here.
 //
-// A launcher that has just been started does not know its ranks' numbers, and may not know whether
-// it is a replacement. It comes once for those numbers, starts its ranks, and comes again like the
-// others.
+// A launcher that has just been started does not know its ranks' numbers. It comes once for those,
+// starts its ranks, and comes again like the others.
 //
 // Ranks may hear of a failure late, or compute for long before they ask. So in a job that takes
 // replacements, their launcher looks in by itself, and a place is given away only once it has been
@@ -80,8 +79,7 @@ class RejoinRendezvous {
   RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces,
                    std::span<const std::string> command);
   // For one that `form_tree` has started, and that goes on with the same launchers or not at all.
-  // They meet again under a key from their first meeting, which keeps out others even if there is
-  // no secret.
+  // They meet again under a key from their first meeting, which keeps out all others.
   RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first, KeptPort port);
 
   const Welcome& first_welcome() const { return first_; }
@@ -114,6 +112,7 @@ class RejoinRendezvous {
   std::optional<Answer> visit_host(WaitingRanks& ranks, Duration time_limit);
   Link call_host(Duration time_limit);
   std::optional<Answer> await_answer(Link& host, WaitingRanks& ranks);
+  void report_end_of_call(const Link& host, WaitingRanks& ranks) const;
   Attendance attendance_without_host(const std::string& obstacle) const;
 
   Rendezvous rendezvous_;

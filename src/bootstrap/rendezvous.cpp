@@ -9,6 +9,7 @@
 #include "bootstrap/interface.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/rendezvous_host.hpp"
+#include "bootstrap/secret.hpp"
 #include "net/auth.hpp"
 #include "net/socket.hpp"
 
@@ -37,10 +38,12 @@ std::set<uint32_t> children_of(const Rendezvous& rendezvous) {
   if (answer && std::holds_alternative<Failure>(*answer)) {
     throw Error(LC_ERR_STARTUP, std::get<Failure>(*answer).reason);
   }
-  const char* what = "has stopped answering";
+  std::string what = "has stopped answering";
   if (host.state() == Link::State::kClosed) what = "ended before the job had formed";
   if (host.state() == Link::State::kRefused) {
-    what = "refused us: its LATECOMER_SECRET differs, or it belongs to another job";
+    what =
+        fmt::format("refused us: its LATECOMER_SECRET differs ({}), or it belongs to another job",
+                    kHowToShareASecret);
   }
   throw Error(LC_ERR_STARTUP, fmt::format("{} 0, the rendezvous at {}:{}, {}", rendezvous.noun,
                                           rendezvous.address.host, rendezvous.address.port, what));
@@ -104,8 +107,8 @@ JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
 }  // namespace
 
 Join join_of(const Rendezvous& rendezvous) {
-  return {rendezvous.member,    rendezvous.members, rendezvous.ranks, rendezvous.nodes, 0,
-          rendezvous.allocation};
+  return {rendezvous.member, rendezvous.members, rendezvous.ranks, rendezvous.nodes, 0,
+          rendezvous.name};
 }
 
 KeptPort take_hosts_port(const Rendezvous& rendezvous) {
@@ -114,12 +117,8 @@ KeptPort take_hosts_port(const Rendezvous& rendezvous) {
                                   {rendezvous.address.port, rendezvous.address.port}));
 }
 
-void warn_if_open_to_all(const Rendezvous& rendezvous, const Settings& settings, const char* when) {
-  if (!settings.secret.empty() || is_loopback(listening_ip(rendezvous.address.host))) return;
-  fmt::print(stderr,
-             "latecomer: warning: LATECOMER_SECRET is not set, so {}, anyone who can reach port {} "
-             "can join it\n",
-             when, rendezvous.address.port);
+net::JobKey rendezvous_key(const Rendezvous& rendezvous, const Settings& settings) {
+  return rendezvous.members == 1 ? net::JobKey{} : net::key_from_secret(shared_secret(settings));
 }
 
 Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings) {
@@ -156,11 +155,10 @@ JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
     return {.welcome = std::move(welcome)};
   }
   const Time deadline = monotonic_now() + settings.startup_timeout;
-  const net::JobKey key = net::key_from_secret(settings.secret);
+  const net::JobKey key = rendezvous_key(rendezvous, settings);
   if (rendezvous.member != 0) return visit_host(rendezvous, settings, key, deadline);
 
   KeptPort port = take_hosts_port(rendezvous);
-  warn_if_open_to_all(rendezvous, settings, "until the job has formed");
   JoinResult mine =
       RendezvousHost(rendezvous, port.listen(), key).run(deadline, settings.startup_timeout);
   port.stop_listening();

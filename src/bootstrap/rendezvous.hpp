@@ -26,7 +26,7 @@ struct Rendezvous {
   uint32_t members = 1;
   uint32_t ranks = 1;  // That this member stands for,
   uint32_t nodes = 1;  // and the nodes that they make up, as `ranks_on_node` divides them.
-  Allocation allocation;
+  JobName name;
 };
 
 // Whether some members have connections to make besides that to the host.
@@ -52,8 +52,8 @@ JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings);
 Join join_of(const Rendezvous& rendezvous);
 // Nothing unless the member is a host that others will call.
 KeptPort take_hosts_port(const Rendezvous& rendezvous);
-// `when` says for how long anyone can join.
-void warn_if_open_to_all(const Rendezvous& rendezvous, const Settings& settings, const char* when);
+// A lone member needs no secret.
+net::JobKey rendezvous_key(const Rendezvous& rendezvous, const Settings& settings);
 // Nothing if the member has no children.
 Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings);
 // Connects a member other than the host to its parent and its children. If `host_waits`, it

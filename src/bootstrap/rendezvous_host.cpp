@@ -77,11 +77,11 @@ void RendezvousHost::require_alive(const Listener::Event& event) {
 }
 
 void RendezvousHost::admit(Listener::ClientId client, const Join& join) {
-  if (!member_.contains(client) && allocations_differ(join.allocation, joins_[0].allocation)) {
-    return listener_.link(client).send(Failure{fmt::format(
-        "the rendezvous is that of another job, in another step or allocation (SLURM_JOB_ID {}): "
-        "give each job a port of its own, or unset SLURM_JOB_ID and SLURM_STEP_ID if they are one",
-        joins_[0].allocation.id)});
+  if (auto mismatch = name_mismatch(join.name, joins_[0].name);
+      mismatch && !member_.contains(client)) {
+    last_mismatch_ = std::move(*mismatch);
+    return listener_.link(client).send(
+        Failure{"the rendezvous is that of another job: " + last_mismatch_});
   }
   const char* noun = rendezvous_.noun;
   const std::string caller = ip_to_string(net::remote_endpoint(listener_.link(client).fd()).ip);
@@ -110,6 +110,7 @@ std::string RendezvousHost::describe_absent() const {
     text += fmt::format(" (callers refused for having another LATECOMER_SECRET: {})",
                         listener_.refusals());
   }
+  if (!last_mismatch_.empty()) text += ", and a caller belongs to another job: " + last_mismatch_;
   return text;
 }
 

@@ -33,6 +33,7 @@ class RendezvousHost {
   std::vector<Join> joins_;                        // By member. An absent one has no ranks.
   std::map<Listener::ClientId, uint32_t> member_;  // Of each admitted client.
   std::vector<Link> children_;  // Those that have attached, and are clients no more.
+  std::string last_mismatch_;   // Of the names of callers that were turned away.
   uint64_t ranks_;              // So far.
 };
 

@@ -19,6 +19,12 @@ Presence newcomer(uint32_t member, uint32_t members, uint64_t launcher) {
   return {.join = {member, members, kRanksEach, 1}, .launcher = launcher, .replaceable = 1};
 }
 
+Presence spare(uint32_t member, uint32_t members, uint64_t launcher) {
+  Presence presence = newcomer(member, members, launcher);
+  presence.only_replaces = 1;
+  return presence;
+}
+
 // It has been numbered, and its ranks are waiting.
 Presence replacement(uint32_t member, uint32_t members, uint64_t launcher) {
   Presence presence = newcomer(member, members, launcher);
@@ -57,10 +63,10 @@ TEST_F(Launchers, TryOnlyWhenEveryRankIsWaiting) {
 }
 
 TEST_F(Launchers, OfExactlyHalfThoseWithRankZeroGoOn) {
-  EXPECT_EQ(select({founder(0, 2), newcomer(1, 2, 5)}).step, Step::kNumber);
-  EXPECT_EQ(select({newcomer(0, 2, 5), founder(1, 2)}).step, Step::kWait);
+  EXPECT_EQ(select({founder(0, 2), spare(1, 2, 5)}).step, Step::kNumber);
+  EXPECT_EQ(select({spare(0, 2, 5), founder(1, 2)}).step, Step::kWait);
   EXPECT_TRUE(select({replacement(0, 2, 5), founder(1, 2)}).lacks_majority);
-  EXPECT_EQ(select({newcomer(0, 3, 5), founder(1, 3), founder(2, 3)}).job, kJob);
+  EXPECT_EQ(select({spare(0, 3, 5), founder(1, 3), founder(2, 3)}).job, kJob);
 }
 
 TEST_F(Launchers, AMachineThatIsBackInTimeKeepsItsPlace) {
@@ -87,7 +93,7 @@ TEST_F(Launchers, OneThatIsBackTooLateIsRefused) {
 }
 
 TEST_F(Launchers, AReplacementOfAnotherSizeIsRefused) {
-  Presence larger = newcomer(2, 3, 5);
+  Presence larger = spare(2, 3, 5);
   ++larger.join.ranks;
   EXPECT_EQ(select({founder(0, 3), founder(1, 3), larger}).refused.size(), 1);
 }
@@ -96,7 +102,7 @@ TEST_F(Launchers, AJobWithoutRestartsTakesNoNewHost) {
   Presence first = founder(1, 3);
   Presence second = founder(2, 3);
   first.replaceable = second.replaceable = 0;
-  EXPECT_EQ(select({newcomer(0, 3, 5), first, second}).step, Step::kWait);
+  EXPECT_EQ(select({spare(0, 3, 5), first, second}).step, Step::kWait);
 }
 
 TEST_F(Launchers, WhatIsLeftOfAnEarlierJobDoesNotKeepANewOneFromStarting) {
@@ -121,23 +127,33 @@ TEST_F(Launchers, ThoseOfTheNextJobTakeNoPlaceInThisOne) {
   EXPECT_EQ(select({first, second, next}).step, Step::kWait);
   EXPECT_TRUE(select({first, second, next}).refused.empty());
   EXPECT_EQ(select({running(11, newcomer(0, 3, 5)), second, last}).step, Step::kWait);
-  EXPECT_EQ(select({running(10, newcomer(0, 3, 5)), second, last}).step, Step::kNumber);
-  const Selection selection = select({first, second, next, running(11, newcomer(2, 3, 6))});
+  EXPECT_EQ(select({running(10, newcomer(0, 3, 5)), second, last}).step, Step::kWait);
+  EXPECT_EQ(select({running(10, spare(0, 3, 5)), second, last}).step, Step::kNumber);
+  const Selection selection = select({first, second, next, running(11, spare(2, 3, 6))});
   EXPECT_EQ(selection.step, Step::kNumber);
   EXPECT_EQ(selection.chosen[2], &here_[3]);
 }
 
+TEST_F(Launchers, AFounderWhoseAnswerWasLostGetsInUntilTheFirstWorld) {
+  Presence host = founder(0, 2);
+  Presence caller = newcomer(1, 2, 5);
+  EXPECT_EQ(select({host, caller}).step, Step::kWait);
+  caller.lost_an_answer = 1;
+  EXPECT_EQ(select({host, caller}).step, Step::kNumber);
+  host.generation = 2;
+  EXPECT_EQ(select({host, caller}).step, Step::kWait);
+}
+
 TEST_F(Launchers, ThoseThatAJobHasNumberedDoNotGoOnWithoutIt) {
   EXPECT_EQ(select({replacement(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
-  EXPECT_EQ(select({newcomer(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
+  EXPECT_EQ(select({spare(0, 2, 5), replacement(1, 2, 6)}).step, Step::kWait);
 }
 
 TEST_F(Launchers, ASpareFoundsNoJobAndHindersNone) {
-  Presence spare = newcomer(1, 2, 6);
-  spare.only_replaces = 1;
-  EXPECT_TRUE(select({newcomer(0, 2, 5), spare}).lacks_majority);
-  EXPECT_EQ(select({newcomer(0, 2, 5), spare, newcomer(1, 2, 7)}).step, Step::kNumber);
-  EXPECT_EQ(select({founder(0, 2), spare}).step, Step::kNumber);
+  const Presence early = spare(1, 2, 6);
+  EXPECT_TRUE(select({newcomer(0, 2, 5), early}).lacks_majority);
+  EXPECT_EQ(select({newcomer(0, 2, 5), early, newcomer(1, 2, 7)}).step, Step::kNumber);
+  EXPECT_EQ(select({founder(0, 2), early}).step, Step::kNumber);
 }
 
 // Any launchers may meet, with any replacements, and any of them may miss the Admission or the news

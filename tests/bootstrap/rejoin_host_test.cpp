@@ -55,7 +55,7 @@ TEST(RejoinHost, HearsAMachineByItsTether) {
   Link spare = call(address);
   spare.send(Attach{1});
   const auto spare_is_numbered = [&] {
-    spare.send(Presence{.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1});
+    spare.send(Presence{.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1, .only_replaces = 1});
     const std::optional<Message> answer = spare.await_message(monotonic_now() + 1min);
     std::this_thread::sleep_for(presence_period(2) / 2);
     return !answer || !std::holds_alternative<Attendance>(*answer);

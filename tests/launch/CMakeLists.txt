@@ -12,7 +12,7 @@ set_target_properties(init_twice meet stages without_streams without_first_threa
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
-                restart_test.cpp nesting_test.cpp output_test.cpp
+                restart_test.cpp nesting_test.cpp output_test.cpp job_names_test.cpp secret_test.cpp
         LINKS lc_bootstrap lc_test_command)
 add_dependencies(launch_test latecomer latecomer_cli init_twice meet without_streams without_first_thread)
 target_compile_definitions(launch_test PRIVATE
@@ -36,13 +36,13 @@ endforeach()
 
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs NextJobOpenBugs ReplacementOpenBugs)
+  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs ReplacementOpenBugs)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
-  set_property(TEST launch.ExitCodeOpenBugs launch.NextJobOpenBugs launch.ReplacementOpenBugs
+  set_property(TEST launch.ExitCodeOpenBugs launch.ReplacementOpenBugs
                launch.ResetOpenBugs launch.MpirunOpenBugs launch.StageOpenBugs
                APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -60,8 +60,9 @@ class Job {
   Command& rank(int rank, int size, const std::string& env = "", const std::string& rest = "") {
     return commands_.emplace_back(
         kOurJob +
-        fmt::format("RANK={} WORLD_SIZE={} MASTER_ADDR=localhost MASTER_PORT={} {} exec {} {}",
-                    rank, size, port(), env, kMeet, rest));
+        fmt::format(
+            "export RANK={} WORLD_SIZE={} MASTER_ADDR=localhost MASTER_PORT={}; {} exec {} {}",
+            rank, size, port(), env, kMeet, rest));
   }
 
   uint16_t port() const { return port_.number(); }

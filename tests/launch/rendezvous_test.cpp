@@ -9,6 +9,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/listener.hpp"
 #include "bootstrap/rendezvous.hpp"
 #include "launch/jobs.hpp"
 #include "net/auth.hpp"
@@ -33,10 +34,14 @@ Fd call(const Job& job) {
   return socket;
 }
 
+Join join_of_ours(uint32_t member, uint32_t members) {
+  return {member, members, 1, 1, 0, find_job_name({.job = "ours"}, members)};
+}
+
 // Plays a member's part as far as its Join.
 Link join(const Job& job, uint32_t member, uint32_t members, const std::string& secret = "ours") {
   Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret(secret), soon(), "the job");
-  link.send(Join{member, members, 1, 1});
+  link.send(join_of_ours(member, members));
   return link;
 }
 
@@ -115,12 +120,29 @@ TEST(Launchers, AFounderThatHasMissedItsAdmissionGetsAnother) {
   const auto is_admitted = [&] {
     Link link = dial({kLoopbackIp, job.port()}, net::key_from_secret("ours"), soon(), "the job");
     link.send(Attach{1});
-    link.send(Presence{.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1});
+    link.send(
+        Presence{.join = join_of_ours(1, 2), .launcher = 5, .replaceable = 1, .lost_an_answer = 1});
     const std::optional<Message> answer = link.await_message(soon());
     return answer && std::holds_alternative<Admission>(*answer);
   };
   ASSERT_TRUE(eventually(is_admitted));
   EXPECT_TRUE(eventually(is_admitted));
+}
+
+TEST(Launchers, AFounderWhoseCallBreaksSaysSoInTheNext) {
+  Job job;
+  Listener host(net::listen_tcp(kLoopbackIp, {job.port(), job.port()}),
+                net::key_from_secret("ours"), 2);
+  job.launcher(1, 2, "-n 1 --max-restarts 1 true", kPatient + "LATECOMER_TIMEOUT=60");
+  for (const uint8_t expected : {0, 1}) {
+    std::optional<Listener::Event> event;
+    do {
+      event = host.await_event(soon());
+      ASSERT_TRUE(event);
+    } while (!event->message || !std::holds_alternative<Presence>(*event->message));
+    EXPECT_EQ(std::get<Presence>(*event->message).lost_an_answer, expected);
+    host.release(event->client);
+  }
 }
 
 TEST(Rendezvous, AnImpostorCannotMakeACallerHoldALongFrame) {

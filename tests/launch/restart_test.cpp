@@ -79,81 +79,6 @@ TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
   EXPECT_EQ(host.wait(), 0);
 }
 
-std::string in_allocation(int id, int machines) {
-  return fmt::format("{}SLURM_JOB_ID={} SLURM_JOB_NUM_NODES={} ", kPatient, id, machines);
-}
-
-std::string in_step(int id, int machines) {
-  return in_allocation(7, 2) +
-         fmt::format("SLURM_STEP_ID={} SLURM_STEP_NUM_NODES={} ", id, machines);
-}
-
-void expect_two_jobs(const std::string& ours, const std::string& theirs) {
-  for (const std::string rest : {"-n 1 echo ran", "-n 1 --max-restarts 1 echo ran"}) {
-    Job job;
-    Command& host = job.launcher(0, 2, rest, ours);
-    // On a busy machine, it may give up before it has been heard.
-    ASSERT_TRUE(eventually([&] {
-      Command& other = job.launcher(1, 2, rest, theirs + "LATECOMER_STARTUP_TIMEOUT=0.5");
-      return other.wait() == 0 || other.err().find("another job") != std::string::npos;
-    }));
-    ASSERT_EQ(host.out(), "");
-    EXPECT_EQ(job.launcher(1, 2, rest, ours).wait(), 0);
-    EXPECT_EQ(host.wait(), 0) << host.err();
-  }
-}
-
-TEST(Launchers, OfTwoAllocationsFormNoJob) {
-  expect_two_jobs(in_allocation(7, 2), in_allocation(8, 2));
-}
-
-TEST(Launchers, OfTwoStepsFormNoJob) { expect_two_jobs(in_step(0, 2), in_step(1, 2)); }
-
-TEST(Launchers, FormAJobFromAStepEach) {
-  Job job;
-  job.launcher(0, 2, "-n 1 true", in_step(0, 1));
-  job.launcher(1, 2, "-n 1 true", in_step(1, 1));
-  job.expect_success();
-}
-
-TEST(Restarts, TheNextStepTakesNoPlaceButAReplacementDoes) {
-  for (const bool says_so : {false, true}) {
-    Job job;
-    const std::string rest = "-n 1 --max-restarts 1 " + kMeet;
-    const std::string slow = "LATECOMER_TIMEOUT=60 ";
-    Command& host = job.launcher(0, 2, rest + " 2", slow + in_step(0, 2));
-    ASSERT_EQ(job.launcher(1, 2, rest, slow + in_step(0, 2)).wait(), 0);
-    ASSERT_TRUE(eventually([&] {
-      Command& next = job.launcher(1, 2, rest, in_step(1, 2) + "LATECOMER_STARTUP_TIMEOUT=0.5");
-      return next.wait() == 0 || next.err().find("it belongs to another job") != std::string::npos;
-    }));
-    const std::string option = says_so ? "--replacement " : "";
-    EXPECT_EQ(job.launcher(1, 2, option + rest, slow + in_step(2, says_so ? 2 : 1)).wait(), 0);
-    EXPECT_EQ(host.wait(), 0) << host.err();
-  }
-}
-
-TEST(Launchers, FormAJobFromSmallAllocationsAndFromMachinesInNone) {
-  for (const std::string rest : {"-n 1 true", "-n 1 --max-restarts 1 true"}) {
-    Job job;
-    job.launcher(0, 3, rest, in_allocation(7, 3));
-    job.launcher(1, 3, rest, in_allocation(8, 1));
-    job.launcher(2, 3, rest);
-    job.expect_success();
-  }
-}
-
-TEST(Restarts, TheSameCommandTakesThePlaceFromAnotherAllocation) {
-  Job job;
-  const std::string rest = "-n 1 --max-restarts 1 " + kMeet;
-  const std::string variables =
-      kPatient + "LATECOMER_TIMEOUT=60 SLURM_JOB_NUM_NODES=2 SLURM_JOB_ID=";
-  Command& host = job.launcher(0, 2, rest + " 2", variables + "7");
-  ASSERT_EQ(job.launcher(1, 2, rest, variables + "7").wait(), 0);
-  EXPECT_EQ(job.launcher(1, 2, rest, variables + "8").wait(), 0);
-  EXPECT_EQ(host.wait(), 0);
-}
-
 TEST(Restarts, AMachineThatIsToldToEndKeepsItsPlaceOnlyWhileItsRanksSave) {
   Job job;
   const std::string rest =
@@ -327,27 +252,35 @@ class JobWithAVacancy : public ::testing::TestWithParam<int> {
     for (Command* survivor : survivors_) EXPECT_EQ(survivor->wait(), 0) << survivor->err();
   }
 
+  void expect_no_place_for(const std::string& rest, const std::string& variables, const char* why) {
+    // On a busy machine, it may give up before it has been heard.
+    int code = 0;
+    ASSERT_TRUE(eventually([&] {
+      Command& next =
+          job_.launcher(GetParam(), 3, rest, variables + " LATECOMER_STARTUP_TIMEOUT=0.5");
+      code = next.wait();
+      return code == 0 || next.err().find(why) != std::string::npos;
+    }));
+    ASSERT_GT(code, 0);
+    expect_a_replacement_to_be_taken();
+  }
+
   Job job_;
   const std::string rest_ = "-n 1 --max-restarts 1 " + kMeet;
   const std::string patient_ = kPatient + "LATECOMER_TIMEOUT=60";
   std::vector<Command*> survivors_;
 };
 
-TEST_P(JobWithAVacancy, TakesTheLostMachinesCommandWithoutTheOption) {
-  EXPECT_EQ(job_.launcher(GetParam(), 3, rest_, patient_).wait(), 0);
-  for (Command* survivor : survivors_) EXPECT_EQ(survivor->wait(), 0) << survivor->err();
+TEST_P(JobWithAVacancy, TakesNotEvenTheLostMachinesCommandWithoutTheOption) {
+  expect_no_place_for(rest_, "", "only a --replacement takes a place");
 }
 
 TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJob) {
-  // On a busy machine, it may give up before it has been heard.
-  int code = 0;
-  ASSERT_TRUE(eventually([&] {
-    Command& next = job_.launcher(GetParam(), 3, rest_ + " 1", "LATECOMER_STARTUP_TIMEOUT=0.5");
-    code = next.wait();
-    return code == 0 || next.err().find("belongs to another job") != std::string::npos;
-  }));
-  ASSERT_GT(code, 0);
-  expect_a_replacement_to_be_taken();
+  expect_no_place_for(rest_ + " 1", "", "belongs to another job");
+}
+
+TEST_P(JobWithAVacancy, TakesNoReplacementOfAnotherName) {
+  expect_no_place_for("--replacement " + rest_, "LATECOMER_JOB=next", "belongs to another job");
 }
 
 TEST_P(JobWithAVacancy, TakesNoReplacementThatRunsSomethingElse) {

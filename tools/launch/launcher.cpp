@@ -14,6 +14,7 @@
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/identity.hpp"
 #include "bootstrap/lone_rank.hpp"
+#include "bootstrap/secret.hpp"
 #include "bootstrap/stage.hpp"
 #include "launch/exit_statuses.hpp"
 #include "launch/mpi_variables.hpp"
@@ -24,7 +25,6 @@
 #include "launch/reaper.hpp"
 #include "launch/rejoin_server.hpp"
 #include "launch/shutdown.hpp"
-#include "net/auth.hpp"
 #include "net/socket.hpp"
 
 namespace lc::launch {
@@ -54,27 +54,25 @@ struct End {
   std::string report;
 };
 
-// A job may be put together from allocations, or steps, that are each too small for it.
-bootstrap::Allocation allocation_with_room_for(uint32_t machines) {
-  const auto number = [](const char* name) {
-    return parse_number<uint64_t>(environment_value(name).value_or("")).value_or(0);
-  };
-  return {number("SLURM_JOB_NUM_NODES") >= machines ? number("SLURM_JOB_ID") : 0,
-          number("SLURM_STEP_NUM_NODES") >= machines ? number("SLURM_STEP_ID") + 1 : 0};
-}
-
-MetLaunchers meet_launchers(const Options& options, const Settings& settings) {
+bootstrap::Rendezvous rendezvous_of(const Options& options, const Settings& settings) {
   bootstrap::Rendezvous rendezvous{.noun = "node",
                                    .member = options.launcher,
                                    .members = options.launchers,
                                    .ranks = options.ranks,
-                                   .nodes = options.emulated_nodes,
-                                   .allocation = allocation_with_room_for(options.launchers)};
+                                   .nodes = options.emulated_nodes};
   if (options.launchers > 1) {
     const auto address = bootstrap::parse_host_port(options.rendezvous);
     if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
     rendezvous.address = *address;
+    rendezvous.name = options.replacement
+                          ? bootstrap::replacements_job_name(settings)
+                          : bootstrap::founders_job_name(settings, options.launchers);
   }
+  return rendezvous;
+}
+
+MetLaunchers meet_launchers(const bootstrap::Rendezvous& rendezvous, const Options& options,
+                            const Settings& settings) {
   if (options.max_restarts > 0)
     return {{rendezvous, settings, options.replacement, options.command}};
   bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
@@ -348,6 +346,7 @@ class Launcher {
 }  // namespace
 
 int run_job(const Options& options, const Settings& settings) {
+  const bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
   ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
@@ -357,14 +356,16 @@ int run_job(const Options& options, const Settings& settings) {
     ::unsetenv("PMI_PORT");
   }
   // The ranks may meet again by another way than ours, such as PyTorch's store, which has a port.
-  if (options.launchers == 1 && settings.secret.empty()) {
-    ::setenv("LATECOMER_SECRET", fmt::format("{:02x}", fmt::join(net::random_key(), "")).c_str(),
-             1);
+  if (settings.secret.empty()) {
+    const std::string secret =
+        options.launchers == 1 ? bootstrap::random_secret() : bootstrap::shared_secret(settings);
+    ::setenv("LATECOMER_SECRET", secret.c_str(), 1);
   }
   rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
-  return Launcher(options, settings, meet_launchers(options, settings), open_files).run();
+  MetLaunchers met = meet_launchers(rendezvous, options, settings);
+  return Launcher(options, settings, std::move(met), open_files).run();
 }
 
 }  // namespace lc::launch

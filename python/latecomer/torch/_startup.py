@@ -90,7 +90,7 @@ def _create(parent: Handle, ranks: list[int], allgather: _StoreAllgather) -> Any
 
 def _join(options: Any, allgather: _StoreAllgather) -> Any:
     deadline_s = 0 if "LATECOMER_DEADLINE" in os.environ else options.timeout.total_seconds()
-    config = Config(struct_bytes=ctypes.sizeof(Config), allgather=allgather.function,
+    config = Config(struct_bytes=ctypes.sizeof(Config), allgather=allgather.function, allgather_is_public=1,
                     rank=options.group_rank, size=options.group_size, deadline_s=deadline_s)
     return adopt(lib.lc_init, None, ctypes.byref(config))
 
