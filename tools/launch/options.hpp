@@ -32,10 +32,9 @@ struct Options {
   // its state, and a job on several machines can then not shrink below half. Turn it on for a
   // program that does so. See journal/full-size-again.md.
   uint32_t max_restarts = 0;
-  // --replacement: keeps new machines from running as a second job beside one that is cut off.
-  // There is no gain in time to measure. Off because such a launcher can never start a job. Always
-  // pass it on a machine that takes a lost one's place. See
-  // journal/bugs/replacements-start-a-second-job.md.
+  // --replacement: lets this machine take a lost one's place, which no other launcher can. There is
+  // no gain in time to measure. Off because such a launcher can never start a job. Pass it on every
+  // spare or replacement. See journal/bugs/replacements-start-a-second-job.md.
   bool replacement = false;
   Binding binding = Binding::kShare;
   Labels labels = Labels::kOthers;
