@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "mpi/carried_sum.hpp"
+#include "mpi/loss_alarm.hpp"
 
 namespace lc::mpi {
 
@@ -32,7 +33,17 @@ void Backlog::add(std::shared_ptr<CarriedSum> sum) {
     queue().sums.push_back(std::move(sum));
     has_sums = true;
   }
-  advance();
+  start_rounds(blocked_threads > 0 ? SIZE_MAX : kMostRounds);
+}
+
+bool Backlog::holds(MPI_Comm comm) {
+  if (is_starting_rounds) return false;
+  const std::lock_guard lock(queue().mutex);
+  return std::ranges::count(queue().sums, comm, &CarriedSum::comm) > 0;
+}
+
+void Backlog::advance_while_it_holds(MPI_Comm comm) {
+  while (holds(comm) && !LossAlarm::instance().has_sounded()) advance();
 }
 
 void Backlog::start_rounds(size_t most) {

@@ -16,7 +16,11 @@ inline bool must_poll() {
 template <typename Blocking, typename Polled>
 int block_in_mpi(Blocking blocking, Polled polled) {
   LossAlarm& alarm = LossAlarm::instance();
-  return wait_clock.time([&] { return must_poll() ? polled(alarm) : blocking(); });
+  return wait_clock.time([&] {
+    if (must_poll()) return polled(alarm);
+    const Backlog::Blocked blocked;
+    return blocking();
+  });
 }
 
 // For a call that cannot be made by polling.

@@ -36,7 +36,6 @@ const Members& anyone() {
 }
 
 GroupCall::GroupCall(Members members) : members_(std::move(members)) {
-  Backlog::flush();
   if (!members_) return;
   const std::lock_guard lock(open_calls().mutex);
   open_calls().calls.push_back(this);

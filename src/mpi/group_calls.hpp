@@ -34,6 +34,7 @@ class GroupCall {
   static StuckTimes count_stuck_time(Duration period);
 
  private:
+  Backlog::Blocked blocked_;
   Members members_;
   Duration stuck_for_{0};
 };
@@ -41,7 +42,7 @@ class GroupCall {
 // For a call that cannot be polled, and whose members are not known.
 template <typename Call>
 int watch_over(Call call) {
-  Backlog::flush();
+  const Backlog::Blocked blocked;
   if (!LossAlarm::instance().program_handles_errors() || LossAlarm::InFileCall::holds)
     return call();
   const GroupCall watched(anyone());
@@ -76,7 +77,7 @@ class Memberships {
   }
   template <typename Call>
   int use(Handle handle, Call call) {
-    Backlog::flush();
+    const Backlog::Blocked blocked;
     if (!LossAlarm::instance().program_handles_errors()) return call();
     const GroupCall watched(find(handle));
     return call();

@@ -46,7 +46,7 @@ class InterceptedCall {
       if (!request_) {
         Staging staging;
         const lc_status status = issue(comm().library(), staging, nullptr);
-        staging.finish(status == LC_OK);
+        if (const auto error = staging.finish(status == LC_OK)) return comm().raise(*error);
         return code_for(status);
       }
       pending = std::make_shared<Pending>();

@@ -6,12 +6,13 @@
 // A collective's blocking and nonblocking forms. A null request is MPI's to refuse.
 #define LC_COLLECTIVE(Name, Iname, function, arguments, ...)                                  \
   LC_INTERPOSE(Name, __VA_ARGS__) {                                                           \
+    lc::mpi::Backlog::wait_for(comm);                                                         \
     const lc::mpi::MaybeStatus code = lc::mpi::function(LC_LIST arguments, nullptr);          \
     return code ? *code : LC_BLOCKING(LC_REAL(Name)(LC_LIST arguments));                      \
   }                                                                                           \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                                    \
     const auto code = request ? lc::mpi::function(LC_LIST arguments, request) : std::nullopt; \
-    if (!code) lc::mpi::Backlog::flush();                                                     \
+    if (!code) lc::mpi::Backlog::flush_for(comm);                                             \
     return code ? *code : LC_REAL(Iname)(LC_LIST arguments, request);                         \
   }
 

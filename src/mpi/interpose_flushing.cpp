@@ -20,7 +20,7 @@
 
 #define LC_FLUSHING_AS(INTERPOSE, Name, count)        \
   INTERPOSE(Name, LC_WORDS_##count) {                 \
-    lc::mpi::Backlog::flush();                        \
+    const lc::mpi::Backlog::Blocked blocked;          \
     return LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count); \
   }
 #define LC_FLUSHING(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_NEWER, Name, count)

@@ -21,11 +21,12 @@ void count_passed_on(Call call, MPI_Comm comm, MPI_Request* request,
 #define LC_PASSED_ON(Name, Iname, call, type_and_op, arguments, ...)      \
   LC_INTERPOSE(Name, __VA_ARGS__, MPI_Comm comm) {                        \
     count_passed_on(Call::call, comm, nullptr, {LC_LIST type_and_op});    \
+    lc::mpi::Backlog::wait_for(comm);                                     \
     return LC_BLOCKING(LC_REAL(Name)(LC_LIST arguments, comm));           \
   }                                                                       \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Comm comm, MPI_Request* request) { \
     count_passed_on(Call::call, comm, request, {LC_LIST type_and_op});    \
-    lc::mpi::Backlog::flush();                                            \
+    lc::mpi::Backlog::flush_for(comm);                                    \
     return LC_REAL(Iname)(LC_LIST arguments, comm, request);              \
   }
 

@@ -202,7 +202,10 @@ LC_INTERPOSE_NEWER(Request_get_status_some, int count, const MPI_Request request
 LC_INTERPOSE(Waitall, int count, MPI_Request requests[], MPI_Status* statuses) {
   if (count <= 0 || !requests) return LC_REAL(Waitall)(count, requests, statuses);
   Batch batch(known_requests(), count, requests);
-  const auto at_once = [&] { return LC_REAL(Waitall)(count, requests, statuses); };
+  const auto at_once = [&] {
+    const lc::mpi::Backlog::Blocked blocked;
+    return LC_REAL(Waitall)(count, requests, statuses);
+  };
   const bool polls = !batch.empty() || lc::mpi::must_poll();
   const int code =
       polls ? WaitInTurn(count, requests, statuses).run(batch) : lc::mpi::wait_clock.time(at_once);

@@ -60,6 +60,8 @@ LC_INTERPOSE(Init, int* argc, char*** argv) {
 LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) {
   require_our_mpi();
   const int code = LC_REAL(Init_thread)(argc, argv, required, provided);
+  if (code == MPI_SUCCESS && (!provided || *provided == MPI_THREAD_MULTIPLE))
+    lc::mpi::Backlog::note_threads();
   return code == MPI_SUCCESS ? Session::start() : code;
 }
 
@@ -80,6 +82,7 @@ LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* s
     if (handler == MPI_ERRORS_RETURN) return MPI_ERR_OTHER;
     std::exit(EXIT_FAILURE);
   }
+  lc::mpi::Backlog::note_threads();
   const int code = LC_REAL_NEWER(Session_init)(hints, handler, session);
   if (code == MPI_SUCCESS) Process::instance().note_mpi_session_opened();
   return code;

@@ -34,6 +34,8 @@ class PersistentSum : public Persistent {
   }
 
   int start(MPI_Request* request) override {
+    if (disposition_ == Disposition::kTaken && !Session::current())
+      return raise_on(MPI_COMM_WORLD, "a persistent sum cannot start this late in MPI_Finalize");
     InterceptedCall intercepted(call_, own_comm_, disposition_, request, type_and_op_);
     return *(intercepted.open() ? take(intercepted) : intercepted.carry(sum_, restarted_));
   }

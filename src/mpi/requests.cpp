@@ -35,11 +35,7 @@ void settle_taken(Pending& pending, Pending::WaitMode mode) {
   const lc_status status = advance(pending.request, mode);
   if (pending.request) return;
   if (status != LC_OK) pending.error = lc_last_error();
-  try {
-    pending.staging.finish(!pending.error);
-  } catch (const std::exception& error) {
-    pending.error = error.what();
-  }
+  if (auto error = pending.staging.finish(!pending.error)) pending.error = std::move(error);
 }
 
 // After a loss it has the patience of any call of MPI's. The sum may then go on without its

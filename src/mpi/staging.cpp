@@ -154,7 +154,7 @@ void* Staging::target_around(void* address, int64_t bytes, int64_t offset, int64
   return whole.data();
 }
 
-void Staging::finish(bool succeeded) {
+std::optional<std::string> Staging::finish(bool succeeded) {
   if (!succeeded) excerpts_.clear();
   for (const auto& [from, to, pair] : excerpts_) {
     if (pair) {
@@ -173,8 +173,8 @@ void Staging::finish(bool succeeded) {
     PMPI_Type_free(&datatype);
   }
   targets_.clear();
-  if (succeeded && !is_whole)
-    throw Error(LC_ERR_RESOURCE, "MPI has unpacked only part of a derived datatype");
+  if (succeeded && !is_whole) return "MPI has unpacked only part of a derived datatype";
+  return std::nullopt;
 }
 
 }  // namespace lc::mpi

@@ -5,6 +5,7 @@
 // rank whose datatype is not a plain array has MPI pack and unpack them.
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/types.hpp"
@@ -47,8 +48,8 @@ class Staging {
   void* target_around(void* address, int64_t bytes, int64_t offset, int64_t whole_bytes,
                       std::optional<PairLayout> pair);
   // Unpacks the targets if the call has succeeded. Nothing calls MPI after this.
-  // Throws if MPI has not unpacked all of one.
-  void finish(bool succeeded);
+  // Returns what went wrong in that.
+  std::optional<std::string> finish(bool succeeded);
 
  private:
   struct Target {

@@ -8,15 +8,16 @@ program bindings
   implicit none
 #if defined(USE_F08)
   type(MPI_Request) :: requests(2)
+  type(MPI_Comm) :: copy
 #else
 #if !defined(USE_MODULE)
   include 'mpif.h'
 #endif
-  integer :: requests(2)
+  integer :: requests(2), copy
 #endif
   double precision, parameter :: telltale(0:3) = [2d0**(-53), 1d0, 2d0**(-200), 0d0]
   double precision :: blocking(1)
-  double precision, asynchronous :: waited(1), tested(1)
+  double precision, asynchronous :: waited(1), tested(1), carried(1)
   integer, asynchronous :: word(1)
   integer :: rank, code
   logical :: done, flags(2)
@@ -29,6 +30,7 @@ program bindings
   blocking = telltale(min(rank, 3))
   waited = blocking
   tested = blocking
+  carried = blocking
   word = rank
 
   call MPI_Allreduce(MPI_IN_PLACE, blocking, 1, MPI_DOUBLE_PRECISION, MPI_SUM, MPI_COMM_WORLD, code)
@@ -43,6 +45,11 @@ program bindings
     call MPI_Test(requests(1), done, MPI_STATUS_IGNORE, code)
   end do
 
+  call MPI_Comm_idup(MPI_COMM_WORLD, copy, requests(1), code)
+  call MPI_Wait(requests(1), MPI_STATUS_IGNORE, code)
+  call MPI_Iallreduce(MPI_IN_PLACE, carried, 1, MPI_REAL8, MPI_SUM, copy, requests(1), code)
+  call MPI_Wait(requests(1), MPI_STATUS_IGNORE, code)
+
   flags = [.true., rank /= 1]
   wide = [dble(min(rank, 1)), 0.5d0 - rank]
   narrow = real(wide)
@@ -55,7 +62,7 @@ program bindings
   if (.not. flags(1) .or. flags(2)) error stop 'the logicals were wrong'
   if (any(wide /= [1d0, -1.5d0]) .or. any(narrow /= [0., 0.5]) .or. any(whole /= [1, -2])) &
     error stop 'a pair was wrong'
-  if (any([blocking, waited, tested] /= 1 + 2d0**(-52))) error stop 'a sum was not exact'
+  if (any([blocking, waited, tested, carried] /= 1 + 2d0**(-52))) error stop 'a sum was not exact'
   if (word(1) /= 2) error stop 'the broadcast was wrong'
   call MPI_Finalize(code)
 end program

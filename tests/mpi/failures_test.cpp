@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -5,6 +6,16 @@
 #include <thread>
 
 #include "mpi/job.hpp"
+
+static bool unpacking_stops_short = false;
+
+// The shim finds this one before MPI's.
+extern "C" [[gnu::visibility("default")]] int PMPI_Unpack(const void* in, int bytes, int* position,
+                                                          void* out, int count, MPI_Datatype type,
+                                                          MPI_Comm comm) {
+  const auto real = reinterpret_cast<decltype(&PMPI_Unpack)>(dlsym(RTLD_NEXT, "PMPI_Unpack"));
+  return real(in, bytes, position, out, unpacking_stops_short ? 0 : count, type, comm);
+}
 
 namespace lc::test {
 namespace {
@@ -89,6 +100,20 @@ TEST_F(Failures, NoWayOfAskingReportsAFailedRequestAsSuccess) {
   request = start_mismatch();
   int count = 0;
   EXPECT_EQ(MPI_Waitsome(1, &request, &count, &index, MPI_STATUSES_IGNORE), MPI_ERR_IN_STATUS);
+}
+
+TEST_F(Failures, ABlockThatMpiUnpacksOnlyInPartIsAnError) {
+  MPI_Datatype pair = MPI_DATATYPE_NULL;
+  MPI_Type_contiguous(2, MPI_DOUBLE, &pair);
+  MPI_Type_commit(&pair);
+  unpacking_stops_short = true;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Ibcast(values, 1, pair, 0, comm, &request);
+  EXPECT_EQ(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS, rank == 0);
+  const int code = MPI_Bcast(values, 1, pair, 0, comm);
+  EXPECT_TRUE(rank == 0 || code != MPI_SUCCESS);
+  unpacking_stops_short = false;
+  MPI_Type_free(&pair);
 }
 
 TEST_F(Failures, InvalidArgumentsAreMpisToReport) {

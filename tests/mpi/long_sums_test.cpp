@@ -1,5 +1,6 @@
 // Nonblocking sums that MPI carries in several rounds.
 
+#include <csignal>
 #include <fstream>
 #include <functional>
 #include <thread>
@@ -96,6 +97,8 @@ TEST(Memory, ALongSumNeedsLessThanAnotherCopyOfItsVector) {
   const int64_t before_kib = peak_memory_kib();
   MPI_Request request = MPI_REQUEST_NULL;
   MPI_Iallreduce(MPI_IN_PLACE, values.data(), values.size(), MPI_DOUBLE, MPI_SUM, comm, &request);
+  receive(rank_in(comm));
+  MPI_Barrier(comm);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   EXPECT_LT(peak_memory_kib() - before_kib, 32 << 10);
   EXPECT_EQ(std::ranges::count(values, kExactSum), values.size());
@@ -116,6 +119,43 @@ TEST(Threads, EachCarriesSumsOfItsOwn) {
       MPI_Comm_free(&copy);
     });
   }
+}
+
+TEST(Threads, OneThatWasBlockedAlreadyKeepsTheSumOfAnotherGoing) {
+  const int rank = rank_in(everyone);
+  Allreduce sum(idup_of(everyone), kLong);
+  std::thread receiver([rank] {
+    if (rank == 0) receive(rank);
+  });
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  sum.begin();
+  receiver.join();
+  MPI_Wait(&sum.request, MPI_STATUS_IGNORE);
+  if (rank != 0) receive(rank);
+  EXPECT_TRUE(sum.is_exact());
+  MPI_Comm_free(&sum.comm);
+}
+
+// Fails the world, so it has a job to itself. Rank 1 must be alone on its node.
+TEST(Loss, ReachesTheWaitForASumThatIsCarried) {
+  const int rank = rank_in(everyone);
+  MPI_Comm_set_errhandler(everyone, MPI_ERRORS_RETURN);
+  Allreduce sum(idup_of(everyone), 1);
+  int pid = getpid();
+  MPI_Bcast(&pid, 1, MPI_INT, 1, everyone);
+  if (rank == 1) raise(SIGSTOP);
+  const double start_s = MPI_Wtime();
+  sum.begin();
+  const int code = MPI_Wait(&sum.request, MPI_STATUS_IGNORE);
+  if (rank == 1) {
+    EXPECT_TRUE(code != MPI_SUCCESS || sum.is_exact());
+    return;
+  }
+  EXPECT_LT(MPI_Wtime() - start_s, 2);
+  EXPECT_NE(code, MPI_SUCCESS);
+  // Until all have had their error, rank 1 must not complete the sum.
+  std::this_thread::sleep_for(std::chrono::duration<double>(start_s + 2.5 - MPI_Wtime()));
+  if (rank == 0) kill(pid, SIGCONT);
 }
 
 }  // namespace

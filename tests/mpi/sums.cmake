@@ -1,5 +1,7 @@
 # That sums are exact everywhere: under Debian's MPIs, and with the same shims under current ones.
 
+lc_test(mpi_slots SOURCES slots_test.cpp LINKS lc_mpi_calls)
+
 function(sums_program name)
   add_executable(${name} every_sum_test.cpp long_sums_test.cpp persistent_test.cpp sums_main.cpp)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
@@ -11,7 +13,8 @@ endfunction()
 function(sums_tests mpi)
   sums_program(${mpi}_sums_test latecomer-${mpi} PkgConfig::mpi_${mpi})
   set(program $<TARGET_FILE:${mpi}_sums_test> --gtest_brief=1)
-  mpi_test(${mpi}_sums ${launch} ${mpi} 4 2 ${program} --gtest_filter=-Memory.*:Spawned.*:Crowd.* multiple)
+  mpi_test(${mpi}_sums ${launch} ${mpi} 4 2 ${program} --gtest_filter=-Memory.*:Spawned.*:Crowd.*:Loss.* multiple)
+  mpi_test(${mpi}_sums_lost_rank ${launch} ${mpi} 4 3 ${program} --gtest_filter=Loss.* single)
   mpi_test(${mpi}_sums_summary ${CMAKE_CURRENT_SOURCE_DIR}/sums_summary_test ${mpi}
            $<TARGET_FILE:${mpi}_sums_test>)
   # A sanitizer keeps memory that was freed.
