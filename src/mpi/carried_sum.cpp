@@ -91,8 +91,8 @@ CarriedSum::~CarriedSum() {
 
 template <typename Reduce, typename Allreduce, typename... More>
 int CarriedSum::call_mpi(Reduce reduce, Allreduce allreduce, Round& round, More... more) const {
-  const void* in = round.in.data();
-  void* out = round.out.data();
+  const void* in = is_in_place() ? MPI_IN_PLACE : round.in.data();
+  void* out = (is_in_place() ? round.in : round.out).data();
   return sum_.root ? reduce(in, out, round.slots, slot_type_, add_, *sum_.root, sum_.comm, more...)
                    : allreduce(in, out, round.slots, slot_type_, add_, sum_.comm, more...);
 }
@@ -118,7 +118,7 @@ CarriedSum::Round& CarriedSum::lay_out_next() {
   // MPI refuses two null buffers, even where it uses neither.
   const size_t bytes = round.slots * slots_.bytes_each();
   round.in.resize(sum_.in.empty() ? 1 : bytes);
-  round.out.resize(sum_.root && sum_.out.empty() ? 1 : bytes);
+  round.out.resize(is_in_place() || (sum_.root && sum_.out.empty()) ? 1 : bytes);
   next_slot_ += round.slots;
   return round;
 }
@@ -130,7 +130,7 @@ void CarriedSum::fill(Round& round) const {
 
 void CarriedSum::deliver(const Round& round) {
   for (int i = 0; i < round.slots && !sum_.out.empty() && !error_; ++i) {
-    const std::byte* slot = &round.out[i * slots_.bytes_each()];
+    const std::byte* slot = &(is_in_place() ? round.in : round.out)[i * slots_.bytes_each()];
     if (slots_.round(round.first_slot + i, slot, sum_.out_offset, sum_.out)) continue;
     error_ =
         "the ranks of a floating-point sum disagree. All need the same count and datatype, the "

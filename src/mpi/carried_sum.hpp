@@ -49,12 +49,13 @@ class CarriedSum {
     uint64_t first_slot = 0;
     int slots = 0;
     Bytes in;
-    Bytes out;
+    Bytes out;  // Unless it is reduced in place.
     MPI_Request request = MPI_REQUEST_NULL;
   };
 
   CarriedSum(const FloatSum& sum, Slots slots);
 
+  bool is_in_place() const { return !sum_.root && !sum_.inter; }
   // In the first idle round.
   Round& lay_out_next();
   void fill(Round& round) const;
