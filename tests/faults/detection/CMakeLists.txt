@@ -9,6 +9,10 @@ set(environment LC_TEST_WIRE=$<TARGET_FILE:wire> LC_TEST_LIBRARY=$<TARGET_FILE:l
                 LD_PRELOAD=$<TARGET_FILE:detection_hooks>
                 PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/scripts)
 
+# CI runs the tests with the label `lane` side by side: see .ci/test. These would disturb the other
+# lanes, by keeping the kernel's own threads from a core, or its lock on network devices for long.
+set(reaching_beyond_a_lane "^busy_cores_test|without_a_core|leaves_two_.*_gaps")
+
 # A CTest test for each method of `file`, with any further properties. They judge deadlines, so one
 # that loses its mark joins the serial tests.
 function(detection_tests file)
@@ -21,8 +25,10 @@ function(detection_tests file)
              COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} -v -k *.test_${name})
     if(method MATCHES "^@")
       set_tests_properties(faults.${name} PROPERTIES LABELS "faults;open-bugs" PROCESSORS 4)
-    else()
+    elseif("${file}/${name}" MATCHES "${reaching_beyond_a_lane}")
       set_tests_properties(faults.${name} PROPERTIES LABELS "faults;serial" RUN_SERIAL ON)
+    else()
+      set_tests_properties(faults.${name} PROPERTIES LABELS "faults;serial;lane" RUN_SERIAL ON)
     endif()
     set_tests_properties(faults.${name} PROPERTIES ENVIRONMENT "${environment}" TIMEOUT 600
                          SKIP_REGULAR_EXPRESSION "OK \\(skipped" ${ARGN})
