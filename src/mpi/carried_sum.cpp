@@ -7,7 +7,7 @@ namespace lc::mpi {
 
 namespace {
 
-// journal/carried-sums.md has the measurements for both.
+// journal/carried-sums.md compares other sizes.
 constexpr uint64_t kRoundBytes = kMiB;
 // Below this, the widest slots cost less than another collective.
 constexpr uint64_t kLeastBytesToMeasure = 32 * kKiB;
