@@ -142,11 +142,13 @@ struct Presence {
   uint64_t generation = 0;       // Of its latest successful try.
   std::vector<Lineup> lineups;   // That try's, and those of the tries since.
   std::vector<JobRank> waiting;  // Its ranks that have asked to rejoin.
+  std::vector<JobRank> blamed;   // By the verdicts that they have brought, ascending.
   uint8_t in_a_hurry = 0;        // One of them will soon give up.
 
   auto fields() {
     return std::tie(join, launcher, replaceable, only_replaces, lost_an_answer, command, job,
-                    first_rank, job_ranks, job_commands, generation, lineups, waiting, in_a_hurry);
+                    first_rank, job_ranks, job_commands, generation, lineups, waiting, blamed,
+                    in_a_hurry);
   }
 };
 
@@ -156,17 +158,33 @@ struct Tether {
   uint64_t launcher = 0;
   uint64_t generation = 0;
   uint32_t member = 0;
+  uint64_t number = 0;  // Among the launcher's, since one can overtake another.
 
-  auto fields() { return std::tie(job, launcher, generation, member); }
+  auto fields() { return std::tie(job, launcher, generation, member, number); }
 };
 
 // Who is keeping a rejoin waiting. Launchers pass it on to their ranks.
 struct Attendance {
   RankBits missing;
-  std::string obstacle;   // What else is known, for an error's text.
-  uint8_t from_host = 0;  // Otherwise it is a launcher's guess, and more may be missing.
+  std::string obstacle;       // What else is known, for an error's text.
+  uint8_t from_host = 0;      // Otherwise it is a launcher's guess, and more may be missing.
+  uint8_t holds_a_place = 0;  // For a machine that may come back, though a replacement is there.
 
-  auto fields() { return std::tie(missing, obstacle, from_host); }
+  auto fields() { return std::tie(missing, obstacle, from_host, holds_a_place); }
+};
+
+// From a rank to its launcher, with a request to rejoin.
+struct Blame {
+  std::vector<JobRank> ranks;
+
+  auto fields() { return std::tie(ranks); }
+};
+
+// From a replacement's launcher to its waiting ranks: they may be needed for this much longer.
+struct StandBy {
+  int64_t time_ms = 0;
+
+  auto fields() { return std::tie(time_ms); }
 };
 
 // From the host of a rejoin, just before the Welcome.
@@ -201,7 +219,8 @@ struct Resume {
   auto fields() { return std::tie(received); }
 };
 
-using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
-                             Attendance, Admission, Proceed, Goodbye, Resume, Tether>;
+using Message =
+    std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence, Attendance,
+                 Admission, Proceed, Goodbye, Resume, Tether, Blame, StandBy>;
 
 }  // namespace lc::bootstrap

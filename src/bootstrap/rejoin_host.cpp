@@ -47,6 +47,7 @@ RejoinHost::RejoinHost(KeptPort& port, Vacancies& vacancies, const net::JobKey& 
       longest_silence_(longest_silence(own.join.members, settings)),
       own_(std::move(own)) {
   vacancies_.lasted.resize(own_.join.members);
+  vacancies_.tethers.keep_only(own_.lineups);
   if (port_) listener_.emplace(port_.listen(), key, own_.join.members);
 }
 
@@ -59,6 +60,7 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     std::optional<std::vector<JobRank>> waiting = ranks.poll();
     if (!waiting) return std::nullopt;
     own_.waiting = std::move(*waiting);
+    own_.blamed = ranks.blamed();
     own_.in_a_hurry = ranks.in_a_hurry();
     if (!has_come(&own_) && monotonic_now() >= vacancies_.claimed_until) return std::nullopt;
     Selection selection = select();
@@ -159,7 +161,9 @@ void RejoinHost::note_vacancies(const Selection& selection) {
     if (!is_vacant) vacancies_.lasted[member] = Duration::zero();
     ++member;
   }
-  holds_a_place_ = false;
+  const auto is_lost = [&](const Presence* each) { return stands_for_a_loss(each); };
+  if (std::ranges::count_if(selection.chosen, is_lost) > 1) lacked_several_at_ = now;
+  claims_.clear();
   for (const auto& [client, visitor] : visitors_) {
     const uint32_t member = visitor.presence.join.member;
     if (selection.job == 0 || selection.chosen[member] != &visitor.presence ||
@@ -172,42 +176,81 @@ void RejoinHost::note_vacancies(const Selection& selection) {
       vacancies_.lasted[member] += listened;
       vacancies_.claimed_until = now + shortest_vacancy(own_.join.members);
     }
-    if (old_launcher_exists(visitor.presence, is_heard ? listened : Duration::zero()) &&
-        vacancies_.lasted[member] >= shortest_vacancy(own_.join.members)) {
-      holds_a_place_ = true;
-    }
+    claims_.push_back(
+        {member, fate_of_old_launcher(visitor.presence, is_heard ? listened : Duration::zero()),
+         is_blamed(selection, visitor.presence)});
   }
-  const auto hurries = [](const Presence* each) { return each != nullptr && each->in_a_hurry; };
-  if (std::ranges::any_of(selection.chosen, hurries)) holds_a_place_ = false;
 }
 
 // After a try that failed, either of two launchers may have been the last in the place.
-bool RejoinHost::old_launcher_exists(const Presence& newcomer, Duration listened) {
+Fate RejoinHost::fate_of_old_launcher(const Presence& newcomer, Duration listened) {
   const uint32_t member = newcomer.join.member;
   const uint32_t members = own_.join.members;
   std::set<uint64_t> launchers;
   for (const Lineup& lineup : own_.lineups) launchers.insert(launcher_in(lineup, member));
   launchers.erase(newcomer.launcher);
-  return std::ranges::any_of(launchers, [&](uint64_t launcher) {
-    return vacancies_.tethers.probe(member, launcher, presence_period(members), listened) <
-           shortest_vacancy(members);
+  // A host that is new itself has never met them.
+  Fate fate = own_.generation == 0 ? Fate::kMayBeAlive : Fate::kEnded;
+  for (const uint64_t launcher : launchers) {
+    // Before the first world, a founder may never have got as far as to leave a tether.
+    if (own_.generation == 1 && !vacancies_.tethers.has(member, launcher)) continue;
+    fate = std::max(fate, vacancies_.tethers.probe(member, launcher, presence_period(members),
+                                                   listened, shortest_vacancy(members)));
+  }
+  return fate;
+}
+
+bool RejoinHost::is_blamed(const Selection& selection, const Presence& newcomer) const {
+  JobRank first = 0;
+  for (const Presence* before : std::span(selection.chosen).first(newcomer.join.member)) {
+    if (before == nullptr) return false;  // Then nothing is decided yet.
+    first += before->join.ranks;
+  }
+  return std::ranges::any_of(selection.chosen, [&](const Presence* each) {
+    // One that has missed the success of a try may bring the verdict from before that.
+    if (each == nullptr || each->generation < own_.generation) return false;
+    const auto from = [&](JobRank rank) { return std::ranges::lower_bound(each->blamed, rank); };
+    return from(first + newcomer.join.ranks) - from(first) == newcomer.join.ranks;
+  });
+}
+
+// The network can end a tether too. So unless a verdict bears that out, the machine may yet call.
+bool RejoinHost::has_lasted(const Claim& claim) const {
+  return (claim.fate == Fate::kEnded && claim.is_blamed) ||
+         vacancies_.lasted[claim.member] >= shortest_vacancy(own_.join.members);
+}
+
+// A try that has failed here may have succeeded for a replacement, which then looks like any other.
+bool RejoinHost::stands_for_a_loss(const Presence* launcher) const {
+  if (launcher == nullptr || launcher->generation == 0) return true;
+  return own_.generation > 0 &&
+         launcher->launcher != launcher_in(own_.lineups.front(), launcher->join.member);
+}
+
+bool RejoinHost::holds_a_place(const Selection& selection) const {
+  // How long the job's state is worth waiting for is not for a newcomer to say.
+  const auto hurries = [](const Presence* each) {
+    return each != nullptr && each->in_a_hurry != 0 && each->generation > 0;
+  };
+  if (std::ranges::any_of(selection.chosen, hurries)) return false;
+  // Programs survive any one loss. But when a cut heals, the last machine to call is not that one.
+  const bool lacks_only_one = noted_at_ - lacked_several_at_ >= shortest_vacancy(own_.join.members);
+  return std::ranges::any_of(claims_, [&](const Claim& claim) {
+    const bool is_the_one_loss = claim.fate == Fate::kSilent && claim.is_blamed && lacks_only_one;
+    return claim.fate != Fate::kEnded && !is_the_one_loss;
   });
 }
 
 // Whether a newcomer would take the place of a machine that may be healthy, and hold the only copy
 // of the program's state. An earlier host has lost its address to us, so it is not waited for.
 bool RejoinHost::is_too_soon(const Selection& selection) const {
-  if (selection.job == 0) return false;
   // A newcomer starts its ranks during a hold, or they might not be ready at its end.
-  if (holds_a_place_ && selection.step != Selection::Step::kNumber) return true;
-  return std::ranges::any_of(selection.chosen, [&](const Presence* launcher) {
-    return launcher != nullptr && launcher != &own_ && launcher->generation == 0 &&
-           vacancies_.lasted[launcher->join.member] < shortest_vacancy(own_.join.members);
-  });
+  if (selection.step != Selection::Step::kNumber && holds_a_place(selection)) return true;
+  return !std::ranges::all_of(claims_, [&](const Claim& claim) { return has_lasted(claim); });
 }
 
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
-  Attendance attendance{.from_host = 1};
+  Attendance attendance{.from_host = 1, .holds_a_place = holds_a_place(selection)};
   uint32_t job_ranks = 0;
   std::vector<uint32_t> absent;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
@@ -258,8 +301,6 @@ JoinResult RejoinHost::admit_all(const Selection& selection) {
   admission_ = {selection.job, newest->generation + 1, lineup_of(selection.chosen)};
   std::ranges::fill(vacancies_.lasted, Duration::zero());
   vacancies_.claimed_until = Time(0);
-  for (const Presence* each : selection.chosen)
-    vacancies_.tethers.keep_only(each->join.member, each->launcher);
   if (!listener_) return {};
   const std::map<Listener::ClientId, uint32_t> members = clients_of(selection.chosen);
   for (const auto& [client, member] : members) listener_->link(client).send(admission_);

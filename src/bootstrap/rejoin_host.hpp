@@ -30,13 +30,24 @@ class RejoinHost {
     bool answered = false;
   };
 
+  // A newcomer's, to the place of a machine that has not come.
+  struct Claim {
+    uint32_t member;
+    Fate fate;       // Of that machine's launcher.
+    bool is_blamed;  // Verdicts have named all its ranks.
+  };
+
   void listen_until(Time deadline);
   void note(Listener::ClientId client, Presence presence);
   void note(Listener::ClientId client, const Tether& tether);
   void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
   void note_vacancies(const Selection& selection);
-  bool old_launcher_exists(const Presence& newcomer, Duration listened);
+  Fate fate_of_old_launcher(const Presence& newcomer, Duration listened);
+  bool is_blamed(const Selection& selection, const Presence& newcomer) const;
+  bool has_lasted(const Claim& claim) const;
+  bool stands_for_a_loss(const Presence* launcher) const;
+  bool holds_a_place(const Selection& selection) const;
   bool is_too_soon(const Selection& selection) const;
   Attendance attendance_at(const Selection& selection) const;
   std::optional<JoinResult> number_newcomers(const Selection& selection);
@@ -48,12 +59,13 @@ class RejoinHost {
   KeptPort& port_;
   Vacancies& vacancies_;
   Time noted_at_ = monotonic_now();
+  Time lacked_several_at_ = noted_at_;  // When more than one machine was last away.
   Duration longest_silence_;
   Presence own_;
   std::optional<Listener> listener_;
   std::map<Listener::ClientId, Visitor> visitors_;
   Admission admission_;
-  bool holds_a_place_ = false;  // It would be given away, were its launcher gone and not frozen.
+  std::vector<Claim> claims_;  // In the latest selection.
 };
 
 }  // namespace lc::bootstrap

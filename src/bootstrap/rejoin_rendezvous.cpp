@@ -46,6 +46,9 @@ uint64_t hash_of(std::span<const std::string> command) {
       .get<uint64_t>();
 }
 
+// The host is told at once if this changes.
+auto urgent_news(const Presence& own) { return std::pair(is_ready(own), own.in_a_hurry); }
+
 // A new connection each time, because the kernel's own retries back off during an outage.
 Link call(net::Endpoint address, const net::JobKey& key, Duration time_limit) {
   net::Connecting attempt = connect_once(address, monotonic_now() + time_limit);
@@ -181,9 +184,11 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
 Link RejoinRendezvous::call_host(Duration time_limit) {
   if (own_.replaceable != 0 && is_numbered(own_)) {
     Link tether = call(address_, key_, time_limit);
-    tether.send(Tether{own_.job, own_.launcher, own_.generation, rendezvous_.member});
-    tether.await_message(monotonic_now() + time_limit);
-    if (tether.state() == Link::State::kOpen) tether_ = std::move(tether);
+    tether.send(
+        Tether{own_.job, own_.launcher, own_.generation, rendezvous_.member, ++tethers_made_});
+    // To close the one that the host has would be to say that we have ended.
+    if (tether.await_message(monotonic_now() + time_limit)) tethers_.clear();
+    if (tether.state() == Link::State::kOpen) tethers_.push_back(std::move(tether));
   }
   return call(address_, key_, time_limit);
 }
@@ -197,12 +202,13 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
   Time due_at = heard_at;
   while (host.state() == Link::State::kOpen &&
          monotonic_now() - heard_at < longest_silence(rendezvous_.members, settings_)) {
-    const bool was_ready = is_ready(own_);
+    const auto told = urgent_news(own_);
     std::optional<std::vector<JobRank>> waiting = ranks.poll();
     if (!waiting) return std::nullopt;
     own_.waiting = std::move(*waiting);
+    own_.blamed = ranks.blamed();
     own_.in_a_hurry = ranks.in_a_hurry();
-    if (monotonic_now() >= due_at || is_ready(own_) != was_ready) {
+    if (monotonic_now() >= due_at || urgent_news(own_) != told) {
       host.send(own_);
       due_at = monotonic_now() + presence_period(rendezvous_.members);
     }

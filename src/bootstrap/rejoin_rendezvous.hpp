@@ -14,8 +14,10 @@
 //
 // Ranks may hear of a failure late, or compute for long before they ask. So in a job that takes
 // replacements, their launcher looks in by itself, and a place is given away only once it has been
-// vacant for a while. If the launcher is only frozen (tethers.hpp), its place is held until some
-// rank is about to give up. That only picks among lineups which are all safe: see lineup.hpp.
+// vacant for a while. Its machine may then still be alive, with the only copy of some state, so the
+// place is *held* until a rank of the job is about to give up. There are two exceptions: a launcher
+// that has ended (tethers.hpp), and a silent machine that a verdict has blamed, if no other is
+// being replaced. All this only picks among lineups that keep the job in one piece: see lineup.hpp.
 
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
@@ -32,6 +34,8 @@ class WaitingRanks {
   virtual void inform(const Attendance& attendance) = 0;
   // Whether one of them will soon give up.
   virtual bool in_a_hurry() const { return false; }
+  // The ranks that their verdicts have blamed, ascending.
+  virtual std::vector<JobRank> blamed() const { return {}; }
 };
 
 // The job will never admit this launcher.
@@ -86,6 +90,8 @@ class RejoinRendezvous {
   // Random, and the same for all its launchers.
   uint64_t job() const { return own_.job; }
   uint32_t own_ranks() const { return rendezvous_.ranks; }
+  // A replacement that has yet to take its place.
+  bool is_newcomer() const { return own_.generation == 0; }
 
   // Waits until all ranks of the job are waiting, and returns the tree for a try. Returns nothing
   // if `ranks` leave first. Throws Refused, or another Error if the try has failed already.
@@ -99,7 +105,7 @@ class RejoinRendezvous {
   // it open while a newcomer waits, since its ranks' tries may be too short to see a vacancy out.
   void keep_place(WaitingRanks& nobody);
   // This launcher will never rejoin, so nobody should wait for it.
-  void leave_place() { tether_.reset(); }
+  void leave_place() { tethers_.clear(); }
 
  private:
   struct Answer {
@@ -124,7 +130,8 @@ class RejoinRendezvous {
   net::JobKey key_;
   Welcome first_;
   Presence own_;
-  std::optional<Link> tether_;
+  std::vector<Link> tethers_;  // The latest that the host has confirmed, and any since.
+  uint64_t tethers_made_ = 0;
   uint64_t generation_tried_ = 0;
 };
 

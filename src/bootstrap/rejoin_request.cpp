@@ -28,13 +28,14 @@ struct Envelope {
                 .msg_controllen = sizeof control};
 };
 
-Link send_request(const RejoinRequest& request) {
+Link send_request(const RejoinRequest& request, Blame blame) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
     throw_errno(LC_ERR_RESOURCE, "open a socket pair");
   }
-  Fd ours(ends[0]);
+  Link ours{Fd(ends[0])};
   const Fd theirs(ends[1]);
+  ours.send(std::move(blame));
   Envelope envelope;
   envelope.request = request;
   cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
@@ -44,14 +45,11 @@ Link send_request(const RejoinRequest& request) {
   if (TEMP_FAILURE_RETRY(::sendmsg(launcher.get(), &envelope.header, MSG_NOSIGNAL)) < 0) {
     throw_errno(LC_ERR_STARTUP, "reach the launcher");
   }
-  return Link(std::move(ours));
+  return ours;
 }
 
 // Leaves the time for a try with a replacement.
-Duration patience_until(Time deadline) {
-  const Duration left = deadline - monotonic_now();
-  return left - std::max<Duration>(left / 4, std::chrono::seconds(5));
-}
+Duration patience_until(Time deadline) { return (deadline - monotonic_now()) / 4 * 3; }
 
 // Who is to blame for a wait. Ranks give up one after another, and those that left a moment ago
 // look like those that never came. So the missing are those that no Attendance has shown waiting.
@@ -95,14 +93,19 @@ bool was_restarted() { return environment_value(kAfterAWorldVariable).value_or("
 
 bool takes_replacements() { return environment_value(kRestartableVariable).value_or("1") != "1"; }
 
-RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings) {
+RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings,
+                          std::vector<JobRank> blamed) {
   Place place{.size = number_variable("WORLD_SIZE", 1, kMaxRanks)};
   place.rank = number_variable("RANK", 0, place.size - 1);
   if (place.size == 1) require_alone(kRejoinFdVariable);
-  Link launcher = send_request({place.rank, slow_tries, patience_until(deadline)});
+  Link launcher =
+      send_request({place.rank, slow_tries, patience_until(deadline)}, {std::move(blamed)});
   MissingRanks missing;
   while (std::optional<Message> message = launcher.await_message(deadline)) {
     if (auto* attendance = std::get_if<Attendance>(&*message)) missing.note(std::move(*attendance));
+    if (const auto* stand_by = std::get_if<StandBy>(&*message)) {
+      deadline = std::max(deadline, monotonic_now() + std::chrono::milliseconds(stand_by->time_ms));
+    }
     if (const auto* failure = std::get_if<Failure>(&*message)) {
       throw RanksMissing("the job cannot be whole again: " + failure->reason, missing.latest());
     }

@@ -42,15 +42,17 @@ struct RejoinTry {
 };
 
 // Waits until every rank of the job has made a request. Throws RanksMissing at the deadline, or if
-// the launcher knows that they never will.
-RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings);
+// the launcher knows that they never will. A replacement's launcher may put the deadline off.
+// `blamed` are the ranks that the verdict on the failed communicator names.
+RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings,
+                          std::vector<JobRank> blamed = {});
 
 // ---- The launcher's side ----
 
 struct RejoinRequest {
   JobRank rank = 0;
   uint32_t slow_tries = 0;  // How many of this call's tries have run out of time.
-  Duration patience{0};     // For how long it can afford to wait for a frozen launcher.
+  Duration patience{0};     // For how long it can afford to wait for a machine that may be alive.
 };
 
 // Does not wait.

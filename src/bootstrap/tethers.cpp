@@ -4,10 +4,31 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "base/clock.hpp"
+#include "bootstrap/lineup.hpp"
 #include "net/socket.hpp"
 
 namespace lc::bootstrap {
+namespace {
+
+// A reset that answers no probe may be hours old, and the work of a firewall.
+std::optional<Fate> fate_after(int error, bool was_probed) {
+  if (error == EAGAIN || error == ENOMEM || error == ENOBUFS) return std::nullopt;
+  if (error != ECONNRESET && error != EPIPE) return Fate::kSilent;
+  return was_probed ? Fate::kEnded : Fate::kMayBeAlive;
+}
+
+// Nothing while the connection lasts.
+std::optional<Fate> read_fate(int socket, bool was_probed) {
+  char byte = 0;
+  const ssize_t count = ::recv(socket, &byte, 1, MSG_DONTWAIT);
+  if (count == 0) return Fate::kEnded;
+  return count < 0 ? fate_after(errno, was_probed) : std::nullopt;
+}
+
+}  // namespace
 
 // Twice what the host then needs: two descriptors for each member, eight for each of its own ranks,
 // and a few more.
@@ -18,32 +39,42 @@ bool has_room_for_tethers(const Join& host) {
 }
 
 void Tethers::add(const Tether& whose, Link link) {
+  const auto known = ends_.find({whose.member, whose.launcher});
+  if (known != ends_.end() && known->second.number > whose.number) return;
   // Often enough for a firewall to remember it.
   constexpr int kKeepAlivePeriodS = 60;
   net::try_socket_option(link.fd(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepAlivePeriodS);
   net::try_socket_option(link.fd(), SOL_SOCKET, SO_KEEPALIVE, 1);
   link.send(whose);
-  ends_.insert_or_assign({whose.member, whose.launcher}, End{std::move(link)});
+  ends_.insert_or_assign({whose.member, whose.launcher}, End{std::move(link), whose.number});
 }
 
-void Tethers::keep_only(uint32_t member, uint64_t launcher) {
-  for (auto end = ends_.lower_bound({member, 0}); end != ends_.end() && end->first.first == member;)
-    end = end->first.second == launcher ? std::next(end) : ends_.erase(end);
+void Tethers::keep_only(std::span<const Lineup> lineups) {
+  std::erase_if(ends_, [&](const auto& end) {
+    return std::ranges::none_of(lineups, [&](const Lineup& lineup) {
+      return launcher_in(lineup, end.first.first) == end.first.second;
+    });
+  });
 }
 
-Duration Tethers::probe(uint32_t member, uint64_t launcher, Duration period, Duration listened) {
+Fate Tethers::probe(uint32_t member, uint64_t launcher, Duration period, Duration listened,
+                    Duration longest_silence) {
   const auto found = ends_.find({member, launcher});
-  if (found == ends_.end()) return Duration::max();
+  if (found == ends_.end()) return Fate::kMayBeAlive;
   End& end = found->second;
+  const bool was_probed = end.probed_at != Time(0);
+  if (!end.fate) end.fate = read_fate(end.link.fd(), was_probed);
   const Time now = monotonic_now();
-  if (now - end.probed_at < period || !end.link.is_drained()) return end.silence += listened;
-  // A bare byte, since nobody reads them: the other end's buffer then lasts for hours.
-  if (::send(end.link.fd(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT) != 1) {
-    ends_.erase(found);
-    return Duration::max();
+  if (!end.fate && now - end.probed_at >= period && end.link.is_drained()) {
+    // A bare byte, since nobody reads them: the other end's buffer then lasts for hours.
+    if (::send(end.link.fd(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT) < 0) {
+      end.fate = fate_after(errno, was_probed);
+    }
+    end.probed_at = now;
+    end.silence = Duration::zero();
   }
-  end.probed_at = now;
-  return end.silence = listened;
+  end.silence += listened;
+  return end.fate.value_or(end.silence < longest_silence ? Fate::kMayBeAlive : Fate::kSilent);
 }
 
 }  // namespace lc::bootstrap

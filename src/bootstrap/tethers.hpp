@@ -1,12 +1,12 @@
 #pragma once
 
-// How the host of a rejoin tells a launcher that is frozen from one that is gone.
+// How the host of a rejoin tells whether a launcher that stays away has ended.
 //
 // A *tether* is an idle connection that a launcher makes whenever it comes to the rendezvous, and
 // that both ends keep afterwards. While a newcomer asks for that launcher's place, the host writes
 // a byte to it now and then. The kernel of a frozen launcher acknowledges those. That of a killed
-// one resets the connection, and so does a new machine at its address. Unlike a port, a connection
-// cannot pass to another process, and only a holder of the key can have made it.
+// one closes the connection, and a new machine at its address resets it. Unlike a port, a
+// connection cannot pass to another process, and only a holder of the key can have made it.
 
 #include <map>
 
@@ -17,22 +17,33 @@ namespace lc::bootstrap {
 // They must never take descriptors without which the job cannot run.
 bool has_room_for_tethers(const Join& host);
 
+// What has become of a launcher. The later, the more reason to wait for it.
+enum class Fate {
+  kEnded,
+  kSilent,      // Its kernel does not answer: the machine is off, or cut off.
+  kMayBeAlive,  // Its kernel answers, or there is no tether to ask by.
+};
+
 // The host's ends.
 class Tethers {
  public:
   // Takes the place of that launcher's earlier one.
   void add(const Tether& whose, Link link);
-  // Of the member's launchers, all but this one are waited for no longer.
-  void keep_only(uint32_t member, uint64_t launcher);
-  // Writes to the tether if that is due. Returns for how long it has gone unanswered, of the times
-  // `listened` in all calls: for ever if there is none.
-  Duration probe(uint32_t member, uint64_t launcher, Duration period, Duration listened);
+  bool has(uint32_t member, uint64_t launcher) const { return ends_.contains({member, launcher}); }
+  // Closes those of launchers that are in none of these.
+  void keep_only(std::span<const Lineup> lineups);
+  // Writes to the tether if that is due. It is silent once it has gone unanswered for
+  // `longest_silence`, of the times `listened` in all calls.
+  Fate probe(uint32_t member, uint64_t launcher, Duration period, Duration listened,
+             Duration longest_silence);
 
  private:
   struct End {
     Link link;
+    uint64_t number = 0;
     Time probed_at{0};
     Duration silence{0};
+    std::optional<Fate> fate;  // Once the connection is over.
   };
 
   std::map<std::pair<uint32_t, uint64_t>, End> ends_;  // By member and launcher.

@@ -30,11 +30,14 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
 
 std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
                                         const Time deadline, bool rejoins, bootstrap::Stage stage,
-                                        std::atomic<bool>& superseded) {
+                                        std::atomic<bool>& superseded,
+                                        std::vector<JobRank> blamed = {}) {
   uint32_t slow_tries = 0;
   for (Time wait_until = deadline;;) {
     const bool is_last = monotonic_now() >= deadline;
-    bootstrap::RejoinTry attempt = bootstrap::await_all_ranks(slow_tries, wait_until, settings);
+    // Told once, since the launcher knows better for how many tries the verdict holds.
+    bootstrap::RejoinTry attempt =
+        bootstrap::await_all_ranks(slow_tries, wait_until, settings, std::exchange(blamed, {}));
     const Time slow_from = monotonic_now() + attempt.time_limit / 2;
     std::unique_ptr<Communicator> world;
     try {
@@ -47,6 +50,14 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
     // Even after the deadline, it takes one more wait to learn who is missing.
     wait_until = std::max(deadline, monotonic_now() + settings.timeout);
   }
+}
+
+std::vector<JobRank> blamed_in(Communicator& failed) {
+  std::vector<JobRank> ranks;
+  if (const protocol::Outcome& outcome = *failed.outcome(); outcome.agreed) {
+    for (const Rank rank : outcome.complaint.blamed) ranks.push_back(failed.group().members[rank]);
+  }
+  return ranks;
 }
 
 }  // namespace
@@ -75,7 +86,7 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   if (time_limit == Duration(0)) time_limit = settings.startup_timeout;
   try {
     return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
-                     old.stage(), old.superseded());
+                     old.stage(), old.superseded(), blamed_in(failed));
   } catch (const bootstrap::RanksMissing& missing) {
     failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
     throw;

@@ -35,37 +35,79 @@ Link call(net::Endpoint address) {
   return link;
 }
 
+Link leave_tether(net::Endpoint address) {
+  Link tether = call(address);
+  tether.send(Tether{.job = kJob, .generation = 1, .member = 1});
+  tether.await_message(monotonic_now() + 1min);
+  return tether;
+}
+
+Presence presence_of_a_spare() {
+  return {.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1, .only_replaces = 1};
+}
+
+// The founder of a job of two machines, at its rendezvous.
+template <typename Ranks>
+class Hosting {
+ public:
+  net::Endpoint address() const { return address_; }
+
+ private:
+  Fd listening_ = net::listen_tcp(kLoopback, {});
+  net::Endpoint address_ = net::local_endpoint(listening_.get());
+  KeptPort port_{std::move(listening_)};
+  Vacancies vacancies_;
+  RejoinHost host_{port_,
+                   vacancies_,
+                   {},
+                   {.timeout = 1h},
+                   {.join = {0, 2, 1, 1},
+                    .replaceable = 1,
+                    .job = kJob,
+                    .job_ranks = 2,
+                    .generation = 1,
+                    .lineups = {Lineup()}}};
+  std::jthread thread_{[this](std::stop_token stop) {
+    Ranks ranks(std::move(stop));
+    host_.run(ranks);
+  }};
+};
+
 // The Presence of a distant machine comes long after its tether.
 TEST(RejoinHost, HearsAMachineByItsTether) {
-  Fd listening = net::listen_tcp(kLoopback, {});
-  const net::Endpoint address = net::local_endpoint(listening.get());
-  KeptPort port(std::move(listening));
-  Vacancies vacancies;
-  Settings settings;
-  settings.timeout = 1h;
-  Presence founder{.join = {0, 2, 1, 1}, .replaceable = 1, .job = kJob, .job_ranks = 2};
-  founder.generation = 1;
-  founder.lineups = {Lineup()};
-  RejoinHost host(port, vacancies, {}, settings, founder);
-  const std::jthread hosting([&](std::stop_token stop) {
-    RankZero ranks(std::move(stop));
-    host.run(ranks);
-  });
-
+  const Hosting<RankZero> hosting;
+  const net::Endpoint address = hosting.address();
   Link spare = call(address);
   spare.send(Attach{1});
   const auto spare_is_numbered = [&] {
-    spare.send(Presence{.join = {1, 2, 1, 1}, .launcher = 5, .replaceable = 1, .only_replaces = 1});
+    spare.send(presence_of_a_spare());
     const std::optional<Message> answer = spare.await_message(monotonic_now() + 1min);
     std::this_thread::sleep_for(presence_period(2) / 2);
     return !answer || !std::holds_alternative<Attendance>(*answer);
   };
   for (const Time end = monotonic_now() + shortest_vacancy(2) + 500ms; monotonic_now() < end;) {
-    Link tether = call(address);
-    tether.send(Tether{.job = kJob, .generation = 1, .member = 1});
-    tether.await_message(monotonic_now() + 1min);
+    const Link tether = leave_tether(address);
     ASSERT_FALSE(spare_is_numbered());
   }
+}
+
+// A spare that speaks once is heard for much less than the shortest vacancy.
+TEST(RejoinHost, GivesAwayAtOnceThePlaceOfABlamedLauncherThatHasEnded) {
+  struct BlamingRankZero : RankZero {
+    using RankZero::RankZero;
+    std::vector<JobRank> blamed() const override { return {1}; }
+  };
+  const Hosting<BlamingRankZero> hosting;
+  leave_tether(hosting.address());
+  Link spare = call(hosting.address());
+  spare.send(Attach{1});
+  spare.send(presence_of_a_spare());
+  const Time deadline = monotonic_now() + 1min;
+  std::optional<Message> answer;
+  do {
+    answer = spare.await_message(deadline);
+  } while (answer && std::holds_alternative<Attendance>(*answer));
+  EXPECT_TRUE(answer && std::holds_alternative<Admission>(*answer));
 }
 
 }  // namespace

@@ -8,7 +8,9 @@ add_executable(init_twice init_twice.cpp)
 target_link_libraries(init_twice PRIVATE latecomer)
 add_executable(stages stages.cpp)
 target_link_libraries(stages PRIVATE latecomer)
-set_target_properties(init_twice meet stages without_streams without_first_thread
+add_executable(rejoiner rejoiner.cpp)
+target_link_libraries(rejoiner PRIVATE latecomer)
+set_target_properties(init_twice meet rejoiner stages without_streams without_first_thread
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
@@ -36,13 +38,14 @@ endforeach()
 
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs ReplacementOpenBugs)
+  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
+  lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
-  set_property(TEST launch.ExitCodeOpenBugs launch.ReplacementOpenBugs
+  set_property(TEST launch.ExitCodeOpenBugs
                launch.ResetOpenBugs launch.MpirunOpenBugs launch.StageOpenBugs
                APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -198,9 +198,11 @@ TEST_F(FrozenLauncher, IsReplacedBeforeTheOthersGiveUp) {
   ::kill(old_->pid(), SIGKILL);
 }
 
-TEST_F(FrozenLauncher, IsReplacedBeforeTheSpareGivesUp) {
-  freeze("1h", "LATECOMER_STARTUP_TIMEOUT=8");
+TEST_F(FrozenLauncher, HasAllItsTimeThoughTheSparesLimitIsShorterAndIsThenReplaced) {
+  const auto began = std::chrono::steady_clock::now();
+  freeze("16", "LATECOMER_STARTUP_TIMEOUT=8");
   expect_the_spare_to_be_taken();
+  EXPECT_GT(std::chrono::steady_clock::now() - began, std::chrono::seconds(12));
   ::kill(old_->pid(), SIGKILL);
 }
 

@@ -71,7 +71,10 @@ void RejoinServer::run() {
         continue;
       }
       std::optional<JoinResult> joined = rendezvous_.meet(*this, time_limit());
-      if (joined && serve_try(std::move(*joined), time_limit())) rendezvous_.note_success();
+      if (joined && serve_try(std::move(*joined), time_limit())) {
+        rendezvous_.note_success();
+        blamed_.clear();
+      }
     } catch (const Refused& refusal) {
       const std::lock_guard lock(mutex_);
       closure_ = {std::nullopt, refusal.what()};
@@ -104,6 +107,12 @@ std::optional<std::vector<JobRank>> RejoinServer::poll() {
 
 void RejoinServer::inform(const Attendance& attendance) {
   for (auto& [rank, link] : waiting_) link.send(attendance);
+  if (!rendezvous_.is_newcomer()) return;
+  // The ranks were started before it was sure that they are needed, which must not cost them time.
+  if (attendance.holds_a_place != 0) stands_by_until_ = monotonic_now() + settings_.startup_timeout;
+  if (const Duration left = stands_by_until_ - monotonic_now(); left > 0s) {
+    for (auto& [rank, link] : waiting_) link.send(StandBy{left / 1ms});
+  }
 }
 
 bool RejoinServer::in_a_hurry() const {
@@ -112,7 +121,13 @@ bool RejoinServer::in_a_hurry() const {
 }
 
 void RejoinServer::take_requests() {
-  for (auto& [rank, link] : waiting_) link.receive();  // A rank says nothing, but may hang up.
+  for (auto& [rank, link] : waiting_) {
+    while (const auto message = link.receive()) {  // Which also notices a hang-up.
+      if (const auto* blame = std::get_if<Blame>(&*message)) {
+        blamed_.insert(blame->ranks.begin(), blame->ranks.end());
+      }
+    }
+  }
   std::erase_if(waiting_,
                 [](const auto& entry) { return entry.second.state() != Link::State::kOpen; });
   if (waiting_.empty()) slow_tries_ = 0;

@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.hpp"
 #include "bootstrap/rejoin_rendezvous.hpp"
 #include "bootstrap/rejoin_request.hpp"
 #include "launch/child_process.hpp"
@@ -39,6 +40,7 @@ class RejoinServer : bootstrap::WaitingRanks {
   std::optional<std::vector<JobRank>> poll() override;
   void inform(const bootstrap::Attendance& attendance) override;
   bool in_a_hurry() const override;
+  std::vector<JobRank> blamed() const override { return {blamed_.begin(), blamed_.end()}; }
 
   void run();
   void await_request();
@@ -58,6 +60,8 @@ class RejoinServer : bootstrap::WaitingRanks {
   std::map<JobRank, bootstrap::Link> waiting_;
   std::map<JobRank, Time> patient_until_;  // By each rank's latest request.
   uint32_t slow_tries_ = 0;                // The most that any of them has had.
+  std::set<JobRank> blamed_;               // By the verdicts since the latest try that succeeded.
+  Time stands_by_until_{0};
 
   mutable std::mutex mutex_;
   std::set<JobRank> unanswered_;
