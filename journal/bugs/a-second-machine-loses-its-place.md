@@ -19,7 +19,7 @@ verdict blames, and that tells node 0, until a try succeeds. A place is held unl
 
 | Option | Why not |
 |---|---|
-| Hold every place whose launcher is not proven dead | A loss of power, the usual case, took 47 s of a limit of 60, against 4 s. |
+| Hold every place whose launcher is not proven dead | A lasting cut, which a loss of power looks like, took 47 s of a limit of 60, against 4 s. |
 | Give up a silent, blamed machine beside a dead one | That is two losses, and the guide asks programs to survive one. |
 | Give it up as soon as it is the only one away | When a cut of two machines heals, one calls first, and the other would lose its place at that instant. |
 | Take every reset or close for death, with no wait | A firewall or a proxy ends idle connections too. So a reset counts only after a probe, and the 1.7 s go only if the verdict agrees. |
