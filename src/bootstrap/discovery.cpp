@@ -79,8 +79,11 @@ std::vector<T> decode(const std::vector<Bytes>& records) {
 std::vector<JobName> name_to_show(const Place& place, const Settings& settings) {
   if (!place.is_public) return {};
   const JobName name = find_job_name(settings, place.size);
-  // Our launchers have compared Slurm's parts already, and have allowed for replacements.
-  return {environment_value(kLauncherFdVariable) ? JobName{.given = name.given} : name};
+  // Our launchers have compared Slurm's parts already, and have allowed for replacements. And a
+  // step may have room for a subgroup, though the job is made of several.
+  const bool by_slurm_too = !environment_value(kLauncherFdVariable) &&
+                            environment_value("WORLD_SIZE") == std::to_string(place.size);
+  return {by_slurm_too ? name : JobName{.given = name.given}};
 }
 
 void require_one_job(const std::vector<Introduction>& all) {

@@ -34,6 +34,7 @@ module latecomer_c
     type(c_funptr) :: idle = c_null_funptr
     type(c_ptr) :: idle_context = c_null_ptr
     integer(c_int) :: wait_for_stopped = 0
+    integer(c_size_t) :: allgather_is_public = 0
   end type
 
   type, bind(c) :: lc_failure
