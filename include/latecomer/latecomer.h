@@ -8,8 +8,8 @@
  * Threads may use different communicators at once. Calls on one communicator are serialised, and
  * their order must be the same on every rank.
  *
- * A forked child is no part of the job. It has its own copy of the library buffers. Freeing what it
- * has inherited does nothing, and any collective on it is LC_ERR_ARGUMENT. */
+ * A forked child is no part of the job. It has its own copy of the library buffers and shared
+ * results. Freeing what it has inherited does nothing, and any collective is LC_ERR_ARGUMENT. */
 #ifndef LATECOMER_LATECOMER_H
 #define LATECOMER_LATECOMER_H
 
