@@ -14,6 +14,9 @@ extern "C" {
 LC_API lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version,
                                             const void* algorithm, lc_comm** copy);
 
+/* Every collective and wait of the Fortran module. fortran/arguments.inc has the three types. */
+LC_API lc_status lc_fortran_call(void* arguments, const void* views, void* requests);
+
 /* Frees these communicators when the process exits. If its exit status is not 0, they are aborted
  * first, so that it waits for nobody. Python's own exit handlers are not told the status, and run
  * while the program may still read library buffers. */

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "latecomer/extension.h"
 #include "runtime/fortran/collective.hpp"
 #include "runtime/issue.hpp"
 
@@ -146,13 +147,13 @@ lc_status wait_for_all(Arguments& arguments, const Views& views, std::span<OpenR
 
 }  // namespace
 
-extern "C" LC_API lc_status lc_fortran_call(Arguments* arguments, const Views* views,
-                                            OpenRequest** requests) {
-  const size_t count = arguments->request_count;
-  if (arguments->function >= Function::kWait)
-    return wait_for_all(*arguments, *views, {requests, count});
-  return count == 0 ? run_collective(*arguments, *views)
-                    : start_collective(*arguments, *views, *requests);
-}
-
 }  // namespace lc::runtime::fortran
+
+lc_status lc_fortran_call(void* arguments, const void* views, void* requests) {
+  using namespace lc::runtime::fortran;
+  Arguments& given = *static_cast<Arguments*>(arguments);
+  const Views& arrays = *static_cast<const Views*>(views);
+  const std::span open(static_cast<OpenRequest**>(requests), given.request_count);
+  if (given.function >= Function::kWait) return wait_for_all(given, arrays, open);
+  return open.empty() ? run_collective(given, arrays) : start_collective(given, arrays, open[0]);
+}
