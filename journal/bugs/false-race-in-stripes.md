@@ -14,6 +14,6 @@ changed under a reader.
 **Fix.** Under ThreadSanitizer only, the rank loads the fold's cells before it copies: 0 of 5 runs. A load orders only what had been published
 by then, so a fold that really is still reading is reported as before. A suppression lost, since it would hide that too.
 
-**Test.** `runtime.stripes` in the `tsan` preset.
+**Test.** `runtime.pieces_before_the_commit` in the `tsan` preset. It failed 4 of 4 runs without the fix, and none of 8 with it.
 
 **Cost.** None in other builds.

@@ -35,6 +35,15 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   # Nodes with fewer ranks than engines run several in one process.
   job_test(stripes 8 3 ${api} LATECOMER_ENGINES=3 LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
 
+  if(LATECOMER_SANITIZE MATCHES thread)
+    set(program pieces_before_the_commit)
+    add_executable(${program} ${program}.cpp)
+    target_link_libraries(${program} PRIVATE latecomer)
+    add_dependencies(runtime_test ${program})  # So that the tsan preset builds it.
+    job_test(${program} 6 2 "*" LATECOMER_ENGINES=3 LATECOMER_TRANSPORT=libfabric:net LATECOMER_TIMEOUT=30
+             TSAN_OPTIONS=history_size=7)
+  endif()
+
   add_executable(late_write_test late_write_test.cpp)
   set_target_properties(late_write_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(late_write_test PRIVATE latecomer lc_net lc_test_support GTest::gmock
