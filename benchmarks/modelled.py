@@ -4,8 +4,8 @@
     benchmarks/modelled.py run [SUITE...]     simulates into benchmarks/results/modelled-SUITE.csv (hours of CPU)
     benchmarks/modelled.py table [SUITE...]   prints the tables from those files
 
-`run rivals steps` gives the headline: the library with agreed and with local completion, the best fixed
-schedule, and the fixed grid with our sums and commit. For a quick look, add `--ranks 1024 --results DIR`.
+`run rivals targets programs` gives the headline. `steps` has more workloads, with local completion
+and the fixed grid with our sums and commit. For a quick look, add `--ranks 1024 --results DIR`.
 """
 
 import argparse
@@ -59,7 +59,7 @@ def rivals():
 
 
 def steps(tuned):
-    """The headline. The library chooses its own plan; the others are the best of `rivals`."""
+    """The library chooses its own plan; the others are the best of `rivals`."""
     for case in (case for case in WORKLOADS if case not in CONGESTED):
         workload = f"{case} --steps {STEPS.get(case, 6)}"
         for seed in SEEDS if case in TARGETS else SEEDS[:1]:
@@ -67,6 +67,18 @@ def steps(tuned):
             yield case, "local", seed, workload, f"--completion local -w {30 if case == 'same-late' else 8}"
             for side in ("fixed", "grid-agreed"):
                 yield case, side, seed, workload, tuned[case if case in TARGETS else "one-late", side][0]["options"]
+
+
+def targets(tuned):
+    """The cases that have a goal, in a quarter of an hour of CPU."""
+    for case, seed in itertools.product(TARGETS, SEEDS):
+        workload = f"{case} --steps {10 if case in STEPS else 4}"
+        yield case, "library", seed, workload, "-w 8"
+        yield case, "fixed", seed, workload, tuned[case, "fixed"][0]["options"]
+    for case, workload, machine in (("slow-link", "slow-link", ""), ("slow-links", "slow-links", ""),
+                                    ("karsvik, 7 GB/s a core", "karsvik", "core_copy_gbyte=7")):
+        yield case, "library", SEEDS[0], f"{workload} --steps 10", f"-w 8 {machine}"
+        yield case, "fixed", SEEDS[0], f"{workload} --steps 10", f"{tuned['karsvik', 'fixed'][0]['options']} {machine}"
 
 
 def congestion():
@@ -82,7 +94,6 @@ def programs(tuned):
              "MPI_Alloc_mem": "--buffers in-place", "ported": "--buffers shared"}
     workload, seed = "karsvik --steps 10", SEEDS[0]
     for case, calls in kinds.items():
-        calls += " --engine-costs machines/costs/engine-epyc.toml"  # The only table of today's code.
         yield case, "library", seed, workload, f"-w 8 {calls}"
         yield case, "fixed", seed, workload, f"{tuned['karsvik', 'fixed'][0]['options']} {calls}"
         yield case, "binomial", seed, workload, f"-w 2 --baseline binomial --piece-bytes {64 * KIB} {calls}"
@@ -160,7 +171,7 @@ def pacing():
                f"-w 3 {plan(64, 4)} --victim-us 100 --pacing {window} {link}")
 
 
-SUITES = {suite.__name__: suite for suite in (rivals, steps, programs, congestion, plans, variants, sizes, short, traces, pacing)}
+SUITES = {suite.__name__: suite for suite in (rivals, targets, steps, programs, congestion, plans, variants, sizes, short, traces, pacing)}
 
 
 def results_of(arguments, suite):
@@ -195,7 +206,7 @@ def simulate(arguments, case, side, seed, workload, options):
 
 
 def runs_of(arguments, suite):
-    needs_rivals = suite in ("steps", "programs")
+    needs_rivals = suite in ("targets", "steps", "programs")
     return SUITES[suite](best_by_case(read(arguments, "rivals"))) if needs_rivals else SUITES[suite]()
 
 
@@ -229,7 +240,7 @@ def table(arguments):
         best = best_by_case(read(arguments, suite))
         cases, sides = (dict.fromkeys(names) for names in zip(*best))
         columns = {"steps": ("mean_step_us", "p99_step_us"), "programs": ("mean_step_us",),
-                   "congestion": ("mean_step_us",),
+                   "targets": ("mean_step_us", "p99_step_us"), "congestion": ("mean_step_us",),
                    "variants": ("mean_step_us",),
                    "pacing": ("mean_step_us", "p99_victim_us")}.get(suite, ("exposed_us",))
         listed = lambda rows, column: ", ".join(f"{float(row[column]):,.0f}" for row in rows)

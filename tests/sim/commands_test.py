@@ -43,6 +43,21 @@ class Sim(ProgramTest):
         table = self.scratch / "costs.toml"
         table.write_text((ROOT / "machines/costs/engine.toml").read_text().replace("post_task_us", "# ", 1))
         self.assert_refused(self.sim("--engine-costs", table), "'latecomer.post_task_us' is missing")
+        table.write_text((ROOT / "machines/costs/engine.toml").read_text().replace("rank_seal_copies", "# ", 1))
+        self.assert_refused(self.sim("--engine-costs", table), "'latecomer.rank_seal_copies' is missing")
+
+    def test_only_tables_without_costs_of_bytes_pay_the_machines_checksum(self):
+        slow = self.scratch / "slow-checksum.toml"
+        slow.write_text((ROOT / "machines/karsvik.toml").read_text() + "checksum_gbyte = 1\n")
+
+        def growth(table):
+            usual, slowed = (self.summary_of(self.sim("--engine-costs", ROOT / "machines/costs" / table, machine=each))
+                             for each in ("karsvik", slow))
+            return slowed["node_message_cpu_us"] / usual["node_message_cpu_us"]
+
+        for stored in ("engine-4f2490f.toml", "engine-b09f205.toml", "engine-epyc.toml"):
+            self.assertGreater(growth(stored), 1.3, stored)
+        self.assertAlmostEqual(growth("engine.toml"), 1, delta=0.05)
 
     def test_a_mistake_in_the_machine_file_names_its_key(self):
         for old, new, key in [
