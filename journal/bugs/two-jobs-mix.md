@@ -29,3 +29,6 @@ A founder can miss its Admission, and then calls a job that has begun. It says t
 They set Slurm's and torchrun's variables themselves. Tests that asked for a place without the option were replaced by their opposites, and the fault tests' replacements pass it.
 
 **Cost.** A job of several machines that no scheduler names must set a variable. What the user gives one name is one job, also by mistake. A Join has 24 bytes for the name, and start-up's version is 6.
+
+**A step without its allocation, found by a second tester.** With only `SLURM_JOB_ID` unset, `SLURM_STEP_ID=0` passed as a name, though every allocation has such a step. A step counts only with its
+allocation's id. `launch.JobNames.AStepIsNoneWithoutItsAllocation` failed before.

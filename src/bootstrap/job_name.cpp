@@ -35,8 +35,9 @@ JobName find_job_name(const Settings& settings, uint32_t members) {
   // Under `srun torchrun`, a task is one torchrun with all its ranks.
   const uint64_t torchruns = number_of("GROUP_WORLD_SIZE");
   const uint64_t tasks = torchruns > 1 ? torchruns : members;
+  // Every allocation has a step 0.
   const bool step_has_room =
-      environment_value("SLURM_STEP_ID") &&
+      environment_value("SLURM_JOB_ID") && environment_value("SLURM_STEP_ID") &&
       std::max(number_of("SLURM_STEP_NUM_TASKS"), number_of("SLURM_STEP_NUM_NODES")) >= tasks;
   JobName name{.given = given_name(settings)};
   if (step_has_room || number_of("SLURM_JOB_NUM_NODES") >= tasks) {

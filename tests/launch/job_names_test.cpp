@@ -101,6 +101,14 @@ TEST(JobNames, WithoutOneNothingStarts) {
   }
 }
 
+TEST(JobNames, AStepIsNoneWithoutItsAllocation) {
+  Job job;
+  for (const int rank : {0, 1}) {
+    job.rank(rank, 2, kUnnamed + "SLURM_JOB_ID= SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=2");
+  }
+  job.expect_all_to_fail_with("export LATECOMER_JOB=");
+}
+
 TEST(JobNames, NorDoesAReplacement) {
   Job job;
   job.launcher(1, 2, "-n 1 --max-restarts 1 --replacement true", kUnnamed + kPatient);
