@@ -79,7 +79,7 @@ TEST_F(Launchers, OneWhoseRanksAreBusyKeepsItsPlaceAndLetsNobodyIn) {
   Presence busy = founder(1, 3);
   busy.waiting.clear();
   EXPECT_EQ(select({founder(0, 3), replacement(1, 3, 5), busy, founder(2, 3)}).step, Step::kWait);
-  EXPECT_EQ(select({newcomer(0, 3, 5), busy, founder(2, 3)}).step, Step::kWait);
+  EXPECT_EQ(select({spare(0, 3, 5), busy, founder(2, 3)}).step, Step::kWait);
 }
 
 TEST_F(Launchers, OneThatIsBackTooLateIsRefused) {
