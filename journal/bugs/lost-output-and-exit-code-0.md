@@ -20,3 +20,6 @@ Such a process also counts if it crashed, or died of any signal after it was see
 and 1.2 to 1.5 s of processor time against 1.0 s (three runs each, three cores of a busy machine).
 
 **What is left.** A script that collects a dead child, ignores its status and closes the pipe before the launcher looks has hidden the loss. So has one whose filter is killed by TERM or KILL while the rank runs, and which writes no more.
+
+**Before the ranks start, found by a second tester.** A launcher that a script had put in the background ignored INT and QUIT while it waited for other machines, and would then have run the job.
+It restores both at its start. A test in `launch.ExitCodes` failed before.

@@ -27,3 +27,8 @@ A program whose environment is cleared, or an MPI that uses neither PMI nor PMIx
 
 **Found on the way,** and open with marked tests (`launch.MpirunOpenBugs`): inside a rank, Open MPI 4's `mpirun` crashes on `FLUX_JOB_ID`, and the ranks of Open MPI 5's
 cannot share memory, since we make their folder only at a PMI request. Both were so before.
+
+**A cleared environment, found by a second tester.** `latecomer run -n 2 env -i ./program` gave two jobs and exit code 0, for our own programs and under the shim too. The ranks' mark in `ulimit -x`
+outlasts `env -i`, so its top bits say whether the job has other ranks. `lc_init` refuses a job of one if they do and no launcher's size is set. Looking at the ancestors' environments lost: the parent may be the
+launcher, which has none of the variables. `launch.JobOfOne.IsRefusedIfOurRanksEnvironmentWasCleared` and a test of the shim in `launch.OpenMpi4` failed before. It costs the mark one random bit.
+Without the shim none of our code runs in such a program, and under a hard `ulimit -x` there is no mark.

@@ -1,7 +1,9 @@
 #include "bootstrap/lone_rank.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/environment.hpp"
@@ -43,9 +45,22 @@ void refuse_unless_outer(const char* variable, const std::string& sign) {
                   variable, environment_value(variable).value_or("")));
 }
 
+void require_no_cleared_environment() {
+  rlimit locks{};
+  ::getrlimit(RLIMIT_LOCKS, &locks);
+  if (locks.rlim_cur >> kMarkBits != top_of_mark(/*is_alone=*/false)) return;
+  const auto is_set = [](const char* variable) { return environment_value(variable).has_value(); };
+  if (std::ranges::any_of(kSizeVariables, is_set)) return;
+  throw Error(LC_ERR_STARTUP,
+              "the mark of `latecomer run` says that this process is not alone, but its variables "
+              "are gone: a program that is run in between must pass the environment on. To run "
+              "each process alone, start it with `latecomer run -n 1`");
+}
+
 }  // namespace
 
 void require_alone(const std::string& sign) {
+  require_no_cleared_environment();
   const auto number = [](const char* variable) {
     return parse_number<uint32_t>(environment_value(variable).value_or("")).value_or(0);
   };
@@ -58,6 +73,7 @@ void require_alone(const std::string& sign) {
 }
 
 void require_no_leftover_size() {
+  require_no_cleared_environment();
   // One that the program has set for itself was not left over.
   if (environment_value("WORLD_SIZE") != "1" || variable_at_start(::getpid(), "WORLD_SIZE") != "1")
     return;

@@ -8,6 +8,7 @@
 // So no launcher may say that the job is larger, unless it has only started the launcher that says
 // "one", as in `srun -n 4 latecomer run -n 1`.
 
+#include <cstdint>
 #include <string>
 
 namespace lc::bootstrap {
@@ -16,13 +17,18 @@ namespace lc::bootstrap {
 inline constexpr const char* kSizeVariables[] = {"WORLD_SIZE", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE",
                                                  "MV2_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS"};
 
+// `latecomer run` marks its ranks by their limit on file locks, which outlasts their environment.
+// The bits above the lowest kMarkBits say whether the job has other ranks.
+inline constexpr int kMarkBits = 60;
+constexpr uint64_t top_of_mark(bool is_alone) { return is_alone ? 4 : 5; }
+
 // `sign` is a variable that the launcher which says "one" sets for its ranks, or empty if there is
 // no such launcher. Throws LC_ERR_STARTUP.
 void require_alone(const std::string& sign);
 
 // For a caller that brings its own allgather, for one rank. It may mean that, as over
 // MPI_COMM_SELF, so it is refused only if it may have read the size from a leftover, as PyTorch
-// does.
+// does, or from an environment that was cleared, as MPI does.
 void require_no_leftover_size();
 
 }  // namespace lc::bootstrap

@@ -94,6 +94,22 @@ class RestartsAndInput(ProgramTest):
         self.assertIn("cannot be read again", job.stderr)
         self.assertEqual(self.output_of(self.play("job <(seq 3)", f"! {FIRST} && cat $0")), "1\n2\n3\n")
 
+    def test_nor_does_a_named_pipe_among_the_arguments(self):
+        job = self.play("mkfifo in; exec 3<>in; seq 3 >&3; job in 3>&-", f"read line <$0; {FIRST} && exit 7; echo $line")
+        self.assertEqual((job.stdout, job.returncode), ("", 7))
+        self.assertIn("the pipe in cannot be read again", job.stderr)
+
+    def test_unless_that_is_for_output_or_is_the_standard_input(self):
+        job = self.play("mkfifo out; exec 3<>out; { head -n 1 <&3; touch read; } & job out 3>&-",
+                        f"echo 1 >$0; until [ -e read ]; do sleep 0.01; done; ! {FIRST}")
+        self.assertEqual(self.output_of(job), "1\n")
+        self.assertEqual(self.output_of(self.play("seq 1 | job /dev/stdin", f"cat $0; ! {FIRST}")), "1\n1\n")
+
+    def test_another_inherited_file_is_read_again_from_where_the_job_got_it(self):
+        job = self.play("seq 3 >in; exec 3<in; rm in; read -u 3; job",
+                        "read -u 3 line; echo $line; [ $LATECOMER_RESTART_COUNT = 2 ]")
+        self.assertEqual(self.output_of(job), "2\n" * 3)
+
 
 if __name__ == "__main__":
     unittest.main()

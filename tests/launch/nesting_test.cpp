@@ -47,6 +47,13 @@ TEST(JobOfOne, MayBeAskedForByAScriptThatAnotherLauncherStarted) {
   expect_jobs_of_one("SLURM_STEP_NUM_TASKS=4 sh -c 'WORLD_SIZE=1 " + kMeet + "; true'", 1);
 }
 
+TEST(JobOfOne, IsRefusedIfOurRanksEnvironmentWasCleared) {
+  expect_refusal(kRun + "-n 2 env -i " + kMeet);
+  expect_refusal(kRun + "-n 2 env -i MEET_ALONE=1 " + kMeet);
+  expect_jobs_of_one(kRun + "-n 1 env -i " + kMeet, 1);
+  expect_jobs_of_one(kRun + "-n 2 " + kRun + "-n 1 env -i " + kMeet, 2);
+}
+
 TEST(JobOfOne, NeedNotSeeOurLauncher) {
   const std::string container = "unshare --pid --fork --mount-proc ";
   if (Command(container + "true").wait() != 0) GTEST_SKIP() << "needs root";
@@ -58,7 +65,8 @@ TEST(JobOfOne, NeedNotSeeOurLauncher) {
 class OtherLauncher : public TestWithParam<std::pair<const char*, const char*>> {
  protected:
   void SetUp() override {
-    if (Command(launcher_ + " -n 1 true").wait() != 0) GTEST_SKIP() << "not available here";
+    // MPICH's launcher can die of SIGPIPE if a rank ends before its input does.
+    if (Command(launcher_ + " -n 1 cat").wait() != 0) GTEST_SKIP() << "not available here";
   }
 
   const std::string launcher_ = GetParam().second;

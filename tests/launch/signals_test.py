@@ -1,7 +1,9 @@
 """What the launcher makes of the processes below a rank when a signal comes."""
 
 import os
+import socket
 import struct
+import subprocess
 import sys
 import unittest
 
@@ -28,6 +30,15 @@ os.kill(os.getppid(), signal.SIGSTOP)
 os.killpg(0, signal.SIGUSR1)
 os.waitid(os.P_PID, int(filter), os.WEXITED | os.WNOWAIT)
 os.kill(os.getppid(), signal.SIGCONT)
+"""
+
+ENDS_ITS_HELPER = """
+import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+os.kill(int(sys.argv[1]), signal.SIGTERM)
+os.waitid(os.P_PID, int(sys.argv[1]), os.WEXITED | os.WNOWAIT)
+os.kill(os.getppid(), signal.SIGUSR1)
+signal.sigwait([signal.SIGUSR1])
 """
 
 SAVES_SLOWLY = """
@@ -96,6 +107,10 @@ class Script(ProgramTest):
 
 
 class SignalsAndFilters(Script):
+    def test_a_helper_that_had_ended_before_is_no_filter(self):
+        job = self.play('sleep 1000 & exec "$0" -c "$1" $!', sys.executable, ENDS_ITS_HELPER)
+        self.assertEqual(job.returncode, 0, job.stderr)
+
     def test_a_child_that_has_only_inherited_the_ranks_input_is_no_filter(self):
         self.assertEqual(self.output_of(self.play(HERE_DOCUMENT)), "saved\n")
 
@@ -167,6 +182,17 @@ class ExitCodes(Script):
     def test_also_if_it_comes_after_the_last_rank(self):
         job = self.play(f"{{ trap '' TERM; {AFTER_THE_RANK}; kill $PPID; }} &")
         self.assertEqual(job.returncode, 143, job.stderr)
+
+    def test_also_in_the_background_while_it_waits_for_other_machines(self):
+        for number in (2, 3):
+            with self.subTest(number), socket.create_server(("127.0.0.1", 0)) as host, subprocess.Popen(
+                    ["env", "--ignore-signal=INT,QUIT", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours",
+                     "LATECOMER_STARTUP_TIMEOUT=20", "prlimit", "--core=0", LATECOMER, "run", "-n", "1", "--node", "1",
+                     "--nodes", "2", "--rendezvous", f"127.0.0.1:{host.getsockname()[1]}", "true"]) as launcher:
+                host.settimeout(60)
+                with host.accept()[0]:
+                    launcher.send_signal(number)
+                    self.assertEqual(launcher.wait(), -number)
 
     def test_a_leftover_that_must_be_killed_gives_1(self):
         job = run(LATECOMER, "run", "-n", 1, "--grace", 0.1, "sh", "-c", "sleep 1000 </dev/null >/dev/null &")

@@ -16,6 +16,7 @@ SOURCE = Path(__file__).with_name("mpi_size.c")
 SETTINGS = ("LATECOMER_JOB=split", "LATECOMER_SECRET=ours", "OMPI_MCA_pml=ob1", "OMPI_MCA_btl_tcp_if_include=lo",
             "UCX_TLS=self,sm", "FI_TCP_IFACE=lo", "HYDRA_IFACE=lo")
 MPIRUN_OPTIONS = ("--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", 3)
+CLEARED = ("env", "-i", "PATH=/usr/bin", *SETTINGS)
 ON_RANK_0 = ("sh", "-c", 'ulimit -c 0; [ $RANK != 0 ] || exec "$@"', "sh")
 
 # All that matters of an MPI that speaks only PMIx.
@@ -123,6 +124,13 @@ class OpenMpi4(Jobs):
     def test_is_refused_if_it_was_built_without_flux(self):
         self.assert_refused(
             launch("-n", 2, "env", "OMPI_MCA_pmix=^flux", "OMPI_MCA_schizo=^flux", self.build_with_open_mpi_4()))
+
+    def test_is_refused_by_the_shim_if_its_environment_was_cleared(self):
+        shim = f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so"
+        job = launch("-n", 2, *CLEARED, shim, self.build_with_open_mpi_4())
+        self.assertEqual(sizes_in(job), [])
+        self.assertNotEqual(job.returncode, 0)
+        self.assertIn("pass the environment on", job.stderr)
 
 
 class MpirunOpenBugs(Jobs):

@@ -88,7 +88,7 @@ class Launcher {
         open_files_(open_files),
         welcome_(met.rejoin.first_welcome()),
         job_(met.rejoin.job()),
-        reaper_(mpi_folders_.tops()),
+        reaper_(bootstrap::count_ranks(welcome_.nodes), mpi_folders_.tops()),
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
         rejoin_(std::move(met.rejoin), settings, name_),
         pmi_(allgather_, job_, welcome_.nodes, [this] { prepare_for_mpi(); }),
@@ -327,7 +327,7 @@ class Launcher {
   const MpiFolders mpi_folders_;
   const LogLosses log_losses_;
   Signals signals_;
-  RankInput input_{options_.max_restarts > 0};
+  RankInput input_{options_.max_restarts > 0, options_.command};
   OutputRelay relay_;
   std::vector<RankSlot> slots_;
   Fd voice_;
@@ -346,6 +346,8 @@ class Launcher {
 }  // namespace
 
 int run_job(const Options& options, const Settings& settings) {
+  // A shell starts background jobs with these ignored, and a spare may wait for hours.
+  for (const int number : {SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);
   const bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");

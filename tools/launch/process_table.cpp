@@ -20,16 +20,6 @@
 namespace lc::launch {
 namespace {
 
-// The file may be on a server that hangs, so this asks only for what the kernel has at hand.
-std::optional<Pipe> pipe_at(const std::string& path) {
-  struct statx file {};
-  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) != 0 ||
-      !S_ISFIFO(file.stx_mode)) {
-    return std::nullopt;
-  }
-  return Pipe{file.stx_dev_major, file.stx_dev_minor, file.stx_ino};
-}
-
 // The union of the masks that follow `labels` in a file of /proc.
 uint64_t bits_after(std::initializer_list<std::string_view> labels, const std::string& path,
                     int base) {
@@ -141,6 +131,16 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
 
 Pipe pipe_of(const struct stat& file) {
   return {major(file.st_dev), minor(file.st_dev), file.st_ino};
+}
+
+// The file may be on a server that hangs, so this asks only for what the kernel has at hand.
+std::optional<Pipe> pipe_at(const std::string& path) {
+  struct statx file {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) != 0 ||
+      !S_ISFIFO(file.stx_mode)) {
+    return std::nullopt;
+  }
+  return Pipe{file.stx_dev_major, file.stx_dev_minor, file.stx_ino};
 }
 
 std::optional<Pipe> input_pipe_of(pid_t pid) { return pipe_at(proc_folder(pid) + "/fd/0"); }

@@ -45,6 +45,7 @@ std::string name_of(pid_t pid);
 // Its device's two numbers, and its inode.
 using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
 Pipe pipe_of(const struct stat& file);
+std::optional<Pipe> pipe_at(const std::string& path);
 std::optional<Pipe> input_pipe_of(pid_t pid);
 struct PipeEnd {
   int fd;

@@ -1,5 +1,6 @@
 #include "launch/rank_input.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <poll.h>
@@ -7,29 +8,64 @@
 
 #include <algorithm>
 
+#include "base/folder.hpp"
 #include "launch/process_table.hpp"
 
 namespace lc::launch {
+namespace {
 
-RankInput::RankInput(bool may_restart) {
+// By opening the file anew, since the ranks that live on share the old offset.
+bool go_back(int fd, off_t offset) {
+  if (::lseek(fd, 0, SEEK_CUR) == offset) return true;
+  const Fd file(::open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC));
+  return file && ::lseek(file.get(), offset, SEEK_SET) == offset && ::dup2(file.get(), fd) == fd;
+}
+
+}  // namespace
+
+RankInput::RankInput(bool may_restart, std::span<const std::string> command) {
   if (!may_restart) return;
-  watch_other_pipes();
+  watch_other_pipes(command);
+  note_other_files();
   struct stat input {};
   ::fstat(STDIN_FILENO, &input);
   if (S_ISFIFO(input.st_mode) || S_ISSOCK(input.st_mode)) replay_.emplace(S_ISSOCK(input.st_mode));
 }
 
 // A pipe whose two ends we have is no input. Make hands its tokens round in one.
-void RankInput::watch_other_pipes() {
+void RankInput::watch_other_pipes(std::span<const std::string> command) {
   const std::vector<PipeEnd> ends = inheritable_pipes_of(::getpid());
   for (const PipeEnd& end : ends) {
     const auto writes = [&](const PipeEnd& other) {
       return other.pipe == end.pipe && other.writes;
     };
     if (end.fd == STDIN_FILENO || std::ranges::any_of(ends, writes)) continue;
-    other_pipes_.push_back(fmt::format("/dev/fd/{}", end.fd));
-    if (!reads_) reads_ = Fd(::inotify_init1(IN_CLOEXEC));
-    sees_all_reads_ &= ::inotify_add_watch(reads_.get(), end.path.c_str(), IN_ACCESS) >= 0;
+    watch(fmt::format("/dev/fd/{}", end.fd), end.path, IN_ACCESS);
+  }
+  // A named pipe may be for output, but then its reader does not end with a rank.
+  for (const std::string& word : command) {
+    const std::string path = pipe_at(word) ? word : word.substr(word.find('=') + 1);
+    const std::optional<Pipe> pipe = pipe_at(path);
+    if (pipe && std::ranges::count(ends, *pipe, &PipeEnd::pipe) == 0)
+      watch(path, path, IN_CLOSE_NOWRITE);
+  }
+}
+
+void RankInput::watch(const std::string& pipe, const std::string& path, uint32_t event) {
+  other_pipes_.push_back(pipe);
+  if (!reads_) reads_ = Fd(::inotify_init1(IN_CLOEXEC));
+  sees_all_reads_ &= ::inotify_add_watch(reads_.get(), path.c_str(), event) >= 0;
+}
+
+void RankInput::note_other_files() {
+  for (const std::string& number : names_in("/proc/self/fd")) {
+    const int fd = std::stoi(number);
+    struct stat file {};
+    if (fd > STDERR_FILENO && ::fcntl(fd, F_GETFD) == 0 &&
+        (::fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDONLY && ::fstat(fd, &file) == 0 &&
+        S_ISREG(file.st_mode)) {
+      other_files_[fd] = ::lseek(fd, 0, SEEK_CUR);
+    }
   }
 }
 
@@ -43,6 +79,10 @@ void RankInput::prepare(JobRank rank, bool is_restart) {
   pollfd reads{reads_.get(), POLLIN, 0};
   if (is_restart && (!sees_all_reads_ || ::poll(&reads, 1, 0) != 0))
     refuse(fmt::format("the pipe {} cannot be read again", fmt::join(other_pipes_, " or ")));
+  for (const auto& [fd, offset] : other_files_) {
+    if (is_restart && !go_back(fd, offset))
+      refuse(fmt::format("/dev/fd/{} cannot be opened again", fd));
+  }
   if (rank != 0) return;
   if (is_restart && offset_ >= 0) ::lseek(STDIN_FILENO, offset_, SEEK_SET);
   if (replay_ && !replay_->start()) {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/environment.hpp"
+#include "bootstrap/lone_rank.hpp"
 #include "bootstrap/rejoin_host.hpp"
 #include "bootstrap/variables.hpp"
 
@@ -22,7 +23,11 @@ constexpr int kMaxSweeps = 500;
 constexpr Duration kSweepPause = std::chrono::milliseconds(10);
 
 // Far above any limit that somebody has meant, and far below none.
-uint64_t random_mark() { return (1ULL << 62) | bootstrap::random_id() >> 3; }
+uint64_t random_mark(uint32_t job_ranks) {
+  constexpr uint64_t kChoices = (1ULL << bootstrap::kMarkBits) - bootstrap::kMaxRanks;
+  return bootstrap::top_of_mark(job_ranks == 1) << bootstrap::kMarkBits |
+         bootstrap::random_id() % kChoices;
+}
 
 bool is_marked(pid_t pid, uint64_t first, uint64_t count) {
   rlimit locks{};
@@ -99,8 +104,8 @@ bool have_children() {
 
 }  // namespace
 
-Reaper::Reaper(std::vector<std::filesystem::path> folders)
-    : first_mark_(random_mark()), folders_(std::move(folders)) {
+Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
+    : first_mark_(random_mark(job_ranks)), folders_(std::move(folders)) {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   if (have_children()) {
     const ProcessTable table;

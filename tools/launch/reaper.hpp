@@ -23,7 +23,7 @@ using RunningRanks = std::map<pid_t, JobRank>;
 class Reaper {
  public:
   // Forks, so the process must have one thread. `folders` go with the job.
-  explicit Reaper(std::vector<std::filesystem::path> folders);
+  Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders);
   ~Reaper() { sweep(); }
 
   // Every rank must start so.
