@@ -155,7 +155,7 @@ TEST_F(PlayerTest, RecordsALateRankAndTheStepThatWaitedForIt) {
     ends_us.push_back(csv.number(3, 1e9));
   }
   ASSERT_EQ(ends_us.size(), 9);
-  EXPECT_GE(arrivals_us[5] - ends_us[2], 31'000);
+  EXPECT_GE(std::llround(1e3 * (arrivals_us[5] - ends_us[2])), 31'000'000);  // Whole nanoseconds.
   EXPECT_GE(ends_us[3], arrivals_us[5]);
   EXPECT_LE(3 * summary["mean_step_us"].get<double>(), std::ranges::max(ends_us) + 0.01);
 
