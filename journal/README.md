@@ -142,4 +142,4 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How should the code be laid out and named?](layout-and-names.md) | The library apart from its tools, and the field's own words. The page lists the old names. |
 | [What should the README and the demo show?](documents.md) | Only like beside like, with the other libraries tuned, even where we then lose. |
 | [Which mechanisms pay?](what-pays.md) | Each has a switch, and one command measures it off. Eight went, and the baselines left the library. It is still larger than it was. |
-| [How does CI stay under 15 minutes?](ci-time.md) | Lint runs at idle priority beside the fault tests. |
+| [How does CI stay short?](ci-time.md) | Cached builds and lint, lanes for the fault tests, and one pool for the rest. |

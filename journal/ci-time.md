@@ -1,6 +1,33 @@
-# Keeping CI under 15 minutes
+# Keeping CI short
 
-**Decision.** Lint runs at idle priority beside the fault tests, which mostly wait. The load under which those tests are judged stays as it was.
+**Decision.** Stages run one after another, and each fills the machine. Compilations and clang-tidy's passes are cached, for any checkout. The small fault tests run in lanes of eight cores. The
+ordinary tests of all presets are one run of CTest, with the longest first.
+
+CI had grown to 30 to 35 minutes on 32 cores, and the goal is 20. These parts were measured on two to six cores of a busy machine. **The whole was not timed.** Adding them up suggests that a warm run meets the goal, and a cold one,
+with about ten minutes of builds and lint, misses it.
+
+| Change | By itself |
+|---|---|
+| ccache, with the checkout as its base folder | A clone in another folder had 55 hits of 55 for `lc_net`, in 0.9 s. A miss costs about 8 core-seconds. About 25 files have a path in a definition, and miss in each new folder. |
+| clang-tidy's passes are remembered | 13 s became 0.5 s for one file, also in another folder. A bad name that was added to its header was found. The key has the text of all headers with their comments, because of `NOLINT`. |
+| Lanes | 60 tests take 366 s in a row, and use 0.8 cores on average. All passed on four cores, of which the busiest used 3.7 for 0.2 s. A lane has eight, so four lanes should take about 95 s. |
+| Emulated machines and open bugs together, each on its own cores | One idle tail for two; not timed. `rdma.Transport` takes 86 to 94 s on two cores. |
+| One pool for four presets | One idle tail for four; not timed. CTest counts processors as before, but a test's neighbours may be of another preset. Commands and all other properties were compared with the presets' own listings. |
+
+## What lost, and wrong guesses
+
+- *CTest's `PROCESSOR_AFFINITY` for the lanes* (23f24803). Debian's CTest accepts it and does nothing: `taskset -p` showed every test on all cores. Cores are CTest resources instead, and a wrapper keeps the test to them.
+- *Lanes for the 20 groups of `drive.py`.* It plays one job for five cores, so half the machine plays half as many at once, and only tails are saved. The library also chooses mechanisms by the cores that it sees. Not built.
+- *Lanes for tests that spin at real-time priority, or make 64 namespaces.* They can hold up the kernel for other lanes. That is reasoned, and not measured. They run alone.
+- *Builds or lint beside tests, on other cores.* Both keep all their cores busy, so that saves only tails. Lint at idle priority on the tests' own cores, as below, is given up: a cold run pays two to three minutes for that.
+
+## Tests that failed by chance
+
+- [A cut that held up nothing](bugs/cut-after-a-kernel-took-all.md).
+- `launch.OtherLauncher` was skipped if `mpiexec.mpich -pmi-port -n 1 true` failed. With 16 at once on two cores, 30 of 3,000 died of SIGPIPE. With `cat`, which waits for the end of its input, none of 3,000 did.
+- `bench.PlayerTest.RecordsALateRankAndTheStepThatWaitedForIt` once found 31000 less than 31000, in a difference of doubles. It compares whole nanoseconds. The failure was not reproduced.
+
+## Before that: lint beside the fault tests
 
 It took 12 minutes on 32 cores. Then the code grew by a fifth, and seven groups of fault scenarios were added, which come to 70 s. Adding up the parts, measured on a busy machine, gave just over 15.
 
@@ -8,4 +35,4 @@ The fault tests with real processes run alone, six jobs at a time, for about fou
 
 - *More jobs at a time, or all groups in one pool.* The pool would save about 50 s. Both change the load under which the scenarios are judged. Not built.
 - *Build the sanitized presets meanwhile too.* That would leave no core idle. Not built.
-- **Lint meanwhile, on two thirds of the cores and in the idle scheduling class** (kept). Any rank takes the core from it at once. It should save two minutes. A finding of lint now comes later.
+- **Lint meanwhile, on two thirds of the cores and in the idle scheduling class** (kept at the time). Any rank takes the core from it at once. It should save two minutes. A finding of lint now comes later.
