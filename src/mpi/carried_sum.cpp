@@ -81,7 +81,7 @@ CarriedSum::~CarriedSum() {
   if (!under_way_.empty()) {
     // A collective cannot be cancelled, so MPI keeps all that it was given.
     [[maybe_unused]] static std::atomic<std::list<Round>*> abandoned;
-    abandoned = new std::list<Round>(std::move(under_way_));
+    abandoned = new (std::nothrow) std::list<Round>(std::move(under_way_));
     return;
   }
   if (persistent_) LC_REAL(Request_free)(&idle_.front().request);
