@@ -70,7 +70,7 @@ def steps(tuned):
 
 
 def targets(tuned):
-    """The cases that have a goal, in a quarter of an hour of CPU."""
+    """The cases that have a goal."""
     for case, seed in itertools.product(TARGETS, SEEDS):
         workload = f"{case} --steps {10 if case in STEPS else 4}"
         yield case, "library", seed, workload, "-w 8"
