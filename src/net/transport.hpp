@@ -12,6 +12,7 @@
 #include "base/settings.hpp"
 #include "net/deferred_io.hpp"
 #include "net/endpoint.hpp"
+#include "net/landed.hpp"
 
 namespace lc::net {
 
@@ -50,6 +51,14 @@ struct Body {
   const Home* home = nullptr;  // Lasts as long as `owner`.
 };
 
+// Memory for slots. Its `owner` is dropped only once the card has closed.
+struct Slab {
+  std::span<std::byte> bytes;
+  std::shared_ptr<const void> owner;
+};
+// Always asked for the same size, which is a multiple of 64 KiB. Throws if it has no more.
+using SlabSource = std::function<Slab(size_t bytes)>;
+
 // Called only from within Transport::poll. May call Transport::send. An exception passes through
 // the poll, and costs the connection to that peer.
 class Receiver {
@@ -62,6 +71,15 @@ class Receiver {
   virtual Body place_body(JobRank from, ByteView head, uint64_t body_bytes) = 0;
   // The body is in that place.
   virtual void on_frame(JobRank from, ByteView head, Body body) = 0;
+  // Returns whether it keeps the body (landed.hpp). The head has been verified, and is valid only
+  // during the call. It is asked only about what a card has written. Whoever keeps a first stretch
+  // keeps the rest, whatever it returns then.
+  virtual bool on_landed(JobRank /*from*/, ByteView /*head*/, const Landed& /*landed*/) {
+    return false;
+  }
+  // The whole body, verified, and valid only during the call. Never while anything of that landing
+  // waits to be settled. If it is empty, on_withdrawn follows.
+  virtual void on_sent_again(Landing /*landing*/, ByteView /*body*/) {}
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
   // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.
   virtual void on_stalled(JobRank peer) = 0;
@@ -130,6 +148,21 @@ class Transport {
   virtual void expect_body(JobRank /*to*/) {}
   // Off for trying the fabric itself: what that fails to deliver is then not sent over TCP instead.
   virtual void allow_detours(bool /*on*/) {}
+
+  // Slots lie in private memory, unless this comes before the first send and poll.
+  virtual void take_slabs_from(const SlabSource& /*source*/) {}
+  // These three are for bodies that the receiver keeps. They may be called within a poll, even by
+  // an on_landed that will return true. They call no receiver, and the next poll does what follows.
+  // The first changes nothing: the bytes stay in their slot, and must be hashed when next copied.
+  virtual bool is_sound(Landing /*landing*/, Checksum /*of_copy*/) const noexcept { return false; }
+  // Once for each on_landed, with the digest of just those bytes. Gives up their slot.
+  virtual Verdict settle(Landing /*landing*/, Checksum /*of_copy*/) noexcept {
+    return Verdict::kDamaged;
+  }
+  // The frame is not wanted. At any time until the landing has ended, even while a slot is read.
+  virtual void discard(Landing /*landing*/) noexcept {}
+  // Whether so many bodies are kept that senders may soon have to wait.
+  virtual bool is_short_of_slots() const { return false; }
 
   // While this is on, poll and flush leave long reads and writes on the bulk lanes to `claim_io`.
   virtual void defer_io(bool /*on*/) {}
