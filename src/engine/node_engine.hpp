@@ -71,6 +71,10 @@ class NodeEngine final : protocol::NodeIo {
   void handle_damage(NodeId from) {
     if (!aborted_) participant_.handle_damage(from);
   }
+  // As in protocol::Participant.
+  void decline_share(Seq seq, uint32_t operations) {
+    if (!aborted_) participant().decline_share(seq, operations);
+  }
   // Only the first complaint counts.
   void complain(protocol::Complaint complaint) override;
   // The participant is told nothing more, since an exception may have left it half changed.
