@@ -30,7 +30,6 @@ function(lc_mpi_shim name package)
     interpose_requests.cpp
     interpose_session.cpp
     interpose_watched.cpp
-    loaded_object.cpp
     loss_alarm.cpp
     newer_calls.cpp
     persistent_sum.cpp

@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <map>
 
-#include "mpi/loaded_object.hpp"
+#include "base/loaded_object.hpp"
 
 namespace lc::mpi {
 

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-namespace lc::mpi {
+namespace lc {
 
 // The dynamic linker's tables of the program or of one shared library, as they lie in memory.
 class LoadedObject {
@@ -56,4 +56,4 @@ class LoadedObject {
   const char* names_;
 };
 
-}  // namespace lc::mpi
+}  // namespace lc

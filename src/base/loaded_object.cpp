@@ -1,4 +1,4 @@
-#include "mpi/loaded_object.hpp"
+#include "base/loaded_object.hpp"
 
 #include <sys/mman.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
-namespace lc::mpi {
+namespace lc {
 
 namespace {
 
@@ -112,4 +112,4 @@ bool LoadedObject::write(void* word, uint64_t value) const {
   return true;
 }
 
-}  // namespace lc::mpi
+}  // namespace lc
