@@ -55,7 +55,8 @@ void Backlog::start_rounds(size_t most) {
   for (auto next = sums.begin(); next != sums.end();) {
     const auto entry = next++;
     CarriedSum& sum = **entry;
-    if (std::ranges::count(held_up, sum.comm()) > 0) continue;
+    // A persistent request has no place in the order, so other ranks may wait for it first.
+    if (!sum.is_persistent() && std::ranges::count(held_up, sum.comm()) > 0) continue;
     sum.advance(most);
     if (sum.has_started_all()) {
       sum.in_backlog = false;

@@ -33,6 +33,7 @@ class CarriedSum {
   // Collective, and only with one round, which becomes a persistent request of MPI's. Returns MPI's
   // code. The sum can then be rewound whenever it has ended.
   int make_persistent();
+  bool is_persistent() const { return persistent_; }
   void rewind();
 
   // Collects the rounds that have ended, and starts more until `most` are under way.

@@ -112,6 +112,20 @@ TEST(Persistent, SoMayThoseOfAnIntercommunicator) {
   MPI_Comm_free(&bridge);
 }
 
+TEST(Persistent, ASumPassesALongNonblockingOneThatOthersHaveNotBegun) {
+  MPI_Comm bridge = make_bridge();
+  Allreduce persistent(bridge, 5);
+  Allreduce nonblocking(bridge, kLong);
+  persistent.make_persistent();
+  if (rank_in(everyone) == 0) nonblocking.begin();
+  restart(persistent);
+  expect_exact_after(kEndingLooks[0], persistent);
+  if (rank_in(everyone) != 0) nonblocking.begin();
+  expect_exact_after(kEndingLooks[0], nonblocking);
+  MPI_Request_free(&persistent.request);
+  MPI_Comm_free(&bridge);
+}
+
 TEST(Crowd, MorePersistentSumsThanCanBeTakenAreExact) {
   expect_any_order_to_work(everyone, std::vector(34, 5));
 }
