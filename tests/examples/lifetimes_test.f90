@@ -200,6 +200,10 @@ contains
     call ok(lc_iallreduce(world, grid(:, 2), LC_SUM, requests(2)))
     call ok(lc_wait_all(requests, grid(:, 2), grid(:, 1)))
     call expect(all(grid(:, 2) == 21 .and. grid(:, 1) == 3), "outputs over each other's inputs")
+
+    call ok(lc_ibroadcast(world, grid, 0, requests(1)))
+    call ok(lc_wait(requests(1), grid(:, 2:1:-1)))
+    call expect(all(grid(:, 1) == 21 .and. grid(:, 2) == 3), "a root's output over its input")
     call ok(lc_free(world, buffer))
   end subroutine
 

@@ -34,9 +34,29 @@ program parts_test
   if (lc_allreduce(world, transpose(wide), sums, 12, LC_FLOAT64, LC_SUM) /= LC_OK) &
       error stop lc_last_error()
   if (any(sums /= 3 * transpose(wide))) error stop "a wrong order"
+  call with_a_bound_of_minus_1()
   if (lc_comm_free(world) /= LC_OK) error stop lc_last_error()
 
 contains
+
+  ! An array of assumed size ends at -1 too.
+  subroutine with_a_bound_of_minus_1()
+    real(c_double) :: ghosts(-2:-1, 3)
+    type(atom) :: atoms(-2:-1, 3)
+    complex(c_double) :: edge(-1:-1, 3) = (1, 2)
+    ghosts = reshape([1, 2, 3, 4, 5, 6], shape(ghosts))
+    call gives([1, 3, 5, 2], lc_allreduce(world, transpose(ghosts), got, 4, LC_FLOAT64, LC_MAX))
+    call gives([1, 3, 5, 2, 4, 6], lc_allreduce(world, transpose(ghosts), got, LC_MAX))
+    call of_assumed_size(ghosts)
+    if (.not. is_gfortran) return
+    call refused(lc_allreduce(world, transpose(atoms%charge), got, 6, LC_FLOAT64, LC_SUM))
+    call refused(lc_allreduce(world, transpose(edge%im), got, 3, LC_FLOAT64, LC_SUM))
+  end subroutine
+
+  subroutine of_assumed_size(x)
+    real(c_double), intent(in) :: x(2, -2:*)
+    call gives([1, 2, 3, 4, 5, 6], lc_allreduce(world, x, got, 6, LC_FLOAT64, LC_MAX))
+  end subroutine
 
   subroutine refused(status)
     integer, intent(in) :: status

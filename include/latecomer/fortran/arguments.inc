@@ -216,7 +216,8 @@ contains
     end if
   end subroutine
 
-  ! An array of assumed size ends at -1, as some empty ones do.
+  ! An array of assumed size ends at -1, as some empty ones do. So may a transposed one, which
+  ! keeps its bounds, but its strides tell it apart.
   subroutine read_descriptor(descriptor, view)
     type(array_descriptor), intent(in) :: descriptor
     type(array_view), intent(inout) :: view
@@ -227,14 +228,16 @@ contains
     view%element_bytes = descriptor%element_bytes
     view%has_parts = descriptor%type > last_plain_type
     view%may_be_unsized = descriptor%axes(view%rank)%upper == -1
-    view%count = merge(0, 1, view%may_be_unsized)
+    view%count = 1
     do i = 1, view%rank
       associate (axis => descriptor%axes(i))
         view%axes(i)%extent = max(axis%upper - axis%lower + 1, 0_c_intptr_t)
         view%axes(i)%stride_bytes = axis%stride * descriptor%span_bytes
+        if (axis%stride /= view%count) view%may_be_unsized = .false.
       end associate
       view%count = view%count * view%axes(i)%extent
     end do
+    if (view%may_be_unsized) view%count = 0
   end subroutine
 
   ! GFortran passes an array as the address of its descriptor, so that is what memcpy copies.

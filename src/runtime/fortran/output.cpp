@@ -49,7 +49,11 @@ void Output::hand_over(const View& out) {
   if (state_ == State::kNone || state_ == State::kIgnored) return;
   if (state_ == State::kHeld && footprint_.bytes > 0) {
     require(out.given, "the request holds its output until you name it: lc_wait(request, x)");
-    array_of(out).unpack(footprint_, data_);
+    const Array array = array_of(out);
+    // Without room, the output lies in the input. That may be the same array in another order.
+    std::vector<std::byte> copy;
+    if (!room_ && !array.is_contiguous()) copy.assign(data_, data_ + footprint_.bytes);
+    array.unpack(footprint_, copy.empty() ? data_ : copy.data());
   }
   state_ = State::kHandedOver;
 }
