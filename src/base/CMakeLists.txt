@@ -3,7 +3,19 @@ lc_component(base SOURCES log_file.cpp check.cpp environment.cpp error.cpp expor
              folder.cpp loaded_object.cpp out_of_memory.cpp settings.cpp spool.cpp thread.cpp
              LINKS fmt::fmt-header-only Threads::Threads)
 
-lc_component(checksum SOURCES checksum.cpp LINKS lc_base)
+# The archive is preferred, so that the preloadable library brings no dependency into a program.
+pkg_check_modules(SODIUM REQUIRED libsodium)
+find_library(LATECOMER_SODIUM NAMES libsodium.a sodium HINTS ${SODIUM_LIBRARY_DIRS} REQUIRED)
+pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
+
+lc_component(checksum SOURCES checksum.cpp digest.cpp
+             LINKS lc_base PkgConfig::HIGHWAY ${LATECOMER_SODIUM})
+target_include_directories(lc_checksum PRIVATE ${SODIUM_INCLUDE_DIRS})
+# Keeps our copy of libsodium out of the way of a program's own.
+target_link_options(lc_checksum INTERFACE LINKER:--exclude-libs,libsodium.a)
+# Built for the instruction sets that differ in their carry-less products.
+target_compile_definitions(lc_checksum PRIVATE HWY_WANT_AVX3_DL
+  "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128)")
 # Only xxHash's header is used.
 pkg_check_modules(XXHASH REQUIRED libxxhash>=0.8)
 function(add_xxh3 instruction_set)

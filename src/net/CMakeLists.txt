@@ -1,7 +1,3 @@
-# The archive is preferred, so that the preloadable library brings no dependency into a program.
-pkg_check_modules(SODIUM REQUIRED libsodium)
-find_library(LATECOMER_SODIUM NAMES libsodium.a sodium HINTS ${SODIUM_LIBRARY_DIRS} REQUIRED)
-
 lc_component(net
   SOURCES auth.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
           endpoint.cpp express_lane.cpp frames.cpp handshake.cpp loss_counter.cpp path_test.cpp
@@ -11,8 +7,6 @@ lc_component(net
           tcp_transport_health.cpp transport.cpp rdma_cards.cpp transport_trial.cpp
   LINKS lc_checksum ${LATECOMER_SODIUM})
 target_include_directories(lc_net PRIVATE ${SODIUM_INCLUDE_DIRS})
-# Keeps our copy of libsodium out of the way of a program's own.
-target_link_options(lc_net INTERFACE LINKER:--exclude-libs,libsodium.a)
 
 # Only the headers are needed: the library is loaded if and when it is asked for.
 pkg_check_modules(LIBFABRIC libfabric>=1.11)

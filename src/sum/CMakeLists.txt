@@ -1,5 +1,3 @@
-pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
-
 lc_component(sum
   SOURCES accumulator.cpp block_sum.cpp elementwise.cpp exact_sum.cpp kernels.cpp near_overflow.cpp
           packing.cpp quotient.cpp reduction.cpp

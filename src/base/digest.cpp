@@ -1,0 +1,235 @@
+#include "base/digest.hpp"
+
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "base/check.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "base/digest.cpp"
+#include <hwy/foreach_target.h>
+// This comes after foreach_target.h, which compiles this file once for each instruction set.
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace lc::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// A polynomial over GF(2), whose bit i is the coefficient of x^i.
+using Wide = __uint128_t;
+
+constexpr size_t kUnitWords = kDigestUnitBytes / sizeof(uint64_t);
+constexpr size_t kAheadBytes = 2048;
+
+HWY_INLINE Wide wide(std::array<uint64_t, 2> words) { return Wide{words[1]} << 64 | words[0]; }
+
+// Where wider vectors have no carry-less product, cutting them up costs more than they save.
+using Words = hn::CappedTag<uint64_t, HWY_TARGET <= HWY_AVX3_DL ? 8 : 2>;
+using Vector = hn::Vec<Words>;
+
+#if HWY_TARGET == HWY_SCALAR
+
+// By integer products of every fifth bit, whose carries end in the gaps between those.
+class Products {
+ public:
+  void add(Vector a, Vector b) { sum_ ^= of(a.raw, b.raw); }
+  Wide sum() const { return sum_; }
+
+  static Wide of(uint64_t a, uint64_t b) {
+    constexpr uint64_t kFifths = 0x1084210842108421;
+    constexpr Wide kWideFifths = Wide{kFifths} << 65 | kFifths;
+    Wide product = 0;
+    for (int k = 0; k < 5; ++k) {
+      Wide column = 0;
+      for (int i = 0; i < 5; ++i)
+        column ^= Wide{a & kFifths << i} * (b & kFifths << (5 + k - i) % 5);
+      product |= column & kWideFifths << k;
+    }
+    return product;
+  }
+
+ private:
+  Wide sum_ = 0;
+};
+
+#else
+
+// A sum of carry-less products of words.
+class Products {
+ public:
+  Products() : sums_(hn::Zero(Words())) {}
+
+  void add(Vector a, Vector b) {
+    sums_ = hn::Xor(sums_, hn::Xor(hn::CLMulLower(a, b), hn::CLMulUpper(a, b)));
+  }
+  Wide sum() const { return folded(Words(), sums_); }
+
+  static Wide of(uint64_t a, uint64_t b) {
+    const hn::FixedTag<uint64_t, 2> pair;
+    return folded(pair, hn::CLMulLower(hn::Set(pair, a), hn::Set(pair, b)));
+  }
+
+ private:
+  template <typename Tag>
+  static Wide folded(Tag tag, hn::Vec<Tag> sums) {
+    if constexpr (hn::MaxLanes(Tag()) > 2) {
+      const hn::Half<Tag> half;
+      return folded(half, hn::Xor(hn::LowerHalf(half, sums), hn::UpperHalf(half, sums)));
+    } else {
+      std::array<uint64_t, 2> words;
+      hn::StoreU(sums, tag, words.data());
+      return wide(words);
+    }
+  }
+
+  Vector sums_;
+};
+
+#endif
+
+// Modulo x^128 + x^7 + x^2 + x + 1, as is the next.
+HWY_INLINE Wide times_x64(Wide a) {
+  const Wide excess = a >> 64;
+  return a << 64 ^ excess << 7 ^ excess << 2 ^ excess << 1 ^ excess;
+}
+
+HWY_INLINE Wide multiply(Wide a, std::array<uint64_t, 2> b) {
+  const uint64_t a_low = a;
+  const uint64_t a_high = a >> 64;
+  const Wide low = Products::of(a_low, b[0]);
+  const Wide high = Products::of(a_high, b[1]);
+  const Wide middle = Products::of(a_low ^ a_high, b[0] ^ b[1]) ^ low ^ high;
+  return low ^ times_x64(middle ^ times_x64(high));
+}
+
+template <bool kCopies>
+HWY_INLINE void add_unit(const std::byte* from, std::byte* to, const uint64_t* masks,
+                         Products& products) {
+  const Words words;
+  const auto* const in = reinterpret_cast<const uint64_t*>(from);
+  for (size_t i = 0, j = kUnitWords / 2; j < kUnitWords; i += Lanes(words), j += Lanes(words)) {
+    const Vector first = hn::LoadU(words, in + i);
+    const Vector second = hn::LoadU(words, in + j);
+    if constexpr (kCopies) {
+      // Or the compiler might load them again for the products, after somebody has written there.
+      asm volatile("" : : : "memory");
+      hn::StoreU(first, words, reinterpret_cast<uint64_t*>(to) + i);
+      hn::StoreU(second, words, reinterpret_cast<uint64_t*>(to) + j);
+    }
+    products.add(hn::Xor(first, hn::LoadU(words, masks + i)),
+                 hn::Xor(second, hn::LoadU(words, masks + j)));
+  }
+}
+
+// `units` are whole.
+template <bool kCopies>
+HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to,
+                     size_t bytes_after) {
+  const size_t last = units.size() + bytes_after - 1;
+  Wide value = wide(state.value);
+  for (size_t at = 0; at < units.size();) {
+    const size_t in_stretch = (state.bytes + at) % kDigestStretchBytes;
+    if (in_stretch == 0 && state.bytes + at > 0) value = multiply(value, key.point);
+    const size_t end = std::min(units.size(), at + kDigestStretchBytes - in_stretch);
+    const uint64_t* masks = &key.masks[in_stretch / sizeof(uint64_t)];
+    Products products;
+    for (; at < end; at += kDigestUnitBytes, masks += kUnitWords) {
+      if (at + kAheadBytes + kCacheLineBytes <= last) {
+        __builtin_prefetch(units.data() + at + kAheadBytes);
+        __builtin_prefetch(units.data() + at + kAheadBytes + kCacheLineBytes);
+      }
+      add_unit<kCopies>(units.data() + at, kCopies ? to + at : nullptr, masks, products);
+    }
+    value ^= products.sum();
+  }
+  state = {{static_cast<uint64_t>(value), static_cast<uint64_t>(value >> 64)},
+           state.bytes + units.size()};
+}
+
+}  // namespace
+
+void add_units(const DigestKey& key, Digester::State& state, ByteView units) {
+  pass<false>(key, state, units, nullptr, 0);
+}
+
+void copy_units(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to,
+                size_t bytes_after) {
+  pass<true>(key, state, units, to, bytes_after);
+}
+
+}  // namespace lc::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace lc {
+namespace {
+
+ByteView whole_units(ByteView bytes) {
+  return bytes.first(bytes.size() - bytes.size() % kDigestUnitBytes);
+}
+
+}  // namespace
+
+HWY_EXPORT(add_units);
+HWY_EXPORT(copy_units);
+
+DigestKey::DigestKey(ByteView seed) {
+  LC_CHECK(seed.size() == crypto_stream_chacha20_KEYBYTES);
+  std::array<unsigned char, crypto_stream_chacha20_NONCEBYTES> nonce{};
+  const auto fill = [&](auto& part) {
+    crypto_stream_chacha20(reinterpret_cast<unsigned char*>(part.data()), sizeof part, nonce.data(),
+                           reinterpret_cast<const unsigned char*>(seed.data()));
+    ++nonce[0];
+  };
+  fill(masks);
+  fill(point);
+  fill(finish);
+}
+
+void Digester::add(ByteView bytes) {
+  LC_CHECK(bytes.empty() || state_.bytes % kDigestUnitBytes == 0);
+  const ByteView units = whole_units(bytes);
+  if (!units.empty()) HWY_DYNAMIC_DISPATCH(add_units)(*key_, state_, units);
+  const ByteView rest = bytes.subspan(units.size());
+  if (rest.empty()) return;
+  std::array<std::byte, kDigestUnitBytes> padded{};
+  copy_bytes(rest, padded.data());
+  HWY_DYNAMIC_DISPATCH(add_units)(*key_, state_, padded);
+  state_.bytes -= padded.size() - rest.size();
+}
+
+void Digester::copy(ByteView from, std::byte* to, size_t bytes_after) {
+  LC_CHECK(from.empty() || state_.bytes % kDigestUnitBytes == 0);
+  const ByteView units = whole_units(from);
+  const ByteView rest = from.subspan(units.size());
+  HWY_DYNAMIC_DISPATCH(copy_units)(*key_, state_, units, to, rest.size() + bytes_after);
+  if (!rest.empty()) add({to + units.size(), copy_bytes(rest, to + units.size())});
+}
+
+Checksum Digester::finish() const {
+  static_assert(sizeof(Checksum) == crypto_shorthash_siphash24_BYTES &&
+                sizeof key_->finish == crypto_shorthash_siphash24_KEYBYTES);
+  Checksum digest;
+  crypto_shorthash_siphash24(reinterpret_cast<unsigned char*>(&digest),
+                             reinterpret_cast<const unsigned char*>(&state_), sizeof state_,
+                             key_->finish.data());
+  return digest;
+}
+
+Checksum digest_of(const DigestKey& key, ByteView bytes) {
+  Digester digester(key);
+  digester.add(bytes);
+  return digester.finish();
+}
+
+Checksum copy_and_digest(const DigestKey& key, ByteView from, std::byte* to) {
+  Digester digester(key);
+  digester.copy(from, to);
+  return digester.finish();
+}
+
+}  // namespace lc
+#endif
