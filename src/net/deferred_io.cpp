@@ -54,7 +54,7 @@ void DeferredIo::run() noexcept {
   outcome_.error = errno;
   const bool filled = outcome_.result >= static_cast<ssize_t>(pieces_.front().iov_len);
   if (!outcome_.wrote && filled && !completed_body_.empty())
-    outcome_.body_checksum = checksum_of(completed_body_);
+    outcome_.body_checksum = digest_of(body_key_, completed_body_);
   done_.store(true, std::memory_order_release);
 }
 

@@ -13,7 +13,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/checksum.hpp"
+#include "base/digest.hpp"
 
 namespace lc::net {
 
@@ -21,6 +21,8 @@ class DeferredIo {
  public:
   // Room for the start of the frame that follows a body.
   static constexpr size_t kScratchBytes = kKiB;
+
+  explicit DeferredIo(const DigestKey& body_key) : body_key_(body_key) {}
 
   // Never blocks. The caller must not touch this object afterwards.
   void run() noexcept;
@@ -45,6 +47,7 @@ class DeferredIo {
  private:
   void prepare(int socket, bool writes);
 
+  const DigestKey& body_key_;
   int socket_ = -1;
   std::vector<iovec> pieces_;
   Bytes own_bytes_;

@@ -21,13 +21,6 @@ std::span<std::byte> part_at(const Body& body, uint64_t offset) {
   return body.bytes.subspan(offset, std::min(kPartBytes, body.bytes.size() - offset));
 }
 
-Checksum checksum_of_body(const Body& body) {
-  if (body.bytes.empty()) return 0;
-  if (body.checksum == nullptr) return checksum_of(body.bytes);
-  if (!*body.checksum) *body.checksum = checksum_of(body.bytes);
-  return **body.checksum;
-}
-
 FramePrefix sealed(FramePrefix prefix) {
   prefix.checksum = prefix.expected_checksum();
   return prefix;
@@ -62,8 +55,9 @@ FramePrefix resume_frame(uint64_t received, Resume resume) {
 
 void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t received) {
   LC_CHECK(head.size() <= kMaxHeadBytes);
+  const Checksum of_body = body.bytes.empty() ? 0 : digest_to_send(body_key_, body);
   const FramePrefix prefix = sealed({.head_checksum = checksum_of(head, pushed()),
-                                     .body_checksum = checksum_of_body(body),
+                                     .body_checksum = of_body,
                                      .body_bytes = body.bytes.size(),
                                      .received = received,
                                      .head_bytes = static_cast<uint32_t>(head.size()),
@@ -172,7 +166,8 @@ void FrameQueue::rewind(uint64_t kept_bytes) {
     const ByteView body = frame.body.bytes;
     frame.first_byte = kept_bytes < body.size() && body.size() > kPartBytes ? kept_bytes : 0;
     kept_bytes = 0;
-    if (!body.empty() && frame.first_byte == 0 && checksum_of(body) != prefix.body_checksum)
+    if (!body.empty() && frame.first_byte == 0 &&
+        digest_of(body_key_, body) != prefix.body_checksum)
       withdraw(prefix, frame.body);
     prefix.in_parts = frame.body.bytes.size() > kPartBytes;
     frame.part_checksums.assign(prefix.in_parts ? parts_in(body.size() - frame.first_byte) : 0,
@@ -245,7 +240,8 @@ bool FrameParser::take_part() {
 // In one pass, since a body fits in the cache that it has just been written to.
 bool FrameParser::verify_body(std::optional<Checksum> checksum) {
   if (body_.bytes.empty()) return true;
-  if ((checksum ? *checksum : checksum_of(body_.bytes)) != prefix_->body_checksum) return false;
+  if ((checksum ? *checksum : digest_of(body_key_, body_.bytes)) != prefix_->body_checksum)
+    return false;
   if (body_.checksum != nullptr) *body_.checksum = prefix_->body_checksum;
   return true;
 }

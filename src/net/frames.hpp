@@ -20,7 +20,7 @@
 
 #include <deque>
 
-#include "net/transport.hpp"
+#include "net/body_key.hpp"
 
 namespace lc::net {
 
@@ -57,6 +57,8 @@ FramePrefix resume_frame(uint64_t received, Resume resume = {});
 // The part of a stream that has not been acknowledged yet.
 class FrameQueue {
  public:
+  explicit FrameQueue(const DigestKey& body_key) : body_key_(body_key) {}
+
   void push(ByteView head, Body body, FrameKind kind = FrameKind::kData, uint64_t received = 0);
   // Not written yet.
   uint64_t bytes() const { return bytes_; }
@@ -103,6 +105,7 @@ class FrameQueue {
   };
   class Gatherer;
 
+  const DigestKey& body_key_;
   std::deque<Frame> frames_;
   uint64_t acknowledged_ = 0;
   size_t next_ = 0;            // The first of `frames_` that has not been written in full,
@@ -116,7 +119,7 @@ class FrameQueue {
 // Turns one peer's stream back into frames.
 class FrameParser {
  public:
-  explicit FrameParser(JobRank from) : from_(from) {}
+  FrameParser(JobRank from, const DigestKey& body_key) : from_(from), body_key_(body_key) {}
 
   // Where the stream's next bytes belong, if they are part of a body. Reading straight into it
   // saves a copy.
@@ -171,6 +174,7 @@ class FrameParser {
   void forget_frame();
 
   JobRank from_;
+  const DigestKey& body_key_;
   bool damaged_ = false;
   bool refused_ = false;
   bool damage_untold_ = false;

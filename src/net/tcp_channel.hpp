@@ -17,7 +17,8 @@ namespace lc::net {
 // present. Acknowledgements ride on frames, and go alone only if much or long has gone without one.
 class TcpChannel {
  public:
-  explicit TcpChannel(ChannelId id) : id_(id), parser_(id.peer) {}
+  TcpChannel(ChannelId id, const DigestKey& body_key)
+      : id_(id), queue_(body_key), parser_(id.peer, body_key), io_(body_key) {}
 
   ChannelId id() const { return id_; }
   bool connected() const { return connection_.has_value(); }

@@ -24,8 +24,9 @@ constexpr int kAnswerTimeDivisor = 4;
 }  // namespace
 
 TcpTransport::TcpTransport(const Settings& settings, uint32_t ip,
-                           const std::string& congestion_control)
-    : dead_path_timeout_(dead_path_timeout(settings)),
+                           const std::string& congestion_control, bool is_detour)
+    : is_detour_(is_detour),
+      dead_path_timeout_(dead_path_timeout(settings)),
       longest_answer_time_(settings.timeout / kAnswerTimeDivisor),
       express_(settings, ip),
       dialer_(settings, ip, congestion_control, express_, *this) {}
@@ -33,9 +34,11 @@ TcpTransport::TcpTransport(const Settings& settings, uint32_t ip,
 void TcpTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
   self_ = self;
   directory_ = std::move(directory);
-  dialer_.start(self, directory_, key);
+  body_key_ = body_key_of(key);
+  const JobKey own_key = is_detour_ ? derive_key(key, "fabric detour") : key;
+  dialer_.start(self, directory_, own_key);
   express_.start(
-      self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).express; }, key);
+      self, [this](JobRank peer) { return decode_tcp_address(directory_(peer)).express; }, own_key);
   if (wake_fd >= 0) poller_.add(wake_fd, EPOLLIN, kWakeTag);
   poller_.add(express_.fd(), EPOLLIN, kExpressTag);
   poller_.add(dialer_.fd(), EPOLLIN, kDialerTag);
@@ -60,7 +63,7 @@ TcpTransport::Channel& TcpTransport::channel(ChannelId id) {
     channels_.reserve(channels_.size() + 1);
     channels_.insert(shelved_.extract(rested));
   }
-  return channels_.try_emplace(id.packed(), id).first->second;
+  return channels_.try_emplace(id.packed(), id, body_key_).first->second;
 }
 
 uint64_t TcpTransport::backlog_bytes() const {
@@ -231,7 +234,11 @@ bool TcpTransport::take_outcomes(Receiver& receiver, Time now) {
 
 std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip,
                                               const std::string& congestion_control) {
-  return std::make_unique<TcpTransport>(settings, ip, congestion_control);
+  return std::make_unique<TcpTransport>(settings, ip, congestion_control, /*is_detour=*/false);
+}
+
+std::unique_ptr<Transport> open_tcp_detour(const Settings& settings, uint32_t ip) {
+  return std::make_unique<TcpTransport>(settings, ip, "", /*is_detour=*/true);
 }
 
 }  // namespace lc::net

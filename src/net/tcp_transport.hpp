@@ -8,6 +8,8 @@ namespace lc::net {
 // empty `congestion_control` leaves the choice to us.
 std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip,
                                               const std::string& congestion_control = {});
+// The same, beside a fabric. It turns away a rank that was wrongly set to use TCP for its frames.
+std::unique_ptr<Transport> open_tcp_detour(const Settings& settings, uint32_t ip);
 
 // What such a transport's address says.
 struct TcpAddress {

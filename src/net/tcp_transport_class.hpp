@@ -14,7 +14,8 @@ namespace lc::net {
 
 class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Prober {
  public:
-  TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control);
+  TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control,
+               bool is_detour);
 
   TransportAddress address() const override {
     return encode_tcp_address({dialer_.endpoint(), express_.endpoint()});
@@ -71,6 +72,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void report_losses(Receiver& receiver);
   void drop_channel(ChannelId id, bool for_good, Receiver& receiver);
 
+  bool is_detour_;
   Duration dead_path_timeout_;
   Duration longest_answer_time_;
   Poller poller_;
@@ -78,6 +80,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   TcpDialer dialer_;
   JobRank self_ = 0;
   Directory directory_;
+  DigestKey body_key_;
 
   std::unordered_map<uint64_t, Channel> channels_;  // By packed id.
   // Those whose path was given up while their peer ran. They rest until either end needs them, and

@@ -44,7 +44,6 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
           options) {
   if (!is_agreed(group_->info.algorithm) && role_.is_main())
     unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_);
-  memory_.header().wants_checksums = services.over_tcp;
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
     node_of_engine_.find_or_add(group_->engine_of(node, role_.index), node);
     engine_of_node_.push_back(group_->engine_of(node, role_.index));
@@ -149,14 +148,13 @@ Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
   // A refetch knows that the piece is there from a fold of it. If another process made that, only
   // this load shows the order to ThreadSanitizer.
   op_state.ready_pieces(ticket);
-  const bool hashed =
-      services_.over_tcp && ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
+  const bool hashed = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
   return with_checksum(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
                        hashed ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
 }
 
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
-  const bool hashed = services_.over_tcp && folded.inputs == memory_.local_ranks();
+  const bool hashed = folded.inputs == memory_.local_ranks();
   return with_checksum(
       arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes),
       hashed ? memory_.slot(seq).fold_checksums[position] : kNoChecksum);

@@ -1,5 +1,6 @@
 #include "runtime/group.hpp"
 
+#include "net/body_key.hpp"
 #include "runtime/process.hpp"
 
 namespace lc::runtime {
@@ -21,7 +22,7 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
     local_processes.push_back(process.local_process(members[local]));
   const size_t recovery_bytes = Watchdog::shared_bytes(local_processes.size(), members.size());
   auto memory = std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
-                                                  recovery_bytes);
+                                                  recovery_bytes, net::body_key_of(roster.key));
   memory->ledger().mechanisms().disable(process.tuning().disabled);
   return std::make_shared<Group>(Group{info, std::move(members), std::move(memory)});
 }

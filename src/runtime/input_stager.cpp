@@ -255,8 +255,7 @@ void InputStager::note_checksum(shm::OpState* open, uint32_t position, uint32_t 
                                 ByteView bytes) {
   const bool sent =
       open != nullptr && (open->passes_through() || open->board().went_ahead(position));
-  memory_.slot(last_posted_).input_checksums[piece] =
-      sent ? memory_.checksum_if_wanted(bytes) : kNoChecksum;
+  memory_.slot(last_posted_).input_checksums[piece] = sent ? memory_.seal(bytes) : kNoChecksum;
 }
 
 // Once every rank has entered a large operation there is work for every core, so this wakes one

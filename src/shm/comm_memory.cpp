@@ -47,8 +47,9 @@ class BumpAllocator {
 }  // namespace
 
 CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> local_processes,
-                       size_t recovery_bytes)
+                       size_t recovery_bytes, const DigestKey& body_key)
     : place_(std::move(place)),
+      body_key_(body_key),
       local_processes_(std::move(local_processes)),
       file_(place_.file->get(), place_.generation),
       blocks_(place_.file->get()),

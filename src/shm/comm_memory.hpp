@@ -9,6 +9,7 @@
 
 #include <memory>
 
+#include "base/digest.hpp"
 #include "engine/halo_bundles.hpp"
 #include "engine/link_rules.hpp"
 #include "engine/rules.hpp"
@@ -32,9 +33,6 @@ struct SharedHeader {
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
-  // Whoever writes something for the link then hashes it at once. That takes a fifth of the time
-  // that the engine would need, out of another core's cache, and nothing else waits for it.
-  std::atomic<bool> wants_checksums;
   // Zero, or a baseline's oldest operation whose payloads the transport may still have to read.
   alignas(kCacheLineBytes) std::atomic<Seq> oldest_unacknowledged;
   engine::StripeBoard stripes;
@@ -128,7 +126,7 @@ class CommMemory {
 
   // `local_processes` is by local index. `recovery_bytes` are set aside for the watchdog.
   CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> local_processes,
-             size_t recovery_bytes);
+             size_t recovery_bytes, const DigestKey& body_key);
 
   const Place& place() const { return place_; }
   uint32_t local_ranks() const { return local_processes_.size(); }
@@ -177,11 +175,12 @@ class CommMemory {
   // Asks at once for all the lines that folding and committing a small operation will miss.
   void prefetch_for_folding(Seq seq, uint32_t small_bytes);
 
-  // For bytes that the caller has just written or read, and that may be sent.
-  Checksum checksum_if_wanted(ByteView bytes) const {
-    if (!header_->wants_checksums.load()) return kNoChecksum;
+  const DigestKey& body_key() const { return body_key_; }
+  // Whoever writes something for the link hashes it at once. That takes a fifth of the time that
+  // the engine would need, out of another core's cache, and nothing else waits for it.
+  Checksum seal(ByteView bytes) const {
     const sum::WorkTimer timer(sum::TimedWork::kSeal, bytes.size());
-    return checksum_of(bytes);
+    return digest_of(body_key_, bytes);
   }
 
   // Room for both sides of a small operation's partial.
@@ -211,6 +210,7 @@ class CommMemory {
 
  private:
   Place place_;
+  DigestKey body_key_;  // Never in the shared file.
   std::vector<std::shared_ptr<LocalProcess>> local_processes_;
   CommFile file_;
   Region blocks_;

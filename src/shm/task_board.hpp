@@ -19,7 +19,7 @@ class TaskBoard : public engine::TaskQueue {
     Address address;
     uint64_t bytes;
     sum::Form form;
-    Checksum checksum = kNoChecksum;  // Of an output: see SharedHeader::wants_checksums.
+    Checksum checksum = kNoChecksum;  // Of an output: see CommMemory::seal.
   };
 
   struct alignas(kCacheLineBytes) ReduceTask {

@@ -15,6 +15,7 @@ namespace lc::net {
 namespace {
 
 constexpr JobKey kKey{1};
+const DigestKey kBodyKey;
 
 struct WaryRecorder : Recorder {
   WaryRecorder() {
@@ -38,7 +39,7 @@ Bytes take_stream(FuzzedDataProvider& input) {
     const Bytes head = take_bytes(input, input.ConsumeIntegral<uint8_t>() % 32);
     const Bytes body = take_bytes(input, input.ConsumeIntegral<uint8_t>());
     FramePrefix prefix{.head_checksum = checksum_of(head, number),
-                       .body_checksum = checksum_of(body),
+                       .body_checksum = digest_of(kBodyKey, body),
                        .body_bytes = body.size(),
                        .received = input.ConsumeIntegral<uint8_t>(),
                        .head_bytes = static_cast<uint32_t>(head.size()),
@@ -59,10 +60,10 @@ void fuzz_frames(FuzzedDataProvider& input) {
   const size_t chunk = input.ConsumeIntegralInRange(1, 64);
   const Bytes stream = take_stream(input);
   WaryRecorder whole;
-  const bool well_formed = FrameParser(0).feed(stream, whole);
+  const bool well_formed = FrameParser(0, kBodyKey).feed(stream, whole);
 
   WaryRecorder cut;
-  FrameParser parser(0);
+  FrameParser parser(0, kBodyKey);
   bool still_well_formed = true;
   for (ByteView rest = stream; !rest.empty();) {
     const std::span<std::byte> room = parser.body_room();
@@ -109,8 +110,8 @@ class FaultyStream {
 
  private:
   std::vector<Frame> sent_;
-  FrameQueue queue_;
-  FrameParser parser_{0};
+  FrameQueue queue_{kBodyKey};
+  FrameParser parser_{0, kBodyKey};
   Recorder recorder_;
 };
 

@@ -7,6 +7,8 @@
 namespace lc::net {
 namespace {
 
+const DigestKey kKey;
+
 // The stream is cut every `chunk` bytes, both as it leaves the queue and as it enters the parser.
 TEST(FrameStream, SurvivesBeingCutAnywhere) {
   std::vector<Frame> sent;
@@ -16,9 +18,9 @@ TEST(FrameStream, SurvivesBeingCutAnywhere) {
     }
   }
   for (size_t chunk = 1; chunk < 1300; ++chunk) {
-    FrameQueue queue;
+    FrameQueue queue(kKey);
     for (const Frame& frame : sent) queue.push(frame.head, body_of(frame.body));
-    FrameParser parser(9);
+    FrameParser parser(9, kKey);
     Recorder recorder;
     while (queue.bytes() > 0) {
       std::array<iovec, 3> pieces{};
@@ -42,7 +44,7 @@ Bytes write_all(FrameQueue& queue) {
 }
 
 Bytes stream_of(const std::vector<Frame>& frames) {
-  FrameQueue queue;
+  FrameQueue queue(kKey);
   for (const Frame& frame : frames) queue.push(frame.head, body_of(frame.body));
   return write_all(queue);
 }
@@ -58,7 +60,7 @@ TEST(FrameStream, EndsAtTheFrameInWhichAnyBitHasChanged) {
       EXPECT_EQ(bytes, 2000);
       return body_of(Bytes(2000));
     };
-    ASSERT_FALSE(FrameParser(9).feed(damaged, recorder)) << bit;
+    ASSERT_FALSE(FrameParser(9, kKey).feed(damaged, recorder)) << bit;
     ASSERT_LT(recorder.frames.size(), sent.size());
     ASSERT_TRUE(std::equal(recorder.frames.begin(), recorder.frames.end(), sent.begin())) << bit;
   }
@@ -66,7 +68,7 @@ TEST(FrameStream, EndsAtTheFrameInWhichAnyBitHasChanged) {
 
 TEST(FrameStream, EndsAtAFrameThatIsRepeated) {
   const Bytes stream = stream_of({{9, pattern(20, 1)}});
-  FrameParser parser(9);
+  FrameParser parser(9, kKey);
   Recorder recorder;
   EXPECT_TRUE(parser.feed(stream, recorder));
   EXPECT_FALSE(parser.feed(stream, recorder));
@@ -76,9 +78,9 @@ TEST(FrameStream, EndsAtAFrameThatIsRepeated) {
 TEST(FrameStream, GoesOnWhereverItsConnectionEnded) {
   const std::vector<Frame> sent{{9, pattern(20, 1), pattern(600, 2)}, {9}, {9, {}, pattern(9, 3)}};
   for (size_t arrived = 0; arrived <= stream_of(sent).size(); ++arrived) {
-    FrameQueue queue;
+    FrameQueue queue(kKey);
     for (const Frame& frame : sent) queue.push(frame.head, body_of(frame.body));
-    FrameParser parser(9);
+    FrameParser parser(9, kKey);
     Recorder recorder;
     ASSERT_TRUE(parser.feed(ByteView(write_all(queue)).first(arrived), recorder));
     parser.restart();
@@ -106,9 +108,9 @@ TEST(FrameStream, KeepsThePartsOfALongBodyThatCameBeforeTheDamageOrTheEnd) {
                                 {9, {}, pattern(4097, 3)},
                                 {9, pattern(5, 4), pattern(8192, 5)}};
   for (size_t reach = 4200; reach < 14'000; reach += 7) {
-    FrameQueue queue;
+    FrameQueue queue(kKey);
     for (const Frame& frame : sent) queue.push(frame.head, body_of(frame.body));
-    FrameParser parser(9);
+    FrameParser parser(9, kKey);
     Recorder recorder;
     for (int i = 0; i < 20; ++i) {
       reconnect(queue, parser, recorder, [&](Bytes& stream) {
@@ -123,9 +125,9 @@ TEST(FrameStream, KeepsThePartsOfALongBodyThatCameBeforeTheDamageOrTheEnd) {
 
 TEST(FrameStream, WithdrawsABodyThatChangesBetweenItsParts) {
   const Body reused = body_of(pattern(20'000, 1));
-  FrameQueue queue;
+  FrameQueue queue(kKey);
   queue.push(pattern(5, 2), reused);
-  FrameParser parser(9);
+  FrameParser parser(9, kKey);
   Recorder recorder;
   reconnect(queue, parser, recorder, [](Bytes& stream) { stream.resize(10'000); });
   ASSERT_GT(parser.kept_bytes(), 0);
@@ -137,9 +139,9 @@ TEST(FrameStream, WithdrawsABodyThatChangesBetweenItsParts) {
 
 TEST(FrameStream, AsksAgainForPartsThatThePeerMayHaveDropped) {
   const Frame sent{9, pattern(5, 2), pattern(20'000, 1)};
-  FrameQueue queue;
+  FrameQueue queue(kKey);
   queue.push(sent.head, body_of(sent.body));
-  FrameParser parser(9);
+  FrameParser parser(9, kKey);
   Recorder recorder;
   reconnect(queue, parser, recorder, [](Bytes& stream) { stream.resize(10'000); });
   parser.restart();
@@ -151,10 +153,10 @@ TEST(FrameStream, AsksAgainForPartsThatThePeerMayHaveDropped) {
 }
 
 TEST(FrameStream, SkipsABodyInParts) {
-  FrameQueue queue;
+  FrameQueue queue(kKey);
   queue.push({}, body_of(pattern(10'000, 1)));
   queue.push(pattern(5, 2), {});
-  FrameParser parser(9);
+  FrameParser parser(9, kKey);
   Recorder recorder;
   recorder.place = [](uint64_t) { return Body{}; };
   reconnect(queue, parser, recorder, [](Bytes&) {});
@@ -166,7 +168,7 @@ TEST(FrameStream, KeepsABodyUntilItIsAcknowledged) {
   body.until_written = std::make_shared<int>();
   const std::weak_ptr<const void> owner = body.owner;
   const std::weak_ptr<const void> until_written = body.until_written;
-  FrameQueue queue;
+  FrameQueue queue(kKey);
   queue.push({}, std::move(body));
   queue.pop(queue.bytes() - 1);
   EXPECT_FALSE(until_written.expired());
@@ -179,11 +181,11 @@ TEST(FrameStream, KeepsABodyUntilItIsAcknowledged) {
 
 TEST(FrameStream, WithdrawsABodyThatHasChangedAndBlamesNoLink) {
   const Body reused = body_of(pattern(600, 1));
-  FrameQueue queue;
+  FrameQueue queue(kKey);
   queue.push(pattern(5, 2), reused);
   queue.push(pattern(5, 3), body_of(pattern(600, 4)));
   reused.bytes[7] ^= std::byte{1};
-  FrameParser parser(9);
+  FrameParser parser(9, kKey);
   Recorder recorder;
   EXPECT_FALSE(parser.feed(write_all(queue), recorder));
   parser.restart();
@@ -198,9 +200,9 @@ TEST(FrameStream, EndsAtAHeadThatIsTooLarge) {
   FramePrefix prefix{.head_bytes = kMaxHeadBytes + 1};
   prefix.checksum = prefix.expected_checksum();
   const ByteView stream = bytes_of(prefix);
-  FrameParser parser(0);
+  FrameParser parser(0, kKey);
   Recorder recorder;
-  EXPECT_FALSE(FrameParser(0).feed(stream, recorder));
+  EXPECT_FALSE(FrameParser(0, kKey).feed(stream, recorder));
   EXPECT_TRUE(parser.feed(ByteView(stream).first(5), recorder));
   EXPECT_FALSE(parser.feed(ByteView(stream).subspan(5), recorder));
   EXPECT_FALSE(parser.feed(Bytes(100), recorder));

@@ -63,8 +63,7 @@ class Provider : public TransportFixture {
 TEST_P(Provider, IgnoresAStranger) {
   connect(a, b, 1);
   a.transport->allow_detours(false);  // They would hide a link that the stranger has broken.
-  Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1),
-                    Seals(derive_key(key, "fabric seals")).tag());
+  Stranger stranger(GetParam().substr(GetParam().find(':') + 1), addresses.at(1), Seals(key).tag());
   std::vector<Frame> sent;
   for (uint64_t round = 0; round < 20; ++round) {
     for (const size_t bytes : {9000, 200'000}) {

@@ -25,7 +25,8 @@ class Arenas : public testing::Test {
 
   const std::shared_ptr<Fd> file = std::make_shared<Fd>(shm::create_shared_file("test"));
   const std::shared_ptr<Arena> arena = std::make_shared<Arena>(std::make_shared<shm::CommMemory>(
-      shm::CommMemory::Place{file}, std::vector<std::shared_ptr<shm::LocalProcess>>(1), 0));
+      shm::CommMemory::Place{file}, std::vector<std::shared_ptr<shm::LocalProcess>>(1), 0,
+      DigestKey()));
 };
 
 TEST_F(Arenas, SizesThatTakeTurnsShareTheirPages) {

@@ -15,7 +15,7 @@ Lane lane_of(FrameId id) { return has_body(id) ? Lane::kBulk : Lane::kControl; }
 }  // namespace
 
 Detour::Detour(const Settings& settings, uint32_t ip, Client& client)
-    : tcp_(open_tcp_transport(settings, ip)), client_(client) {}
+    : tcp_(open_tcp_detour(settings, ip)), client_(client) {}
 
 // TCP may have queued a frame though it throws, so no id is given twice. Later heads wait for this
 // one, so that is kept until TCP is sure to have it.
@@ -24,7 +24,6 @@ void Detour::send(Link& link, ByteView head, Body body, const Seals& seals) {
   if (!has_body(id)) link.outbox().add(id, head, {}, 0);
   link.ids().use(id);
   if (!has_body(id)) return send_again(link, seals);
-  body.checksum = nullptr;  // That is the fabric's, which has a seed of its own.
   send_labelled(link.peer(), lane_of(id), {Kind::kFrame, id}, head, std::move(body));
 }
 
@@ -33,15 +32,14 @@ void Detour::send_again(Link& link, const Seals& seals) {
     send_again(link.peer(), outbox.oldest(), seals);
 }
 
-// TCP's checksum is made first, so that no change can slip in between it and the comparison.
 void Detour::send_again(JobRank to, const Outbox::Frame& frame, const Seals& seals) {
   const auto kept = std::make_shared<std::pair<Outbox::Frame, std::optional<Checksum>>>(frame, 0);
   auto& [copy, checksum] = *kept;
   const bool is_long = !copy.long_body.bytes.empty();
   const std::span<std::byte> bytes = is_long ? copy.long_body.bytes : copy.short_body();
-  checksum = checksum_of(bytes);
+  checksum = seals.checksum(bytes);
   const Lane lane = lane_of(copy.id);
-  if (is_long && seals.checksum(bytes) != copy.checksum)
+  if (is_long && checksum != copy.checksum)
     return send_labelled(to, lane, {Kind::kWithdrawn, copy.id}, copy.head(), {});
   send_labelled(to, lane, {Kind::kFrame, copy.id}, copy.head(), {bytes, kept, &checksum});
 }
@@ -81,10 +79,7 @@ Body Detour::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
   Link* link = client_.link_from(from);
   if (link == nullptr || !in.ok() || kind != Kind::kFrame || !has_body(id)) return {};
   link->forget_place(id);
-  Body body =
-      link->inbox().place(kDetour, id, whole_head(from, id, in.rest()), body_bytes, *receiver_);
-  body.checksum = nullptr;
-  return body;
+  return link->inbox().place(kDetour, id, whole_head(from, id, in.rest()), body_bytes, *receiver_);
 }
 
 void Detour::on_frame(JobRank from, ByteView head, Body body) {

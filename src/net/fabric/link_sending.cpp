@@ -1,7 +1,6 @@
 #include <utility>
 
 #include "net/fabric/link.hpp"
-#include "sum/work_timer.hpp"
 
 namespace lc::net::fabric {
 namespace {
@@ -12,14 +11,6 @@ static_assert(kMostCopiedBytes < kMostContentBytes);
 template <typename Note>
 bool has_room_for(const Composer& out, size_t most_bytes) {
   return out.size() + sizeof(Tag) + sizeof(Note) <= most_bytes;
-}
-
-Checksum checksum_of_body(const Body& body, const Seals& seals) {
-  if (body.checksum != nullptr && *body.checksum) return **body.checksum;
-  const sum::WorkTimer timer(sum::TimedWork::kSeal, body.bytes.size());
-  const Checksum checksum = seals.checksum(body.bytes);
-  if (body.checksum != nullptr) *body.checksum = checksum;
-  return checksum;
 }
 
 }  // namespace
@@ -45,8 +36,9 @@ bool Station::grant_slots_to_one() {
 
 void Link::send(ByteView head, Body&& body) {
   const bool is_short = is_copied(body.bytes.size());
-  Outbox::Frame& frame = outbox_.add(ids_.next(!body.bytes.empty()), head, body,
-                                     is_short ? 0 : checksum_of_body(body, station_.seals));
+  Outbox::Frame& frame =
+      outbox_.add(ids_.next(!body.bytes.empty()), head, body,
+                  is_short ? 0 : digest_to_send(station_.seals.body_key(), body));
   ids_.use(frame.id);
   if (is_short) {
     send_numbered(Content::kFrame, frame, frame.short_body());
@@ -118,7 +110,7 @@ void Link::write(const SlotGrant& slot, Header header, ByteView head, Body&& bod
   header.body_bytes = pending.body.bytes.size();
   Composer trailer(room.data);
   add_notes(trailer, kMostTrailerBytes - head.size());
-  seal(trailer, header, head, checksum_of_body(pending.body, station_.seals));
+  seal(trailer, header, head, digest_to_send(station_.seals.body_key(), pending.body));
   pending.write.sources[1] = {trailer.bytes(), room.descriptor};
   pending.write.target = {slot.trailer.address - header.body_bytes, slot.trailer.key};
   pending.write.data = station_.mark({station_.self, peer()}, slot.ticket);

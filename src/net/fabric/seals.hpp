@@ -10,10 +10,11 @@
 // - a seal of the header, the notes and the head, which say what the body is for;
 // - a seal of the body.
 //
-// A seal is SipHash of a checksum with a secret seed, since SipHash itself is too slow for bodies.
+// A seal is SipHash of a keyed digest (net/body_key.hpp), since SipHash is too slow for bodies.
 
 #include <map>
 
+#include "net/body_key.hpp"
 #include "net/fabric/wire.hpp"
 
 namespace lc::net::fabric {
@@ -26,10 +27,14 @@ struct Direction {
 class Seals {
  public:
   Seals() = default;
-  explicit Seals(const JobKey& derived_key) : key_(derived_key), seed_(of(Use::kSeed, {}, 0)) {}
+  explicit Seals(const JobKey& job_key)
+      : key_(derive_key(job_key, "fabric seals")), body_key_(body_key_of(job_key)) {}
 
   // The same for all peers, so that it can be kept with a body.
-  Checksum checksum(ByteView bytes) const { return checksum_of(bytes, seed_); }
+  Checksum checksum(ByteView bytes) const {
+    return bytes.empty() ? 0 : digest_of(body_key_, bytes);
+  }
+  const DigestKey& body_key() const { return body_key_; }
   // The same for the whole job. With it, a card can keep strangers away from its receives.
   uint64_t tag() const { return of(Use::kTag, {}, 0); }
   // What the write that uses a grant must hand its receiver.
@@ -49,13 +54,13 @@ class Seals {
   }
 
  private:
-  enum class Use : uint8_t { kSeed, kMark, kPassword, kFront, kBody, kTag };
+  enum class Use : uint8_t { kMark, kPassword, kFront, kBody, kTag };
 
   uint64_t of(Use use, Direction way, uint64_t number, Checksum checksum = 0) const;
   uint64_t seal_of_front(JobRank to, const Header& header, ByteView front) const;
 
   JobKey key_{};
-  uint64_t seed_ = 0;
+  DigestKey body_key_;
 };
 
 // The serials that have been accepted from one peer. They start at 1, and come in any order.

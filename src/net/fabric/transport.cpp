@@ -47,11 +47,10 @@ TransportAddress FabricTransport::address() const {
 
 void FabricTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
   station_.self = self;
-  station_.seals = Seals(derive_key(key, "fabric seals"));
+  station_.seals = Seals(key);
   directory_ = std::move(directory);
   wake_fd_ = wake_fd;
-  // With a key of its own, it turns away a rank that was wrongly set to use TCP for its frames.
-  tcp().start(self, directory_, derive_key(key, "fabric detour"), -1);
+  tcp().start(self, directory_, key, -1);
 }
 
 // Not before it is needed, since it locks memory.
