@@ -17,6 +17,7 @@ struct SharedBlock : protocol::Block {
   // These two are for net::Body.
   const net::Home* home = nullptr;
   mutable std::optional<uint64_t> checksum;
+  std::optional<bool> mostly_zeros;  // If its maker has looked.
 
   static const SharedBlock& of(const protocol::Payload& payload) {
     return static_cast<const SharedBlock&>(*payload);

@@ -20,8 +20,11 @@ namespace {
 // Long enough that faulting the pages in again is never a noticeable share of the time.
 constexpr Duration kTrimEvery = std::chrono::seconds(10);
 
-Payload with_checksum(std::shared_ptr<SharedBlock> block, Checksum checksum) {
-  if (checksum != kNoChecksum) block->checksum = checksum;
+Payload with_seal(std::shared_ptr<SharedBlock> block, shm::Seal seal) {
+  if (seal) {
+    block->checksum = seal.digest;
+    block->mostly_zeros = seal.mostly_zeros;
+  }
   return block;
 }
 
@@ -148,16 +151,16 @@ Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
   // A refetch knows that the piece is there from a fold of it. If another process made that, only
   // this load shows the order to ThreadSanitizer.
   op_state.ready_pieces(ticket);
-  const bool hashed = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
-  return with_checksum(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
-                       hashed ? memory_.slot(seq).input_checksums[piece] : kNoChecksum);
+  const bool sealed = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
+  return with_seal(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
+                   sealed ? memory_.slot(seq).input_seals[piece] : shm::Seal{});
 }
 
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
-  const bool hashed = folded.inputs == memory_.local_ranks();
-  return with_checksum(
+  const bool sealed = folded.inputs + 1 >= memory_.local_ranks();
+  return with_seal(
       arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes),
-      hashed ? memory_.slot(seq).fold_checksums[position] : kNoChecksum);
+      sealed ? memory_.slot(seq).fold_seals[position][folded.side] : shm::Seal{});
 }
 
 Bytes CommDriver::small_partial(Seq seq, FoldedPiece folded) {
@@ -218,6 +221,7 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
                                                                      task.ranks()));
   posted.output = {output->address, output->bytes,
                    task.final ? sum::Form::kRaw : sum::Form::kPartial};
+  posted.seal = {};
   posted.kind = task.kind;
   posted.input_count = 0;
   for (const protocol::Addend& addend : task.addends) {
@@ -237,7 +241,7 @@ Payload CommDriver::take_output(uint32_t place, const protocol::ReduceTask& task
     services_.paths.record(
         {group_->id(), task.seq, what, task.piece, -1, task.ranks(), output->bytes});
   }
-  return with_checksum(std::move(output), done.output.checksum);
+  return with_seal(std::move(output), done.seal);
 }
 
 void CommDriver::wake_ranks(uint32_t count) {
@@ -256,7 +260,9 @@ Payload CommDriver::pack(const Payload& doubles) {
 }
 
 bool CommDriver::seem_mostly_zeros(const Payload& doubles) {
-  return sum::seem_mostly_zeros({SharedBlock::of(doubles).data, doubles->bytes});
+  const SharedBlock& block = SharedBlock::of(doubles);
+  return block.mostly_zeros ? *block.mostly_zeros
+                            : sum::seem_mostly_zeros({block.data, block.bytes});
 }
 
 // ---- Link ----

@@ -242,7 +242,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
     } else if (part.count > 0) {
       const ByteView bytes(source + offset, part.count * size);
       copy_lines(staging + offset, bytes, cache_path);
-      if (is_last) note_checksum(open, position, order.piece_at(position), bytes);
+      if (is_last) seal_if_sent(open, position, order.piece_at(position), bytes);
     }
     entry.passed_pieces.store(steps.passed(), std::memory_order_release);
     entry.ready_pieces.store(steps.ready());
@@ -251,11 +251,11 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
 }
 
 // The last input is sent as it lies if it is the only one, or if the others' sum has gone ahead.
-void InputStager::note_checksum(shm::OpState* open, uint32_t position, uint32_t piece,
-                                ByteView bytes) {
+void InputStager::seal_if_sent(shm::OpState* open, uint32_t position, uint32_t piece,
+                               ByteView bytes) {
   const bool sent =
       open != nullptr && (open->passes_through() || open->board().went_ahead(position));
-  memory_.slot(last_posted_).input_checksums[piece] = sent ? memory_.seal(bytes) : kNoChecksum;
+  memory_.slot(last_posted_).input_seals[piece] = sent ? memory_.seal(bytes) : shm::Seal{};
 }
 
 // Once every rank has entered a large operation there is work for every core, so this wakes one

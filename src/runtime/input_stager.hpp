@@ -40,7 +40,7 @@ class InputStager {
   void await_opener(Seq seq);
   shm::Address stage_halo(Seq seq, const Request& request);
   void stage_pieces(uint32_t ticket, const std::byte* source, protocol::ElementRange given);
-  void note_checksum(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes);
+  void seal_if_sent(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes);
   void announce(const protocol::Operation& operation);
 
   Process& process_;

@@ -7,6 +7,8 @@
 #include "base/cache.hpp"
 #include "base/error.hpp"
 #include "engine/op_view.hpp"
+#include "sum/packing.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
@@ -124,6 +126,11 @@ void CommMemory::prefetch_for_folding(Seq seq, uint32_t small_bytes) {
   prefetch_for_writing(sides, small_bytes);
   prefetch_for_writing(sides + small_partial_bytes_, small_bytes);
   prefetch_for_writing(ledger().result_place(seq), sizeof(uint64_t) + small_bytes);
+}
+
+Seal CommMemory::seal(ByteView bytes) const {
+  const sum::WorkTimer timer(sum::TimedWork::kSeal, bytes.size());
+  return {digest_of(body_key_, bytes), sum::seem_mostly_zeros(bytes)};
 }
 
 Address CommMemory::small_partials(Seq seq) const {

@@ -21,7 +21,6 @@
 #include "shm/piece_flags.hpp"
 #include "shm/task_board.hpp"
 #include "shm/wait_queue.hpp"
-#include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
@@ -78,9 +77,10 @@ struct alignas(kCacheLineBytes) Slot {
   Address result;
   BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
-  alignas(kCacheLineBytes) PieceFlags stored;                  // Pieces of the result.
-  std::array<Checksum, protocol::kMaxPieces> fold_checksums;   // Of final folds, by position.
-  std::array<Checksum, protocol::kMaxPieces> input_checksums;  // Of the last input, by piece.
+  alignas(kCacheLineBytes) PieceFlags stored;          // Pieces of the result.
+  std::array<Seal, protocol::kMaxPieces> input_seals;  // Of the last input, by piece.
+  // Of the folds that lack one input at most, by position and side.
+  std::array<std::array<Seal, 2>, protocol::kMaxPieces> fold_seals;
 };
 
 struct alignas(2 * kCacheLineBytes) Entry {
@@ -176,12 +176,8 @@ class CommMemory {
   void prefetch_for_folding(Seq seq, uint32_t small_bytes);
 
   const DigestKey& body_key() const { return body_key_; }
-  // Whoever writes something for the link hashes it at once. That takes a fifth of the time that
-  // the engine would need, out of another core's cache, and nothing else waits for it.
-  Checksum seal(ByteView bytes) const {
-    const sum::WorkTimer timer(sum::TimedWork::kSeal, bytes.size());
-    return digest_of(body_key_, bytes);
-  }
+  // For bytes that the caller has just written or read, and that may be sent.
+  Seal seal(ByteView bytes) const;
 
   // Room for both sides of a small operation's partial.
   Address small_partials(Seq seq) const;

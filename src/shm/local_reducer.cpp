@@ -50,7 +50,7 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
     timer.note_sum(task.reduction, task.count, operands_, task.output.form, bytes);
     task.output.bytes = bytes.value_or(TaskBoard::kFailed);
     if (task.output.bytes != TaskBoard::kFailed)
-      task.output.checksum = memory_.seal(out.first(task.output.bytes));
+      task.seal = memory_.seal(out.first(task.output.bytes));
   }
   board.finish(place);
 }
@@ -80,8 +80,8 @@ bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
 uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) {
   const std::optional<uint32_t> bytes = op_state.run(fold, own, operands_);
   if (!bytes) return 0;
-  if (fold.final && op_state.scheduled() && !info_.single_node()) {
-    memory_.slot(op_state.seq()).fold_checksums[fold.position] =
+  if (op_state.concerns_engine(fold) && op_state.scheduled() && !info_.single_node()) {
+    memory_.slot(op_state.seq()).fold_seals[fold.position][fold.output_side()] =
         memory_.seal(memory_.at(op_state.partial(fold.position, fold.output_side()), *bytes));
   }
   paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",

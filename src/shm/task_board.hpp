@@ -2,10 +2,10 @@
 
 #include <array>
 
-#include "base/checksum.hpp"
 #include "engine/task_queue.hpp"
 #include "protocol/core/node_io.hpp"
 #include "shm/address.hpp"
+#include "shm/seal.hpp"
 
 namespace lc::shm {
 
@@ -19,7 +19,6 @@ class TaskBoard : public engine::TaskQueue {
     Address address;
     uint64_t bytes;
     sum::Form form;
-    Checksum checksum = kNoChecksum;  // Of an output: see CommMemory::seal.
   };
 
   struct alignas(kCacheLineBytes) ReduceTask {
@@ -28,6 +27,7 @@ class TaskBoard : public engine::TaskQueue {
     uint32_t count;
     uint32_t input_count;
     Buffer output;  // Afterwards, `bytes` is what was written, or kFailed.
+    Seal seal;      // Of the output.
     std::array<Buffer, protocol::ReduceTask::kMaxAddends> inputs;
   };
 
