@@ -160,6 +160,16 @@ void copy_units(const DigestKey& key, Digester::State& state, ByteView units, st
   pass<true>(key, state, units, to, bytes_after);
 }
 
+void join_part(const DigestKey& key, Digester::State& state, const DigestPart& part) {
+  const uint64_t end = state.bytes + part.bytes;
+  Wide value = wide(state.value);
+  for (uint64_t at = round_up(state.bytes, kDigestStretchBytes); at > 0 && at < end;
+       at += kDigestStretchBytes)
+    value = multiply(value, key.point);
+  value ^= wide(part.value);
+  state = {{static_cast<uint64_t>(value), static_cast<uint64_t>(value >> 64)}, end};
+}
+
 }  // namespace lc::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -175,6 +185,7 @@ ByteView whole_units(ByteView bytes) {
 
 HWY_EXPORT(add_units);
 HWY_EXPORT(copy_units);
+HWY_EXPORT(join_part);
 
 DigestKey::DigestKey(ByteView seed) {
   LC_CHECK(seed.size() == crypto_stream_chacha20_KEYBYTES);
@@ -207,6 +218,20 @@ void Digester::copy(ByteView from, std::byte* to, size_t bytes_after) {
   const ByteView rest = from.subspan(units.size());
   HWY_DYNAMIC_DISPATCH(copy_units)(*key_, state_, units, to, rest.size() + bytes_after);
   if (!rest.empty()) add({to + units.size(), copy_bytes(rest, to + units.size())});
+}
+
+DigestPart Digester::part_of(const DigestKey& key, ByteView bytes, uint64_t offset) {
+  const uint64_t first = round_up(offset, kDigestUnitBytes);
+  const ByteView units = whole_units(bytes.subspan(std::min(first - offset, bytes.size())));
+  Digester digester(key);
+  digester.state_.bytes = first;
+  digester.add(units);
+  return {digester.state_.value, units.size(), offset};
+}
+
+void Digester::join(const DigestPart& part) {
+  LC_CHECK((state_.bytes - round_up(part.offset, kDigestUnitBytes)) % kDigestStretchBytes == 0);
+  HWY_DYNAMIC_DISPATCH(join_part)(*key_, state_, part);
 }
 
 Checksum Digester::finish() const {

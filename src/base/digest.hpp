@@ -29,6 +29,18 @@ struct alignas(kCacheLineBytes) DigestKey {
   std::array<unsigned char, 16> finish;
 };
 
+// What a run of whole units adds to the digest of any body that has it at a fitting offset. Unlike
+// a digest it tells of the key, and must not be sent.
+struct DigestPart {
+  std::array<uint64_t, 2> value;
+  uint64_t bytes;
+  uint64_t offset;  // As given to Digester::part_of.
+
+  bool fits(uint64_t other_offset) const {
+    return (other_offset - offset) % kDigestStretchBytes == 0;
+  }
+};
+
 // For bytes that come in parts. All but the last part must be whole units. No alignment is assumed.
 class Digester {
  public:
@@ -38,6 +50,11 @@ class Digester {
   // Reads each byte once, so the digest is that of the copy whatever happens to `from` meanwhile.
   // The caller will soon want the `bytes_after` that follow `from`.
   void copy(ByteView from, std::byte* to, size_t bytes_after = 0);
+
+  // Of the body's units that lie wholly within `bytes`, if those are at `offset` in it.
+  static DigestPart part_of(const DigestKey& key, ByteView bytes, uint64_t offset);
+  // In place of adding those units, which must be the next.
+  void join(const DigestPart& part);
 
   uint64_t bytes() const { return state_.bytes; }
   Checksum finish() const;

@@ -107,6 +107,22 @@ TEST_P(Digest, IsTheSameInParts) {
   }
 }
 
+TEST_P(Digest, IsTheSameWithAPartThatWasHashedByItself) {
+  for (int trial = 0; trial < 300; ++trial) {
+    const Bytes storage = random_bytes(12'000);
+    const ByteView bytes = storage;
+    const size_t offset = trial % 2 == 0 ? random_() % 5000 : random_() % 5 * 1024;
+    const ByteView middle = bytes.subspan(offset, random_() % 7000);
+    const DigestPart part = Digester::part_of(key_, middle, offset % kDigestStretchBytes);
+    ASSERT_TRUE(part.fits(offset) && !part.fits(offset + kDigestUnitBytes));
+    Digester digester(key_);
+    digester.add(bytes.first(round_up(offset, kDigestUnitBytes)));
+    digester.join(part);
+    digester.add(bytes.subspan(digester.bytes()));
+    ASSERT_EQ(digester.finish(), digest_of(key_, bytes));
+  }
+}
+
 TEST_P(Digest, TellsEveryFlippedBit) {
   constexpr size_t kBytes = kDigestStretchBytes + kDigestUnitBytes + 5;
   for (Bytes bytes : {Bytes(kBytes), random_bytes(kBytes)}) {
