@@ -128,9 +128,13 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
   protocol::HaloLists lists;
   lists.sends.reserve(table.sends().size());
   lists.receives.reserve(table.receives().size());
-  for (const HaloTable::Item& item : table.sends()) {
+  for (uint32_t index = 0; index < table.sends().size(); ++index) {
+    const HaloTable::Item& item = table.sends()[index];
     if (info.is_local(item.peer)) continue;
-    lists.sends.push_back({{rank, item.peer, item.ordinal}, item.bytes, item.data.load().offset});
+    const uint64_t place = item.data.load().offset;
+    lists.sends.push_back({{rank, item.peer, item.ordinal}, item.bytes, place});
+    if (shm::HaloDigests::has_parts(item.bytes))
+      halo_digests_.add({seq, place, &table.parts()[index]});
   }
   for (uint32_t index = 0; index < table.receives().size(); ++index) {
     const HaloTable::Item& item = table.receives()[index];
@@ -177,8 +181,10 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   role_.count == 1 ? stored.set_alone(piece) : stored.set(piece);
 }
 
-Payload CommDriver::halo_payload(Seq /*seq*/, uint64_t place, uint64_t bytes) {
-  return arena_->view({shm::Address::kBlocks, 0, place}, bytes);
+Payload CommDriver::halo_payload(Seq seq, uint64_t place, uint64_t bytes) {
+  std::shared_ptr<SharedBlock> block = arena_->view({shm::Address::kBlocks, 0, place}, bytes);
+  block->checksum = halo_digests_.join(memory_.body_key(), seq, place, {block->data, bytes});
+  return block;
 }
 
 void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
@@ -197,6 +203,7 @@ void CommDriver::committed(Seq seq) {
   const engine::LinkPolicy policy = engine::link_policy(services_.pacer.link());
   if (memory_.header().link_policy.load() != policy) memory_.header().link_policy = policy;
   std::erase_if(halo_receives_, [&](const HaloReceives& each) { return each.seq == seq; });
+  halo_digests_.forget(seq);
   // The ranks cannot have copied the blocks of this very operation yet.
   if (halo_blocks_.empty() || halo_blocks_.front().first >= seq) return;
   const Seq copied = memory_.completed_by_all();

@@ -111,6 +111,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   shm::LocalReducer reducer_;
   std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
   std::vector<HaloReceives> halo_receives_;  // Of the ranks in exchanges that are not committed.
+  shm::HaloDigests halo_digests_;            // Likewise.
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
   Time next_trim_{0};

@@ -16,9 +16,13 @@ struct Counts {
   uint64_t receives;
 };
 
-uint64_t lists_bytes(Counts counts) {
+uint64_t items_bytes(Counts counts) {
   return round_up(sizeof counts + (counts.sends + counts.receives) * sizeof(HaloTable::Item),
                   kCacheLineBytes);
+}
+
+uint64_t lists_bytes(Counts counts) {
+  return items_bytes(counts) + counts.sends * sizeof(HaloDigests::Parts);
 }
 
 template <typename Spec>
@@ -44,6 +48,10 @@ std::optional<Address> place_in_bundle(CommMemory& memory, const CommInfo& info,
     header.halo_area.compare_exchange_strong(none,
                                              memory.file().take(engine::HaloBundles::kAreaBytes));
   return header.halo_area.load() + *offset;
+}
+
+uint64_t offset_in_bundle(CommMemory& memory, Address place) {
+  return (place.offset - memory.header().halo_area.load().offset) % protocol::kHaloBundleBytes;
 }
 
 // Fresh shared pages take about a second a gigabyte, and a failure must not wait for that. Nobody
@@ -83,6 +91,10 @@ void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address
     const Address place = place_in_bundle(memory, info, seq, sends[i]).value_or(next);
     table.sends()[i].data.store(place, std::memory_order_relaxed);
     copy_unless_failed(memory, place, sends[i]);
+    if (!info.is_local(sends[i].rank) && HaloDigests::has_parts(bytes)) {
+      table.parts()[i] = HaloDigests::parts_of(memory.body_key(), memory.at(place, bytes),
+                                               place == next ? 0 : offset_in_bundle(memory, place));
+    }
     if (place == next) next = next + round_up(bytes, kCacheLineBytes);
   }
 }
@@ -90,10 +102,11 @@ void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address
 HaloTable::HaloTable(CommMemory& memory, Address address) {
   Counts counts{};
   std::memcpy(&counts, memory.at(address, sizeof counts).data(), sizeof counts);
-  auto* items =
-      reinterpret_cast<Item*>(memory.at(address, lists_bytes(counts)).data() + sizeof counts);
+  std::byte* lists = memory.at(address, lists_bytes(counts)).data();
+  auto* items = reinterpret_cast<Item*>(lists + sizeof counts);
   sends_ = {items, counts.sends};
   receives_ = {items + counts.sends, counts.receives};
+  parts_ = {reinterpret_cast<HaloDigests::Parts*>(lists + items_bytes(counts)), counts.sends};
 }
 
 std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info, Seq seq,

@@ -2,6 +2,7 @@
 
 #include "shm/comm_info.hpp"
 #include "shm/comm_memory.hpp"
+#include "shm/halo_digests.hpp"
 
 namespace lc::shm {
 
@@ -27,10 +28,13 @@ class HaloTable {
 
   std::span<Item> sends() const { return sends_; }
   std::span<Item> receives() const { return receives_; }
+  // Of each send that leaves the node, if HaloDigests::has_parts.
+  std::span<HaloDigests::Parts> parts() const { return parts_; }
 
  private:
   std::span<Item> sends_;
   std::span<Item> receives_;
+  std::span<HaloDigests::Parts> parts_;
 };
 
 // Where the block for this rank's `receive` lies, if it is there. A local sender's is there as soon
