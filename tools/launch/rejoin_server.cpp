@@ -120,19 +120,22 @@ bool RejoinServer::in_a_hurry() const {
       waiting_, [&](const auto& each) { return monotonic_now() >= patient_until_.at(each.first); });
 }
 
-void RejoinServer::take_requests() {
-  for (auto& [rank, link] : waiting_) {
-    while (const auto message = link.receive()) {  // Which also notices a hang-up.
-      if (const auto* blame = std::get_if<Blame>(&*message)) {
-        blamed_.insert(blame->ranks.begin(), blame->ranks.end());
-      }
+void RejoinServer::listen_to(Link& link) {
+  while (const auto message = link.receive()) {  // Which also notices a hang-up.
+    if (const auto* blame = std::get_if<Blame>(&*message)) {
+      blamed_.insert(blame->ranks.begin(), blame->ranks.end());
     }
   }
+}
+
+void RejoinServer::take_requests() {
+  for (auto& [rank, link] : waiting_) listen_to(link);
   std::erase_if(waiting_,
                 [](const auto& entry) { return entry.second.state() != Link::State::kOpen; });
   if (waiting_.empty()) slow_tries_ = 0;
   while (auto received = receive_rejoin_request(requests_.ours.get())) {
     auto& [request, link] = *received;
+    listen_to(link);  // This request may start a try, which an unread Blame would fail.
     waiting_.insert_or_assign(request.rank, std::move(link));
     patient_until_[request.rank] = monotonic_now() + request.patience;
     unanswered_.insert(request.rank);

@@ -44,6 +44,7 @@ class RejoinServer : bootstrap::WaitingRanks {
 
   void run();
   void await_request();
+  void listen_to(bootstrap::Link& link);
   void take_requests();
   void refuse_requests(const Closure& closure);
   Duration time_limit() const;
