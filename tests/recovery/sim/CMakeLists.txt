@@ -8,7 +8,8 @@ target_link_libraries(fault_sim PRIVATE lc_recovery lc_test_node CLI11::CLI11)
 # For ../plant_bugs.py, which links it again.
 file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/tests/fault_sim.inputs CONTENT
      "$<TARGET_OBJECTS:fault_sim>;$<TARGET_FILE:lc_recovery>;$<TARGET_FILE:lc_test_node>;\
-$<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;$<TARGET_FILE:lc_base>;${HIGHWAY_LDFLAGS}")
+$<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;$<TARGET_FILE:lc_checksum>;$<TARGET_FILE:lc_base>;\
+${HIGHWAY_LDFLAGS};${LATECOMER_SODIUM}")
 
 # Sanitizers slow it down tenfold and more.
 if(LATECOMER_SANITIZE)
