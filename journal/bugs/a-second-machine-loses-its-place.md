@@ -38,3 +38,8 @@ limit ends the hold. `FrozenLauncher.HasAllItsTime*` and `test_a_frozen_machine_
 
 By the rule, these wait 90 s of the default 120 instead of 1.7 s: two silent machines, a silent one beside a dead one, any second machine beside node 0, a silent one in a job
 whose ranks all exit on the error, and any machine if node 0 has no room for tethers.
+
+**A stale silence, found by a second tester.** Two machines were cut off for 10 s, and one of them was frozen. The cut healed, the other called, and 1.7 s later the frozen one was replaced as silent:
+TCP had backed off, and had not repeated the probe yet. Silence also needs a probe that was sent after several machines were last away, and has had 0.85 s for its answer. `TCP_RTO_MAX_MS` lost, since only the newest
+kernels have it. So did a fresh connection, whose reset could come from a new machine at that address. A test in `launch.KeptPlaces` failed before. One lasting cut takes 3.22 to 3.24 s to the next world,
+against 3.22 to 3.26 s (three runs each). After a cut of several, the one that stays away can wait as long again as that cut had lasted.

@@ -194,8 +194,9 @@ Fate RejoinHost::fate_of_old_launcher(const Presence& newcomer, Duration listene
   for (const uint64_t launcher : launchers) {
     // Before the first world, a founder may never have got as far as to leave a tether.
     if (own_.generation == 1 && !vacancies_.tethers.has(member, launcher)) continue;
-    fate = std::max(fate, vacancies_.tethers.probe(member, launcher, presence_period(members),
-                                                   listened, shortest_vacancy(members)));
+    fate = std::max(fate,
+                    vacancies_.tethers.probe(member, launcher, presence_period(members), listened,
+                                             shortest_vacancy(members), lacked_several_at_));
   }
   return fate;
 }

@@ -58,7 +58,7 @@ void Tethers::keep_only(std::span<const Lineup> lineups) {
 }
 
 Fate Tethers::probe(uint32_t member, uint64_t launcher, Duration period, Duration listened,
-                    Duration longest_silence) {
+                    Duration longest_silence, Time since) {
   const auto found = ends_.find({member, launcher});
   if (found == ends_.end()) return Fate::kMayBeAlive;
   End& end = found->second;
@@ -74,7 +74,10 @@ Fate Tethers::probe(uint32_t member, uint64_t launcher, Duration period, Duratio
     end.silence = Duration::zero();
   }
   end.silence += listened;
-  return end.fate.value_or(end.silence < longest_silence ? Fate::kMayBeAlive : Fate::kSilent);
+  if (end.sent_at <= since) end.sent_at = now - net::time_since_last_send(end.link.fd());
+  const bool is_silent = end.silence >= longest_silence && end.sent_at > since &&
+                         now - end.sent_at >= longest_silence / 2;
+  return end.fate.value_or(is_silent ? Fate::kSilent : Fate::kMayBeAlive);
 }
 
 }  // namespace lc::bootstrap

@@ -33,15 +33,17 @@ class Tethers {
   // Closes those of launchers that are in none of these.
   void keep_only(std::span<const Lineup> lineups);
   // Writes to the tether if that is due. It is silent once it has gone unanswered for
-  // `longest_silence`, of the times `listened` in all calls.
+  // `longest_silence`, of the times `listened` in all calls. TCP repeats a probe ever more rarely,
+  // so one that was sent after `since` must have gone unanswered too.
   Fate probe(uint32_t member, uint64_t launcher, Duration period, Duration listened,
-             Duration longest_silence);
+             Duration longest_silence, Time since);
 
  private:
   struct End {
     Link link;
     uint64_t number = 0;
     Time probed_at{0};
+    Time sent_at{0};  // Of the first such probe.
     Duration silence{0};
     std::optional<Fate> fate;  // Once the connection is over.
   };

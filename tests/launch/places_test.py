@@ -149,6 +149,18 @@ class KeptPlaces(JobWithSpares):
         self.heal_in_the_rejoin(cut)
         self.assert_next_world_has_spares(1)
 
+    def test_of_a_frozen_machine_whose_kernel_has_not_been_asked_since_a_cut_of_two_healed(self):
+        self.start()
+        self.launch_spares(1)
+        self.signal_machine(1, signal.SIGSTOP)
+        cut = self.cut_off(1, 2)
+        self.await_line("failed")
+        time.sleep(8)  # TCP repeats the probe after 6 s, and then after 13 s.
+        self.lab.heal(cut)
+        time.sleep(5)
+        self.signal_machine(1, signal.SIGCONT)
+        self.assert_next_world_has_spares()
+
     def assert_a_freeze_costs_no_place(self):
         self.launch_spares(1)
         self.signal_machine(1, signal.SIGSTOP)
