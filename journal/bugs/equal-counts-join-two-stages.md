@@ -31,3 +31,7 @@ paired, or expect to be, whatever their commands are. Under `--max-restarts` the
 
 **Cost.** Per-rank arguments, different programs, `--resume` and repeated commands need a name. Every rank inherits one more descriptor. The card is one byte shorter.
 Under other launchers there is no file, so a repeated command goes unnoticed there.
+
+**Two MPI programs that were refused, found by a second tester.** One called `lc_init` before `MPI_Init`. The other had loaded MPI with `RTLD_LOCAL`, as Python does, where `RTLD_DEFAULT` does not look.
+Loaded MPI libraries are asked directly. A program also counts if its own executable refers to `MPI_Init`, which a library's link to MPI does not bring about. That does not apply under
+`--max-restarts`, where MPI cannot start. Two tests in `launch.Stages` failed before. The cost: a program that can call `MPI_Init`, but does not, is paired as MPI's are.

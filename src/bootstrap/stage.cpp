@@ -7,10 +7,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <climits>
+#include <cstring>
 
 #include "base/environment.hpp"
+#include "base/loaded_object.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/variables.hpp"
 #include "net/auth.hpp"
@@ -101,15 +104,37 @@ std::string own_command() {
   return command;
 }
 
-bool has_called_mpi_init() {
-  const auto ask = reinterpret_cast<int (*)(int*)>(::dlsym(RTLD_DEFAULT, "PMPI_Initialized"));
+bool has_started_mpi(void* library) {
+  const auto ask = reinterpret_cast<int (*)(int*)>(::dlsym(library, "PMPI_Initialized"));
   int has = 0;
   return ask != nullptr && ask(&has) == 0 && has != 0;
 }
 
+// Python loads it out of the reach of RTLD_DEFAULT.
+bool is_a_started_mpi(const LoadedObject& object) {
+  if (std::strstr(object.path(), "libmpi") == nullptr) return false;
+  const std::unique_ptr<void, int (*)(void*)> library(
+      ::dlopen(object.path(), RTLD_LAZY | RTLD_NOLOAD), ::dlclose);
+  return library && has_started_mpi(library.get());
+}
+
+bool calls_mpi_init(const LoadedObject& program) {
+  return std::ranges::any_of(program.references(), [&](const LoadedObject::Reference& reference) {
+    const std::string_view name = program.name_of(reference.symbol);
+    return name == "MPI_Init" || name == "MPI_Init_thread" || name.starts_with("mpi_init_");
+  });
+}
+
+// Not one into which a library has merely brought MPI. Under --max-restarts it cannot be started.
+bool is_an_mpi_program() {
+  const std::vector<LoadedObject> objects = LoadedObject::all();
+  return has_started_mpi(RTLD_DEFAULT) || std::ranges::any_of(objects, is_a_started_mpi) ||
+         (!is_restartable() && calls_mpi_init(objects.front()));
+}
+
 uint64_t own_name(const lc_config& config, const Settings& settings) {
   if (!settings.stage.empty()) return digest("stage", settings.stage);
-  if (config.allgather != nullptr || environment_value(kPyTorchVariable) || has_called_mpi_init()) {
+  if (config.allgather != nullptr || environment_value(kPyTorchVariable) || is_an_mpi_program()) {
     return kNameless;
   }
   return digest("command", own_command());

@@ -1,11 +1,25 @@
 """Ranks that are scripts."""
 
+import ctypes.util
+import sys
 import unittest
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 MISMATCH = "at another stage"
+
+# As mpi4py does.
+LOADS_MPI = """
+import ctypes, ctypes.util, sys
+mpi, ours, world = ctypes.CDLL(ctypes.util.find_library("mpich")), ctypes.CDLL(sys.argv[1]), ctypes.c_void_p()
+if "start" in sys.argv:
+    mpi.MPI_Init(None, None)
+status = ours.lc_init(None, ctypes.byref(world)) or ours.lc_comm_free(world)
+if "start" in sys.argv:
+    mpi.MPI_Finalize()
+sys.exit(status)
+"""
 
 
 class Script(ProgramTest):
@@ -119,6 +133,15 @@ class Stages(Script):
             self.skipTest("MPICH is not installed")
         self.output_of(run("mpiexec.mpich", "-n", 1, program, "one", library, ":", "-n", 1, program, "other", library))
         self.output_of(self.play(f'"{program}" rank-$RANK "{library}"', restarts=0))
+        self.output_of(self.play(f'"{program}" first "{library}" rank-$RANK', restarts=0))
+
+    def test_so_do_those_that_load_mpi_privately_but_only_if_they_start_it(self):
+        if not ctypes.util.find_library("mpich"):
+            self.skipTest("MPICH is not installed")
+        (self.scratch / "program.py").write_text(LOADS_MPI)
+        script = f'"{sys.executable}" program.py "{BIN.parent}/lib/liblatecomer.so" $RANK'
+        self.output_of(self.play(script + " start", restarts=0))
+        self.assertNotEqual(self.play(script, restarts=0).returncode, 0)
 
 
 class StageOpenBugs(Script):
