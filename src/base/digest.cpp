@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/cache.hpp"
 #include "base/check.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -18,91 +19,90 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// A polynomial over GF(2), whose bit i is the coefficient of x^i.
-using Wide = __uint128_t;
-
 constexpr size_t kUnitWords = kDigestUnitBytes / sizeof(uint64_t);
 constexpr size_t kAheadBytes = 2048;
-
-HWY_INLINE Wide wide(std::array<uint64_t, 2> words) { return Wide{words[1]} << 64 | words[0]; }
+// x^128 in the field, whose elements are polynomials over GF(2) with bit i for x^i.
+constexpr uint64_t kX128 = 0x87;
 
 // Where wider vectors have no carry-less product, cutting them up costs more than they save.
 using Words = hn::CappedTag<uint64_t, HWY_TARGET <= HWY_AVX3_DL ? 8 : 2>;
 using Vector = hn::Vec<Words>;
+using TwoWords = std::array<uint64_t, 2>;
 
 #if HWY_TARGET == HWY_SCALAR
 
+using Element = __uint128_t;
+using Products = Element;
+
+Element element_of(const TwoWords& words) { return Element{words[1]} << 64 | words[0]; }
+TwoWords words_of(Element a) { return {static_cast<uint64_t>(a), static_cast<uint64_t>(a >> 64)}; }
+
 // By integer products of every fifth bit, whose carries end in the gaps between those.
-class Products {
- public:
-  void add(Vector a, Vector b) { sum_ ^= of(a.raw, b.raw); }
-  Wide sum() const { return sum_; }
-
-  static Wide of(uint64_t a, uint64_t b) {
-    constexpr uint64_t kFifths = 0x1084210842108421;
-    constexpr Wide kWideFifths = Wide{kFifths} << 65 | kFifths;
-    Wide product = 0;
-    for (int k = 0; k < 5; ++k) {
-      Wide column = 0;
-      for (int i = 0; i < 5; ++i)
-        column ^= Wide{a & kFifths << i} * (b & kFifths << (5 + k - i) % 5);
-      product |= column & kWideFifths << k;
-    }
-    return product;
+Element product(uint64_t a, uint64_t b) {
+  constexpr uint64_t kFifths = 0x1084210842108421;
+  constexpr Element kWideFifths = Element{kFifths} << 65 | kFifths;
+  Element all = 0;
+#pragma GCC unroll 5
+  for (int k = 0; k < 5; ++k) {
+    Element column = 0;
+#pragma GCC unroll 5
+    for (int i = 0; i < 5; ++i)
+      column ^= Element{a & kFifths << i} * (b & kFifths << (5 + k - i) % 5);
+    all |= column & kWideFifths << k;
   }
+  return all;
+}
 
- private:
-  Wide sum_ = 0;
-};
+Element low_product(Element a, Element b) { return product(a, b); }
+Element high_product(Element a, Element b) { return product(a >> 64, b >> 64); }
+Element swapped(Element a) { return a << 64 | a >> 64; }
+Element shifted_up(Element a) { return a << 64; }
+
+Products no_products() { return 0; }
+Products products_of(Vector a, Vector b) { return product(a.raw, b.raw); }
+Element sum_of(Words, Products products) { return products; }
 
 #else
 
-// A sum of carry-less products of words.
-class Products {
- public:
-  Products() : sums_(hn::Zero(Words())) {}
+using Pair = hn::FixedTag<uint64_t, 2>;
+using Element = hn::Vec<Pair>;
+using Products = Vector;  // Several elements, side by side.
 
-  void add(Vector a, Vector b) {
-    sums_ = hn::Xor(sums_, hn::Xor(hn::CLMulLower(a, b), hn::CLMulUpper(a, b)));
+Element element_of(const TwoWords& words) { return hn::LoadU(Pair(), words.data()); }
+TwoWords words_of(Element a) {
+  TwoWords words;
+  hn::StoreU(a, Pair(), words.data());
+  return words;
+}
+
+Element low_product(Element a, Element b) { return hn::CLMulLower(a, b); }
+Element high_product(Element a, Element b) { return hn::CLMulUpper(a, b); }
+Element swapped(Element a) { return hn::Shuffle01(a); }
+Element shifted_up(Element a) { return hn::ShiftLeftBytes<8>(Pair(), a); }
+
+Products no_products() { return hn::Zero(Words()); }
+Products products_of(Vector a, Vector b) { return hn::CLMulLower(a, b) ^ hn::CLMulUpper(a, b); }
+
+template <typename Tag>
+Element sum_of(Tag, hn::Vec<Tag> products) {
+  if constexpr (hn::MaxLanes(Tag()) > 2) {
+    const hn::Half<Tag> half;
+    return sum_of(half, hn::LowerHalf(half, products) ^ hn::UpperHalf(half, products));
+  } else {
+    return products;
   }
-  Wide sum() const { return folded(Words(), sums_); }
-
-  static Wide of(uint64_t a, uint64_t b) {
-    const hn::FixedTag<uint64_t, 2> pair;
-    return folded(pair, hn::CLMulLower(hn::Set(pair, a), hn::Set(pair, b)));
-  }
-
- private:
-  template <typename Tag>
-  static Wide folded(Tag tag, hn::Vec<Tag> sums) {
-    if constexpr (hn::MaxLanes(Tag()) > 2) {
-      const hn::Half<Tag> half;
-      return folded(half, hn::Xor(hn::LowerHalf(half, sums), hn::UpperHalf(half, sums)));
-    } else {
-      std::array<uint64_t, 2> words;
-      hn::StoreU(sums, tag, words.data());
-      return wide(words);
-    }
-  }
-
-  Vector sums_;
-};
+}
 
 #endif
 
-// Modulo x^128 + x^7 + x^2 + x + 1, as is the next.
-HWY_INLINE Wide times_x64(Wide a) {
-  const Wide excess = a >> 64;
-  return a << 64 ^ excess << 7 ^ excess << 2 ^ excess << 1 ^ excess;
+HWY_INLINE Element times_x64(Element a) {
+  return shifted_up(a) ^ high_product(a, element_of({kX128, kX128}));
 }
 
-HWY_INLINE Wide multiply(Wide a, std::array<uint64_t, 2> b) {
-  const uint64_t a_low = a;
-  const uint64_t a_high = a >> 64;
-  const Wide low = Products::of(a_low, b[0]);
-  const Wide high = Products::of(a_high, b[1]);
-  const Wide middle = Products::of(a_low ^ a_high, b[0] ^ b[1]) ^ low ^ high;
-  return low ^ times_x64(middle ^ times_x64(high));
+HWY_INLINE Element times_point(Element a, const DigestKey& key) {
+  const Element b = element_of(key.point);
+  const Element middle = low_product(a, swapped(b)) ^ high_product(a, swapped(b));
+  return low_product(a, b) ^ times_x64(middle ^ times_x64(high_product(a, b)));
 }
 
 template <bool kCopies>
@@ -119,8 +119,8 @@ HWY_INLINE void add_unit(const std::byte* from, std::byte* to, const uint64_t* m
       hn::StoreU(first, words, reinterpret_cast<uint64_t*>(to) + i);
       hn::StoreU(second, words, reinterpret_cast<uint64_t*>(to) + j);
     }
-    products.add(hn::Xor(first, hn::LoadU(words, masks + i)),
-                 hn::Xor(second, hn::LoadU(words, masks + j)));
+    products ^=
+        products_of(first ^ hn::LoadU(words, masks + i), second ^ hn::LoadU(words, masks + j));
   }
 }
 
@@ -129,24 +129,25 @@ template <bool kCopies>
 HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to,
                      size_t bytes_after) {
   const size_t last = units.size() + bytes_after - 1;
-  Wide value = wide(state.value);
+  Element value = element_of(state.value);
   for (size_t at = 0; at < units.size();) {
     const size_t in_stretch = (state.bytes + at) % kDigestStretchBytes;
-    if (in_stretch == 0 && state.bytes + at > 0) value = multiply(value, key.point);
+    if (in_stretch == 0 && state.bytes + at > 0) value = times_point(value, key);
     const size_t end = std::min(units.size(), at + kDigestStretchBytes - in_stretch);
     const uint64_t* masks = &key.masks[in_stretch / sizeof(uint64_t)];
-    Products products;
+    Products products = no_products();
     for (; at < end; at += kDigestUnitBytes, masks += kUnitWords) {
       if (at + kAheadBytes + kCacheLineBytes <= last) {
         __builtin_prefetch(units.data() + at + kAheadBytes);
         __builtin_prefetch(units.data() + at + kAheadBytes + kCacheLineBytes);
       }
+      if (kCopies && at + kAheadBytes < units.size())
+        prefetch_for_writing(to + at + kAheadBytes, kDigestUnitBytes);
       add_unit<kCopies>(units.data() + at, kCopies ? to + at : nullptr, masks, products);
     }
-    value ^= products.sum();
+    value ^= sum_of(Words(), products);
   }
-  state = {{static_cast<uint64_t>(value), static_cast<uint64_t>(value >> 64)},
-           state.bytes + units.size()};
+  state = {words_of(value), state.bytes + units.size()};
 }
 
 }  // namespace
@@ -162,12 +163,12 @@ void copy_units(const DigestKey& key, Digester::State& state, ByteView units, st
 
 void join_part(const DigestKey& key, Digester::State& state, const DigestPart& part) {
   const uint64_t end = state.bytes + part.bytes;
-  Wide value = wide(state.value);
+  Element value = element_of(state.value);
   for (uint64_t at = round_up(state.bytes, kDigestStretchBytes); at > 0 && at < end;
        at += kDigestStretchBytes)
-    value = multiply(value, key.point);
-  value ^= wide(part.value);
-  state = {{static_cast<uint64_t>(value), static_cast<uint64_t>(value >> 64)}, end};
+    value = times_point(value, key);
+  value ^= element_of(part.value);
+  state = {words_of(value), end};
 }
 
 }  // namespace lc::HWY_NAMESPACE
