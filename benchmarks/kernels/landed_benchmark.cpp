@@ -115,7 +115,7 @@ class Bench {
 
   std::byte* slot(size_t i) { return slots_[i].bytes; }
 
-  // The output's lines were last read by whoever wrote the operands.
+  // The output's lines lie where the operands do.
   double time_us(const Kernel& kernel, Shape shape, const std::vector<Bytes>& piece, Place place) {
     std::vector<Operand> operands;
     for (size_t i = 0; i < piece.size(); ++i) {
@@ -127,7 +127,8 @@ class Bench {
     const auto land = [&] {
       const CachePath path = place == kMemory ? CachePath::kToMemory : CachePath::kThroughCache;
       for (size_t i = 0; i < piece.size(); ++i) copy_lines(slot(i + 1), piece[i], path);
-      checksum_of({slot(0), kSlotBytes / 2});
+      if (place == kMemory) return copy_lines(slot(0), zeros_, path);
+      checksum_of({slot(0), zeros_.size()});
     };
     place == kOwnCache ? land() : other_core_.run(land);
     const auto start = std::chrono::steady_clock::now();
@@ -144,6 +145,7 @@ class Bench {
   workload::Inputs inputs_;
   Rank next_rank_ = 0;
   std::vector<Slot> slots_{33};
+  Bytes zeros_ = Bytes(kSlotBytes / 2);
   OtherCore other_core_;
 };
 

@@ -20,7 +20,8 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kUnitWords = kDigestUnitBytes / sizeof(uint64_t);
-constexpr size_t kAheadBytes = 2048;
+// More than a sum copies at a time, or it would wait for the end of each part.
+constexpr size_t kAheadBytes = 2560;
 // x^128 in the field, whose elements are polynomials over GF(2) with bit i for x^i.
 constexpr uint64_t kX128 = 0x87;
 

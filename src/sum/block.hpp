@@ -69,7 +69,7 @@ struct Limbs {
   int count;
   int base;
   size_t rows;
-  // Kernels prefetch this far beyond what they read or write. The passes over a block take turns,
+  // Kernels prefetch this far beyond what they read. The passes over a block take turns,
   // so the processor's own prefetcher would leave memory idle during most of them.
   size_t ahead_bytes = 0;
 

@@ -1,5 +1,6 @@
 #include "sum/exact_sum.hpp"
 
+#include "base/cache.hpp"
 #include "base/check.hpp"
 #include "sum/block_sum.hpp"
 #include "sum/quotient.hpp"
@@ -39,13 +40,17 @@ template <typename T>
   StackMemory<kStackBytes> memory;
   BlockSum<T> blocks(count, operands, rounding, &memory);
   size_t written = 0;
+  size_t expected_bytes = std::min(count, kBlockElements) * sizeof(T);
   for (size_t first = 0; first < count; first += kBlockElements) {
+    // Other cores often hold these lines, and give them up while the block is summed.
+    prefetch_for_writing(out.data() + written, std::min(expected_bytes, out.size() - written));
     if (!blocks.sum_next(count - first)) return std::nullopt;
     const std::optional<size_t> bytes = out_form == Form::kRaw
                                             ? blocks.write_rounded(out.data() + written)
                                             : blocks.write_sections(out.subspan(written));
     if (bytes.value_or(0) == 0) return bytes;
     written += *bytes;
+    expected_bytes = *bytes + 2 * kCacheLineBytes;
   }
   if (!blocks.operands_are_used_up()) return std::nullopt;
   return written;

@@ -64,7 +64,6 @@ HWY_INLINE void pack_words(Place place, size_t rows, std::byte* plane) {
   HWY_UNROLL(4)
   for (size_t i = 0; i < rows * kRowElements; i += kLanes) {
     std::byte* out = plane + i * sizeof(uint64_t);
-    hwy::Prefetch(out + place.ahead_bytes);
     store_words(get_field<kSpan>(place, i), out);
   }
 }
@@ -96,7 +95,7 @@ HWY_INLINE void read_top(const std::byte* plane, size_t rows, int bits, Place pl
 
 // Writes a top plane of the low `bits` bits of field_at(element).
 template <typename FieldAt>
-HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, Place place, FieldAt field_at) {
+HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, FieldAt field_at) {
   const Words mask = hn::Set(kWords, ~uint64_t{0} >> (kWordBits - bits));
   for (size_t column = 0; column < kRowElements; column += kLanes) {
     std::byte* out = plane + column * sizeof(uint64_t);
@@ -107,7 +106,6 @@ HWY_INLINE void write_top(std::byte* plane, size_t rows, int bits, Place place, 
       if (HWY_LIKELY(free_bits > bits)) {
         pending = hn::Or(hn::ShiftLeftSame(pending, bits), field);
       } else {
-        hwy::Prefetch(out + place.ahead_bytes);
         const Words earlier = hn::ShiftLeftSame(hn::Add(pending, pending), free_bits - 1);
         store_words(hn::Or(earlier, hn::ShiftRightSame(field, bits - free_bits)), out);
         out += kRowBytes;
@@ -128,8 +126,7 @@ HWY_INLINE void unpack_top(const std::byte* plane, size_t rows, int bits, Place 
 
 template <int kSpan>
 HWY_INLINE void pack_top(Place place, size_t rows, int bits, std::byte* plane) {
-  write_top(plane, rows, bits, place,
-            [=](size_t i) HWY_ATTR { return get_field<kSpan>(place, i); });
+  write_top(plane, rows, bits, [=](size_t i) HWY_ATTR { return get_field<kSpan>(place, i); });
 }
 
 // The last whole word and the top field usually share two limbs, and then take one pass together.
@@ -150,10 +147,9 @@ HWY_INLINE void unpack_last_pair(const std::byte* planes, size_t rows, int bits,
 }
 
 HWY_INLINE void pack_last_pair(Place place, size_t rows, int bits, std::byte* planes) {
-  write_top(planes + rows * kRowBytes, rows, bits, place, [=](size_t i) HWY_ATTR {
+  write_top(planes + rows * kRowBytes, rows, bits, [=](size_t i) HWY_ATTR {
     const Words top = shift_right<true>(get(place.at[1], i), kWordBits - kDigitBits + place.offset);
     std::byte* out = planes + i * sizeof(uint64_t);
-    hwy::Prefetch(out + place.ahead_bytes);
     store_words(get_field<2>(place, i), out);
     return top;
   });

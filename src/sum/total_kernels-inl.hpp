@@ -171,7 +171,6 @@ bool round_limbs(Limbs limbs, uint32_t divisor, std::byte* out) {
     zeros = hn::Or(zeros, hn::Eq(totals, hn::Zero(kDoubles)));
     if (sizeof(T) < sizeof(double) && divisor > 1)
       totals = hn::Div(totals, hn::Set(kDoubles, divisor));
-    hwy::Prefetch(out + i * sizeof(T) + limbs.ahead_bytes);
     store_elements<T>(totals, out + i * sizeof(T));
   }
   return !hn::AllFalse(kDoubles, zeros);
