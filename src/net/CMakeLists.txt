@@ -11,7 +11,7 @@ target_include_directories(lc_net PRIVATE ${SODIUM_INCLUDE_DIRS})
 # Only the headers are needed: the library is loaded if and when it is asked for.
 pkg_check_modules(LIBFABRIC libfabric>=1.11)
 target_sources(lc_net PRIVATE fabric/detour.cpp fabric/grants.cpp fabric/inbox.cpp
-                              fabric/link_receiving.cpp fabric/link_sending.cpp
+                              fabric/link_keeping.cpp fabric/link_receiving.cpp fabric/link_sending.cpp
                               fabric/registry.cpp fabric/seals.cpp fabric/transport.cpp
                               fabric/transport_health.cpp)
 if(LIBFABRIC_FOUND)

@@ -77,8 +77,9 @@ class Receiver {
   virtual bool on_landed(JobRank /*from*/, ByteView /*head*/, const Landed& /*landed*/) {
     return false;
   }
-  // The whole body, verified, and valid only during the call. Never while anything of that landing
-  // waits to be settled. If it is empty, on_withdrawn follows.
+  // The body's end, verified: at least all that has not been found sound. It is valid only during
+  // the call. Never while anything of that landing waits to be settled. If it is empty,
+  // on_withdrawn follows.
   virtual void on_sent_again(Landing /*landing*/, ByteView /*body*/) {}
   // Bytes for `peer` (or an attempt to connect) have had no answer for 200 ms. Repeats every 100 ms
   // while that lasts. Congestion can cause this, so it calls for a probe and not for a verdict.

@@ -179,16 +179,49 @@ bool land_sealed(fabric::Station& station, fabric::Link& link, const fabric::Par
   return link.handle_landed(slot, receiver);
 }
 
+// Keeps some of the bodies that land, and settles or discards them whenever the input says.
+class FickleKeeper : public WaryRecorder {
+ public:
+  explicit FickleKeeper(FuzzedDataProvider& input) : input_(input) {
+    place = [](uint64_t bytes) { return bytes > 256 * kKiB ? Body{} : body_of(Bytes(bytes)); };
+  }
+
+  bool on_landed(JobRank /*from*/, ByteView /*head*/, const Landed& landed) override {
+    LC_CHECK(open_.contains(landed.landing) == (landed.offset > 0));
+    LC_CHECK(landed.offset + landed.bytes.size() <= landed.body_bytes);
+    if (landed.offset == 0 && input_.ConsumeBool()) return false;
+    LC_CHECK(std::exchange(open_[landed.landing], landed.bytes).empty());
+    return true;
+  }
+
+  void act(fabric::Station& station, fabric::Link& link) {
+    if (const auto one = open_.find(input_.ConsumeIntegral<uint8_t>() % 4); one != open_.end()) {
+      const ByteView bytes = std::exchange(one->second, {});
+      const bool discards = bytes.empty() || input_.ConsumeBool();
+      const Checksum digest = station.seals.checksum(bytes) + input_.ConsumeBool();
+      if (discards) link.end_landing(one->first);
+      if (discards || link.settle(one->first, digest) == Verdict::kSound) open_.erase(one);
+    }
+    while (station.landings.has_due() && !input_.ConsumeBool())
+      link.follow_up(station.landings.pop_due());
+  }
+
+ private:
+  FuzzedDataProvider& input_;
+  std::map<Landing, ByteView> open_;  // With what waits to be settled.
+};
+
 // A rank that has the key, and sends any packet or write at all.
 void fuzz_fabric_link(FuzzedDataProvider& input) {
   using namespace fabric;
-  WaryRecorder recorder;
+  FickleKeeper recorder(input);
   UnkindFabric unkind(0);
   const auto card = unkind.open_card();
   Station station(*card);
   Link link(*card->route_to(0, card->address()), station);
   uint64_t serial = 0;
   for (bool sound = true; sound && input.remaining_bytes() > 0;) {
+    recorder.act(station, link);
     link.send({}, body_of(Bytes(5 * kKiB)));
     const Bytes notes = take_bytes(input, input.ConsumeIntegral<uint8_t>() % 64);
     Bytes packet;
@@ -196,6 +229,7 @@ void fuzz_fabric_link(FuzzedDataProvider& input) {
     WireWriter(packet).put(Header{.serial = ++serial,
                                   .serials_taken = input.ConsumeIntegral<uint8_t>(),
                                   .ticket = station.grants.of_slot(slot).ticket,
+                                  .frame = input.ConsumeIntegral<uint8_t>(),
                                   .number = input.ConsumeIntegral<uint8_t>(),
                                   .packets_taken = input.ConsumeIntegral<uint8_t>(),
                                   .body_bytes = input.ConsumeIntegral<uint32_t>() % (1U << 17),

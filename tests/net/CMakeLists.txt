@@ -2,12 +2,26 @@ lc_test(net
   SOURCES cut_test.cpp datagram_test.cpp frames_test.cpp locked_memory_test.cpp push_test.cpp
           path_test_test.cpp reconnect_test.cpp send_throttle_test.cpp socket_test.cpp tcp_test.cpp
           detour_test.cpp rdma_cards_test.cpp transport_test.cpp transport_trial_test.cpp
-          short_packets_test.cpp provider_test.cpp seals_test.cpp ../support/libfabric_leaks.cpp
+          short_packets_test.cpp provider_test.cpp seals_test.cpp landed_test.cpp
+          ../support/libfabric_leaks.cpp
   LINKS lc_net)
+
+# The fabric's tests again, with receivers that keep what lands and take it later, in any order.
+foreach(suite Push Believes Detours)
+  add_test(NAME net.${suite}.WithBodiesKept COMMAND net_test --gtest_filter=*${suite}.*-*ofi*)
+  set_tests_properties(net.${suite}.WithBodiesKept PROPERTIES LABELS net TIMEOUT 900
+                                                              ENVIRONMENT LC_TEST_KEEP_BODIES=1)
+endforeach()
 
 # It replaces operator new, as the sanitizers do.
 if(NOT LATECOMER_SANITIZE)
   lc_test(detour_allocation SOURCES detour_allocation_test.cpp LINKS lc_net)
+endif()
+
+if(NOT LATECOMER_SANITIZE)
+  add_test(NAME net.planted_bugs
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
+  set_tests_properties(net.planted_bugs PROPERTIES LABELS net PROCESSORS 3)
 endif()
 
 # Not a test: it prints timings.

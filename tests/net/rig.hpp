@@ -12,6 +12,7 @@
 #include "base/fd.hpp"
 #include "base/hash.hpp"
 #include "net/auth.hpp"
+#include "net/keeper.hpp"
 #include "net/transport.hpp"
 
 namespace lc::net {
@@ -92,6 +93,14 @@ struct Recorder : Receiver {
 };
 
 struct Process : Recorder {
+  bool on_landed(JobRank from, ByteView head, const Landed& landed) override {
+    return keeper && keeper->on_landed(from, head, landed);
+  }
+  void on_sent_again(Landing landing, ByteView body) override {
+    keeper->on_sent_again(landing, body);
+  }
+
+  std::unique_ptr<Keeper> keeper;
   Fd wake{::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   std::unique_ptr<Transport> transport;  // Resetting it ends the process.
   bool paused = false;
@@ -106,6 +115,8 @@ class Rig {
     addresses.try_emplace(rank, process.transport->address());
     process.transport->start(
         rank, [this](JobRank peer) { return addresses.at(peer); }, its_key, process.wake.get());
+    if (keeps_bodies)
+      process.keeper = std::make_unique<Keeper>(*process.transport, process, its_key);
     return process;
   }
 
@@ -128,6 +139,8 @@ class Rig {
   JobKey key = random_key();
   std::map<JobRank, TransportAddress> addresses;
   std::function<void(Transport&)> after_each_poll;
+  bool keeps_bodies = ::getenv("LC_TEST_KEEP_BODIES") != nullptr;
+  bool takes_kept_bodies = true;  // A few after each poll, in any order.
 
  private:
   bool poll_all(Duration timeout) {
@@ -135,6 +148,7 @@ class Rig {
     for (Process& process : processes_) {
       if (!process.transport || process.paused) continue;
       busy |= process.transport->poll(process, std::exchange(timeout, {})).progressed;
+      if (process.keeper && takes_kept_bodies) busy |= process.keeper->take_some();
       if (after_each_poll) after_each_poll(*process.transport);
     }
     return busy;

@@ -26,3 +26,15 @@ def compile_planted(build, file, old, new, folder):
     copy.write_text(text)
     subprocess.run([*compiler, "-w", "-g0", "-O1", "-c", copy, "-o", compiled], check=True)
     return compiler, compiled
+
+
+def link_planted(build, target, change, folder):
+    """Returns a copy of the program or library `target` with that change, whose parts are as in compile_planted."""
+    _, planted = compile_planted(build, *change, folder)
+    commands = subprocess.check_output(["ninja", "-C", build, "-t", "commands", target], text=True)
+    link = shlex.split(next(part for part in commands.splitlines()[-1].split("&&") if " -o " in part))
+    linked = Path(folder, "planted")
+    output = link.index("-o")
+    link[output + 1:output + 2] = linked, planted, "-Wl,--allow-multiple-definition"
+    subprocess.run(link, cwd=build, check=True)
+    return linked

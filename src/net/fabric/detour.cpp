@@ -8,8 +8,6 @@ namespace {
 // Five seconds: longer than the gap between most programs' calls.
 constexpr uint32_t kTicksInUse = 100;
 
-constexpr Inbox::Way kDetour = Inbox::Way::kDetour;
-
 Lane lane_of(FrameId id) { return has_body(id) ? Lane::kBulk : Lane::kControl; }
 
 }  // namespace
@@ -78,8 +76,7 @@ Body Detour::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
   const auto [kind, id] = in.get<Label>();
   Link* link = client_.link_from(from);
   if (link == nullptr || !in.ok() || kind != Kind::kFrame || !has_body(id)) return {};
-  link->forget_place(id);
-  return link->inbox().place(kDetour, id, whole_head(from, id, in.rest()), body_bytes, *receiver_);
+  return link->place_from_detour(id, whole_head(from, id, in.rest()), body_bytes, *receiver_);
 }
 
 void Detour::on_frame(JobRank from, ByteView head, Body body) {
@@ -92,7 +89,7 @@ void Detour::on_frame(JobRank from, ByteView head, Body body) {
     starts_of_heads_[{from, has_body(id)}] = {id, {rest.begin(), rest.end()}};
   if (kind == Kind::kWithdrawn) on_withdrawn(from, head);
   if (kind == Kind::kFrame && has_body(id) != body.bytes.empty())
-    link->inbox().deliver(kDetour, id, whole_head(from, id, rest), std::move(body), *receiver_);
+    link->deliver_from_detour(id, whole_head(from, id, rest), std::move(body), *receiver_);
 }
 
 void Detour::on_withdrawn(JobRank from, ByteView head) {
@@ -100,8 +97,7 @@ void Detour::on_withdrawn(JobRank from, ByteView head) {
   const FrameId id = in.get<Label>().id;
   Link* link = client_.link_from(from);
   if (link == nullptr || !in.ok() || !has_body(id)) return;
-  link->forget_place(id);
-  link->inbox().withdraw(id, whole_head(from, id, in.rest()), *receiver_);
+  link->withdraw(id, whole_head(from, id, in.rest()), *receiver_);
 }
 
 void Detour::on_stalled(JobRank peer) {

@@ -5,9 +5,9 @@
 namespace lc::net::fabric {
 
 bool Grants::make_room() {
-  if (count() >= most_slots(registry_.processes())) return false;
+  if (is_exhausted()) return false;
   try {
-    if (free_.empty() && !is_out_of_memory_) add_slab();
+    if (free_.empty()) add_slab();
   } catch (const std::exception&) {
     is_out_of_memory_ = true;
   }
@@ -19,7 +19,12 @@ SlotGrant Grants::grant(JobRank to) {
   const uint32_t slot = free_.back();
   free_.pop_back();
   grants_[slot] = {to, ++grants_made_ << kSlotBits | slot};
-  return {slabs_[slot / kSlotsInSlab].pin->target_of(trailer_in(slot)), grants_[slot].ticket};
+  return {pins_[slot / kSlotsInSlab]->target_of(trailer_in(slot)), grants_[slot].ticket};
+}
+
+Slab Grants::private_slab(size_t bytes) {
+  const auto memory = std::make_shared<Bytes>(bytes);
+  return {*memory, memory};
 }
 
 void Grants::add_slab() {
@@ -28,10 +33,11 @@ void Grants::add_slab() {
     throw Error(LC_ERR_RESOURCE, "too many nodes are sending to this one at once");
   grants_.reserve(slots);
   free_.reserve(slots);
-  Bytes bytes(kSlotsInSlab * kSlotBytes);
+  // No slab is ever dropped, since its source finds bytes by their position.
+  slabs_.reserve(slots / kSlotsInSlab);
+  if (slabs_.size() == pins_.size()) slabs_.push_back(source_(kSlotsInSlab * kSlotBytes));
   // With a home, its first and last pages would be opened whole.
-  Registry::Pin pin = registry_.pin(bytes, nullptr, Access::kSourceAndTarget);
-  slabs_.push_back({std::move(bytes), std::move(pin)});
+  pins_.push_back(registry_.pin(slabs_.back().bytes, nullptr, Access::kSourceAndTarget));
   while (grants_.size() < slots) {
     free_.push_back(grants_.size());
     grants_.emplace_back();

@@ -11,6 +11,8 @@
 // Neither a timeout nor the loss of the peer ends a grant, so a write that comes late does not
 // even damage another.
 
+#include <utility>
+
 #include "net/fabric/flow_rules.hpp"
 #include "net/fabric/registry.hpp"
 #include "net/fabric/wire.hpp"
@@ -24,11 +26,17 @@ class Grants {
   struct Grant {
     JobRank holder = kNobody;
     Ticket ticket = kNoTicket;
+    std::optional<Landing> landing;  // If the receiver keeps what has been written there.
   };
 
   explicit Grants(Registry& registry) : registry_(registry) {}
 
+  void take_slabs_from(const SlabSource& source) { source_ = source; }
+
   uint32_t count() const { return grants_.size() - free_.size(); }
+  bool is_exhausted() const {
+    return count() >= most_slots(registry_.processes()) || (is_out_of_memory_ && free_.empty());
+  }
   // Whether there is another within this process's share of locked memory. Such slots only save
   // time, so lacking the memory for them is no error.
   bool make_room();
@@ -38,26 +46,30 @@ class Grants {
     grants_[slot] = {};
     free_.push_back(slot);
   }
+  void set_landing(uint32_t slot, std::optional<Landing> landing) {
+    grants_[slot].landing = landing;
+  }
 
   // The number may have come off the wire.
   Grant of_slot(uint32_t slot) const { return slot < grants_.size() ? grants_[slot] : Grant{}; }
   // A body ends where its trailer starts.
   const std::byte* trailer_in(uint32_t slot) const {
-    return &slabs_[slot / kSlotsInSlab].bytes[slot % kSlotsInSlab * kSlotBytes + kMostBytesInSlot];
+    return &slabs_[slot / kSlotsInSlab].bytes[position_of_trailer(slot % kSlotsInSlab)];
+  }
+  static uint64_t position_of_trailer(uint32_t slot) {
+    return slot * kSlotBytes + kMostBytesInSlot;
   }
 
  private:
-  struct Slab {
-    Bytes bytes;
-    Registry::Pin pin;
-  };
-
+  static Slab private_slab(size_t bytes);
   void add_slab();
 
   Registry& registry_;
+  SlabSource source_ = private_slab;
   std::vector<Slab> slabs_;
-  std::vector<Grant> grants_;   // By slot.
-  std::vector<uint32_t> free_;  // The last is used first.
+  std::vector<Registry::Pin> pins_;  // The last slab has none if the card has refused it.
+  std::vector<Grant> grants_;        // By slot.
+  std::vector<uint32_t> free_;       // The last is used first.
   uint64_t grants_made_ = 0;
   bool is_out_of_memory_ = false;
 };

@@ -6,7 +6,7 @@ namespace lc::net::fabric {
 
 Body Inbox::place(Way way, FrameId id, ByteView head, uint64_t body_bytes, Receiver& receiver) {
   const bool is_asked_again = way == Way::kDetour && bodies_on_detour_.erase(id) > 0;
-  if (!is_asked_again && settled_bodies_.contains(number_of(id))) return {};
+  if (!is_asked_again && !awaits(id)) return {};
   Body body = receiver.place_body(peer_, head, body_bytes);
   const bool is_wanted = body.bytes.size() >= body_bytes;
   if (!is_wanted || way == Way::kDetour) settle(id);
@@ -19,7 +19,8 @@ Body Inbox::place(Way way, FrameId id, ByteView head, uint64_t body_bytes, Recei
 void Inbox::deliver(Way way, FrameId id, ByteView head, Body&& body, Receiver& receiver) {
   if (way == Way::kDetour && std::exchange(has_untold_damage_, false)) receiver.on_damaged(peer_);
   if (!has_body(id)) return deliver_in_order(number_of(id), head, receiver);
-  way == Way::kDetour ? bodies_on_detour_.erase(id) : settle(id);
+  if (way == Way::kDetour && bodies_on_detour_.erase(id) == 0) return;
+  settle(id);
   receiver.on_frame(peer_, head, std::move(body));
 }
 
@@ -39,9 +40,8 @@ void Inbox::deliver_in_order(uint64_t number, ByteView head, Receiver& receiver)
   }
 }
 
-// Returns whether it was not settled before.
 bool Inbox::settle(FrameId id) {
-  if (settled_bodies_.contains(number_of(id))) return false;
+  if (!awaits(id)) return false;
   settled_bodies_.add(number_of(id));
   return true;
 }

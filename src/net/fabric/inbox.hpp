@@ -20,18 +20,20 @@ class Inbox {
 
   explicit Inbox(JobRank peer) : peer_(peer) {}
 
+  bool awaits(FrameId id) const { return !settled_bodies_.contains(number_of(id)); }
   // As in Receiver, but the place is either empty or has exactly that size.
   Body place(Way way, FrameId id, ByteView head, uint64_t body_bytes, Receiver& receiver);
-  // A body must be in the place that it was given.
+  // A body must be in the place that it was given. One over the detour that got none is dropped.
   void deliver(Way way, FrameId id, ByteView head, Body&& body, Receiver& receiver);
   // In place of both, over the detour.
   void withdraw(FrameId id, ByteView head, Receiver& receiver);
+  // Later copies of this body get no place. Returns whether it was not settled before.
+  bool settle(FrameId id);
   // The receiver is told once a copy has come intact. Otherwise the sender's memory had changed.
   void note_damage() { has_untold_damage_ = true; }
 
  private:
   void deliver_in_order(uint64_t number, ByteView head, Receiver& receiver);
-  bool settle(FrameId id);
 
   JobRank peer_;
   bool has_untold_damage_ = false;

@@ -7,7 +7,8 @@
 // 1. A head, with a short body if there is one, goes in a *packet*. Packets are numbered and taken
 // in order, whatever order they come in.
 // 2. A longer body is written, with its head behind it, into a *slot*: memory that the receiver has
-// granted to this sender beforehand. The receiver copies it from there to its *place*.
+// granted to this sender beforehand. The receiver copies it from there to its *place*, at once or
+// later (net/landed.hpp).
 //
 // A body for which nothing has been granted, or that is too long, is *offered* in a packet. The
 // receiver answers by granting a slot for one *stretch* of it after another, and slots for the next
@@ -22,6 +23,7 @@
 
 #include "net/fabric/grants.hpp"
 #include "net/fabric/inbox.hpp"
+#include "net/fabric/landings.hpp"
 #include "net/fabric/outbox.hpp"
 #include "net/fabric/seals.hpp"
 #include "net/fabric/writes.hpp"
@@ -36,6 +38,7 @@ struct Station {
   // These two return whether anything was sent. The second is for a poll that has found nothing.
   bool retry_blocked();
   bool grant_slots_to_one();
+  bool is_sound(Landing landing, Checksum of_copy) const noexcept;
 
   Card& card;
   const uint64_t mark_mask;
@@ -47,6 +50,7 @@ struct Station {
   Registry registry{card};
   Grants grants{registry};
   Writes writes{registry};
+  Landings landings;
   alignas(
       kCacheLineBytes) std::array<std::byte, kPacketBytes> packet;  // The one being put together.
 };
@@ -79,7 +83,7 @@ class Link {
   // Every kStallCheckPeriod. Tidies up after traffic that has ceased.
   void tick();
   // Drops what has not been handed to the card, and half-filled places. The peer's grants stay, and
-  // so does the outbox. A link that is closed is never used again.
+  // so do the outbox and the landings. A link that is closed is never used again.
   void close();
   // Gives up the frames that it has not sealed yet. The caller must empty the outbox. What has been
   // sealed still goes, so that the link may come to await nothing, and can then be used again.
@@ -103,8 +107,18 @@ class Link {
   [[nodiscard]] bool handle_packet(const Parsed& parsed, ByteView packet, Receiver& receiver);
   [[nodiscard]] bool handle_landed(uint32_t slot, Receiver& receiver);
   Inbox& inbox() { return inbox_; }
-  // For a frame that has come over the detour.
-  void forget_place(FrameId id);
+
+  // ---- Bodies that the receiver keeps: link_keeping.cpp ----
+
+  Verdict settle(Landing landing, Checksum of_copy) noexcept;
+  void end_landing(Landing landing) noexcept;
+  // These two are for a landing that was due. The first sends, so it is not for a closed link.
+  void follow_up(Landing landing);
+  void use_second_copy(Landing landing, Receiver& receiver);
+  // These three are as in Inbox, for what comes over the detour.
+  Body place_from_detour(FrameId id, ByteView head, uint64_t body_bytes, Receiver& receiver);
+  void deliver_from_detour(FrameId id, ByteView head, Body&& body, Receiver& receiver);
+  void withdraw(FrameId id, ByteView head, Receiver& receiver);
 
  private:
   struct WaitingFrame {
@@ -121,7 +135,9 @@ class Link {
     uint32_t offer;
     FrameId id;
     Bytes head;
+    uint64_t body_bytes;
     Body body;
+    std::optional<Landing> landing;  // If the receiver keeps the body.
     uint64_t filled_bytes = 0;
     bool has_slot = false;
   };
@@ -158,10 +174,24 @@ class Link {
   bool take_content(const Parsed& parsed, Receiver& receiver);
   void take_offer(const Header& header, Offer offer, ByteView head, Receiver& receiver);
   void grant_stretches();
+  void forget_place(FrameId id);
   bool take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver);
   bool take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver);
+  bool keep_stretch(const Header& trailer, ByteView landed, Place& place, Receiver& receiver);
   std::optional<Checksum> copy_out(const Header& header, ByteView landed, std::byte* to);
   void end_grant(const Header& header);
+  void note_slot_used();
+
+  bool ask_to_keep(const Header& trailer, ByteView head, Landed landed, Receiver& receiver);
+  void note_new_mark(Landing landing);
+  void look_again(Landing landing, Place* place);
+  void finish_write(Landing landing) noexcept;
+  bool keep_second_copy(FrameId id, ByteView head, const Body& body);
+  bool owes_requested_acknowledgement() const;
+  uint64_t serials_to_acknowledge() const {
+    const uint64_t taken = serials_taken_.without_gap();
+    return withheld_serials_.empty() ? taken : std::min(taken, withheld_serials_.front() - 1);
+  }
 
   // What every frame touches comes first.
   Station& station_;
@@ -184,6 +214,8 @@ class Link {
   uint64_t last_serial_awaited_ = 0;  // Notes alone need no acknowledgement.
   uint64_t last_serial_owed_ = 0;     // The same, of the other direction.
   uint64_t serials_taken_told_ = 0;
+  uint64_t last_serial_requested_ = 0;      // To be acknowledged as soon as it can be.
+  std::vector<uint64_t> withheld_serials_;  // In order.
   Serials serials_taken_;
   uint64_t backlog_bytes_ = 0;
   std::vector<SlotGrant> slots_;  // At the peer.

@@ -19,7 +19,7 @@ bool advance(uint32_t& acknowledged, uint32_t told, uint32_t sent) {
 
 Checksum copy_and_hash(ByteView landed, std::byte* to, const Seals& seals) {
   const sum::WorkTimer timer(sum::TimedWork::kTake, landed.size());
-  return seals.checksum({to, copy_bytes(landed, to)});
+  return copy_and_digest(seals.body_key(), landed, to);
 }
 
 }  // namespace
@@ -71,14 +71,17 @@ bool Link::take_note(Tag tag, WireReader& in) {
     }
     case Tag::kSlotRequest:
       allowance_.note_request(in.get<SlotRequest>().slots);
-      [[fallthrough]];
-    case Tag::kAcknowledgementRequest:
       send_notes();
       return in.ok();
+    case Tag::kAcknowledgementRequest:
+      last_serial_requested_ = last_serial_owed_;
+      send_notes();
+      return true;
     case Tag::kSlotReturn:
     case Tag::kStretchReturn: {
       const auto number = in.get<uint32_t>();
-      if (!in.ok() || station_.grants.of_slot(number).holder != peer()) return false;
+      const Grants::Grant grant = station_.grants.of_slot(number);
+      if (!in.ok() || grant.holder != peer() || grant.landing) return false;
       station_.grants.end(number);
       if (tag == Tag::kSlotReturn) allowance_.note_returned();
       return true;
@@ -131,7 +134,8 @@ void Link::take_offer(const Header& header, Offer offer, ByteView head, Receiver
   if (offer.lacked_slot != 0) allowance_.note_miss();
   Body body = inbox_.place(kFabric, header.frame, head, offer.bytes, receiver);
   if (body.bytes.empty()) return send_note(StretchGrant{.offer = header.number});
-  places_.push_back({header.number, header.frame, {head.begin(), head.end()}, std::move(body)});
+  places_.push_back(
+      {header.number, header.frame, {head.begin(), head.end()}, offer.bytes, std::move(body)});
   grant_stretches();
 }
 
@@ -153,6 +157,10 @@ void Link::grant_stretches() {
 // ---- Writes ----
 
 bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
+  if (const std::optional<Landing> kept = station_.grants.of_slot(slot).landing) {
+    note_new_mark(*kept);
+    return true;
+  }
   const std::byte* body_end = station_.grants.trailer_in(slot);
   std::array<std::byte, kMostTrailerBytes> copy;
   copy_bytes({body_end, copy.size()}, copy.data());
@@ -183,9 +191,21 @@ void Link::end_grant(const Header& header) {
   take_serial(header);
 }
 
+void Link::note_slot_used() {
+  allowance_.note_used();
+  if (allowance_.is_short() && !std::exchange(is_short_, true))
+    station_.short_of_slots.push_back(this);
+}
+
 bool Link::take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver) {
   if (landed.empty()) return false;
   const FrameId id = trailer.header.frame;
+  if (inbox_.awaits(id) &&
+      ask_to_keep(trailer.header, trailer.head,
+                  {station_.landings.open(*this, id, landed.size()), landed}, receiver)) {
+    note_slot_used();
+    return take_notes(trailer);
+  }
   Body body = inbox_.place(kFabric, id, trailer.head, landed.size(), receiver);
   const bool is_wanted = !body.bytes.empty();
   if (is_wanted) {
@@ -195,22 +215,35 @@ bool Link::take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver
   } else {
     end_grant(trailer.header);
   }
-  allowance_.note_used();
-  if (allowance_.is_short() && !std::exchange(is_short_, true))
-    station_.short_of_slots.push_back(this);
+  note_slot_used();
   if (!take_notes(trailer)) return false;
   if (is_wanted) inbox_.deliver(kFabric, id, trailer.head, std::move(body), receiver);
   return true;
 }
 
+bool Link::keep_stretch(const Header& trailer, ByteView landed, Place& place, Receiver& receiver) {
+  if (place.filled_bytes > 0 && !place.body.bytes.empty()) return false;
+  const Landing landing =
+      place.landing ? *place.landing : station_.landings.open(*this, place.id, place.body_bytes);
+  const Landed stretch{.landing = landing, .bytes = landed, .offset = place.filled_bytes};
+  if (!ask_to_keep(trailer, place.head, stretch, receiver)) return false;
+  place.landing = landing;
+  place.body = {};
+  place.filled_bytes += landed.size();
+  return true;
+}
+
 bool Link::take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver) {
   const auto place = std::ranges::find(places_, trailer.header.number, &Place::offer);
-  if (place == places_.end()) {
+  if (place == places_.end() || (place->landing && station_.landings[*place->landing].stage !=
+                                                       Landings::Stage::kBetweenStretches)) {
     end_grant(trailer.header);
     return take_notes(trailer);
   }
-  const std::span<std::byte> rest = place->body.bytes.subspan(place->filled_bytes);
-  if (landed.size() != std::min<uint64_t>(rest.size(), kMostBytesInSlot)) return false;
+  if (landed.size() != std::min(place->body_bytes - place->filled_bytes, kMostBytesInSlot))
+    return false;
+  if (keep_stretch(trailer.header, landed, *place, receiver)) return take_notes(trailer);
+  const std::span<std::byte> rest = place->body.bytes.last(place->body_bytes - place->filled_bytes);
   const auto checksum = copy_out(trailer.header, landed, rest.data());
   if (!checksum) return true;
   if (!take_notes(trailer)) return false;
@@ -221,7 +254,8 @@ bool Link::take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiv
     places_.erase(place);
     if (full.body.checksum != nullptr && landed.size() == full.filled_bytes)
       *full.body.checksum = checksum;
-    inbox_.deliver(kFabric, full.id, full.head, std::move(full.body), receiver);
+    if (!full.landing || !keep_second_copy(full.id, full.head, full.body))
+      inbox_.deliver(kFabric, full.id, full.head, std::move(full.body), receiver);
   }
   grant_stretches();
   return true;

@@ -194,14 +194,14 @@ void Link::add_notes(Composer& out, size_t most_bytes) {
     allowance_.note_granted();
   }
   packets_taken_told_ = packets_taken_;
-  serials_taken_told_ = serials_taken_.without_gap();
+  serials_taken_told_ = serials_to_acknowledge();
   has_spoken_ = true;
 }
 
 // Fills in the rest of the header, and adds the head.
 void Link::seal(Composer& out, Header header, ByteView head, Checksum of_body) {
   header.serial = ++serials_sent_;
-  header.serials_taken = serials_taken_.without_gap();
+  header.serials_taken = serials_to_acknowledge();
   header.from = station_.self;
   header.packets_taken = packets_taken_;
   header.head_bytes = head.size();
@@ -258,7 +258,7 @@ bool Link::grant_slots_if_short() {
 
 void Link::acknowledge() {
   if (packets_taken_told_ != packets_taken_ ||
-      serials_taken_told_ < std::min(serials_taken_.without_gap(), last_serial_owed_)) {
+      serials_taken_told_ < std::min(serials_to_acknowledge(), last_serial_owed_)) {
     send_notes();
   }
 }

@@ -105,6 +105,8 @@ Transport::Activity FabricTransport::poll(Receiver& receiver, Duration timeout) 
     timeout = std::min(timeout, next_tick_ - now);
   }
   if (detour_.is_in_use()) activity.progressed |= poll_detour();
+  activity.progressed |= station_.landings.has_due();
+  follow_up_landings();
   if (timeout > Duration::zero() && !activity.progressed && !received_ && links_to_close_.empty()) {
     // The card may have said "later", perhaps while it connects.
     if (!station_.blocked.empty() || detour_.is_in_use()) timeout = std::min(timeout, kBlindSleep);
@@ -127,6 +129,21 @@ bool FabricTransport::progress() {
   const bool progressed = card_->progress();
   if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
   return station_.retry_blocked() || progressed;
+}
+
+void FabricTransport::follow_up_landings() {
+  while (station_.landings.has_due()) {
+    const Landing landing = station_.landings.pop_due();
+    Peer& from = peer(station_.landings[landing].link->peer());
+    if (!from.is_heard) continue;
+    try {
+      if (!from.is_closed) from.link.follow_up(landing);
+      from.link.use_second_copy(landing, *receiver_);
+    } catch (const std::exception&) {
+      refuse(from);
+      throw;
+    }
+  }
 }
 
 void FabricTransport::request_acknowledgements() {
@@ -157,6 +174,10 @@ void FabricTransport::receive(Peer& from, Handle handle) {
   } catch (const std::exception&) {
     thrown_ = std::current_exception();
   }
+  refuse(from);
+}
+
+void FabricTransport::refuse(Peer& from) {
   from.is_heard = false;
   lose(from.link.peer(), "a frame was refused");
 }
@@ -188,7 +209,7 @@ void FabricTransport::prefetch_landed(uint64_t data) {
 }
 
 void FabricTransport::on_landed(uint64_t data) {
-  const auto [holder, ticket] = station_.grants.of_slot(slot_of(data));
+  const auto [holder, ticket, landing] = station_.grants.of_slot(slot_of(data));
   Peer* from = find(holder);
   if (from == nullptr || data != station_.mark({holder, station_.self}, ticket)) return;
   receive(*from, [&] { return from->link.handle_landed(slot_of(data), *receiver_); });

@@ -41,6 +41,20 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   void allow_detours(bool on) override { may_detour_ = on; }
   uint32_t slots_granted() const override { return station_.grants.count(); }
 
+  void take_slabs_from(const SlabSource& source) override {
+    station_.grants.take_slabs_from(source);
+  }
+  bool is_sound(Landing landing, Checksum of_copy) const noexcept override {
+    return station_.is_sound(landing, of_copy);
+  }
+  Verdict settle(Landing landing, Checksum of_copy) noexcept override {
+    return station_.landings[landing].link->settle(landing, of_copy);
+  }
+  void discard(Landing landing) noexcept override {
+    station_.landings[landing].link->end_landing(landing);
+  }
+  bool is_short_of_slots() const override { return station_.grants.is_exhausted(); }
+
  private:
   // Enough to empty the completion queue, though other peers may keep filling it.
   static constexpr int kMaxProgressBeforeLoss = 128;
@@ -83,7 +97,9 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   Peer& add_peer(JobRank rank);
   template <typename Handle>
   void receive(Peer& from, Handle handle);
+  void refuse(Peer& from);
   bool progress();
+  void follow_up_landings();
   bool poll_detour();
   void tick(Time now);
   bool check(Peer& each);

@@ -1,0 +1,93 @@
+#pragma once
+
+// The bodies that this process's receiver keeps (net/landed.hpp). Only opening a landing allocates,
+// so that one can be settled anywhere. What may fail, or call the receiver, is left *due* for the
+// next poll.
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "net/fabric/wire.hpp"
+
+namespace lc::net::fabric {
+
+class Link;
+
+class Landings {
+ public:
+  enum class Stage : uint8_t { kEnded, kInSlot, kBetweenStretches, kDamaged };
+
+  // What the transport has verified by itself. A frame that was withdrawn has no body.
+  struct SecondCopy {
+    Bytes head;
+    Body body;
+  };
+  struct Entry {
+    bool is_last() const { return offset + trailer.body_bytes == body_bytes; }
+    bool has_slot() const { return stage == Stage::kInSlot || stage == Stage::kDamaged; }
+
+    Link* link;
+    FrameId frame;
+    uint64_t body_bytes;
+    Header trailer;   // Of the latest write, as it was verified. The slot's may have changed.
+    uint64_t offset;  // Of that write, in the body.
+    Stage stage = Stage::kEnded;
+    bool has_new_mark = false;
+    bool is_due = false;
+    std::unique_ptr<SecondCopy> second_copy;
+  };
+
+  Landing open(Link& link, FrameId frame, uint64_t body_bytes) {
+    if (free_.empty()) grow();
+    const Landing landing = free_.back();
+    free_.pop_back();
+    entries_[landing] = {&link, frame, body_bytes};
+    return landing;
+  }
+  // Valid until the next is opened.
+  Entry& operator[](Landing landing) { return entries_[landing]; }
+  const Entry& operator[](Landing landing) const { return entries_[landing]; }
+  // The number of one that is due is used again only after that.
+  void end(Landing landing) noexcept {
+    entries_[landing].stage = Stage::kEnded;
+    entries_[landing].second_copy.reset();
+    if (!entries_[landing].is_due) free_.push_back(landing);
+  }
+
+  // This searches them all, and is for the detour.
+  std::optional<Landing> find(const Link& link, FrameId frame) const {
+    const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
+      return entry.stage != Stage::kEnded && entry.link == &link && entry.frame == frame;
+    });
+    if (found == entries_.end()) return std::nullopt;
+    return found - entries_.begin();
+  }
+
+  void make_due(Landing landing) noexcept {
+    if (!std::exchange(entries_[landing].is_due, true)) due_.push_back(landing);
+  }
+  bool has_due() const { return !due_.empty(); }
+  Landing pop_due() {
+    const Landing landing = due_.back();
+    due_.pop_back();
+    entries_[landing].is_due = false;
+    if (entries_[landing].stage == Stage::kEnded) free_.push_back(landing);
+    return landing;
+  }
+
+ private:
+  void grow() {
+    const size_t room = std::bit_ceil(entries_.size() + 1);
+    free_.reserve(room);
+    due_.reserve(room);
+    entries_.push_back({});
+    free_.push_back(entries_.size() - 1);
+  }
+
+  std::vector<Entry> entries_;
+  std::vector<Landing> free_;
+  std::vector<Landing> due_;
+};
+
+}  // namespace lc::net::fabric
