@@ -125,6 +125,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does the benchmark time and check?](benchmark-method.md) | One player drives every library, and checks results inside the compute time. |
 | [What do we compare with?](baselines.md) | Fixed textbook schedules on our own transport, with their message counts checked. |
 | [Can those survive a broken connection?](baselines-and-reconnection.md) | Now they do: their memory waits for acknowledgements that ride on other traffic. |
+| [Can anything touch an operation's memory after its end?](work-after-the-commit.md) | No: a commit needs every payload and every task. Only the stripes of a baseline could. |
 | [Where did we start?](baseline.md) | The first commit that did the whole step, and its times. |
 | [How to measure on many machines?](many-machines.md) | Each works out the same list of runs. 272 could be had, and 1,000 could not. |
 | [What does the finished round do on real machines?](capped-links-measured.md) | Every run on 32, 128 and 270 machines, against an Open MPI that sleeps while it waits. |

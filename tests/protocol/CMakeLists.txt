@@ -22,4 +22,5 @@ lc_test(protocol
     task_queue_test.cpp
     test_cluster.cpp
     trees_test.cpp
+    withheld_work_test.cpp
   LINKS lc_baselines lc_test_node)

@@ -34,6 +34,11 @@ class TestCluster : public TestNode::Dependencies {
   // From now on all ranks of a node but one enter with its first, so that their sum can go ahead.
   void let_only_one_rank_be_late() { one_rank_late_ = true; }
 
+  // *Work* is the arrival of a payload, or a task. It is numbered from 0, as it comes to its end.
+  void withhold_work(uint32_t number) { withheld_work_ = number; }
+  // Where each was done or withheld.
+  const std::vector<NodeId>& work() const { return work_; }
+
   // The node's first rank enters at `entry`, and the rest at `arrival`. `inputs` has a whole vector
   // for each rank of the communicator, and must outlive the run.
   void issue(NodeId node, Seq seq, const Operation& operation, const std::vector<Bytes>& inputs,
@@ -61,6 +66,10 @@ class TestCluster : public TestNode::Dependencies {
   uint32_t declines_share(NodeId /*node*/) override {
     return decline_permille_ > 0 && random_() % 1000 < decline_permille_ ? 1 + random_() % 3 : 0;
   }
+  bool withholds_work(NodeId node) override {
+    work_.push_back(node);
+    return work_.size() - 1 == withheld_work_;
+  }
   void at(Time when, NodeId node, TestNode::Action action) override;
   void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
              Time arrival) override;
@@ -76,6 +85,8 @@ class TestCluster : public TestNode::Dependencies {
   bool packs_ = false;
   bool repeats_ = false;
   bool one_rank_late_ = false;
+  std::optional<uint32_t> withheld_work_;
+  std::vector<NodeId> work_;
   std::vector<Sent> sent_;
   std::vector<Complaint> complaints_;
 };

@@ -97,6 +97,7 @@ void TestNode::exchange_halo(Seq seq, Rank rank, HaloLists lists) {
 }
 
 void TestNode::receive(NodeId from, const Message& message) {
+  if (message.payload && dependencies_.withholds_work(self_)) return;
   Bytes wire;
   encode(message, wire);
   Message received;
@@ -108,6 +109,7 @@ void TestNode::receive(NodeId from, const Message& message) {
 }
 
 void TestNode::finish(const ReduceTask& task) {
+  if (dependencies_.withholds_work(self_)) return;
   Payload output = run(task);
   if (task.final && task.kind != ReduceTask::Kind::kUnpack && output->bytes > 0)
     note_result_made(task.seq, operations_.at(task.seq), task.piece);

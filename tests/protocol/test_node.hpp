@@ -29,6 +29,8 @@ class TestNode : NodeIo {
     // In how many further operations a node declines its share. Asked whenever anything happens.
     virtual uint32_t declines_share(NodeId /*node*/) { return 0; }
     virtual bool packs_payload() { return false; }
+    // Whether a payload that is arriving there, or a task, stays unfinished for ever.
+    virtual bool withholds_work(NodeId /*node*/) { return false; }
     virtual void on_output(NodeId /*node*/) {}
     virtual void on_committed(NodeId /*node*/) {}
     virtual void on_complaint(NodeId node, Complaint complaint) = 0;

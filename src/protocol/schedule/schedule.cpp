@@ -17,6 +17,8 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context)
     return routing->make_schedule(context);
   if (operation.plan.straggler == context.self())
     return std::make_unique<StragglerSchedule>(context);
+  // A commit must need every payload. In a reduce, a result that a sink passed to a substitute
+  // would be needed by nobody, and could land in memory that a later operation has.
   const bool adaptive = follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce;
   return std::make_unique<GridSchedule>(context, adaptive);
 }
