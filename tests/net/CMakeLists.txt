@@ -43,3 +43,19 @@ if(LIBFABRIC_FOUND)
   set_property(SOURCE libfabric_loading_test.cpp
                PROPERTY COMPILE_DEFINITIONS STUB_PROVIDER="$<TARGET_FILE:stub-fi>")
 endif()
+
+# The sanitizers refuse RTLD_DEEPBIND.
+if(LIBFABRIC_FOUND AND NOT LATECOMER_SANITIZE)
+  add_library(plain_writes MODULE plain_writes.c)
+  set_target_properties(plain_writes PROPERTIES OUTPUT_NAME fabric SUFFIX .so.1
+                        C_VISIBILITY_PRESET default
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/plain)
+  target_include_directories(plain_writes SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIRS})
+  target_compile_definitions(plain_writes PRIVATE _GNU_SOURCE
+                                                  LIBFABRIC="${LIBFABRIC_LIBDIR}/libfabric.so.1")
+  target_link_libraries(plain_writes PRIVATE ${CMAKE_DL_LIBS})
+  add_dependencies(net_test plain_writes)
+  add_test(NAME net.Push.WithPlainWrites COMMAND net_test --gtest_filter=All/Push.*/libfabric_net)
+  set_tests_properties(net.Push.WithPlainWrites PROPERTIES LABELS net TIMEOUT 300
+                       ENVIRONMENT LD_LIBRARY_PATH=$<TARGET_FILE_DIR:plain_writes>)
+endif()

@@ -23,6 +23,7 @@ class Domain {
   std::string_view core_provider() const;
   bool is_rxm() const;
   bool is_rxm_on_verbs() const;
+  bool has_plain_writes() const { return info_->tx_attr->iov_limit < 2; }
   Bytes address() const;
   // Before the endpoint is used. If this throws, using it would crash.
   void enable();

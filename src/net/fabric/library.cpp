@@ -89,14 +89,18 @@ Library load() {
   return loaded;
 }
 
+enum class Writes : uint8_t { kPlain, kWithTwoSourcesAndData };
+
 // No ordering is asked for.
-Info requirements(const std::string& provider) {
+Info requirements(const std::string& provider, Writes writes) {
   Info hints(library().dupinfo(nullptr));
   if (!hints) throw std::bad_alloc();
   hints->caps = FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_RMA | FI_WRITE | FI_REMOTE_WRITE;
   if (provider != kSharedMemory) hints->caps |= FI_LOCAL_COMM | FI_REMOTE_COMM;
-  hints->tx_attr->iov_limit = 2;
-  hints->domain_attr->cq_data_size = sizeof(uint32_t);
+  if (writes != Writes::kPlain) {
+    hints->tx_attr->iov_limit = 2;
+    hints->domain_attr->cq_data_size = sizeof(uint32_t);
+  }
   hints->mode = FI_CONTEXT | FI_CONTEXT2;
   hints->ep_attr->type = FI_EP_RDM;
   hints->domain_attr->threading = FI_THREAD_DOMAIN;
@@ -112,12 +116,27 @@ Info requirements(const std::string& provider) {
 }
 
 // The best match, or none. With a `source`, it must listen at that address.
-Info query(const std::string& provider, const char* source) {
+Info query(const std::string& provider, Writes writes, const char* source = nullptr) {
   fi_info* best = nullptr;
   const int status =
       library().getinfo(kApiVersion, source, nullptr, source != nullptr ? FI_SOURCE : 0,
-                        requirements(provider).get(), &best);
+                        requirements(provider, writes).get(), &best);
   return Info(status == 0 ? best : nullptr);
+}
+
+// Of the providers that have only plain writes, only Slingshot's is chosen without being named.
+// Others, such as ucx, would come before verbs.
+std::pair<Info, Writes> best_provider(const std::string& name) {
+  Info best = name.empty() ? query("cxi", Writes::kPlain) : nullptr;
+  if (best) return {std::move(best), Writes::kPlain};
+  best = query(name, Writes::kWithTwoSourcesAndData);
+  if (best || name.empty()) return {std::move(best), Writes::kWithTwoSourcesAndData};
+  return {query(name, Writes::kPlain), Writes::kPlain};
+}
+
+// efa turns a write with two sources into packets, and psm3 misplaces the second (2.1 to 2.8).
+bool mishandles_two_sources(std::string_view provider) {
+  return provider == "efa" || provider == "psm3";
 }
 
 // To add a name, setenv would free the list that the program's other threads may be reading. So a
@@ -156,7 +175,7 @@ const Library& library() {
 }
 
 Info find_provider(const std::string& name, uint32_t ip) {
-  Info best = query(name, nullptr);
+  auto [best, writes] = best_provider(name);
   if (!best) {
     throw Error(LC_ERR_STARTUP,
                 fmt::format("libfabric has no provider {}with reliable datagrams and remote writes",
@@ -166,10 +185,14 @@ Info find_provider(const std::string& name, uint32_t ip) {
     throw Error(LC_ERR_STARTUP,
                 "libfabric's sockets provider blocks for seconds on a cut link: use net or tcp");
   }
-  if (name == kSharedMemory) return best;
+  if (name == kSharedMemory) return std::move(best);
   const std::string endpoint = to_string({ip, 0});
-  Info at_ip = query(best->fabric_attr->prov_name, endpoint.substr(0, endpoint.find(':')).c_str());
-  return std::move(at_ip ? at_ip : best);
+  Info at_ip =
+      query(best->fabric_attr->prov_name, writes, endpoint.substr(0, endpoint.find(':')).c_str());
+  Info chosen = std::move(at_ip ? at_ip : best);
+  if (writes == Writes::kPlain || mishandles_two_sources(chosen->fabric_attr->prov_name))
+    chosen->tx_attr->iov_limit = 1;
+  return chosen;
 }
 
 }  // namespace lc::net::fabric

@@ -47,7 +47,8 @@ template <typename T>
 using Object = std::unique_ptr<T, CloseObject>;
 
 // The best provider of that name (any, if empty) that can do what we need, on the interface that
-// has `ip` if it has such a one. Throws if there is none.
+// has `ip` if it has such a one. Throws if there is none. If its `iov_limit` is 1, it is to be
+// given only *plain* writes: with one source, and no data.
 Info find_provider(const std::string& name, uint32_t ip);
 
 }  // namespace lc::net::fabric

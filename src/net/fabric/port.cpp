@@ -27,6 +27,7 @@ constexpr int kMaxWakesWithoutCompletion = 1000;
 enum class DataGoes : uint8_t { kWithIt, kRightBehind, kOnceDelivered };
 
 DataGoes how_data_goes(const Domain& domain) {
+  if (domain.has_plain_writes()) return DataGoes::kOnceDelivered;
   // With one receive queue for all peers, verbs reports a write with data as a packet (1.16 to
   // 2.3). Its connections place a write before they deliver a packet that was sent later.
   if (domain.is_rxm_on_verbs()) return DataGoes::kRightBehind;
@@ -71,9 +72,16 @@ class Port final : public Card {
     Route to;
     uint32_t write_id;
     uint64_t write_data;
+    Operation* twin;  // The plain write of the other source, until that has ended.
+    bool has_failed;
     std::byte* packet;  // Writes have none.
     void* descriptor;
     Receives* among;
+  };
+  struct SecondWrite {
+    Operation* operation;
+    Source source;
+    Target target;
   };
   struct Slab {
     Bytes bytes;
@@ -85,6 +93,10 @@ class Port final : public Card {
   void end(Operation& operation) {
     (operation.packet ? idle_with_packet_ : idle_).push_back(&operation);
   }
+  Operation& begin_write(const Write& write);
+  ssize_t post_write(Operation& operation, std::span<const Source> sources, Target target);
+  bool post_second(const SecondWrite& second);
+  void end_write(Operation& operation, ssize_t status);
   bool accepted(ssize_t status, Route to, const char* action);
   void post_receives() {
     post_receives(for_ranks_, tag_);
@@ -100,6 +112,7 @@ class Port final : public Card {
   size_t most_injected_bytes_;
   DataGoes data_goes_ = how_data_goes(domain_);
   std::vector<std::pair<Route, uint64_t>> unsent_data_;
+  std::vector<SecondWrite> unposted_writes_;
   // With rxm and rxd, a long packet keeps its receive until its sender has finished, so a stranger
   // could take them all.
   std::optional<uint64_t> tag_;
@@ -189,32 +202,79 @@ bool Port::send(Route to, ByteView packet) {
 }
 
 bool Port::write(const Write& write) {
+  const size_t sources = write.sources[1].bytes.empty() ? 1 : 2;
+  const size_t at_once = domain_.has_plain_writes() ? 1 : sources;
+  Operation& operation = begin_write(write);
+  const ssize_t status =
+      post_write(operation, std::span(write.sources).first(at_once), write.target);
+  if (status != 0) {
+    end(operation);
+  } else if (at_once < sources) {
+    operation.twin = &begin_write(write);
+    operation.twin->twin = &operation;
+    const Target behind{write.target.address + write.sources[0].bytes.size(), write.target.key};
+    const SecondWrite second{operation.twin, write.sources[1], behind};
+    if (!post_second(second)) unposted_writes_.push_back(second);
+  } else if (data_goes_ == DataGoes::kRightBehind && !send(write.to, bytes_of(write.data))) {
+    unsent_data_.emplace_back(write.to, write.data);
+  }
+  return accepted(status, write.to, "write");
+}
+
+Port::Operation& Port::begin_write(const Write& write) {
   Operation& operation = begin(Operation::Kind::kWrite, write.to);
   operation.write_id = write.id;
   operation.write_data = write.data;
-  const auto& [first, second] = write.sources;
-  const auto to_iovec = [](ByteView bytes) {
-    return iovec{const_cast<std::byte*>(bytes.data()), bytes.size()};
-  };
-  const std::array sources{to_iovec(first.bytes), to_iovec(second.bytes)};
-  std::array descriptors{first.descriptor, second.descriptor};
-  const fi_rma_iov target{write.target.address, first.bytes.size() + second.bytes.size(),
-                          write.target.key};
-  const fi_msg_rma message{.msg_iov = sources.data(),
+  operation.twin = nullptr;
+  operation.has_failed = false;
+  return operation;
+}
+
+ssize_t Port::post_write(Operation& operation, std::span<const Source> sources, Target target) {
+  std::array<iovec, 2> pieces{};
+  std::array<void*, 2> descriptors{};
+  fi_rma_iov whole{target.address, 0, target.key};
+  for (size_t i = 0; i < sources.size(); ++i) {
+    pieces[i] = {const_cast<std::byte*>(sources[i].bytes.data()), sources[i].bytes.size()};
+    descriptors[i] = sources[i].descriptor;
+    whole.len += sources[i].bytes.size();
+  }
+  const fi_msg_rma message{.msg_iov = pieces.data(),
                            .desc = descriptors.data(),
-                           .iov_count = second.bytes.empty() ? 1U : 2U,
-                           .addr = write.to.address,
-                           .rma_iov = &target,
+                           .iov_count = sources.size(),
+                           .addr = operation.to.address,
+                           .rma_iov = &whole,
                            .rma_iov_count = 1,
                            .context = &operation,
-                           .data = write.data};
+                           .data = operation.write_data};
   const uint64_t flags = (data_goes_ == DataGoes::kWithIt ? FI_REMOTE_CQ_DATA : 0) |
                          (data_goes_ == DataGoes::kOnceDelivered ? FI_DELIVERY_COMPLETE : 0);
-  const ssize_t status = fi_writemsg(domain_.sender(), &message, flags | FI_COMPLETION);
-  if (status != 0) end(operation);
-  if (status == 0 && data_goes_ == DataGoes::kRightBehind && !send(write.to, bytes_of(write.data)))
-    unsent_data_.emplace_back(write.to, write.data);
-  return accepted(status, write.to, "write");
+  return fi_writemsg(domain_.sender(), &message, flags | FI_COMPLETION);
+}
+
+// False means: try again later.
+bool Port::post_second(const SecondWrite& second) {
+  const ssize_t status = post_write(*second.operation, {&second.source, 1}, second.target);
+  if (status == -FI_EAGAIN) return false;
+  if (status != 0) end_write(*second.operation, status);
+  return true;
+}
+
+// Of twins, the one that ends last speaks for both.
+void Port::end_write(Operation& operation, ssize_t status) {
+  if (!accepted(status, operation.to, "write")) {
+    operation.has_failed = true;
+    std::erase_if(unsent_data_, [&](auto& each) { return each.first.peer == operation.to.peer; });
+  }
+  if (operation.twin != nullptr) {
+    operation.twin->twin = nullptr;
+    operation.twin->has_failed = operation.has_failed;
+  } else {
+    if (data_goes_ == DataGoes::kOnceDelivered && !operation.has_failed)
+      unsent_data_.emplace_back(operation.to, operation.write_data);
+    client_->on_written(operation.write_id);
+  }
+  end(operation);
 }
 
 bool Port::accepted(ssize_t status, Route to, const char* action) {
@@ -246,6 +306,7 @@ void Port::send_unsent_data() {
 bool Port::progress() {
   if (!domain_.is_enabled()) return false;
   post_receives();
+  std::erase_if(unposted_writes_, [&](const SecondWrite& each) { return post_second(each); });
   send_unsent_data();
   std::array<fi_cq_data_entry, kCompletionsPerProgress> entries;
   const ssize_t count = fi_cq_read(domain_.completions(), entries.data(), entries.size());
@@ -274,15 +335,12 @@ void Port::complete(const fi_cq_data_entry& entry) {
   if ((entry.flags & FI_REMOTE_WRITE) != 0) return client_->on_landed(entry.data);
   if (entry.op_context == nullptr) return;
   Operation& operation = *static_cast<Operation*>(entry.op_context);
+  if (operation.kind == Operation::Kind::kWrite) return end_write(operation, 0);
   if (operation.kind == Operation::Kind::kReceive) {
     --operation.among->posted;
     const ByteView packet(operation.packet, std::min(entry.len, kPacketBytes));
     const bool is_data = data_goes_ != DataGoes::kWithIt && packet.size() == sizeof(uint64_t);
     is_data ? client_->on_landed(WireReader(packet).get<uint64_t>()) : client_->on_packet(packet);
-  } else if (operation.kind == Operation::Kind::kWrite) {
-    if (data_goes_ == DataGoes::kOnceDelivered)
-      unsent_data_.emplace_back(operation.to, operation.write_data);
-    client_->on_written(operation.write_id);
   }
   end(operation);
 }
@@ -293,15 +351,11 @@ void Port::complete_failed() {
   fi_cq_err_entry entry{};
   if (fi_cq_readerr(domain_.completions(), &entry, 0) != 1 || entry.op_context == nullptr) return;
   Operation& operation = *static_cast<Operation*>(entry.op_context);
-  const bool is_write = operation.kind == Operation::Kind::kWrite;
+  if (operation.kind == Operation::Kind::kWrite) return end_write(operation, -entry.err);
   if (operation.kind == Operation::Kind::kReceive) {
     --operation.among->posted;
   } else {
-    accepted(-entry.err, operation.to, is_write ? "write" : "send");
-  }
-  if (is_write) {
-    std::erase_if(unsent_data_, [&](auto& each) { return each.first.peer == operation.to.peer; });
-    client_->on_written(operation.write_id);
+    accepted(-entry.err, operation.to, "send");
   }
   end(operation);
 }
@@ -310,7 +364,7 @@ bool Port::sleep(Duration timeout, int other_fd) {
   std::array watched{pollfd{other_fd, POLLIN}, pollfd{-1, POLLIN}};
   fid* queue = &domain_.completions()->fid;
   if (!domain_.is_enabled() || domain_.wait_fd() < 0 || !unsent_data_.empty() ||
-      wakes_since_completion_ >= kMaxWakesWithoutCompletion) {
+      !unposted_writes_.empty() || wakes_since_completion_ >= kMaxWakesWithoutCompletion) {
     timeout = std::min(timeout, kBlindSleep);
   } else {
     if (fi_trywait(domain_.fabric(), &queue, 1) == -FI_EAGAIN) timeout = Duration::zero();
