@@ -65,6 +65,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How is TCP used?](transport.md) | One connection serves both directions, BBR is replaced, and a lost packet is resent after 20 ms. |
 | [And libfabric?](libfabric.md) | Receivers pull, so no memory is open to remote writes. Overturned by the next. |
 | [How does a piece cross RDMA?](pushing.md) | As one write, to a slot granted beforehand or to its final place. It has not run on RDMA hardware. |
+| [Who verifies a body that has landed?](landed-bodies.md) | Over a fabric, the receiver may keep it in its slot for another core. Over TCP, the core that has read it is quicker. |
 | [Can a late write spoil an answer?](remote-writes.md) | No: nothing is revoked, and what was granted waits for its write. |
 | [How fast to send?](pacing.md) | Always keep the backlog short. The next two pages replaced its grants. |
 | [Why did capped links lose so much?](dropping-queues.md) | Each node overflowed its own, hidden queue. It now sends at its link's rate, which halves the time. |
