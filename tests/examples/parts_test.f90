@@ -42,16 +42,23 @@ contains
   ! An array of assumed size ends at -1 too.
   subroutine with_a_bound_of_minus_1()
     real(c_double) :: ghosts(-2:-1, 3)
-    type(atom) :: atoms(-2:-1, 3)
+    type(atom), target :: atoms(-2:-1, 3)
     complex(c_double) :: edge(-1:-1, 3) = (1, 2)
     ghosts = reshape([1, 2, 3, 4, 5, 6], shape(ghosts))
     call gives([1, 3, 5, 2], lc_allreduce(world, transpose(ghosts), got, 4, LC_FLOAT64, LC_MAX))
     call gives([1, 3, 5, 2, 4, 6], lc_allreduce(world, transpose(ghosts), got, LC_MAX))
     call of_assumed_size(ghosts)
+    call gives([2, 2], lc_allreduce(world, charges_of(atoms(:, 1)), got, 2, LC_FLOAT64, LC_MAX))
     if (.not. is_gfortran) return
     call refused(lc_allreduce(world, transpose(atoms%charge), got, 6, LC_FLOAT64, LC_SUM))
     call refused(lc_allreduce(world, transpose(edge%im), got, 3, LC_FLOAT64, LC_SUM))
   end subroutine
+
+  function charges_of(atoms) result(charges)
+    type(atom), intent(in), target :: atoms(:)
+    real(c_double), pointer :: charges(:)
+    charges(-2:) => atoms%charge
+  end function
 
   subroutine of_assumed_size(x)
     real(c_double), intent(in) :: x(2, -2:*)

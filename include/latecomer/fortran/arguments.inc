@@ -233,8 +233,9 @@ contains
       associate (axis => descriptor%axes(i))
         view%axes(i)%extent = max(axis%upper - axis%lower + 1, 0_c_intptr_t)
         view%axes(i)%stride_bytes = axis%stride * descriptor%span_bytes
-        if (axis%stride /= view%count) view%may_be_unsized = .false.
       end associate
+      if (view%axes(i)%stride_bytes /= view%count * view%element_bytes) &
+          view%may_be_unsized = .false.
       view%count = view%count * view%axes(i)%extent
     end do
     if (view%may_be_unsized) view%count = 0
