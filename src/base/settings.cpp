@@ -55,6 +55,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_SUMMARY", &Settings::summary},
     {"LATECOMER_MPI_CALLS", &Settings::mpi_calls},
     {"LATECOMER_MPI_SUMMARY", &Settings::mpi_summary},
+    {"LATECOMER_MPI_PLUG_INS", &Settings::mpi_plug_ins},
 };
 
 [[noreturn]] void reject(std::string_view name, std::string_view text, std::string_view expected) {

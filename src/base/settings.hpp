@@ -84,6 +84,8 @@ struct Settings {
   // measured. Off to keep the program's output its own. Turn it on for a program's first run, to
   // see which calls have the guarantees. journal/shim-default-choice.md says only what it counts.
   bool mpi_summary = false;
+  // LATECOMER_MPI_PLUG_INS: the program may have some, so the shim ends it if it would miss them.
+  bool mpi_plug_ins = true;
 
   bool chooses_transport() const { return transport == "auto" || transport.starts_with("auto:"); }
   bool over_tcp() const { return transport.starts_with("tcp"); }

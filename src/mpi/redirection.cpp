@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/loaded_object.hpp"
+#include "base/settings.hpp"
 
 namespace lc::mpi {
 
@@ -77,11 +78,13 @@ Functions redirect_everything() {
     return functions;
   }
   for (const LoadedObject& object : objects) {
-    if (redirect(object, functions)) continue;
+    if (redirect(object, functions) || !read_settings().mpi_plug_ins) continue;
     std::fprintf(stderr,
-                 "latecomer: the system does not let the shim change the symbols of '%s', so sums "
-                 "from a plug-in are exact only if it is opened without RTLD_DEEPBIND\n",
+                 "latecomer: the system does not let the shim change the symbols of '%s', so it "
+                 "would miss sums that come through dlsym or from a plug-in that is opened with "
+                 "RTLD_DEEPBIND. If the program has none, set LATECOMER_MPI_PLUG_INS=0\n",
                  object.path());
+    std::exit(EXIT_FAILURE);
   }
   return functions;
 }

@@ -1,8 +1,12 @@
 /* A program, and with -DOPENER its library that opens $PLUG_IN, as LAMMPS opens PLUMED. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #ifdef OPENER
 static void* open_plug_in(void) {
@@ -15,6 +19,12 @@ static void* open_plug_in(void) {
 const char* whose_symbol(void) { return "host's"; }
 
 void run_plug_in(void) { ((void (*)(void))dlsym(open_plug_in(), "run"))(); }
+
+/* Stands for a security policy that keeps read-only data so. */
+int mprotect(void* pages, size_t bytes, int access) {
+  if (getenv("FORBID_WRITES") && access == (PROT_READ | PROT_WRITE)) return errno = EACCES, -1;
+  return syscall(SYS_mprotect, pages, bytes, access);
+}
 
 /* This runs before the shim's constructor. */
 __attribute__((constructor)) static void when_loaded(void) {

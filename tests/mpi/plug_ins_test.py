@@ -65,6 +65,14 @@ class PlugIns:
         self.assertNotEqual(finished.returncode, 0)
         self.assertIn("before the shim was ready", finished.stderr)
 
+    def test_where_symbols_cannot_be_changed_a_program_starts_only_if_it_declares_no_plug_ins(self):
+        for who_starts in [], ["PLUG_IN_STARTS_MPI=1"]:
+            finished = self.launch("FORBID_WRITES=1", *who_starts)
+            self.assertNotEqual(finished.returncode, 0, finished.stdout)
+            self.assertNotIn("exact", finished.stdout)
+            self.assertIn("LATECOMER_MPI_PLUG_INS=0", finished.stderr)
+        self.output_of(self.launch("FORBID_WRITES=1", "LATECOMER_MPI_PLUG_INS=0"))
+
     def test_in_fortran(self):
         for binding in "mpi", "mpi_f08":
             self.build("mpif90", "plug_in.F90", f"plug-ins/{binding}.so", "-shared", f"-DBINDING={binding}")
