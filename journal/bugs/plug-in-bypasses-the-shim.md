@@ -18,7 +18,8 @@ had already been bound to one ([`redirection.hpp`](../../src/mpi/redirection.hpp
 - *Overwrite the real functions' first instructions.* That needs code for each processor, and a disassembler to call the originals.
 
 **Left.** A plug-in that calls `MPI_Init` before the shim's constructor has run cannot be caught in time, so the program is refused. Where a security
-policy forbids the write, there is a message and the program goes on, since few have such plug-ins. That path has not been run.
+policy forbids the write, the program does not start unless it sets `LATECOMER_MPI_PLUG_INS=0`. At first that was only a warning, and with a failing `mprotect` the test's
+job ended with 0 and rounded sums. No real policy has been tried.
 
 **Tests.** `mpi.OpenMpiPlugIns` and `mpi.MpichPlugIns`.
 
