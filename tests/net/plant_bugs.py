@@ -49,7 +49,7 @@ def hunt(name, build):
     test, *change = BUGS[name]
     with tempfile.TemporaryDirectory() as folder:
         program = link_planted(build, "net_test", change, folder)
-        run = subprocess.run([program, f"--gtest_filter=Landings.{test}"], text=True, capture_output=True)
+        run = subprocess.run([program, f"--gtest_filter=Landings.{test}"], text=True, capture_output=True, check=False)
     caught = f"[  FAILED  ] Landings.{test}" in run.stdout
     print(f"{name}: {test if caught else 'NOT CAUGHT'}", flush=True)
     return caught
