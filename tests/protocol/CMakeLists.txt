@@ -1,5 +1,5 @@
-lc_component(test_node SOURCES test_node.cpp LINKS lc_protocol)
-target_include_directories(lc_test_node PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+lc_component(test_data SOURCES test_data.cpp LINKS lc_protocol)
+target_include_directories(lc_test_data PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 lc_test(protocol
   SOURCES
@@ -21,6 +21,7 @@ lc_test(protocol
     straggler_forecast_test.cpp
     task_queue_test.cpp
     test_cluster.cpp
+    test_node.cpp
     trees_test.cpp
     withheld_work_test.cpp
-  LINKS lc_baselines lc_test_node)
+  LINKS lc_baselines lc_test_data)

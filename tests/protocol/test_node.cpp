@@ -6,36 +6,6 @@
 
 namespace lc::protocol {
 
-namespace {
-
-struct DataBlock : Block {
-  Bytes data;
-};
-
-const Bytes& data_of(const Payload& payload) {
-  return static_cast<const DataBlock&>(*payload).data;
-}
-
-ByteView piece_of(const Operation& operation, uint32_t piece, const Bytes& vector) {
-  const ElementRange range = operation.piece(piece);
-  const size_t size = operation.element_bytes();
-  return ByteView(vector).subspan(range.first * size, range.count * size);
-}
-
-}  // namespace
-
-Payload payload_of(Bytes bytes) {
-  return std::make_shared<DataBlock>(DataBlock{{bytes.size()}, std::move(bytes)});
-}
-
-Layout layout_of(const std::vector<uint32_t>& ranks_by_node) {
-  std::vector<uint32_t> labels;
-  for (NodeId node = 0; node < ranks_by_node.size(); ++node) {
-    labels.insert(labels.end(), ranks_by_node[node], node);
-  }
-  return Layout(labels);
-}
-
 TestNode::TestNode(Dependencies& dependencies, const Layout& layout, NodeId self, Ledger& ledger,
                    Participant::Options options)
     : dependencies_(dependencies),
@@ -103,25 +73,16 @@ void TestNode::receive(NodeId from, const Message& message) {
   Message received;
   LC_CHECK(decode(wire, received));
   received.payload = message.payload;
-  if (const auto* result = std::get_if<Result>(&message.topic))
-    note_result_made(message.seq, message.operation, result->piece);
+  results_.note_received(message);
   participant_.handle_message(now(), from, std::move(received));
 }
 
 void TestNode::finish(const ReduceTask& task) {
   if (dependencies_.withholds_work(self_)) return;
-  Payload output = run(task);
-  if (task.final && task.kind != ReduceTask::Kind::kUnpack && output->bytes > 0)
-    note_result_made(task.seq, operations_.at(task.seq), task.piece);
+  const Operation& operation = operations_.at(task.seq);
+  Payload output = sums(operation, task.kind == ReduceTask::Kind::kRefetch).run(task);
+  results_.note_finished(task, operation, output);
   participant_.handle_task_done(now(), task, std::move(output));
-}
-
-// A piece lands in its final place before it is verified. So a second copy, or one after the
-// commit, could land in memory that has been reused.
-void TestNode::note_result_made(Seq seq, const Operation& operation, uint32_t piece) {
-  if (!operation.is_bulk()) return;
-  LC_CHECK(pieces_made_.emplace(seq, piece).second);
-  LC_CHECK(seq > ledger_.committed());
 }
 
 void TestNode::settle() {
@@ -165,25 +126,14 @@ void TestNode::send(NodeId to, Urgency urgency, Message&& message) {
 
 Payload TestNode::input(Seq seq, uint32_t index, uint32_t piece) {
   // A rank that has all of its result may have left.
-  LC_CHECK(!stored_pieces_[seq].contains(piece));
+  LC_CHECK(!results_.has_piece(seq, piece));
   const Bytes& vector = inputs_.at(seq)->at(layout_.ranks_on(self_)[index]);
   const ByteView bytes = piece_of(operations_.at(seq), piece, vector);
   return payload_of({bytes.begin(), bytes.end()});
 }
 
 void TestNode::store_result(Seq seq, uint32_t piece, const Payload& payload) {
-  const Operation& operation = operations_.at(seq);
-  results_[seq].resize(operation.bytes());
-  const size_t offset =
-      (operation.piece(piece).first - operation.first) * operation.element_bytes();
-  std::ranges::copy(data_of(payload), results_[seq].begin() + offset);
-  stored_pieces_[seq].insert(piece);
-}
-
-bool TestNode::has_all_pieces(Seq seq) const {
-  const auto stored = stored_pieces_.find(seq);
-  return stored != stored_pieces_.end() &&
-         stored->second.size() == operations_.at(seq).piece_count();
+  results_.store(seq, operations_.at(seq), piece, payload);
 }
 
 // Each byte tells in which cache line it lay.
@@ -196,15 +146,13 @@ Payload TestNode::halo_payload(Seq /*seq*/, uint64_t place, uint64_t bytes) {
 
 void TestNode::store_halo(Seq seq, Rank /*rank*/, uint32_t index, const Payload& payload,
                           uint64_t offset) {
-  Bytes& first_bytes = results_[seq];
-  first_bytes.resize(std::max<size_t>(first_bytes.size(), index + 1));
-  first_bytes[index] = data_of(payload).at(offset);
+  LC_CHECK(offset < payload->bytes);
+  results_.store_byte(seq, index, data_of(payload)[offset]);
 }
 
 void TestNode::committed(Seq seq) {
   inputs_.erase(seq);
-  results_.try_emplace(seq, ledger_.result(seq).begin(), ledger_.result(seq).end());
-  dependencies_.on_committed(self_);
+  results_.commit(seq);
 }
 
 std::vector<Rank> TestNode::absent_ranks(Seq seq) {
@@ -216,18 +164,11 @@ void TestNode::complain(Complaint complaint) {
   dependencies_.on_complaint(self_, std::move(complaint));
 }
 
-Bytes TestNode::combine(const Operation& operation, uint32_t piece,
-                        std::span<const sum::Operand> operands, sum::Form form,
-                        bool refetching) const {
-  sum::Reduction reduction = operation.call.reduction();
-  reduction.exact = is_agreed(algorithm_);
-  if (is_scheduled(algorithm_, operation) && can_refetch(algorithm_, operation) && !refetching)
-    reduction.truncation = sum::Truncation::kWanted;
-  const size_t count = operation.piece(piece).count;
-  Bytes out(std::max(count * operation.element_bytes(),
-                     sum::partial_capacity_bytes(reduction, count, layout_.rank_count())));
-  out.resize(sum::combine(reduction, count, operands, form, out).value());
-  return out;
+TestSums TestNode::sums(const Operation& operation, bool refetching) const {
+  const bool truncates =
+      is_scheduled(algorithm_, operation) && can_refetch(algorithm_, operation) && !refetching;
+  return {layout_, operation, algorithm_,
+          truncates ? sum::Truncation::kWanted : sum::Truncation::kNever};
 }
 
 Bytes TestNode::fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs,
@@ -235,23 +176,7 @@ Bytes TestNode::fold(const Operation& operation, uint32_t piece, const std::vect
   std::vector<sum::Operand> operands;
   for (const Rank rank : ranks)
     operands.push_back({sum::Form::kRaw, piece_of(operation, piece, inputs[rank])});
-  return combine(operation, piece, operands, sum::Form::kPartial);
-}
-
-Payload TestNode::run(const ReduceTask& task) const {
-  if (task.kind == ReduceTask::Kind::kUnpack) {
-    Bytes doubles(operations_.at(task.seq).piece(task.piece).count * sizeof(double));
-    LC_CHECK(sum::unpack(data_of(task.addends.at(0).payload), doubles));
-    return payload_of(doubles);
-  }
-  std::vector<sum::Operand> operands;
-  operands.reserve(task.addends.size());
-  for (const Addend& addend : task.addends) {
-    operands.push_back({addend.form, data_of(addend.payload)});
-  }
-  const sum::Form form = task.final ? sum::Form::kRaw : sum::Form::kPartial;
-  return payload_of(combine(operations_.at(task.seq), task.piece, operands, form,
-                            task.kind == ReduceTask::Kind::kRefetch));
+  return sums(operation).combine(piece, operands, sum::Form::kPartial);
 }
 
 }  // namespace lc::protocol

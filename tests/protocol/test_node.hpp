@@ -2,14 +2,11 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "protocol/participant.hpp"
+#include "protocol/test_data.hpp"
 
 namespace lc::protocol {
-
-Payload payload_of(Bytes bytes);
-Layout layout_of(const std::vector<uint32_t>& ranks_by_node);
 
 // A Participant with a host that keeps everything in memory. Sums are real.
 class TestNode : NodeIo {
@@ -27,12 +24,10 @@ class TestNode : NodeIo {
     virtual void carry(NodeId from, NodeId to, Urgency urgency, const Message& message,
                        Time arrival) = 0;
     // In how many further operations a node declines its share. Asked whenever anything happens.
-    virtual uint32_t declines_share(NodeId /*node*/) { return 0; }
-    virtual bool packs_payload() { return false; }
+    virtual uint32_t declines_share(NodeId node) = 0;
+    virtual bool packs_payload() = 0;
     // Whether a payload that is arriving there, or a task, stays unfinished for ever.
-    virtual bool withholds_work(NodeId /*node*/) { return false; }
-    virtual void on_output(NodeId /*node*/) {}
-    virtual void on_committed(NodeId /*node*/) {}
+    virtual bool withholds_work(NodeId node) = 0;
     virtual void on_complaint(NodeId node, Complaint complaint) = 0;
   };
 
@@ -52,9 +47,9 @@ class TestNode : NodeIo {
   void settle();
 
   // The whole vector for a scheduled operation, and otherwise the small result once committed.
-  const std::map<Seq, Bytes>& results() const { return results_; }
+  const std::map<Seq, Bytes>& results() const { return results_.all(); }
   // Whether every piece of a scheduled operation's result has been stored.
-  bool has_all_pieces(Seq seq) const;
+  bool has_all_pieces(Seq seq) const { return results_.has_all_pieces(seq); }
 
  private:
   struct Waiting {
@@ -68,20 +63,16 @@ class TestNode : NodeIo {
   Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
                   uint64_t offset) override;
-  void output_arrived() override { dependencies_.on_output(self_); }
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override;
   void complain(Complaint complaint) override;
 
   Time now() const { return dependencies_.now(); }
-  Bytes combine(const Operation& operation, uint32_t piece, std::span<const sum::Operand> operands,
-                sum::Form form, bool refetching = false) const;
+  TestSums sums(const Operation& operation, bool refetching = false) const;
   Bytes fold(const Operation& operation, uint32_t piece, const std::vector<Bytes>& inputs,
              std::span<const Rank> ranks) const;
   void send_sums_ahead();
   void finish(const ReduceTask& task);
-  void note_result_made(Seq seq, const Operation& operation, uint32_t piece);
-  Payload run(const ReduceTask& task) const;
 
   Dependencies& dependencies_;
   const Layout& layout_;
@@ -92,9 +83,7 @@ class TestNode : NodeIo {
   std::map<Seq, Operation> operations_;
   std::map<Seq, Waiting> waiting_;
   std::map<Seq, const std::vector<Bytes>*> inputs_;  // Read in place, as library buffers are.
-  std::map<Seq, Bytes> results_;
-  std::map<Seq, std::set<uint32_t>> stored_pieces_;
-  std::set<std::pair<Seq, uint32_t>> pieces_made_;  // Of results: received, or finished here.
+  TestResults results_{ledger_};
   Seq declined_in_ = 0;
   Time alarm_ = kNever;
 };

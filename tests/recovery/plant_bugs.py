@@ -20,6 +20,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "support"))
 from planting import compile_planted
 
 CHECKER = "../../tests/recovery/sim/checker.cpp"
+ENGINE = "../engine/node_engine.cpp"
 
 
 def pinned(seed):
@@ -95,6 +96,15 @@ BUGS = {
     "a commit that was gossiped for long is announced as long again": (
         "recovery/recovery.cpp", "gossiped_commit_ < member_.ledger->committed()", "true",
         "--local", *pinned(91000592)),
+    "an input is sent before it has been copied": (
+        ENGINE, "std::min(watch.unfolded_end, watch.view->ready_pieces(last))", "watch.unfolded_end"),
+    "a sum ahead stands for the late rank too": (ENGINE, "early->inputs}", "early->inputs + 1}"),
+    "a fold that still runs is forgotten": (ENGINE, "if (!folded) return false;", "if (!folded) return true;"),
+    "a task's place is given out twice": (ENGINE, "occupied_ |= TaskQueue", "occupied_ = TaskQueue"),
+    "the engine leaves its tasks to ranks that sleep": (ENGINE, "node_.cores.run_task() ||", ""),
+    "messages for different nodes are merged": (ENGINE, "held.to == envelope.to &&", ""),
+    "held messages wait for the next that comes": (ENGINE, "handle_timeout(now); send_held();", "handle_timeout(now);"),
+    "a commit wakes nobody": (ENGINE, "wakeup_pending_ = true;", ""),
 }
 
 

@@ -1,15 +1,15 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(fault_sim checker.cpp main.cpp network.cpp process.cpp scarce_memory.cpp scenario.cpp
-                         scheduler.cpp world.cpp)
+add_executable(fault_sim checker.cpp main.cpp network.cpp node.cpp node_ranks.cpp open_operation.cpp
+                         process.cpp scarce_memory.cpp scenario.cpp scheduler.cpp world.cpp)
 set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-target_link_libraries(fault_sim PRIVATE lc_recovery lc_test_node CLI11::CLI11)
+target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_test_data CLI11::CLI11)
 
 # For ../plant_bugs.py, which links it again.
 file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/tests/fault_sim.inputs CONTENT
-     "$<TARGET_OBJECTS:fault_sim>;$<TARGET_FILE:lc_recovery>;$<TARGET_FILE:lc_test_node>;\
-$<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;$<TARGET_FILE:lc_checksum>;$<TARGET_FILE:lc_base>;\
-${HIGHWAY_LDFLAGS};${LATECOMER_SODIUM}")
+     "$<TARGET_OBJECTS:fault_sim>;$<TARGET_FILE:lc_engine>;$<TARGET_FILE:lc_recovery>;\
+$<TARGET_FILE:lc_test_data>;$<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;\
+$<TARGET_FILE:lc_checksum>;$<TARGET_FILE:lc_base>;${HIGHWAY_LDFLAGS};${LATECOMER_SODIUM}")
 
 # Sanitizers slow it down tenfold and more.
 if(LATECOMER_SANITIZE)

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/test_node.hpp"
+#include "protocol/test_data.hpp"
 #include "recovery/sim/history.hpp"
 
 namespace lc::faultsim {

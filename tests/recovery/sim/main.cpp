@@ -58,7 +58,8 @@ class CommStats {
     Counts seen{.runs = 1,
                 .stopped_inside = history.stopped_inside_a_step,
                 .overflows = history.overflowed_datagrams > 0,
-                .declines = history.declined};
+                .declines = history.declined,
+                .paced = history.paced};
     Seq last_success = 0;
     Seq first_doubt = ~Seq{0};
     Time last_error_at{0};
@@ -90,9 +91,9 @@ class CommStats {
         "{} runs: {} stopped a rank inside a step, {} overflowed a socket, {} had errors, {} a "
         "verdict, "
         "{} a rank in doubt, {} doubt beside success, {} an error for a ready value, {} a share "
-        "declined\n",
+        "declined, {} a payload held back\n",
         total_.runs, total_.stopped_inside, total_.overflows, total_.errors, total_.verdicts,
-        total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines);
+        total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines, total_.paced);
     fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
                largest_datagram_bytes_, most_datagrams_);
     if (times_to_error_.empty()) return;
@@ -108,13 +109,14 @@ class CommStats {
 
  private:
   struct Counts {
-    uint64_t runs, stopped_inside, overflows, declines, errors, verdicts, doubts, mixed,
+    uint64_t runs, stopped_inside, overflows, declines, paced, errors, verdicts, doubts, mixed,
         ready_in_vain;
 
     void operator+=(const Counts& other) {
-      for (const auto count : {&Counts::runs, &Counts::stopped_inside, &Counts::overflows,
-                               &Counts::declines, &Counts::errors, &Counts::verdicts,
-                               &Counts::doubts, &Counts::mixed, &Counts::ready_in_vain}) {
+      for (const auto count :
+           {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::declines,
+            &Counts::paced, &Counts::errors, &Counts::verdicts, &Counts::doubts, &Counts::mixed,
+            &Counts::ready_in_vain}) {
         this->*count += other.*count;
       }
     }

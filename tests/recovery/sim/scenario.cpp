@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "protocol/recovery/overlay.hpp"
-#include "protocol/test_node.hpp"
+#include "protocol/test_data.hpp"
 #include "recovery/sim/dice.hpp"
 
 namespace lc::faultsim {

@@ -4,8 +4,6 @@
 
 #include <numeric>
 
-#include "base/check.hpp"
-
 namespace lc::faultsim {
 
 namespace recovery = protocol::recovery;
@@ -53,7 +51,6 @@ World::World(const Scenario& plan, bool tracing)
       dice(mix(plan.seed, 2)),
       tracing_(tracing),
       entries_(plan.calls.size()),
-      engines_(layout->node_count()),
       aimed_(plan.faults.size()) {
   std::iota(members.begin(), members.end(), 0);
   history.programs.resize(members.size());
@@ -67,10 +64,9 @@ World::World(const Scenario& plan, bool tracing)
     std::vector<Bytes>& inputs = inputs_.emplace_back();
     for (const Rank rank : members) inputs.push_back(bytes_of(input_of(plan, rank, seq)));
   }
-  Dependencies& dependencies = *this;
   for (NodeId node = 0; node < layout->node_count(); ++node) {
-    protocol::Ledger& ledger = memories.emplace_back(*layout, node).ledger();
-    nodes_.emplace_back(dependencies, *layout, node, ledger, protocol::Participant::Options{});
+    memories.emplace_back(*layout, node);
+    nodes.emplace_back(*this, node);
   }
   for (const Rank rank : members) processes.emplace_back(*this, rank);
 }
@@ -90,7 +86,7 @@ void World::on_entry(Rank rank, Seq seq) {
   const NodeId node = layout->node_of(rank);
   const bool last = ++entries_[seq - 1] == layout->rank_count();
   if (last) reach(Anchor::kLastEntry, seq);
-  if (layout->node_count() > 1) return at(now() + jitter(), node, [=, this] { feed_engine(node); });
+  if (layout->node_count() > 1) return nodes[node].handle_call(rank);
   // Later than the entry, so that a fault that is aimed at the entry can strike first.
   if (last) scheduler.at(now() + 1ns, rank, [=, this] { commit_alone(rank, seq); });
 }
@@ -100,50 +96,15 @@ std::optional<Bytes> World::take_output(Rank rank, Seq seq) {
   protocol::Ledger& ledger = memories[node].ledger();
   ledger.await_locally(seq);
   const std::optional<ByteView> small = ledger.early_result(seq);
-  if (!(small || nodes_[node].has_all_pieces(seq)) || ledger.frozen()) return std::nullopt;
+  if (!(small || nodes[node].results().has_all_pieces(seq)) || ledger.frozen()) return std::nullopt;
   trace(rank, "has " + std::to_string(seq) + " ready");
   reach(Anchor::kFirstReady, seq);
   return small ? Bytes(small->begin(), small->end()) : stored_result(node, seq);
 }
 
-// Large inputs are library buffers, which the node reads when it sums them.
+// A large input may be a library buffer, which the node reads when it sums it.
 void World::overwrite_input(Rank rank, Seq seq) {
   if (is_bulk(seq)) std::ranges::fill(inputs_[seq - 1][rank], std::byte{0x55});
-}
-
-void World::feed_engine(NodeId node) {
-  Seq first = 0;
-  Seq all = scenario.calls.size();
-  for (const Rank rank : layout->ranks_on(node)) {
-    first = std::max(first, processes[rank].entered());
-    all = std::min(all, processes[rank].entered());
-  }
-  // As in the runtime, a node has room for one window of operations.
-  const Seq room = memories[node].ledger().committed() + protocol::kWindow;
-  first = std::min(first, room);
-  all = std::min(all, room);
-  Engine& engine = engines_[node];
-  for (; engine.entered < first; ++engine.entered) {
-    nodes_[node].enter(engine.entered + 1, operations_[engine.entered]);
-  }
-  for (; engine.arrived < all; ++engine.arrived) {
-    nodes_[node].arrive(engine.arrived + 1, inputs_[engine.arrived]);
-  }
-  if (scenario.straggler) offer_sums_ahead(node);
-}
-
-// A TestNode takes its highest rank for the late one.
-void World::offer_sums_ahead(NodeId node) {
-  Engine& engine = engines_[node];
-  Seq others = engine.entered;
-  const std::span<const Rank> ranks = layout->ranks_on(node);
-  for (const Rank rank : ranks.first(ranks.size() - 1))
-    others = std::min(others, processes[rank].entered());
-  for (engine.offered = std::max(engine.offered, engine.arrived); engine.offered < others;
-       ++engine.offered) {
-    if (is_bulk(engine.offered + 1))
-      nodes_[node].await_last_rank(engine.offered + 1, inputs_[engine.offered]);
-  }
 }
 
 // On a single node there is no engine: the last rank to enter does it all.
@@ -169,51 +130,14 @@ void World::commit_alone(Rank rank, Seq seq) {
 }
 
 Bytes World::stored_result(NodeId node, Seq seq) const {
-  const auto& results = layout->node_count() == 1 ? lone_results_ : nodes_[node].results();
+  const auto& results = layout->node_count() == 1 ? lone_results_ : nodes[node].results().all();
   const auto found = results.find(seq);
   return found == results.end() ? Bytes(1) : found->second;
-}
-
-// The engine stops for good when its rank leaves, whatever it has not yet passed on.
-void World::at(Time when, NodeId node, Scheduler::Action action) {
-  const Rank leader = leader_of(node);
-  scheduler.at(when, leader, [=, this, action = std::move(action)] {
-    if (history.programs[leader].joined_at == kNever) return at(now() + 10ms, node, action);
-    if (!processes[leader].is_member()) return;
-    action();
-    nodes_[node].settle();
-  });
-}
-
-void World::carry(NodeId from, NodeId to, protocol::Urgency urgency,
-                  const protocol::Message& message, Time arrival) {
-  scheduler.point(leader_of(from));
-  history.declined |= std::holds_alternative<protocol::Lease>(message.topic);
-  const auto arrive = [=, this] {
-    at(now(), to, [=, this] { nodes_[to].receive(from, message); });
-  };
-  if (urgency != protocol::Urgency::kExpress) return network.send_frame(from, to, arrival, arrive);
-  if (!network.is_cut(from, to) && dice.percent(50)) scheduler.at(arrival, arrive);
-}
-
-uint32_t World::declines_share(NodeId /*node*/) {
-  const bool declines = scenario.decline_percent > 0 && dice.percent(scenario.decline_percent);
-  return declines ? dice.between(1, 3) : 0;
-}
-
-void World::on_committed(NodeId node) {
-  trace(leader_of(node), "commits " + std::to_string(memories[node].ledger().committed()));
-  nudge_ranks(node);
-  at(now(), node, [=, this] { feed_engine(node); });
-  scheduler.point(leader_of(node));
 }
 
 void World::nudge_ranks(NodeId node) {
   for (const Rank rank : layout->ranks_on(node)) processes[rank].nudge();
 }
-
-// All ranks make the same calls.
-void World::on_complaint(NodeId /*node*/, protocol::Complaint /*complaint*/) { LC_CHECK(false); }
 
 void World::on_stalled(NodeId node, NodeId peer) {
   processes[leader_of(node)].notify([=, this](recovery::Supervisor& supervisor, Time time) {

@@ -1,14 +1,14 @@
 #pragma once
 
 // The simulated job. Each rank is a Process with the real Supervisor, and each node has the real
-// Participant, which runs in its lowest rank's process, and a real Ledger and RecoveryBoard.
+// NodeEngine, which runs in its lowest rank's process, and a real Ledger and RecoveryBoard.
 
 #include <deque>
 
 #include "protocol/supervisor.hpp"
-#include "protocol/test_node.hpp"
 #include "recovery/node_memory.hpp"
 #include "recovery/sim/network.hpp"
+#include "recovery/sim/node.hpp"
 
 namespace lc::faultsim {
 
@@ -23,6 +23,8 @@ class Process : protocol::recovery::DatagramSink {
 
   Seq entered() const { return program_.calls.size(); }
   bool is_member() const { return program_.joined_at != kNever && program_.left_at == kNever; }
+  bool has_calls_pending() const { return !finished_ && returned_ < entered(); }
+  bool computes() const { return call_scheduled_; }
 
   // Has the program look at the ledger.
   void nudge();
@@ -68,12 +70,12 @@ class Process : protocol::recovery::DatagramSink {
   bool finished_ = false;
 };
 
-class World : protocol::TestNode::Dependencies, Network::Listener {
+class World : Network::Listener {
  public:
   World(const Scenario& plan, bool tracing);
   History run();
 
-  // For processes.
+  // For processes and nodes.
   const Scenario& scenario;
   const std::shared_ptr<const protocol::Layout> layout;
   std::vector<JobRank> members;
@@ -82,6 +84,7 @@ class World : protocol::TestNode::Dependencies, Network::Listener {
   Network network;
   Dice dice;
   std::deque<protocol::recovery::NodeMemory> memories;  // By node.
+  std::deque<Node> nodes;
   std::deque<Process> processes;
 
   void on_entry(Rank rank, Seq seq);
@@ -92,33 +95,19 @@ class World : protocol::TestNode::Dependencies, Network::Listener {
   void on_exit(Rank rank, bool silently);
   // The node's copy of a large result, or of any committed one.
   Bytes stored_result(NodeId node, Seq seq) const;
-  bool is_bulk(Seq seq) const { return operations_[seq - 1].is_bulk(); }
+  const protocol::Operation& operation(Seq seq) const { return operations_[seq - 1]; }
+  bool is_bulk(Seq seq) const { return operation(seq).is_bulk(); }
+  ByteView input(Rank rank, Seq seq) const { return inputs_[seq - 1][rank]; }
+  void nudge_ranks(NodeId node);
   void trace(Rank rank, const std::string& event) const;
 
  private:
-  struct Engine {
-    Seq entered = 0;
-    Seq offered = 0;  // The sums of all ranks but the last.
-    Seq arrived = 0;
-  };
-
-  Time now() const override { return scheduler.now(); }
-  Duration jitter() override { return dice.between(1us, 40us); }
-  void at(Time when, NodeId node, Scheduler::Action action) override;
-  void carry(NodeId from, NodeId to, protocol::Urgency urgency, const protocol::Message& message,
-             Time arrival) override;
-  uint32_t declines_share(NodeId node) override;
-  void on_output(NodeId node) override { nudge_ranks(node); }
-  void on_committed(NodeId node) override;
-  void on_complaint(NodeId node, protocol::Complaint complaint) override;
   void on_stalled(NodeId node, NodeId peer) override;
   void on_lost(NodeId node, NodeId peer) override;
 
+  Time now() const { return scheduler.now(); }
   Rank leader_of(NodeId node) const { return layout->ranks_on(node).front(); }
-  void feed_engine(NodeId node);
-  void offer_sums_ahead(NodeId node);
   void commit_alone(Rank rank, Seq seq);
-  void nudge_ranks(NodeId node);
 
   void reach(Fault::Anchor anchor, size_t index);
   void aim(size_t index);
@@ -128,10 +117,8 @@ class World : protocol::TestNode::Dependencies, Network::Listener {
   std::vector<protocol::Operation> operations_;
   std::vector<std::vector<Bytes>> inputs_;  // By call, then by rank.
   std::vector<uint32_t> entries_;           // By call.
-  std::deque<protocol::TestNode> nodes_;
-  std::vector<Engine> engines_;
-  std::map<Seq, Bytes> lone_results_;  // Of a job on one node.
-  std::vector<bool> aimed_;            // By fault.
+  std::map<Seq, Bytes> lone_results_;       // Of a job on one node.
+  std::vector<bool> aimed_;                 // By fault.
 };
 
 }  // namespace lc::faultsim

@@ -1,0 +1,229 @@
+#include "recovery/sim/node_ranks.hpp"
+
+#include <utility>
+
+#include "base/check.hpp"
+#include "recovery/sim/world.hpp"
+
+namespace lc::faultsim {
+
+using protocol::FoldedPiece;
+using protocol::Payload;
+using protocol::ReduceTask;
+
+NodeRanks::NodeRanks(World& world, NodeId self, Dice& dice, Scheduler::Action wake_engine)
+    : world_(world),
+      self_(self),
+      dice_(dice),
+      wake_engine_(std::move(wake_engine)),
+      ledger_(world.memories[self].ledger()),
+      leave_all_to_engine_(dice.percent(50)),
+      results_(ledger_) {
+  for (const Rank rank : world.layout->ranks_on(self)) workers_.push_back({rank});
+}
+
+// ---- What the ranks do ----
+
+void NodeRanks::handle_call(Rank rank) {
+  Worker& worker = *std::ranges::find(workers_, rank, &Worker::rank);
+  if (has_more_to_post(worker)) post(worker);
+  rouse(worker);
+}
+
+// As in the runtime, a node has room for one window of operations.
+bool NodeRanks::has_more_to_post(const Worker& worker) const {
+  const Seq room = ledger_.committed() + protocol::kWindow;
+  return is_staging(worker) ||
+         worker.posted < std::min(world_.processes[worker.rank].entered(), room);
+}
+
+bool NodeRanks::is_staging(const Worker& worker) const {
+  if (worker.posted == 0) return false;
+  const OpenOperation& newest = operations_[worker.posted - 1];
+  return newest.ready_pieces(worker.ticket) < newest.piece_count();
+}
+
+// A vector is a library buffer, which is read in place, or is copied a few pieces at a time.
+void NodeRanks::post(Worker& worker) {
+  if (!is_staging(worker)) {
+    const Seq seq = ++worker.posted;
+    if (seq > operations_.size())
+      operations_.emplace_back(*world_.layout, self_, ledger_, seq, world_.operation(seq));
+    const Time now = world_.scheduler.now();
+    const bool is_staged =
+        !open(seq).scheduled() || open(seq).passes_through() || dice_.percent(25);
+    worker.ticket = open(seq).enter({worker.rank, now, now - std::exchange(worker.posted_at, now),
+                                     world_.input(worker.rank, seq), is_staged});
+  }
+  if (is_staging(worker)) open(worker.posted).stage(worker.ticket, dice_.between(1, 8));
+  wake_engine_();
+  rouse_spinners();
+}
+
+void NodeRanks::rouse(Worker& worker) {
+  if (worker.awake || !world_.processes[worker.rank].has_calls_pending()) return;
+  worker.awake = true;
+  world_.scheduler.at(world_.scheduler.now() + dice_.up_to(10us), worker.rank,
+                      [this, &worker] { work(worker); });
+}
+
+// They see new work without being woken. One that is stopped sees nothing, and the engine goes on
+// without it.
+void NodeRanks::rouse_spinners() {
+  for (Worker& worker : workers_) {
+    if (world_.scenario.ranks_spin && !world_.scheduler.stopped(worker.rank)) rouse(worker);
+  }
+}
+
+void NodeRanks::work(Worker& worker) {
+  Job job = claim_job(worker);
+  if (!job) {
+    worker.awake = false;
+    if (awake_ranks() == 0) wake_engine_();
+    return;
+  }
+  world_.scheduler.at(world_.scheduler.now() + dice_.up_to(20us), worker.rank,
+                      [this, &worker, job = std::move(job)] {
+                        world_.scheduler.point(worker.rank);
+                        if (world_.scheduler.over()) return;
+                        job();
+                        work(worker);
+                      });
+}
+
+NodeRanks::Job NodeRanks::claim_job(Worker& worker) {
+  const Process& process = world_.processes[worker.rank];
+  if (!process.has_calls_pending()) return nullptr;
+  if (has_more_to_post(worker)) return [this, &worker] { post(worker); };
+  if (process.computes() || leave_all_to_engine_) return nullptr;
+  if (Job task = claim_task()) return task;
+  if (Job fold = claim_fold(worker.posted, /*early=*/false)) return fold;
+  return claim_fold(worker.posted, /*early=*/true);
+}
+
+NodeRanks::Job NodeRanks::claim_task() {
+  const std::optional<uint32_t> place = queue_.claim();
+  if (!place) return nullptr;
+  return [this, place = *place] {
+    auto& [task, output] = places_.at(place);
+    output = operations_[task.seq - 1].run(task);
+    results_.note_finished(task, world_.operation(task.seq), output);
+    queue_.finish(place);
+    wake_engine_();
+  };
+}
+
+NodeRanks::Job NodeRanks::claim_fold(Seq last, bool early) {
+  for (Seq seq = ledger_.committed() + 1; seq <= last; ++seq) {
+    const std::optional<protocol::Fold> fold =
+        early ? open(seq).claim_early(world_.scheduler.now(), 0s) : open(seq).claim_final();
+    if (!fold) continue;
+    return [this, seq, fold = *fold] {
+      if (open(seq).concerns_engine(open(seq).run(fold))) wake_engine_();
+    };
+  }
+  return nullptr;
+}
+
+bool NodeRanks::run_on_engine(const Job& job) {
+  if (!job) return false;
+  world_.scheduler.point(workers_.front().rank);
+  job();
+  return true;
+}
+
+// ---- Memory ----
+
+// The runtime reuses the memory of an operation that is over.
+OpenOperation& NodeRanks::open(Seq seq) {
+  LC_CHECK(seq > ledger_.committed());
+  return operations_.at(seq - 1);
+}
+
+engine::OpView* NodeRanks::find(Seq seq) {
+  return seq <= operations_.size() ? &open(seq) : nullptr;
+}
+
+protocol::Arrivals NodeRanks::arrivals(Seq seq) {
+  protocol::Arrivals arrivals = engine::arrivals_of(open(seq).entries());
+  arrivals.rank = open(seq).entries()[arrivals.rank].rank;
+  return arrivals;
+}
+
+std::vector<Rank> NodeRanks::absent_ranks(Seq seq) {
+  std::vector<Rank> absent;
+  for (const Worker& worker : workers_) {
+    if (worker.posted < seq) absent.push_back(worker.rank);
+  }
+  return absent;
+}
+
+Payload NodeRanks::input(Seq seq, uint32_t ticket, uint32_t piece) {
+  // A rank that has all of its result may have left.
+  LC_CHECK(!results_.has_piece(seq, piece));
+  return protocol::payload_at(open(seq).input(ticket, piece));
+}
+
+Payload NodeRanks::partial(Seq seq, uint32_t position, FoldedPiece folded) {
+  return protocol::payload_at(open(seq).partial(position, folded));
+}
+
+Bytes NodeRanks::small_partial(Seq seq, FoldedPiece folded) {
+  const ByteView bytes = open(seq).partial(0, folded);
+  return {bytes.begin(), bytes.end()};
+}
+
+void NodeRanks::store_result(Seq seq, uint32_t piece, const Payload& payload) {
+  results_.store(seq, open(seq).operation(), piece, payload);
+}
+
+void NodeRanks::committed(Seq seq) {
+  results_.commit(seq);
+  lack_a_wake_up_ = true;
+  for (Worker& worker : workers_) {
+    if (has_more_to_post(worker)) rouse(worker);
+  }
+  world_.trace(workers_.front().rank, "commits " + std::to_string(seq));
+  world_.nudge_ranks(self_);
+  world_.scheduler.point(workers_.front().rank);
+}
+
+// The programs exchange no halos.
+NodeRanks::RankHalo NodeRanks::halo(Seq /*seq*/, uint32_t /*ticket*/) { std::abort(); }
+Payload NodeRanks::halo_payload(Seq /*seq*/, uint64_t /*place*/, uint64_t /*bytes*/) {
+  std::abort();
+}
+void NodeRanks::store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/,
+                           const Payload& /*payload*/, uint64_t /*offset*/) {
+  std::abort();
+}
+
+// ---- Cores ----
+
+void NodeRanks::prepare_task(uint32_t place, const ReduceTask& task) {
+  LC_CHECK(task.seq > ledger_.committed());
+  LC_CHECK(places_.try_emplace(place, Place{task}).second);
+  rouse_spinners();
+}
+
+Payload NodeRanks::take_output(uint32_t place, const ReduceTask& task) {
+  const auto done = places_.extract(place);
+  LC_CHECK(done && done.mapped().output);
+  LC_CHECK(done.mapped().task.seq == task.seq && done.mapped().task.piece == task.piece);
+  return done.mapped().output;
+}
+
+// Like the kernel, it passes over those that are stopped.
+void NodeRanks::wake_ranks(uint32_t count) {
+  if (count >= workers_.size()) {
+    lack_a_wake_up_ = false;
+    world_.nudge_ranks(self_);
+  }
+  for (Worker& worker : workers_) {
+    if (count == 0 || worker.awake || world_.scheduler.stopped(worker.rank)) continue;
+    rouse(worker);
+    count -= worker.awake;
+  }
+}
+
+}  // namespace lc::faultsim
