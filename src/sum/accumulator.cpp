@@ -78,11 +78,9 @@ bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Se
     split(blocks);
   }
 
-  for (size_t done = 0; done < sections.size();) {
-    const std::span group = sections.subspan(done, std::min(sections.size() - done, kStreams));
-    add_all(group);
-    done += group.size();
-    if (done % kTermsBetweenCarries == 0) normalise();
+  for (size_t i = 0; i < sections.size(); ++i) {
+    add(sections[i]);
+    if ((i + 1) % kTermsBetweenCarries == 0) normalise();
   }
   return !blocks.mask_non_finite;
 }
@@ -117,24 +115,6 @@ BitRange Accumulator::split(RawBlocks raws) {
     if (done > 0 && done % kTermsBetweenCarries == 0) normalise();
   } while (done < raws.each.size());
   return found;
-}
-
-// At most kStreams.
-void Accumulator::add_all(std::span<const Section> sections) {
-  std::array<UsualPlanes, kStreams> usual;
-  size_t count = 0;
-  for (const Section& section : sections) {
-    const PlaneLayout layout = section.layout();
-    if (limbs_.count != 2 || layout.integers != kBlockElements || layout.width <= kWordBits ||
-        layout.width > kWordBits + UsualPlanes::kMostTopBits) {
-      add(section);
-      continue;
-    }
-    usual[count++] = {section.planes(), static_cast<uint64_t>(layout.top_bits()),
-                      static_cast<uint64_t>(section.header.base - limbs_.base)};
-  }
-  if (count > 0)
-    kernels_.unpack_usual(std::span(usual).first(count), limbs_for_planes(sections[0].layout()));
 }
 
 void Accumulator::add(const Section& section) {

@@ -45,7 +45,6 @@ class Accumulator {
   void cover(BitRange range);
   bool covers(BitRange range) const;
   BitRange split(RawBlocks raws);
-  void add_all(std::span<const Section> sections);
   void add(const Section& section);
   void add_sparse(const Section& section, const std::byte* planes);
   Limbs limbs_for_planes(PlaneLayout layout) const;

@@ -22,7 +22,6 @@ const Kernels* kernel_table() {
                                     kRawKernels<Float16>,
                                     kRawKernels<BFloat16>,
                                     unpack,
-                                    unpack_usual,
                                     normalise,
                                     find_non_zeros,
                                     pack,

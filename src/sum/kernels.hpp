@@ -44,15 +44,6 @@ struct Extent {
   bool has_zeros = true;
 };
 
-// The planes of a *usual* section: a whole block of integers of a word and up to 16 bits more.
-struct UsualPlanes {
-  static constexpr int kMostTopBits = 16;
-
-  const std::byte* planes;
-  uint64_t top_bits;
-  uint64_t shift;  // Less than a digit.
-};
-
 struct Kernels {
   RawKernels float64;
   RawKernels float32;
@@ -60,8 +51,6 @@ struct Kernels {
   RawKernels bfloat16;
   // Adds the integers of planes whose rows are kRowBytes long, shifted left by `shift` bits.
   void (*unpack)(const std::byte* planes, int width, int shift, const Limbs& limbs);
-  // The same for several sections in one pass, into two limbs.
-  void (*unpack_usual)(std::span<const UsualPlanes> sections, const Limbs& limbs);
   // Carries, so that every limb but the top one is a digit. The two kernels below need that.
   Extent (*normalise)(const Limbs& limbs);
   ElementMask (*find_non_zeros)(const Limbs& limbs);

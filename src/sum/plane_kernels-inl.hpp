@@ -174,57 +174,6 @@ inline void unpack(const std::byte* planes, int width, int shift, const Limbs& l
   if (place.span == 3) unpack_top<3>(planes, rows, bits, place);
 }
 
-// So many rows of a usual section have their top fields in one word's worth of bits.
-inline constexpr size_t kGroupRows = kWordBits / UsualPlanes::kMostTopBits;
-
-// Adds a vector of each row of a group: to `highs` all but the lowest digit, and to `lows` the
-// lowest word. The bits that the two have in common are taken off once, at the end.
-HWY_INLINE void add_group(const UsualPlanes& section, size_t row, size_t column, size_t ahead_bytes,
-                          Words* lows, Words* highs) {
-  const std::byte* words = section.planes + column * sizeof(uint64_t);
-  const std::byte* tops = words + kBlockElements * sizeof(uint64_t);
-  const size_t first_bit = row * section.top_bits;
-  const size_t last_bit = first_bit + kGroupRows * section.top_bits - 1;
-  const Words first = load_words(tops + first_bit / kWordBits * kRowBytes);
-  const Words last = load_words(tops + last_bit / kWordBits * kRowBytes);
-  hwy::Prefetch(tops + row / kGroupRows * kRowBytes + ahead_bytes);
-  Words fields = hn::Or(hn::ShiftLeftSame(first, first_bit % kWordBits),
-                        hn::ShiftRightSame(hn::ShiftRight<1>(last), ~first_bit % kWordBits));
-
-  const Words bits = hn::Set(kWords, section.top_bits);
-  const Words shift = hn::Set(kWords, section.shift);
-  const Words word_shift = hn::Sub(hn::Set(kWords, kDigitBits), shift);
-  const Words top_shift = hn::Add(hn::Set(kWords, kWordBits - kDigitBits), shift);
-  for (size_t r = 0; r < kGroupRows; ++r, fields = hn::Shl(fields, bits)) {
-    const std::byte* in = words + (row + r) * kRowBytes;
-    hwy::Prefetch(in + ahead_bytes);
-    const Words word = load_words(in);
-    const Words top = shift_right<true>(fields, kWordBits - section.top_bits);
-    lows[r] = hn::Add(lows[r], hn::Shl(word, shift));
-    highs[r] = hn::Add(highs[r], hn::Or(hn::Shr(word, word_shift), hn::Shl(top, top_shift)));
-  }
-}
-
-// Keeps a group's sums in registers while it goes through the sections.
-inline void unpack_usual(std::span<const UsualPlanes> sections, const Limbs& limbs) {
-  Limb* const at = limbs.at;
-  const size_t ahead_bytes = limbs.ahead_bytes;
-  for (size_t row = 0; row < rows_of(kBlockElements); row += kGroupRows) {
-    for (size_t column = 0; column < kRowElements; column += kLanes) {
-      Words lows[kGroupRows];
-      Words highs[kGroupRows];
-      for (size_t r = 0; r < kGroupRows; ++r) lows[r] = highs[r] = hn::Zero(kWords);
-      for (const UsualPlanes& section : sections)
-        add_group(section, row, column, ahead_bytes, lows, highs);
-      for (size_t r = 0; r < kGroupRows; ++r) {
-        const size_t i = (row + r) * kRowElements + column;
-        add(hn::Sub(lows[r], hn::ShiftLeft<kDigitBits>(highs[r])), at[0], i);
-        add(highs[r], at[1], i);
-      }
-    }
-  }
-}
-
 inline void pack(const Limbs& limbs, int width, int shift, std::byte* planes) {
   const size_t rows = limbs.rows;
   const PlaneLayout layout{width, rows * kRowElements};
