@@ -209,7 +209,10 @@ Address InputStager::stage_halo(Seq seq, const Request& request) {
   const uint64_t bytes = shm::HaloTable::bytes_needed(request.sends, request.receives.size());
   const Address table =
       made(halo_staging_).lend(memory_.file(), bytes, seq, over_for_all()).address;
-  shm::HaloTable::write(memory_, group_.info, seq, table, request.sends, request.receives);
+  Address parts{};
+  if (const uint64_t room = shm::HaloTable::bytes_for_parts(group_.info, request.sends); room > 0)
+    parts = made(halo_parts_).lend(memory_.file(), room, seq, over_for_engine()).address;
+  shm::HaloTable::write(memory_, group_.info, seq, table, parts, request.sends, request.receives);
   return table;
 }
 

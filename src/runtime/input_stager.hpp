@@ -55,8 +55,9 @@ class InputStager {
   Duration waited_elsewhere_ = process_.waited_elsewhere();  // As of then.
   Seq completed_by_all_ = 0;                                 // As last seen.
   std::bitset<protocol::kWindow> exchanged_;                 // By slot.
-  std::unique_ptr<shm::BlockPool> staging_;                  // Both are made when first needed.
+  std::unique_ptr<shm::BlockPool> staging_;                  // All are made when first needed.
   std::unique_ptr<shm::BlockPool> halo_staging_;
+  std::unique_ptr<shm::BlockPool> halo_parts_;
 };
 
 }  // namespace lc::runtime

@@ -1,5 +1,6 @@
 #include "shm/halo_table.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <map>
 
@@ -14,15 +15,16 @@ namespace {
 struct Counts {
   uint64_t sends;
   uint64_t receives;
+  Address parts;  // Zero if there are none.
 };
 
-uint64_t items_bytes(Counts counts) {
+uint64_t lists_bytes(Counts counts) {
   return round_up(sizeof counts + (counts.sends + counts.receives) * sizeof(HaloTable::Item),
                   kCacheLineBytes);
 }
 
-uint64_t lists_bytes(Counts counts) {
-  return items_bytes(counts) + counts.sends * sizeof(HaloDigests::Parts);
+bool has_parts(const CommInfo& info, const lc_tagged_send& send) {
+  return HaloDigests::has_parts(send.bytes) && !info.is_local(send.rank);
 }
 
 template <typename Spec>
@@ -76,10 +78,15 @@ uint64_t HaloTable::bytes_needed(std::span<const lc_tagged_send> sends, size_t r
   return bytes;
 }
 
+uint64_t HaloTable::bytes_for_parts(const CommInfo& info, std::span<const lc_tagged_send> sends) {
+  const bool any = std::ranges::any_of(sends, [&](auto& send) { return has_parts(info, send); });
+  return any ? sends.size() * sizeof(HaloDigests::Parts) : 0;
+}
+
 void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
-                      std::span<const lc_tagged_send> sends,
+                      Address parts, std::span<const lc_tagged_send> sends,
                       std::span<const lc_tagged_receive> receives) {
-  const Counts counts{sends.size(), receives.size()};
+  const Counts counts{sends.size(), receives.size(), parts};
   std::memcpy(memory.at(address, sizeof counts).data(), &counts, sizeof counts);
   const HaloTable table(memory, address);
   fill(table.sends(), sends);
@@ -91,7 +98,7 @@ void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address
     const Address place = place_in_bundle(memory, info, seq, sends[i]).value_or(next);
     table.sends()[i].data.store(place, std::memory_order_relaxed);
     copy_unless_failed(memory, place, sends[i]);
-    if (!info.is_local(sends[i].rank) && HaloDigests::has_parts(bytes)) {
+    if (has_parts(info, sends[i])) {
       table.parts()[i] = HaloDigests::parts_of(memory.body_key(), memory.at(place, bytes),
                                                place == next ? 0 : offset_in_bundle(memory, place));
     }
@@ -102,11 +109,13 @@ void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address
 HaloTable::HaloTable(CommMemory& memory, Address address) {
   Counts counts{};
   std::memcpy(&counts, memory.at(address, sizeof counts).data(), sizeof counts);
-  std::byte* lists = memory.at(address, lists_bytes(counts)).data();
-  auto* items = reinterpret_cast<Item*>(lists + sizeof counts);
+  auto* items =
+      reinterpret_cast<Item*>(memory.at(address, lists_bytes(counts)).data() + sizeof counts);
   sends_ = {items, counts.sends};
   receives_ = {items + counts.sends, counts.receives};
-  parts_ = {reinterpret_cast<HaloDigests::Parts*>(lists + items_bytes(counts)), counts.sends};
+  if (counts.parts == Address{}) return;
+  std::byte* parts = memory.at(counts.parts, counts.sends * sizeof(HaloDigests::Parts)).data();
+  parts_ = {reinterpret_cast<HaloDigests::Parts*>(parts), counts.sends};
 }
 
 std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info, Seq seq,

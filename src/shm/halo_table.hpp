@@ -19,9 +19,12 @@ class HaloTable {
   };
 
   static uint64_t bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count);
+  // Parts tell of the key. So they have memory of their own, which is never sent, not even as the
+  // padding of a later table's blocks. Zero if no send has any.
+  static uint64_t bytes_for_parts(const CommInfo& info, std::span<const lc_tagged_send> sends);
   // `sends` must be in order of rank and tag, so that a receiver can find its block quickly.
   static void write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
-                    std::span<const lc_tagged_send> sends,
+                    Address parts, std::span<const lc_tagged_send> sends,
                     std::span<const lc_tagged_receive> receives);
 
   HaloTable(CommMemory& memory, Address address);
