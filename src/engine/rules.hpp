@@ -12,10 +12,18 @@
 namespace lc::engine {
 
 // What a waiting rank does for its node, once it has nothing of its own to finish or post.
-enum class WorkKind : uint8_t { kTask, kFinalFold, kCopyResult, kEarlyFold };
+enum class WorkKind : uint8_t {
+  kOnwardTake,
+  kTask,
+  kStayingTake,
+  kFinalFold,
+  kCopyResult,
+  kEarlyFold
+};
 // In order of how soon somebody needs the work.
-inline constexpr std::array kWorkOrder{WorkKind::kTask, WorkKind::kFinalFold, WorkKind::kCopyResult,
-                                       WorkKind::kEarlyFold};
+inline constexpr std::array kWorkOrder{WorkKind::kOnwardTake,  WorkKind::kTask,
+                                       WorkKind::kStayingTake, WorkKind::kFinalFold,
+                                       WorkKind::kCopyResult,  WorkKind::kEarlyFold};
 
 // The local index of the rank in whose process an engine runs.
 constexpr uint32_t host_of(uint32_t number, uint32_t local_ranks) { return number % local_ranks; }
@@ -34,6 +42,22 @@ constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t b
 // keep it from the link, which costs more than losing one core among several. It still copies its
 // own result.
 constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
+
+// Whether the node's ranks can read the engine's slots. On shared cores, a hand-off would wait for
+// a time slice.
+constexpr bool shares_slots(bool core_for_each_rank, uint32_t local_ranks) {
+  return core_for_each_rank && local_ranks > 1;
+}
+// Whether the engine then leaves a body that has landed to the waiting ranks. The one that drives
+// it would gain nothing by a hand-off to itself.
+constexpr bool ranks_take(uint32_t awake_ranks, bool driven) {
+  return awake_ranks > (driven ? 1 : 0);
+}
+// Whether it wakes those that sleep, for the bodies that will follow. They count as asleep until
+// they run, so it does not do that again at once.
+constexpr bool wakes_takers(uint32_t local_ranks, Duration since_last_time) {
+  return local_ranks > 1 && since_last_time > std::chrono::milliseconds(1);
+}
 
 // Over TCP, whether waiting ranks lend their cores to the engine (runtime/io_thread.hpp). It gains
 // nothing on a very slow link, and a tunnel needs those cores itself. Two nodes have only one peer

@@ -26,6 +26,7 @@ add_library(latecomer SHARED
   idle_hook.cpp
   input_stager.cpp
   io_thread.cpp
+  landings.cpp
   lifecycle.cpp
   link_survey.cpp
   process.cpp

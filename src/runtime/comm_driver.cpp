@@ -44,7 +44,8 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
           {id_, group_->layout(), group_->info.node(),
            static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
            memory_.header().stripes, tasks_, services.pacer, services.tally, *this, *this, *this},
-          options) {
+          options),
+      landings_(memory_, role_.index, engine_, services.transport, services.tally) {
   if (!is_agreed(group_->info.algorithm) && role_.is_main())
     unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_);
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
@@ -93,8 +94,23 @@ void CommDriver::handle_message(Time now, JobRank from, Message&& message) {
   engine_.handle_message(now, *sender, std::move(message));
 }
 
+bool CommDriver::keep(Time now, JobRank from, const net::Landed& landed, Message&& message) {
+  const NodeId* sender = node_of_engine_.find(from);
+  if (!sender) return false;
+  if (services_.paths.enabled()) record("received_", *sender, message);
+  landings_.keep(now, landed, *sender, std::move(message));
+  return true;
+}
+
+bool CommDriver::help(Time now) {
+  if (!landings_.needs_engine(now) || !reducer_.run_take_of(role_.index)) return engine_.help();
+  services_.tally.add(engine::Event::kOwnWork);
+  return true;
+}
+
 bool CommDriver::poll(Time now) {
-  const bool progressed = engine_.poll(now);
+  bool progressed = landings_.poll(now);
+  progressed |= engine_.poll(now);
   const auto* complaint = role_.is_main() ? reducer_.complaint(engine_.entered()) : nullptr;
   if (complaint) engine_.complain(*complaint);
   // A card that has registered a page would go on using it after it had been given back.

@@ -5,6 +5,7 @@
 #include "runtime/arena.hpp"
 #include "runtime/core_budget.hpp"
 #include "runtime/group.hpp"
+#include "runtime/landings.hpp"
 #include "runtime/unacknowledged_sends.hpp"
 #include "runtime/watchdog.hpp"
 #include "shm/halo_table.hpp"
@@ -45,10 +46,15 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   // The sender had overwritten a payload before it had arrived.
   void handle_withdrawn(JobRank from, Seq seq);
 
-  // These three add what only the runtime knows to NodeEngine's methods of the same names.
+  // Has a rank take the body, whose place is the message's payload. False if it is of no use.
+  bool keep(Time now, JobRank from, const net::Landed& landed, protocol::Message&& message);
+  Landings& landings() { return landings_; }
+
+  // These four add what only the runtime knows to NodeEngine's methods of the same names.
   void handle_message(Time now, JobRank from, protocol::Message&& message);
   void handle_damage(JobRank from);
   bool poll(Time now);
+  bool help(Time now);
 
   // Over how many connections to spread an operation's payloads for one peer.
   uint32_t connections_for(const protocol::Operation& operation) const;
@@ -116,6 +122,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
   Time next_trim_{0};
   engine::NodeEngine engine_;
+  Landings landings_;
 };
 
 }  // namespace lc::runtime

@@ -269,6 +269,10 @@ bool Communicator::help(Time now) {
   const Seq last = stager_.last_posted();
   return std::ranges::any_of(engine::kWorkOrder, [&](engine::WorkKind work_kind) {
     switch (work_kind) {
+      case engine::WorkKind::kOnwardTake:
+        return !group_->info.single_node() && reducer_.run_take(engine::TakeOrder::kOnward);
+      case engine::WorkKind::kStayingTake:
+        return !group_->info.single_node() && reducer_.run_take(engine::TakeOrder::kStaying);
       case engine::WorkKind::kTask:
         return group_->info.single_node() ? reducer_.commit(last) : reducer_.run_task();
       case engine::WorkKind::kFinalFold:

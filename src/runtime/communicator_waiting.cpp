@@ -280,8 +280,12 @@ void Communicator::set_awake(bool awake) {
   if (!group_->info.single_node()) memory_.header().awake += awake ? 1 : -1;
 }
 
-// Wakes the engine, which may have gone to sleep expecting this rank to make the sums.
+// Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
+// land before any rank has entered its operation.
 void Communicator::leave_work_to_engine() {
+  for (uint32_t number = 0; number < group_->info.engines; ++number) {
+    if (memory_.header().takes[number].has_unclaimed()) memory_.engine_host(number).wake_engine();
+  }
   if (memory_.is_open(memory_.ledger().committed() + 1)) {
     if (memory_.header().awake == 0) memory_.wake_engines(group_->info.engines);
   } else if (group_->runs_engine() && engine::sends_after_commit(memory_.ledger())) {

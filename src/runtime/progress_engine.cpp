@@ -31,14 +31,28 @@ protocol::Pacer::Backlog backlog_of(const Settings& settings) {
   return settings.over_tcp() ? kUntilLeft : kUntilAcknowledged;
 }
 
+bool may_share_slots(const ProgressEngine::Dependencies& deps) {
+  const std::vector<uint32_t>& node_of = deps.roster.node_of;
+  const uint32_t local_ranks = std::ranges::count(node_of, node_of[deps.roster.self]);
+  return engine::shares_slots(deps.core_budget.own_core, local_ranks) &&
+         deps.self.slots().has_room();
+}
+
 }  // namespace
 
 ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport)
     : deps_(dependencies),
+      shares_slots_(may_share_slots(deps_)),
       pacer_(pacing_from(deps_.settings), backlog_of(deps_.settings),
              deps_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
                                            : protocol::Pacer::Driver::kSharesCore),
       transport_(std::move(transport)) {
+  if (shares_slots_) {
+    transport_->take_slabs_from([&slots = deps_.self.slots()](size_t bytes) {
+      const std::shared_ptr<const shm::Mapping> slab = slots.add_slab(bytes);
+      return net::Slab{{slab->data(), bytes}, slab};
+    });
+  }
   const bootstrap::Roster& roster = deps_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
@@ -106,6 +120,7 @@ void ProgressEngine::run() {
 
 bool ProgressEngine::take_threads_turn(bool may_sleep) {
   if (failure_) return run_commands(), false;
+  is_driven_ = false;
   transport_->defer_io(false);
   if (may_sleep) deps_.self.set_engine_asleep(true);
   const bool progressed = run_turn(monotonic_now(), may_sleep);
@@ -122,6 +137,7 @@ bool ProgressEngine::take_turn(Time now) {
   }
   try {
     if (failure_) return run_commands(), false;
+    is_driven_ = true;
     transport_->defer_io(io_threads_at_work_ > 0);
     const bool progressed = run_turn(now, /*may_sleep=*/false);
     net::DeferredIo* io = transport_->claim_io();
@@ -191,7 +207,7 @@ struct ProgressEngine::TurnHost {
   }
   bool help() const {
     const bool helped = std::ranges::any_of(
-        self.drivers_, [](auto& entry) { return entry.second->engine().help(); });
+        self.drivers_, [&](auto& entry) { return entry.second->help(self.now_); });
     if (helped) self.now_ = monotonic_now();
     return helped;
   }

@@ -74,6 +74,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
+  bool on_landed(JobRank from, ByteView head, const net::Landed& landed) override;
+  void on_sent_again(net::Landing landing, ByteView body) override;
   void on_withdrawn(JobRank from, ByteView head) override;
   void on_damaged(JobRank from) override;
   void on_packets_lost(JobRank peer) override { pacer_.handle_loss(peer); }
@@ -103,6 +105,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
     return entry == drivers_.end() ? nullptr : entry->second.get();
   }
   CommDriver* find(CommId id);
+  Landings& keeper_of(net::Landing landing);
   // The largest communicator with `peer` that has not failed, if any.
   const Group* group_in_use_with(JobRank peer) const;
   Time time_of_arrival(bool has_payload);
@@ -116,6 +119,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   Dependencies deps_;
   const bool over_tcp_ = deps_.settings.over_tcp();
+  const bool shares_slots_;
 
   std::mutex mutex_;
   std::vector<Command> commands_;
@@ -133,6 +137,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   // The rest belongs to whoever has the turn.
   Time now_{};                      // When the clock was last read.
   bool has_timed_arrival_ = false;  // In this poll of the transport.
+  bool is_driven_ = false;          // By a rank that waits.
   SpareList completions_;
   Fifo<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
   bool lost_a_completion_ = false;                // For lack of memory.

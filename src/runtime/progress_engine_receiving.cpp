@@ -1,5 +1,6 @@
 // What the progress engine does with the frames and reports that its transport delivers.
 
+#include "base/check.hpp"
 #include "base/clock.hpp"
 #include "runtime/progress_engine.hpp"
 
@@ -50,6 +51,32 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
     unexpected_.push_back({id, from, std::move(message)});
   }
   incoming_.message.payload = nullptr;
+}
+
+bool ProgressEngine::on_landed(JobRank from, ByteView head, const net::Landed& landed) {
+  if (!shares_slots_) return false;
+  const Time now = time_of_arrival(/*has_payload=*/true);
+  if (landed.offset > 0) return keeper_of(landed.landing).keep_next_stretch(now, landed), true;
+  if (!decode(head, incoming_) || !incoming_.stamp.has_message()) return false;
+  CommDriver* driver = find(incoming_.comm);
+  if (driver == nullptr || !driver->landings().find_taker(now, is_driven_)) return false;
+
+  protocol::Message message = std::move(incoming_.message);
+  message.payload = driver->place(message, landed.body_bytes);
+  tally_.add(engine::receiving_of(message), message);
+  pacer_.handle_arrival(now, from, incoming_.stamp, landed.body_bytes);
+  return driver->keep(now, from, landed, std::move(message));
+}
+
+void ProgressEngine::on_sent_again(net::Landing landing, ByteView body) {
+  keeper_of(landing).handle_sent_again(time_of_arrival(/*has_payload=*/true), landing, body);
+}
+
+Landings& ProgressEngine::keeper_of(net::Landing landing) {
+  const auto keeper = std::ranges::find_if(
+      drivers_, [landing](auto& entry) { return entry.second->landings().keeps(landing); });
+  LC_CHECK(keeper != drivers_.end());
+  return keeper->second->landings();
 }
 
 void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {

@@ -15,6 +15,7 @@ lc_component(shm
     op_state.cpp
     path_log.cpp
     region.cpp
+    slot_memory.cpp
     small_exchange.cpp
     wait_queue.cpp
   LINKS lc_checksum lc_engine)

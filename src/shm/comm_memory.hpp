@@ -14,6 +14,7 @@
 #include "engine/link_rules.hpp"
 #include "engine/rules.hpp"
 #include "engine/stripe_board.hpp"
+#include "engine/take_queue.hpp"
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
@@ -35,8 +36,9 @@ struct SharedHeader {
   // Zero, or a baseline's oldest operation whose payloads the transport may still have to read.
   alignas(kCacheLineBytes) std::atomic<Seq> oldest_unacknowledged;
   engine::StripeBoard stripes;
-  std::array<TaskBoard, protocol::kMostEngines> tasks;  // By engine.
-  BlockPool results;                                    // Openers take turns with these two.
+  std::array<TaskBoard, protocol::kMostEngines> tasks;          // By engine.
+  std::array<engine::TakeBoard, protocol::kMostEngines> takes;  // Likewise.
+  BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
   alignas(kCacheLineBytes) std::atomic<Address> halo_area;  // Zero until a rank needs it.
   engine::HaloBundles halo_bundles;

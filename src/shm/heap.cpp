@@ -12,7 +12,7 @@ namespace lc::shm {
 Heap::Heap(LocalProcess& self, uint64_t shared_bytes)
     : region_(self.heap()),
       shared_bytes_(shared_bytes),
-      capacity_bytes_(file_bytes(region_.fd())),
+      capacity_bytes_(self.slots().start()),
       gaps_{{LocalProcess::kHeapStartBytes, capacity_bytes_ - LocalProcess::kHeapStartBytes}} {}
 
 void* Heap::allocate(uint64_t bytes) {
@@ -22,7 +22,7 @@ void* Heap::allocate(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   const auto gap = find_gap(length);
   if (bytes > machine_bytes || gap == gaps_.end()) {
-    const bool limited = bytes <= machine_bytes && capacity_bytes_ < kLargestFileBytes;
+    const bool limited = bytes <= machine_bytes && file_bytes(region_.fd()) < kLargestFileBytes;
     throw Error(LC_ERR_RESOURCE,
                 fmt::format("there is no room for a buffer of {} bytes{}", bytes,
                             limited ? " within the limit on file size (ulimit -f)" : ""));

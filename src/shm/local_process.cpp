@@ -8,6 +8,7 @@ LocalProcess::LocalProcess(Fd heap_file, Fd doorbell)
     : heap_file_(std::move(heap_file)),
       doorbell_(std::move(doorbell)),
       heap_(heap_file_.get()),
+      slots_(heap_file_.get()),
       first_page_(heap_file_.get(), 0, kPageBytes),
       flags_(reinterpret_cast<Flags*>(first_page_.data())) {}
 

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "shm/core_loan.hpp"
-#include "shm/region.hpp"
+#include "shm/slot_memory.hpp"
 
 namespace lc::shm {
 
 // What one process of this node, which may be this one, shares with the others for as long as it
-// runs: its library buffers, a way to wake its engine, and the loan of its core.
+// runs: its library buffers, its engine's slots, a way to wake that engine, and the loan of its
+// core.
 class LocalProcess {
  public:
   // Library buffers start here.
@@ -16,6 +17,7 @@ class LocalProcess {
   LocalProcess(Fd heap_file, Fd doorbell);
 
   Region& heap() { return heap_; }
+  SlotMemory& slots() { return slots_; }
   int doorbell_fd() const { return doorbell_.get(); }
 
   // Call after storing the change. Costs one load while the engine is awake.
@@ -35,6 +37,7 @@ class LocalProcess {
   Fd heap_file_;
   Fd doorbell_;
   Region heap_;
+  SlotMemory slots_;
   Mapping first_page_;
   Flags* flags_;
 };

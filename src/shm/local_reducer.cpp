@@ -55,6 +55,39 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   board.finish(place);
 }
 
+bool LocalReducer::run_take(engine::TakeOrder order) {
+  // The stripes' engines come first: the main one is then left with the halos.
+  for (uint32_t engine = info_.engines; engine-- > 0;) {
+    const std::optional<engine::Take> take = run_take_of(engine, order);
+    if (!take) continue;
+    memory_.engine_host(engine).wake_engine();
+    paths_.record({.comm = info_.id, .seq = take->seq, .what = "taken", .bytes = take->bytes});
+    return true;
+  }
+  return false;
+}
+
+bool LocalReducer::run_take_of(uint32_t engine) {
+  return std::ranges::any_of(engine::kTakeOrders, [&](engine::TakeOrder order) {
+    return run_take_of(engine, order).has_value();
+  });
+}
+
+std::optional<engine::Take> LocalReducer::run_take_of(uint32_t engine, engine::TakeOrder order) {
+  engine::TakeQueue& queue = memory_.header().takes[engine][order];
+  const std::optional<uint64_t> number = queue.claim();
+  if (!number) return std::nullopt;
+  const engine::Take take = queue.at(*number);
+  const ByteView landed = memory_.engine_host(engine).slots().at(take.from, take.bytes);
+  std::byte* place = memory_.at({Address::kBlocks, 0, take.to}, take.bytes).data();
+  const Checksum digest = [&] {
+    const sum::WorkTimer timer(sum::TimedWork::kTake, take.bytes);
+    return copy_and_digest(memory_.body_key(), landed, place);
+  }();
+  queue.finish(*number, digest);
+  return take;
+}
+
 bool LocalReducer::fold_final(Seq last) {
   for (Seq seq = memory_.ledger().committed() + 1; seq <= last; ++seq) {
     OpState* open = op_state(seq);

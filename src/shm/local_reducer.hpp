@@ -5,9 +5,9 @@
 
 namespace lc::shm {
 
-// Runs the node's shared work: folds of the local inputs, and the engine's tasks. Any thread may do
-// it: a rank while it waits, or the engine when it is idle. Each method does one short piece of
-// work, and returns whether there was any.
+// Runs the node's shared work: folds of the local inputs, and the engines' tasks and takes. Any
+// thread may do it: a rank while it waits, or the engine when it is idle. Each method does one
+// short piece of work, and returns whether there was any.
 //
 // `last` is the newest operation that the caller may touch. A rank passes the last that it has
 // posted: it has then not completed the ones that it works on, so their slots cannot be reused.
@@ -22,6 +22,9 @@ class LocalReducer {
   // A rank takes any engine's task, and an engine only its own.
   bool run_task();
   bool run_task_of(uint32_t engine);
+  // Likewise for takes.
+  bool run_take(engine::TakeOrder order);
+  bool run_take_of(uint32_t engine);
   bool fold_final(Seq last);
   bool fold_early(Seq last, Time now, Duration fold_delay);
   // A fold that the caller has claimed. Returns the bytes written.
@@ -35,6 +38,9 @@ class LocalReducer {
 
  private:
   void run_claimed_task(TaskBoard& board, uint32_t place);
+  // Returns the take that it has done, if any.
+  std::optional<engine::Take> run_take_of(uint32_t engine, engine::TakeOrder order);
+
   CommMemory& memory_;
   const CommInfo& info_;
   PathLog& paths_;

@@ -53,6 +53,18 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
            ASAN_OPTIONS=detect_leaks=0)
   job_test(late_writes_of_a_stripe 4 4 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
            LATECOMER_ENGINES=2 ASAN_OPTIONS=detect_leaks=0)
+
+  add_executable(takes_test job.cpp takes_test.cpp)
+  set_target_properties(takes_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(takes_test PRIVATE latecomer lc_net lc_protocol lc_test_support GTest::gmock
+                                           GTest::gtest_main)
+  add_dependencies(runtime_test takes_test)  # So that the tsan preset builds it.
+  set(program takes_test)
+  foreach(case RanksAndNotEnginesVerifyASteadyStep DamageToAnAddend DamageToAResult DamageToAHalo
+               AHolderPauses AHolderIsStopped AHolderDies)
+    job_test(takes.${case} 4 2 Takes.${case} LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
+             LATECOMER_DISABLE=slow-link-packing,slow-relief ASAN_OPTIONS=detect_leaks=0)
+  endforeach()
   set(program runtime_test)
 endif()
 job_test(deadline_one_node 4 1 "Deadline.*")

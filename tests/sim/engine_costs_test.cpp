@@ -102,27 +102,32 @@ double copy_us(double bytes) {
   return workload::to_us(job_with({}).machine.host.core_copy.time_for(bytes));
 }
 
-TEST(ByteCosts, ResultsArePaidForOnceByWhoeverTakesThem) {
-  const double expected_us = 3 * copy_us(kMiB - 1.0 * kMiB / kNodes);
-  const auto with_engines_paying = [](double copies) {
-    return surcharge_us("node_message_cpu_us", [copies](EngineCosts& costs) {
-      costs.copies->at(static_cast<size_t>(Event::kReceiveResult)) = copies;
-      costs.copies->at(static_cast<size_t>(Event::kReceiveHalo)) = 1e-9;
-      costs.ranks.take_copies = 3;
-    });
-  };
-  EXPECT_NEAR(with_engines_paying(0) / expected_us, 1, 0.1);
-  EXPECT_NEAR(with_engines_paying(6) / expected_us, 2, 0.1);
+workload::Summary summary_with_takes(double by_engines, double by_ranks, bool ranks_may = true) {
+  EngineCosts costs{.ranks = {.take_copies = by_ranks}};
+  costs.copies.emplace();
+  for (const Event end : {Event::kReceiveContribution, Event::kReceiveResult, Event::kReceiveHalo})
+    costs.copies->at(static_cast<size_t>(end)) = by_engines;
+  Scenario scenario = job_with(costs);
+  if (!ranks_may) scenario.choices.tuning.disabled |= protocol::parse_mechanisms("rank-takes");
+  return summary_of(scenario);
 }
 
-TEST(ByteCosts, RanksTakeResultsSideBySide) {
-  const auto step_us = [](double engines_copies) {
-    EngineCosts costs{.ranks = {.take_copies = 100}};
-    costs.copies.emplace().fill(1e-9);
-    costs.copies->at(static_cast<size_t>(Event::kReceiveResult)) = engines_copies;
-    return summary_of(job_with(costs))["exposed_us"].get<double>();
+TEST(ByteCosts, BodiesArePaidForOnceByWhoeverTakesThem) {
+  const auto paid_us = [](double by_engines, double by_ranks, bool ranks_may) {
+    const char* key = "node_message_cpu_us";
+    return summary_with_takes(by_engines, by_ranks, ranks_may)[key].get<double>() -
+           summary_with_takes(0, 0)[key].get<double>();
   };
-  EXPECT_LT(step_us(0), step_us(100) / 2);
+  const double by_engines_us = paid_us(3, 0, true);
+  EXPECT_GT(by_engines_us, 3 * copy_us(2 * (kMiB - 1.0 * kMiB / kNodes)));
+  EXPECT_NEAR(paid_us(0, 3, true) / by_engines_us, 1, 0.05);
+  EXPECT_NEAR(paid_us(0.5, 3, true) / by_engines_us, 1, 0.05);
+  EXPECT_NEAR(paid_us(0, 3, false) / by_engines_us, 1, 0.05);
+}
+
+TEST(ByteCosts, RanksTakeBodiesSideBySide) {
+  EXPECT_LT(summary_with_takes(0, 100)["exposed_us"].get<double>(),
+            summary_with_takes(100, 0)["exposed_us"].get<double>() / 2);
 }
 
 TEST(ByteCosts, RanksPayToSealWhatTheyMake) {

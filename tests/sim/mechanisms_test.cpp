@@ -29,6 +29,12 @@ Scenario job_for(Mechanism mechanism) {
     case Mechanism::kStripes:
       scenario.workload.vector_bytes = 4 * kMiB;
       break;
+    case Mechanism::kRankTakes: {
+      EngineCosts& costs = scenario.engine_costs[protocol::Algorithm::kLatecomer];
+      costs.copies.emplace();
+      costs.ranks.take_copies = 1;
+      break;
+    }
     case Mechanism::kTruncation:
       scenario.workload.data = workload::DataKind::kWide;
       break;

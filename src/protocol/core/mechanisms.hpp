@@ -27,6 +27,7 @@ enum class Mechanism : uint8_t {
   kMergedMessages,
   kIoThreads,
   kStripes,
+  kRankTakes,
 };
 
 // In the same order.
@@ -45,6 +46,7 @@ inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
     "merged-messages",
     "io-threads",
     "stripes",
+    "rank-takes",
 });
 
 // A bit for each Mechanism.

@@ -22,7 +22,9 @@ struct RankCosts {
   double sum_factor = 1;
   double halo_copies = 1;
   double seal_copies = 0;
-  double take_copies = 0;  // Out of a slot, verified.
+  // Out of a slot, verified. If there is such a figure, ranks take, and an engine that does so for
+  // lack of one pays the same.
+  double take_copies = 0;
 };
 
 struct EngineCosts {
@@ -34,7 +36,7 @@ struct EngineCosts {
   RankCosts ranks;
 
   Duration of(const engine::Tally& tally) const;
-  // Whether a rank must seal, or take, the payloads at such an end.
+  // Whether a rank must seal the payloads at such an end.
   bool leaves_to_ranks(engine::Event end) const {
     return copies && (*copies)[static_cast<size_t>(end)] == 0;
   }

@@ -45,7 +45,8 @@ SimEngine::SimEngine(World& world, Node& node, uint32_t number)
                                           : protocol::Pacer::Driver::kSharesCore),
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.stripes(),
                node.memory.tasks(number), pacer_, tally_, node.memory, *this, *this},
-              options_of(world, node.id, number)) {
+              options_of(world, node.id, number)),
+      landed_(*this, node.memory.takes(number), tally_) {
   if (!copies_payloads_ && (costs_.copies || costs_.turn > Duration::zero()))
     wire_.emplace(world.engines);
   if (world.scenario.play.victim_pause && number == 0)
@@ -200,11 +201,7 @@ bool SimEngine::poll_engines() {
   const bool released = !released_.empty();
   for (const Seq seq : released_) engine_.handle_sent(now, seq);
   released_.clear();
-  const bool took = !taken_.empty();
-  while (!taken_.empty()) {
-    Landed landed = landed_.take(taken_.pop());
-    engine_.handle_message(now, landed.from, std::move(landed.message));
-  }
+  const bool took = landed_.poll(now);
   const bool progressed = engine_.poll(now);
   if (wire_) wire_->catch_up(now);
   if (victim_ && victim_->poll_timeout() <= now) victim_->handle_timeout();
@@ -218,9 +215,13 @@ bool SimEngine::send_envelopes() {
   return start_sending();
 }
 
-// A payload can land before the node has entered its operation.
 bool SimEngine::help() {
-  return engine_.help() || (node_.memory.has_takes(number_) && awake_ranks() == 0 && run_task());
+  const auto run_take = [&](engine::TakeOrder order) {
+    return start_work(node_.memory.claim_take_of(number_, order));
+  };
+  return (landed_.needs_engine(world_.now(), awake_ranks()) &&
+          std::ranges::any_of(engine::kTakeOrders, run_take)) ||
+         engine_.help();
 }
 
 bool SimEngine::receive(bool /*idle*/) {

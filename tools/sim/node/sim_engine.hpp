@@ -9,6 +9,7 @@
 // left the node.
 
 #include "base/pool.hpp"
+#include "engine/landed_bodies.hpp"
 #include "engine/node_engine.hpp"
 #include "engine/rules.hpp"
 #include "engine/turn.hpp"
@@ -21,7 +22,7 @@ namespace lc::sim {
 
 class Node;
 
-class SimEngine final : engine::NodeCores, engine::NodeLink {
+class SimEngine final : engine::NodeCores, engine::NodeLink, engine::LandedBodies::Host {
  public:
   SimEngine(World& world, Node& node, uint32_t number);
 
@@ -32,11 +33,6 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   void wake() { has_news_ = true; }
   void deliver(const Transfer& transfer);
   void note_gone(uint32_t receipt);
-  // A rank has taken a payload out of its slot.
-  void note_taken(uint32_t number) {
-    taken_.push(number);
-    wake();
-  }
   void note_loss(NodeId to) { pacer_.handle_loss(address_of(to)); }
   // Unless the thread is busy: goes on until it is, or has nothing to do.
   void proceed();
@@ -68,11 +64,6 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
     Time departure;
   };
 
-  struct Landed {
-    NodeId from;
-    protocol::Message message;
-  };
-
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
   protocol::Payload take_output(uint32_t place, const protocol::ReduceTask& task) override;
   uint32_t awake_ranks() override;
@@ -88,6 +79,14 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
     if (wire_) wire_->expect_body(to);
   }
   void complain(protocol::Complaint complaint) override;
+
+  net::Verdict settle(net::Landing landing, Checksum /*of_copy*/) override {
+    return discard(landing), net::Verdict::kSound;
+  }
+  void discard(net::Landing landing) override { landings_.take(landing); }
+  void deliver(Time now, NodeId from, protocol::Message&& message, Checksum /*digest*/) override {
+    engine_.handle_message(now, from, std::move(message));
+  }
 
   bool is_free() const { return !busy_ && world_.now() >= suspended_until_; }
   bool is_asleep() const;
@@ -109,7 +108,7 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   Effort effort_of_body(const Parcel& parcel, bool receiving) const;
   Effort effort_of_copying(const Parcel& parcel, bool receiving) const;
   bool has_measured_body(const Parcel& parcel) const;
-  bool needs_rank(const Parcel& parcel) const;
+  bool find_taker();
   void check_sent_once(const protocol::Message& message);
   Duration byte_cost(uint64_t bytes) const;
   Duration checksum_cost(const protocol::Envelope& envelope) const;
@@ -153,15 +152,17 @@ class SimEngine final : engine::NodeCores, engine::NodeLink {
   Pool<Outgoing> outgoing_;    // By receipt.
   Fifo<Transfer> arrived_control_;
   Fifo<Transfer> arrived_bulk_;
-  Pool<Landed> landed_;  // Until a rank has taken the payload.
-  Fifo<uint32_t> taken_;
-  Transfer transfer_{};  // The one in hand.
+  Pool<std::monostate> landings_;
+  Time woke_takers_at_ = -std::chrono::seconds(1);
+  Transfer transfer_{};      // The one in hand.
+  bool keeps_body_ = false;  // Of that.
   std::optional<Work> work_;
   std::optional<SimWire> wire_;  // Where our own code's costs are charged.
   std::unique_ptr<Victim> victim_;
   protocol::Pacer pacer_;
   engine::Tally tally_;  // Not paid for yet.
   engine::NodeEngine engine_;
+  engine::LandedBodies landed_;
 };
 
 }  // namespace lc::sim

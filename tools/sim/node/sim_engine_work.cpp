@@ -73,18 +73,28 @@ bool SimEngine::has_measured_body(const Parcel& parcel) const {
   return costs_.copies && parcel.way != Parcel::Way::kPacket && parcel.body_bytes() > 0;
 }
 
-// A contribution that the engine leaves alone is verified by the sum that reads it.
-bool SimEngine::needs_rank(const Parcel& parcel) const {
-  const engine::Event end = engine::receiving_of(parcel.envelope.message);
-  return has_measured_body(parcel) && end != engine::Event::kReceiveContribution &&
-         costs_.leaves_to_ranks(end);
+// As the runtime's Landings do, if the table says what a take costs a rank.
+bool SimEngine::find_taker() {
+  const uint32_t local_ranks = world_.layout.ranks_on(node_.id).size();
+  if (costs_.ranks.take_copies == 0 || !wire_ ||
+      !engine::shares_slots(!node_.cores.shared(), local_ranks) ||
+      !node_.ledger.mechanisms().allows(protocol::Mechanism::kRankTakes))
+    return false;
+  if (node_.ranks.any_sleeps() &&
+      engine::wakes_takers(local_ranks, world_.now() - woke_takers_at_)) {
+    woke_takers_at_ = world_.now();
+    wake_ranks(local_ranks);
+  }
+  return engine::ranks_take(awake_ranks(), driven_) && landed_.has_room();
 }
 
 Effort SimEngine::effort_of_body(const Parcel& parcel, bool receiving) const {
   const protocol::Message& message = parcel.envelope.message;
   const engine::Event end = receiving ? engine::receiving_of(message) : engine::sending_of(message);
   if (has_measured_body(parcel)) {
-    const double copies = costs_.copies.value()[static_cast<size_t>(end)];
+    const double copies = receiving && costs_.ranks.take_copies > 0
+                              ? costs_.ranks.take_copies
+                              : costs_.copies.value()[static_cast<size_t>(end)];
     if (receiving && copies > 0) return world_.costs.copy(parcel.body_bytes(), copies);
     return {world_.costs.time_of(copies, parcel.body_bytes())};
   }
@@ -182,8 +192,9 @@ bool SimEngine::start_receiving() {
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
   const Parcel& parcel = transfer_.as<Parcel>();
   const protocol::Message& message = parcel.envelope.message;
-  Effort effort =
-      effort_of_adding(message, world_.costs) + effort_of_body(parcel, /*receiving=*/true);
+  keeps_body_ = has_measured_body(parcel) && find_taker();
+  Effort effort = effort_of_adding(message, world_.costs);
+  if (!keeps_body_) effort = effort + effort_of_body(parcel, /*receiving=*/true);
   for (const protocol::Message& more : message.merged)
     effort.core += effort_of_adding(more, world_.costs).core;
   tally_.add(engine::receiving_of(message));
@@ -199,7 +210,6 @@ void SimEngine::on_received(uint32_t /*unused*/) {
   auto& parcel = transfer_.as<Parcel>();
   if (wire_) wire_->receive(transfer_.from, parcel);
   if (!parcel.has_envelope()) return on_free(0);
-  const bool for_rank = needs_rank(parcel);
   protocol::Envelope envelope = std::move(parcel.envelope);
   check_sent_once(envelope.message);
   pacer_.handle_arrival(world_.now(), address_of(transfer_.from), envelope.stamp,
@@ -207,10 +217,11 @@ void SimEngine::on_received(uint32_t /*unused*/) {
   node_.cores.set_tunnelled(pacer_.link().runs_in_software());
   if (envelope.comm == Victim::kId) {
     victim_->handle_message(transfer_.from, std::move(envelope.message));
-  } else if (for_rank) {
-    const Work::Take take{number_, landed_.put({transfer_.from, envelope.message})};
-    node_.memory.post_take(envelope.message.seq, take, payload_bytes(envelope));
-    if (awake_ranks() == 0) wake_ranks(1);
+  } else if (keeps_body_) {
+    const engine::Take take{.bytes = payload_bytes(envelope), .seq = envelope.message.seq};
+    node_.ledger.mechanisms().count(protocol::Mechanism::kRankTakes);
+    landed_.keep(world_.now(), landings_.put({}), transfer_.from, std::move(envelope.message),
+                 take);
   } else if (envelope.stamp.has_message()) {
     engine_.handle_message(world_.now(), transfer_.from, std::move(envelope.message));
   }

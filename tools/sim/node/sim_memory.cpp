@@ -76,11 +76,6 @@ void SimMemory::prepare_task(Work::TaskPlace place, const protocol::ReduceTask& 
   work.effort = work.effort + sealing(work.output->bytes);
 }
 
-void SimMemory::post_take(Seq seq, Work::Take take, uint64_t bytes) {
-  const Effort effort = world_.costs.copy(bytes, world_.engine_costs.ranks.take_copies);
-  tasks_[take.engine].takes.push({.seq = seq, .piece = 0, .what = take, .effort = effort});
-}
-
 Effort SimMemory::sealing(uint64_t bytes) const {
   if (node_.engines.empty() || net::fabric::is_copied(bytes)) return {};
   return {world_.costs.time_of(world_.engine_costs.ranks.seal_copies, bytes)};
@@ -100,14 +95,29 @@ std::optional<Work> SimMemory::claim_task() {
 }
 
 std::optional<Work> SimMemory::claim_task_of(uint32_t engine) {
-  std::optional<Work> work;
-  if (Fifo<Work>& takes = tasks_[engine].takes; !takes.empty()) {
-    work = takes.pop();
-  } else if (const std::optional<uint32_t> place = tasks(engine).claim()) {
-    work = std::move(work_at({engine, *place}));
-  }
-  if (work) work->start = world_.now();
+  const std::optional<uint32_t> place = tasks(engine).claim();
+  if (!place) return std::nullopt;
+  Work work = std::move(work_at({engine, *place}));
+  work.start = world_.now();
   return work;
+}
+
+std::optional<Work> SimMemory::claim_take(engine::TakeOrder order) {
+  for (uint32_t engine = tasks_.size(); engine-- > 0;) {
+    if (std::optional<Work> work = claim_take_of(engine, order)) return work;
+  }
+  return std::nullopt;
+}
+
+std::optional<Work> SimMemory::claim_take_of(uint32_t engine, engine::TakeOrder order) {
+  const std::optional<uint64_t> number = takes(engine)[order].claim();
+  if (!number) return std::nullopt;
+  const engine::Take& take = takes(engine)[order].at(*number);
+  return Work{.seq = take.seq,
+              .piece = 0,
+              .what = Work::Take{engine, order, *number},
+              .effort = world_.costs.copy(take.bytes, world_.engine_costs.ranks.take_copies),
+              .start = world_.now()};
 }
 
 std::optional<Work> SimMemory::claim_final() {
@@ -173,7 +183,8 @@ void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<c
 
 std::optional<Work> SimMemory::publish(Work work) {
   if (const auto* take = std::get_if<Work::Take>(&work.what)) {
-    node_.engines[take->engine]->note_taken(take->number);
+    takes(take->engine)[take->order].finish(take->number, kNoChecksum);
+    node_.engines[take->engine]->wake();
     return std::nullopt;
   }
   if (const auto* place = std::get_if<Work::TaskPlace>(&work.what)) {

@@ -6,10 +6,10 @@
 #include <memory>
 
 #include "base/cache.hpp"
-#include "base/fifo.hpp"
 #include "engine/halo_bundles.hpp"
 #include "engine/node.hpp"
 #include "engine/stripe_board.hpp"
+#include "engine/take_queue.hpp"
 #include "sim/node/sim_op.hpp"
 
 namespace lc::sim {
@@ -25,7 +25,8 @@ struct Work {
   };
   struct Take {
     uint32_t engine;
-    uint32_t number;  // Among what has landed there.
+    engine::TakeOrder order;
+    uint64_t number;
   };
 
   Seq seq;
@@ -63,20 +64,25 @@ class SimMemory final : public engine::NodeMemory {
   engine::TaskQueue& tasks(uint32_t number) { return tasks_[number].queue; }
   void prepare_task(Work::TaskPlace place, const protocol::ReduceTask& task);
   protocol::Payload take_output(Work::TaskPlace place) { return std::move(work_at(place).output); }
-  void post_take(Seq seq, Work::Take take, uint64_t bytes);
+  engine::TakeBoard& takes(uint32_t number) { return tasks_[number].takes; }
   // What a rank pays to seal so many bytes that it has made.
   Effort sealing(uint64_t bytes) const;
   // Adds the cost of trying to `effort`. Nothing if it does not pay.
   protocol::Payload pack(const protocol::Payload& doubles, Effort& effort) const;
 
   bool has_tasks() const {
-    return std::ranges::any_of(
-        tasks_, [](const Tasks& some) { return some.queue.waiting() > 0 || !some.takes.empty(); });
+    return std::ranges::any_of(tasks_, [](const Tasks& some) { return some.queue.waiting() > 0; });
   }
-  bool has_takes(uint32_t engine) const { return !tasks_[engine].takes.empty(); }
+  bool has_takes() const {
+    return std::ranges::any_of(tasks_,
+                               [](const Tasks& some) { return some.takes.has_unclaimed(); });
+  }
   bool may_have_finals() const { return may_have_finals_; }
   std::optional<Work> claim_task();
   std::optional<Work> claim_task_of(uint32_t engine);
+  std::optional<Work> claim_onward_take() { return claim_take(engine::TakeOrder::kOnward); }
+  std::optional<Work> claim_staying_take() { return claim_take(engine::TakeOrder::kStaying); }
+  std::optional<Work> claim_take_of(uint32_t engine, engine::TakeOrder order);
   std::optional<Work> claim_final();
   std::optional<Work> claim_early();
   Work prepare(SimOp& op_state, const protocol::Fold& fold);
@@ -95,9 +101,10 @@ class SimMemory final : public engine::NodeMemory {
   struct Tasks {
     engine::TaskQueue queue{};
     std::vector<Work> work;  // By place.
-    Fifo<Work> takes;
+    engine::TakeBoard takes{};
   };
 
+  std::optional<Work> claim_take(engine::TakeOrder order);
   Work& work_at(Work::TaskPlace at) { return tasks_[at.engine].work[at.place]; }
 
   engine::OpView* find(Seq seq) override { return is_open(seq) ? &op_state(seq) : nullptr; }

@@ -53,6 +53,12 @@ bool SimRanks::offer(void (SimRanks::*starter)(Member&)) {
 void SimRanks::offer(engine::WorkKind work_kind) {
   const SimMemory& memory = node_.memory;
   switch (work_kind) {
+    case engine::WorkKind::kOnwardTake:
+      if (memory.has_takes()) offer_work(&SimMemory::claim_onward_take);
+      return;
+    case engine::WorkKind::kStayingTake:
+      if (memory.has_takes()) offer_work(&SimMemory::claim_staying_take);
+      return;
     case engine::WorkKind::kTask:
       if (memory.has_tasks()) offer_work(&SimMemory::claim_task);
       return;

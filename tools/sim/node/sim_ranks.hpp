@@ -38,6 +38,7 @@ class SimRanks {
   void wake(uint32_t count);
   // The ranks that are waiting, and have not gone to sleep.
   uint32_t awake() const;
+  bool any_sleeps() const { return asleep_ > 0; }
 
   // Whether an engine's rank is there to take its turns. Its number is the local index.
   bool drives(uint32_t number) const {
