@@ -21,8 +21,7 @@ namespace {
 thread_local bool in_turn = false;
 std::atomic<uint64_t> verified_by_engine_bytes = 0;
 std::atomic<uint64_t> verified_by_rank_bytes = 0;
-// On a busy machine, ranks must not give their cores away, and an engine that has lost its patience
-// must give them time.
+// On a busy machine, ranks must not give their cores away, and an engine must.
 std::atomic<bool> ranks_come_first = false;
 std::function<void()> while_holding_a_take;  // For the rank's own thread, once.
 
@@ -31,11 +30,13 @@ std::function<void()> while_holding_a_take;  // For the rank's own thread, once.
 extern "C" {
 
 void lc_turn_begins() { in_turn = true; }
-void lc_turn_ends(const lc::engine::Tally* /*tally*/) { in_turn = false; }
+void lc_turn_ends(const lc::engine::Tally* /*tally*/) {
+  in_turn = false;
+  if (ranks_come_first) ::syscall(SYS_sched_yield);
+}
 void lc_work_ends(const lc::sum::TimedWork* work) {
   if (work->kind != lc::sum::TimedWork::kTake) return;
   (in_turn ? verified_by_engine_bytes : verified_by_rank_bytes) += work->bytes;
-  if (in_turn && ranks_come_first) std::this_thread::sleep_for(std::chrono::milliseconds(50));
   if (!in_turn && ::gettid() == ::getpid() && while_holding_a_take)
     std::exchange(while_holding_a_take, nullptr)();
 }
