@@ -96,6 +96,7 @@ class Bench {
   Bytes partial_of_eight() {
     std::array<Bytes, 8> raws;
     std::vector<Operand> operands;
+    operands.reserve(raws.size());
     for (Bytes& each : raws) operands.push_back({Form::kRaw, each = raw()});
     Bytes partial(kSlotBytes);
     partial.resize(sum::combine({}, kCount, operands, Form::kPartial, partial).value());
@@ -175,7 +176,8 @@ void compare_hashes(Bench& bench, const DigestKey& key) {
 void compare_sums(Bench& bench, const DigestKey& key, Shape shape) {
   std::vector<Checksum> of_operands(shape.partials + shape.raws);
   Checksum of_output = 0;
-  const sum::Digests digests{key, of_operands, &of_output};
+  Bytes scratch(sum::kUsualScratchBytes);
+  const sum::Digests digests{key, of_operands, &of_output, scratch};
   const Form form = shape.out_form;
   bench.compare(
       fmt::format("{} partial + {} raw -> {}", shape.partials, shape.raws,

@@ -57,9 +57,6 @@ bool is_exact_sum(Reduction reduction) {
          (reduction.exact || !has_plain_form(reduction.type, reduction.op));
 }
 
-// As many as a node sums at once. More are given room on the heap.
-constexpr size_t kUsualOperands = 32;
-
 // For operands that are landed or packed. A block at a time, so that they stay in cache.
 [[gnu::noinline]] bool reduce_by_blocks(Reduction reduction, size_t count, const Operands& operands,
                                         std::byte* out) {
@@ -76,7 +73,7 @@ constexpr size_t kUsualOperands = 32;
   }
   for (size_t done = 0; done < raw_bytes; done += sizeof(Limb)) {
     const size_t bytes = std::min(sizeof(Limb), raw_bytes - done);
-    const size_t elements = bytes / element_bytes(reduction.type);
+    const size_t elements = bytes >> std::countr_zero(element_bytes(reduction.type));
     for (size_t i = 0; i < unread.size(); ++i) {
       if (unpacked[i] == nullptr) {
         blocks[i].bytes = unread[i].take(bytes);
@@ -115,14 +112,11 @@ std::optional<size_t> reduce(Reduction reduction, size_t count, const Operands& 
   return raw_bytes;
 }
 
-// Not inlined, so that reductions with nothing to verify do without its large stack frame.
-[[gnu::noinline]] std::optional<size_t> reduce_in_tiles(Reduction reduction, size_t count,
-                                                        std::span<const Operand> given,
-                                                        Form out_form, std::span<std::byte> out,
-                                                        const Digests& digests) {
+std::optional<size_t> reduce_in_tiles(Reduction reduction, size_t count,
+                                      std::span<const Operand> given, Form out_form,
+                                      std::span<std::byte> out, const Digests& digests) {
   LC_CHECK(digests.of_operands.size() >= given.size());
-  StackMemory<kUsualOperands*(Tile::kUsualBytes + sizeof(Tile) + sizeof(Operand)) + kCacheLineBytes>
-      memory;
+  std::pmr::monotonic_buffer_resource memory(digests.scratch.data(), digests.scratch.size());
   std::pmr::vector<Operand> operands(given.begin(), given.end(), &memory);
   std::pmr::vector<Tile> tiles(&memory);
   tiles.reserve(given.size());

@@ -43,11 +43,16 @@ struct Operand {
   bool landed = false;  // It is not verified yet, and may change at any time.
 };
 
+// Enough scratch for 32 landed operands of ordinary data. That is too much for a stack.
+inline constexpr size_t kUsualScratchBytes = 104 * kKiB;
+
 // Where a verified reduction leaves the digests of what it has read and written.
 struct Digests {
   const DigestKey& key;
   std::span<Checksum> of_operands;  // In their order. Only those of the landed ones are written.
   Checksum* of_output = nullptr;    // If it is wanted. Written only if there is an output.
+  // For copies of the landed operands. What does not fit here is taken from the heap in each call.
+  std::span<std::byte> scratch;
 };
 
 // 0 for an unknown type.
@@ -80,7 +85,7 @@ std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const
 
 // The same, but it reads each byte of a landed operand once, and leaves the digest of just the
 // bytes that it has reduced. It does so whatever it returns, and what it returns means nothing
-// unless those digests are the right ones. Uses up to 150 KiB of stack.
+// unless those digests are the right ones.
 std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
                               Form out_form, std::span<std::byte> out, const Digests& digests);
 

@@ -1,5 +1,8 @@
 // The verified combine() and unpack(), against the unverified ones and the plain digest.
 
+#include <pthread.h>
+
+#include <functional>
 #include <memory_resource>
 
 #include "grouping.hpp"
@@ -33,7 +36,8 @@ struct Call {
     of_operands.assign(operands.size(), kUntouched);
     of_output = kUntouched;
     std::ranges::fill(out, std::byte{0xa5});
-    return result(combine(reduction, count, operands, form, out, {kKey, of_operands, &of_output}));
+    return result(
+        combine(reduction, count, operands, form, out, {kKey, of_operands, &of_output, scratch}));
   }
   Result result(std::optional<size_t> bytes) const {
     return bytes ? Result(Bytes(out.begin(), out.begin() + *bytes)) : std::nullopt;
@@ -55,6 +59,7 @@ struct Call {
   Form form;
   std::vector<Operand> operands;
   Bytes out;
+  Bytes scratch;
   std::vector<Checksum> of_operands;
   Checksum of_output = kUntouched;
 };
@@ -215,9 +220,42 @@ TEST_P(Landed, ThirtyTwoOrdinaryOperandsNeedNoHeap) {
   for (const Reduction reduction : {Reduction{}, Reduction{.op = LC_MAX}}) {
     const auto operands = doubles(reduction, DataKind::kForces, 32, 4096);
     Call call(reduction, 4096, operands, Form::kPartial);
+    call.scratch.resize(kUsualScratchBytes);
     auto* const heap = std::pmr::set_default_resource(std::pmr::null_memory_resource());
     EXPECT_NO_THROW(call.checked());
     std::pmr::set_default_resource(heap);
+  }
+}
+
+// How far below its own start `work` writes to the stack.
+size_t stack_bytes_of(const std::function<void()>& work) {
+  constexpr std::byte kPaint{0x5a};
+  Bytes stack(4 * kMiB, kPaint);
+  const std::byte* start = nullptr;
+  std::function<void()> body = [&] {
+    start = static_cast<const std::byte*>(__builtin_frame_address(0));
+    work();
+  };
+  const auto run = [](void* function) -> void* {
+    (*static_cast<std::function<void()>*>(function))();
+    return nullptr;
+  };
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstack(&attributes, stack.data(), stack.size());
+  pthread_t thread;
+  if (pthread_create(&thread, &attributes, run, &body) != 0) throw std::runtime_error("no thread");
+  pthread_join(thread, nullptr);
+  pthread_attr_destroy(&attributes);
+  return start - &*std::ranges::find_if(stack, [](std::byte byte) { return byte != kPaint; });
+}
+
+// Sums run on the program's threads, whose stacks may have only 64 KiB.
+TEST_P(Landed, FitsASmallStack) {
+  for (const Reduction reduction : {Reduction{}, Reduction{.op = LC_MAX}}) {
+    const auto operands = doubles(reduction, DataKind::kForces, 32, 1000);
+    Call call(reduction, 1000, operands, Form::kRaw);
+    EXPECT_LE(stack_bytes_of([&] { EXPECT_TRUE(call.verified()); }), 48 * kKiB);
   }
 }
 
