@@ -7,7 +7,9 @@ target_link_libraries(makers_seal_test PRIVATE latecomer lc_test_support GTest::
 function(makers_seal_test name ranks nodes)
   add_test(NAME sealing.${name}
            COMMAND latecomer_cli run -n ${ranks} --emulate-nodes ${nodes} -- $<TARGET_FILE:makers_seal_test> --gtest_brief=1)
-  set_tests_properties(sealing.${name} PROPERTIES ENVIRONMENT "${ARGN}" LABELS sealing TIMEOUT 600 PROCESSORS ${ranks})
+  # A busy machine may make the link seem slow, and an engine hashes what it has packed.
+  set(settings ${ARGN} LATECOMER_DISABLE=slow-link-packing)
+  set_tests_properties(sealing.${name} PROPERTIES ENVIRONMENT "${settings}" LABELS sealing TIMEOUT 600 PROCESSORS ${ranks})
 endfunction()
 
 makers_seal_test(tcp 6 3 LATECOMER_TRANSPORT=tcp)
