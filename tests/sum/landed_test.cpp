@@ -252,10 +252,15 @@ size_t stack_bytes_of(const std::function<void()>& work) {
 
 // Sums run on the program's threads, whose stacks may have only 64 KiB.
 TEST_P(Landed, FitsASmallStack) {
+#ifdef __SANITIZE_ADDRESS__
+  constexpr size_t kMostBytes = 96 * kKiB;  // With its padding around each variable.
+#else
+  constexpr size_t kMostBytes = 48 * kKiB;
+#endif
   for (const Reduction reduction : {Reduction{}, Reduction{.op = LC_MAX}}) {
     const auto operands = doubles(reduction, DataKind::kForces, 32, 1000);
     Call call(reduction, 1000, operands, Form::kRaw);
-    EXPECT_LE(stack_bytes_of([&] { EXPECT_TRUE(call.verified()); }), 48 * kKiB);
+    EXPECT_LE(stack_bytes_of([&] { EXPECT_TRUE(call.verified()); }), kMostBytes);
   }
 }
 
