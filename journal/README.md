@@ -20,6 +20,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |
 | [What about data of a wide range?](wide-data.md) | Send the top 88 bits with a bound. If the rounding is then in doubt, sum the piece again in full. |
 | [What about zeros?](zeros.md) | A block of zeros takes four bytes. A list of entries was built and dropped. |
+| [How to verify addends while they are summed?](verified-sums.md) | In tiles that are copied and hashed from one load. That adds half to a sum of eight, where the goal was 12%. |
 | [When to shorten doubles?](packing.md) | Only on slow links, and for zeros. A late rank's input and its results once travelled in 7 bytes an element too. |
 
 ## Schedules
@@ -83,7 +84,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How do survivors agree?](recovery.md) | A committee decides one verdict: the last success, and whom to blame. |
 | [How does a job get all its ranks back?](full-size-again.md) | It starts up again, through the launchers. A majority rule keeps a replaced machine from going on too. |
 | [Do all get the same error?](the-same-error.md) | Yes. An error without a verdict names nobody, and a resumed rank shares it. |
-| [Which hash guards a body?](keyed-hash.md) | Carry-less NH, a polynomial and SipHash, with a proof. It is as quick as XXH3, and libraries took 5 to 27 times as long. |
+| [Which hash guards a body?](keyed-hash.md) | Carry-less NH, a polynomial and SipHash, with a proof. It is nearly as quick as XXH3, and libraries took 5 to 27 times as long. |
 | [Is TCP's checksum enough?](checksums.md) | No: one changed byte gave a wrong sum. Every frame now has a 64-bit checksum, which costs 2 to 3%. |
 | [What if a path stalls?](bypass.md) | At first, copies went through a third node. The next page replaced that. |
 | [What if a connection breaks?](reconnecting.md) | It is made again, through a third node if need be. Dropping the copies saved a fifth of a step. |

@@ -44,7 +44,7 @@ and [SECURITY.md](../SECURITY.md) promises nothing against those who can read th
 
 **The seal.** Over libfabric the digest is sent under a further SipHash of 64 bits, with the sender, the receiver and a serial. That adds 2^-64, which leaves the total under 2^-62.
 
-The proof was written by a model, and no cryptographer has read it.
+The proof was written by a model and checked by another, and no cryptographer has read it.
 
 ## The options
 
@@ -62,7 +62,7 @@ Microseconds for 32 KiB in the core's own cache, on a busy virtual EPYC with AVX
 | ours with no carry-less product | 22 | | |
 
 Debian has neither UMASH nor CLHASH, which are of our kind. Intel's multi-buffer library is for x86 alone, and HighwayHash has no proof, so we timed neither.
-For 64 bytes ours takes 41 ns and XXH3 5, the difference being mostly SipHash. Expanding a key takes 1.4 us. The NEON build has not been run.
+From memory ours takes 10 to 15% longer than XXH3, and under heavy load up to 35% in cache. For 64 bytes it takes 41 ns and XXH3 5, the difference being mostly SipHash. Expanding a key takes 1.4 us. The NEON build has not been run.
 
 **Copying.** `benchmarks/kernels/landed_benchmark` puts the source and the destination in three places. On the rig, each call chose its variant at random, in three jobs.
 
