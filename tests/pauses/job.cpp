@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "net/fabric/flow_rules.hpp"
 #include "pauses/program.hpp"
 
 namespace lc::pauses {
@@ -143,8 +144,12 @@ bool await_ranks(uint64_t seed, std::map<pid_t, int>& running, const JobPauses& 
 
 }  // namespace
 
-bool run_job(uint64_t seed, Coverage& coverage) {
-  const Setup setup = Setup::draw(seed);
+bool run_job(uint64_t seed, bool through_slots, Coverage& coverage) {
+  Setup setup = Setup::draw(seed);
+  if (through_slots) {
+    setup.transport = "libfabric:net";
+    setup.piece_bytes = 2 * net::fabric::kMostCopiedBytes;
+  }
   const int size = setup.node_of.size();
   auto& meeting = make_inherited<Meeting>();
   auto& pauses = make_inherited<JobPauses>();

@@ -18,7 +18,8 @@ T& make_inherited() {
 }
 
 // Forks the ranks of the job that `seed` describes, and waits for them. If one of them finds a
-// violation, crashes or hangs, prints that and returns false.
-bool run_job(uint64_t seed, Coverage& coverage);
+// violation, crashes or hangs, prints that and returns false. With `through_slots`, the job uses
+// libfabric, and pieces that are too long for its packets.
+bool run_job(uint64_t seed, bool through_slots, Coverage& coverage);
 
 }  // namespace lc::pauses

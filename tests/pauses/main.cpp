@@ -20,15 +20,16 @@ struct Options {
   uint64_t repeats = 1;
   int jobs = 1;
   int most_failures = 1;
+  bool through_slots = false;
 };
 
 // Each job has a process of its own, whose end takes the job's ranks with it.
-void start_job(uint64_t seed, Coverage& coverage) {
+void start_job(uint64_t seed, bool through_slots, Coverage& coverage) {
   const pid_t pid = ::fork();
   if (pid < 0) throw std::system_error(errno, std::system_category(), "fork");
   if (pid > 0) return;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  ::_exit(run_job(seed, coverage) ? 0 : 1);
+  ::_exit(run_job(seed, through_slots, coverage) ? 0 : 1);
 }
 
 int run(const Options& options) {
@@ -39,7 +40,7 @@ int run(const Options& options) {
   int failed = 0;
   for (uint64_t ended = 0; ended < total && failed < options.most_failures; ++ended) {
     for (; started < std::min(total, ended + options.jobs); ++started)
-      start_job(options.first + started % options.seeds, coverage);
+      start_job(options.first + started % options.seeds, options.through_slots, coverage);
     int status = 0;
     ::wait(&status);
     ++(status == 0 ? passed : failed);
@@ -61,6 +62,8 @@ int main(int argc, char** argv) {
   app.add_option("--repeats", options.repeats, "Runs of each seed: timing differs between them");
   app.add_option("--jobs", options.jobs, "How many run at once")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "When to stop");
+  app.add_flag("--slots", options.through_slots,
+               "Every job writes its pieces into a fabric's slots");
   CLI11_PARSE(app, argc, argv);
   return run(options);
 }

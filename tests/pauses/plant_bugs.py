@@ -44,6 +44,10 @@ BUGS = {
     "a piece is marked as stored before it is": (
         WRONG_VECTOR, "shm/op_state.cpp", "const auto bytes = operation().call.gathers()",
         "if (is_result) memory_.slot(seq()).stored.set(piece); const auto bytes = operation().call.gathers()"),
+    "a body is delivered before it has left its slot": (
+        WRONG_VALUE, "net/fabric/link_receiving.cpp", "const bool is_wanted = !body.bytes.empty(); if (is_wanted) {",
+        ("const bool is_wanted = false;"
+         "if (!body.bytes.empty()) { inbox_.deliver(kFabric, id, trailer.head, Body(body), receiver);")),
 }
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {
@@ -74,6 +78,8 @@ def hunt(name, options):
     """A race may also crash a job, but so may a broken set-up: only the failure that is named for it is a catch."""
     symptom, *change = (BUGS | RARE_BUGS)[name]
     command = [options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6", "--most-failures", "100"]
+    if change[0].startswith("net/fabric/"):
+        command.append("--slots")
     caught, others = None, []
     with tempfile.TemporaryDirectory() as folder:
         environment = {**os.environ, "LD_PRELOAD": plant(options.build, change, folder)}
