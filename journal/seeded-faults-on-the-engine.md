@@ -1,0 +1,36 @@
+# Seeded faults on the real engine
+
+**Decision.** `fault_sim` runs the library's `NodeEngine`, `Turn`, `TaskQueue`, `FoldBoard`, `OpView` and `Pacer`. Until now it drove each `Participant` through `TestNode`, so no seeded
+fault struck any of them, just as the data path was to be rebuilt. The scenarios, the checker, the modes and the seed counts are unchanged. It found no bug in the library.
+
+## Options
+
+| Option | Why not, or what it costs |
+|---|---|
+| Put a `NodeEngine` inside `TestNode` | The protocol's unit tests assert exact times and counts of messages, and pack at random. They are about the `Participant`, and keep `TestNode`. |
+| Use the node of `tools/sim` | It has samples in place of vectors, and an event loop of its own that cannot stop a process inside a step. |
+| Use `CommDriver` | It needs real shared files, a watchdog thread and a transport. The [pause test](pauses.md) has those. |
+| **A host of its own** (kept) | About 600 lines. The sums and the checks on results are shared with `TestNode`. |
+
+Only the last was built.
+
+## What is new in a run
+
+- Ranks claim folds and tasks in their own processes, and read the addends only at the end of the work. So a rank that is paused or killed holds its claim.
+- A quarter of the vectors are staged, a few pieces at a time. So are all on a node of one rank, as in the library. Sums go ahead in every mode.
+- Envelopes pass through their wire form, with their stamps and merged messages. Each node draws its pacing: automatic, off, or a window of one piece.
+- Half of the payloads are read only when they arrive, as by a card.
+- The engine never wakes just in case, so a lost wake-up hangs the run. It may not ask about an operation that is over, nor end a turn without waking the ranks for a commit.
+
+Halos, stripes, doubles (and so packing and refetching) and landed bodies are not played.
+
+## Is it as searching?
+
+COUNTS
+
+All 31 planted bugs are still found. **One was lost at first:** a frozen node that passes on what it has summed was not found in 12,000 seeds. It needs a fold that is made after the inputs have been overwritten.
+Pausing the engine used to bring that about, but now the other ranks folded meanwhile. So on half of the nodes the ranks leave all work to the engine. It then shows in 2 of the first 15,000 seeds of `--local`,
+against 5 before. We expect fewer, since staged inputs cannot show it.
+
+Eight more are planted in `NodeEngine`, and each is found within the first 100 seeds: an input sent before it is copied, a sum ahead that stands for too many ranks, a fold that is forgotten, a task's place given out twice,
+tasks left to sleepers, messages merged across nodes or left held, and a commit that wakes nobody.
