@@ -4,14 +4,16 @@ foreach(target latecomer lc_baselines lc_engine lc_net lc_protocol lc_recovery l
   target_compile_options(${target} PRIVATE -fsanitize=thread -U__SANITIZE_THREAD__ -Wno-tsan
                                            --param=tsan-instrument-func-entry-exit=0)
 endforeach()
-target_link_options(latecomer PRIVATE LINKER:--wrap=getrlimit,--wrap=memcpy,--wrap=memmove,--wrap=mmap)
+target_link_options(latecomer PRIVATE LINKER:--wrap=getrlimit,--wrap=memcpy,--wrap=memmove,--wrap=mmap
+  LINKER:--wrap=_ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_
+  LINKER:--wrap=_ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_m)
 
 find_package(CLI11 REQUIRED)
 add_executable(pause_test call.cpp hooks.cpp job.cpp main.cpp pauses.cpp program.cpp)
 set_target_properties(pause_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_include_directories(pause_test PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(pause_test PRIVATE $<TARGET_PROPERTY:lc_net,INTERFACE_COMPILE_DEFINITIONS>)
-target_link_libraries(pause_test PRIVATE latecomer lc_baselines CLI11::CLI11 fmt::fmt-header-only)
+target_link_libraries(pause_test PRIVATE latecomer lc_baselines lc_checksum CLI11::CLI11 fmt::fmt-header-only)
 
 add_test(NAME pauses.seeds COMMAND pause_test --seeds 140 --jobs 24)
 add_test(NAME pauses.stripes COMMAND pause_test --first 140 --seeds 48 --jobs 24)

@@ -7,7 +7,9 @@
 
 #include <cstring>
 
+#include "base/digest.hpp"
 #include "pauses/pauses.hpp"
+#include "shm/slot_memory.hpp"
 
 namespace lc::pauses {
 
@@ -17,6 +19,10 @@ namespace {
 constexpr uintptr_t kSharedStart = uintptr_t{1} << 45;
 constexpr uintptr_t kSharedBytes = uintptr_t{1} << 44;
 std::atomic<uintptr_t> next_shared = kSharedStart;
+// Slots have its upper half. Each has a second mapping, kSharedBytes further on, to be damaged by.
+constexpr uintptr_t kSlotsStart = kSharedStart + kSharedBytes / 2;
+std::atomic<uintptr_t> next_slots = kSlotsStart;
+std::atomic<bool> has_own_slots = false;
 
 uint64_t pretended_address_space_bytes = 0;
 
@@ -29,6 +35,16 @@ bool is_shared(const volatile void* address) {
                      : before_private_access();
 }
 
+// The result must live until the bytes have been read.
+[[gnu::always_inline]] inline SlotRead before_copy(ByteView from, const void* to) {
+  before(is_shared(to) ? to : from.data(), is_shared(to));
+  const auto address = reinterpret_cast<uintptr_t>(from.data());
+  const bool is_slot = address - kSlotsStart < kSharedBytes / 2;
+  return {{reinterpret_cast<std::byte*>(address + kSharedBytes), is_slot ? from.size() : 0},
+          has_own_slots,
+          __builtin_return_address(0)};
+}
+
 }  // namespace
 
 void pretend_address_space(uint64_t bytes) { pretended_address_space_bytes = bytes; }
@@ -37,11 +53,18 @@ void pretend_address_space(uint64_t bytes) { pretended_address_space_bytes = byt
 extern "C" {
 
 void* __wrap_mmap(void* place, size_t bytes, int protection, int flags, int fd, off_t offset) {
-  if (place == nullptr && (flags & MAP_SHARED) != 0) {
-    place = reinterpret_cast<void*>(next_shared.fetch_add(round_up(bytes, kMiB)));
-    flags |= MAP_FIXED_NOREPLACE;
-  }
-  return ::mmap(place, bytes, protection, flags, fd, offset);
+  if (place != nullptr || (flags & MAP_SHARED) == 0)
+    return ::mmap(place, bytes, protection, flags, fd, offset);
+  const bool has_slots = offset + shm::SlotMemory::kMostBytes >= shm::kLargestFileBytes;
+  const uintptr_t start = (has_slots ? next_slots : next_shared).fetch_add(round_up(bytes, kMiB));
+  const auto map = [&](uintptr_t at, int access) {
+    return ::mmap(reinterpret_cast<void*>(at), bytes, access, flags | MAP_FIXED_NOREPLACE, fd,
+                  offset);
+  };
+  if (has_slots && map(start + kSharedBytes, PROT_READ | PROT_WRITE) == MAP_FAILED)
+    return MAP_FAILED;
+  if (has_slots && (protection & PROT_WRITE) != 0) has_own_slots = true;
+  return map(start, protection);
 }
 
 int __wrap_getrlimit(int resource, rlimit* limit) {
@@ -52,10 +75,25 @@ int __wrap_getrlimit(int resource, rlimit* limit) {
 }
 
 void* __wrap_memmove(void* to, const void* from, size_t bytes) {
-  before(is_shared(to) ? to : from, is_shared(to));
+  const SlotRead read = before_copy({static_cast<const std::byte*>(from), bytes}, to);
   return std::memmove(to, from, bytes);
 }
 [[gnu::alias("__wrap_memmove")]] void* __wrap_memcpy(void* to, const void* from, size_t bytes);
+
+// lc::copy_and_digest and lc::Digester::copy.
+Checksum
+__wrap__ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_(
+    const DigestKey& key, ByteView from, std::byte* to) {
+  const SlotRead read = before_copy(from, to);
+  return copy_and_digest(key, from, to);
+}
+void __wrap__ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_m(Digester& digester,
+                                                                               ByteView from,
+                                                                               std::byte* to,
+                                                                               size_t bytes_after) {
+  const SlotRead read = before_copy(from, to);
+  digester.copy(from, to, bytes_after);
+}
 
 void __tsan_init() {}
 void __tsan_vptr_update(void**, void*) {}

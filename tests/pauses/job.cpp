@@ -147,8 +147,10 @@ bool await_ranks(uint64_t seed, std::map<pid_t, int>& running, const JobPauses& 
 bool run_job(uint64_t seed, bool through_slots, Coverage& coverage) {
   Setup setup = Setup::draw(seed);
   if (through_slots) {
+    if (setup.node_of.back() == 0) setup.node_of = {0, 0, 0, 1, 1, 1};  // One node has no slots.
     setup.transport = "libfabric:net";
     setup.piece_bytes = 2 * net::fabric::kMostCopiedBytes;
+    setup.address_space_bytes = 0;  // With little, no rank maps the slots.
   }
   const int size = setup.node_of.size();
   auto& meeting = make_inherited<Meeting>();

@@ -48,7 +48,13 @@ int run(const Options& options) {
   fmt::print("{} pauses, at {} of {} points\n{} passed, {} failed\n", coverage.pauses.load(),
              std::ranges::count_if(coverage.paused, std::identity()),
              std::ranges::count_if(coverage.visited, std::identity()), passed, failed);
-  return failed == 0 ? 0 : 1;
+  fmt::print("{} reads from another rank's slots: {} damaged, {} stalled\n",
+             coverage.slot_reads.load(), coverage.damaged_reads.load(),
+             coverage.stalled_reads.load());
+  // Fewer jobs may all be such that the engines take every body themselves.
+  const bool in_vain = options.through_slots && options.seeds >= kSlices &&
+                       (coverage.damaged_reads == 0 || coverage.stalled_reads == 0);
+  return failed == 0 && !in_vain ? 0 : 1;
 }
 
 }  // namespace

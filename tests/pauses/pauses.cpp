@@ -10,6 +10,7 @@
 #include "base/clock.hpp"
 #include "base/hash.hpp"
 #include "latecomer/latecomer.h"
+#include "recovery/sim/dice.hpp"
 
 namespace lc::pauses {
 
@@ -22,6 +23,12 @@ constexpr uint32_t kEagerVisits = 4;
 constexpr Duration kLongestPause = 20ms;
 // Many jobs run at once, and each believes that its ranks may spin.
 constexpr uint32_t kAccessesPerYield = 512;
+// After damage, a link's frames go over TCP for good. So more of it would leave fewer slots to
+// read.
+constexpr uint32_t kReadsPerDamage = 100;
+constexpr uint32_t kReadsPerStall = 100;
+constexpr Duration kStall = 400ms;
+constexpr std::byte kDamage{0x10};
 
 struct Process {
   uint64_t round;
@@ -43,13 +50,14 @@ Dl_info library() {
   return info;
 }
 
-void pause_at(const void* instruction) {
+void pause_at(const void* instruction, Duration least = 0ms) {
   JobPauses& job = *process.job;
   const uint32_t number = job.count++;
   ++process.coverage->pauses;
   // Some of what others do must wait for a timer.
   const Duration patience = 100us * (1 << mix(process.round, number) % 5);
   const Time start = monotonic_now();
+  std::this_thread::sleep_for(least);
   uint64_t writes = job.writes;
   do {
     std::this_thread::sleep_for(patience);
@@ -100,6 +108,27 @@ void before_shared_access(const void* instruction, bool plain_write) {
   // The sums and the system's calls have no hooks, so a gap may have two ends that differ.
   if (draw % 2 == 0) return pause_at(instruction);
   thread.pause_due = instruction;
+}
+
+SlotRead::SlotRead(std::span<std::byte> bytes, bool is_own_slot, const void* instruction) {
+  if (bytes.empty()) return;
+  faultsim::Dice dice(mix(process.round, process.rank, process.job->slot_reads++));
+  const bool stalls = !is_own_slot && dice.below(kReadsPerStall) == 0;
+  const bool damages = dice.below(stalls ? 3 : kReadsPerDamage * (is_own_slot ? 10 : 1)) == 0;
+  if (!is_own_slot) {
+    ++process.coverage->slot_reads;
+    process.coverage->stalled_reads += stalls;
+    process.coverage->damaged_reads += damages;
+  }
+  if (stalls) pause_at(instruction, kStall);
+  if (!damages) return;
+  std::byte& victim = bytes[dice.below(bytes.size())];
+  victim ^= kDamage;
+  if (dice.percent(50)) to_restore_ = &victim;
+}
+
+SlotRead::~SlotRead() {
+  if (to_restore_ != nullptr) *to_restore_ ^= kDamage;
 }
 
 std::string describe_latest(const JobPauses& job) {

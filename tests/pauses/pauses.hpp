@@ -26,6 +26,10 @@ struct Coverage {
   std::array<std::atomic<bool>, kMostPoints> visited;
   std::array<std::atomic<bool>, kMostPoints> paused;
   std::atomic<uint64_t> pauses;
+  // Of reads from another process's slot.
+  std::atomic<uint64_t> slot_reads;
+  std::atomic<uint64_t> damaged_reads;
+  std::atomic<uint64_t> stalled_reads;
 };
 
 struct JobPauses {
@@ -37,6 +41,7 @@ struct JobPauses {
 
   std::atomic<uint64_t> writes;
   std::array<std::atomic<uint32_t>, kMostPoints> visits;
+  std::atomic<uint32_t> slot_reads;
   std::atomic<uint32_t> count;
   std::atomic<uint32_t> prolonged_count;  // The pauses before this number last longer.
   std::array<Pause, 12> latest;
@@ -53,6 +58,20 @@ std::string describe_latest(const JobPauses& job);
 // For hooks.cpp. An atomic access is no `plain_write`, because threads that only poll make those.
 void before_shared_access(const void* instruction, bool plain_write);
 void before_private_access();
+
+// Lives while a thread reads from a slot, which may change at any moment. Now and then it changes
+// one of the bytes, for good or only for this reading. And now and then it first pauses the thread
+// for so long that the body is sent again over TCP.
+class SlotRead {
+ public:
+  // `bytes` are those that are read, in a mapping that can be written. They may be none.
+  SlotRead(std::span<std::byte> bytes, bool is_own_slot, const void* instruction);
+  SlotRead(const SlotRead&) = delete;
+  ~SlotRead();
+
+ private:
+  std::byte* to_restore_ = nullptr;
+};
 
 // What the library is told of `ulimit -v`. A low limit lets it post only one part of a vector at a
 // time, which a real limit would do only for vectors too long for this test.

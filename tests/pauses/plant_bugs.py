@@ -4,7 +4,6 @@
 import argparse
 import os
 import re
-import shlex
 import subprocess
 import sys
 import tempfile
@@ -14,7 +13,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[1] / "support"))
-from planting import compile_planted
+from planting import link_planted
 
 # What a rank then finds. The kinds are those of Shape in call.hpp.
 WRONG_VALUE = r"word \d+ of \d+ is .* in a call of kind "
@@ -44,10 +43,18 @@ BUGS = {
     "a piece is marked as stored before it is": (
         WRONG_VECTOR, "shm/op_state.cpp", "const auto bytes = operation().call.gathers()",
         "if (is_result) memory_.slot(seq()).stored.set(piece); const auto bytes = operation().call.gathers()"),
-    "a body is delivered before it has left its slot": (
-        WRONG_VALUE, "net/fabric/link_receiving.cpp", "const bool is_wanted = !body.bytes.empty(); if (is_wanted) {",
-        ("const bool is_wanted = false;"
-         "if (!body.bytes.empty()) { inbox_.deliver(kFabric, id, trailer.head, Body(body), receiver);")),
+}
+# These break rules of models/slot.pml, and are hunted with --slots.
+SLOT_BUGS = {
+    "a take is finished before it is made": (
+        WRONG_VALUE, "shm/local_reducer.cpp", "const Checksum digest = [&] {",
+        ("queue.finish(*number, digest_of(memory_.body_key(), landed)); copy_bytes(landed, place); return take;"
+         "const Checksum digest = [&] {")),
+    "the slot is hashed, and not the copy": (
+        WRONG_VALUE, "shm/local_reducer.cpp", "copy_and_digest(memory_.body_key(), landed, place)",
+        "(copy_bytes(landed, place), digest_of(memory_.body_key(), landed))"),
+    "a damaged body counts as sound": (
+        WRONG_VALUE, "net/fabric/link_keeping.cpp", "seals.is_body(self, landings[landing].trailer, of_copy)", "true"),
 }
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {
@@ -59,30 +66,16 @@ RARE_BUGS = {
 }
 
 
-def link_command(build):
-    commands = subprocess.check_output(["ninja", "-C", build, "-t", "commands", "latecomer"], text=True)
-    return shlex.split(next(part for part in re.split("&&|\n", commands) if " -shared " in part))
-
-
-def plant(build, change, folder):
-    _, planted = compile_planted(build, *change, folder)
-    link = link_command(build)
-    library = Path(folder, "planted.so")
-    output = link.index("-o")
-    link[output + 1:output + 2] = library, planted, "-Wl,--allow-multiple-definition"
-    subprocess.run(link, cwd=build, check=True)
-    return library
-
-
 def hunt(name, options):
     """A race may also crash a job, but so may a broken set-up: only the failure that is named for it is a catch."""
-    symptom, *change = (BUGS | RARE_BUGS)[name]
+    symptom, *change = (BUGS | SLOT_BUGS | RARE_BUGS)[name]
     command = [options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6", "--most-failures", "100"]
-    if change[0].startswith("net/fabric/"):
+    if name in SLOT_BUGS:
         command.append("--slots")
+    library = (options.build / "lib/liblatecomer.so").resolve()
     caught, others = None, []
     with tempfile.TemporaryDirectory() as folder:
-        environment = {**os.environ, "LD_PRELOAD": plant(options.build, change, folder)}
+        environment = {**os.environ, "LD_PRELOAD": link_planted(options.build, f"lib/{library.name}", change, folder)}
         start = time.monotonic()
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
             for line in run.stderr:
@@ -101,7 +94,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000, help="how long to look")
     parser.add_argument("--rare", action="store_true", help="plant the bugs that take long to find")
     options = parser.parse_args()
-    names = RARE_BUGS if options.rare else BUGS
+    names = RARE_BUGS if options.rare else SLOT_BUGS | BUGS
     with ThreadPoolExecutor(4) as pool:
         sys.exit(not all(list(pool.map(lambda name: hunt(name, options), names))))
 
