@@ -32,7 +32,7 @@ chance of 4/(n+8). CI's 96 jobs make about 130,000 pauses. In one such run they 
 
 **For how long.** Until nobody else has made a plain write to shared memory for 0.1 to 1.6 ms, and 20 ms at most.
 
-Three jobs in ten run over libfabric, where peers write straight into slots and results.
+Three jobs in ten run over libfabric. [Further seeds](#slots) all do.
 
 **Small limits.** Four slots and operations of 32 KiB make reuse 4 times sooner and 128 times cheaper. The thresholds that choose paths shrink alike. In four
 jobs of ten the library is told of a low `ulimit -v`, so that it posts one part at a time, as in the reader's case.
@@ -55,6 +55,29 @@ Seeds until the first failure, in two runs, with six jobs at once. The seeds' la
 CI plants the first seven. The last two need an abort during one particular pause. At first aborts came between calls, and the frozen node was
 missed; now a thread aborts as soon as some pause begins, and prolongs it. Three more were not caught in 48 seeds. Two are the checks below. The third
 let the engine read a fold's cell after the commit, and we did not find out whether that can do harm.
+
+## Slots
+
+`src/net` had no hooks, and two jobs in three have pieces that fit a packet. It now has them, and `--slots` gives every job libfabric and pieces of 8 KiB.
+
+**Was there a stall?** The first runs of 12 and 96 such seeds hit their time limits on a busy machine. We found only a lack of cores. Seed 194 took 20.2 s and 27 core-seconds on two idle cores with `--slots`, and 19.6 s and 26 without.
+Beside a compiler it took 56 s, probably because the hooks yield every 512 accesses. 24 seeds cost 11 core-minutes, so 96 need about 45. None of 53 such jobs hung. CI plays 24.
+
+**Bytes that change.** The hooks give each slot a second mapping, and see every copy out of one. One in a hundred of a rank's reads finds a bit changed. Half of those bits change back afterwards, so that a second
+reading would differ from the first. Another one in a hundred is first paused for 0.4 s, during which the body comes again over TCP; a third of those are damaged too. An engine's own reads, trailers included, are damaged a tenth as often.
+A damaged link uses TCP for good, so more damage would leave less to read.
+
+**Reaching the takes** needed more than we guessed. Ranks take only if they have room in their address space and a core each. On five cores, 24 seeds had 339 reads by ranks. Told of more cores, 12 seeds had 688.
+The layout of a single node is replaced by one of two. A run fails if no read by a rank was damaged or stalled.
+
+| Planted, after `models/slot.pml` | First found at seed |
+|---|---|
+| A take is finished before it is made | 1 |
+| The slot is hashed, and not the copy | 2 |
+| A damaged body counts as sound | 1 |
+
+All three showed through a changed bit, within 3 s. The model's other rules have no planted bug here. Without a bug, 46 jobs passed, with 1,997 reads by ranks, of which 28 were damaged and 25 stalled.
+That is a thin sample. No body in this test is longer than a slot.
 
 ## The two checks of `frozen()`
 

@@ -26,11 +26,26 @@ Halos, stripes, doubles (and so packing and refetching) and landed bodies are no
 
 ## Is it as searching?
 
-COUNTS
+Runs of the first 20,000 ordinary seeds:
 
-All 31 planted bugs are still found. **One was lost at first:** a frozen node that passes on what it has summed was not found in 12,000 seeds. It needs a fold that is made after the inputs have been overwritten.
-Pausing the engine used to bring that about, but now the other ranks folded meanwhile. So on half of the nodes the ranks leave all work to the engine. It then shows in 2 of the first 15,000 seeds of `--local`,
-against 5 before. We expect fewer, since staged inputs cannot show it.
+| | `TestNode` | The real engine |
+|---|--:|--:|
+| Stopped a rank inside a step | 3,808 | 3,819 |
+| Had errors | 8,412 | 8,458 |
+| Left a rank in doubt | 1,520 | 1,543 |
+| Had doubt beside success | 494 | 460 |
+| Held a payload back | | 4,953 |
+
+A seed takes about a quarter more time, and with `--shares` nearly half more (one run of 1,000 each, on a busy machine).
+
+All 31 planted bugs are still found. **Two were lost on the way.**
+
+A frozen node that passes on what it has summed was not found in 12,000 seeds. It needs a fold that is made after the inputs have been overwritten.
+Pausing the engine used to bring that about, but now the other ranks folded meanwhile. So on half of the nodes the ranks leave all work to the engine. It then showed in 2 of the first 15,000 seeds of `--local`,
+against 5 before. We expect fewer, since staged inputs cannot show it. After the next change its first seed is 2506, and was 3024 with `TestNode`. Both are among those that CI plays.
+
+The pinned seed 12056526 no longer reached its case, a cut that nobody ran to see. With `TestNode`, a frame that came before its engine's rank had joined waited 10 ms, which kept the first call open until the pause.
+We had let it be read as soon as the rank joined. It waits as before.
 
 Eight more are planted in `NodeEngine`, and each is found within the first 100 seeds: an input sent before it is copied, a sum ahead that stands for too many ranks, a fold that is forgotten, a task's place given out twice,
 tasks left to sleepers, messages merged across nodes or left held, and a commit that wakes nobody.
