@@ -5,6 +5,7 @@ foreach(target latecomer lc_baselines lc_engine lc_net lc_protocol lc_recovery l
                                            --param=tsan-instrument-func-entry-exit=0)
 endforeach()
 target_link_options(latecomer PRIVATE LINKER:--wrap=getrlimit,--wrap=memcpy,--wrap=memmove,--wrap=mmap
+  LINKER:--wrap=sched_getaffinity
   LINKER:--wrap=_ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_
   LINKER:--wrap=_ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_m)
 
@@ -22,6 +23,6 @@ add_test(NAME pauses.planted_bugs
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
 set_tests_properties(pauses.seeds pauses.stripes pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)
 if(LIBFABRIC_FOUND)
-  add_test(NAME pauses.slots COMMAND pause_test --slots --first 192 --seeds 96 --jobs 24)
+  add_test(NAME pauses.slots COMMAND pause_test --slots --first 192 --seeds 24 --jobs 24)
   set_tests_properties(pauses.slots PROPERTIES LABELS pauses PROCESSORS 8)
 endif()

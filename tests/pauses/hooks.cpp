@@ -2,6 +2,7 @@
 // -fsanitize=thread and linked with --wrap. So it needs no marks in its source, and code that is
 // added to it is paused too.
 
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
@@ -25,6 +26,7 @@ std::atomic<uintptr_t> next_slots = kSlotsStart;
 std::atomic<bool> has_own_slots = false;
 
 uint64_t pretended_address_space_bytes = 0;
+int pretended_cores = 0;
 
 bool is_shared(const volatile void* address) {
   return reinterpret_cast<uintptr_t>(address) - kSharedStart < kSharedBytes;
@@ -48,6 +50,7 @@ bool is_shared(const volatile void* address) {
 }  // namespace
 
 void pretend_address_space(uint64_t bytes) { pretended_address_space_bytes = bytes; }
+void pretend_cores(int count) { pretended_cores = count; }
 
 #pragma GCC visibility push(default)
 extern "C" {
@@ -71,6 +74,13 @@ int __wrap_getrlimit(int resource, rlimit* limit) {
   const int code = ::getrlimit(resource, limit);
   if (resource == RLIMIT_AS && pretended_address_space_bytes > 0)
     limit->rlim_cur = pretended_address_space_bytes;
+  return code;
+}
+
+int __wrap_sched_getaffinity(pid_t pid, size_t bytes, cpu_set_t* cpus) {
+  const int code = ::sched_getaffinity(pid, bytes, cpus);
+  for (int cpu = CPU_SETSIZE - pretended_cores; cpu < CPU_SETSIZE; ++cpu)
+    CPU_SET_S(cpu, bytes, cpus);
   return code;
 }
 

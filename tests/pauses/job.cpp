@@ -51,6 +51,7 @@ struct Setup {
   int row_nodes;
   uint64_t address_space_bytes;
   const char* transport = "tcp";
+  int pretended_cores = 0;
 };
 
 // Where the ranks meet at the start.
@@ -96,6 +97,7 @@ int run_rank(const Setup& setup, uint64_t seed, Member member) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   keep_to_cores(setup.cores, seed);
   pretend_address_space(setup.address_space_bytes);
+  pretend_cores(setup.pretended_cores);
   for (const auto& [name, value] : {std::pair("LATECOMER_NODE", setup.node_of[member.rank]),
                                     {"LATECOMER_PIECE_BYTES", setup.piece_bytes},
                                     {"LATECOMER_ROW_NODES", setup.row_nodes}}) {
@@ -151,6 +153,7 @@ bool run_job(uint64_t seed, bool through_slots, Coverage& coverage) {
     setup.transport = "libfabric:net";
     setup.piece_bytes = 2 * net::fabric::kMostCopiedBytes;
     setup.address_space_bytes = 0;  // With little, no rank maps the slots.
+    setup.pretended_cores = setup.node_of.size() - 1;
   }
   const int size = setup.node_of.size();
   auto& meeting = make_inherited<Meeting>();

@@ -76,5 +76,7 @@ class SlotRead {
 // What the library is told of `ulimit -v`. A low limit lets it post only one part of a vector at a
 // time, which a real limit would do only for vectors too long for this test.
 void pretend_address_space(uint64_t bytes);
+// Tells it of so many more cores. Ranks take bodies out of slots only if they have one each.
+void pretend_cores(int count);
 
 }  // namespace lc::pauses
