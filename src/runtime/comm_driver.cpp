@@ -46,8 +46,8 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
            memory_.header().stripes, tasks_, services.pacer, services.tally, *this, *this, *this},
           options),
       landings_(memory_, role_.index, engine_, services.transport, services.tally) {
-  if (!is_agreed(group_->info.algorithm) && role_.is_main())
-    unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_);
+  if (!is_agreed(group_->info.algorithm))
+    unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_, role_.index);
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
     node_of_engine_.find_or_add(group_->engine_of(node, role_.index), node);
     engine_of_node_.push_back(group_->engine_of(node, role_.index));
@@ -113,6 +113,8 @@ bool CommDriver::poll(Time now) {
   progressed |= engine_.poll(now);
   const auto* complaint = role_.is_main() ? reducer_.complaint(engine_.entered()) : nullptr;
   if (complaint) engine_.complain(*complaint);
+  if (unacknowledged_sends_ && unacknowledged_sends_->poll_request())
+    services_.transport.request_acknowledgements();
   // A card that has registered a page would go on using it after it had been given back.
   if (services_.over_tcp && next_trim_ <= now) {
     arena_->trim();
@@ -216,6 +218,7 @@ void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& p
 
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
+  if (unacknowledged_sends_) unacknowledged_sends_->wake_overdue_stripes();
   const engine::LinkPolicy policy = engine::link_policy(services_.pacer.link());
   if (memory_.header().link_policy.load() != policy) memory_.header().link_policy = policy;
   std::erase_if(halo_receives_, [&](const HaloReceives& each) { return each.seq == seq; });

@@ -149,7 +149,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   LinkSurvey survey_{deps_.settings.timeout};
   std::vector<std::pair<CommId, std::unique_ptr<CommDriver>>> drivers_;
   std::deque<Unexpected> unexpected_;
-  bool wants_acknowledgements_ = false;
   Bytes head_;
   protocol::Envelope incoming_{};
   std::unordered_map<JobRank, uint32_t> payloads_spread_;  // By peer.

@@ -76,7 +76,6 @@ bool ProgressEngine::send_envelopes() {
     transport_->flush();
     now_ = monotonic_now();
   }
-  if (std::exchange(wants_acknowledgements_, false)) transport_->request_acknowledgements();
   if (any) transport_->flush();
   return any;
 }
@@ -91,7 +90,7 @@ void ProgressEngine::send(protocol::Envelope& envelope) {
     body = body_of(std::static_pointer_cast<const SharedBlock>(std::move(message.payload)));
     body.until_written = std::allocate_shared<SendCompletion>(
         SpareAllocator<SendCompletion>(completions_), *this, envelope);
-    if (unacknowledged) wants_acknowledgements_ |= unacknowledged->add(message, body);
+    if (unacknowledged) unacknowledged->add(message, body);
     if (over_tcp_ && driver && lane == net::Lane::kBulk) lane = bulk_lane_for(envelope, *driver);
   }
   head_.clear();

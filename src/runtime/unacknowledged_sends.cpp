@@ -21,14 +21,30 @@ struct UnacknowledgedSends::Send {
   std::shared_ptr<const void> owner;
 };
 
-bool UnacknowledgedSends::add(const protocol::Message& message, net::Body& body) {
+void UnacknowledgedSends::add(const protocol::Message& message, net::Body& body) {
   const auto send = std::make_shared<Send>();
   ++counts_[message.seq];
   publish();
   send->all = shared_from_this();
   send->seq = message.seq;
   send->owner = std::exchange(body.owner, send);
-  return message.seq > counts_.begin()->first + kMostOperationsKept;
+}
+
+bool UnacknowledgedSends::poll_request() {
+  const Seq committed = group_->memory->ledger().committed();
+  return is_overdue(engine_) && std::exchange(committed_at_request_, committed) != committed;
+}
+
+void UnacknowledgedSends::wake_overdue_stripes() const {
+  for (uint32_t engine = 1; engine < group_->info.engines; ++engine) {
+    if (is_overdue(engine)) group_->memory->engine_host(engine).wake_engine();
+  }
+}
+
+bool UnacknowledgedSends::is_overdue(uint32_t engine) const {
+  const shm::SharedHeader& header = group_->memory->header();
+  const Seq oldest = header.oldest_unacknowledged[engine].load();
+  return oldest > 0 && header.ledger.committed() >= oldest + kMostOperationsKept;
 }
 
 void UnacknowledgedSends::remove(Seq seq) {
@@ -39,7 +55,7 @@ void UnacknowledgedSends::remove(Seq seq) {
 }
 
 void UnacknowledgedSends::publish() {
-  std::atomic<Seq>& published = group_->memory->header().oldest_unacknowledged;
+  std::atomic<Seq>& published = group_->memory->header().oldest_unacknowledged[engine_];
   const Seq oldest = counts_.empty() ? 0 : counts_.begin()->first;
   if (published.load() != oldest) published.store(oldest);
 }

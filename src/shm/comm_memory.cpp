@@ -92,9 +92,11 @@ Seq CommMemory::completed_by_all() const {
 
 // In this order: a payload counts as unacknowledged before it counts as sent.
 Seq CommMemory::reusable(Seq done) const {
-  const Seq sent = header_->ledger.reusable(done);
-  const Seq unacknowledged = header_->oldest_unacknowledged.load();
-  return unacknowledged == 0 ? sent : std::min(sent, unacknowledged - 1);
+  Seq last = header_->ledger.reusable(done);
+  for (const std::atomic<Seq>& of_engine : header_->oldest_unacknowledged) {
+    if (const Seq oldest = of_engine.load(); oldest > 0) last = std::min(last, oldest - 1);
+  }
+  return last;
 }
 
 std::vector<uint32_t> CommMemory::absent(Seq seq) {

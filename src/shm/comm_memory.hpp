@@ -33,8 +33,9 @@ struct SharedHeader {
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
-  // Zero, or a baseline's oldest operation whose payloads the transport may still have to read.
-  alignas(kCacheLineBytes) std::atomic<Seq> oldest_unacknowledged;
+  // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
+  alignas(
+      kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
   engine::StripeBoard stripes;
   std::array<TaskBoard, protocol::kMostEngines> tasks;          // By engine.
   std::array<engine::TakeBoard, protocol::kMostEngines> takes;  // Likewise.

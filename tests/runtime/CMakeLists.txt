@@ -115,8 +115,10 @@ if(NOT LATECOMER_SANITIZE)
   target_link_libraries(reconnect_test PRIVATE latecomer lc_baselines lc_test_support GTest::gmock
                                                GTest::gtest_main)
   set(program reconnect_test)
-  job_test(baselines_reconnect 4 2 "*")
-  job_test(baselines_reconnect_lone_ranks 2 2 "*")
+  job_test(baselines_reconnect 4 2 "*/Reconnect.*")
+  job_test(baselines_reconnect_lone_ranks 2 2 "*/Reconnect.*")
+  job_test(baselines_reconnect_a_stripe 4 2 "*/ReconnectAStripe.*" LATECOMER_ENGINES=2
+           LATECOMER_PIECE_BYTES=32768 LATECOMER_DISABLE=io-threads)
 
   add_executable(exhaustion_test exhaustion_test.cpp)
   set_target_properties(exhaustion_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

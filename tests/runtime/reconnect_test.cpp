@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "baselines/communicator.hpp"
+#include "protocol/core/stripe.hpp"
 #include "runtime/job.hpp"
 
 namespace lc::test {
@@ -54,35 +55,64 @@ void swallow_and_reset() {
   swallowing = kNone;
 }
 
-class Reconnect : public Job, public ::testing::WithParamInterface<const char*> {};
+class Reconnect : public Job, public ::testing::WithParamInterface<const char*> {
+ protected:
+  // `sender` is the local index of the rank whose engine carries so many doubles.
+  void sum_through_resets(size_t count, int sender);
+};
 
-TEST_P(Reconnect, ABaselineSendsAgainWhatItHasFinishedWith) {
+void Reconnect::sum_through_resets(size_t count, int sender) {
   lc_comm* baseline = nullptr;
   EXPECT_EQ(baselines::dup(comm.get(), GetParam(), &baseline), LC_OK);
-  auto library_buffer = comm.allocate<double>(kCount);
-  std::vector<double> private_buffer(kCount);
+  auto library_buffer = comm.allocate<double>(count);
+  std::vector<double> private_buffer(count);
   for (int round = 0; round < 8; ++round) {
     const std::span<double> data = round % 2 == 0 ? std::span(private_buffer) : library_buffer;
-    const int victim = round / 2 % 2 == 0 ? 0 : size / 2;  // Each node's lowest rank in turn.
+    const int victim = (round / 2 % 2 == 0 ? 0 : size / 2) + sender;  // On each node in turn.
     if (rank == victim) swallowing = kNextWithAPayload;
     const std::jthread fault(rank == victim ? swallow_and_reset : [] {});
     for (int step = 0; comm.allreduce(int{swallowing != kNone}) > 0; ++step) {
       for (int call = 0; call < 3; ++call) {
         const double factor = 100 * round + 3 * step + call + 1;
-        for (size_t i = 0; i < kCount; ++i) data[i] = factor * value_of(rank, i);
-        ASSERT_EQ(lc_allreduce(baseline, data.data(), data.data(), kCount, LC_FLOAT64, LC_SUM),
+        for (size_t i = 0; i < count; ++i) data[i] = factor * value_of(rank, i);
+        ASSERT_EQ(lc_allreduce(baseline, data.data(), data.data(), count, LC_FLOAT64, LC_SUM),
                   LC_OK)
             << lc_last_error();  // On every rank.
-        EXPECT_EQ(data.back(), factor * sum_of(size, kCount - 1));
+        EXPECT_EQ(data.back(), factor * sum_of(size, count - 1));
       }
     }
   }
   EXPECT_EQ(lc_comm_free(baseline), LC_OK);
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, Reconnect,
-                         ::testing::Values("doubling", "halving", "binomial", "grid",
-                                           "grid-agreed"));
+TEST_P(Reconnect, ABaselineSendsAgainWhatItHasFinishedWith) { sum_through_resets(kCount, 0); }
+
+// Needs two engines on each node, and no I/O threads.
+class ReconnectAStripe : public Reconnect {
+ protected:
+  static constexpr size_t kDividedCount = protocol::kLeastDividedBytes / sizeof(double);
+};
+
+TEST_P(ReconnectAStripe, ABaselineSendsAgainWhatItHasFinishedWith) {
+  sum_through_resets(kDividedCount, size / 2 - 1);
+}
+
+// Until the idle stripe has its acknowledgements, each sum takes one more of a pool's 1,024 blocks.
+TEST_P(ReconnectAStripe, ShortSumsAfterALongOneDoNotRunOutOfMemory) {
+  lc_comm* baseline = nullptr;
+  EXPECT_EQ(baselines::dup(comm.get(), GetParam(), &baseline), LC_OK);
+  std::vector<double> data = input_of(rank, kDividedCount);
+  for (int call = 0; call < 1100; ++call) {
+    const size_t count = call == 0 ? kDividedCount : 1;
+    ASSERT_EQ(lc_allreduce(baseline, data.data(), data.data(), count, LC_FLOAT64, LC_MAX), LC_OK)
+        << lc_last_error();  // On every rank.
+  }
+  EXPECT_EQ(lc_comm_free(baseline), LC_OK);
+}
+
+const auto kBaselines = ::testing::Values("doubling", "halving", "binomial", "grid", "grid-agreed");
+INSTANTIATE_TEST_SUITE_P(Each, Reconnect, kBaselines);
+INSTANTIATE_TEST_SUITE_P(Each, ReconnectAStripe, kBaselines);
 
 }  // namespace
 }  // namespace lc::test
