@@ -139,6 +139,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And its bytes, and the ranks?](costs-of-bytes-and-ranks.md) | Timers in the running job measure them against memcpy, and whoever does the work pays. |
 | [Who hashes what is sent?](makers-seal.md) | The rank that has just written it. An engine joins the parts of a halo message, and still packs. |
 | [How may ranks verify what lands in a slot?](a-slots-life.md) | Acknowledge only what a whole task found sound. A Spin model has the rules. |
+| [Who copies a body out of its slot?](ranks-verify.md) | A waiting rank, which hashes what it copies. The engine does so only if none can. |
 | [Is the model right where cores are the limit?](rig.md) | Spare cores played 50 Gb/s cards. With three faults of the rig mended, five to eight of nine predictions are within 15%. The model overstates what following arrivals gains. The rig also found a lock held across a yield. |
 | [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. On 16 it is 6.2 times faster than the first version. |
 | [Does it predict real runs?](validation.md) | The first prediction was 56% off. It is calibrated without collectives, and checked against ns-3. |
