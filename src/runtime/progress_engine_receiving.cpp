@@ -73,8 +73,9 @@ void ProgressEngine::on_sent_again(net::Landing landing, ByteView body) {
 }
 
 Landings& ProgressEngine::keeper_of(net::Landing landing) {
-  const auto keeper = std::ranges::find_if(
-      drivers_, [landing](auto& entry) { return entry.second->landings().keeps(landing); });
+  const auto keeper = std::ranges::find_if(drivers_, [landing](auto& entry) {
+    return entry.second->landings().bodies().keeps(landing);
+  });
   LC_CHECK(keeper != drivers_.end());
   return keeper->second->landings();
 }
