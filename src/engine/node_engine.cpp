@@ -26,7 +26,6 @@ bool NodeEngine::poll(Time now) {
   for (Watch& watch : watches_) progressed |= poll_operation(now, watch);
   if (busy()) progressed |= collect_tasks(now);
   if (poll_timeout() <= now) participant().handle_timeout(now);
-  if (node_.landed) send_verified(now);
   send_held();
   return post_tasks() || progressed;
 }
@@ -250,37 +249,25 @@ bool NodeEngine::collect_tasks(Time now) {
     const uint32_t place = std::countr_zero(rest);
     occupied_ &= ~TaskQueue::bit(place);
     node_.tally.add(Event::kCollectTask);
-    ReduceTask task = std::exchange(posted_[place], {});
+    const ReduceTask task = std::exchange(posted_[place], {});
     Payload output = node_.cores.take_output(place, task);
-    if (node_.landed && !node_.landed->end_sum(now, place, task)) {
-      node_.landed->park_sum(std::move(task));
-    } else if (!output) {
+    if (!output) {
       abort("a malformed partial sum or packed piece was received");
-    } else {
-      participant().handle_task_done(now, task, std::move(output));
+      continue;
     }
+    participant().handle_task_done(now, task, std::move(output));
   }
   return finished != 0;
 }
 
-std::optional<ReduceTask> NodeEngine::next_task(bool may_be_spare) {
-  if (auto parked = node_.landed ? node_.landed->resume_sum(over()) : std::nullopt) return parked;
-  while (may_have_tasks_) {
-    std::optional<ReduceTask> task = participant_.poll_task(Priority::kNeeded);
-    // A spare task is posted only when it would be taken next, so that it delays no needed one.
-    if (!task && (!may_be_spare || node_.tasks.waiting() > 0)) break;
-    if (!task) task = participant_.poll_task(Priority::kSpare);
-    may_have_tasks_ = task.has_value();
-    if (!task || !node_.landed || node_.landed->begin_sum(*task)) return task;
-    node_.landed->park_sum(std::move(*task));
-  }
-  return std::nullopt;
-}
-
 bool NodeEngine::post_tasks() {
   uint32_t posted = 0;
-  while (busy() && occupied_ != TaskQueue::bit(TaskQueue::kPlaces) - 1) {
-    std::optional<ReduceTask> task = next_task(/*may_be_spare=*/posted == 0);
+  while (may_have_tasks_ && busy() && occupied_ != TaskQueue::bit(TaskQueue::kPlaces) - 1) {
+    std::optional<ReduceTask> task = participant_.poll_task(Priority::kNeeded);
+    // A spare task is posted only when it would be taken next, so that it delays no needed one.
+    if (!task && (posted > 0 || node_.tasks.waiting() > 0)) break;
+    if (!task) task = participant_.poll_task(Priority::kSpare);
+    may_have_tasks_ = task.has_value();
     if (!task) break;
 
     const uint32_t place = std::countr_one(occupied_);
@@ -318,20 +305,11 @@ void NodeEngine::handle_sent(Time now, Seq seq) {
 }
 
 void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message&& message) {
-  if (message.payload && !message.payload->is_verified())
-    return node_.landed->park_send({to, urgency, std::move(message)});
   if (message.payload) pack_if_worthwhile(message);
   node_.link.note_sent(to, message);
   protocol::Envelope envelope{node_.link.address_of(to), node_.comm, urgency, std::move(message)};
   protocol::Agreement::handles(envelope.message) ? hold(std::move(envelope))
                                                  : node_.pacer.push(std::move(envelope));
-}
-
-void NodeEngine::send_verified(Time now) {
-  while (auto parked = node_.landed->resume_send(now)) {
-    received_ = parked->message.payload.get();
-    send(parked->to, parked->urgency, std::move(parked->message));
-  }
 }
 
 // Operations that are issued together are often agreed together, and then share their messages.

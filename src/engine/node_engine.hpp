@@ -7,7 +7,6 @@
 //
 // A node may have several, each for a stripe of the long allreduces (protocol/core/stripe.hpp).
 
-#include "engine/landed_bodies.hpp"
 #include "engine/node.hpp"
 #include "engine/stripe_board.hpp"
 #include "engine/tally.hpp"
@@ -32,7 +31,6 @@ class NodeEngine final : protocol::NodeIo {
     NodeMemory& memory;
     NodeCores& cores;
     NodeLink& link;
-    LandedBodies* landed = nullptr;  // If any payloads may come unverified.
   };
 
   NodeEngine(Dependencies dependencies, protocol::Participant::Options options);
@@ -152,8 +150,6 @@ class NodeEngine final : protocol::NodeIo {
   bool poll_folds(Time now, Watch& watch);
   bool collect_tasks(Time now);
   bool post_tasks();
-  std::optional<protocol::ReduceTask> next_task(bool may_be_spare);
-  void send_verified(Time now);
   void hold(protocol::Envelope&& envelope);
   void send_held();
   void pack_if_worthwhile(protocol::Message& message);

@@ -40,12 +40,12 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
       tasks_(memory_.header().tasks[role_.index]),
       arena_(std::make_shared<Arena>(group_->memory)),
       reducer_(memory_, group_->info, services.paths),
-      landings_(memory_, role_.index, engine_, services.transport, services.tally),
-      engine_({id_, group_->layout(), group_->info.node(),
-               static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
-               memory_.header().stripes, tasks_, services.pacer, services.tally, *this, *this,
-               *this, &landings_.bodies()},
-              options) {
+      engine_(
+          {id_, group_->layout(), group_->info.node(),
+           static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
+           memory_.header().stripes, tasks_, services.pacer, services.tally, *this, *this, *this},
+          options),
+      landings_(memory_, role_.index, engine_, services.transport, services.tally) {
   if (!is_agreed(group_->info.algorithm))
     unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_, role_.index);
   for (NodeId node = 0; node < group_->layout().node_count(); ++node) {
@@ -252,9 +252,7 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
   posted.input_count = 0;
   for (const protocol::Addend& addend : task.addends) {
     const SharedBlock& block = SharedBlock::of(addend.payload);
-    TaskBoard::Buffer& input = posted.inputs[posted.input_count++];
-    input = {block.address, block.bytes, addend.form, !block.is_verified()};
-    if (input.landed) input.address.offset = landings_.bodies().slot_of(block);
+    posted.inputs[posted.input_count++] = {block.address, block.bytes, addend.form};
   }
 }
 

@@ -121,8 +121,8 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
   Time next_trim_{0};
-  Landings landings_;
   engine::NodeEngine engine_;
+  Landings landings_;
 };
 
 }  // namespace lc::runtime

@@ -42,4 +42,9 @@ bool Landings::poll(Time now) {
   return bodies_.poll(now);
 }
 
+void Landings::deliver(Time now, NodeId from, protocol::Message&& message, Checksum digest) {
+  if (digest != kNoChecksum) SharedBlock::of(message.payload).checksum = digest;
+  engine_.handle_message(now, from, std::move(message));
+}
+
 }  // namespace lc::runtime

@@ -13,7 +13,6 @@ class Landings final : engine::LandedBodies::Host {
   Landings(shm::CommMemory& memory, uint32_t number, engine::NodeEngine& engine,
            net::Transport& transport, engine::Tally& tally)
       : header_(memory.header()),
-        tasks_(header_.tasks[number]),
         local_ranks_(memory.local_ranks()),
         engine_(engine),
         transport_(transport),
@@ -21,11 +20,10 @@ class Landings final : engine::LandedBodies::Host {
   Landings(const Landings&) = delete;
   ~Landings() { bodies_.discard_all(); }
 
-  engine::LandedBodies& bodies() { return bodies_; }
-
   // Whether a rank is to take the body that has just landed. If ranks sleep, this wakes them for
   // the next ones. The turn is `driven` if a waiting rank has it.
   bool find_taker(Time now, bool driven);
+  bool keeps(net::Landing landing) const { return bodies_.keeps(landing); }
   // The message's payload is the body's place.
   void keep(Time now, const net::Landed& landed, NodeId from, protocol::Message&& message);
   void keep_next_stretch(Time now, const net::Landed& landed) {
@@ -39,26 +37,13 @@ class Landings final : engine::LandedBodies::Host {
   }
 
  private:
-  bool is_short_of_slots() const override { return transport_.is_short_of_slots(); }
-  bool is_sound(net::Landing landing, Checksum of_copy) const override {
-    return transport_.is_sound(landing, of_copy);
-  }
   net::Verdict settle(net::Landing landing, Checksum of_copy) override {
     return transport_.settle(landing, of_copy);
   }
   void discard(net::Landing landing) override { transport_.discard(landing); }
-  void deliver(Time now, NodeId from, protocol::Message&& message) override {
-    engine_.handle_message(now, from, std::move(message));
-  }
-  void note_digest(const protocol::Payload& payload, Checksum digest) override {
-    SharedBlock::of(payload).checksum = digest;
-  }
-  Checksum digest_of_addend(uint32_t place, size_t index) const override {
-    return tasks_.at(place).digests[index];
-  }
+  void deliver(Time now, NodeId from, protocol::Message&& message, Checksum digest) override;
 
   shm::SharedHeader& header_;
-  shm::TaskBoard& tasks_;
   uint32_t local_ranks_;
   engine::NodeEngine& engine_;
   net::Transport& transport_;

@@ -256,9 +256,7 @@ bool ProgressEngine::receive(Duration timeout) {
 Duration ProgressEngine::time_to_sleep(Time now) const {
   Time wake = now + (pacer_.awaits_backlog() ? kLinkCheckPeriod : kLongestSleep);
   wake = std::min(wake, pacer_.poll_timeout());
-  for (const auto& [id, driver] : drivers_)
-    wake = std::min(
-        {wake, driver->engine().poll_timeout(), driver->landings().bodies().poll_timeout()});
+  for (const auto& [id, driver] : drivers_) wake = std::min(wake, driver->engine().poll_timeout());
   return std::max(wake - now, 0ns);
 }
 

@@ -73,9 +73,8 @@ void ProgressEngine::on_sent_again(net::Landing landing, ByteView body) {
 }
 
 Landings& ProgressEngine::keeper_of(net::Landing landing) {
-  const auto keeper = std::ranges::find_if(drivers_, [landing](auto& entry) {
-    return entry.second->landings().bodies().keeps(landing);
-  });
+  const auto keeper = std::ranges::find_if(
+      drivers_, [landing](auto& entry) { return entry.second->landings().keeps(landing); });
   LC_CHECK(keeper != drivers_.end());
   return keeper->second->landings();
 }

@@ -30,27 +30,23 @@ bool LocalReducer::run_task_of(uint32_t engine) {
   for (Seq seq = 0; engine > 0 && seq < protocol::kWindow; ++seq)
     memory_.slot(seq).counters.finished.load();
 #endif
-  run_claimed_task(board, *place, memory_.engine_host(engine).slots());
+  run_claimed_task(board, *place);
   memory_.engine_host(engine).wake_engine();
   return true;
 }
 
-void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place, SlotMemory& slots) {
+void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   TaskBoard::ReduceTask& task = board.at(place);
   operands_.clear();
   for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count)) {
-    const ByteView bytes = input.landed ? slots.at(input.address.offset, input.bytes)
-                                        : memory_.at(input.address, input.bytes);
-    if (input.landed) scratch_.resize(sum::kUsualScratchBytes);
-    operands_.push_back({input.form, bytes, input.landed});
+    operands_.push_back({input.form, memory_.at(input.address, input.bytes)});
   }
   const std::span<std::byte> out = memory_.at(task.output.address, task.output.bytes);
   if (task.kind == TaskKind::kUnpack) {
     if (!sum::unpack(operands_[0].bytes, out)) task.output.bytes = TaskBoard::kFailed;
   } else {
     sum::WorkTimer timer(sum::TimedWork::kSum);
-    const auto bytes = sum::combine(task.reduction, task.count, operands_, task.output.form, out,
-                                    {memory_.body_key(), task.digests, nullptr, scratch_});
+    const auto bytes = sum::combine(task.reduction, task.count, operands_, task.output.form, out);
     timer.note_sum(task.reduction, task.count, operands_, task.output.form, bytes);
     task.output.bytes = bytes.value_or(TaskBoard::kFailed);
     if (task.output.bytes != TaskBoard::kFailed)

@@ -37,7 +37,7 @@ class LocalReducer {
   const protocol::Complaint* complaint(Seq last);
 
  private:
-  void run_claimed_task(TaskBoard& board, uint32_t place, SlotMemory& slots);
+  void run_claimed_task(TaskBoard& board, uint32_t place);
   // Returns the take that it has done, if any.
   std::optional<engine::Take> run_take_of(uint32_t engine, engine::TakeOrder order);
 
@@ -46,7 +46,6 @@ class LocalReducer {
   PathLog& paths_;
   std::array<std::optional<OpState>, protocol::kWindow> op_states_;
   std::vector<sum::Operand> operands_;
-  Bytes scratch_;  // For the tiles of landed addends.
 };
 
 }  // namespace lc::shm

@@ -19,7 +19,6 @@ class TaskBoard : public engine::TaskQueue {
     Address address;
     uint64_t bytes;
     sum::Form form;
-    bool landed = false;  // If so, the address's offset is a position among the engine's slots.
   };
 
   struct alignas(kCacheLineBytes) ReduceTask {
@@ -30,8 +29,6 @@ class TaskBoard : public engine::TaskQueue {
     Buffer output;  // Afterwards, `bytes` is what was written, or kFailed.
     Seal seal;      // Of the output.
     std::array<Buffer, protocol::ReduceTask::kMaxAddends> inputs;
-    std::array<Checksum, protocol::ReduceTask::kMaxAddends>
-        digests;  // Of the landed inputs, as read.
   };
 
   ReduceTask& at(uint32_t place) { return tasks_[place]; }

@@ -39,19 +39,6 @@ class Landed : public testing::Test, LandedBodies::Host {
     return taken;
   }
 
-  // The node's own addend, and two that have just landed.
-  protocol::ReduceTask landed_sum() {
-    return {.seq = 1,
-            .addends = {{std::make_shared<protocol::Block>()},
-                        {land(1, protocol::Contribution{}).lock()},
-                        {land(2, protocol::Contribution{}).lock()}}};
-  }
-  bool end_sum(const protocol::ReduceTask& task, Checksum of_first, Checksum of_second) {
-    as_read_ = {kWrong, of_first, of_second};
-    return bodies.end_sum(now, 0, task);
-  }
-
-  bool slots_are_short = false;
   Time now{};
   TakeBoard board{};
   Tally tally;
@@ -67,16 +54,9 @@ class Landed : public testing::Test, LandedBodies::Host {
     return of_copy == kSealed ? Verdict::kSound : Verdict::kDamaged;
   }
   void discard(Landing landing) override { discarded.push_back(landing); }
-  void deliver(Time, NodeId, Message&& message) override {
-    delivered.emplace_back(message.seq, std::exchange(noted_, kNoChecksum));
+  void deliver(Time, NodeId, Message&& message, Checksum digest) override {
+    delivered.emplace_back(message.seq, digest);
   }
-  void note_digest(const protocol::Payload&, Checksum digest) override { noted_ = digest; }
-  bool is_short_of_slots() const override { return slots_are_short; }
-  bool is_sound(Landing, Checksum of_copy) const override { return of_copy == kSealed; }
-  Checksum digest_of_addend(uint32_t, size_t index) const override { return as_read_.at(index); }
-
-  Checksum noted_ = kNoChecksum;
-  std::vector<Checksum> as_read_;
 };
 
 TEST_F(Landed, ABodyIsDeliveredOnceItsTakeHasFinished) {
@@ -165,74 +145,6 @@ TEST_F(Landed, AFailureFreesTheSlotsButNotAPlaceThatARankMayYetWrite) {
 TEST_F(Landed, ACopyThatComesWhileARankWritesThePlaceBreaksAnInvariant) {
   land(0);
   EXPECT_DEATH(bodies.handle_sent_again(now, 0), "");
-}
-
-TEST_F(Landed, AddendsAreDeliveredAtOnceAndVerifiedByTheirSum) {
-  const protocol::ReduceTask task = landed_sum();
-  EXPECT_EQ(delivered.size(), 2);
-  EXPECT_TRUE(bodies.begin_sum(task));
-  EXPECT_EQ(bodies.slot_of(*task.addends[2].payload), 2);
-  EXPECT_FALSE(bodies.poll(now += 1h) || board.has_unclaimed());
-  EXPECT_THAT(settled, IsEmpty());
-  EXPECT_TRUE(end_sum(task, kSealed, kSealed));
-  EXPECT_THAT(settled, ElementsAre(1, 2));
-  EXPECT_TRUE(bodies.empty());
-  EXPECT_DEATH(bodies.begin_sum(task), "") << "their blocks have never had the bytes";
-}
-
-TEST_F(Landed, ASumOfADamagedAddendIsMadeAgainFromVerifiedCopies) {
-  const protocol::ReduceTask task = landed_sum();
-  bodies.begin_sum(task);
-  EXPECT_FALSE(end_sum(task, kSealed, kWrong));
-  EXPECT_THAT(settled, ElementsAre(2)) << "the sound one is still needed";
-  EXPECT_EQ(take(kSealed, TakeOrder::kOnward).from, 1);
-  bodies.park_sum(protocol::ReduceTask(task));
-  EXPECT_FALSE(bodies.resume_sum(0));
-  bodies.handle_sent_again(now, 2);
-  EXPECT_TRUE(bodies.empty() && bodies.resume_sum(0) && end_sum(task, kWrong, kWrong));
-  EXPECT_EQ(delivered.size(), 2);
-}
-
-TEST_F(Landed, AWithdrawnAddendIsNeverSummed) {
-  const protocol::ReduceTask task = landed_sum();
-  bodies.begin_sum(task);
-  end_sum(task, kWrong, kWrong);
-  bodies.handle_sent_again(now, 1);
-  bodies.handle_withdrawn(2);
-  land(2, protocol::Contribution{});
-  EXPECT_FALSE(bodies.begin_sum(task));
-}
-
-TEST_F(Landed, ASumThatEndsAfterAFailureDoesNotCount) {
-  const protocol::ReduceTask task = landed_sum();
-  bodies.begin_sum(task);
-  bodies.discard_all();
-  EXPECT_FALSE(end_sum(task, kSealed, kSealed) || bodies.begin_sum(task));
-  EXPECT_THAT(settled, IsEmpty());
-}
-
-TEST_F(Landed, NoSlotWaitsForALateSum) {
-  const protocol::ReduceTask task = landed_sum();
-  EXPECT_FALSE(bodies.poll(now));
-  EXPECT_EQ(bodies.poll_timeout(), now + LandedBodies::kLongestUnread);
-  EXPECT_TRUE(bodies.poll(now = bodies.poll_timeout()));
-  take(kSealed);
-  EXPECT_FALSE(bodies.begin_sum(task));
-  take(kSealed);
-  EXPECT_TRUE(bodies.empty() && bodies.begin_sum(task));
-  EXPECT_EQ(bodies.poll_timeout(), kNever);
-}
-
-TEST_F(Landed, AnAddendIsTakenAtOnceToBeSentOrIfSlotsAreShort) {
-  const protocol::ReduceTask task = landed_sum();
-  bodies.park_send({.to = 9, .message = {.payload = task.addends[2].payload}});
-  EXPECT_FALSE(bodies.resume_send(now));
-  take(kSealed, TakeOrder::kOnward);
-  EXPECT_EQ(bodies.resume_send(now).value().to, 9);
-  EXPECT_FALSE(bodies.resume_send(now));
-  slots_are_short = true;
-  bodies.poll(now);
-  EXPECT_EQ(take(kSealed).from, 1);
 }
 
 TEST_F(Landed, EachTakeIsClaimedByOneOfManyThreads) {

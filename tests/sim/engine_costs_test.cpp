@@ -120,13 +120,8 @@ TEST(ByteCosts, BodiesArePaidForOnceByWhoeverTakesThem) {
   };
   const double by_engines_us = paid_us(3, 0, true);
   EXPECT_GT(by_engines_us, 3 * copy_us(2 * (kMiB - 1.0 * kMiB / kNodes)));
-  // Ranks verify addends inside their sums, whose factor pays for that.
-  const double by_ranks_us =
-      by_engines_us - surcharge_us("node_message_cpu_us", [](EngineCosts& costs) {
-        costs.copies->at(static_cast<size_t>(Event::kReceiveContribution)) = 3;
-      });
-  EXPECT_NEAR(paid_us(0, 3, true) / by_ranks_us, 1, 0.05);
-  EXPECT_NEAR(paid_us(0.5, 3, true) / by_ranks_us, 1, 0.05);
+  EXPECT_NEAR(paid_us(0, 3, true) / by_engines_us, 1, 0.05);
+  EXPECT_NEAR(paid_us(0.5, 3, true) / by_engines_us, 1, 0.05);
   EXPECT_NEAR(paid_us(0, 3, false) / by_engines_us, 1, 0.05);
 }
 

@@ -14,13 +14,7 @@ namespace lc::protocol {
 // or the simulator knows where the bytes are. Raw doubles that are shorter than their piece are
 // packed (sum/packing.hpp).
 struct Block {
-  static constexpr uint32_t kVerified = UINT32_MAX;
-
   uint64_t bytes = 0;
-  // An addend may still lie in its slot: see engine/landed_bodies.hpp.
-  mutable uint32_t landing = kVerified;
-
-  bool is_verified() const { return landing == kVerified; }
 };
 using Payload = std::shared_ptr<const Block>;
 

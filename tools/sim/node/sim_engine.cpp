@@ -43,10 +43,10 @@ SimEngine::SimEngine(World& world, Node& node, uint32_t number)
                               : protocol::Pacer::Backlog::kUntilAcknowledged,
              node.cores.has_spare(number) ? protocol::Pacer::Driver::kHasOwnCore
                                           : protocol::Pacer::Driver::kSharesCore),
-      landed_(*this, node.memory.takes(number), tally_),
       engine_({kComm, world.layout, node.id, world.host.cores, node.ledger, node.memory.stripes(),
-               node.memory.tasks(number), pacer_, tally_, node.memory, *this, *this, &landed_},
-              options_of(world, node.id, number)) {
+               node.memory.tasks(number), pacer_, tally_, node.memory, *this, *this},
+              options_of(world, node.id, number)),
+      landed_(*this, node.memory.takes(number), tally_) {
   if (!copies_payloads_ && (costs_.copies || costs_.turn > Duration::zero()))
     wire_.emplace(world.engines);
   if (world.scenario.play.victim_pause && number == 0)
@@ -131,8 +131,8 @@ bool SimEngine::is_asleep() const {
 }
 
 Time SimEngine::timeout() const {
-  return std::min({engine_.poll_timeout(), landed_.poll_timeout(), pacer_.poll_timeout(),
-                   link_check_, victim_ ? victim_->poll_timeout() : kNever});
+  return std::min({engine_.poll_timeout(), pacer_.poll_timeout(), link_check_,
+                   victim_ ? victim_->poll_timeout() : kNever});
 }
 
 bool SimEngine::has_reason_for_turn() const {

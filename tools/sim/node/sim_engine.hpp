@@ -80,17 +80,11 @@ class SimEngine final : engine::NodeCores, engine::NodeLink, engine::LandedBodie
   }
   void complain(protocol::Complaint complaint) override;
 
-  bool is_short_of_slots() const override { return false; }
-  bool is_sound(net::Landing /*landing*/, Checksum /*of_copy*/) const override { return true; }
-  void note_digest(const protocol::Payload& /*payload*/, Checksum /*digest*/) override {}
-  Checksum digest_of_addend(uint32_t /*place*/, size_t /*index*/) const override {
-    return kNoChecksum;
-  }
   net::Verdict settle(net::Landing landing, Checksum /*of_copy*/) override {
     return discard(landing), net::Verdict::kSound;
   }
   void discard(net::Landing landing) override { landings_.take(landing); }
-  void deliver(Time now, NodeId from, protocol::Message&& message) override {
+  void deliver(Time now, NodeId from, protocol::Message&& message, Checksum /*digest*/) override {
     engine_.handle_message(now, from, std::move(message));
   }
 
@@ -167,8 +161,8 @@ class SimEngine final : engine::NodeCores, engine::NodeLink, engine::LandedBodie
   std::unique_ptr<Victim> victim_;
   protocol::Pacer pacer_;
   engine::Tally tally_;  // Not paid for yet.
-  engine::LandedBodies landed_;
   engine::NodeEngine engine_;
+  engine::LandedBodies landed_;
 };
 
 }  // namespace lc::sim

@@ -220,9 +220,6 @@ void SimEngine::on_received(uint32_t /*unused*/) {
   } else if (keeps_body_) {
     const engine::Take take{.bytes = payload_bytes(envelope), .seq = envelope.message.seq};
     node_.ledger.mechanisms().count(protocol::Mechanism::kRankTakes);
-    // The sender's block must not be marked.
-    if (std::holds_alternative<protocol::Contribution>(envelope.message.topic))
-      envelope.message.payload = resized(envelope.message.payload, take.bytes);
     landed_.keep(world_.now(), landings_.put({}), transfer_.from, std::move(envelope.message),
                  take);
   } else if (envelope.stamp.has_message()) {
