@@ -39,7 +39,7 @@ std::optional<size_t> write_zeros(std::span<std::byte> out) {
 }  // namespace
 
 template <typename T>
-BlockSum<T>::BlockSum(size_t count, const Operands& operands, Rounding rounding,
+BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Rounding rounding,
                       std::pmr::memory_resource* memory)
     : kernels_(dispatched_kernels()),
       raw_kernels_(kernels_.of<T>()),
@@ -48,16 +48,14 @@ BlockSum<T>::BlockSum(size_t count, const Operands& operands, Rounding rounding,
       unread_(memory),
       raws_(memory),
       sections_(memory) {
-  const size_t streams = operands.each.size();
-  unread_.reserve(streams);
-  raws_.reserve(streams);
-  sections_.reserve(std::ranges::count(operands.each, Form::kPartial, &Operand::form) + 1);
+  unread_.reserve(operands.size());
+  raws_.reserve(operands.size());
+  sections_.reserve(std::ranges::count(operands, Form::kPartial, &Operand::form) + 1);
   // The kernels ask for each block while they work on the one before, and the first has none.
-  for (size_t i = 0; i < streams; ++i) {
-    const Operand& operand = operands.each[i];
-    const size_t bytes = std::min(operand.bytes.size(), prefetch_bytes(streams));
+  for (const Operand& operand : operands) {
+    const size_t bytes = std::min(operand.bytes.size(), prefetch_bytes(operands.size()));
     for (size_t at = 0; at < bytes; at += kCacheLineBytes) __builtin_prefetch(&operand.bytes[at]);
-    Source& source = unread_.emplace_back(Source{operands.open(i)});
+    Source& source = unread_.emplace_back(Source{Source::kPlain, operand.bytes});
     if (operand.form == Form::kPartial) {
       source.encoding = Source::kSections;
     } else if (operand.bytes.size() < count * sizeof(T)) {
@@ -89,7 +87,7 @@ bool BlockSum<T>::sum_next(size_t elements_left) {
 
 template <typename T>
 bool BlockSum<T>::operands_are_used_up() const {
-  return std::ranges::all_of(unread_, &Unread::is_used_up);
+  return std::ranges::all_of(unread_, [](const Source& rest) { return rest.bytes.empty(); });
 }
 
 // Each header is a cache miss, and the shorter this loop is, the more of those overlap.
@@ -100,38 +98,21 @@ template <typename T>
   slack_ = 0;
   bool any_zeros = false;
   for (Source& source : unread_) {
-    if (source.tile != nullptr && source.encoding == Source::kSections) want_sections(source);
-    if (source.encoding == Source::kPacked) source.want_packed_block(count_);
     if (source.encoding == Source::kPlain) {
-      raws_.push_back(source.take(count_ * sizeof(T)).data());
-    } else if (take_zero_block(source.ready)) {
+      raws_.push_back(source.bytes.data());
+      source.bytes = source.bytes.subspan(count_ * sizeof(T));
+    } else if (take_zero_block(source.bytes)) {
       any_zeros = true;
     } else if (source.encoding == Source::kPacked) {
-      if (!kernels_.unpack_block(source.ready, count_, ahead_bytes, source.unpacked)) return false;
+      if (!kernels_.unpack_block(source.bytes, count_, ahead_bytes, source.unpacked)) return false;
       raws_.push_back(source.unpacked);
-    } else if (!gather_sections(source.ready)) {
+    } else if (!gather_sections(source.bytes)) {
       return false;
     }
   }
   if (any_zeros) sections_.emplace_back();
   slack_ *= kSlackMargin;
   return slack_ == 0 || truncation_ != Truncation::kNever;
-}
-
-// Makes all sections of the next block ready, and the header after them, or stops at a malformed
-// one.
-template <typename T>
-void BlockSum<T>::want_sections(Unread& operand) const {
-  constexpr size_t kHeaderBytes = SectionHeader::kBytes;
-  operand.want(kHeaderBytes);
-  for (size_t at = 0; at + kHeaderBytes <= operand.ready.size();) {
-    const SectionHeader header = SectionHeader::read(&operand.ready[at]);
-    operand.want(at + most_section_bytes<T>(header, count_) + kHeaderBytes);
-    if (!header.has(SectionHeader::kMore)) return;
-    ByteView rest = operand.ready.subspan(at);
-    if (Section section; !read_section<T>(rest, count_, section)) return;
-    at = operand.ready.size() - rest.size();
-  }
 }
 
 template <typename T>

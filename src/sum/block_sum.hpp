@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sum/accumulator.hpp"
-#include "sum/tile.hpp"
+#include "sum/reduction.hpp"
 
 namespace lc::sum {
 
@@ -21,7 +21,7 @@ struct Rounding {
 template <typename T>
 class BlockSum {
  public:
-  BlockSum(size_t count, const Operands& operands, Rounding rounding,
+  BlockSum(size_t count, std::span<const Operand> operands, Rounding rounding,
            std::pmr::memory_resource* memory);
 
   // Sums the next block. False if an operand is malformed.
@@ -34,14 +34,15 @@ class BlockSum {
   std::optional<size_t> write_sections(std::span<std::byte> out);
 
  private:
-  struct Source : Unread {
+  // The rest of an operand.
+  struct Source {
     enum Encoding : uint8_t { kPlain, kPacked, kSections };
-    Encoding encoding = kPlain;
+    Encoding encoding;
+    ByteView bytes;
     std::byte* unpacked = nullptr;  // Room for a block.
   };
 
   bool gather_terms(size_t ahead_bytes);
-  void want_sections(Unread& operand) const;
   bool gather_sections(ByteView& in);
   bool raws_are_zeros(size_t ahead_bytes) const;
   void pad_raws_to_whole_rows();

@@ -4,7 +4,6 @@
 #include "base/check.hpp"
 #include "sum/block_sum.hpp"
 #include "sum/quotient.hpp"
-#include "sum/stack_memory.hpp"
 #include "sum/two_term_sum.hpp"
 
 namespace lc::sum {
@@ -20,9 +19,10 @@ size_t block_capacity_bytes(size_t count, uint64_t ranks, int spread) {
   const int bits =
       std::min(kHighestBit<T> - kLowestBit<T>, spread + std::numeric_limits<T>::digits);
   const int width = bits + std::bit_width(ranks) + 1;
-  const size_t packed = most_section_bytes<T>(
-      {SectionHeader::kInfinities | SectionHeader::kMinusZeros, width}, count);
-  const size_t verbatim = most_section_bytes<T>({SectionHeader::kVerbatim}, count);
+  const SectionHeader all_masks{SectionHeader::kInfinities | SectionHeader::kMinusZeros};
+  const size_t packed = SectionHeader::kBytes + all_masks.mask_bytes() +
+                        PlaneLayout{width, count}.bytes() + sizeof(double);
+  const size_t verbatim = SectionHeader::kBytes + count * sizeof(T);
   return ranks <= packed / verbatim ? ranks * verbatim : packed;
 }
 
@@ -35,9 +35,10 @@ size_t capacity_bytes(size_t count, uint64_t ranks, int spread) {
 // Not inlined, so that small sums do without its large stack frame.
 template <typename T>
 [[gnu::noinline]] std::optional<size_t> sum_blocks(Rounding rounding, size_t count,
-                                                   const Operands& operands, Form out_form,
+                                                   std::span<const Operand> operands, Form out_form,
                                                    std::span<std::byte> out) {
-  StackMemory<kStackBytes> memory;
+  alignas(Limb) std::byte stack[kStackBytes];
+  std::pmr::monotonic_buffer_resource memory(stack, sizeof stack);
   BlockSum<T> blocks(count, operands, rounding, &memory);
   size_t written = 0;
   size_t expected_bytes = std::min(count, kBlockElements) * sizeof(T);
@@ -57,11 +58,11 @@ template <typename T>
 }
 
 template <typename T, size_t kCount = 1>
-std::optional<size_t> sum(Rounding rounding, size_t count, const Operands& operands, Form out_form,
-                          std::span<std::byte> out) {
+std::optional<size_t> sum(Rounding rounding, size_t count, std::span<const Operand> operands,
+                          Form out_form, std::span<std::byte> out) {
   if (count == kCount) {
     TwoTermSum<T, kCount> terms;
-    if (terms.add(operands.each)) return terms.write(out_form, out);
+    if (terms.add(operands)) return terms.write(out_form, out);
   } else if constexpr (kCount < kMostTwoTermElements) {
     return sum<T, kCount + 1>(rounding, count, operands, out_form, out);
   }
@@ -82,8 +83,9 @@ size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks, int spre
   return with_element(type, [&]<typename T>(T) { return capacity_bytes<T>(count, ranks, spread); });
 }
 
-std::optional<size_t> sum_exactly(Reduction reduction, size_t count, const Operands& operands,
-                                  Form out_form, std::span<std::byte> out) {
+std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
+                                  std::span<const Operand> operands, Form out_form,
+                                  std::span<std::byte> out) {
   const bool divides = reduction.op == LC_AVG && out_form == Form::kRaw;
   const Rounding rounding{reduction.truncation, divides ? reduction.ranks : 1};
   LC_CHECK(rounding.divisor > 0 && rounding.divisor <= kMostAveragedRanks);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sum/tile.hpp"
+#include "sum/reduction.hpp"
 
 namespace lc::sum {
 
@@ -9,7 +9,8 @@ namespace lc::sum {
 // Partials need less room if it is known that the exponents of the inputs that are finite and not
 // zero differ by at most `spread`.
 size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks, int spread = INT16_MAX);
-std::optional<size_t> sum_exactly(Reduction reduction, size_t count, const Operands& operands,
-                                  Form out_form, std::span<std::byte> out);
+std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
+                                  std::span<const Operand> operands, Form out_form,
+                                  std::span<std::byte> out);
 
 }  // namespace lc::sum

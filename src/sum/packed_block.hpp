@@ -36,11 +36,6 @@ struct PackedBlock {
   int base = 0;
 
   size_t grouped_bytes() const { return groups * kGroupBytes + exceptions * kExceptionBytes; }
-  // Of a block of `count` elements, whatever its mask is. The header is included.
-  size_t most_bytes(size_t count) const {
-    const size_t loose = values == kNone ? 0 : count - std::min(count, groups * kGroupElements);
-    return kHeaderBytes + sizeof(ElementMask) + grouped_bytes() + loose * sizeof(double);
-  }
 
   // From the lowest bit: 4 of `values`, 4 of groups, 8 of exceptions, and 16 of base.
   static PackedBlock read(const std::byte* in) {

@@ -2,8 +2,6 @@
 
 #include "sum/kernels.hpp"
 #include "sum/packed_block.hpp"
-#include "sum/stack_memory.hpp"
-#include "sum/tile.hpp"
 
 namespace lc::sum {
 namespace {
@@ -38,26 +36,6 @@ std::optional<size_t> pack_first(const Kernels& kernels, ByteView doubles,
   return bytes;
 }
 
-bool unpack_all(Unread packed, std::span<std::byte> doubles) {
-  if (doubles.size() % sizeof(double) != 0) return false;
-  prefetch_first_block(doubles);
-  const Kernels& kernels = dispatched_kernels();
-  for (; doubles.size() >= kBlockBytes; doubles = doubles.subspan(kBlockBytes)) {
-    packed.want_packed_block(kBlockElements);
-    if (!kernels.unpack_block(packed.ready, kBlockElements, ahead_bytes_for(doubles.size()),
-                              doubles.data()))
-      return false;
-  }
-  if (!doubles.empty()) {
-    std::byte whole[kBlockBytes];
-    const size_t count = doubles.size() / sizeof(double);
-    packed.want_packed_block(count);
-    if (!kernels.unpack_block(packed.ready, count, 0, whole)) return false;
-    std::memcpy(doubles.data(), whole, doubles.size());
-  }
-  return packed.is_used_up();
-}
-
 }  // namespace
 
 std::optional<size_t> pack(ByteView doubles, std::span<std::byte> out) {
@@ -78,16 +56,21 @@ std::optional<size_t> pack(ByteView doubles, std::span<std::byte> out) {
 }
 
 bool unpack(ByteView packed, std::span<std::byte> doubles) {
+  if (doubles.size() % sizeof(double) != 0) return false;
   prefetch_first_block(packed);
-  return unpack_all({packed}, doubles);
-}
-
-bool unpack(ByteView landed, std::span<std::byte> doubles, const DigestKey& key, Checksum& digest) {
-  StackMemory<Tile::kUsualBytes> memory;
-  Tile tile(landed, key, &memory);
-  const bool is_well_formed = unpack_all({{}, &tile}, doubles);
-  digest = tile.finish();
-  return is_well_formed;
+  prefetch_first_block(doubles);
+  const Kernels& kernels = dispatched_kernels();
+  for (; doubles.size() >= kBlockBytes; doubles = doubles.subspan(kBlockBytes)) {
+    if (!kernels.unpack_block(packed, kBlockElements, ahead_bytes_for(doubles.size()),
+                              doubles.data()))
+      return false;
+  }
+  if (!doubles.empty()) {
+    std::byte whole[kBlockBytes];
+    if (!kernels.unpack_block(packed, doubles.size() / sizeof(double), 0, whole)) return false;
+    std::memcpy(doubles.data(), whole, doubles.size());
+  }
+  return packed.empty();
 }
 
 bool seem_mostly_zeros(ByteView doubles) {

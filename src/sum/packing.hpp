@@ -7,7 +7,6 @@
 #include <optional>
 #include <span>
 
-#include "base/digest.hpp"
 #include "base/types.hpp"
 
 namespace lc::sum {
@@ -17,9 +16,6 @@ std::optional<size_t> pack(ByteView doubles, std::span<std::byte> out);
 
 // Whether `packed`, which may be anything, was just what it takes to fill `doubles`.
 bool unpack(ByteView packed, std::span<std::byte> doubles);
-// The same for bytes that may change meanwhile. Whatever it returns, it leaves the digest of just
-// what it has unpacked.
-bool unpack(ByteView landed, std::span<std::byte> doubles, const DigestKey& key, Checksum& digest);
 
 // By a few samples.
 bool seem_mostly_zeros(ByteView doubles);

@@ -5,12 +5,10 @@
 #include <array>
 #include <vector>
 
-#include "base/check.hpp"
 #include "sum/elementwise.hpp"
 #include "sum/exact_sum.hpp"
 #include "sum/float_environment.hpp"
 #include "sum/kernels.hpp"
-#include "sum/stack_memory.hpp"
 
 namespace lc::sum {
 namespace {
@@ -57,80 +55,29 @@ bool is_exact_sum(Reduction reduction) {
          (reduction.exact || !has_plain_form(reduction.type, reduction.op));
 }
 
-// For operands that are landed or packed. A block at a time, so that they stay in cache.
-[[gnu::noinline]] bool reduce_by_blocks(Reduction reduction, size_t count, const Operands& operands,
-                                        std::byte* out) {
+// For operands of doubles, some of which are packed. A block at a time, so that they stay in cache.
+bool unpack_and_reduce(Reduction reduction, size_t count, std::span<const Operand> operands,
+                       std::byte* out) {
   const Kernels& kernels = dispatched_kernels();
-  StackMemory<32 * kKiB> memory;
-  std::pmr::vector<Unread> unread(operands.each.size(), &memory);
-  std::pmr::vector<Operand> blocks(operands.each.size(), &memory);
-  std::pmr::vector<std::byte*> unpacked(operands.each.size(), &memory);
-  const size_t raw_bytes = count * element_bytes(reduction.type);
-  for (size_t i = 0; i < unread.size(); ++i) {
-    unread[i] = operands.open(i);
-    if (operands.each[i].bytes.size() < raw_bytes)
-      unpacked[i] = static_cast<std::byte*>(memory.allocate(sizeof(Limb), alignof(Limb)));
-  }
-  for (size_t done = 0; done < raw_bytes; done += sizeof(Limb)) {
-    const size_t bytes = std::min(sizeof(Limb), raw_bytes - done);
-    const size_t elements = bytes >> std::countr_zero(element_bytes(reduction.type));
-    for (size_t i = 0; i < unread.size(); ++i) {
-      if (unpacked[i] == nullptr) {
-        blocks[i].bytes = unread[i].take(bytes);
+  std::vector<Operand> unread(operands.begin(), operands.end());
+  std::vector<Operand> blocks(operands.size());
+  std::vector<Limb> room(operands.size());
+  for (size_t first = 0; first < count; first += kBlockElements) {
+    const size_t elements = std::min(kBlockElements, count - first);
+    const size_t bytes = elements * sizeof(double);
+    for (size_t i = 0; i < operands.size(); ++i) {
+      if (operands[i].bytes.size() == count * sizeof(double)) {
+        blocks[i].bytes = operands[i].bytes.subspan(first * sizeof(double), bytes);
+        unread[i].bytes = {};
         continue;
       }
-      unread[i].want_packed_block(elements);
-      if (!kernels.unpack_block(unread[i].ready, elements, sizeof(Limb), unpacked[i])) return false;
-      blocks[i].bytes = {unpacked[i], bytes};
+      auto* const doubles = reinterpret_cast<std::byte*>(room[i].of);
+      if (!kernels.unpack_block(unread[i].bytes, elements, sizeof(Limb), doubles)) return false;
+      blocks[i].bytes = {doubles, bytes};
     }
-    reduce_elementwise(reduction, elements, blocks, out + done);
+    reduce_elementwise(reduction, elements, blocks, out + first * sizeof(double));
   }
-  return std::ranges::all_of(unread, &Unread::is_used_up);
-}
-
-std::optional<size_t> reduce(Reduction reduction, size_t count, const Operands& operands,
-                             Form out_form, std::span<std::byte> out) {
-  if (operands.each.empty() || !is_defined(reduction.type, reduction.op)) return std::nullopt;
-  const bool encoded = is_exact_sum(reduction);
-  const size_t raw_bytes = count * element_bytes(reduction.type);
-  const auto is_raw = [encoded](Form form) { return !encoded || form == Form::kRaw; };
-  bool any_packed = false;
-  for (const Operand& operand : operands.each) {
-    if (!is_raw(operand.form) || operand.bytes.size() == raw_bytes) continue;
-    if (reduction.type != LC_FLOAT64 || operand.bytes.size() > raw_bytes) return std::nullopt;
-    any_packed = true;
-  }
-  if (is_raw(out_form) && out.size() < raw_bytes) return std::nullopt;
-
-  const DefaultFloatEnvironment environment;
-  if (encoded) return sum_exactly(reduction, count, operands, out_form, out);
-  if (!any_packed && operands.tiles.empty()) {
-    reduce_elementwise(reduction, count, operands.each, out.data());
-  } else if (!reduce_by_blocks(reduction, count, operands, out.data())) {
-    return std::nullopt;
-  }
-  return raw_bytes;
-}
-
-std::optional<size_t> reduce_in_tiles(Reduction reduction, size_t count,
-                                      std::span<const Operand> given, Form out_form,
-                                      std::span<std::byte> out, const Digests& digests) {
-  LC_CHECK(digests.of_operands.size() >= given.size());
-  std::pmr::monotonic_buffer_resource memory(digests.scratch.data(), digests.scratch.size());
-  std::pmr::vector<Operand> operands(given.begin(), given.end(), &memory);
-  std::pmr::vector<Tile> tiles(&memory);
-  tiles.reserve(given.size());
-  for (Operand& operand : operands) {
-    Tile& tile = tiles.emplace_back(operand.bytes, digests.key, &memory);
-    // The short cut for a few elements knows nothing of tiles.
-    if (operand.landed && count <= kBlockElements)
-      operand = {operand.form, Unread{{}, &tile}.take(operand.bytes.size())};
-  }
-  const std::optional<size_t> bytes = reduce(reduction, count, {operands, tiles}, out_form, out);
-  for (size_t i = 0; i < given.size(); ++i) {
-    if (given[i].landed) digests.of_operands[i] = tiles[i].finish();
-  }
-  return bytes;
+  return std::ranges::all_of(unread, [](const Operand& rest) { return rest.bytes.empty(); });
 }
 
 }  // namespace
@@ -175,18 +122,26 @@ size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks)
 
 std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
                               Form out_form, std::span<std::byte> out) {
-  return reduce(reduction, count, {operands, {}}, out_form, out);
-}
+  if (operands.empty() || !is_defined(reduction.type, reduction.op)) return std::nullopt;
+  const bool encoded = is_exact_sum(reduction);
+  const size_t raw_bytes = count * element_bytes(reduction.type);
+  const auto is_raw = [encoded](Form form) { return !encoded || form == Form::kRaw; };
+  bool any_packed = false;
+  for (const Operand& operand : operands) {
+    if (!is_raw(operand.form) || operand.bytes.size() == raw_bytes) continue;
+    if (reduction.type != LC_FLOAT64 || operand.bytes.size() > raw_bytes) return std::nullopt;
+    any_packed = true;
+  }
+  if (is_raw(out_form) && out.size() < raw_bytes) return std::nullopt;
 
-std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
-                              Form out_form, std::span<std::byte> out, const Digests& digests) {
-  const std::optional<size_t> bytes =
-      std::ranges::any_of(operands, &Operand::landed)
-          ? reduce_in_tiles(reduction, count, operands, out_form, out, digests)
-          : combine(reduction, count, operands, out_form, out);
-  if (digests.of_output != nullptr && bytes.value_or(0) > 0)
-    *digests.of_output = digest_of(digests.key, out.first(*bytes));
-  return bytes;
+  const DefaultFloatEnvironment environment;
+  if (encoded) return sum_exactly(reduction, count, operands, out_form, out);
+  if (!any_packed) {
+    reduce_elementwise(reduction, count, operands, out.data());
+  } else if (!unpack_and_reduce(reduction, count, operands, out.data())) {
+    return std::nullopt;
+  }
+  return raw_bytes;
 }
 
 }  // namespace lc::sum

@@ -11,7 +11,6 @@
 #include <span>
 #include <string_view>
 
-#include "base/digest.hpp"
 #include "base/types.hpp"
 #include "latecomer/latecomer.h"
 
@@ -40,19 +39,6 @@ enum class Form : uint8_t { kRaw, kPartial };
 struct Operand {
   Form form;
   ByteView bytes;
-  bool landed = false;  // It is not verified yet, and may change at any time.
-};
-
-// Enough scratch for 32 landed operands of ordinary data. That is too much for a stack.
-inline constexpr size_t kUsualScratchBytes = 104 * kKiB;
-
-// Where a verified reduction leaves the digests of what it has read and written.
-struct Digests {
-  const DigestKey& key;
-  std::span<Checksum> of_operands;  // In their order. Only those of the landed ones are written.
-  Checksum* of_output = nullptr;    // If it is wanted. Written only if there is an output.
-  // For copies of the landed operands. What does not fit here is taken from the heap in each call.
-  std::span<std::byte> scratch;
 };
 
 // 0 for an unknown type.
@@ -82,11 +68,5 @@ size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks)
 // its buffers even if an operand changes meanwhile, as a failed rank's may.
 std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
                               Form out_form, std::span<std::byte> out);
-
-// The same, but it reads each byte of a landed operand once, and leaves the digest of just the
-// bytes that it has reduced. It does so whatever it returns, and what it returns means nothing
-// unless those digests are the right ones.
-std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
-                              Form out_form, std::span<std::byte> out, const Digests& digests);
 
 }  // namespace lc::sum

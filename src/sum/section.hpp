@@ -101,14 +101,6 @@ struct Section {
   }
 };
 
-// Of a section of `count` elements of type T, whatever its masks are. The header is included.
-template <typename T>
-size_t most_section_bytes(SectionHeader header, size_t count) {
-  if (header.has(SectionHeader::kVerbatim)) return SectionHeader::kBytes + count * sizeof(T);
-  return SectionHeader::kBytes + header.mask_bytes() + PlaneLayout{header.width, count}.bytes() +
-         sizeof(double);
-}
-
 // Takes a section of `count` elements of type T from the front of `in`. False if it is malformed.
 template <typename T>
 inline bool read_section(ByteView& in, size_t count, Section& section) {

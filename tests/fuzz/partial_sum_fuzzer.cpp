@@ -1,7 +1,7 @@
 // Gives combine() arbitrary bytes as a partial sum. It must stay inside its buffers; and if it
 // accepts them, every kernel set must read the same sum, before and after encoding it again.
 // The same bytes also go to unpack() and into sums as packed doubles, and as doubles through pack()
-// and back. Verifying them on the way must change nothing, and must give their plain digests.
+// and back.
 
 #include <hwy/targets.h>
 
@@ -17,27 +17,10 @@ namespace {
 
 using Result = std::optional<Bytes>;
 
-const DigestKey kKey;
-
-// The last operand has landed, and every other one before it.
-void check_verified(Reduction reduction, size_t count, std::span<const Operand> given, Form form,
-                    ByteView expected, std::optional<size_t> expected_bytes) {
-  std::vector<Operand> operands(given.begin(), given.end());
-  for (size_t i = 0; i < operands.size(); ++i) operands[i].landed = (operands.size() - i) % 2 == 1;
-  std::vector<Checksum> digests(operands.size());
-  Bytes out(expected.size());
-  LC_CHECK(combine(reduction, count, operands, form, out, {kKey, digests}) == expected_bytes);
-  LC_CHECK(out.empty() ||
-           std::memcmp(out.data(), expected.data(), expected_bytes.value_or(0)) == 0);
-  for (size_t i = 0; i < operands.size(); ++i)
-    LC_CHECK(!operands[i].landed || digests[i] == digest_of(kKey, operands[i].bytes));
-}
-
 Result combined(Reduction reduction, size_t count, std::span<const Operand> operands, Form form) {
   Bytes out(form == Form::kRaw ? count * element_bytes(reduction.type)
                                : partial_capacity_bytes(reduction, count, ~uint64_t{0}));
   const std::optional<size_t> bytes = combine(reduction, count, operands, form, out);
-  check_verified(reduction, count, operands, form, out, bytes);
   if (!bytes) return std::nullopt;
   return Bytes(out.begin(), out.begin() + *bytes);
 }
@@ -58,11 +41,6 @@ void fuzz_packing(ByteView bytes, size_t count) {
   const Result greatest =
       combined({LC_FLOAT64, LC_MAX}, count, {{{Form::kRaw, bytes}}}, Form::kRaw);
   if (bytes.size() < doubles.size()) LC_CHECK(unpack(bytes, doubles) == greatest.has_value());
-
-  Bytes verified = doubles;
-  Checksum digest = 0;
-  LC_CHECK(unpack(bytes, verified, kKey, digest) == unpack(bytes, doubles));
-  LC_CHECK(verified == doubles && digest == digest_of(kKey, bytes));
 
   Bytes packed(bytes.size());
   Bytes back(bytes.size());
