@@ -20,7 +20,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |
 | [What about data of a wide range?](wide-data.md) | Send the top 88 bits with a bound. If the rounding is then in doubt, sum the piece again in full. |
 | [What about zeros?](zeros.md) | A block of zeros takes four bytes. A list of entries was built and dropped. |
-| [How to verify addends while they are summed?](verified-sums.md) | In tiles that are copied and hashed from one load. That adds half to a sum of eight, where the goal was 12%. |
+| [How to verify addends while they are summed?](verified-sums.md) | In tiles that are copied and hashed from one load. That adds half to a sum of eight, where the goal was 12%. It was removed. |
 | [When to shorten doubles?](packing.md) | Only on slow links, and for zeros. A late rank's input and its results once travelled in 7 bytes an element too. |
 
 ## Schedules

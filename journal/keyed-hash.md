@@ -64,7 +64,7 @@ Microseconds for 32 KiB in the core's own cache, on a busy virtual EPYC with AVX
 Debian has neither UMASH nor CLHASH, which are of our kind. Intel's multi-buffer library is for x86 alone, and HighwayHash has no proof, so we timed neither.
 From memory ours takes 10 to 15% longer than XXH3, and under heavy load up to 35% in cache. For 64 bytes it takes 41 ns and XXH3 5, the difference being mostly SipHash. Expanding a key takes 1.4 us. The NEON build has not been run.
 
-**Copying.** `benchmarks/kernels/landed_benchmark` puts the source and the destination in three places. On the rig, each call chose its variant at random, in three jobs.
+**Copying.** `benchmarks/kernels/landed_benchmark` (at 88fe0e1f) puts the source and the destination in three places. On the rig, each call chose its variant at random, in three jobs.
 
 | us for 32 KiB | own cache | a distant core's | memory | in a job on the rig |
 |---|--:|--:|--:|--:|

@@ -48,11 +48,23 @@ That is within the noise, but a loss of 3% is not ruled out. An earlier 3 runs o
 
 ## Addends inside their sums
 
+**This lost, and was removed with [its kernels](verified-sums.md). 88fe0e1f has both.**
 The protocol is given a contribution as it lands, marked as unverified, and the sum reads it from its slot. If a digest is wrong, the sum is parked until verified copies are there.
 An addend that is to be passed on, or has waited 200 us, gets a take.
 
 We expected a shorter step. It saves the ranks 1,200 us of work, but the modelled step is no shorter. We suppose that engines still limit it, at 4 to 7 us for each end of a message.
-Three runs of `bench` gave 4,620 us against 5,051 on 2 x 4, and 6,208 against 5,918 on 4 x 2. Measure it again once messages are cheap.
+Three runs of `bench` gave 4,620 us against 5,051 on 2 x 4, and 6,208 against 5,918 on 4 x 2.
+
+A quiet machine decided it. Each of three runs in turn measured a table, with which `karsvik` was modelled (seed 231, 4 steps after 8).
+
+| | takes alone (5fd830d1) | inside the sums |
+|---|--:|--:|
+| modelled step, us | 2,519; 2,415; 2,197 | 2,546; 2,645; 2,504 |
+| the ranks' work in a step on the rig, us | 14,370; 13,660; 12,100 | 12,870; 12,890; 12,290 |
+| `rank_sum_factor` | 1.89; 1.69; 1.51 | 2.58; 2.82; 2.53 |
+
+The model has one factor for all sums, so it also charges verifying to a late piece's sum, whose other addends were taken long before. That may be unfair to this design.
+Measure it again once messages are cheap, with a cost for each landed addend.
 
 ## Wrong guesses
 

@@ -1,6 +1,8 @@
 # Verifying addends inside their sum
 
-**Decision.** Each block of a landed operand is copied to a tile of 3 KiB and hashed from the same load, and the unchanged kernels then add it. **The goal of 12% over an unverified sum was missed:** for eight cold partials, verifying and sealing add 45 to 65%.
+**Removed,** because [it made no step shorter](ranks-verify.md#addends-inside-their-sums). 88fe0e1f has the code, its tests and its benchmark. Only the prefetch of the output stays.
+
+**The design.** Each block of a landed operand is copied to a tile of 3 KiB and hashed from the same load, and the unchanged kernels then add it. **The goal of 12% over an unverified sum was missed:** for eight cold partials, verifying and sealing add 45 to 65%.
 For the two operands of a late piece they add 25 to 35% from memory, and less from another core's cache.
 
 Times are microseconds for 4,096 doubles of `forces` on a busy virtual EPYC with AVX-512, from `benchmarks/kernels/landed_benchmark`. Variants took turns in one process, since the machine's speed swings by half.
