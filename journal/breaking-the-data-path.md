@@ -36,7 +36,7 @@ The faults come through the hooks of `WorkTimer` and `TurnTimer`. A job may have
 | An allocation fails in an engine's turn, in 15 worlds each | 4 | its rank is blamed, and the others go on |
 
 Single jobs tried forks, a straggler, nodes of one rank, `ulimit -l 0`, and `ulimit -f` and `-v` on both sides of the limits for sharing slots. `latecomer bench` checked the five baselines.
-Of the 179, 164 had the verifying sums on top of takes, and 15 had takes alone. Another 17 passed on 1ca460bd, with takes alone.
+Of the 179, 164 had the verifying sums on top of takes, and 15 had takes alone. Another 81 passed on 1ca460bd, with takes alone, and 24 after 4d661f46 had removed those sums.
 
 **Would the jobs have noticed?** With every body taken for sound, six of six failed within about a second, four with a wrong answer.
 
