@@ -15,7 +15,8 @@ A sum runs on the thread of whichever rank waits. The verifying sum kept 100 KiB
 | With 5fd830d1 | 51 KiB | right, and also with 64 KiB |
 
 The frame stepped over the guard page, into the vector that was mapped below it. Our first try looked only for a crash, saw none, and nearly passed it.
-The fix took the tiles off the stack, and builds the sums with `-fstack-clash-protection`.
+The fix took the tiles off the stack, and built the sums with `-fstack-clash-protection`. That flag left again with the verifying sums.
+As in the release, a sum keeps 32 KiB in one frame, which could step over the guard page of a stack under about 50 KiB. We did not try one so small.
 
 ## The jobs
 
