@@ -25,13 +25,19 @@ std::span<LoadedObject::Symbol> in_gnu_hash(const uint32_t* table, LoadedObject:
 
 }  // namespace
 
+// The callback allocates nothing: the C library aborts if it lacks memory to pass an exception on.
 std::vector<LoadedObject> LoadedObject::all() {
   std::vector<LoadedObject> objects;
   const auto add = [](dl_phdr_info* info, size_t, void* list) {
-    static_cast<decltype(objects)*>(list)->push_back(LoadedObject(*info));
+    auto& found = *static_cast<decltype(objects)*>(list);
+    if (found.size() == found.capacity()) return 1;
+    found.push_back(LoadedObject(*info));
     return 0;
   };
-  dl_iterate_phdr(add, &objects);
+  while (dl_iterate_phdr(add, &objects) != 0) {
+    objects.clear();
+    objects.reserve(4 * objects.capacity() + 4);
+  }
   return objects;
 }
 

@@ -3,3 +3,8 @@ lc_test(base SOURCES cache_test.cpp exported_fd_test.cpp fifo_test.cpp flat_map_
         LINKS lc_base lc_checksum)
 target_include_directories(base_test PRIVATE ${SODIUM_INCLUDE_DIRS})
 target_compile_definitions(base_test PRIVATE DOCS_DIR="${PROJECT_SOURCE_DIR}/docs")
+
+# It replaces malloc, as the sanitizers do.
+if(NOT LATECOMER_SANITIZE)
+  lc_test(loader SOURCES loaded_object_test.cpp LINKS lc_base)
+endif()
