@@ -108,6 +108,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And at the end?](independent-check-7.md) | Congestion ended one job of 1,503. Testers still found wrong answers around the core. |
 | [And once makers seal and ranks verify?](independent-check-8.md) | No broken promise in 272 jobs. The usual jobs have too few cores for ranks to take bodies, so others were added. |
 | [Do the fixes of start-up hold?](breaking-the-start-up-fixes.md) | Seven gaps were found and closed, three of them wrong results with exit code 0. |
+| [And those of the shim, Fortran, forks and graphs?](breaking-the-library-fixes.md) | Five bugs were found and fixed, four of them wrong or rounded results. |
 | [Do sealing and takes hold?](breaking-the-data-path.md) | Yes, through damaged slots and paused or dead ranks. The sums that verified their addends overran a small stack. |
 
 ## Other languages and libraries
@@ -141,6 +142,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And its bytes, and the ranks?](costs-of-bytes-and-ranks.md) | Timers in the running job measure them against memcpy, and whoever does the work pays. |
 | [Who hashes what is sent?](makers-seal.md) | The rank that has just written it. An engine joins the parts of a halo message, and still packs. |
 | [How may ranks verify what lands in a slot?](a-slots-life.md) | Acknowledge only what a whole task found sound. A Spin model has the rules. |
+| [What do sealing and takes gain, each alone?](what-sealing-and-takes-gain.md) | About 200 and 850 us of the modelled step. The real step over TCP is level. |
 | [Who copies a body out of its slot?](ranks-verify.md) | A waiting rank, which hashes what it copies. The engine does so only if none can. |
 | [Is the model right where cores are the limit?](rig.md) | Spare cores played 50 Gb/s cards. With three faults of the rig mended, five to eight of nine predictions are within 15%. The model overstates what following arrivals gains. The rig also found a lock held across a yield. |
 | [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. On 16 it is 6.2 times faster than the first version. |

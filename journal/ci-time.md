@@ -3,8 +3,17 @@
 **Decision.** Stages run one after another, and each fills the machine. Compilations and clang-tidy's passes are cached, for any checkout. The small fault tests run in lanes of eight cores. The
 ordinary tests of all presets are one run of CTest, with the longest first.
 
-CI had grown to 30 to 35 minutes on 32 cores, and the goal is 20. These parts were measured on two to six cores of a busy machine. **The whole was not timed.** Adding them up suggests that a warm run meets the goal, and a cold one,
-with about ten minutes of builds and lint, misses it.
+CI had grown to 30 to 35 minutes on 32 cores, and the goal is 20. **That is missed: the tests alone take 21 minutes.** Two whole runs, in seconds:
+
+| caches | build | lint | pool | pinned | lanes | alone | pauses | all |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| mostly cold, and other work beside the build (669758d4) | 317 | 208 | 555 | 149 | 89 | 391 | 89 | 1,798 |
+| partly warm (989cd1c2) | 170 | 94 | 566 | 109 | 83 | 391 | 108 | 1,522 |
+
+The first failed `rdma.LateWrites`, by a real fault in rejoining that 5b644afd mended. Left to try: the pool reserves 15,600 core-seconds, though two readings of the load were only 17 and 23, so its tests may ask for too many cores.
+`faults.real_processes` is 146 s of what runs alone.
+
+These parts were measured on two to six cores of a busy machine:
 
 | Change | By itself |
 |---|---|
