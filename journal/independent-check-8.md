@@ -52,3 +52,7 @@ We compared `docs/guarantees.md`, `docs/failures.md` and `SECURITY.md` with thos
 - A kill or pause aimed at a rank that holds a take. Faults struck at random moments, and the record does not show whether one did.
 - Providers other than `net` and `tcp;ofi_rxm`, so verbs, RDMA hardware and writes with one source. Several machines, and a GPU.
 - The MPI shim, PyTorch, Python, Fortran, strangers, the secret's file, and jobs whose names or stages differ.
+
+## Once more, after the last change to the data path
+
+The quick check at 989cd1c2, with seed 10500000 and other cores busy: 206 jobs, 405 faults, 1,818,400 results, and no broken promise. It was not started by the independent checker.
