@@ -85,3 +85,22 @@ A soak on 32 machines with capped links ran for 29 minutes without an error. The
 On 32 machines `latecomer status` showed the slow machine being relieved in three of every four seconds of `relieved`. On 128 it named it too, but we cannot say that it was relieved at the instant of its loss.
 The lost machine's record went with it, and we do not know why it vanished; its neighbours had 7 GB free. The checker was told of that loss afterwards, timed by the machines' own beats, and then found no violation in 1.5 million successes.
 One check first reported a false alarm: we had gathered 30 of the 32 records, and the missing ones held the planned pause. The same run's whole record passes. The checker should refuse a record with machines missing.
+
+## The medians, beside 4f2490f
+
+Communication in ms. The library is 8b21fb6.
+
+| machines | links | Latecomer | the fixed grid, exact and agreed | 4f2490f | Gloo | Open MPI | best of those two / ours |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 32, alone | no cap, one rank 64 ms late | **45** |  |  | 136 | 76 | 1.7 |
+| 32, alone | one at 600 Mbit/s | **83** | 120 |  | 181 | 165 | 2.0 |
+| 32, alone | all at 400 Mbit/s | **184** | 182 |  | 288 | 275 | 1.5 |
+| 32, alone | all at 400, one rank 240 ms late | **133** | 169 |  | 256 | 250 | 1.9 |
+| 32, crowded | no cap, one rank 64 ms late | **88** | 83 | 95 | 165 | 134 | 1.5 |
+| 32, crowded | one at 600 Mbit/s | **117** | 145 | 153 | 193 | 201 | 1.6 |
+| 32, crowded | all at 400 Mbit/s | **219** | 223 | 527 | 338 | 285 | 1.3 |
+| 32, crowded | all at 400, one rank 240 ms late | **164** | 180 | 381 | 301 | 250 | 1.5 |
+| 128, crowded | no cap, one rank 64 ms late | **183** |  | 163 | 315 | 300 | 1.6 |
+| 128, crowded | one at 600 Mbit/s | **241** | 305 |  | 457 | 452 | 1.9 |
+| 128, crowded | all at 400 Mbit/s | **377** | 401 | 586 | 612 | 583 | 1.5 |
+| 128, crowded | all at 400, one rank 240 ms late | **230** | 244 |  | 481 | 535 | 2.1 |
