@@ -176,6 +176,10 @@ void fi_freeinfo(fi_info* info) {
 }
 
 int fi_getinfo(uint32_t, const char*, const char*, uint64_t, const fi_info* hints, fi_info** best) {
+  // The library asks for some providers by name, and would treat this one as it does those.
+  const char* name = hints != nullptr ? hints->fabric_attr->prov_name : nullptr;
+  if (name != nullptr && !std::string_view(lc::rig::kProviderName).starts_with(name))
+    return -FI_ENODATA;
   *best = fi_dupinfo(hints);
   lc::rig::describe_provider(**best);
   return 0;
