@@ -43,20 +43,4 @@ class SpareList {
   Spare* first_ = nullptr;
 };
 
-// For std::allocate_shared. The list must outlive the objects.
-template <typename Item>
-struct SpareAllocator {
-  using value_type = Item;  // NOLINT(readability-identifier-naming): as the standard requires.
-
-  explicit SpareAllocator(SpareList& list) : spares(&list) {}
-  template <typename Other>
-  explicit SpareAllocator(const SpareAllocator<Other>& other) : spares(other.spares) {}
-  bool operator==(const SpareAllocator&) const = default;
-
-  Item* allocate(std::size_t /*one*/) { return static_cast<Item*>(spares->take<Item>()); }
-  void deallocate(Item* item, std::size_t /*one*/) { spares->give_back(item); }
-
-  SpareList* spares;
-};
-
 }  // namespace lc

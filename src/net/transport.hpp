@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/checksum.hpp"
+#include "base/counted.hpp"
 #include "base/culprit.hpp"
 #include "base/settings.hpp"
 #include "net/deferred_io.hpp"
@@ -42,12 +43,12 @@ struct Home {
 // acknowledged it, and may be read again until then.
 struct Body {
   std::span<std::byte> bytes;
-  std::shared_ptr<const void> owner;
+  Owner owner;
   // If set, a place that lasts as long as the bytes, where the transport keeps their checksum. What
   // goes to many peers, or is passed on as it came, is then read only once for it.
   std::optional<Checksum>* checksum = nullptr;
   // Dropped as soon as a sender's bytes have been handed to the network for the first time.
-  std::shared_ptr<const void> until_written;
+  Owner until_written;
   const Home* home = nullptr;  // Lasts as long as `owner`.
 };
 

@@ -26,7 +26,7 @@ Bytes body_from(JobRank sender, size_t index) {
 
 Body owning(Bytes bytes) {
   const auto owner = std::make_shared<Bytes>(std::move(bytes));
-  return {*owner, owner};
+  return {*owner, owner_of(owner)};
 }
 
 }  // namespace

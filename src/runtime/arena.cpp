@@ -16,13 +16,8 @@ constexpr uint64_t slab_bytes_for(uint64_t block_bytes) {
 }  // namespace
 
 struct Arena::Lease : SharedBlock {
-  Lease(Arena& owner, shm::Address place, uint64_t size)
-      : SharedBlock{{size}, place, owner.memory_->at(place, size).data(), &owner.home_},
-        arena(owner) {}
-  Lease(const Lease&) = delete;
-  ~Lease() {
-    if (slab) arena.give_back({address.offset, *slab});
-  }
+  Lease(Arena& owner, shm::Address place, std::span<std::byte> memory)
+      : SharedBlock{{memory.size()}, place, memory.data(), &owner.home_}, arena(owner) {}
 
   Arena& arena;
   std::optional<uint32_t> slab;  // None for a view.
@@ -30,40 +25,31 @@ struct Arena::Lease : SharedBlock {
 
 // Every message needs a lease, so those that have been dropped are used again, the warmest first.
 // The arena keeps itself alive while any is out.
-template <typename Item>
-struct Arena::LeaseAllocator {
-  using value_type = Item;  // NOLINT(readability-identifier-naming): as the standard requires.
-
-  explicit LeaseAllocator(Arena* owner) : arena(owner) {}
-  template <typename Other>
-  explicit LeaseAllocator(const LeaseAllocator<Other>& other) : arena(other.arena) {}
-  bool operator==(const LeaseAllocator&) const = default;
-
-  Item* allocate(size_t /*one*/) {
-    void* room = arena->leases_.take<Item>();
-    if (arena->leases_out_++ == 0) arena->self_ = arena->shared_from_this();
-    return static_cast<Item*>(room);
-  }
-  void deallocate(Item* item, size_t /*one*/) {
-    arena->leases_.give_back(item);
-    if (--arena->leases_out_ == 0) std::exchange(arena->self_, nullptr).reset();
-  }
-
-  Arena* arena;
-};
-
-std::shared_ptr<SharedBlock> Arena::view(shm::Address address, uint64_t bytes) {
-  return std::allocate_shared<Lease>(LeaseAllocator<Lease>(this), *this, address, bytes);
+Ref<Arena::Lease> Arena::lend(shm::Address address, uint64_t bytes) {
+  const std::span<std::byte> memory = memory_->at(address, bytes);
+  auto* lease = new (leases_.take<Lease>()) Lease(*this, address, memory);
+  if (leases_out_++ == 0) self_ = shared_from_this();
+  return {lease, take_back};
 }
 
-std::shared_ptr<SharedBlock> Arena::allocate(uint64_t bytes) {
+void Arena::take_back(Counted* dropped) noexcept {
+  auto* lease = static_cast<Lease*>(dropped);
+  Arena& arena = lease->arena;
+  if (lease->slab) arena.give_back({lease->address.offset, *lease->slab});
+  arena.leases_.give_back(lease);
+  if (--arena.leases_out_ == 0) std::exchange(arena.self_, nullptr).reset();
+}
+
+Ref<SharedBlock> Arena::view(shm::Address address, uint64_t bytes) { return lend(address, bytes); }
+
+Ref<SharedBlock> Arena::allocate(uint64_t bytes) {
   if (bytes > shm::kLargestFileBytes) throw Error(LC_ERR_RESOURCE, "out of shared memory");
   const uint64_t size = std::bit_ceil(std::max<uint64_t>(bytes, kCacheLineBytes));
   FreeList& list = free_list(size);
   if (list.blocks.empty()) add_slab(size);
   const Block block = list.blocks.back();
   const shm::Address address{shm::Address::kBlocks, 0, block.offset};
-  auto lease = std::allocate_shared<Lease>(LeaseAllocator<Lease>(this), *this, address, bytes);
+  Ref<Lease> lease = lend(address, bytes);
   lease->slab = block.slab;
   ++slabs_[block.slab].blocks_in_use;
   list.blocks.pop_back();

@@ -24,7 +24,7 @@ struct SharedBlock : protocol::Block {
   }
 };
 
-inline net::Body body_of(std::shared_ptr<const SharedBlock> block) {
+inline net::Body body_of(Ref<const SharedBlock> block) {
   const SharedBlock& kept = *block;
   return {.bytes = {kept.data, kept.bytes},
           .owner = std::move(block),
@@ -34,7 +34,7 @@ inline net::Body body_of(std::shared_ptr<const SharedBlock> block) {
 
 // Of a body that has arrived in what body_of gave.
 inline protocol::Payload payload_of(net::Body&& body) {
-  return std::static_pointer_cast<const SharedBlock>(std::move(body.owner));
+  return std::move(body.owner).downcast<const SharedBlock>();
 }
 
 // Makes payloads for the engine. Each keeps the memory mapped, since the transport may hold one
@@ -48,16 +48,14 @@ class Arena : public std::enable_shared_from_this<Arena> {
   explicit Arena(std::shared_ptr<shm::CommMemory> memory) : memory_(std::move(memory)) {}
 
   // Memory that somebody else looks after.
-  std::shared_ptr<SharedBlock> view(shm::Address address, uint64_t bytes);
+  Ref<SharedBlock> view(shm::Address address, uint64_t bytes);
   // Memory that is reused once the payload is dropped. Its `bytes` may be lowered.
-  std::shared_ptr<SharedBlock> allocate(uint64_t bytes);
+  Ref<SharedBlock> allocate(uint64_t bytes);
   // Gives the system the pages of all blocks that have been free since the last call.
   void trim();
 
  private:
   struct Lease;
-  template <typename Item>
-  struct LeaseAllocator;
   struct Slab {
     uint64_t offset;
     uint64_t block_bytes;
@@ -75,6 +73,8 @@ class Arena : public std::enable_shared_from_this<Arena> {
     size_t trimmed = 0;  // and the first so many of those have no pages.
   };
 
+  Ref<Lease> lend(shm::Address address, uint64_t bytes);
+  static void take_back(Counted* dropped) noexcept;
   FreeList& free_list(uint64_t block_bytes) { return free_[std::countr_zero(block_bytes)]; }
   void add_slab(uint64_t block_bytes);
   // Takes an unused slab of that length out of its free list.

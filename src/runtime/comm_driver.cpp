@@ -20,7 +20,7 @@ namespace {
 // Long enough that faulting the pages in again is never a noticeable share of the time.
 constexpr Duration kTrimEvery = std::chrono::seconds(10);
 
-Payload with_seal(std::shared_ptr<SharedBlock> block, shm::Seal seal) {
+Payload with_seal(Ref<SharedBlock> block, shm::Seal seal) {
   if (seal) {
     block->checksum = seal.digest;
     block->mostly_zeros = seal.mostly_zeros;
@@ -54,7 +54,7 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
   }
 }
 
-std::shared_ptr<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
+Ref<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
   if (result && engine_.is_open(message.seq)) {
     const shm::OpState& op_state = *reducer_.op_state(message.seq);
@@ -200,7 +200,7 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
 }
 
 Payload CommDriver::halo_payload(Seq seq, uint64_t place, uint64_t bytes) {
-  std::shared_ptr<SharedBlock> block = arena_->view({shm::Address::kBlocks, 0, place}, bytes);
+  Ref<SharedBlock> block = arena_->view({shm::Address::kBlocks, 0, place}, bytes);
   block->checksum = halo_digests_.join(memory_.body_key(), seq, place, {block->data, bytes});
   return block;
 }
@@ -241,7 +241,7 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
   posted.reduction = group_->info.reduction(op_state.operation().call);
   posted.reduction.truncation = op_state.truncation(memory_.ledger(), task);
   posted.count = op_state.operation().piece(task.piece).count;
-  std::shared_ptr<SharedBlock>& output = task_outputs_[place];
+  Ref<SharedBlock>& output = task_outputs_[place];
   output = task.final ? arena_->view(op_state.result(task.piece), op_state.piece_bytes(task.piece))
                       : arena_->allocate(sum::partial_capacity_bytes(posted.reduction, posted.count,
                                                                      task.ranks()));
@@ -259,7 +259,7 @@ void CommDriver::prepare_task(uint32_t place, const protocol::ReduceTask& task) 
 Payload CommDriver::take_output(uint32_t place, const protocol::ReduceTask& task) {
   const TaskBoard::ReduceTask& done = tasks_.at(place);
   prefetch_for_writing(&done, 2 * kCacheLineBytes);  // The next task will take this place.
-  std::shared_ptr<SharedBlock> output = std::move(task_outputs_[place]);
+  Ref<SharedBlock> output = std::move(task_outputs_[place]);
   if (done.output.bytes == TaskBoard::kFailed) return nullptr;
   output->bytes = done.output.bytes;
   if (services_.paths.enabled()) {
@@ -277,7 +277,7 @@ void CommDriver::wake_ranks(uint32_t count) {
 }
 
 Payload CommDriver::pack(const Payload& doubles) {
-  std::shared_ptr<SharedBlock> block = arena_->allocate(doubles->bytes);
+  Ref<SharedBlock> block = arena_->allocate(doubles->bytes);
   const auto size =
       sum::pack({SharedBlock::of(doubles).data, doubles->bytes}, {block->data, block->bytes});
   if (!size) return nullptr;

@@ -40,7 +40,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   bool shares_link() const { return role_.count > 1 && role_.count <= memory_.local_ranks(); }
 
   // Where the payload of `message` should land.
-  std::shared_ptr<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
+  Ref<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
   // Null unless this is a baseline without the agreement.
   UnacknowledgedSends* unacknowledged_sends() { return unacknowledged_sends_.get(); }
   // The sender had overwritten a payload before it had arrived.
@@ -115,7 +115,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::shared_ptr<Arena> arena_;
   std::shared_ptr<UnacknowledgedSends> unacknowledged_sends_;
   shm::LocalReducer reducer_;
-  std::array<std::shared_ptr<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
+  std::array<Ref<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
   std::vector<HaloReceives> halo_receives_;  // Of the ranks in exchanges that are not committed.
   shm::HaloDigests halo_digests_;            // Likewise.
   // Received halo blocks, until their receivers have copied them.

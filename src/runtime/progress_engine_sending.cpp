@@ -19,21 +19,24 @@ net::Lane lane_of(Urgency urgency) {
 }  // namespace
 
 // The transport drops this once a payload has left the node, which the next turn then reports.
-struct ProgressEngine::SendCompletion {
+struct ProgressEngine::SendCompletion : Counted {
   SendCompletion(ProgressEngine& by, const protocol::Envelope& envelope)
       : engine(by),
         id(envelope.comm),
         seq(envelope.message.seq),
         to(envelope.to),
         departure(by.pacer_.departure_of(envelope.stamp)) {}
-  SendCompletion(const SendCompletion&) = delete;
-  ~SendCompletion() {
-    engine.pacer_.handle_released(to, departure);
+
+  static void dispose(Counted* dropped) noexcept {
+    auto* self = static_cast<SendCompletion*>(dropped);
+    ProgressEngine& engine = self->engine;
+    engine.pacer_.handle_released(self->to, self->departure);
     try {
-      engine.completed_sends_.push({id, seq});
+      engine.completed_sends_.push({self->id, self->seq});
     } catch (const std::bad_alloc&) {
       engine.lost_a_completion_ = true;
     }
+    engine.completions_.give_back(self);
   }
 
   ProgressEngine& engine;
@@ -87,9 +90,10 @@ void ProgressEngine::send(protocol::Envelope& envelope) {
   if (message.payload) {
     CommDriver* driver = served(envelope.comm);
     UnacknowledgedSends* unacknowledged = driver ? driver->unacknowledged_sends() : nullptr;
-    body = body_of(std::static_pointer_cast<const SharedBlock>(std::move(message.payload)));
-    body.until_written = std::allocate_shared<SendCompletion>(
-        SpareAllocator<SendCompletion>(completions_), *this, envelope);
+    body = body_of(std::move(message.payload).downcast<const SharedBlock>());
+    body.until_written =
+        Ref(new (completions_.take<SendCompletion>()) SendCompletion(*this, envelope),
+            SendCompletion::dispose);
     if (unacknowledged) unacknowledged->add(message, body);
     if (over_tcp_ && driver && lane == net::Lane::kBulk) lane = bulk_lane_for(envelope, *driver);
   }

@@ -9,7 +9,7 @@ namespace {
 constexpr Seq kMostOperationsKept = 4;
 }  // namespace
 
-struct UnacknowledgedSends::Send {
+struct UnacknowledgedSends::Send : Counted {
   Send() = default;
   Send(const Send&) = delete;
   ~Send() {
@@ -18,11 +18,11 @@ struct UnacknowledgedSends::Send {
 
   std::shared_ptr<UnacknowledgedSends> all;
   Seq seq = 0;
-  std::shared_ptr<const void> owner;
+  Owner owner;
 };
 
 void UnacknowledgedSends::add(const protocol::Message& message, net::Body& body) {
-  const auto send = std::make_shared<Send>();
+  const auto send = make_ref<Send>();
   ++counts_[message.seq];
   publish();
   send->all = shared_from_this();

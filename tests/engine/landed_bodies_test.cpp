@@ -24,9 +24,9 @@ constexpr Checksum kWrong = 9;
 // Each body's landing, slot and operation have the same number.
 class Landed : public testing::Test, LandedBodies::Host {
  protected:
-  std::weak_ptr<const protocol::Block> land(Landing landing, Message::Topic topic = Result{},
-                                            uint64_t body_bytes = kBytes) {
-    const auto place = std::make_shared<protocol::Block>(protocol::Block{body_bytes});
+  protocol::Payload land(Landing landing, Message::Topic topic = Result{},
+                         uint64_t body_bytes = kBytes) {
+    protocol::Payload place = make_ref<protocol::Block>(body_bytes);
     bodies.keep(now, landing, 1, {.seq = landing, .topic = topic, .payload = place},
                 {.from = landing, .to = 1000, .bytes = kBytes, .seq = landing});
     return place;
@@ -65,7 +65,7 @@ TEST_F(Landed, ABodyIsDeliveredOnceItsTakeHasFinished) {
   EXPECT_THAT(settled, IsEmpty());
   EXPECT_EQ(take(kSealed).from, 3);
   EXPECT_THAT(delivered, ElementsAre(Pair(3, kSealed)));
-  EXPECT_TRUE(bodies.empty() && place.expired());
+  EXPECT_TRUE(bodies.empty() && place.use_count() == 1);
   EXPECT_FALSE(bodies.poll(now));
 }
 
@@ -85,11 +85,11 @@ TEST_F(Landed, ADamagedBodyKeepsItsPlaceUntilItIsSentAgainOrWithdrawn) {
   take(kWrong);
   take(kWrong);
   EXPECT_THAT(delivered, IsEmpty());
-  EXPECT_FALSE(place.expired());
+  EXPECT_GT(place.use_count(), 1);
   bodies.handle_sent_again(now, 0);
   bodies.handle_withdrawn(1);
   EXPECT_THAT(delivered, ElementsAre(Pair(0, kNoChecksum)));
-  EXPECT_TRUE(bodies.empty() && place.expired());
+  EXPECT_TRUE(bodies.empty() && place.use_count() == 1);
 }
 
 TEST_F(Landed, StretchesFollowEachOtherAndTheLastDigestIsNotTheBodys) {
@@ -138,7 +138,7 @@ TEST_F(Landed, AFailureFreesTheSlotsButNotAPlaceThatARankMayYetWrite) {
   bodies.discard_all();
   EXPECT_THAT(discarded, ElementsAre(0, 5));
   board[TakeOrder::kStaying].finish(held, kSealed);
-  EXPECT_FALSE(bodies.poll(now) || bodies.keeps(0) || place.expired());
+  EXPECT_FALSE(bodies.poll(now) || bodies.keeps(0) || place.use_count() == 1);
   EXPECT_THAT(settled, IsEmpty());
 }
 

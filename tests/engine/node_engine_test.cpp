@@ -37,7 +37,7 @@ class IdleNode : public NodeMemory, public NodeCores, public NodeLink {
 
 // A participant keeps the payload of an operation that its node has yet to enter.
 bool reaches_the_participant(NodeEngine& engine) {
-  const Payload payload = std::make_shared<protocol::Block>();
+  const Payload payload = make_ref<protocol::Block>();
   engine.handle_message({}, 1, {.seq = 1, .topic = protocol::Contribution{}, .payload = payload});
   return payload.use_count() > 1;
 }

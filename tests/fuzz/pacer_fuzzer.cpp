@@ -20,8 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     for (int i = 0; i < 8; ++i) pacer.handle_arrival(now, peer, stamp, head.size() * kKiB);
     if (input.ConsumeBool()) pacer.handle_loss(peer);
     pacer.handle_caught_up(now);
-    pacer.push(
-        {peer, 1, protocol::Urgency::kHalo, {.payload = std::make_shared<protocol::Block>(1)}});
+    pacer.push({peer, 1, protocol::Urgency::kHalo, {.payload = make_ref<protocol::Block>(1)}});
     while (auto envelope = pacer.poll(now, 0)) LC_CHECK(envelope->to <= 3);
   }
   return 0;

@@ -21,7 +21,7 @@ Layout make_layout() {
   return Layout(labels);
 }
 
-Payload block_of(uint64_t bytes) { return std::make_shared<Block>(Block{bytes}); }
+Payload block_of(uint64_t bytes) { return make_ref<Block>(Block{bytes}); }
 
 // All of one size, so that a mutation changes one event and leaves the rest as they were.
 struct Event {

@@ -210,7 +210,8 @@ TEST_F(Detours, FreeABodyThatTheCardNeverFinishesWith) {
   const auto mapped = std::make_shared<Bytes>(pattern(kForSlot, 7));
   const Home home{mapped};
   const auto lent = std::make_shared<int>();
-  send_held({.bytes = *mapped, .owner = lent, .until_written = lent, .home = &home});
+  send_held(
+      {.bytes = *mapped, .owner = owner_of(lent), .until_written = owner_of(lent), .home = &home});
   sent.push_back({0, {}, *mapped});
   settle();
   EXPECT_EQ(lent.use_count(), 1);

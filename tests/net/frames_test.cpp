@@ -165,9 +165,9 @@ TEST(FrameStream, SkipsABodyInParts) {
 
 TEST(FrameStream, KeepsABodyUntilItIsAcknowledged) {
   Body body = body_of(Bytes(600));
-  body.until_written = std::make_shared<int>();
-  const std::weak_ptr<const void> owner = body.owner;
-  const std::weak_ptr<const void> until_written = body.until_written;
+  body.until_written = owner_of(0);
+  const std::weak_ptr<const void> owner = watched(body.owner);
+  const std::weak_ptr<const void> until_written = watched(body.until_written);
   FrameQueue queue(kKey);
   queue.push({}, std::move(body));
   queue.pop(queue.bytes() - 1);

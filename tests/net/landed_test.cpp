@@ -53,7 +53,7 @@ class Landings : public testing::Test, protected UnkindFabric, protected Rig {
     const Frame& frame =
         sent.emplace_back(0, pattern(40, sent.size()), pattern(bytes, -sent.size()));
     const auto body = std::make_shared<Bytes>(frame.body);
-    a->transport->send(1, Lane::kBulk, frame.head, {*body, body});
+    a->transport->send(1, Lane::kBulk, frame.head, {*body, owner_of(body)});
     return body;
   }
   std::weak_ptr<Bytes> land(size_t bytes) {

@@ -196,7 +196,7 @@ TEST_P(Reconnect, APeerThatWasCutOffIsReachedAgainFromEitherEnd) {
   for (const bool first_from_b : {false, true}) {
     b->withdrawn.clear();
     Body body = body_of(pattern(32 * kMiB, 1));
-    const std::weak_ptr<const void> owner = body.owner;
+    const std::weak_ptr<const void> owner = watched(body.owner);
     a->transport->send(1, Lane::kBulk, pattern(8, 1), std::move(body));
     bool begun = false;
     b->place = [&](uint64_t bytes) {
@@ -235,7 +235,7 @@ TEST_P(Reconnect, APeerThatIsCutOffHoldsNoPlaceForItsGoodParts) {
   b->place = [&](uint64_t bytes) {
     Body body = body_of(Bytes(bytes));
     place = body.bytes;
-    owner = body.owner;
+    owner = watched(body.owner);
     return body;
   };
   const auto refuse_tcp = [&] {

@@ -14,6 +14,7 @@
 #include "net/auth.hpp"
 #include "net/keeper.hpp"
 #include "net/transport.hpp"
+#include "support/watched.hpp"
 
 namespace lc::net {
 
@@ -32,7 +33,7 @@ inline Bytes pattern(size_t size, uint64_t seed) {
 
 inline Body body_of(Bytes bytes) {
   auto owner = std::make_shared<Bytes>(std::move(bytes));
-  return {*owner, owner};
+  return {*owner, owner_of(owner)};
 }
 
 struct Frame {

@@ -35,7 +35,9 @@ Body repeating_memory(size_t size, size_t stretch) {
         ::mmap(start + at, stretch, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file.get(), 0),
         MAP_FAILED);
   }
-  return {{start, size}, {start, [size](std::byte* mapped) { ::munmap(mapped, size); }}};
+  return {{start, size}, owner_of(std::shared_ptr<std::byte>(start, [size](std::byte* mapped) {
+            ::munmap(mapped, size);
+          }))};
 }
 
 TEST_P(Frames, OfEverySizeArriveInOrder) {
@@ -165,7 +167,7 @@ TEST_P(Frames, MayExceedFourGibibytes) {
 
 TEST_P(Frames, ReleaseTheirOwnersAndTheBacklog) {
   Body body = body_of(pattern(32 * kMiB, 1));
-  const std::weak_ptr<const void> owner = body.owner;
+  const std::weak_ptr<const void> owner = watched(body.owner);
   b.paused = true;
   a.transport->send(kB, Lane::kBulk, {}, std::move(body));
   run_for(20ms);
@@ -313,11 +315,11 @@ TEST_P(Frames, CutShortTouchNoMemoryThatWasDropped) {
   std::weak_ptr<const void> placed;
   b.place = [&](uint64_t bytes) {
     Body body = repeating_memory(bytes, kMiB);
-    placed = body.owner;
+    placed = watched(body.owner);
     return body;
   };
   Body body = repeating_memory(512 * kMiB, kMiB);
-  const std::weak_ptr<const void> sent = body.owner;
+  const std::weak_ptr<const void> sent = watched(body.owner);
   a.transport->send(kB, Lane::kBulk, {}, std::move(body));
   ASSERT_TRUE(run_until([&] { return !placed.expired(); }));
   run_for(1ms);

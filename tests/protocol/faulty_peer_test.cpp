@@ -24,7 +24,7 @@ class FaultyPeer : public testing::Test, NodeIo {
   void receive(NodeId from, Message::Topic topic, Payload payload = nullptr) {
     participant->handle_message({}, from, {seq, operation, topic, {}, std::move(payload)});
   }
-  static Payload piece() { return std::make_shared<Block>(Block{512}); }
+  static Payload piece() { return make_ref<Block>(Block{512}); }
   static Addend addend() { return {piece(), sum::Form::kRaw, 1}; }
 
   Layout layout = layout_of({1, 1, 1, 1});

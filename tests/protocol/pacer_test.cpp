@@ -17,7 +17,7 @@ Envelope piece_for(JobRank to, CommId comm = 1, Urgency urgency = Urgency::kCont
   return {to,
           comm,
           urgency,
-          {.operation = {.plan = {.row_nodes = 9}}, .payload = std::make_shared<Block>(kPiece)}};
+          {.operation = {.plan = {.row_nodes = 9}}, .payload = make_ref<Block>(kPiece)}};
 }
 
 uint64_t bytes_of(const Envelope& envelope) {
@@ -338,7 +338,7 @@ TEST_P(AnyNetwork, EverythingArrivesWhateverPausesAndIsCancelled) {
     std::mt19937 random(seed);
     Star paced = star({});
     paced[0].ticks_for_piece = 1 + seed;
-    std::vector<std::weak_ptr<const Block>> payloads;
+    std::vector<Payload> payloads;
     for (int i = 0; i < 2000; ++i, paced.run(random() % 2)) {
       Star::Node& node = paced[4 + random() % 5];
       Envelope envelope =
@@ -350,8 +350,9 @@ TEST_P(AnyNetwork, EverythingArrivesWhateverPausesAndIsCancelled) {
     }
     for (JobRank rank = 0; rank < 9; ++rank) paced[rank].paused = false;
     paced.run(20'000);
-    EXPECT_TRUE(std::ranges::all_of(payloads, [](auto& payload) { return payload.expired(); }))
-        << seed;
+    EXPECT_TRUE(std::ranges::all_of(payloads, [](auto& payload) {
+      return payload.use_count() == 1;
+    })) << seed;
   }
 }
 

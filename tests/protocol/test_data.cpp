@@ -23,11 +23,11 @@ Layout layout_of(const std::vector<uint32_t>& ranks_by_node) {
 }
 
 Payload payload_of(Bytes bytes) {
-  return std::make_shared<DataBlock>(DataBlock{{bytes.size()}, bytes.data(), std::move(bytes)});
+  return make_ref<DataBlock>(DataBlock{{bytes.size()}, bytes.data(), std::move(bytes)});
 }
 
 Payload payload_at(ByteView bytes) {
-  return std::make_shared<DataBlock>(DataBlock{{bytes.size()}, bytes.data()});
+  return make_ref<DataBlock>(DataBlock{{bytes.size()}, bytes.data()});
 }
 
 ByteView data_of(const Payload& payload) {

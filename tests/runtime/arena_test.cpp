@@ -17,7 +17,7 @@ class Arenas : public testing::Test {
     return status.st_blocks * 512 / kMiB;
   }
 
-  std::shared_ptr<SharedBlock> filled(uint64_t bytes, std::byte value = std::byte{7}) {
+  Ref<SharedBlock> filled(uint64_t bytes, std::byte value = std::byte{7}) {
     auto block = arena->allocate(bytes);
     std::fill_n(block->data, bytes, value);
     return block;
@@ -32,7 +32,7 @@ class Arenas : public testing::Test {
 TEST_F(Arenas, SizesThatTakeTurnsShareTheirPages) {
   const uint64_t empty_mib = used_mib();
   for (uint64_t bytes = 32 * kKiB; bytes <= 256 * kKiB; bytes *= 2) {
-    std::vector<std::shared_ptr<SharedBlock>> loans(16 * kMiB / bytes);
+    std::vector<Ref<SharedBlock>> loans(16 * kMiB / bytes);
     for (auto& loan : loans) loan = filled(bytes);
   }
   EXPECT_LE(used_mib() - empty_mib, 16 + 4);
@@ -40,7 +40,7 @@ TEST_F(Arenas, SizesThatTakeTurnsShareTheirPages) {
 
 TEST_F(Arenas, ABlockInUseIsNeitherLentAgainNorTrimmed) {
   std::mt19937 random(1);
-  std::vector<std::shared_ptr<SharedBlock>> loans(64);
+  std::vector<Ref<SharedBlock>> loans(64);
   for (int round = 0; round < 200; ++round) {
     const uint64_t bytes = uint64_t{64} << random() % 13;
     for (size_t i = 0; i < loans.size(); ++i) {

@@ -77,7 +77,7 @@ class Damage {
       return ByteView(static_cast<std::byte*>(part.iov_base), part.iov_len);
     };
     std::array parts{message->msg_iov[0], message->msg_iov[1]};
-    protocol::Envelope envelope{.message = {.payload = std::make_shared<protocol::Block>()}};
+    protocol::Envelope envelope{.message = {.payload = make_ref<protocol::Block>()}};
     if (!decode(net::fabric::Parsed::from(view(parts[1]))->head, envelope) ||
         engine::sending_of(envelope.message) != kind_)
       return write_(endpoint, message, flags);

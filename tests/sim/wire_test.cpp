@@ -28,7 +28,7 @@ class Wire : public testing::Test, protected net::Rig {
     real_[from]->transport->send(1 - from, net::Lane::kBulk, Bytes(kHeadBytes),
                                  net::body_of(Bytes(bytes)));
     Parcel parcel{.to = 1 - from, .head_bytes = kHeadBytes};
-    if (bytes > 0) parcel.envelope.message.payload = std::make_shared<protocol::Block>(bytes);
+    if (bytes > 0) parcel.envelope.message.payload = make_ref<protocol::Block>(bytes);
     model_[from].send(std::move(parcel));
   }
   void deliver_all() {

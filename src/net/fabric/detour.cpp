@@ -39,7 +39,7 @@ void Detour::send_again(JobRank to, const Outbox::Frame& frame, const Seals& sea
   const Lane lane = lane_of(copy.id);
   if (is_long && checksum != copy.checksum)
     return send_labelled(to, lane, {Kind::kWithdrawn, copy.id}, copy.head(), {});
-  send_labelled(to, lane, {Kind::kFrame, copy.id}, copy.head(), {bytes, kept, &checksum});
+  send_labelled(to, lane, {Kind::kFrame, copy.id}, copy.head(), {bytes, owner_of(kept), &checksum});
 }
 
 void Detour::send_labelled(JobRank to, Lane lane, Label label, ByteView head, Body body) {

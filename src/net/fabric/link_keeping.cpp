@@ -94,8 +94,8 @@ void Link::look_again(Landing landing, Place* place) {
   const auto rest = std::make_shared<Bytes>(end - entry.trailer.body_bytes, end);
   if (!station_.seals.is_body(station_.self, entry.trailer, station_.seals.checksum(*rest))) return;
   rest->resize(entry.body_bytes - entry.offset);
-  if (entry.is_last()) keep_second_copy(entry.frame, {}, {*rest, rest});
-  if (place != nullptr) place->body = {*rest, rest};
+  if (entry.is_last()) keep_second_copy(entry.frame, {}, {*rest, owner_of(rest)});
+  if (place != nullptr) place->body = {*rest, owner_of(rest)};
   finish_write(landing);
   entry.stage = Stage::kBetweenStretches;
 }
@@ -126,7 +126,7 @@ Body Link::place_from_detour(FrameId id, ByteView head, uint64_t body_bytes, Rec
   if (!landing) return inbox_.place(Inbox::Way::kDetour, id, head, body_bytes, receiver);
   if (body_bytes != station_.landings[*landing].body_bytes) return {};
   const auto aside = std::make_shared<Bytes>(body_bytes);
-  return {*aside, aside};
+  return {*aside, owner_of(aside)};
 }
 
 void Link::deliver_from_detour(FrameId id, ByteView head, Body&& body, Receiver& receiver) {

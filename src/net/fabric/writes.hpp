@@ -17,6 +17,7 @@ class Writes {
     Card::Write write;
     Body body;
     Registry::Pin pin;
+    std::shared_ptr<const void> mapping;  // In place of the body's owner: see disown.
   };
   struct TrailerRoom {
     std::byte* data;
@@ -43,8 +44,10 @@ class Writes {
       Pending& each = pending_[id];
       if (each.link != &link || !each.pin) continue;
       each.body.until_written.reset();
-      if (const Home* home = std::exchange(each.body.home, nullptr))
-        each.body.owner = home->mapping.lock();
+      if (const Home* home = std::exchange(each.body.home, nullptr)) {
+        each.mapping = home->mapping.lock();
+        each.body.owner.reset();
+      }
     }
   }
   // While the engine prepares the next frame. The card was the last to read its trailer's room.

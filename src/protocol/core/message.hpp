@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "base/counted.hpp"
 #include "protocol/core/observation.hpp"
 #include "protocol/core/operation.hpp"
 
@@ -13,10 +14,12 @@ namespace lc::protocol {
 // A buffer of vector data. The protocol passes it by reference and never reads it: only the runtime
 // or the simulator knows where the bytes are. Raw doubles that are shorter than their piece are
 // packed (sum/packing.hpp).
-struct Block {
-  uint64_t bytes = 0;
+struct Block : Counted {
+  Block(uint64_t size = 0) : bytes(size) {}  // NOLINT(*-explicit-*)
+
+  uint64_t bytes;
 };
-using Payload = std::shared_ptr<const Block>;
+using Payload = Ref<const Block>;
 
 // ---- Bulk operations: see grid_schedule.hpp ----
 

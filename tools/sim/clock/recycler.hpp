@@ -8,6 +8,8 @@
 #include <memory>
 #include <vector>
 
+#include "base/counted.hpp"
+
 namespace lc::sim {
 
 template <typename Item>
@@ -57,6 +59,16 @@ class Recycler {
 template <typename Item>
 std::shared_ptr<Item> make_recycled(Item item) {
   return std::allocate_shared<Item>(Recycler<Item>(), std::move(item));
+}
+
+template <typename Item>
+Ref<Item> make_recycled_ref(Item item) {
+  return {std::construct_at(Recycler<Item>().allocate(1), std::move(item)),
+          [](Counted* dropped) noexcept {
+            auto* spare = static_cast<Item*>(dropped);
+            std::destroy_at(spare);
+            Recycler<Item>().deallocate(spare, 1);
+          }};
 }
 
 }  // namespace lc::sim

@@ -33,7 +33,7 @@ Sample sample_for(Size size) {
 }  // namespace
 
 Payload resized(const Payload& payload, uint64_t bytes) {
-  auto copy = make_recycled(sample_of(payload));
+  auto copy = make_recycled_ref(sample_of(payload));
   copy->bytes = bytes;
   return copy;
 }
@@ -75,7 +75,7 @@ Payload Values::input(const PieceId& piece, Rank rank) const {
   Sample input = sample_for(size_of(piece, {}, {&rank, 1}, {}, sum::Form::kRaw));
   input.checksum = weight_of(rank) * piece.key();
   input.values.assign(raw.begin(), raw.end());
-  return make_recycled(std::move(input));
+  return make_recycled_ref(std::move(input));
 }
 
 Size Values::size_of(const PieceId& piece, std::span<const Addend> addends,
@@ -120,7 +120,7 @@ Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
   for (const Rank rank : ranks) total.checksum += weight_of(rank);
   total.checksum *= piece.key();
   for (const Addend& addend : addends) total.checksum += sample_of(addend.payload).checksum;
-  if (piece.sampled == 0) return make_recycled(std::move(total));
+  if (piece.sampled == 0) return make_recycled_ref(std::move(total));
 
   operands.clear();
   uint64_t inputs = ranks.size();
@@ -139,7 +139,7 @@ Payload Values::combine(const PieceId& piece, std::span<const Addend> addends,
   const auto size = sum::combine(reduction, piece.sampled, operands, form, output);
   if (size == 0U) total.bytes = 0;
   total.values.assign(output.begin(), output.begin() + size.value_or(0));
-  return make_recycled(std::move(total));
+  return make_recycled_ref(std::move(total));
 }
 
 // MPFR shares no code with the library. The precision spans every double, with room for carries.

@@ -160,6 +160,9 @@ void SimEngine::start_posting(Parcel&& parcel) {
                .receipt = parcel.receipt};
   const Effort effort =
       effort_of_body(parcel, /*receiving=*/false) + Effort{world_.host.message_cpu + take_bill()};
+  // The receiver may be on another thread, and a payload's count is not atomic.
+  if (protocol::Payload& payload = parcel.envelope.message.payload; payload.use_count() > 1)
+    payload = resized(payload, payload->bytes);
   transfer_.content = make_recycled(std::move(parcel));
   occupy<&SimEngine::on_posted>(cpu_stage(transfer_), effort);
 }

@@ -245,7 +245,7 @@ Payload SimMemory::halo_payload(Seq seq, uint64_t place, uint64_t bytes) {
   for (const auto [at, checksum] : op_state(seq).halo_sent) {
     if (at - place < bytes) WireWriter(sample.values).put(SimOp::HaloSample{at - place, checksum});
   }
-  return make_recycled(std::move(sample));
+  return make_recycled_ref(std::move(sample));
 }
 
 std::vector<Rank> SimMemory::absent_ranks(Seq seq) { return node_.ranks.absent_from(seq); }
