@@ -1,6 +1,7 @@
 // What reductions cost on one core, and how large partial sums are. results.txt is its output.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <hwy/targets.h>
 
 #include <CLI/CLI.hpp>

@@ -1,5 +1,7 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <fmt/std.h>
 #include <sodium.h>
 
 #include "base/clock.hpp"

@@ -1,6 +1,7 @@
 #include "mpi/survivors.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <numeric>

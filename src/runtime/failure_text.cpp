@@ -1,6 +1,7 @@
 #include "runtime/failure_text.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace lc::runtime {
 

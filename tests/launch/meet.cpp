@@ -3,6 +3,7 @@
 // allgather of its own, for one rank.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <cstring>

@@ -4,6 +4,7 @@
 // "END rank wrong" or "END rank blames RANKS: text".
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <csignal>

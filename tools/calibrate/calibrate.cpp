@@ -1,6 +1,7 @@
 #include "calibrate/calibrate.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/error.hpp"
 #include "calibrate/host_probes.hpp"

@@ -1,6 +1,7 @@
 #include "cli/sim_options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <filesystem>
 #include <set>

@@ -1,6 +1,7 @@
 #include "sim/sweep.hpp"
 
 #include <fmt/ostream.h>
+#include <fmt/ranges.h>
 
 #include <atomic>
 #include <future>

@@ -1,6 +1,7 @@
 #include "protocol/core/mechanisms.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
