@@ -8,8 +8,11 @@ project(Latecomer VERSION 0.1.0 LANGUAGES C CXX
         DESCRIPTION "Exact collectives for ranks that arrive at different times")
 
 include(CMakeDependentOption)
-option(LATECOMER_BUILD_TOOLS "Build the latecomer command, the benchmarks and the examples" ON)
-cmake_dependent_option(BUILD_TESTING "Build the tests" ON LATECOMER_BUILD_TOOLS OFF)
+option(LATECOMER_BUILD_TOOLS "Build the latecomer command" ON)
+cmake_dependent_option(LATECOMER_BUILD_BENCHMARKS "Build the benchmarks and the examples" ON
+                       LATECOMER_BUILD_TOOLS OFF)
+cmake_dependent_option(BUILD_TESTING "Build the tests, if GoogleTest is there" ON
+                       LATECOMER_BUILD_BENCHMARKS OFF)
 # Keeps a warning from being overlooked. Off so that another compiler's new warning cannot stop a
 # user's build. Turn it on while changing the code. No gain was measured, and it has no journal
 # entry.
@@ -28,19 +31,28 @@ option(LATECOMER_PAUSES "Build the library for tests/pauses, and for no other us
 set(LATECOMER_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 
 include(GNUInstallDirs)
+include(cmake/LeftOut.cmake)
 include(cmake/Conventions.cmake)
+include(cmake/Mpi.cmake)
 
 add_subdirectory(src)
 add_subdirectory(python)
 if(LATECOMER_BUILD_TOOLS)
   add_subdirectory(tools)
+else()
+  lc_left_out("The latecomer command" "LATECOMER_BUILD_TOOLS is off")
+endif()
+if(LATECOMER_BUILD_BENCHMARKS)
   add_subdirectory(benchmarks/kernels)
   add_subdirectory(benchmarks/peers)
   add_subdirectory(benchmarks/rig)
   add_subdirectory(benchmarks/validation)
   add_subdirectory(examples)
+else()
+  lc_left_out("Benchmarks and examples" "LATECOMER_BUILD_BENCHMARKS is off")
 endif()
 add_subdirectory(packaging)
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()
+lc_print_left_out()

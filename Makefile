@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 
 PRESETS = default asan tsan pauses fuzz
 
-.PHONY: all packages test demo lint sanitize clean $(PRESETS:%=configure-%) $(PRESETS:%=compile-%)
+.PHONY: all packages package test demo lint sanitize clean $(PRESETS:%=configure-%) $(PRESETS:%=compile-%)
 
 all: compile-default
 
@@ -16,6 +16,9 @@ $(PRESETS:%=compile-%): compile-%: configure-%
 
 packages:
 	@scripts/install-packages
+
+package: all
+	cmake --build --preset default --target package package_source
 
 test: all
 	ctest --preset default --parallel $(JOBS)

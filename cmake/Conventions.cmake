@@ -39,14 +39,28 @@ if(LATECOMER_PAUSES)
   add_compile_definitions(LATECOMER_SMALL_LIMITS)
 endif()
 
+# A compiler with a C library of its own, as conda's is, cannot mix the system's headers with those.
+if(CMAKE_C_IMPLICIT_INCLUDE_DIRECTORIES MATCHES /sysroot/)
+  list(APPEND CMAKE_IGNORE_PREFIX_PATH /usr /)
+  # Nor does it know where the system's loader looks, which must not get into a run path.
+  list(APPEND CMAKE_PLATFORM_IMPLICIT_LINK_DIRECTORIES /usr/lib/${CMAKE_SYSTEM_PROCESSOR}-linux-gnu)
+endif()
+
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 
 if(BUILD_TESTING)
-  enable_testing()
-  find_package(GTest REQUIRED)
-  include(GoogleTest)
+  find_package(GTest QUIET)
+  if(TARGET GTest::gmock)
+    enable_testing()
+    include(GoogleTest)
+  else()
+    set(BUILD_TESTING OFF)
+    lc_left_out(Tests "GoogleTest with GoogleMock was not found")
+  endif()
+else()
+  lc_left_out(Tests "BUILD_TESTING is off")
 endif()
 
 # lc_find_prefix(VARIABLE NAME): the folder of the environment scripts/prefixes/NAME.yml, or nothing

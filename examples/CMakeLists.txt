@@ -15,7 +15,7 @@ foreach(mpi openmpi mpich)
     if(LATECOMER_SANITIZE)
       target_link_libraries(example-mpi-md-loop-${mpi} PRIVATE latecomer-${mpi})
     endif()
-    target_link_libraries(example-mpi-md-loop-${mpi} PRIVATE PkgConfig::mpi_${mpi})
+    target_link_libraries(example-mpi-md-loop-${mpi} PRIVATE mpi::${mpi})
     # MPICH's MPI_STATUSES_IGNORE looks to GCC like an array of no elements.
     target_compile_options(example-mpi-md-loop-${mpi} PRIVATE $<$<C_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
   endif()

@@ -50,3 +50,13 @@ if(LATECOMER_BUILD_TOOLS)
   install(FILES completion.bash RENAME latecomer
           DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 endif()
+
+# `make package`: an archive of all that, for machines with the same system and MPI, and one of the sources.
+set(CPACK_GENERATOR TGZ)
+set(CPACK_PACKAGE_NAME latecomer)
+set(CPACK_SYSTEM_NAME ${CMAKE_SYSTEM_PROCESSOR})
+set(CPACK_SOURCE_GENERATOR TGZ)
+set(CPACK_SOURCE_PACKAGE_FILE_NAME latecomer-${PROJECT_VERSION})
+set(CPACK_SOURCE_IGNORE_FILES "^${PROJECT_SOURCE_DIR}/(build[^/]*|[.]git|[.][a-z_]*cache)(/|$)" /__pycache__/)
+set(CPACK_VERBATIM_VARIABLES ON)
+include(CPack)

@@ -1,5 +1,6 @@
 # The stand-in is preloaded, which a sanitizer's runtime does not allow, and times with x86's counter.
 if(NOT LIBFABRIC_FOUND OR LATECOMER_SANITIZE OR NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  lc_left_out("The rig" "it needs libfabric's headers, x86-64 and no sanitizer")
   return()
 endif()
 

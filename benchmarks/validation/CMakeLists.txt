@@ -1,6 +1,7 @@
 find_path(NS3_INCLUDE_DIR ns3/simulator.h)
 # ns-3 is not built with the sanitizers, and would not pass them.
 if(NOT NS3_INCLUDE_DIR OR LATECOMER_SANITIZE)
+  lc_left_out("The simulator's check against ns-3" "it needs ns-3, and no sanitizer")
   return()
 endif()
 

@@ -21,7 +21,7 @@ class Latecomer(CMakePackage):
     depends_on("cmake@3.25:", type="build")
     depends_on("pkgconfig", type="build")
     depends_on("cli11@2.1:", type="build", when="+tools")
-    depends_on("fmt@9", type="build")
+    depends_on("fmt@9:", type="build")
     depends_on("nlohmann-json@3.11:", type="build", when="+tools")
     depends_on("tomlplusplus@3.3:", type="build", when="+tools")
     depends_on("highway@1.0.3:")
@@ -40,7 +40,8 @@ class Latecomer(CMakePackage):
 
     # The build takes up an optional dependency if pkg-config knows it.
     def cmake_args(self):
-        arguments = [self.define("BUILD_TESTING", False),
+        arguments = [self.define("LATECOMER_BUILD_BENCHMARKS", False),
+                     self.define("LATECOMER_MPICC", self.spec["mpi"].mpicc if self.spec.satisfies("+mpi") else ""),
                      self.define_from_variant("LATECOMER_BUILD_TOOLS", "tools")]
         if self.spec.satisfies("+python"):
             arguments.append(self.define("LATECOMER_PYTHON_DIR", self.spec["python"].package.platlib))

@@ -13,4 +13,7 @@ if(PMIX_FOUND)
   target_sources(lc_bootstrap PRIVATE pmix_exchange.cpp)
   target_include_directories(lc_bootstrap SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})
   target_compile_definitions(lc_bootstrap PRIVATE LATECOMER_HAVE_PMIX)
+else()
+  lc_left_out("Starting by PMIx, as lc_init does under Open MPI's mpirun (the shims need none)"
+              "pkg-config does not know pmix")
 endif()

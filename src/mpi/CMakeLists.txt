@@ -2,11 +2,10 @@
 
 lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp pairs.cpp slots.cpp LINKS lc_base lc_sum)
 
-# lc_mpi_shim(NAME PACKAGE): build/lib/liblatecomer-NAME.so, if pkg-config knows PACKAGE.
-function(lc_mpi_shim name package)
-  pkg_check_modules(mpi_${name} QUIET IMPORTED_TARGET GLOBAL ${package})
-  if(NOT mpi_${name}_FOUND)
-    message(STATUS "No shim for ${name}: pkg-config does not know ${package}")
+# lc_mpi_shim(NAME TITLE): build/lib/liblatecomer-NAME.so, if that kind of MPI was found.
+function(lc_mpi_shim name title)
+  if(NOT TARGET mpi::${name})
+    lc_left_out("The shim for ${title}" "put its compiler wrapper on the PATH, or in LATECOMER_MPICC")
     return()
   endif()
   add_library(latecomer-${name} SHARED
@@ -41,12 +40,11 @@ function(lc_mpi_shim name package)
     staging.cpp
     survivors.cpp)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
-  target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls PkgConfig::mpi_${name}
-                                                  ${CMAKE_DL_LIBS})
+  target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls mpi::${name} ${CMAKE_DL_LIBS})
   # Never unloaded, since MPI's symbols point into it.
   target_link_options(latecomer-${name} PRIVATE LINKER:-z,nodelete
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 endfunction()
 
-lc_mpi_shim(openmpi ompi-c)
-lc_mpi_shim(mpich mpich)
+lc_mpi_shim(openmpi "Open MPI")
+lc_mpi_shim(mpich MPICH)

@@ -11,7 +11,7 @@ function(sums_program name)
 endfunction()
 
 function(sums_tests mpi)
-  sums_program(${mpi}_sums_test latecomer-${mpi} PkgConfig::mpi_${mpi})
+  sums_program(${mpi}_sums_test latecomer-${mpi} mpi::${mpi})
   set(program $<TARGET_FILE:${mpi}_sums_test> --gtest_brief=1)
   mpi_test(${mpi}_sums ${launch} ${mpi} 4 2 ${program} --gtest_filter=-Memory.*:Spawned.*:Crowd.*:Loss.* multiple)
   mpi_test(${mpi}_sums_lost_rank ${launch} ${mpi} 4 3 ${program} --gtest_filter=Loss.* single)

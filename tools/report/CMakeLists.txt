@@ -2,7 +2,7 @@ find_file(LATECOMER_CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js N
           DOC "Chart.js 3, minified, to embed in reports")
 set(chart_js ${LATECOMER_CHART_JS})
 if(NOT chart_js)
-  message(STATUS "No HTML reports: install libjs-chart.js, or set LATECOMER_CHART_JS")
+  lc_left_out("HTML reports" "install libjs-chart.js, or set LATECOMER_CHART_JS")
   set(chart_js /dev/null)
 endif()
 
