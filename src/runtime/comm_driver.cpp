@@ -17,9 +17,6 @@ using shm::TaskBoard;
 
 namespace {
 
-// Long enough that faulting the pages in again is never a noticeable share of the time.
-constexpr Duration kTrimEvery = std::chrono::seconds(10);
-
 Payload with_seal(Ref<SharedBlock> block, shm::Seal seal) {
   if (seal) {
     block->checksum = seal.digest;
@@ -115,12 +112,12 @@ bool CommDriver::poll(Time now) {
   if (complaint) engine_.complain(*complaint);
   if (unacknowledged_sends_ && unacknowledged_sends_->poll_request())
     services_.transport.request_acknowledgements();
-  // A card that has registered a page would go on using it after it had been given back.
-  if (services_.over_tcp && next_trim_ <= now) {
-    arena_->trim();
-    next_trim_ = now + kTrimEvery;
-  }
   return progressed;
+}
+
+void CommDriver::set_bell(std::optional<uint32_t> bell) {
+  memory_.header().bells[role_.index] = bell ? *bell + 1 : 0;
+  if (bell) engine_.publish_backlog(0);
 }
 
 // ---- Memory ----

@@ -56,6 +56,13 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   bool poll(Time now);
   bool help(Time now);
 
+  // These two are for Served. An idle one has nothing to do until a rank or a message comes.
+  bool is_idle() const {
+    return !engine_.busy() && landings_.empty() && engine_.poll_timeout() == kNever;
+  }
+  void set_bell(std::optional<uint32_t> bell);
+  void trim_memory() { arena_->trim(); }
+
   // Over how many connections to spread an operation's payloads for one peer.
   uint32_t connections_for(const protocol::Operation& operation) const;
 
@@ -86,7 +93,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   uint32_t awake_ranks() override { return memory_.header().awake.load(); }
   bool any_rank_sleeps() override { return memory_.header().wait_queue.has_sleepers(); }
   void wake_ranks(uint32_t count) override;
-  void wake_engine(uint32_t number) override { memory_.engine_host(number).wake_engine(); }
+  void wake_engine(uint32_t number) override { memory_.wake_engine(number); }
   Time running_time(Time now) override { return services_.watchdog.running_time(now); }
   bool run_task() override { return reducer_.run_task_of(role_.index); }
   bool fold_final(Seq last) override { return reducer_.fold_final(last); }
@@ -120,7 +127,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   shm::HaloDigests halo_digests_;            // Likewise.
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
-  Time next_trim_{0};
   engine::NodeEngine engine_;
   Landings landings_;
 };

@@ -20,6 +20,8 @@ using engine::kLinkCheckPeriod;
 
 // In case a rank was paused just before it rang the doorbell.
 constexpr Duration kLongestSleep = 100ms;
+// Long enough that faulting the pages in again is never a noticeable share of the time.
+constexpr Duration kTrimEvery = 10s;
 
 protocol::Pacing pacing_from(const Settings& settings) {
   if (const auto pacing = protocol::Pacing::parse(settings.pacing)) return *pacing;
@@ -173,9 +175,9 @@ bool ProgressEngine::start_io_threads(const Group& group) {
 void ProgressEngine::end_io() {
   if (--io_threads_at_work_ > 0) return;
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
-  const auto is_busy = [](auto& entry) { return entry.second->engine().busy(); };
+  const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
   if (!lock || pacer_.has_envelopes() || transport_->backlog_bytes() > 0 ||
-      std::ranges::any_of(drivers_, is_busy))
+      std::ranges::any_of(drivers_.awake(), is_busy))
     hand_back();
 }
 
@@ -185,7 +187,7 @@ void ProgressEngine::end_io() {
 void ProgressEngine::abort_all(const std::exception& error) noexcept {
   retry_on_bad_alloc([&] {
     if (!failure_) failure_ = describe(error);
-    for (auto& [id, driver] : drivers_) driver->engine().abort(*failure_);
+    for (CommDriver& driver : drivers_.all()) driver.engine().abort(*failure_);
   });
 }
 
@@ -203,11 +205,11 @@ struct ProgressEngine::TurnHost {
     return sent;
   }
   void tell_ranks_of_commits() const {
-    for (auto& [id, driver] : self.drivers_) driver->engine().tell_ranks_of_commit();
+    for (CommDriver& driver : self.drivers_.awake()) driver.engine().tell_ranks_of_commit();
   }
   bool help() const {
     const bool helped = std::ranges::any_of(
-        self.drivers_, [&](auto& entry) { return entry.second->help(self.now_); });
+        self.drivers_.awake(), [&](CommDriver& driver) { return driver.help(self.now_); });
     if (helped) self.now_ = monotonic_now();
     return helped;
   }
@@ -237,10 +239,15 @@ bool ProgressEngine::poll_engines() {
   bool progressed = !completed_sends_.empty();
   while (!completed_sends_.empty()) {
     const auto [id, seq] = completed_sends_.pop();
-    if (CommDriver* driver = served(id)) driver->engine().handle_sent(now_, seq);
+    if (CommDriver* driver = drivers_.find(id)) driver->engine().handle_sent(now_, seq);
   }
-  for (auto& [id, driver] : drivers_) progressed |= driver->poll(now_);
-  return progressed;
+  if (next_trim_ <= now_) trim_memory();
+  return drivers_.poll(now_) || progressed;
+}
+
+void ProgressEngine::trim_memory() {
+  for (CommDriver& driver : drivers_.all()) driver.trim_memory();
+  next_trim_ = now_ + kTrimEvery;
 }
 
 bool ProgressEngine::receive(Duration timeout) {
@@ -256,7 +263,7 @@ bool ProgressEngine::receive(Duration timeout) {
 Duration ProgressEngine::time_to_sleep(Time now) const {
   Time wake = now + (pacer_.awaits_backlog() ? kLinkCheckPeriod : kLongestSleep);
   wake = std::min(wake, pacer_.poll_timeout());
-  for (const auto& [id, driver] : drivers_) wake = std::min(wake, driver->engine().poll_timeout());
+  for (CommDriver& driver : drivers_.awake()) wake = std::min(wake, driver.engine().poll_timeout());
   return std::max(wake - now, 0ns);
 }
 
@@ -307,9 +314,8 @@ void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint3
                                       deps_.core_budget,
                                       *transport_,
                                       deps_.settings.over_tcp()};
-  auto made = std::make_unique<CommDriver>(group, services, options);
-  const CommId id = made->id();
-  CommDriver& driver = *drivers_.emplace_back(id, std::move(made)).second;
+  CommDriver& driver = drivers_.add(std::make_unique<CommDriver>(group, services, options));
+  const CommId id = driver.id();
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {
     if (unexpected.id == id)
       driver.handle_message(monotonic_now(), unexpected.from, std::move(unexpected.message));
@@ -318,18 +324,18 @@ void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint3
 }
 
 void ProgressEngine::stop_serving(CommId id) {
-  std::erase_if(drivers_, [&](const auto& entry) {
-    const bool goes = entry.second->group().id() == id;
-    if (goes) pacer_.cancel(entry.first);
+  drivers_.remove_if([&](const CommDriver& driver) {
+    const bool goes = driver.group().id() == id;
+    if (goes) pacer_.cancel(driver.id());
     return goes;
   });
 }
 
 CommDriver* ProgressEngine::find(CommId id) {
   // A peer can learn that this process has made a communicator before this thread does.
-  if (CommDriver* driver = served(id)) return driver;
+  if (CommDriver* driver = drivers_.find(id)) return driver;
   run_commands();
-  return served(id);
+  return drivers_.find(id);
 }
 
 void ProgressEngine::drain() {

@@ -24,6 +24,7 @@
 #include "runtime/comm_driver.hpp"
 #include "runtime/io_thread.hpp"
 #include "runtime/link_survey.hpp"
+#include "runtime/served.hpp"
 #include "shm/wait_queue.hpp"
 
 namespace lc::runtime {
@@ -99,11 +100,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   void begin_serving(const std::shared_ptr<const Group>& group);
   void add_driver(const std::shared_ptr<const Group>& group, uint32_t number);
   void stop_serving(CommId id);
-  CommDriver* served(CommId id) const {
-    const auto entry =
-        std::ranges::find_if(drivers_, [id](auto& each) { return each.first == id; });
-    return entry == drivers_.end() ? nullptr : entry->second.get();
-  }
+  void trim_memory();
   CommDriver* find(CommId id);
   Landings& keeper_of(net::Landing landing);
   // The largest communicator with `peer` that has not failed, if any.
@@ -147,7 +144,9 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   engine::Tally tally_;
   protocol::StallAges stall_ages_;
   LinkSurvey survey_{deps_.settings.timeout};
-  std::vector<std::pair<CommId, std::unique_ptr<CommDriver>>> drivers_;
+  Served<CommDriver> drivers_{deps_.self.bells()};
+  // A card that has registered a page would go on using it after it had been given back.
+  Time next_trim_ = over_tcp_ ? Time(0) : kNever;
   std::deque<Unexpected> unexpected_;
   Bytes head_;
   protocol::Envelope incoming_{};

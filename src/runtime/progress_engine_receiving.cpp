@@ -73,10 +73,11 @@ void ProgressEngine::on_sent_again(net::Landing landing, ByteView body) {
 }
 
 Landings& ProgressEngine::keeper_of(net::Landing landing) {
+  const auto awake = drivers_.awake();
   const auto keeper = std::ranges::find_if(
-      drivers_, [landing](auto& entry) { return entry.second->landings().keeps(landing); });
-  LC_CHECK(keeper != drivers_.end());
-  return keeper->second->landings();
+      awake, [landing](CommDriver& driver) { return driver.landings().keeps(landing); });
+  LC_CHECK(keeper != awake.end());
+  return (*keeper).landings();
 }
 
 void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {
@@ -87,7 +88,7 @@ void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {
 }
 
 void ProgressEngine::on_damaged(JobRank from) {
-  for (auto& [id, driver] : drivers_) driver->handle_damage(from);
+  for (CommDriver& driver : drivers_.all()) driver.handle_damage(from);
 }
 
 void ProgressEngine::on_stalled(JobRank peer) {
@@ -106,8 +107,8 @@ void ProgressEngine::on_cut_off(JobRank peer, const std::string& reason, Culprit
 
 const Group* ProgressEngine::group_in_use_with(JobRank peer) const {
   const Group* largest = nullptr;
-  for (const auto& [id, driver] : drivers_) {
-    const Group& group = driver->group();
+  for (const CommDriver& driver : drivers_.all()) {
+    const Group& group = driver.group();
     if (largest != nullptr && largest->members.size() >= group.members.size()) continue;
     if (!group.memory->ledger().frozen() && std::ranges::count(group.members, peer) > 0)
       largest = &group;

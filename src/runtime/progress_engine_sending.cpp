@@ -49,14 +49,14 @@ struct ProgressEngine::SendCompletion : Counted {
 // Each communicator hears of the same processes, as far as they are in it.
 uint64_t ProgressEngine::backlog_of_others() const {
   uint64_t bytes = 0;
-  for (const auto& [id, driver] : drivers_)
-    bytes = std::max(bytes, driver->engine().backlog_of_others());
+  for (CommDriver& driver : drivers_.awake())
+    bytes = std::max(bytes, driver.engine().backlog_of_others());
   return bytes;
 }
 
 void ProgressEngine::publish_backlog() {
-  for (auto& [id, driver] : drivers_) {
-    if (driver->shares_link()) driver->engine().publish_backlog(transport_->backlog_bytes());
+  for (CommDriver& driver : drivers_.awake()) {
+    if (driver.shares_link()) driver.engine().publish_backlog(transport_->backlog_bytes());
   }
 }
 
@@ -88,7 +88,7 @@ void ProgressEngine::send(protocol::Envelope& envelope) {
   net::Lane lane = lane_of(envelope.urgency);
   net::Body body;
   if (message.payload) {
-    CommDriver* driver = served(envelope.comm);
+    CommDriver* driver = drivers_.find(envelope.comm);
     UnacknowledgedSends* unacknowledged = driver ? driver->unacknowledged_sends() : nullptr;
     body = body_of(std::move(message.payload).downcast<const SharedBlock>());
     body.until_written =

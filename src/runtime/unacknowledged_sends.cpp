@@ -37,7 +37,7 @@ bool UnacknowledgedSends::poll_request() {
 
 void UnacknowledgedSends::wake_overdue_stripes() const {
   for (uint32_t engine = 1; engine < group_->info.engines; ++engine) {
-    if (is_overdue(engine)) group_->memory->engine_host(engine).wake_engine();
+    if (is_overdue(engine)) group_->memory->wake_engine(engine);
   }
 }
 

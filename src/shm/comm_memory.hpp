@@ -36,6 +36,8 @@ struct SharedHeader {
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
+  // By engine: zero, or one more than the bell to ring while it does not look (bells.hpp).
+  alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, protocol::kMostEngines> bells;
   engine::StripeBoard stripes;
   std::array<TaskBoard, protocol::kMostEngines> tasks;          // By engine.
   std::array<engine::TakeBoard, protocol::kMostEngines> takes;  // Likewise.
@@ -136,8 +138,15 @@ class CommMemory {
   LocalProcess& engine_host(uint32_t number) {
     return *local_processes_[engine::host_of(number, local_ranks())];
   }
+  // Call after storing the change. An engine that is at work on this communicator needs only its
+  // host's method of this name.
+  void wake_engine(uint32_t number) {
+    LocalProcess& host = engine_host(number);
+    if (const uint32_t bell = header_->bells[number].load(); bell > 0) host.bells().ring(bell - 1);
+    host.wake_engine();
+  }
   void wake_engines(uint32_t engines) {
-    for (uint32_t number = 0; number < engines; ++number) engine_host(number).wake_engine();
+    for (uint32_t number = 0; number < engines; ++number) wake_engine(number);
   }
   const std::shared_ptr<LocalProcess>& local_process(uint32_t local_index) {
     return local_processes_[local_index];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shm/bells.hpp"
 #include "shm/core_loan.hpp"
 #include "shm/slot_memory.hpp"
 
@@ -25,6 +26,7 @@ class LocalProcess {
   // By the engine, which must look for work once more after saying that it will sleep.
   void set_engine_asleep(bool asleep) { flags_->engine_asleep.store(asleep); }
   void drain_doorbell();
+  Bells& bells() { return flags_->bells; }
 
   CoreLoan& core_loan() { return flags_->core_loan; }
 
@@ -32,6 +34,7 @@ class LocalProcess {
   struct Flags {
     std::atomic<bool> engine_asleep;
     CoreLoan core_loan;
+    Bells bells;
   };
 
   Fd heap_file_;
