@@ -22,6 +22,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "scripts"))
 
 import contenders  # noqa: E402
+import current_peers  # noqa: E402
 import netlab  # noqa: E402
 import shaped_lab  # noqa: E402
 from contenders import TUNING_MARGIN, describe  # noqa: E402
@@ -82,7 +83,7 @@ class Comparison:
 
     def tune(self, case, contender):
         best = [axis[0] for axis in contender.axes]
-        if not best or self.options.untuned:
+        if self.options.untuned or all(len(axis) == 1 for axis in contender.axes):
             return best
         arguments = [*case.arguments(max(5, case.steps // 4)), "--warmup", 4]
         best_time = self.measure(case, contender, best, arguments)
@@ -226,6 +227,31 @@ def compare_on_shaped_links(comparison, lab):
                         for pacing in ("off", "auto", "256K", "1M")])
 
 
+def compare_on_fast_links(comparison: Comparison, nodes: int) -> None:
+    options = comparison.options
+    each = options.ranks // nodes
+    shape = ("--ranks", each * nodes, "--ranks-per-node", each, "--time-scale", options.time_scale,
+             "--seed", options.seed)
+    order = ("--order", "blocking") if options.blocking else ()
+    field = [*(contenders.latecomer_with("--buffers", buffers, *order)
+               for buffers in ("private", "shared")),
+             *(contenders.other_build(build, "--buffers", "private", *order)
+               for build in options.also),
+             *current_peers.field(options.blocking)]
+    with current_peers.Hosts(nodes, Path(comparison.scratch)) as hosts:
+        def launch(contender: contenders.Contender, program: list[str], env: dict[str, str],
+                   **streams: object) -> int:
+            launcher = comparison.latecomer if contender.mpi else Path(program[0])
+            return hosts.launch(each, contender, program, launcher, env, **streams)
+
+        for name in options.workloads:
+            title = f"{nodes} nodes of {each} ranks, TCP with no limit: `{name}`"
+            comparison.compare(
+                Case(f"{Path(name).name}-{nodes}", title, "exposed_us",
+                     lambda n, w=name: [comparison.workload(w, n, *shape)], options.steps, launch),
+                field)
+
+
 def parse_options():
     common = argparse.ArgumentParser(add_help=False)
     common.add_argument("--build", type=Path, default=ROOT / "build")
@@ -251,10 +277,23 @@ def parse_options():
         suite.add_argument("--ranks", type=int, default=16, help="[16]")
     links = suites.add_parser("links", parents=[common], help="over shaped links; needs root")
     shaped_lab.add_link_options(links)
-    links.add_argument("--steps", type=int, default=40, help="[40]")
-    links.add_argument("--also", nargs="+", type=Path, default=[], metavar="BUILD",
-                       help="the build folders of other commits")
-    return parser.parse_args()
+    fast = suites.add_parser("fast", parents=[common],
+                             help="over links with no limit, beside current MPIs; needs root")
+    fast.add_argument("--ranks", type=int, default=32, help="[32]")
+    fast.add_argument("--nodes", type=int, nargs="+", default=[1, 4, 16], help="[1 4 16]")
+    fast.add_argument("--workloads", nargs="+", default=["calm", "one-late"],
+                      help="names or folders [calm one-late]")
+    fast.add_argument("--time-scale", type=float, default=10, help="as for workload [10]")
+    fast.add_argument("--seed", type=int, default=1, help="as for workload [1]")
+    fast.add_argument("--blocking", action="store_true", help="allow only blocking calls")
+    for suite in (links, fast):
+        suite.add_argument("--steps", type=int, default=40, help="[40]")
+        suite.add_argument("--also", nargs="+", type=Path, default=[], metavar="BUILD",
+                           help="the build folders of other commits")
+    options = parser.parse_args()
+    if options.suite == "fast" and any(n < 1 or options.ranks % n for n in options.nodes):
+        parser.error("each of --nodes must divide --ranks")
+    return options
 
 
 def main():
@@ -265,6 +304,11 @@ def main():
             compare_on_one_node(comparison)
         elif options.suite == "shim":
             compare_with_shim(comparison)
+        elif options.suite == "fast":
+            if reason := netlab.why_unavailable():
+                sys.exit(reason)
+            for nodes in options.nodes:
+                compare_on_fast_links(comparison, nodes)
         else:
             with shaped_lab.build_lab(options) as lab:
                 compare_on_shaped_links(comparison, lab)

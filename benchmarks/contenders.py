@@ -5,6 +5,7 @@ with one setting from each of its axes. Latecomer has no axes: it is meant to ne
 """
 
 from dataclasses import dataclass, field
+from pathlib import Path
 
 
 @dataclass
@@ -22,6 +23,7 @@ class Contender:
     axes: list = field(default_factory=list)
     mpi: str = None  # Which MPI has to launch it.
     preloaded: bool = False  # Whether that MPI's collectives go to Latecomer.
+    launcher: Path | None = None  # Its own mpirun, if `latecomer run` cannot start it.
 
 
 DEFAULT = Setting("")
@@ -50,8 +52,9 @@ def latecomer_with(*arguments):
     return Contender(f"Latecomer, {' '.join(arguments)}", ("latecomer", "bench", *arguments))
 
 
-def other_build(folder):
-    return Contender(f"Latecomer in {folder}", (folder.resolve() / "bin/latecomer", "bench"))
+def other_build(folder, *arguments):
+    return Contender(f"Latecomer in {folder}",
+                     (folder.resolve() / "bin/latecomer", "bench", *arguments))
 
 
 def fixed_schedule():

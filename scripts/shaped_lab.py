@@ -46,6 +46,9 @@ class ShapedLab(netlab.Lab):
         super().__init__(node_count + 1, mtu=mtu)
         *self.workers, self.outsider = self.nodes
         self.mtu = mtu
+        self._hosts = []
+        if mbit is None:
+            return
         self.bytes_per_s = mbit * 1e6 / 8
         batch = min(_BATCH_BYTES, self.bytes_per_s * _LONGEST_BUCKET_S)
         bucket = round(max(2 * mtu, batch, self.bytes_per_s * _BUCKET_S))
@@ -79,6 +82,9 @@ class ShapedLab(netlab.Lab):
                  *(f"net.ipv4.neigh.{device}.proxy_delay=0" for device in ("guest", outer)))
         return host
 
+    def command_on(self, node: netlab.Node, *argv: object) -> list[str]:
+        return node.command(*argv)
+
     def run_job(self, ranks_per_node, program, launcher=DEFAULT_LAUNCHER, env=None, timeout_s=None,
                 **streams):
         """Starts the launcher on every node. Returns the first exit code that is not 0, or 0."""
@@ -86,10 +92,10 @@ class ShapedLab(netlab.Lab):
                **(env or {})}
         count = len(self.workers)
         commands = [
-            node.command("taskset", "-c", ",".join(map(str, cores)), launcher, "run",
-                         "-n", ranks_per_node, "--node", index, "--nodes", count,
-                         "--rendezvous", f"{self.workers[0].address}:{RENDEZVOUS_PORT}",
-                         "--", *program)
+            self.command_on(node, "taskset", "-c", ",".join(map(str, cores)), launcher, "run",
+                            "-n", ranks_per_node, "--node", index, "--nodes", count,
+                            "--rendezvous", f"{self.workers[0].address}:{RENDEZVOUS_PORT}",
+                            "--", *program)
             for index, (node, cores) in enumerate(zip(self.workers, _share_cores(count)))
         ]
         return run_together(commands, timeout_s, env=env, **streams)

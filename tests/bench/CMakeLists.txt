@@ -3,6 +3,6 @@ lc_program_tests(bench commands_test.py Bench ShapedLinks)
 
 # The peers' libraries would not pass the sanitizers, and the demo would take minutes under them.
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(bench commands_test.py Demo Peers)
+  lc_program_tests(bench commands_test.py Demo Peers CurrentPeers)
   lc_program_tests(bench machines_test.py Bookkeeping Rehearsal)
 endif()

@@ -1,6 +1,7 @@
 """The benchmark programs and scripts, end to end on real ranks."""
 
 import csv
+import json
 import re
 import select
 import shutil
@@ -11,6 +12,7 @@ import time
 import unittest
 from pathlib import Path
 
+from prefixes import prefix
 from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -131,6 +133,22 @@ class Peers(ProgramTest):
 
     def test_gloo(self):
         self.check("gloo", [LATECOMER, "run", "-n", 5, "--"], [[], ["--algorithm", "ring"]])
+
+
+class CurrentPeers(ProgramTest):
+    def test_each_gives_right_results_on_namespaces(self):
+        if reason := netlab.why_unavailable():
+            self.skipTest(reason)
+        prefix("openmpi"), prefix("mpich")
+        runs = self.scratch / "runs.json"
+        done = run(ROOT / "benchmarks/compare.py", "fast", "--build", BIN.parent, "--ranks", 2,
+                   "--nodes", 2, "--workloads", "one-late", "--time-scale", 1, "--steps", 2,
+                   "--repeats", 1, "--blocking", "--only", "private", "UCC", "MPICH", "--json", runs)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual({(each["contender"], each.get("nodes"), each.get("wrong"))
+                          for each in json.loads(runs.read_text())},
+                         {(name, 2, 0) for name in ("Latecomer, --buffers private --order blocking",
+                                                    "UCC", "MPICH 5")}, done.stderr)
 
 
 class ShapedLinks(ProgramTest):
