@@ -54,10 +54,12 @@ class Ref {
     std::swap(item_, other.item_);
     return *this;
   }
+  // NOLINTBEGIN(clang-analyzer-cplusplus.NewDelete*): it cannot follow the count.
   ~Ref() {
     const Counted* counted = item_;
     if (counted && --counted->references_ == 0) counted->dispose_(const_cast<Counted*>(counted));
   }
+  // NOLINTEND(clang-analyzer-cplusplus.NewDelete*)
 
   Item* get() const { return item_; }
   Item& operator*() const { return *item_; }

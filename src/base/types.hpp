@@ -32,6 +32,11 @@ inline std::byte* copy_bytes(ByteView from, std::byte* to) {
   return to + from.size();
 }
 
+inline void assign_bytes(Bytes& to, ByteView from) {
+  to.resize(from.size());
+  copy_bytes(from, to.data());
+}
+
 inline constexpr uint64_t kKiB = 1024;
 inline constexpr uint64_t kMiB = 1024 * kKiB;
 inline constexpr size_t kCacheLineBytes = 64;

@@ -14,16 +14,12 @@ namespace lc::engine {
 // What the node's ranks share. The engine asks only about operations that are not over.
 class NodeMemory {
  public:
-  struct RankHalo {
-    Rank rank;
-    protocol::HaloLists lists;
-  };
-
   virtual ~NodeMemory() = default;
 
   // Nothing if no rank has entered `seq` yet. A view lasts until it is over.
   virtual OpView* find(Seq seq) = 0;
-  virtual RankHalo halo(Seq seq, uint32_t ticket) = 0;
+  // Fills the lists, which are empty, and returns whose they are.
+  virtual Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) = 0;
   // Once all have entered.
   virtual protocol::Arrivals arrivals(Seq seq) = 0;
   virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
@@ -31,8 +27,8 @@ class NodeMemory {
   // These two refer to the data where it lies.
   virtual protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) = 0;
   virtual protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) = 0;
-  // Of an operation that is not scheduled.
-  virtual Bytes small_partial(Seq seq, protocol::FoldedPiece folded) = 0;
+  // Of an operation that is not scheduled. It lasts until the next call.
+  virtual ByteView small_partial(Seq seq, protocol::FoldedPiece folded) = 0;
 
   // As in protocol::NodeIo.
   virtual void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) = 0;

@@ -54,7 +54,10 @@ void NodeEngine::count(Event event, Event for_vector, const OpView& view) {
 // ---- The local ranks ----
 
 bool NodeEngine::poll_entries(Time now) {
-  while (!watches_.empty() && over(watches_.front())) watches_.erase(watches_.begin());
+  while (!watches_.empty() && over(watches_.front())) {
+    std::erase_if(folding_, [&](const auto& fold) { return fold.first == watches_.front().seq; });
+    watches_.erase(watches_.begin());
+  }
   if (complained_) return false;  // No new operation can succeed.
   const Seq before = entered_;
   if (role_.is_main()) {
@@ -93,7 +96,7 @@ bool NodeEngine::poll_operation(Time now, Watch& watch) {
   progressed |= poll_unfolded(now, watch);
   progressed |= !over(watch) && poll_folds(now, watch);
   watch.all_reported = !over(watch) && watch.next_unfolded == watch.unfolded_end &&
-                       watch.next_folded == watch.view->piece_count() && watch.folding.empty();
+                       watch.next_folded == watch.view->piece_count() && watch.folding == 0;
   return progressed;
 }
 
@@ -101,9 +104,11 @@ bool NodeEngine::poll_halo(Time now, Watch& watch) {
   if (watch.view->operation().call.kind != protocol::Kind::kHalo) return false;
   const uint32_t before = watch.halo_entries;
   for (const uint32_t entries = watch.view->count_entries(); watch.halo_entries < entries;) {
-    auto [rank, lists] = node_.memory.halo(watch.seq, watch.halo_entries++);
+    halo_lists_.sends.clear();
+    halo_lists_.receives.clear();
+    const Rank rank = node_.memory.halo(watch.seq, watch.halo_entries++, halo_lists_);
     node_.tally.add(Event::kHaloRank);
-    participant().handle_halo(now, watch.seq, rank, std::move(lists));
+    participant().handle_halo(now, watch.seq, rank, halo_lists_);
   }
   return watch.halo_entries != before;
 }
@@ -113,7 +118,7 @@ bool NodeEngine::poll_arrival(Time now, Watch& watch) {
   if (!view.all_agree()) return false;
   const bool halo = view.operation().call.kind == protocol::Kind::kHalo;
   if (halo && watch.halo_entries < view.local_ranks()) return false;
-  Bytes partial;
+  ByteView partial;
   if (!view.scheduled()) {
     const auto folded = view.board().finished(0);
     if (!folded || is_about_to_arrive(watch.seq + 1)) return false;
@@ -124,8 +129,7 @@ bool NodeEngine::poll_arrival(Time now, Watch& watch) {
   if (view.last_passes_through()) watch.unfolded_end = watch.next_ahead;
   if (view.passes_through()) watch.unfolded_end = view.piece_count();
   watch.next_folded = watch.unfolded_end;
-  participant().handle_arrival(now, watch.seq, std::move(partial),
-                               node_.memory.arrivals(watch.seq));
+  participant().handle_arrival(now, watch.seq, partial, node_.memory.arrivals(watch.seq));
   return true;
 }
 
@@ -177,22 +181,30 @@ bool NodeEngine::poll_unfolded(Time now, Watch& watch) {
 }
 
 bool NodeEngine::poll_folds(Time now, Watch& watch) {
-  OpView& view = *watch.view;
-  for (; watch.next_folded < view.board().claimed(); ++watch.next_folded) {
-    if (watch.handles(watch.next_folded)) watch.folding.push_back(watch.next_folded);
+  for (const uint32_t claimed = watch.view->board().claimed(); watch.next_folded < claimed;) {
+    const uint32_t position = watch.next_folded++;
+    if (!watch.handles(position)) continue;
+    folding_.emplace_back(watch.seq, position);
+    ++watch.folding;
   }
-  const auto report_if_finished = [&](uint32_t position) {
-    const auto folded = over(watch) ? std::nullopt : view.board().finished(position);
-    if (!folded) return false;
-    if (const uint32_t piece = view.order().piece_at(position); view.is_source(piece)) {
-      node_.tally.add(Event::kLocalPiece);
-      Payload sum = node_.memory.partial(watch.seq, position, *folded);
-      participant().handle_local(now, watch.seq, piece,
-                                 final_addend(std::move(sum), folded->ahead, folded->inputs));
-    }
-    return true;
-  };
-  return std::erase_if(watch.folding, report_if_finished) > 0;
+  const size_t reported = std::erase_if(folding_, [&](const auto& fold) {
+    return fold.first == watch.seq && report_if_folded(now, watch, fold.second);
+  });
+  watch.folding -= reported;
+  return reported > 0;
+}
+
+bool NodeEngine::report_if_folded(Time now, const Watch& watch, uint32_t position) {
+  OpView& view = *watch.view;
+  const auto folded = over(watch) ? std::nullopt : view.board().finished(position);
+  if (!folded) return false;
+  if (const uint32_t piece = view.order().piece_at(position); view.is_source(piece)) {
+    node_.tally.add(Event::kLocalPiece);
+    Payload sum = node_.memory.partial(watch.seq, position, *folded);
+    participant().handle_local(now, watch.seq, piece,
+                               final_addend(std::move(sum), folded->ahead, folded->inputs));
+  }
+  return true;
 }
 
 Payload NodeEngine::sum_of_inputs(Seq seq, uint32_t piece) {
@@ -249,13 +261,13 @@ bool NodeEngine::collect_tasks(Time now) {
     const uint32_t place = std::countr_zero(rest);
     occupied_ &= ~TaskQueue::bit(place);
     node_.tally.add(Event::kCollectTask);
-    const ReduceTask task = std::exchange(posted_[place], {});
-    Payload output = node_.cores.take_output(place, task);
-    if (!output) {
+    ReduceTask& task = posted_[place];
+    if (Payload output = node_.cores.take_output(place, task)) {
+      participant().handle_task_done(now, task, std::move(output));
+    } else {
       abort("a malformed partial sum or packed piece was received");
-      continue;
     }
-    participant().handle_task_done(now, task, std::move(output));
+    task.addends.clear();
   }
   return finished != 0;
 }
@@ -291,9 +303,10 @@ void NodeEngine::handle_message(Time now, NodeId from, Message&& message) {
   if (aborted_) return;
   if (message.payload) participant_.handle_queue_delay(node_.pacer.queue_delay());
   received_ = message.payload.get();
-  std::vector<Message> merged = std::move(message.merged);
+  const Ref<protocol::MergedMessages> merged = std::move(message.more);
   participant().handle_message(now, from, std::move(message));
-  for (Message& more : merged) participant().handle_message(now, from, std::move(more));
+  for (size_t i = 0; merged && i < merged->messages.size(); ++i)
+    participant().handle_message(now, from, Message(merged->messages[i]));
   send_held();
 }
 
@@ -322,7 +335,7 @@ void NodeEngine::hold(protocol::Envelope&& envelope) {
   });
   if (first == held_.end() || !mechanisms().try_use(Mechanism::kMergedMessages))
     return held_.push_back(std::move(envelope));
-  first->message.merged.push_back(std::move(envelope.message));
+  parts().add_merged(first->message) = std::move(envelope.message);
 }
 
 void NodeEngine::send_held() {

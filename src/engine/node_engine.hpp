@@ -94,10 +94,10 @@ class NodeEngine final : protocol::NodeIo {
     uint32_t unfolded_end = 0;
     uint32_t next_unfolded = 0;
     uint32_t next_folded = 0;
+    uint32_t folding = 0;  // So many of its positions are in `folding_`.
     uint32_t halo_entries = 0;
     bool arrived = false;
     bool all_reported = false;
-    std::vector<uint32_t> folding;  // Positions below the next whose final folds still run.
 
     bool handles(uint32_t position) const {
       return pieces.contains(view->order().piece_at(position));
@@ -148,6 +148,7 @@ class NodeEngine final : protocol::NodeIo {
   bool poll_ahead(Time now, Watch& watch);
   bool poll_unfolded(Time now, Watch& watch);
   bool poll_folds(Time now, Watch& watch);
+  bool report_if_folded(Time now, const Watch& watch, uint32_t position);
   bool collect_tasks(Time now);
   bool post_tasks();
   void hold(protocol::Envelope&& envelope);
@@ -163,6 +164,8 @@ class NodeEngine final : protocol::NodeIo {
   Seq finished_ = 0;
   uint64_t published_backlog_bytes_ = 0;
   std::vector<Watch> watches_;
+  // Positions below their operation's next whose final folds still run.
+  std::vector<std::pair<Seq, uint32_t>> folding_;
   std::vector<protocol::ReduceTask> posted_;  // By place. Each keeps its addends alive.
   uint64_t occupied_ = 0;                     // A bit for each place.
   std::vector<protocol::Envelope> held_;      // Until the call that has caused them returns.
@@ -178,6 +181,7 @@ class NodeEngine final : protocol::NodeIo {
     protocol::Payload packed;
   } packing_;
   const protocol::Block* received_ = nullptr;  // The payload of the message in hand.
+  protocol::HaloLists halo_lists_;             // Of the rank in hand.
   protocol::Participant participant_;
 };
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "base/wire.hpp"
 #include "protocol/schedule/divided_schedule.hpp"
 
 namespace lc::protocol {
@@ -19,6 +18,9 @@ constexpr Duration kStall = std::chrono::milliseconds(250);
 // fraction of the time that the node has been sending.
 constexpr int kIdleDivisor = 8;
 
+// So many different operations may take turns, and each find its schedule again.
+constexpr size_t kOperationsKept = 12;
+
 // Ranks that enter a halo exchange within this time of each other share its messages.
 constexpr Duration kHaloHold = std::chrono::microseconds(10);
 
@@ -28,14 +30,16 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Node
                          Options options)
     : layout_(layout),
       self_(self),
+      node_count_(layout.node_count()),
+      rank_count_(layout.rank_count()),
       ledger_(ledger),
       io_(io),
       options_(options),
       late_threshold_(options.late_threshold),
-      selector_(layout, options.tuning),
-      forecast_(layout),
       agreement_(layout, self, ledger, io),
-      absence_query_(layout, self, io, options.stats ? &options.stats->absentees : nullptr) {}
+      absence_query_(layout, self, io, options.stats ? &options.stats->absentees : nullptr),
+      forecast_(layout),
+      selector_(layout, options.tuning) {}
 
 bool Participant::Active::holds_result() const {
   return arrived && (!schedule || has_all_pieces()) && (!halo || halo->finished());
@@ -60,8 +64,30 @@ Participant::Active& Participant::at(Seq seq) const {
 }
 
 Participant::Active& Participant::add_active(Seq seq, const Operation& operation) {
-  return *active_.emplace_back(std::make_unique<Active>(
-      OpContext(layout_, self_, io_, ledger_.mechanisms(), seq, operation, options_.role)));
+  // So that retiring cannot fail.
+  retired_.reserve(active_.size() + retired_.size() + 1);
+  return *active_.emplace_back(make_active(seq, operation));
+}
+
+std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Operation& operation) {
+  auto kept =
+      std::ranges::find(retired_.rbegin(), retired_.rend(), operation,
+                        [](const auto& some) -> auto& { return some->context.operation(); });
+  const bool is_same = kept != retired_.rend();
+  if (!is_same && retired_.size() < kOperationsKept) {
+    return std::make_unique<Active>(
+        OpContext(layout_, self_, io_, ledger_.mechanisms(), seq, operation, options_.role));
+  }
+  const auto place = is_same ? std::prev(kept.base()) : retired_.begin();
+  std::unique_ptr<Active> active = std::move(*place);
+  retired_.erase(place);
+  static_cast<Progress&>(*active) = {};
+  active->context.restart(seq, operation);
+  active->straggler_sum.reset();
+  if (!is_same) active->schedule.reset(), active->halo.reset();
+  if (active->schedule) active->schedule->restart();
+  if (active->halo) active->halo->restart();
+  return active;
 }
 
 void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
@@ -75,9 +101,9 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   if (is_scheduled(options_.algorithm, operation)) {
     start_schedule(active);
   } else if (operation.call.kind == Kind::kHalo) {
-    active.halo.emplace(active.context);
+    if (!active.halo) active.halo = std::make_unique<HaloExchange>(active.context);
   } else if (operation.plan.straggler != Plan::kNoStraggler) {
-    active.straggler_sum.emplace(active.context);
+    active.straggler_sum = std::make_unique<StragglerSum>(active.context);
   }
   deliver_early(now, active);
 }
@@ -89,11 +115,11 @@ void Participant::start_schedule(Active& active) {
   if (!is_divided(active.context.operation(), options_.role.count))
     return add_schedule(active, declined);
   io_.start_stripes(active.context.seq(), declined);
-  active.schedule = std::make_unique<DividedSchedule>();
+  if (!active.schedule) active.schedule = std::make_unique<DividedSchedule>();
 }
 
 void Participant::add_schedule(Active& active, std::span<const NodeId> declined) const {
-  active.schedule = make_schedule(options_.algorithm, active.context);
+  if (!active.schedule) active.schedule = make_schedule(options_.algorithm, active.context);
   for (const NodeId node : declined) active.schedule->handle_declined(node);
   if (active.context.pieces().contains(0) &&
       Relief::is_eligible(options_.algorithm, active.context))
@@ -109,6 +135,7 @@ void Participant::handle_start(Time now, Seq seq, const Operation& operation,
 
 // Any for an earlier operation came after this stripe of it was finished.
 void Participant::deliver_early(Time now, Active& active) {
+  if (early_.empty()) return;
   const Seq seq = active.context.seq();
   for (auto& [from, message] : early_) {
     if (message.seq == seq) deliver(now, active, from, std::move(message));
@@ -124,9 +151,9 @@ void Participant::handle_stripes_finished(Time now, Seq seq, const StripeReport&
   advance(now);
 }
 
-void Participant::handle_halo(Time now, Seq seq, Rank rank, HaloLists lists) {
+void Participant::handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists) {
   Active& active = at(seq);
-  active.halo->handle_rank(rank, std::move(lists));
+  active.halo->handle_rank(rank, lists);
   active.idle = active.halo->holds_blocks() ? now + kHaloHold : kNever;
   advance(now);
 }
@@ -154,7 +181,7 @@ void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend)
   active.schedule->handle_ahead(piece, std::move(addend));
 }
 
-void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals) {
+void Participant::handle_arrival(Time now, Seq seq, ByteView partial, const Arrivals& arrivals) {
   Active& active = at(seq);
   active.arrived = true;
   if (!options_.role.is_main()) return;
@@ -162,17 +189,14 @@ void Participant::handle_arrival(Time now, Seq seq, Bytes partial, const Arrival
   active.arrival = call_arrival_;
   active.arrivals = arrivals;
   active.stall = now + kStall;
-  active.partial = std::move(partial);
+  const uint64_t balance = active.halo ? active.halo->balance() : 0;
+  assign_bytes(active.partial, active.halo ? std::as_bytes(std::span(&balance, 1)) : partial);
   if (active.straggler_sum) offer_early(seq, active.straggler_sum->handle_arrival(active.partial));
-  if (active.halo) {
-    active.partial.clear();
-    WireWriter(active.partial).put(active.halo->balance());
-  }
   advance(now);
 }
 
 void Participant::handle_message(Time now, NodeId from, Message&& message) {
-  if (from >= layout_.node_count() || from == self_) return;
+  if (from >= node_count_ || from == self_) return;
   // A lease outlives the operation in which it was sent.
   if (const auto* lease = std::get_if<Lease>(&message.topic)) return handle_lease(from, *lease);
   // A peer is at most a window ahead of its commits, and those at most a window ahead of ours.
@@ -205,7 +229,7 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message&& messa
     active.halo->handle_message(message);
   } else if (active.straggler_sum) {
     offer_early(message.seq, active.straggler_sum->handle_message(from, message));
-  } else if (active.schedule && fits_its_piece(message, layout_.rank_count())) {
+  } else if (active.schedule && fits_its_piece(message, rank_count_)) {
     note_activity(now, active);
     if (!Refetcher::handles(message))
       return active.schedule->handle_message(from, std::move(message));
@@ -298,7 +322,7 @@ void Participant::handle_timeout(Time now) {
     }
     if (active.stall <= now) {
       active.stall = kNever;
-      active.context.tell((self_ + 1) % layout_.node_count(), Probe{});
+      active.context.tell((self_ + 1) % node_count_, Probe{});
       if (active.halo) active.halo->handle_stall();
     }
     if (active.overdue <= now) {
@@ -323,13 +347,19 @@ Time Participant::poll_timeout() const {
   return earliest;
 }
 
+std::optional<ReduceTask> Participant::Active::poll_task(Priority priority) {
+  if (refetcher) {
+    if (std::optional<ReduceTask> task = refetcher->poll_task()) return task;
+  }
+  std::optional<ReduceTask> task = schedule->poll_task(priority);
+  if (!task) task = context.poll_unpacking();
+  return task;
+}
+
 std::optional<ReduceTask> Participant::poll_task(Priority priority) {
   for (const auto& active : active_) {
     if (!active->schedule) continue;
-    std::optional<ReduceTask> task =
-        active->refetcher ? active->refetcher->poll_task() : std::nullopt;
-    if (!task) task = active->schedule->poll_task(priority);
-    if (!task) task = active->context.poll_unpacking();
+    std::optional<ReduceTask> task = active->poll_task(priority);
     if (!task) continue;
     task->seq = active->context.seq();
     return task;
@@ -360,7 +390,7 @@ void Participant::finish_stripes() {
     if (oldest.refetcher) truncation_pauses_.note(seq, *oldest.refetcher, ledger_);
     const StripeReport report{oldest.schedule->pace(), relief_.take_mean_queue_delay(),
                               std::exchange(longest_queue_, {})};
-    const std::unique_ptr<Active> finished = retire(seq);  // Freed once the main engine knows.
+    retire(seq);
     io_.stripe_finished(seq, report);
   }
 }

@@ -57,13 +57,13 @@ class Participant {
   void handle_start(Time now, Seq seq, const Operation& operation,
                     std::span<const NodeId> declined);
   void handle_stripes_finished(Time now, Seq seq, const StripeReport& report);
-  void handle_halo(Time now, Seq seq, Rank rank, HaloLists lists);
+  void handle_halo(Time now, Seq seq, Rank rank, const HaloLists& lists);
   void handle_local(Time now, Seq seq, uint32_t piece, Addend addend);
   // While this holds, the driver may pass on what FoldBoard::take_ahead gives it.
   bool wants_ahead(Seq seq) const;
   void handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend);
   // `partial` is the local ranks' sum, for a small operation that is not scheduled.
-  void handle_arrival(Time now, Seq seq, Bytes partial, const Arrivals& arrivals = {});
+  void handle_arrival(Time now, Seq seq, ByteView partial, const Arrivals& arrivals = {});
 
   void handle_message(Time now, NodeId from, Message&& message);
   // A payload of this operation has left the node. Once for each that was given to NodeIo::send.
@@ -87,30 +87,38 @@ class Participant {
   Duration late_threshold() const { return late_threshold_.get(); }
 
  private:
-  // An operation that a local rank has entered and that is not committed yet.
-  struct Active {
-    OpContext context;
-    std::unique_ptr<Schedule> schedule;
-    std::optional<HaloExchange> halo;
-    std::optional<StragglerSum> straggler_sum;
-    Relief::Entry relief;
-    bool arrived = false;
-    Time arrival{};  // At the first operation of its call.
-    Arrivals arrivals;
-    Bytes partial;
-    Time busy_since = kNever;  // When this node began to contribute.
+  // What each operation begins afresh. What most events need comes first.
+  struct Progress {
     Time idle = kNever;
     Time stall = kNever;
-    Time overdue = kNever;   // Unless the node is paused before then.
-    Time deadline = kNever;  // In NodeIo::running_time.
+    Time overdue = kNever;  // Unless the node is paused before then.
     Time next_status_query = kNever;
-    uint32_t status_queries = 0;
-    std::optional<std::pair<NodeId, Call>> mismatch;  // A node that is in a different operation.
-    uint32_t output_announced = 0;
+    Time busy_since = kNever;              // When this node began to contribute.
     std::unique_ptr<Refetcher> refetcher;  // Only once it is needed.
+    uint32_t output_announced = 0;
+    uint32_t status_queries = 0;
+    bool arrived = false;
+    std::optional<std::pair<NodeId, Call>> mismatch;  // A node that is in a different operation.
+    Time deadline = kNever;                           // In NodeIo::running_time.
+    Time arrival{};                                   // At the first operation of its call.
+    Arrivals arrivals;
+    Relief::Entry relief;
+  };
+
+  // An operation that a local rank has entered and that is not committed yet. The next one that is
+  // just the same takes over its schedule or its exchange.
+  struct Active : Progress {
+    explicit Active(OpContext first) : context(std::move(first)) {}
+
+    OpContext context;
+    std::unique_ptr<Schedule> schedule;
+    std::unique_ptr<HaloExchange> halo;
+    std::unique_ptr<StragglerSum> straggler_sum;
+    Bytes partial;
 
     bool has_all_pieces() const { return schedule->finished() && context.all_stored(); }
     bool holds_result() const;
+    std::optional<ReduceTask> poll_task(Priority priority);
     // Grows whenever a local rank may have got the last of its output.
     uint32_t output_progress() const;
   };
@@ -118,6 +126,7 @@ class Participant {
   Active* find(Seq seq) const;
   Active& at(Seq seq) const;
   Active& add_active(Seq seq, const Operation& operation);
+  std::unique_ptr<Active> make_active(Seq seq, const Operation& operation);
   void start_schedule(Active& active);
   void add_schedule(Active& active, std::span<const NodeId> declined) const;
   void deliver_early(Time now, Active& active);
@@ -137,31 +146,35 @@ class Participant {
   bool commit_next();
   void learn(Active& active, const Observation& seen);
   void commit(Seq seq);
-  std::unique_ptr<Active> retire(Seq seq);
+  // What it returns lasts until the next entry.
+  Active& retire(Seq seq);
   void keep_stats(const Operation& operation, const Observation& seen) const;
   bool needs_agreement(const Active& active) const;
   void complain_about_oldest();
 
   const Layout& layout_;
   NodeId self_;
+  uint32_t node_count_;
+  uint32_t rank_count_;
+  bool complained_ = false;
   Ledger& ledger_;
   NodeIo& io_;
+  std::vector<std::unique_ptr<Active>> active_;  // In order.
+  Time advance_due_ = kNever;                    // If set, nothing advances until then.
+  Duration longest_queue_{0};                    // Since the last report.
+  Observation::Link damaged_;                    // Likewise.
+  Time call_arrival_{};                          // The latest.
   Options options_;
-  LateThreshold late_threshold_;
-  Selector selector_;
-  StragglerForecast forecast_;
-  Relief relief_;
-  Agreement agreement_;
-  AbsenceQuery absence_query_;
-  std::vector<std::unique_ptr<Active>> active_;    // In order.
+  std::vector<std::unique_ptr<Active>> retired_;   // The latest last.
   std::vector<std::pair<NodeId, Message>> early_;  // For operations not entered yet.
-  std::map<Seq, uint32_t> unsent_after_commit_;    // Payloads, of a baseline.
-  Duration longest_queue_{0};                      // Since the last report.
-  Time call_arrival_{};                            // The latest.
-  Observation::Link damaged_;                      // Likewise.
-  Time advance_due_ = kNever;                      // If set, nothing advances until then.
+  LateThreshold late_threshold_;
+  Agreement agreement_;
+  Relief relief_;
+  AbsenceQuery absence_query_;
+  std::map<Seq, uint32_t> unsent_after_commit_;  // Payloads, of a baseline.
   TruncationPauses truncation_pauses_;
-  bool complained_ = false;
+  StragglerForecast forecast_;
+  Selector selector_;
 };
 
 }  // namespace lc::protocol

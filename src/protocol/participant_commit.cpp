@@ -57,7 +57,7 @@ bool Participant::commit_alone(Active& active) {
   if (seq != ledger_.committed() + 1 || ledger_.reusable(seq - 1) + kWindow < seq) return false;
   if (!ledger_.acknowledge(seq)) return false;
   ledger_.record_result(seq, {});
-  if (layout_.is_witness(self_) && !ledger_.vote(seq)) return false;
+  if (agreement_.is_witness() && !ledger_.vote(seq)) return false;
   if (!active.context.drained()) {
     unsent_after_commit_[seq] = active.context.unsent();
     ledger_.set_oldest_sending(unsent_after_commit_.begin()->first);
@@ -70,21 +70,19 @@ bool Participant::commit_alone(Active& active) {
 
 bool Participant::commit_next() {
   const Seq seq = ledger_.committed() + 1;
-  const Agreement::Decision* decision = agreement_.decision(seq);
+  const Ref<const Annex> decision = agreement_.decision(seq);
   if (!decision || seq > ledger_.promises().acked) return false;
-  if (layout_.is_witness(self_) && seq > ledger_.promises().voted) return false;  // A faulty peer.
+  if (agreement_.is_witness() && seq > ledger_.promises().voted) return false;  // A faulty peer.
   // A witness recorded it when it voted, and recovery may be reading that record.
-  if (!layout_.is_witness(self_)) ledger_.record_result(seq, decision->result);
-  const Observation seen = decision->seen;
-  const Operation operation = at(seq).context.operation();
+  if (!agreement_.is_witness()) ledger_.record_result(seq, decision->value);
   // The ranks need not wait for the learning, so what it yields is recorded with the next commit.
   ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
   commit(seq);
   // Before the learning, which may fail to allocate: a committed operation must not stay active.
-  const std::unique_ptr<Active> committed = retire(seq);
-  learn(*committed, seen);
+  Active& committed = retire(seq);
+  learn(committed, decision->seen);
   io_.committed(seq);
-  keep_stats(operation, seen);
+  keep_stats(committed.context.operation(), decision->seen);
   return true;
 }
 
@@ -114,12 +112,13 @@ void Participant::commit(Seq seq) {
   ledger_.commit(seq);
 }
 
-std::unique_ptr<Participant::Active> Participant::retire(Seq seq) {
+Participant::Active& Participant::retire(Seq seq) {
   agreement_.forget(seq);
   absence_query_.forget(seq);
   LC_CHECK(seq == active_.front()->context.seq());
-  std::unique_ptr<Active> retired = std::move(active_.front());
+  Active& retired = *retired_.emplace_back(std::move(active_.front()));
   active_.erase(active_.begin());
+  retired.refetcher.reset();
   return retired;
 }
 

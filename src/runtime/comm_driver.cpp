@@ -86,7 +86,7 @@ void CommDriver::handle_message(Time now, JobRank from, Message&& message) {
   if (!sender) return;
   if (services_.paths.enabled()) {
     record("received_", *sender, message);
-    for (const Message& more : message.merged) record("received_", *sender, more);
+    for (const Message& more : message.merged()) record("received_", *sender, more);
   }
   engine_.handle_message(now, *sender, std::move(message));
 }
@@ -130,7 +130,7 @@ engine::OpView* CommDriver::find(Seq seq) {
   return op_state;
 }
 
-CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
+Rank CommDriver::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
   const shm::Entry& entry = memory_.entry(seq, ticket);
   const shm::CommInfo& info = group_->info;
   const Rank rank = info.local_ranks()[entry.local_index];
@@ -140,9 +140,6 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
   const HaloTable table(memory_, entry.input);
   halo_receives_.push_back({seq, rank, table.receives()});
 
-  protocol::HaloLists lists;
-  lists.sends.reserve(table.sends().size());
-  lists.receives.reserve(table.receives().size());
   for (uint32_t index = 0; index < table.sends().size(); ++index) {
     const HaloTable::Item& item = table.sends()[index];
     if (info.is_local(item.peer)) continue;
@@ -156,7 +153,7 @@ CommDriver::RankHalo CommDriver::halo(Seq seq, uint32_t ticket) {
     if (info.is_local(item.peer)) continue;
     lists.receives.push_back({{item.peer, rank, item.ordinal}, item.bytes, index});
   }
-  return {rank, std::move(lists)};
+  return rank;
 }
 
 protocol::Arrivals CommDriver::arrivals(Seq seq) {
@@ -182,9 +179,8 @@ Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
       sealed ? memory_.slot(seq).fold_seals[position][folded.side] : shm::Seal{});
 }
 
-Bytes CommDriver::small_partial(Seq seq, FoldedPiece folded) {
-  const ByteView bytes = memory_.at(reducer_.op_state(seq)->partial(0, folded.side), folded.bytes);
-  return {bytes.begin(), bytes.end()};
+ByteView CommDriver::small_partial(Seq seq, FoldedPiece folded) {
+  return memory_.at(reducer_.op_state(seq)->partial(0, folded.side), folded.bytes);
 }
 
 void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
@@ -314,7 +310,7 @@ void CommDriver::record(std::string_view direction, NodeId peer, const Message& 
       },
       message.topic);
   event.what = what;
-  event.bytes = message.payload ? message.payload->bytes : message.value.size();
+  event.bytes = message.payload ? message.payload->bytes : message.value().size();
   services_.paths.record(event);
 }
 

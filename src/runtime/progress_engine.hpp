@@ -150,6 +150,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   std::deque<Unexpected> unexpected_;
   Bytes head_;
   protocol::Envelope incoming_{};
+  protocol::MessageParts incoming_parts_;
   std::unordered_map<JobRank, uint32_t> payloads_spread_;  // By peer.
 };
 

@@ -21,7 +21,7 @@ Time ProgressEngine::time_of_arrival(bool has_payload) {
 }
 
 net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
-  if (!decode(head, incoming_) || !incoming_.stamp.has_message()) return {};
+  if (!decode(head, incoming_, incoming_parts_) || !incoming_.stamp.has_message()) return {};
   CommDriver* driver = find(incoming_.comm);
   if (driver == nullptr) {
     // A communicator opens with a barrier, so an unknown one has failed.
@@ -32,7 +32,7 @@ net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_
 }
 
 void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
-  if (!decode(head, incoming_)) {
+  if (!decode(head, incoming_, incoming_parts_)) {
     const Group* group = LinkSurvey::is_request(head) ? group_in_use_with(from) : nullptr;
     if (group != nullptr) survey_.conduct(*group, *transport_, monotonic_now());
     return;
@@ -57,7 +57,7 @@ bool ProgressEngine::on_landed(JobRank from, ByteView head, const net::Landed& l
   if (!shares_slots_) return false;
   const Time now = time_of_arrival(/*has_payload=*/true);
   if (landed.offset > 0) return keeper_of(landed.landing).keep_next_stretch(now, landed), true;
-  if (!decode(head, incoming_) || !incoming_.stamp.has_message()) return false;
+  if (!decode(head, incoming_, incoming_parts_) || !incoming_.stamp.has_message()) return false;
   CommDriver* driver = find(incoming_.comm);
   if (driver == nullptr || !driver->landings().find_taker(now, is_driven_)) return false;
 
@@ -81,7 +81,7 @@ Landings& ProgressEngine::keeper_of(net::Landing landing) {
 }
 
 void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {
-  if (!decode(head, incoming_) || !incoming_.stamp.has_message()) return;
+  if (!decode(head, incoming_, incoming_parts_) || !incoming_.stamp.has_message()) return;
   pacer_.handle_arrival(monotonic_now(), from, incoming_.stamp, /*payload_bytes=*/1);
   if (CommDriver* driver = find(incoming_.comm))
     driver->handle_withdrawn(from, incoming_.message.seq);

@@ -11,12 +11,12 @@ using protocol::Payload;
 class IdleNode : public NodeMemory, public NodeCores, public NodeLink {
  public:
   OpView* find(Seq) override { return nullptr; }
-  RankHalo halo(Seq, uint32_t) override { return {}; }
+  Rank halo(Seq, uint32_t, protocol::HaloLists&) override { return {}; }
   protocol::Arrivals arrivals(Seq) override { return {}; }
   std::vector<Rank> absent_ranks(Seq) override { return {}; }
   Payload input(Seq, uint32_t, uint32_t) override { return {}; }
   Payload partial(Seq, uint32_t, protocol::FoldedPiece) override { return {}; }
-  Bytes small_partial(Seq, protocol::FoldedPiece) override { return {}; }
+  ByteView small_partial(Seq, protocol::FoldedPiece) override { return {}; }
   void store_result(Seq, uint32_t, const Payload&) override {}
   Payload halo_payload(Seq, uint64_t, uint64_t) override { return {}; }
   void store_halo(Seq, Rank, uint32_t, const Payload&, uint64_t) override {}

@@ -14,7 +14,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto peer = input.ConsumeIntegralInRange<JobRank>(0, 3);
     const auto head = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<uint8_t>());
     protocol::Envelope arrived{};
-    if (!decode(head, arrived)) arrived = {};
+    protocol::MessageParts parts;
+    if (!decode(head, arrived, parts)) arrived = {};
     const protocol::Stamp stamp = arrived.stamp;
     // Often enough for the link to be measured.
     for (int i = 0; i < 8; ++i) pacer.handle_arrival(now, peer, stamp, head.size() * kKiB);

@@ -125,15 +125,21 @@ class Node : NodeIo {
     if (event.wildness < 240) WireWriter(bytes).put(seq, operations_[seq - 1].operation, topic);
     WireWriter(bytes).put_raw(event.fields);
     Message message;
-    if (!decode(bytes, message)) return;
+    if (!decode(bytes, message, parts())) return;
     if (event.size > 0) message.payload = block_of(event.size);
-    message.value.resize(event.size % 512);
+    resize_value(message, event.size % 512);
     if (event.wildness < 200)
       std::visit([&](auto& some) { make_likely(some, message); }, message.topic);
     participant_.handle_message(now_, event.from % (kNodes + 1), std::move(message));
   }
 
-  static void make_likely(auto& topic, Message& message) {
+  void resize_value(Message& message, size_t bytes) {
+    Ref<Annex> annex = parts().annex(message.value(), message.seen());
+    annex->value.resize(bytes);
+    message.annex = std::move(annex);
+  }
+
+  void make_likely(auto& topic, Message& message) {
     const Operation& operation = message.operation;
     if constexpr (requires { topic.piece; }) {
       topic.piece %= std::max(1U, operation.piece_count());
@@ -142,7 +148,8 @@ class Node : NodeIo {
     if constexpr (requires { topic.ranks; }) topic.ranks = topic.ranks % kNodes * kRanksOnANode;
     if constexpr (requires { topic.duty; }) topic.duty = Result::Duty(uint32_t(topic.duty) % 3);
     if constexpr (requires { topic.end; }) topic = {topic.first % 4, topic.end % 8};
-    message.value.resize(operation.small_result_bytes());
+    if (!std::holds_alternative<Halo>(message.topic))
+      resize_value(message, operation.small_result_bytes());
   }
 
   uint64_t raw_bytes(Seq seq, uint32_t piece) const {

@@ -22,7 +22,8 @@ class FaultyPeer : public testing::Test, NodeIo {
     participant->handle_arrival({}, seq, {});
   }
   void receive(NodeId from, Message::Topic topic, Payload payload = nullptr) {
-    participant->handle_message({}, from, {seq, operation, topic, {}, std::move(payload)});
+    participant->handle_message({}, from,
+                                {seq, operation, topic, std::move(payload), make_ref<Annex>()});
   }
   static Payload piece() { return make_ref<Block>(Block{512}); }
   static Addend addend() { return {piece(), sum::Form::kRaw, 1}; }

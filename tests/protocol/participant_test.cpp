@@ -64,7 +64,7 @@ TEST(LongResults, OfABroadcastReachEachNodeOnceAndNobodySendsZeros) {
   for (NodeId node = 0; node < kNodes; ++node) cluster.issue(node, 1, operation, inputs, 0s, 0s);
   cluster.run();
   for (NodeId node = 0; node < kNodes; ++node) EXPECT_EQ(cluster.result(node, 1), inputs[5]);
-  const auto has_value = [](const auto& sent) { return !sent.message.value.empty(); };
+  const auto has_value = [](const auto& sent) { return !sent.message.value().empty(); };
   EXPECT_LE(std::ranges::count_if(cluster.sent(), has_value), 1 + 3 + kNodes);
 }
 

@@ -60,7 +60,7 @@ Bytes TestSums::combine(uint32_t piece, std::span<const sum::Operand> operands,
 Payload TestSums::run(const ReduceTask& task) const {
   if (task.kind == ReduceTask::Kind::kUnpack) {
     Bytes doubles(operation.piece(task.piece).count * sizeof(double));
-    LC_CHECK(sum::unpack(data_of(task.addends.at(0).payload), doubles));
+    LC_CHECK(sum::unpack(data_of(task.addends[0].payload), doubles));
     return payload_of(doubles);
   }
   std::vector<sum::Operand> operands;

@@ -71,7 +71,7 @@ void TestNode::receive(NodeId from, const Message& message) {
   Bytes wire;
   encode(message, wire);
   Message received;
-  LC_CHECK(decode(wire, received));
+  LC_CHECK(decode(wire, received, parts()));
   received.payload = message.payload;
   results_.note_received(message);
   participant_.handle_message(now(), from, std::move(received));

@@ -32,9 +32,9 @@ def pinned(seed):
 # options of the simulation.
 BUGS = {
     "a commit on the first vote": (
-        "commit/agreement.cpp", "instance.votes_missing.empty()", "true"),
+        "commit/agreement.cpp", "if (instance.votes_missing == 0)", "if (instance.first_vote)"),
     "a straight report leaves out the rest of its tree": (
-        "commit/agreement.cpp", "known.sum.add(rest->sum.partial(),", "known.sum.add(known.sum.partial(),"),
+        "commit/agreement.cpp", "rest.sum.add(subtree.sum.partial(),", "rest.sum.add(rest.sum.partial(),"),
     "a frozen witness votes": (
         "core/ledger.cpp", "if (now.frozen) return false; LC_CHECK(seq == now.voted + 1",
         "LC_CHECK(seq == now.voted + 1"),

@@ -78,7 +78,8 @@ class Damage {
     };
     std::array parts{message->msg_iov[0], message->msg_iov[1]};
     protocol::Envelope envelope{.message = {.payload = make_ref<protocol::Block>()}};
-    if (!decode(net::fabric::Parsed::from(view(parts[1]))->head, envelope) ||
+    protocol::MessageParts rest;
+    if (!decode(net::fabric::Parsed::from(view(parts[1]))->head, envelope, rest) ||
         engine::sending_of(envelope.message) != kind_)
       return write_(endpoint, message, flags);
 

@@ -33,6 +33,19 @@ FixedSchedule::FixedSchedule(OpContext& context,
   }
 }
 
+void FixedSchedule::restart() {
+  for (Progress& progress : progress_) {
+    std::ranges::fill(progress.received, Addend{});
+    progress.sum.reset();
+    progress.next_step = 0;
+    progress.has_result = false;
+  }
+  results_missing_ = context_.pieces().size();
+  swapped_raw_input_ = false;
+  needed_.clear();
+  spare_.clear();
+}
+
 void FixedSchedule::handle_local(uint32_t piece, Addend addend) {
   proceed(piece, std::move(addend));
 }

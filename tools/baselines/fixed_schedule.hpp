@@ -25,6 +25,7 @@ class FixedSchedule final : public protocol::Schedule {
  public:
   FixedSchedule(OpContext& context, const std::function<PiecePath(uint32_t piece)>& path_of);
 
+  void restart() override;
   void handle_local(uint32_t piece, Addend addend) override;
   void handle_message(NodeId from, Message&& message) override;
   void handle_task_done(const ReduceTask& task, Payload output) override;

@@ -50,12 +50,12 @@ void AbsenceQuery::handle_message(NodeId from, const Message& message) {
   if (!query) return;
   if (overdue) return from_child ? request(message.seq, round) : call(*query);
   if (from_child && query->answers_missing > 0) {
-    add(*query, message.value);
+    add(*query, message.value());
     --query->answers_missing;
     answer_if_complete(*query);
   } else if (!from_child && round > 0) {
     query->absent.clear();
-    add(*query, message.value);
+    add(*query, message.value());
     announce(*query);
   }
 }
@@ -100,7 +100,7 @@ void AbsenceQuery::tell(NodeId to, const Query& query, Message::Topic topic) {
   const ByteView list =
       std::holds_alternative<Absent>(topic) ? std::as_bytes(std::span(query.absent)) : ByteView();
   io_.send(to, query.round == 0 ? Urgency::kControl : Urgency::kExpress,
-           {query.seq, {}, topic, Bytes(list.begin(), list.end())});
+           {.seq = query.seq, .topic = topic, .annex = io_.parts().annex(list)});
 }
 
 }  // namespace lc::protocol

@@ -36,7 +36,9 @@ class AbsenceQuery {
 
   void request(Seq seq, uint32_t round);
   void handle_message(NodeId from, const Message& message);
-  void forget(Seq seq) { deadlines_.erase(deadlines_.begin(), deadlines_.upper_bound(seq)); }
+  void forget(Seq seq) {
+    if (!deadlines_.empty()) deadlines_.erase(deadlines_.begin(), deadlines_.upper_bound(seq));
+  }
 
  private:
   struct Query {

@@ -4,172 +4,205 @@
 
 namespace lc::protocol {
 
-bool Agreement::Tally::add(Time now, NodeId origin, const Report& report, ByteView partial) {
-  const auto place = std::ranges::find(missing, origin);
-  if (place == missing.end() || !sum.add(partial, report.ranks)) return false;
-  missing.erase(place);
-  seen.add(now, report.seen);
+void Agreement::Tally::restart(const Operation& operation, std::span<const NodeId> awaited) {
+  sum.restart(operation);
+  missing.assign(awaited.begin(), awaited.end());
+  seen = {};
+}
+
+bool Agreement::Tally::add(Time now, const Part& part) {
+  const auto place = std::ranges::find(missing, part.origin);
+  if (place == missing.end() || !sum.add(part.partial, part.ranks)) return false;
+  *place = missing.back();
+  missing.pop_back();
+  seen.add(now, part.seen);
   return true;
 }
 
-bool Agreement::handles(const Message& message) {
-  const Message::Topic& topic = message.topic;
-  return std::holds_alternative<Report>(topic) || std::holds_alternative<Vote>(topic) ||
-         std::holds_alternative<Commit>(topic);
+Agreement::Agreement(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io)
+    : layout_(layout),
+      self_(self),
+      ledger_(ledger),
+      io_(io),
+      is_witness_(layout.is_witness(self)),
+      own_ranks_(layout.ranks_on(self).size()) {
+  for (const NodeId witness : layout.witnesses()) witnesses_.push_back(witness);
+  spares_.reserve(kPlaces + 1);  // So that forgetting cannot fail.
+}
+
+const AgreementTree& Agreement::tree_of(uint32_t radix) {
+  return trees_.try_emplace(radix, layout_, self_, radix).first->second;
 }
 
 // Returns nothing if nodes disagree on the operation. It then never commits, and a probe finds why.
-Agreement::Instance* Agreement::find_instance(Seq seq, const Operation& operation) {
-  if (const auto entry = instances_.find(seq); entry != instances_.end())
-    return entry->second.operation == operation ? &entry->second : nullptr;
-  const uint32_t radix = operation.plan.tree_radix;
-  const AgreementTree& tree = trees_.try_emplace(radix, layout_, self_, radix).first->second;
-  Instance instance{.seq = seq,
-                    .operation = operation,
-                    .tree = tree,
-                    .subtree = {SmallSum(operation), {self_}},
-                    .total = {SmallSum(operation)}};
-  std::vector<NodeId>& missing = instance.subtree.missing;
-  missing.insert(missing.end(), tree.children.begin(), tree.children.end());
-  if (layout_.is_witness(self_)) instance.total.missing = tree.roots;
-  if (!tree.parent)
-    instance.votes_missing.assign(layout_.witnesses().begin(), layout_.witnesses().end());
-  return &instances_.emplace(seq, std::move(instance)).first->second;
+Agreement::Instance* Agreement::find_or_add(Seq seq, const Operation& operation) {
+  if (Instance* known = find(seq)) return known->operation == operation ? known : nullptr;
+  if (spares_.empty()) spares_.push_back(std::make_unique<Instance>());
+  Instance& instance = *spares_.back();
+  if (!instance.tree || instance.operation.plan.tree_radix != operation.plan.tree_radix)
+    instance.tree = &tree_of(operation.plan.tree_radix);
+  const AgreementTree& tree = *instance.tree;
+  instance.seq = seq;
+  instance.operation = operation;
+  instance.reported = kNever;
+  instance.hops_up = tree.hops;
+  instance.votes_missing = tree.parent ? 0 : (1U << witnesses_.size()) - 1;
+  instance.has_rest = false;
+  instance.subtree.restart(operation, tree.children);
+  instance.subtree.missing.push_back(self_);
+  if (is_witness_) instance.total.restart(operation, tree.roots);
+  instances_[seq % kPlaces] = std::move(spares_.back());
+  spares_.pop_back();
+  return &instance;
+}
+
+void Agreement::forget(Seq seq) {
+  Instance* instance = find(seq);
+  if (!instance) return;
+  instance->decision.reset();
+  instance->first_vote.reset();
+  instance->result.reset();
+  spares_.push_back(std::move(instances_[seq % kPlaces]));
 }
 
 void Agreement::report(Time now, Observation seen, Seq seq, const Operation& operation,
-                       const Bytes& partial) {
+                       ByteView partial) {
   now_ = now;
-  Instance* instance = find_instance(seq, operation);
+  Instance* instance = find_or_add(seq, operation);
   if (!instance) return;
   instance->reported = now;
   seen.round_trip = std::exchange(round_trip_, Observation::kUnknown);
-  const auto ranks = static_cast<uint32_t>(layout_.ranks_on(self_).size());
-  gather(*instance, self_, {.ranks = ranks, .seen = seen}, partial);
+  gather(*instance, {self_, own_ranks_, seen, partial});
 }
 
 void Agreement::handle_message(Time now, NodeId from, const Message& message) {
   now_ = now;
-  Instance* found = find_instance(message.seq, message.operation);
-  if (!found) return;
-  Instance& instance = *found;
-  const bool fits = message.value.size() == instance.operation.small_result_bytes();
-  if (const auto* vote = std::get_if<Vote>(&message.topic)) {
-    if (fits || from != layout_.witnesses().front())
-      count_vote(instance, from, *vote, message.value);
-  } else if (const auto* commit = std::get_if<Commit>(&message.topic)) {
-    if (fits) commit_down(instance, {message.value, commit->seen});
-  } else if (const auto& report = std::get<Report>(message.topic);
-             report.route == ReportRoute::kToWitness) {
-    sum_as_witness(instance, report, message.value);
-  } else if (report.route == ReportRoute::kToParent) {
-    gather(instance, from, report, message.value);
-  } else if (from == instance.tree.parent && !instance.rest && !instance.subtree.missing.empty()) {
-    Tally& rest = instance.rest.emplace(SmallSum(instance.operation), std::vector{from});
-    rest.add(now, from, report, message.value) ? take_shortcut(instance) : instance.rest.reset();
+  Instance* instance = message.annex ? find_or_add(message.seq, message.operation) : nullptr;
+  if (!instance) return;
+  if (std::holds_alternative<Report>(message.topic)) return handle_report(*instance, from, message);
+  const bool fits = message.value().size() == instance->operation.small_result_bytes();
+  if (std::holds_alternative<Vote>(message.topic)) {
+    if (fits || from != witnesses_[0]) count_vote(*instance, from, message.annex);
+  } else if (fits) {
+    commit_down(*instance, message.annex);
   }
 }
 
-void Agreement::gather(Instance& instance, NodeId from, const Report& report,
-                       const Bytes& partial) {
-  if (!instance.subtree.add(now_, from, report, partial)) return;
+// ---- Reports ----
+
+void Agreement::handle_report(Instance& instance, NodeId from, const Message& message) {
+  const auto& report = std::get<Report>(message.topic);
+  const bool to_witness = report.route == ReportRoute::kToWitness;
+  const Part part{to_witness ? report.root : from, report.ranks, message.seen(), message.value()};
+  if (to_witness) return sum_as_witness(instance, part);
+  if (report.route == ReportRoute::kToParent) return gather(instance, part);
+  if (from != instance.tree->parent || instance.has_rest || instance.subtree.missing.empty())
+    return;
+  instance.rest.restart(instance.operation, {&from, 1});
+  instance.has_rest = instance.rest.add(now_, part);
+  if (instance.has_rest) take_shortcut(instance);
+}
+
+void Agreement::gather(Instance& instance, const Part& part) {
+  if (!instance.subtree.add(now_, part)) return;
   take_shortcut(instance);
   if (!instance.subtree.missing.empty()) return;
-  if (!instance.tree.parent)
+  if (!instance.tree->parent)
     return send_to_witnesses(instance, instance.subtree, Urgency::kControl);
-  send_report(*instance.tree.parent, ReportRoute::kToParent, instance, instance.subtree);
+  send_report(*instance.tree->parent, ReportRoute::kToParent, instance, instance.subtree);
 }
 
 void Agreement::take_shortcut(Instance& instance) {
-  const std::vector<NodeId>& missing = instance.subtree.missing;
-  const bool holds_rest = instance.rest || (!instance.tree.parent && !missing.empty());
+  const Tally& subtree = instance.subtree;
+  const std::vector<NodeId>& missing = subtree.missing;
+  const bool holds_rest = instance.has_rest || (!instance.tree->parent && !missing.empty());
   if (!holds_rest || missing.size() > 1 || (missing.size() == 1 && missing[0] == self_)) return;
   if (!ledger_.mechanisms().try_use(Mechanism::kStraightReports)) return;
-  Tally known = instance.subtree;
-  if (const std::optional<Tally> rest = std::exchange(instance.rest, std::nullopt)) {
-    if (!known.sum.add(rest->sum.partial(), rest->sum.ranks())) return;
-    known.seen.add(now_, rest->seen.at(now_));
+  const Tally* known = &subtree;
+  if (Tally& rest = instance.rest; std::exchange(instance.has_rest, false)) {
+    if (!rest.sum.add(subtree.sum.partial(), subtree.sum.ranks())) return;
+    rest.seen.add(now_, subtree.seen.at(now_));
+    known = &rest;
   }
-  if (!missing.empty()) return send_report(missing[0], ReportRoute::kToChild, instance, known);
+  if (!missing.empty()) return send_report(missing[0], ReportRoute::kToChild, instance, *known);
   instance.hops_up = 1;
-  send_to_witnesses(instance, known, Urgency::kExpress);
+  send_to_witnesses(instance, *known, Urgency::kExpress);
 }
 
-void Agreement::send_report(NodeId to, ReportRoute route, Instance& instance, const Tally& tally,
-                            Urgency urgency) {
-  const Report report{instance.tree.root, tally.sum.ranks(), route, tally.seen.at(now_)};
-  if (to == self_) return sum_as_witness(instance, report, tally.sum.partial());
-  tell(to, instance, report, tally.sum.partial(), urgency);
+void Agreement::send_report(NodeId to, ReportRoute route, const Instance& instance,
+                            const Tally& tally) {
+  tell(to, instance, Report{instance.tree->root, tally.sum.ranks(), route},
+       io_.parts().annex(tally.sum.partial(), tally.seen.at(now_)));
 }
 
 void Agreement::send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency) {
-  for (const NodeId witness : layout_.witnesses()) {
-    if (witness != self_) send_report(witness, ReportRoute::kToWitness, instance, tally, urgency);
+  const Report report{instance.tree->root, tally.sum.ranks(), ReportRoute::kToWitness};
+  const Ref<const Annex> annex = io_.parts().annex(tally.sum.partial(), tally.seen.at(now_));
+  for (const NodeId witness : witnesses_) {
+    if (witness != self_) tell(witness, instance, report, annex, urgency);
   }
-  if (layout_.is_witness(self_)) send_report(self_, ReportRoute::kToWitness, instance, tally);
+  sum_as_witness(instance, {report.root, report.ranks, annex->seen, annex->value});
 }
 
-void Agreement::sum_as_witness(Instance& instance, const Report& report, const Bytes& partial) {
+// ---- Votes ----
+
+void Agreement::sum_as_witness(Instance& instance, const Part& part) {
   Tally& total = instance.total;
-  if (!total.add(now_, report.root, report, partial)) return;
+  if (!is_witness_ || !total.add(now_, part)) return;
   if (!total.missing.empty() || total.sum.ranks() != layout_.rank_count()) return;
-  std::optional<Bytes> result = total.sum.rounded();
-  if (result && instance.operation.call.kind == Kind::kHalo) {
+  Ref<Annex> result = io_.parts().annex({});
+  if (!total.sum.round(result->value)) return;
+  if (instance.operation.call.kind == Kind::kHalo) {
     // The receiver of the mismatched halo block will report the error.
-    if (*result != Bytes(result->size())) return;
-    result->clear();
+    if (std::ranges::count(result->value, std::byte{0}) != std::ssize(result->value)) return;
+    result->value.clear();
   }
   instance.result = std::move(result);
   vote_in_order();
 }
 
 void Agreement::vote_in_order() {
-  for (auto entry = instances_.find(ledger_.promises().voted + 1); entry != instances_.end();
-       entry = instances_.find(entry->first + 1)) {
-    Instance& instance = entry->second;
-    if (!instance.result || instance.seq > ledger_.promises().acked) return;
-    ledger_.record_result(instance.seq, *instance.result);
-    if (!ledger_.vote(instance.seq)) return;
-    spread_vote(instance);
+  for (Seq seq = ledger_.promises().voted + 1; Instance* instance = find(seq); ++seq) {
+    if (!instance->result || seq > ledger_.promises().acked) return;
+    ledger_.record_result(seq, instance->result->value);
+    if (!ledger_.vote(seq)) return;
+    spread_vote(*instance);
   }
 }
 
 void Agreement::spread_vote(Instance& instance) {
-  const Vote vote{instance.total.seen.at(now_)};
-  const Bytes result = self_ == layout_.witnesses().front() ? *instance.result : Bytes();
-  for (const NodeId root : instance.tree.roots) {
-    if (root != self_) tell(root, instance, vote, result);
+  instance.result->seen = instance.total.seen.at(now_);
+  if (self_ != witnesses_[0]) instance.result->value.clear();
+  const Ref<const Annex> vote = std::move(instance.result);
+  for (const NodeId root : instance.tree->roots) {
+    if (root != self_) tell(root, instance, Vote{}, vote);
   }
-  count_vote(instance, self_, vote, result);
+  count_vote(instance, self_, vote);
 }
 
-void Agreement::count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result) {
-  if (std::erase(instance.votes_missing, witness) == 0) return;
+void Agreement::count_vote(Instance& instance, NodeId witness, const Ref<const Annex>& vote) {
+  const uint32_t bit = 1U << (std::ranges::find(witnesses_, witness) - witnesses_.begin());
+  if ((instance.votes_missing & bit) == 0) return;
+  instance.votes_missing &= ~bit;
   // Witnesses have the same result but time things differently, and all nodes must be told the
   // same.
-  if (witness == layout_.witnesses().front()) instance.first_vote = {result, vote.seen};
-  if (instance.votes_missing.empty()) commit_down(instance, std::move(instance.first_vote));
+  if (witness == witnesses_[0]) instance.first_vote = vote;
+  if (instance.votes_missing == 0) commit_down(instance, std::move(instance.first_vote));
 }
 
-void Agreement::commit_down(Instance& instance, Decision decision) {
+void Agreement::commit_down(Instance& instance, Ref<const Annex> decision) {
   if (instance.decision) return;
-  for (const NodeId child : instance.tree.children)
-    tell(child, instance, Commit{decision.seen}, decision.result);
+  for (const NodeId child : instance.tree->children) tell(child, instance, Commit{}, decision);
   instance.decision = std::move(decision);
   // The way of the report and the commit together gives a sample of the round trip.
-  const uint32_t hops = instance.hops_up + instance.tree.hops;
+  const uint32_t hops = instance.hops_up + instance.tree->hops;
   if (instance.reported <= now_)
     round_trip_ = std::min(round_trip_, 2 * (now_ - instance.reported) / hops);
 }
 
-const Agreement::Decision* Agreement::decision(Seq seq) const {
-  const auto entry = instances_.find(seq);
-  return entry != instances_.end() && entry->second.decision ? &*entry->second.decision : nullptr;
-}
-
-void Agreement::tell(NodeId to, const Instance& instance, Message::Topic topic, const Bytes& value,
-                     Urgency urgency) {
-  io_.send(to, urgency, {instance.seq, instance.operation, topic, value});
+void Agreement::tell(NodeId to, const Instance& instance, const Message::Topic& topic,
+                     const Ref<const Annex>& annex, Urgency urgency) {
+  io_.send(to, urgency, {instance.seq, instance.operation, topic, nullptr, annex, nullptr});
 }
 
 }  // namespace lc::protocol

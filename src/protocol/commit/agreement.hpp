@@ -27,84 +27,107 @@ namespace lc::protocol {
 
 class Agreement {
  public:
-  struct Decision {
-    Bytes result;  // The small one.
-    Observation seen;
-  };
+  Agreement(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io);
 
-  Agreement(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io)
-      : layout_(layout), self_(self), ledger_(ledger), io_(io) {}
-
-  static bool handles(const Message& message);
+  static bool handles(const Message& message) {
+    const Message::Topic& topic = message.topic;
+    return std::holds_alternative<Report>(topic) || std::holds_alternative<Vote>(topic) ||
+           std::holds_alternative<Commit>(topic);
+  }
 
   // The ledger must have acknowledged `seq`. The round trip in `seen` is filled in here.
-  void report(Time now, Observation seen, Seq seq, const Operation& operation,
-              const Bytes& partial);
+  void report(Time now, Observation seen, Seq seq, const Operation& operation, ByteView partial);
   void handle_message(Time now, NodeId from, const Message& message);
 
-  // Nothing until the votes for `seq` are in, or its commit has come.
-  const Decision* decision(Seq seq) const;
-  bool has_passed_on_commit(Seq seq) const {
-    return decision(seq) && !instances_.at(seq).tree.children.empty();
+  // The small result, and what all nodes have seen. Null until the votes for `seq` are in, or its
+  // commit has come.
+  Ref<const Annex> decision(Seq seq) const {
+    const Instance* instance = find(seq);
+    return instance ? instance->decision : nullptr;
   }
-  void forget(Seq seq) { instances_.erase(seq); }
+  bool has_passed_on_commit(Seq seq) const {
+    const Instance* instance = find(seq);
+    return instance && instance->decision && !instance->tree->children.empty();
+  }
+  void forget(Seq seq);
+
+  bool is_witness() const { return is_witness_; }
 
  private:
+  // One report, which stands for the nodes behind `origin`.
+  struct Part {
+    NodeId origin;
+    uint32_t ranks;
+    const Observation& seen;
+    ByteView partial;
+  };
+
   // Reports that are being combined.
   struct Tally {
+    void restart(const Operation& operation, std::span<const NodeId> awaited);
     // Returns whether the report was missing, and well formed.
-    bool add(Time now, NodeId origin, const Report& report, ByteView partial);
+    bool add(Time now, const Part& part);
 
     SmallSum sum;
     std::vector<NodeId> missing;
     Observer seen;
   };
 
-  // What this node knows of one operation, in each of its roles.
+  // What this node knows of one operation, in each of its roles. Its memory serves later ones.
   struct Instance {
-    Seq seq;
+    Seq seq = 0;
     Operation operation;
-    const AgreementTree& tree;
+    const AgreementTree* tree = nullptr;
+    Ref<const Annex> decision;
+    Ref<const Annex> first_vote;
+    Ref<Annex> result;  // As a witness, once the total has all ranks.
+    Time reported = kNever;
+    uint32_t hops_up = 0;
+    uint32_t votes_missing = 0;  // A bit for each witness.
+    bool has_rest = false;
 
     Tally subtree;
-    std::optional<Tally> rest;
-    uint32_t hops_up = tree.hops;
-
-    // As a witness.
-    Tally total;
-    std::optional<Bytes> result;  // Once the total has all ranks.
-
-    std::vector<NodeId> votes_missing;
-    Decision first_vote;
-    Time reported = kNever;
-    std::optional<Decision> decision;
+    Tally rest;
+    Tally total;  // As a witness.
   };
 
-  Instance* find_instance(Seq seq, const Operation& operation);
+  // Operations up to two windows past the commit may be heard of.
+  static constexpr size_t kPlaces = 2 * kWindow;
 
-  void gather(Instance& instance, NodeId from, const Report& report, const Bytes& partial);
+  Instance* find(Seq seq) const {
+    Instance* instance = instances_[seq % kPlaces].get();
+    return instance && instance->seq == seq ? instance : nullptr;
+  }
+  Instance* find_or_add(Seq seq, const Operation& operation);
+  const AgreementTree& tree_of(uint32_t radix);
+
+  void handle_report(Instance& instance, NodeId from, const Message& message);
+  void gather(Instance& instance, const Part& part);
   void take_shortcut(Instance& instance);
-  void send_report(NodeId to, ReportRoute route, Instance& instance, const Tally& tally,
-                   Urgency urgency = Urgency::kControl);
+  void send_report(NodeId to, ReportRoute route, const Instance& instance, const Tally& tally);
   void send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency);
 
-  void sum_as_witness(Instance& instance, const Report& report, const Bytes& partial);
+  void sum_as_witness(Instance& instance, const Part& part);
   void vote_in_order();
   void spread_vote(Instance& instance);
-  void count_vote(Instance& instance, NodeId witness, Vote vote, const Bytes& result);
-  void commit_down(Instance& instance, Decision decision);
+  void count_vote(Instance& instance, NodeId witness, const Ref<const Annex>& vote);
+  void commit_down(Instance& instance, Ref<const Annex> decision);
 
-  void tell(NodeId to, const Instance& instance, Message::Topic topic, const Bytes& value,
-            Urgency urgency = Urgency::kControl);
+  void tell(NodeId to, const Instance& instance, const Message::Topic& topic,
+            const Ref<const Annex>& annex, Urgency urgency = Urgency::kControl);
 
   const Layout& layout_;
   NodeId self_;
   Ledger& ledger_;
   NodeIo& io_;
+  const bool is_witness_;
+  const uint32_t own_ranks_;
+  InplaceVector<NodeId, Layout::kMostWitnesses> witnesses_;
   Time now_{};
-  Duration round_trip_ = Observation::kUnknown;  // The quickest since the last report.
-  std::map<uint32_t, AgreementTree> trees_;      // By radix.
-  std::map<Seq, Instance> instances_;
+  Duration round_trip_ = Observation::kUnknown;    // The quickest since the last report.
+  std::vector<std::unique_ptr<Instance>> spares_;  // The warmest last.
+  std::array<std::unique_ptr<Instance>, kPlaces> instances_;
+  std::map<uint32_t, AgreementTree> trees_;  // By radix.
 };
 
 }  // namespace lc::protocol

@@ -9,21 +9,25 @@ namespace lc::protocol {
 // broadcast or an allgather most nodes have only zeros, for which an empty partial stands.
 class SmallSum {
  public:
-  explicit SmallSum(const Operation& operation);
+  SmallSum() = default;
+  explicit SmallSum(const Operation& operation) { restart(operation); }
+
+  void restart(const Operation& operation);
 
   // Returns false, and adds nothing, if `partial` is malformed.
   [[nodiscard]] bool add(ByteView partial, uint32_t ranks);
 
   uint32_t ranks() const { return ranks_; }
   const Bytes& partial() const { return partial_; }
-  std::optional<Bytes> rounded() const;
+  // Returns false if the partial is malformed.
+  [[nodiscard]] bool round(Bytes& result) const;
 
  private:
   bool combine_with(ByteView partial, uint32_t ranks);
 
   sum::Reduction reduction_;
-  uint32_t count_;
-  bool gathers_;
+  uint32_t count_ = 0;
+  bool gathers_ = false;
   uint32_t ranks_ = 0;
   Bytes partial_;
 };

@@ -21,14 +21,17 @@ std::optional<Bytes> StragglerSum::handle_message(NodeId from, const Message& me
   const auto* part = std::get_if<ForStraggler>(&message.topic);
   if (!part || part->ranks == 0 || part->ranks >= context_.layout().rank_count())
     return std::nullopt;
-  return add(from, message.value, part->ranks);
+  return add(from, message.value(), part->ranks);
 }
 
 std::optional<Bytes> StragglerSum::add(NodeId from, ByteView partial, uint32_t ranks) {
   const uint32_t all = context_.layout().rank_count();
   if (context_.self() == straggler_) {
     const bool added = sum_.ranks() + ranks <= all && sum_.add(partial, ranks);
-    return added && sum_.ranks() == all ? sum_.rounded() : std::nullopt;
+    const auto rounded = [&](Bytes result) {
+      return sum_.round(result) ? std::optional(result) : std::nullopt;
+    };
+    return added && sum_.ranks() == all ? rounded({}) : std::nullopt;
   }
   if (std::erase(missing_, from) > 0 && sum_.add(partial, ranks) && missing_.empty())
     context_.tell(next_, ForStraggler{sum_.ranks()}, sum_.partial());

@@ -24,7 +24,7 @@ uint32_t Hierarchy::even_radix(uint32_t count, uint32_t limit) {
 
 Hierarchy::Hierarchy(uint32_t node_count, uint32_t first_radix, uint32_t upper_radix) {
   LC_CHECK(node_count <= uint32_t{1} << kFractionBits / 2);
-  levels_.reserve(2 + levels_needed(node_count, upper_radix));
+  static_assert(kMostLevels >= 2 + kFractionBits / 2);
   levels_.push_back({node_count});
   add_level(ceil_div(node_count, first_radix));
   while (levels_.back().groups > 1)

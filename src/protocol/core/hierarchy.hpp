@@ -4,8 +4,7 @@
 // higher level is a run of groups of the level below, its *children*. The runs of one level differ
 // in length by one at most, so any node count fits. The top level has one group.
 
-#include <vector>
-
+#include "base/inplace_vector.hpp"
 #include "protocol/core/layout.hpp"
 
 namespace lc::protocol {
@@ -19,6 +18,8 @@ struct NodeGroup {
 
 class Hierarchy {
  public:
+  static constexpr size_t kMostLevels = 23;
+
   // Groups of level 1 have up to `first_radix` children, and those above up to `upper_radix`.
   Hierarchy(uint32_t node_count, uint32_t first_radix, uint32_t upper_radix);
 
@@ -63,7 +64,7 @@ class Hierarchy {
 
   void add_level(uint32_t groups);
 
-  std::vector<Level> levels_;
+  InplaceVector<Level, kMostLevels> levels_;
 };
 
 }  // namespace lc::protocol

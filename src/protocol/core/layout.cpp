@@ -7,10 +7,6 @@
 
 namespace lc::protocol {
 
-namespace {
-constexpr uint32_t kMaxWitnesses = 3;
-}
-
 Layout::Layout(std::span<const uint32_t> label_of_rank) {
   LC_CHECK(!label_of_rank.empty());
   std::unordered_map<uint32_t, NodeId> node_of_label;
@@ -26,7 +22,7 @@ Layout::Layout(std::span<const uint32_t> label_of_rank) {
   fewest_ranks_ = *std::min_element(first_member_.begin() + 1, first_member_.end());
   std::partial_sum(first_member_.begin(), first_member_.end(), first_member_.begin());
 
-  const uint32_t witness_count = std::min(kMaxWitnesses, node_count());
+  const uint32_t witness_count = std::min(kMostWitnesses, node_count());
   for (uint32_t i = 0; i < witness_count; ++i)
     witnesses_.push_back(i * node_count() / witness_count);
 }

@@ -24,6 +24,8 @@ struct NodeRange {
 // Which ranks of a communicator share a node. Nodes are numbered in order of their lowest rank.
 class Layout {
  public:
+  static constexpr uint32_t kMostWitnesses = 3;
+
   // Ranks with equal labels share a node.
   explicit Layout(std::span<const uint32_t> label_of_rank);
 

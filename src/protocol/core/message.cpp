@@ -24,6 +24,14 @@ constexpr size_t kMostMergedValueBytes = 16 * kKiB;
 // Set in the topic's number. The value then has its length before it, and another message after.
 constexpr uint8_t kMoreFollow = 0x80;
 
+template <typename Topic>
+constexpr bool kHasObservation =
+    std::is_same_v<Topic, Report> || std::is_same_v<Topic, Vote> || std::is_same_v<Topic, Commit>;
+
+bool has_observation(const Message::Topic& topic) {
+  return std::visit([]<typename Topic>(const Topic&) { return kHasObservation<Topic>; }, topic);
+}
+
 void write_message(const Message& message, bool more_follow, WireWriter& writer) {
   const uint8_t number = message.topic.index() | (more_follow ? kMoreFollow : 0);
   std::visit(
@@ -33,45 +41,74 @@ void write_message(const Message& message, bool more_follow, WireWriter& writer)
         } else {
           writer.put(message.seq, message.operation, number, topic);
         }
+        if constexpr (kHasObservation<Topic>) writer.put(message.seen());
       },
       message.topic);
-  more_follow ? writer.put_sized(message.value) : writer.put_raw(message.value);
+  more_follow ? writer.put_sized(message.value()) : writer.put_raw(message.value());
 }
 
 // Returns whether it is well formed.
-bool read_message(WireReader& reader, Message& message, bool& more_follow) {
-  reader.get_into(message.seq, message.operation);
-  const auto number = reader.get<uint8_t>();
+bool read_message(WireReader& reader, Message& message, bool& more_follow, MessageParts& parts) {
+  uint8_t number = 0;
+  reader.get_into(message.seq, message.operation, number);
   more_follow = (number & kMoreFollow) != 0;
-  const bool known = read_topic(number & ~kMoreFollow, reader, message.topic);
+  if (!read_topic(number & ~kMoreFollow, reader, message.topic)) return false;
+  const ByteView seen = reader.get_raw(has_observation(message.topic) ? sizeof(Observation) : 0);
   const ByteView value = more_follow ? reader.get_sized() : reader.rest();
-  if (!known || !reader.ok() || !message.operation.well_formed()) return false;
-  message.value.assign(value.begin(), value.end());
+  if (!reader.ok() || !message.operation.well_formed()) return false;
+  if (seen.empty() && value.empty()) return true;
+  Ref<Annex> annex = parts.annex(value);
+  if (!seen.empty()) WireReader(seen).get_into(annex->seen);
+  message.annex = std::move(annex);
   return true;
 }
 
 }  // namespace
 
+const Observation& Message::seen() const {
+  static constexpr Observation kNothing;
+  return annex ? annex->seen : kNothing;
+}
+
+Ref<Annex> MessageParts::annex(ByteView value) {
+  Ref<Annex> annex = annexes_.take();
+  assign_bytes(annex->value, value);
+  return annex;
+}
+
+Ref<Annex> MessageParts::annex(ByteView value, const Observation& seen) {
+  Ref<Annex> made = annex(value);
+  made->seen = seen;
+  return made;
+}
+
+Message& MessageParts::add_merged(Message& first) {
+  if (!first.more) first.more = lists_.take();
+  return first.more->messages.emplace_back();
+}
+
 // An exact sum can be very long, and a frame's head has room for one such only.
 bool may_merge(const Message& first, const Message& next) {
-  size_t value_bytes = first.value.size() + next.value.size();
-  for (const Message& between : first.merged) value_bytes += between.value.size();
+  size_t value_bytes = first.value().size() + next.value().size();
+  for (const Message& between : first.merged()) value_bytes += between.value().size();
   return !first.payload && !next.payload && value_bytes <= kMostMergedValueBytes;
 }
 
 void encode(const Message& message, Bytes& out) {
   WireWriter writer(out);
-  write_message(message, !message.merged.empty(), writer);
-  for (const Message& next : message.merged)
-    write_message(next, &next != &message.merged.back(), writer);
+  const std::span<const Message> merged = message.merged();
+  write_message(message, !merged.empty(), writer);
+  for (const Message& next : merged) write_message(next, &next != &merged.back(), writer);
 }
 
-bool decode(ByteView bytes, Message& message) {
+bool decode(ByteView bytes, Message& message, MessageParts& parts) {
   WireReader reader(bytes);
-  message.merged.clear();
+  message.annex.reset();
+  message.more.reset();
   bool more_follow = false;
-  bool ok = read_message(reader, message, more_follow);
-  while (ok && more_follow) ok = read_message(reader, message.merged.emplace_back(), more_follow);
+  bool ok = read_message(reader, message, more_follow, parts);
+  while (ok && more_follow)
+    ok = read_message(reader, parts.add_merged(message), more_follow, parts);
   return ok;
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <variant>
 
-#include "base/counted.hpp"
+#include "base/ref_pool.hpp"
 #include "protocol/core/observation.hpp"
 #include "protocol/core/operation.hpp"
 
@@ -82,14 +82,15 @@ struct HaloBlock {
 
   auto operator<=>(const HaloBlock&) const = default;
 };
-// The payload, if any, has these blocks in order. Each begins on a cache line, and the last takes
-// all the rest, so that it may be of any length.
+// The value lists the blocks that the payload, if any, has. Each begins on a cache line, and the
+// last takes all the rest, so that it may be of any length.
 struct Halo {
   static constexpr uint32_t kMostBlocks = 8;
 
-  uint32_t count;
-  std::array<HaloBlock, kMostBlocks> blocks;
-  std::array<uint32_t, kMostBlocks - 1> bytes;
+  struct Entry {
+    HaloBlock block;
+    uint32_t bytes;
+  };
 };
 // Sent when a halo exchange stalls: the sender still lacks this block.
 struct HaloWanted {
@@ -110,15 +111,10 @@ struct Report {
   NodeId root;  // Of their tree.
   uint32_t ranks;
   ReportRoute route;
-  Observation seen;
 };
 // The value of a commit, and of the first witness's vote, is the small result.
-struct Vote {
-  Observation seen;
-};
-struct Commit {
-  Observation seen;
-};
+struct Vote {};
+struct Commit {};
 
 // The value is the partial of so many ranks: see straggler_sum.hpp.
 struct ForStraggler {
@@ -138,29 +134,67 @@ struct Absent {
   uint32_t round;
 };
 
+// What few messages have is kept apart, so that the many that are about pieces stay small.
+// Messages that say the same to several nodes share one.
+struct Annex : Counted {
+  void clear() { value.clear(); }
+
+  Bytes value;
+  Observation seen;  // Only with a Report, a Vote or a Commit.
+};
+
+struct MergedMessages;
+
 struct Message {
   using Topic =
       std::variant<Lease, Contribution, Result, Halo, HaloWanted, Report, Vote, Commit, Probe,
                    Overdue, Absent, ForStraggler, Refetch, Refetched, Timing, Warning>;
+
+  ByteView value() const { return annex ? ByteView(annex->value) : ByteView(); }
+  const Observation& seen() const;
+  // Further messages for the same node, each without a payload or any of these.
+  std::span<const Message> merged() const;
 
   Seq seq = 0;
   // The sender's version. A receiver whose ranks made a different call sees the mismatch here, and
   // never uses the message.
   Operation operation;
   Topic topic;
-  Bytes value;
   Payload payload;
-  // Further messages for the same node, each without a payload or any of these.
-  std::vector<Message> merged;
+  Ref<const Annex> annex;
+  Ref<MergedMessages> more;
 };
 
-// Whether `next` may be added to `first.merged`.
+struct MergedMessages : Counted {
+  void clear() { messages.clear(); }
+
+  std::vector<Message> messages;
+};
+
+inline std::span<const Message> Message::merged() const {
+  return more ? std::span<const Message>(more->messages) : std::span<const Message>();
+}
+
+// Makes the parts of messages from those of earlier ones. For one thread at a time.
+class MessageParts {
+ public:
+  Ref<Annex> annex(ByteView value);
+  Ref<Annex> annex(ByteView value, const Observation& seen);
+  // `first` must not have been copied since it was last added to.
+  Message& add_merged(Message& first);
+
+ private:
+  RefPool<Annex> annexes_;
+  RefPool<MergedMessages> lists_;
+};
+
+// Whether `next` may be added to `first.merged()`.
 bool may_merge(const Message& first, const Message& next);
 
 // Appends everything but the payload.
 void encode(const Message& message, Bytes& out);
 // Overwrites everything but the payload. Returns whether the bytes are well formed.
-[[nodiscard]] bool decode(ByteView bytes, Message& message);
+[[nodiscard]] bool decode(ByteView bytes, Message& message, MessageParts& parts);
 
 // If the message is about a piece: whether its operation has that one, and the payload can be it.
 bool fits_its_piece(const Message& message, uint32_t rank_count);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/inplace_vector.hpp"
 #include "protocol/core/failure.hpp"
 #include "protocol/core/message.hpp"
 
@@ -50,7 +51,7 @@ struct ReduceTask {
 
   Seq seq;
   uint32_t piece;
-  std::vector<Addend> addends;
+  InplaceVector<Addend, kMaxAddends> addends;
   // If so, the output is raw and belongs in the operation's result. Otherwise it is a partial.
   // A result that is in doubt (sum/reduction.hpp) has no bytes.
   bool final;
@@ -100,6 +101,12 @@ class NodeIo {
   // `now` on a clock that stands still while this node is paused.
   virtual Time running_time(Time now) { return now; }
   virtual void complain(Complaint complaint) = 0;
+
+  // For the messages that are sent.
+  MessageParts& parts() { return parts_; }
+
+ private:
+  MessageParts parts_;
 };
 
 }  // namespace lc::protocol

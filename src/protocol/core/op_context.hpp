@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/fifo.hpp"
 #include "protocol/core/mechanisms.hpp"
 #include "protocol/core/node_io.hpp"
 #include "protocol/core/stripe.hpp"
@@ -18,7 +19,18 @@ class OpContext {
         mechanisms_(mechanisms),
         seq_(seq),
         operation_(operation),
+        role_(role),
         pieces_(operation, role) {}
+
+  // Begins a later operation.
+  void restart(Seq seq, const Operation& operation) {
+    seq_ = seq;
+    operation_ = operation;
+    pieces_ = {operation, role_};
+    now_ = {};
+    unsent_ = unstored_ = 0;
+    to_unpack_.clear();
+  }
 
   const Layout& layout() const { return layout_; }
   NodeId self() const { return self_; }
@@ -32,12 +44,15 @@ class OpContext {
   Time now() const { return now_; }
   void set_time(Time now) { now_ = now; }
 
-  void tell(NodeId to, Message::Topic topic, Bytes value = {}) {
-    io_.send(to, Urgency::kControl, {seq_, operation_, topic, std::move(value)});
+  void tell(NodeId to, const Message::Topic& topic, ByteView value = {}) {
+    send(to, Urgency::kControl, topic, nullptr, value);
   }
-  void send(NodeId to, Urgency urgency, Message::Topic topic, Payload payload) {
+  void send(NodeId to, Urgency urgency, const Message::Topic& topic, Payload payload,
+            ByteView value = {}) {
     if (payload) ++unsent_;
-    io_.send(to, urgency, {seq_, operation_, topic, {}, std::move(payload)});
+    io_.send(to, urgency,
+             {seq_, operation_, topic, std::move(payload),
+              value.empty() ? nullptr : io_.parts().annex(value), nullptr});
   }
   void contribute(NodeId to, Urgency urgency, uint32_t piece, Addend addend) {
     const Contribution topic{piece, addend.ranks, addend.direct_ranks,
@@ -49,13 +64,14 @@ class OpContext {
   void store_result(uint32_t piece, const Payload& payload) {
     if (payload->bytes == operation_.piece(piece).count * operation_.element_bytes())
       return io_.store_result(seq_, piece, payload);
-    to_unpack_.push_back(
-        {seq_, piece, {{payload, sum::Form::kRaw, 0}}, true, ReduceTask::Kind::kUnpack});
+    to_unpack_.push({piece, payload});
     ++unstored_;
   }
   std::optional<ReduceTask> poll_unpacking() {
-    if (next_to_unpack_ == to_unpack_.size()) return std::nullopt;
-    return std::move(to_unpack_[next_to_unpack_++]);
+    if (to_unpack_.empty()) return std::nullopt;
+    auto [piece, packed] = to_unpack_.pop();
+    return ReduceTask{
+        seq_, piece, {{std::move(packed), sum::Form::kRaw, 0}}, true, ReduceTask::Kind::kUnpack};
   }
   void handle_unpacked(uint32_t piece, const Payload& payload) {
     --unstored_;
@@ -75,12 +91,12 @@ class OpContext {
   Mechanisms& mechanisms_;
   Seq seq_;
   Operation operation_;
+  EngineRole role_;
   PieceSet pieces_;
   Time now_{0};
   uint32_t unsent_ = 0;
-  std::vector<ReduceTask> to_unpack_;
-  uint32_t next_to_unpack_ = 0;
   uint32_t unstored_ = 0;
+  Fifo<std::pair<uint32_t, Payload>> to_unpack_;  // With their pieces.
 };
 
 }  // namespace lc::protocol

@@ -5,8 +5,6 @@
 // long allreduce among the others, each of which gets a *stripe* of its pieces. Such an engine
 // exchanges its pieces with the engines of the same number on other nodes, and with nobody else.
 
-#include <bitset>
-
 #include "base/small_limits.hpp"
 #include "protocol/core/operation.hpp"
 
@@ -38,24 +36,23 @@ class PieceSet {
  public:
   PieceSet(const Operation& operation, EngineRole role) : size_(operation.piece_count()) {
     if (!is_divided(operation, role.count)) return;
-    const uint32_t end = size_;
-    const uint32_t round = operation.plan.row_nodes;
-    of_others_.set();
-    for (uint32_t first = (role.index - 1) * round; !role.is_main() && first < end;
-         first += (role.count - 1) * round) {
-      for (uint32_t piece = first; piece < std::min(first + round, end); ++piece)
-        of_others_.reset(piece);
-    }
-    size_ = of_others_.size() - of_others_.count();
+    period_ = (role.count - 1) * operation.plan.row_nodes;
+    length_ = role.is_main() ? 0 : operation.plan.row_nodes;
+    first_ = (role.index - 1) * length_;
+    size_ =
+        size_ / period_ * length_ + std::clamp(size_ % period_, first_, first_ + length_) - first_;
   }
 
   // Of a piece that exists.
-  bool contains(uint32_t piece) const { return !of_others_[piece]; }
+  bool contains(uint32_t piece) const { return period_ == 0 || piece % period_ - first_ < length_; }
   uint32_t size() const { return size_; }
 
  private:
   uint32_t size_;
-  std::bitset<kMaxPieces> of_others_;
+  // In every period it has one run of pieces. Without a period it has them all.
+  uint32_t period_ = 0;
+  uint32_t first_ = 0;
+  uint32_t length_ = 0;
 };
 
 }  // namespace lc::protocol

@@ -10,11 +10,11 @@ void encode(const Envelope& envelope, Bytes& out) {
   if (envelope.stamp.has_message()) encode(envelope.message, out);
 }
 
-bool decode(ByteView bytes, Envelope& envelope) {
+bool decode(ByteView bytes, Envelope& envelope, MessageParts& parts) {
   WireReader reader(bytes);
   reader.get_into(envelope.stamp, envelope.comm);
   if (!reader.ok() || envelope.stamp.kind > Stamp::Kind::kNotice) return false;
-  return !envelope.stamp.has_message() || decode(reader.rest(), envelope.message);
+  return !envelope.stamp.has_message() || decode(reader.rest(), envelope.message, parts);
 }
 
 std::optional<Envelope> Outbox::poll(bool link_has_room) {

@@ -20,7 +20,7 @@ struct Envelope {
 // Encodes the header and the message. The payload is sent separately, and `to` and `urgency` are
 // not sent.
 void encode(const Envelope& envelope, Bytes& out);
-[[nodiscard]] bool decode(ByteView bytes, Envelope& envelope);
+[[nodiscard]] bool decode(ByteView bytes, Envelope& envelope, MessageParts& parts);
 
 // The messages that wait for a node's link, from all its communicators: the most urgent first, and
 // otherwise in order. They wait here rather than in the network, where nothing could overtake them.

@@ -10,6 +10,7 @@ class DividedSchedule final : public Schedule {
   // They have finished, and one of them has measured this.
   void finish(const Pace& pace) { pace_ = pace; }
 
+  void restart() override { pace_.reset(); }
   void handle_local(uint32_t /*piece*/, Addend /*addend*/) override {}
   void handle_message(NodeId /*from*/, Message&& /*message*/) override {}
   void handle_task_done(const ReduceTask& /*task*/, Payload /*output*/) override {}

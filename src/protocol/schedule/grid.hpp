@@ -34,7 +34,7 @@ class Grid {
   uint32_t owning_child(NodeGroup group, uint32_t piece) const;
 
   Hierarchy hierarchy_;
-  std::vector<uint32_t> place_values_;  // Of each level's digit.
+  InplaceVector<uint32_t, Hierarchy::kMostLevels> place_values_;  // Of each level's digit.
 };
 
 // The order in which a node prepares and sends its pieces. Each *round* has one piece for every

@@ -19,14 +19,27 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
       row_nodes_(grid_.hierarchy().nodes(row_)),
       last_owned_(row_nodes_.size(), kMaxPieces),
       progress_(ranks_by_position(), position(self()), count_own_pieces()),
-      meter_(row_nodes_.size(), context.seq()) {
+      meter_(row_nodes_.size()) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
     const bool handled = context.pieces().contains(piece);
-    result_awaited_.push_back(handled && operation.sinks(piece, context.layout()).contains(self()));
-    results_missing_ += result_awaited_.back();
+    result_wanted_.push_back(handled && operation.sinks(piece, context.layout()).contains(self()));
+    results_wanted_ += result_wanted_.back();
     if (handled) last_owned_[piece % row_nodes_.size()] = piece;
   }
+  leaders_.reserve(row_nodes_.size());
+  restart();
+}
+
+void GridSchedule::restart() {
+  shares_.restart();
+  progress_.restart();
+  meter_.restart(context_.seq());
+  sums_.restart();
+  result_awaited_ = result_wanted_;
+  results_missing_ = results_wanted_;
+  leaders_.clear();
+  knows_leaders_ = sends_ahead_ = measures_pace_ = false;
 }
 
 uint32_t GridSchedule::count_own_pieces() const {
@@ -201,8 +214,8 @@ void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
 
 // The nodes of the row that were well ahead when this one began, if enough were for it to be late.
 const std::vector<NodeId>& GridSchedule::leaders() {
-  if (leaders_) return *leaders_;
-  std::vector<NodeId>& leaders = leaders_.emplace();
+  std::vector<NodeId>& leaders = leaders_;
+  if (std::exchange(knows_leaders_, true)) return leaders;
   // In a row of two, the substitute would be the only recipient.
   if (!adaptive_ || row_nodes_.size() <= 2 || !progress_.is_behind()) return leaders;
   if (!context_.mechanisms().allows(Mechanism::kLateRelief)) return leaders;

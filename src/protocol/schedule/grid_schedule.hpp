@@ -39,6 +39,7 @@ class GridSchedule final : public Schedule {
  public:
   GridSchedule(OpContext& context, bool adaptive);
 
+  void restart() override;
   void handle_declined(NodeId node) override { shares_.add_declined(node); }
   void measure_pace() override { measures_pace_ = true; }
   void handle_local(uint32_t piece, Addend addend) override;
@@ -107,8 +108,11 @@ class GridSchedule final : public Schedule {
   RowProgress progress_;
   PaceMeter meter_;
   PieceSums sums_;
-  std::vector<bool> result_awaited_;            // By piece.
-  std::optional<std::vector<NodeId>> leaders_;  // See `leaders`.
+  std::vector<bool> result_wanted_;  // These two are by piece.
+  std::vector<bool> result_awaited_;
+  std::vector<NodeId> leaders_;  // See `leaders`.
+  bool knows_leaders_ = false;
+  uint32_t results_wanted_ = 0;
   uint32_t results_missing_ = 0;
   bool sends_ahead_ = false;
   bool measures_pace_ = false;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "base/wire.hpp"
 
 namespace lc::protocol {
 
@@ -32,24 +33,54 @@ Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
                       size(sent_bytes), size(expected_bytes))};
 }
 
-void HaloExchange::handle_rank(Rank rank, HaloLists lists) {
-  const size_t local_ranks = context_.layout().ranks_on(context_.self()).size();
-  for (const HaloLists::Send& entry : lists.sends) balance_ += hash_of(entry.block, entry.bytes);
+HaloExchange::HaloExchange(OpContext& context)
+    : context_(context),
+      local_ranks_(context.layout().ranks_on(context.self())),
+      locals_(local_ranks_.size()) {}
+
+// An exchange ends only after all local ranks have come, and so with nothing waiting or unsent.
+void HaloExchange::restart() {
+  balance_ = ranks_entered_ = blocks_missing_ = blocks_stored_ = 0;
+  complaint_.reset();
+}
+
+HaloExchange::LocalRank* HaloExchange::find(Rank rank) {
+  const auto place = std::ranges::lower_bound(local_ranks_, rank);
+  const bool is_local = place != local_ranks_.end() && *place == rank;
+  return is_local ? &locals_[place - local_ranks_.begin()] : nullptr;
+}
+
+// A rank's neighbours seldom change, so the order of its last list is tried first.
+void HaloExchange::expect(std::span<const HaloLists::Receive> listed,
+                          std::vector<Expected>& sorted) {
+  if (sorted.size() != listed.size()) {
+    sorted.resize(listed.size());
+    for (uint32_t at = 0; at < sorted.size(); ++at) sorted[at].listed_at = at;
+  }
+  for (Expected& entry : sorted) entry = {listed[entry.listed_at], entry.listed_at, false};
+  if (!std::ranges::is_sorted(sorted, {}, &Expected::block))
+    std::ranges::sort(sorted, {}, &Expected::block);
+}
+
+void HaloExchange::handle_rank(Rank rank, const HaloLists& lists) {
+  LocalRank& local = *find(rank);
+  local.sends.clear();
+  local.sends_sorted = false;
+  for (const HaloLists::Send& entry : lists.sends) {
+    balance_ += hash_of(entry.block, entry.bytes);
+    local.sends.push_back(entry.block);
+    unsent_.push_back(entry);
+  }
   for (const HaloLists::Receive& entry : lists.receives)
     balance_ -= hash_of(entry.block, entry.bytes);
-  if (arrived_.empty()) unsent_.reserve(local_ranks * lists.sends.size());
-  unsent_.insert(unsent_.end(), lists.sends.begin(), lists.sends.end());
+  expect(lists.receives, local.receives);
   blocks_missing_ += lists.receives.size();
-  std::ranges::sort(lists.sends, {}, &HaloLists::Send::block);
-  std::ranges::sort(lists.receives, {}, &HaloLists::Receive::block);
-  arrived_.reserve(local_ranks);
-  arrived_.emplace_back(rank, std::move(lists));
-  if (arrived_.size() == local_ranks) flush();
-  std::erase_if(waiting_, [&](const Incoming& early) {
-    if (early.block.to == rank) receive(early);
-    return early.block.to == rank;
-  });
-  for (const HaloWanted& wanted : std::exchange(wanted_, {})) check(wanted);
+  local.entered = context_.seq();
+  if (++ranks_entered_ == locals_.size()) flush();
+  for (const Incoming& early : local.waiting) receive(local, early);
+  local.waiting.clear();
+  for (const HaloWanted& wanted : local.wanted) check(wanted);
+  local.wanted.clear();
 }
 
 // ---- Sending ----
@@ -78,42 +109,41 @@ bool HaloExchange::can_append(std::span<const HaloLists::Send> run,
 }
 
 void HaloExchange::send(std::span<const HaloLists::Send> run) {
-  Halo halo{.count = static_cast<uint32_t>(run.size())};
-  for (size_t i = 0; i < run.size(); ++i) halo.blocks[i] = run[i].block;
-  for (size_t i = 0; i + 1 < run.size(); ++i) halo.bytes[i] = run[i].bytes;
+  InplaceVector<Halo::Entry, Halo::kMostBlocks> entries;
+  for (const HaloLists::Send& each : run)
+    entries.push_back({each.block, static_cast<uint32_t>(each.bytes)});
   const uint64_t place = run.front().place;
   const uint64_t bytes = run.back().place + run.back().bytes - place;
-  context_.send(context_.layout().node_of(run.front().block.to), Urgency::kHalo, halo,
-                bytes > 0 ? context_.io().halo_payload(context_.seq(), place, bytes) : nullptr);
+  context_.send(context_.layout().node_of(run.front().block.to), Urgency::kHalo, Halo{},
+                bytes > 0 ? context_.io().halo_payload(context_.seq(), place, bytes) : nullptr,
+                std::as_bytes(std::span(entries)));
 }
 
 // ---- Receiving ----
 
 void HaloExchange::handle_message(const Message& message) {
   if (const auto* wanted = std::get_if<HaloWanted>(&message.topic)) return check(*wanted);
-  const auto* halo = std::get_if<Halo>(&message.topic);
-  if (!halo || halo->count > Halo::kMostBlocks) return;
+  if (!std::holds_alternative<Halo>(message.topic)) return;
   const uint64_t end = message.payload ? message.payload->bytes : 0;
   Incoming incoming{.payload = message.payload};
-  for (uint32_t i = 0; i < halo->count && incoming.offset <= end; ++i) {
-    incoming.block = halo->blocks[i];
-    incoming.bytes = i + 1 < halo->count ? halo->bytes[i] : end - incoming.offset;
-    if (incoming.offset + incoming.bytes <= end) receive(incoming);
+  for (WireReader list(message.value()); !list.rest().empty() && incoming.offset <= end;) {
+    const auto entry = list.get<Halo::Entry>();
+    if (!list.ok()) return;
+    incoming.block = entry.block;
+    incoming.bytes = list.rest().empty() ? end - incoming.offset : entry.bytes;
+    LocalRank* local = find(entry.block.to);
+    if (local && entry.block.from < context_.layout().rank_count() &&
+        incoming.offset + incoming.bytes <= end)
+      receive(*local, incoming);
     incoming.offset += round_up(incoming.bytes, kCacheLineBytes);
   }
 }
 
-bool HaloExchange::is_well_formed(HaloBlock block) const {
-  return std::max(block.from, block.to) < context_.layout().rank_count();
-}
-
-void HaloExchange::receive(const Incoming& incoming) {
+void HaloExchange::receive(LocalRank& local, const Incoming& incoming) {
   const auto& [block, bytes, offset, payload] = incoming;
-  if (!is_well_formed(block)) return;
-  const auto local = std::ranges::find(arrived_, block.to, &Arrived::rank);
-  if (local == arrived_.end()) return waiting_.push_back(incoming);
-  std::vector<HaloLists::Receive>& receives = local->lists.receives;
-  const auto entry = std::ranges::lower_bound(receives, block, {}, &HaloLists::Receive::block);
+  if (local.entered != context_.seq()) return local.waiting.push_back(incoming);
+  std::vector<Expected>& receives = local.receives;
+  const auto entry = std::ranges::lower_bound(receives, block, {}, &Expected::block);
   if (entry == receives.end() || entry->block != block || std::exchange(entry->received, true)) {
     complaint_ = halo_mismatch(block, bytes, std::nullopt);
     return;
@@ -128,18 +158,21 @@ void HaloExchange::receive(const Incoming& incoming) {
 }
 
 void HaloExchange::check(const HaloWanted& wanted) {
-  if (!is_well_formed(wanted.block)) return;
-  const auto local = std::ranges::find(arrived_, wanted.block.from, &Arrived::rank);
-  if (local == arrived_.end()) return wanted_.push_back(wanted);
-  if (!std::ranges::binary_search(local->lists.sends, wanted.block, {}, &HaloLists::Send::block))
+  LocalRank* local = find(wanted.block.from);
+  if (!local || wanted.block.to >= context_.layout().rank_count()) return;
+  if (local->entered != context_.seq()) return local->wanted.push_back(wanted);
+  if (!std::exchange(local->sends_sorted, true)) std::ranges::sort(local->sends);
+  if (!std::ranges::binary_search(local->sends, wanted.block))
     complaint_ = halo_mismatch(wanted.block, std::nullopt, wanted.bytes);
 }
 
 void HaloExchange::handle_stall() {
-  for (const Arrived& local : arrived_) {
-    for (const auto& [block, bytes, index, received] : local.lists.receives) {
-      if (!received)
-        context_.tell(context_.layout().node_of(block.from), HaloWanted{bytes, block, 0});
+  for (const LocalRank& local : locals_) {
+    if (local.entered != context_.seq()) continue;
+    for (const Expected& entry : local.receives) {
+      if (entry.received) continue;
+      context_.tell(context_.layout().node_of(entry.block.from),
+                    HaloWanted{entry.bytes, entry.block, 0});
     }
   }
 }

@@ -37,7 +37,6 @@ struct HaloLists {
     HaloBlock block;
     uint64_t bytes;
     uint32_t index;  // For NodeIo::store_halo.
-    bool received = false;
   };
 
   std::vector<Send> sends;
@@ -50,9 +49,12 @@ Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
 
 class HaloExchange {
  public:
-  explicit HaloExchange(OpContext& context) : context_(context) {}
+  explicit HaloExchange(OpContext& context);
 
-  void handle_rank(Rank rank, HaloLists lists);
+  // Begins the context's next exchange.
+  void restart();
+
+  void handle_rank(Rank rank, const HaloLists& lists);
   // Sends the blocks of the ranks that have come. The last rank's coming does so by itself.
   void flush();
   bool holds_blocks() const { return !unsent_.empty(); }
@@ -67,12 +69,6 @@ class HaloExchange {
   const std::optional<Complaint>& complaint() const { return complaint_; }
 
  private:
-  // A local rank that has come. Its lists are sorted by block.
-  struct Arrived {
-    Rank rank;
-    HaloLists lists;
-  };
-
   // A block that has come, as part of a payload.
   struct Incoming {
     HaloBlock block;
@@ -81,17 +77,33 @@ class HaloExchange {
     Payload payload;
   };
 
+  struct Expected : HaloLists::Receive {
+    uint32_t listed_at;
+    bool received;
+  };
+
+  struct LocalRank {
+    Seq entered = 0;                 // The lists are for this exchange.
+    std::vector<Expected> receives;  // Sorted by block.
+    std::vector<HaloBlock> sends;
+    bool sends_sorted = false;
+    std::vector<Incoming> waiting;  // These two came before it did.
+    std::vector<HaloWanted> wanted;
+  };
+
+  static void expect(std::span<const HaloLists::Receive> listed, std::vector<Expected>& sorted);
+  // Null for a rank of another node.
+  LocalRank* find(Rank rank);
   bool can_append(std::span<const HaloLists::Send> run, const HaloLists::Send& next) const;
   void send(std::span<const HaloLists::Send> run);
-  bool is_well_formed(HaloBlock block) const;
-  void receive(const Incoming& incoming);
+  void receive(LocalRank& local, const Incoming& incoming);
   void check(const HaloWanted& wanted);
 
   OpContext& context_;
-  std::vector<Arrived> arrived_;
+  std::span<const Rank> local_ranks_;
+  std::vector<LocalRank> locals_;  // In the same order.
   std::vector<HaloLists::Send> unsent_;
-  std::vector<Incoming> waiting_;  // These two are for local ranks that have not arrived.
-  std::vector<HaloWanted> wanted_;
+  uint32_t ranks_entered_ = 0;
   uint32_t blocks_missing_ = 0;
   uint32_t blocks_stored_ = 0;
   uint64_t balance_ = 0;

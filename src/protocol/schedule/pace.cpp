@@ -12,8 +12,11 @@ namespace {
 constexpr uint32_t kOwnersTiming = 3;
 }  // namespace
 
-PaceMeter::PaceMeter(uint32_t row_nodes, Seq seq)
-    : owners_(row_nodes), rotation_(mix(seq) % row_nodes) {}
+void PaceMeter::restart(Seq seq) {
+  std::ranges::fill(owners_, Owner{});
+  rotation_ = mix(seq) % owners_.size();
+  first_contribution_ = last_contribution_ = kNever;
+}
 
 // They are spread evenly, since neighbours are often slow together.
 bool PaceMeter::is_timed(uint32_t distance) const {

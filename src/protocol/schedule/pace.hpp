@@ -34,7 +34,10 @@ struct StripeReport {
 // Nodes are named by their position in the row.
 class PaceMeter {
  public:
-  PaceMeter(uint32_t row_nodes, Seq seq);
+  explicit PaceMeter(uint32_t row_nodes) : owners_(row_nodes) {}
+
+  // Before each operation.
+  void restart(Seq seq);
 
   // Whether an owner times the node that is so many places after it.
   bool is_timed(uint32_t distance) const;
@@ -53,7 +56,7 @@ class PaceMeter {
   };
 
   std::vector<Owner> owners_;
-  uint32_t rotation_;
+  uint32_t rotation_ = 0;
   Time first_contribution_ = kNever;
   Time last_contribution_ = kNever;
 };

@@ -1,5 +1,6 @@
 #include "protocol/schedule/piece_sums.hpp"
 
+#include <bit>
 #include <utility>
 
 namespace lc::protocol {
@@ -24,16 +25,28 @@ bool PieceSums::has_work(const Sum& sum) const {
   return sum.addends.size() > 1 || (is_complete(sum) && sum.goal.final && !sum.rounded);
 }
 
-PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
-  if (piece >= places_.size()) places_.resize(round_up(piece + 1, 128), kNoPlace);
-  if (sums_.empty()) sums_.reserve(16);
-  if (places_[piece] == kNoPlace) {
-    sums_.emplace_back();
-    places_[piece] = sums_.size() - 1;
+void PieceSums::restart() {
+  if (vacant_.size() < sums_.size()) {
+    sums_.clear();
+    vacant_.clear();
   }
-  Sum& sum = sums_[places_[piece]];
-  sum.open = true;
-  return sum;
+  std::ranges::fill(places_, kNoPlace);
+  needed_.clear();
+  spare_.clear();
+  excused_ranks_ = 0;
+}
+
+PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
+  if (Sum* sum = find(piece)) return *sum;
+  if (piece >= places_.size()) places_.resize(round_up(piece + 1, 128), kNoPlace);
+  if (vacant_.empty()) {
+    vacant_.reserve(std::bit_ceil(sums_.size() + 1));
+    sums_.emplace_back().addends.reserve(kSpareTaskAddends + 1);
+    vacant_.push_back(sums_.size() - 1);
+  }
+  places_[piece] = vacant_.back();
+  vacant_.pop_back();
+  return sums_[places_[piece]];
 }
 
 void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
@@ -41,7 +54,6 @@ void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   sum.goal = goal;
   sum.ranks += addend.ranks;
   sum.direct_ranks += addend.direct_ranks;
-  if (sum.addends.capacity() == 0) sum.addends.reserve(kSpareTaskAddends + 1);
   sum.addends.push_back(std::move(addend));
   enqueue(piece, sum);
 }
@@ -83,23 +95,23 @@ std::optional<ReduceTask> PieceSums::poll_task(Priority priority) {
   Fifo<uint32_t>& queue = priority == Priority::kNeeded ? needed_ : spare_;
   while (!queue.empty()) {
     const uint32_t piece = queue.pop();
-    Sum* found = find(piece);
-    if (!found || !has_work(*found)) continue;
-
-    Sum& sum = *found;
-    ReduceTask task{.piece = piece, .addends = std::exchange(sum.addends, {})};
-    // A large number of addends is split into several tasks, for several cores.
-    const size_t most =
-        task.addends.size() >= 2 * kSpareTaskAddends ? kSpareTaskAddends : ReduceTask::kMaxAddends;
-    for (; task.addends.size() > most; task.addends.pop_back()) {
-      sum.addends.push_back(std::move(task.addends.back()));
-    }
-    task.final = sum.goal.final && is_complete(sum) && sum.addends.empty() && sum.running == 0;
-    ++sum.running;
-    enqueue(piece, sum);
-    return task;
+    if (Sum* sum = find(piece); sum && has_work(*sum)) return start_task(piece, *sum);
   }
   return std::nullopt;
+}
+
+std::optional<ReduceTask> PieceSums::start_task(uint32_t piece, Sum& sum) {
+  std::vector<Addend>& addends = sum.addends;
+  // A large number of addends is split into several tasks, for several cores.
+  const size_t count = addends.size() >= 2 * kSpareTaskAddends ? kSpareTaskAddends : addends.size();
+  std::optional<ReduceTask> task(std::in_place);
+  task->piece = piece;
+  for (Addend& addend : std::span(addends).first(count)) task->addends.push_back(std::move(addend));
+  addends.erase(addends.begin(), addends.begin() + count);
+  task->final = sum.goal.final && is_complete(sum) && addends.empty() && sum.running == 0;
+  ++sum.running;
+  enqueue(piece, sum);
+  return task;
 }
 
 std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
@@ -108,7 +120,9 @@ std::optional<Addend> PieceSums::take_complete(uint32_t piece) {
     return std::nullopt;
   Addend total = std::move(sum->addends.front());
   total.direct_ranks = sum->goal.ranks - sum->ranks;
-  *sum = {};
+  sum->addends.clear();
+  static_cast<Counts&>(*sum) = {};
+  vacant_.push_back(std::exchange(places_[piece], kTaken));
   return total;
 }
 

@@ -20,6 +20,9 @@ class PieceSums {
     bool at_root;  // If so, it also waits for the ranks that come straight here.
   };
 
+  // Forgets every piece, and keeps the memory.
+  void restart();
+
   void add(uint32_t piece, Goal goal, Addend addend);
   // From now on, a sum below the root is complete if it lacks no more than so many ranks.
   void excuse(uint32_t ranks);
@@ -31,26 +34,25 @@ class PieceSums {
 
   // Removes the piece's sum if it is complete, in one addend, and no task is left to do for it.
   std::optional<Addend> take_complete(uint32_t piece);
-  bool is_taken(uint32_t piece) const {
-    return piece < places_.size() && places_[piece] != kNoPlace && !sums_[places_[piece]].open;
-  }
+  bool is_taken(uint32_t piece) const { return piece < places_.size() && places_[piece] == kTaken; }
 
  private:
-  struct Sum {
+  struct Counts {
     Goal goal{};
-    std::vector<Addend> addends;
     uint32_t ranks = 0;  // Including those in running tasks.
     uint32_t direct_ranks = 0;
     uint32_t running = 0;
     bool rounded = false;
-    bool open = false;  // Until the complete sum has been taken.
+  };
+  struct Sum : Counts {
+    std::vector<Addend> addends;
   };
 
   static constexpr uint16_t kNoPlace = UINT16_MAX;
+  static constexpr uint16_t kTaken = kNoPlace - 1;
 
   const Sum* find(uint32_t piece) const {
-    if (piece >= places_.size() || places_[piece] == kNoPlace) return nullptr;
-    return sums_[places_[piece]].open ? &sums_[places_[piece]] : nullptr;
+    return piece < places_.size() && places_[piece] < kTaken ? &sums_[places_[piece]] : nullptr;
   }
   Sum* find(uint32_t piece) { return const_cast<Sum*>(std::as_const(*this).find(piece)); }
   Sum& find_or_add(uint32_t piece);
@@ -60,11 +62,13 @@ class PieceSums {
   bool is_complete(const Sum& sum) const;
   bool has_work(const Sum& sum) const;
   void enqueue(uint32_t piece, const Sum& sum);
+  std::optional<ReduceTask> start_task(uint32_t piece, Sum& sum);
 
-  // A node sums few of the pieces, so the sums lie close together.
+  // Few pieces are being summed at a time, so a place is used again while it is in the cache.
   std::vector<Sum> sums_;
   std::vector<uint16_t> places_;  // Into those, by piece.
-  Fifo<uint32_t> needed_;         // Both may hold pieces that have since been served.
+  std::vector<uint16_t> vacant_;
+  Fifo<uint32_t> needed_;  // Both may hold pieces that have since been served.
   Fifo<uint32_t> spare_;
   uint32_t excused_ranks_ = 0;
 };

@@ -17,7 +17,16 @@ RowProgress::RowProgress(const std::vector<uint32_t>& ranks, uint32_t self, uint
   for (const uint32_t count : ranks) {
     if (nodes_.size() != self) expected_ += uint64_t{count} * pieces_owned;
     nodes_.push_back({count});
-    absent_ += count > 0;
+  }
+  restart();
+}
+
+void RowProgress::restart() {
+  started_ = false;
+  lead_ = absent_ = late_ranks_ = 0;
+  for (Node& node : nodes_) {
+    node = {node.ranks};
+    absent_ += node.ranks > 0;
   }
 }
 

@@ -17,6 +17,9 @@ class RowProgress {
   // `ranks` are those of each position. A node that sends nothing to its row has none.
   RowProgress(const std::vector<uint32_t>& ranks, uint32_t self, uint32_t pieces_owned);
 
+  // Nothing has come yet.
+  void restart();
+
   void note_received(Time now, uint32_t from, const Addend& addend);
   // This node has begun to contribute.
   void note_start() { started_ = true; }

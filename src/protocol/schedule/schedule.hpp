@@ -22,6 +22,10 @@ class Schedule {
  public:
   virtual ~Schedule() = default;
 
+  // Makes it as good as new, for a later operation that is just the same. Its context has been
+  // restarted. This should allocate nothing, and compute nothing that the plan alone decides.
+  virtual void restart() = 0;
+
   // That node has declined its share: see shares.hpp.
   virtual void handle_declined(NodeId /*node*/) {}
   // Makes it send Timings: see pace.hpp.

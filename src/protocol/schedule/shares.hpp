@@ -24,6 +24,8 @@ class Shares {
  public:
   Shares(const Grid& grid, const Operation& operation);
 
+  // Forgets all that have declined but the straggler.
+  void restart() { declined_.resize(straggler_ ? 1 : 0); }
   // This node's own choice must be added before anything else happens in the operation.
   void add_declined(NodeId node);
   bool has_declined(NodeId node) const { return std::ranges::count(declined_, node) > 0; }

@@ -7,6 +7,12 @@ StragglerSchedule::StragglerSchedule(OpContext& context)
       roots_(context.operation().piece_count(), context.self()),
       results_missing_(context.pieces().size()) {}
 
+void StragglerSchedule::restart() {
+  std::ranges::fill(roots_, context_.self());
+  sums_.restart();
+  results_missing_ = context_.pieces().size();
+}
+
 void StragglerSchedule::handle_ahead(uint32_t piece, Addend addend) {
   addend.direct_ranks = 1;
   add(piece, std::move(addend));

@@ -22,6 +22,7 @@ class StragglerSchedule final : public Schedule {
  public:
   explicit StragglerSchedule(OpContext& context);
 
+  void restart() override;
   void handle_local(uint32_t piece, Addend addend) override { add(piece, std::move(addend)); }
   bool wants_ahead() const override { return true; }
   void handle_ahead(uint32_t piece, Addend addend) override;

@@ -139,7 +139,8 @@ bool Node::receive(bool /*idle*/) {
 
 void Node::handle_frame(const Frame& frame) {
   Envelope envelope{};
-  LC_CHECK(decode(frame.head, envelope));
+  protocol::MessageParts parts;
+  LC_CHECK(decode(frame.head, envelope, parts));
   pacer_.handle_arrival(now(), address_of(frame.from), envelope.stamp,
                         frame.body ? frame.body->bytes : 0);
   if (!envelope.stamp.has_message()) return;

@@ -168,9 +168,8 @@ Payload NodeRanks::partial(Seq seq, uint32_t position, FoldedPiece folded) {
   return protocol::payload_at(open(seq).partial(position, folded));
 }
 
-Bytes NodeRanks::small_partial(Seq seq, FoldedPiece folded) {
-  const ByteView bytes = open(seq).partial(0, folded);
-  return {bytes.begin(), bytes.end()};
+ByteView NodeRanks::small_partial(Seq seq, FoldedPiece folded) {
+  return open(seq).partial(0, folded);
 }
 
 void NodeRanks::store_result(Seq seq, uint32_t piece, const Payload& payload) {
@@ -189,7 +188,9 @@ void NodeRanks::committed(Seq seq) {
 }
 
 // The programs exchange no halos.
-NodeRanks::RankHalo NodeRanks::halo(Seq /*seq*/, uint32_t /*ticket*/) { std::abort(); }
+Rank NodeRanks::halo(Seq /*seq*/, uint32_t /*ticket*/, protocol::HaloLists& /*lists*/) {
+  std::abort();
+}
 Payload NodeRanks::halo_payload(Seq /*seq*/, uint64_t /*place*/, uint64_t /*bytes*/) {
   std::abort();
 }

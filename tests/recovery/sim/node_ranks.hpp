@@ -45,12 +45,12 @@ class NodeRanks final : public engine::NodeMemory, public engine::NodeCores {
   };
 
   engine::OpView* find(Seq seq) override;
-  RankHalo halo(Seq seq, uint32_t ticket) override;
+  Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) override;
   protocol::Arrivals arrivals(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override;
   protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) override;
   protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
-  Bytes small_partial(Seq seq, protocol::FoldedPiece folded) override;
+  ByteView small_partial(Seq seq, protocol::FoldedPiece folded) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
   protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,

@@ -27,13 +27,23 @@ Effort effort_of_adding(const protocol::Message& message, const Costs& costs) {
   const auto* report = std::get_if<protocol::Report>(&message.topic);
   const protocol::Operation& operation = message.operation;
   if (!report || operation.small_result_bytes() == 0) return {};
-  const OperandSizes partial{.partials = 1, .bytes = message.value.size()};
+  const OperandSizes partial{.partials = 1, .bytes = message.value().size()};
   Effort effort =
       costs.combine(operation.count, {.partials = 2, .bytes = 2 * partial.bytes}, partial);
   if (report->route == protocol::ReportRoute::kToWitness)
     effort.core +=
         costs.combine(operation.count, partial, {.raws = 1, .bytes = operation.bytes()}).core;
   return effort;
+}
+
+// The receiver may be on another thread, and neither counts nor pools are made for that.
+void unshare(protocol::Message& message) {
+  if (message.payload.use_count() > 1)
+    message.payload = resized(message.payload, message.payload->bytes);
+  if (message.annex) message.annex = make_recycled_ref(*message.annex);
+  if (!message.more) return;
+  message.more = make_recycled_ref(*message.more);
+  std::ranges::for_each(message.more->messages, unshare);
 }
 
 Stage cpu_stage(const Transfer& transfer) {
@@ -160,9 +170,7 @@ void SimEngine::start_posting(Parcel&& parcel) {
                .receipt = parcel.receipt};
   const Effort effort =
       effort_of_body(parcel, /*receiving=*/false) + Effort{world_.host.message_cpu + take_bill()};
-  // The receiver may be on another thread, and a payload's count is not atomic.
-  if (protocol::Payload& payload = parcel.envelope.message.payload; payload.use_count() > 1)
-    payload = resized(payload, payload->bytes);
+  unshare(parcel.envelope.message);
   transfer_.content = make_recycled(std::move(parcel));
   occupy<&SimEngine::on_posted>(cpu_stage(transfer_), effort);
 }
@@ -198,12 +206,13 @@ bool SimEngine::start_receiving() {
   keeps_body_ = has_measured_body(parcel) && find_taker();
   Effort effort = effort_of_adding(message, world_.costs);
   if (!keeps_body_) effort = effort + effort_of_body(parcel, /*receiving=*/true);
-  for (const protocol::Message& more : message.merged)
+  for (const protocol::Message& more : message.merged())
     effort.core += effort_of_adding(more, world_.costs).core;
   tally_.add(engine::receiving_of(message));
   // The measured halo messages have one block. Each further one costs a look at a rank's memory.
-  if (const auto* halo = std::get_if<protocol::Halo>(&message.topic))
-    tally_.add(engine::Event::kLocalPiece, halo->count - 1);
+  if (std::holds_alternative<protocol::Halo>(message.topic))
+    tally_.add(engine::Event::kLocalPiece,
+               message.value().size() / sizeof(protocol::Halo::Entry) - 1);
   effort.core += world_.host.message_cpu + take_bill() + std::max(Duration::zero(), unread);
   occupy<&SimEngine::on_received>(cpu_stage(transfer_), effort);
   return true;

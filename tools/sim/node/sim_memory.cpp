@@ -214,7 +214,8 @@ void SimMemory::finish_alone(SimOp& open, uint32_t position) {
   protocol::Ledger& ledger = node_.ledger;
   const Payload total = std::move(open.partials[position]);
   if (total) store_result(open.seq(), open.order().piece_at(position), total);
-  ledger.record_result(open.seq(), total && !open.scheduled() ? sample_of(total).values : Bytes());
+  ledger.record_result(open.seq(),
+                       total && !open.scheduled() ? ByteView(sample_of(total).values) : ByteView());
   for (Seq seq = committed_ + 1; is_open(seq) && op_state(seq).board().all_finished(); ++seq) {
     if (!ledger.acknowledge(seq) || !ledger.vote(seq)) return;
     ledger.commit(committed_ = seq);
@@ -225,9 +226,9 @@ void SimMemory::finish_alone(SimOp& open, uint32_t position) {
 
 // ---- What the engine asks for ----
 
-SimMemory::RankHalo SimMemory::halo(Seq seq, uint32_t ticket) {
+Rank SimMemory::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
   const Rank rank = op_state(seq).entered[ticket];
-  protocol::HaloLists lists = halo_lists(world_, rank);
+  lists = halo_lists(world_, rank);
   for (auto& [block, bytes, place] : lists.sends) {
     const uint64_t checksum = Values::halo_checksum(rank, op_state(seq).step, place);
     // Outside a bundle, it lies in the rank's own table.
@@ -236,7 +237,7 @@ SimMemory::RankHalo SimMemory::halo(Seq seq, uint32_t ticket) {
     place = halo_bundles_.claim(seq, node_.ledger.reusable(committed_), to, bytes).value_or(own);
     op_state(seq).halo_sent.push_back({place, checksum});
   }
-  return {rank, std::move(lists)};
+  return rank;
 }
 
 // Its sample lists the blocks in it.
@@ -260,9 +261,9 @@ Payload SimMemory::partial(Seq seq, uint32_t position, FoldedPiece folded) {
   return folded.direct ? sum : std::move(sum);
 }
 
-Bytes SimMemory::small_partial(Seq seq, FoldedPiece /*folded*/) {
+ByteView SimMemory::small_partial(Seq seq, FoldedPiece /*folded*/) {
   const Payload& total = op_state(seq).partials[0];
-  return total ? sample_of(total).values : Bytes();
+  return total ? ByteView(sample_of(total).values) : ByteView();
 }
 
 void SimMemory::committed(Seq seq) {

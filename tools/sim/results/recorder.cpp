@@ -49,7 +49,7 @@ void Recorder::close_step(std::span<const Leg> path) {
 }
 
 void Recorder::note_message(const Transfer& transfer, const protocol::Message& message, Time now) {
-  for (const protocol::Message& more : message.merged) note_message(transfer, more, now);
+  for (const protocol::Message& more : message.merged()) note_message(transfer, more, now);
   if (!is_chosen(message.seq)) return;
   const Program::Entry& entry = program_[message.seq];
   record::MessageRow row{.call = std::string(name_of(entry.role)),
