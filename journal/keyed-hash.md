@@ -42,7 +42,7 @@ and [SECURITY.md](../SECURITY.md) promises nothing against those who can read th
 
 **A source that changes.** The copy and the products come from one load, with a compiler barrier after it. A last part of under 128 bytes is hashed from the copy. So the digest is that of the copy, and the copy is the `B` above.
 
-**The seal.** Over libfabric the digest is sent under a further SipHash of 64 bits, with the sender, the receiver and a serial. That adds 2^-64, which leaves the total under 2^-62.
+**The seal.** Over libfabric the digest is sent in a trailer with the sender, the receiver and a serial, which has a digest of its own under another key ([one seal](cheap-messages.md)). A forger must change the body or the trailer, so a try still succeeds at about 2^-63.
 
 The proof was written by a model and checked by another, and no cryptographer has read it.
 

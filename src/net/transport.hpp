@@ -153,10 +153,8 @@ class Transport {
 
   // Slots lie in private memory, unless this comes before the first send and poll.
   virtual void take_slabs_from(const SlabSource& /*source*/) {}
-  // These three are for bodies that the receiver keeps. They may be called within a poll, even by
-  // an on_landed that will return true. They call no receiver, and the next poll does what follows.
-  // The first changes nothing: the bytes stay in their slot, and must be hashed when next copied.
-  virtual bool is_sound(Landing /*landing*/, Checksum /*of_copy*/) const noexcept { return false; }
+  // These two are for bodies that the receiver keeps. They may be called within a poll, even by an
+  // on_landed that will return true. They call no receiver, and the next poll does what follows.
   // Once for each on_landed, with the digest of just those bytes. Gives up their slot.
   virtual Verdict settle(Landing /*landing*/, Checksum /*of_copy*/) noexcept {
     return Verdict::kDamaged;

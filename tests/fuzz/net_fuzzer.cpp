@@ -174,8 +174,12 @@ bool land_sealed(fabric::Station& station, fabric::Link& link, const fabric::Par
   const ByteView front = packet.first(packet.size() - parsed.rest.size());
   const uint64_t body_bytes =
       std::min<uint64_t>(parsed.header.body_bytes, fabric::kMostBytesInSlot);
-  station.seals.seal(station.self, {trailer, copy_bytes(front, trailer)},
-                     station.seals.checksum({trailer - body_bytes, trailer}));
+  copy_bytes(front, trailer);
+  fabric::Header header = parsed.header;
+  header.password = link.peers_password();
+  header.body_digest = station.seals.checksum({trailer - body_bytes, trailer});
+  copy_bytes(bytes_of(header), trailer);
+  station.seals.seal({trailer, front.size()});
   return link.handle_landed(slot, receiver);
 }
 

@@ -172,11 +172,9 @@ TEST_F(Landings, AreJudgedByTheTrailerThatCameWithThem) {
   land(kForSlot);
   land(kForSlot);
   const Landed first = keeper->unsettled[0];
-  ASSERT_TRUE(b->transport->is_sound(first.landing, keeper->copy(first)));
   // Another frame is replayed into its slot, whole and well sealed.
   copy_bytes({keeper->unsettled[1].bytes.data(), kForSlot + kMostTrailerBytes},
              const_cast<std::byte*>(first.bytes.data()));
-  ASSERT_FALSE(b->transport->is_sound(first.landing, keeper->copy(first)));
   EXPECT_EQ(keeper->take(), Verdict::kDamaged);
   take_detour();
   finish();

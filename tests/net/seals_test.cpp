@@ -3,6 +3,7 @@
 #include "net/fabric/seals.hpp"
 
 #include <numeric>
+#include <set>
 
 #include "net/fabric/flow_rules.hpp"
 #include "net/fabric/transport.hpp"
@@ -143,6 +144,20 @@ TEST_P(Believes, NoReplayWholeOrAltered) {
   expect_all_intact();
 }
 
+// A third process has the same key, and has taken none of these serials.
+TEST_P(Believes, NothingThatWasMeantForAnotherRank) {
+  std::vector<Bytes> packets;
+  fabric.on_packet = [&](size_t /*to*/, const Bytes& packet) { packets.push_back(packet); };
+  send_all_kinds();
+  const Process& third = add(2);
+  run_for(1ms);
+  after_each_poll = [&](Transport&) {
+    for (const Bytes& packet : std::exchange(packets, {})) receiver().on_packet(packet);
+  };
+  run_for(10ms);
+  EXPECT_TRUE(third.frames.empty() && third.losses.empty());
+}
+
 TEST_P(Believes, NothingThatChangesAfterItWasVerified) {
   b->handle = [&](JobRank from, ByteView head, const Body& body) {
     for (const std::span<std::byte> target : cards.back()->targets())
@@ -205,21 +220,21 @@ INSTANTIATE_TEST_SUITE_P(All, Believes, testing::Bool(),
 
 TEST(Seals, HoldOnlyFromTheirSenderToTheirReceiverInTheirJob) {
   const Seals seals(random_key());
-  Header header{.serial = 5, .from = 0};
-  const auto front = std::as_writable_bytes(std::span(&header, 1));
-  seals.seal(1, front, 77);
-  const auto holding = [&](const Seals& with, JobRank to) {
-    return with.has_password(to, header) + with.open(to, front).has_value() +
-           with.is_body(to, header, 77);
-  };
-  EXPECT_EQ(holding(seals, 1), 3);
-  EXPECT_EQ(holding(seals, 2), 0);
-  EXPECT_EQ(holding(Seals(random_key()), 1), 0);
-  header.from = 1;
-  EXPECT_EQ(holding(seals, 0) + holding(seals, 1), 0);
-  header.from = 0;
-  header.serial = 6;
-  EXPECT_EQ(holding(seals, 1), 0);
+  const Seals others(random_key());
+  EXPECT_EQ((std::set{seals.password({0, 1}), seals.password({0, 2}), seals.password({1, 0}),
+                      seals.password({1, 1}), others.password({0, 1})})
+                .size(),
+            5);
+  Bytes packet = pattern(sizeof(Header) + 300, 1);
+  seals.seal(packet);
+  EXPECT_TRUE(seals.is_sealed(packet));
+  EXPECT_FALSE(others.is_sealed(packet));
+  EXPECT_FALSE(seals.is_sealed(ByteView(packet).first(packet.size() - 1)));
+  for (std::byte& byte : packet) {
+    byte ^= std::byte{1};
+    ASSERT_FALSE(seals.is_sealed(packet));
+    byte ^= std::byte{1};
+  }
 }
 
 TEST(Serials, AreKnownInWhateverOrderTheyCame) {

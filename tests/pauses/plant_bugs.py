@@ -54,7 +54,7 @@ SLOT_BUGS = {
         WRONG_VALUE, "shm/local_reducer.cpp", "copy_and_digest(memory_.body_key(), landed, place)",
         "(copy_bytes(landed, place), digest_of(memory_.body_key(), landed))"),
     "a damaged body counts as sound": (
-        WRONG_VALUE, "net/fabric/link_keeping.cpp", "seals.is_body(self, landings[landing].trailer, of_copy)", "true"),
+        WRONG_VALUE, "net/fabric/link_keeping.cpp", "of_copy != entry.body_digest", "false"),
 }
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {

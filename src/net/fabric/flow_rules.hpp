@@ -18,7 +18,7 @@ inline constexpr uint32_t kSlotsInSlab = 32;
 // What follows a body in its slot: a header, the frame's head, and notes.
 inline constexpr uint64_t kMostTrailerBytes = 512;
 inline constexpr uint64_t kMostBytesInSlot = kSlotBytes - kMostTrailerBytes;
-inline constexpr uint64_t kUsualTrailerBytes = 3 * kCacheLineBytes;
+inline constexpr uint64_t kUsualTrailerBytes = 4 * kCacheLineBytes;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
 inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
 // Of a node: 99 MiB. Beyond that, a peer gets one at a time, and only for what it has offered.

@@ -32,6 +32,8 @@ class Grants {
   explicit Grants(Registry& registry) : registry_(registry) {}
 
   void take_slabs_from(const SlabSource& source) { source_ = source; }
+  // Before the first grant. Half the numbers are left, so no ticket comes twice.
+  void start_tickets_at(uint64_t secret) { grants_made_ = secret >> (kSlotBits + 1); }
 
   uint32_t count() const { return grants_.size() - free_.size(); }
   bool is_exhausted() const {

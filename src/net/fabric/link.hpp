@@ -34,11 +34,10 @@ namespace lc::net::fabric {
 struct Station {
   explicit Station(Card& its_card) : card(its_card), mark_mask(card.data_mask()) {}
 
-  uint64_t mark(Direction way, Ticket ticket) const { return seals.mark(way, ticket) & mark_mask; }
+  uint64_t mark(Ticket ticket) const { return ticket & mark_mask; }
   // These two return whether anything was sent. The second is for a poll that has found nothing.
   bool retry_blocked();
   bool grant_slots_to_one();
-  bool is_sound(Landing landing, Checksum of_copy) const noexcept;
 
   Card& card;
   const uint64_t mark_mask;
@@ -57,7 +56,12 @@ struct Station {
 
 class Link {
  public:
-  Link(Route route, Station& station) : station_(station), route_(route), inbox_(route.peer) {}
+  Link(Route route, Station& station)
+      : station_(station),
+        route_(route),
+        own_password_(station.seals.password({station.self, route.peer})),
+        peers_password_(station.seals.password({route.peer, station.self})),
+        inbox_(route.peer) {}
 
   JobRank peer() const { return route_.peer; }
   void prefetch() const { prefetch_for_writing(this, kBusyBytes); }
@@ -101,8 +105,9 @@ class Link {
 
   // ---- Receiving: link_receiving.cpp ----
 
+  uint64_t peers_password() const { return peers_password_; }
   bool is_replay(const Header& header) const { return serials_taken_.contains(header.serial); }
-  // These two return false if the peer has sent nonsense. The packet must be new, and its seals
+  // These two return false if the peer has sent nonsense. The packet must be new, and its seal
   // sound. The slot must be one that this peer holds.
   [[nodiscard]] bool handle_packet(const Parsed& parsed, ByteView packet, Receiver& receiver);
   [[nodiscard]] bool handle_landed(uint32_t slot, Receiver& receiver);
@@ -159,8 +164,7 @@ class Link {
   void send_notes() { send_notes(Composer(station_.packet.data())); }
   void send_notes(Composer packet);
   void add_notes(Composer& out, size_t most_bytes);
-  void seal(Composer& out, Header header, ByteView head, Checksum of_body);
-  void seal_packet(Composer& packet, Header header, ByteView head = {}, ByteView rest = {});
+  void seal(Composer& out, Header header, ByteView head = {}, ByteView rest = {});
   void post_packet(ByteView packet);
   void note_blocked();
   void add_backlog(int64_t bytes);
@@ -196,6 +200,8 @@ class Link {
   // What every frame touches comes first.
   Station& station_;
   Route route_;
+  uint64_t own_password_;
+  uint64_t peers_password_;
   uint32_t packets_sent_ = 0;  // Or numbered, at least.
   uint32_t packets_acknowledged_ = 0;
   uint32_t writes_at_card_ = 0;

@@ -42,14 +42,10 @@ bool Link::ask_to_keep(const Header& trailer, ByteView head, Landed landed, Rece
   return false;
 }
 
-bool Station::is_sound(Landing landing, Checksum of_copy) const noexcept {
-  LC_CHECK(landings[landing].stage == Stage::kInSlot);
-  return seals.is_body(self, landings[landing].trailer, of_copy);
-}
-
 Verdict Link::settle(Landing landing, Checksum of_copy) noexcept {
   Landings::Entry& entry = station_.landings[landing];
-  if (!station_.is_sound(landing, of_copy)) {
+  LC_CHECK(entry.stage == Stage::kInSlot);
+  if (of_copy != entry.trailer.body_digest) {
     entry.stage = Stage::kDamaged;
     station_.landings.make_due(landing);
     return Verdict::kDamaged;
@@ -92,7 +88,7 @@ void Link::look_again(Landing landing, Place* place) {
   if (!std::exchange(entry.has_new_mark, false)) return;
   const std::byte* end = station_.grants.trailer_in(slot_of(entry.trailer.ticket));
   const auto rest = std::make_shared<Bytes>(end - entry.trailer.body_bytes, end);
-  if (!station_.seals.is_body(station_.self, entry.trailer, station_.seals.checksum(*rest))) return;
+  if (station_.seals.checksum(*rest) != entry.trailer.body_digest) return;
   rest->resize(entry.body_bytes - entry.offset);
   if (entry.is_last()) keep_second_copy(entry.frame, {}, {*rest, owner_of(rest)});
   if (place != nullptr) place->body = {*rest, owner_of(rest)};

@@ -22,6 +22,18 @@ Checksum copy_and_hash(ByteView landed, std::byte* to, const Seals& seals) {
   return copy_and_digest(seals.body_key(), landed, to);
 }
 
+// Only as many lines as it says that it has, since each is a miss. Empty if that cannot be.
+ByteView copy_trailer(const std::byte* trailer, std::span<std::byte, kMostTrailerBytes> room) {
+  std::memcpy(room.data(), trailer, kUsualTrailerBytes);
+  // Or the compiler might read the slot again, in place of the copy.
+  asm volatile("" : : "r"(room.data()) : "memory");
+  const size_t bytes = WireReader(room).get<Header>().front_bytes();
+  if (bytes > room.size()) return {};
+  if (bytes > kUsualTrailerBytes)
+    copy_bytes({trailer + kUsualTrailerBytes, trailer + bytes}, &room[kUsualTrailerBytes]);
+  return room.first(bytes);
+}
+
 }  // namespace
 
 // ---- Packets ----
@@ -162,11 +174,13 @@ bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
     return true;
   }
   const std::byte* body_end = station_.grants.trailer_in(slot);
-  std::array<std::byte, kMostTrailerBytes> copy;
-  copy_bytes({body_end, copy.size()}, copy.data());
-  const std::optional<Parsed> trailer = station_.seals.open(station_.self, copy);
+  alignas(kCacheLineBytes) std::array<std::byte, kMostTrailerBytes> room;
+  const ByteView copy = copy_trailer(body_end, room);
+  const std::optional<Parsed> trailer = Parsed::from(copy);
   // The mark may have been guessed, and the peer's own write be yet to come.
-  if (!trailer || trailer->header.ticket != station_.grants.of_slot(slot).ticket) return true;
+  if (!trailer || trailer->header.ticket != station_.grants.of_slot(slot).ticket ||
+      trailer->header.password != peers_password_ || !station_.seals.is_sealed(copy))
+    return true;
   if (trailer->header.body_bytes > kMostBytesInSlot) return false;
   const ByteView landed(body_end - trailer->header.body_bytes, body_end);
   return trailer->header.content == Content::kStretch ? take_stretch(*trailer, landed, receiver)
@@ -176,7 +190,7 @@ bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
 // If the body is the sealed one, this ends the grant and returns its checksum.
 std::optional<Checksum> Link::copy_out(const Header& header, ByteView landed, std::byte* to) {
   const Checksum checksum = copy_and_hash(landed, to, station_.seals);
-  if (!station_.seals.is_body(station_.self, header, checksum)) {
+  if (checksum != header.body_digest) {
     inbox_.note_damage();
     return std::nullopt;
   }

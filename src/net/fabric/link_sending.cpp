@@ -108,12 +108,13 @@ void Link::write(const SlotGrant& slot, Header header, ByteView head, Body&& bod
   const Writes::TrailerRoom room = station_.writes.trailer_room(pending.write.id);
   header.ticket = slot.ticket;
   header.body_bytes = pending.body.bytes.size();
+  header.body_digest = digest_to_send(station_.seals.body_key(), pending.body);
   Composer trailer(room.data);
   add_notes(trailer, kMostTrailerBytes - head.size());
-  seal(trailer, header, head, digest_to_send(station_.seals.body_key(), pending.body));
+  seal(trailer, header, head);
   pending.write.sources[1] = {trailer.bytes(), room.descriptor};
   pending.write.target = {slot.trailer.address - header.body_bytes, slot.trailer.key};
-  pending.write.data = station_.mark({station_.self, peer()}, slot.ticket);
+  pending.write.data = station_.mark(slot.ticket);
   post_write(pending.write);
 }
 
@@ -163,7 +164,8 @@ void Link::send_packet(Header header, ByteView head, ByteView rest) {
   const bool waits = packets_sent_ - packets_acknowledged_ >= kMostUnacknowledgedPackets;
   Composer packet(station_.packet.data());
   if (!waits) add_notes(packet, kMostHeaderAndNotesBytes);
-  seal_packet(packet, header, head, rest);
+  header.number = packets_sent_;
+  seal(packet, header, head, rest);
   ++packets_sent_;
   if (!waits) return post_packet(packet.bytes());
   packets_beyond_limit_.emplace_back(packet.bytes().begin(), packet.bytes().end());
@@ -183,7 +185,7 @@ void Link::release_packets() {
 
 void Link::send_notes(Composer packet) {
   add_notes(packet, kMostHeaderAndNotesBytes);
-  seal_packet(packet, {.content = Content::kNotesOnly});
+  seal(packet, {.content = Content::kNotesOnly});
   post_packet(packet.bytes());
 }
 
@@ -198,8 +200,9 @@ void Link::add_notes(Composer& out, size_t most_bytes) {
   has_spoken_ = true;
 }
 
-// Fills in the rest of the header, and adds the head.
-void Link::seal(Composer& out, Header header, ByteView head, Checksum of_body) {
+// Fills in the rest of the header, and adds what follows the notes.
+void Link::seal(Composer& out, Header header, ByteView head, ByteView rest) {
+  header.password = own_password_;
   header.serial = ++serials_sent_;
   header.serials_taken = serials_to_acknowledge();
   header.from = station_.self;
@@ -208,14 +211,8 @@ void Link::seal(Composer& out, Header header, ByteView head, Checksum of_body) {
   if (header.content != Content::kNotesOnly) last_serial_awaited_ = header.serial;
   out.set_header(header);
   out.add(head);
-  station_.seals.seal(peer(), out.bytes(), of_body);
-}
-
-void Link::seal_packet(Composer& packet, Header header, ByteView head, ByteView rest) {
-  header.number = packets_sent_;
-  header.body_bytes = rest.size();
-  seal(packet, header, head, station_.seals.checksum(rest));
-  packet.add(rest);
+  out.add(rest);
+  station_.seals.seal(out.bytes());
 }
 
 void Link::post_packet(ByteView packet) {

@@ -1,53 +1,36 @@
 #include "net/fabric/seals.hpp"
 
+#include <algorithm>
+
 namespace lc::net::fabric {
 
-uint64_t Seals::of(Use use, Direction way, uint64_t number, Checksum checksum) const {
-  const std::array<uint64_t, 4> words{static_cast<uint64_t>(use), uint64_t{way.from} << 32 | way.to,
-                                      number, checksum};
+Seals::Seals(const JobKey& job_key)
+    : seal_key_(bytes_of(derive_key(job_key, "fabric seals"))),
+      body_key_(body_key_of(job_key)),
+      key_(derive_key(job_key, "fabric secrets")) {}
+
+uint64_t Seals::secret(Use use, Direction way) const {
+  const std::array<uint32_t, 3> words{static_cast<uint32_t>(use), way.from, way.to};
   const Mac mac = compute_quick_mac(key_, bytes_of(words));
   return WireReader(mac).get<uint64_t>();
 }
 
-uint64_t Seals::seal_of_front(JobRank to, const Header& header, ByteView front) const {
-  static_assert(offsetof(Header, front_seal) == 0);
-  return of(Use::kFront, {header.from, to}, header.serial,
-            checksum(front.subspan(sizeof header.front_seal)));
+bool Serials::is_in_run(uint64_t serial) const {
+  const auto run = std::ranges::lower_bound(runs_, serial, {}, &Run::last);
+  return run != runs_.end() && run->first <= serial;
 }
 
-void Seals::seal(JobRank to, std::span<std::byte> front, Checksum of_body) const {
-  auto header = WireReader(front).get<Header>();
-  header.password = of(Use::kPassword, {header.from, to}, header.serial);
-  header.body_seal = of(Use::kBody, {header.from, to}, header.serial, of_body);
-  copy_bytes(bytes_of(header), front.data());
-  copy_bytes(bytes_of(seal_of_front(to, header, front)), front.data());
-}
-
-std::optional<Parsed> Seals::open(JobRank to, ByteView bytes) const {
-  const std::optional<Parsed> parsed = Parsed::from(bytes);
-  if (!parsed) return std::nullopt;
-  const ByteView front = bytes.first(bytes.size() - parsed->rest.size());
-  if (parsed->header.front_seal != seal_of_front(to, parsed->header, front)) return std::nullopt;
-  return parsed;
-}
-
-bool Serials::contains(uint64_t serial) const {
-  if (serial <= without_gap_) return true;
-  const auto later = runs_.upper_bound(serial);
-  return later != runs_.begin() && serial <= std::prev(later)->second;
-}
-
-void Serials::add(uint64_t serial) {
-  const auto next = runs_.extract(serial + 1);
-  const uint64_t last = next ? next.mapped() : serial;
-  const auto later = runs_.upper_bound(serial);
-  if (serial == without_gap_ + 1) {
-    without_gap_ = last;
-  } else if (later != runs_.begin() && std::prev(later)->second + 1 == serial) {
-    std::prev(later)->second = last;
-  } else {
-    runs_.emplace_hint(later, serial, last);
+void Serials::add_beside_gap(uint64_t serial) {
+  auto run =
+      runs_.insert(std::ranges::lower_bound(runs_, serial, {}, &Run::last), {serial, serial});
+  if (const auto next = run + 1; next != runs_.end() && next->first == serial + 1) {
+    run->last = next->last;
+    runs_.erase(next);
   }
+  uint64_t& before = run == runs_.begin() ? without_gap_ : std::prev(run)->last;
+  if (before + 1 != serial) return;
+  before = run->last;
+  runs_.erase(run);
 }
 
 }  // namespace lc::net::fabric

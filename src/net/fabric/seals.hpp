@@ -3,16 +3,16 @@
 // Why anything that comes over a fabric is believed. Anybody can send to a card, make it report a
 // write, or guess a memory key. And what passes a link's CRC may still be damaged.
 //
-// All that one process sends to another has a *serial*, which is accepted once, and three values
-// that only a holder of the job's key can make for that serial and those two processes:
+// All that one process sends to another has a *serial*, which is accepted once, and two values that
+// only a holder of the job's key can make:
 //
-// - a *password*, which tells something that was damaged from something that a stranger made up;
-// - a seal of the header, the notes and the head, which say what the body is for;
-// - a seal of the body.
+// - the *password* of that direction, which names both processes. It also tells something that was
+//   damaged from something that a stranger made up;
+// - a *seal*, which is a keyed digest of all the rest of a packet or a trailer.
 //
-// A seal is SipHash of a keyed digest (net/body_key.hpp), since SipHash is too slow for bodies.
+// A trailer has the digest of its body (net/body_key.hpp), so each end computes one seal.
 
-#include <map>
+#include <utility>
 
 #include "net/body_key.hpp"
 #include "net/fabric/wire.hpp"
@@ -27,8 +27,7 @@ struct Direction {
 class Seals {
  public:
   Seals() = default;
-  explicit Seals(const JobKey& job_key)
-      : key_(derive_key(job_key, "fabric seals")), body_key_(body_key_of(job_key)) {}
+  explicit Seals(const JobKey& job_key);
 
   // The same for all peers, so that it can be kept with a body.
   Checksum checksum(ByteView bytes) const {
@@ -36,45 +35,59 @@ class Seals {
   }
   const DigestKey& body_key() const { return body_key_; }
   // The same for the whole job. With it, a card can keep strangers away from its receives.
-  uint64_t tag() const { return of(Use::kTag, {}, 0); }
-  // What the write that uses a grant must hand its receiver.
-  uint64_t mark(Direction way, Ticket ticket) const {
-    return of(Use::kMark, way, ticket) << kSlotBits | slot_of(ticket);
-  }
+  uint64_t tag() const { return secret(Use::kTag, {}); }
+  uint64_t password(Direction way) const { return secret(Use::kPassword, way); }
+  // Where a process starts to count its grants, so that a stranger must guess their marks.
+  uint64_t first_grant(JobRank of) const { return secret(Use::kGrants, {of, of}); }
 
-  // `front` has a header, notes and a head.
-  void seal(JobRank to, std::span<std::byte> front, Checksum of_body) const;
-  bool has_password(JobRank to, const Header& header) const {
-    return header.password == of(Use::kPassword, {header.from, to}, header.serial);
+  // For these two, the bytes start with a header.
+  void seal(std::span<std::byte> bytes) const {
+    const uint64_t seal = seal_of(bytes);
+    std::memcpy(bytes.data(), &seal, sizeof seal);
   }
-  // Nothing unless the header, the notes and the head are as they were sealed.
-  std::optional<Parsed> open(JobRank to, ByteView bytes) const;
-  bool is_body(JobRank to, const Header& header, Checksum of_body) const {
-    return header.body_seal == of(Use::kBody, {header.from, to}, header.serial, of_body);
+  bool is_sealed(ByteView bytes) const {
+    return WireReader(bytes).get<uint64_t>() == seal_of(bytes);
   }
 
  private:
-  enum class Use : uint8_t { kMark, kPassword, kFront, kBody, kTag };
+  enum class Use : uint8_t { kPassword, kTag, kGrants };
 
-  uint64_t of(Use use, Direction way, uint64_t number, Checksum checksum = 0) const;
-  uint64_t seal_of_front(JobRank to, const Header& header, ByteView front) const;
+  uint64_t secret(Use use, Direction way) const;
+  uint64_t seal_of(ByteView bytes) const {
+    static_assert(offsetof(Header, seal) == 0);
+    return digest_of(seal_key_, bytes.subspan(sizeof(Header::seal)));
+  }
 
-  JobKey key_{};
+  DigestKey seal_key_;
   DigestKey body_key_;
+  JobKey key_{};
 };
 
 // The serials that have been accepted from one peer. They start at 1, and come in any order.
 class Serials {
  public:
-  bool contains(uint64_t serial) const;
+  bool contains(uint64_t serial) const {
+    return serial <= without_gap_ || (!runs_.empty() && is_in_run(serial));
+  }
   // It must be new.
-  void add(uint64_t serial);
+  void add(uint64_t serial) {
+    if (serial != without_gap_ + 1 || !runs_.empty()) return add_beside_gap(serial);
+    without_gap_ = serial;
+  }
   // All up to here have come.
   uint64_t without_gap() const { return without_gap_; }
 
  private:
+  struct Run {
+    uint64_t first;
+    uint64_t last;
+  };
+
+  bool is_in_run(uint64_t serial) const;
+  void add_beside_gap(uint64_t serial);
+
   uint64_t without_gap_ = 0;
-  std::map<uint64_t, uint64_t> runs_;  // Beyond that: the first of each, and the last.
+  std::vector<Run> runs_;  // Beyond that, in order, with gaps between them.
 };
 
 }  // namespace lc::net::fabric

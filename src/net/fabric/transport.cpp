@@ -48,6 +48,7 @@ TransportAddress FabricTransport::address() const {
 void FabricTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
   station_.self = self;
   station_.seals = Seals(key);
+  station_.grants.start_tickets_at(station_.seals.first_grant(self));
   directory_ = std::move(directory);
   wake_fd_ = wake_fd;
   tcp().start(self, directory_, key, -1);
@@ -186,32 +187,33 @@ void FabricTransport::on_packet(ByteView packet) {
   const Seals& seals = station_.seals;
   WireReader in(packet);
   const auto header = in.get<Header>();
-  if (!in.ok() || header.ticket != kNoTicket || !seals.has_password(station_.self, header)) return;
-  Peer* from = nullptr;
+  if (!in.ok() || header.ticket != kNoTicket) return;
+  Peer* from = find(header.from);
+  if (header.password !=
+      (from ? from->link.peers_password() : seals.password({header.from, station_.self})))
+    return;
   try {
-    from = &peer(header.from);
+    if (from == nullptr) from = &add_peer(header.from);
   } catch (const std::exception&) {
     thrown_ = std::current_exception();
-    return;
   }
-  if (from->link.is_replay(header)) return;
-  const std::optional<Parsed> parsed = seals.open(station_.self, packet);
-  if (!parsed || !seals.is_body(station_.self, header, seals.checksum(parsed->rest)))
-    return from->link.inbox().note_damage();
+  if (from == nullptr || from->link.is_replay(header)) return;
+  const std::optional<Parsed> parsed = Parsed::from(packet);
+  if (!parsed || !seals.is_sealed(packet)) return from->link.inbox().note_damage();
   receive(*from, [&] { return from->link.handle_packet(*parsed, packet, *receiver_); });
 }
 
 void FabricTransport::prefetch_landed(uint64_t data) {
   const Peer* holder = find(station_.grants.of_slot(slot_of(data)).holder);
   if (holder == nullptr) return;
-  prefetch(station_.grants.trailer_in(slot_of(data)), kMostTrailerBytes);
+  prefetch(station_.grants.trailer_in(slot_of(data)), kUsualTrailerBytes);
   holder->link.prefetch();
 }
 
 void FabricTransport::on_landed(uint64_t data) {
   const auto [holder, ticket, landing] = station_.grants.of_slot(slot_of(data));
   Peer* from = find(holder);
-  if (from == nullptr || data != station_.mark({holder, station_.self}, ticket)) return;
+  if (from == nullptr || data != station_.mark(ticket)) return;
   receive(*from, [&] { return from->link.handle_landed(slot_of(data), *receiver_); });
 }
 

@@ -44,9 +44,6 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   void take_slabs_from(const SlabSource& source) override {
     station_.grants.take_slabs_from(source);
   }
-  bool is_sound(Landing landing, Checksum of_copy) const noexcept override {
-    return station_.is_sound(landing, of_copy);
-  }
   Verdict settle(Landing landing, Checksum of_copy) noexcept override {
     return station_.landings[landing].link->settle(landing, of_copy);
   }

@@ -5,8 +5,8 @@
 //   A packet:   header, notes, head, and then a short body or an Offer
 //   A write:    body, and then a *trailer*: header, notes, head
 //
-// Every write also hands the receiver a *mark*, which says what slot to look at. Verbs can carry
-// only its lower 32 bits. seals.hpp says why any of this is believed.
+// Every write also hands the receiver its ticket as a *mark*, which says what slot to look at.
+// Verbs can carry only the lower 32 bits. seals.hpp says why any of this is believed.
 
 #include "base/checksum.hpp"
 #include "base/wire.hpp"
@@ -37,9 +37,11 @@ constexpr uint64_t number_of(FrameId id) { return id / 2; }
 constexpr bool has_body(FrameId id) { return id % 2 == 1; }
 
 struct Header {
-  uint64_t front_seal;
-  uint64_t body_seal;
+  size_t front_bytes() const { return sizeof(Header) + notes_bytes + head_bytes; }
+
+  uint64_t seal;
   uint64_t password;
+  Checksum body_digest;  // Of a write.
   uint64_t serial;
   uint64_t serials_taken;  // Of the other direction, without a gap.
   Ticket ticket;           // A packet has none.
@@ -47,7 +49,7 @@ struct Header {
   JobRank from;
   uint32_t number;         // Of a packet, or of a stretch's offer. These wrap around.
   uint32_t packets_taken;  // Of the other direction.
-  uint32_t body_bytes;
+  uint32_t body_bytes;     // Of a write.
   uint16_t notes_bytes;
   uint16_t head_bytes;
   Content content;
@@ -109,7 +111,7 @@ class Composer {
   // The notes end here.
   void set_header(Header header) {
     header.notes_bytes = size() - sizeof header;
-    copy_bytes(bytes_of(header), start_);
+    std::memcpy(start_, &header, sizeof header);
   }
   void add(ByteView bytes) { end_ = copy_bytes(bytes, end_); }
 
