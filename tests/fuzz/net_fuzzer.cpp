@@ -244,7 +244,7 @@ void fuzz_fabric_link(FuzzedDataProvider& input) {
     WireWriter(packet).put_raw(take_bytes(input, input.ConsumeIntegral<uint8_t>()));
     const std::optional<Parsed> parsed = Parsed::from(packet);
     if (!parsed) continue;
-    sound = station.grants.of_slot(slot).holder == 0 && input.ConsumeBool()
+    sound = station.grants.of_slot(slot).holder == &link && input.ConsumeBool()
                 ? land_sealed(station, link, *parsed, packet, recorder)
                 : link.handle_packet(*parsed, packet, recorder);
   }

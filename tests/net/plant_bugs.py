@@ -18,10 +18,10 @@ KEEPING = "net/fabric/link_keeping.cpp"
 BUGS = {
     "a body is acknowledged as it lands": (
         "AreAcknowledgedOnlyUpToTheFirstThatIsNotSettled",
-        KEEPING, "take_serial(trailer);", "take_serial(trailer); withheld_serials_.clear();"),
+        KEEPING, "take_serial(trailer);", "take_serial(trailer); withheld_serials_ = {};"),
     "a damaged body is acknowledged": (
         "ThatAreDamagedAreSentAgain",
-        KEEPING, "entry.stage = Stage::kDamaged;", "entry.stage = Stage::kDamaged; withheld_serials_.clear();"),
+        KEEPING, "entry.stage = Stage::kDamaged;", "entry.stage = Stage::kDamaged; withheld_serials_ = {};"),
     "a request for an acknowledgement is forgotten": (
         "AreAcknowledgedAtOnceIfThatWasAskedForMeanwhile",
         KEEPING, "if (owes_requested_acknowledgement()) send_notes();", ""),
@@ -32,8 +32,8 @@ BUGS = {
         "IgnoreAMarkThatComesAgain",
         KEEPING, "take_serial(trailer);", "take_serial(trailer); station_.grants.set_landing(slot, {});"),
     "the trailer is read again": (
-        "AreJudgedByTheTrailerThatCameWithThem", KEEPING, "self, landings[landing].trailer,",
-        "self, *(const Header*)grants.trailer_in(slot_of(landings[landing].trailer.ticket)),"),
+        "AreJudgedByTheTrailerThatCameWithThem", KEEPING, "of_copy != entry.body_digest",
+        "of_copy != ((const Header*)station_.grants.trailer_in(entry.slot))->body_digest"),
     "the detour's copy is used while a rank has the place": (
         "ShareNoPlaceWithTheDetourAndUseItsCopyOnlyIfDamaged",
         KEEPING, "|| entry.stage == Stage::kInSlot) return;", ") return;"),

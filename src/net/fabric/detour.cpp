@@ -27,19 +27,28 @@ void Detour::send(Link& link, ByteView head, Body body, const Seals& seals) {
 
 void Detour::send_again(Link& link, const Seals& seals) {
   for (Outbox& outbox = link.outbox(); !outbox.empty(); outbox.drop_oldest())
-    send_again(link.peer(), outbox.oldest(), seals);
+    send_oldest(link.peer(), outbox, seals);
 }
 
-void Detour::send_again(JobRank to, const Outbox::Frame& frame, const Seals& seals) {
-  const auto kept = std::make_shared<std::pair<Outbox::Frame, std::optional<Checksum>>>(frame, 0);
-  auto& [copy, checksum] = *kept;
-  const bool is_long = !copy.long_body.bytes.empty();
-  const std::span<std::byte> bytes = is_long ? copy.long_body.bytes : copy.short_body();
-  checksum = seals.checksum(bytes);
-  const Lane lane = lane_of(copy.id);
-  if (is_long && checksum != copy.checksum)
-    return send_labelled(to, lane, {Kind::kWithdrawn, copy.id}, copy.head(), {});
-  send_labelled(to, lane, {Kind::kFrame, copy.id}, copy.head(), {bytes, owner_of(kept), &checksum});
+void Detour::send_oldest(JobRank to, Outbox& outbox, const Seals& seals) {
+  struct Kept : Counted {
+    Bytes copied;
+    Owner owner;
+    std::optional<Checksum> checksum;
+  };
+  const Outbox::Frame& frame = outbox.oldest();
+  const ByteView head = outbox.head_of(frame);
+  const ByteView short_body = outbox.copied_of(frame).subspan(head.size());
+  const Ref<Kept> kept = make_ref<Kept>();
+  kept->copied.assign(short_body.begin(), short_body.end());
+  kept->owner = frame.owner;
+  const bool is_long = !frame.long_body.empty();
+  const std::span<std::byte> bytes = is_long ? frame.long_body : kept->copied;
+  kept->checksum = seals.checksum(bytes);
+  const Lane lane = lane_of(frame.id);
+  if (is_long && kept->checksum != frame.checksum)
+    return send_labelled(to, lane, {Kind::kWithdrawn, frame.id}, head, {});
+  send_labelled(to, lane, {Kind::kFrame, frame.id}, head, {bytes, kept, &kept->checksum});
 }
 
 void Detour::send_labelled(JobRank to, Lane lane, Label label, ByteView head, Body body) {

@@ -48,7 +48,7 @@ class Detour final : Receiver {
     FrameId id;
   };
 
-  void send_again(JobRank to, const Outbox::Frame& frame, const Seals& seals);
+  void send_oldest(JobRank to, Outbox& outbox, const Seals& seals);
   void send_labelled(JobRank to, Lane lane, Label label, ByteView head, Body body);
   ByteView whole_head(JobRank from, FrameId id, ByteView end);
 

@@ -4,22 +4,13 @@
 
 namespace lc::net::fabric {
 
-bool Grants::make_room() {
-  if (is_exhausted()) return false;
+bool Grants::try_to_add_slab() {
   try {
-    if (free_.empty()) add_slab();
+    add_slab();
   } catch (const std::exception&) {
     is_out_of_memory_ = true;
   }
   return !free_.empty();
-}
-
-SlotGrant Grants::grant(JobRank to) {
-  if (free_.empty()) add_slab();
-  const uint32_t slot = free_.back();
-  free_.pop_back();
-  grants_[slot] = {to, ++grants_made_ << kSlotBits | slot};
-  return {pins_[slot / kSlotsInSlab]->target_of(trailer_in(slot)), grants_[slot].ticket};
 }
 
 Slab Grants::private_slab(size_t bytes) {
@@ -33,11 +24,15 @@ void Grants::add_slab() {
     throw Error(LC_ERR_RESOURCE, "too many nodes are sending to this one at once");
   grants_.reserve(slots);
   free_.reserve(slots);
+  opened_.reserve(slots / kSlotsInSlab);
   // No slab is ever dropped, since its source finds bytes by their position.
   slabs_.reserve(slots / kSlotsInSlab);
   if (slabs_.size() == pins_.size()) slabs_.push_back(source_(kSlotsInSlab * kSlotBytes));
   // With a home, its first and last pages would be opened whole.
   pins_.push_back(registry_.pin(slabs_.back().bytes, nullptr, Access::kSourceAndTarget));
+  const std::byte* start = slabs_.back().bytes.data();
+  opened_.push_back({start, pins_.back()->target_of(start)});
+  slots_ = slots;
   while (grants_.size() < slots) {
     free_.push_back(grants_.size());
     grants_.emplace_back();

@@ -34,16 +34,11 @@ void Inbox::deliver_in_order(uint64_t number, ByteView head, Receiver& receiver)
   if (number != heads_delivered_ + 1) return;
   ++heads_delivered_;
   receiver.on_frame(peer_, head, {});
+  if (early_heads_.empty()) return;
   while (const auto next = early_heads_.extract(heads_delivered_ + 1)) {
     ++heads_delivered_;
     receiver.on_frame(peer_, next.mapped(), {});
   }
-}
-
-bool Inbox::settle(FrameId id) {
-  if (!awaits(id)) return false;
-  settled_bodies_.add(number_of(id));
-  return true;
 }
 
 }  // namespace lc::net::fabric

@@ -28,7 +28,11 @@ class Inbox {
   // In place of both, over the detour.
   void withdraw(FrameId id, ByteView head, Receiver& receiver);
   // Later copies of this body get no place. Returns whether it was not settled before.
-  bool settle(FrameId id);
+  bool settle(FrameId id) {
+    if (!awaits(id)) return false;
+    settled_bodies_.add(number_of(id));
+    return true;
+  }
   // The receiver is told once a copy has come intact. Otherwise the sender's memory had changed.
   void note_damage() { has_untold_damage_ = true; }
 
@@ -38,9 +42,9 @@ class Inbox {
   JobRank peer_;
   bool has_untold_damage_ = false;
   uint64_t heads_delivered_ = 0;
-  std::map<uint64_t, Bytes> early_heads_;  // The fabric has overtaken the end of a detour.
   Serials settled_bodies_;                 // The fabric's copies of these are not wanted.
   std::set<FrameId> bodies_on_detour_;     // Those of them that are on their way to a place.
+  std::map<uint64_t, Bytes> early_heads_;  // The fabric has overtaken the end of a detour.
 };
 
 }  // namespace lc::net::fabric

@@ -23,26 +23,37 @@ class Landings {
     Bytes head;
     Body body;
   };
-  struct Entry {
-    bool is_last() const { return offset + trailer.body_bytes == body_bytes; }
+  struct alignas(kCacheLineBytes) Entry {
+    bool is_last() const { return offset + write_bytes == body_bytes; }
     bool has_slot() const { return stage == Stage::kInSlot || stage == Stage::kDamaged; }
 
     Link* link;
     FrameId frame;
     uint64_t body_bytes;
-    Header trailer;   // Of the latest write, as it was verified. The slot's may have changed.
-    uint64_t offset;  // Of that write, in the body.
-    Stage stage = Stage::kEnded;
-    bool has_new_mark = false;
-    bool is_due = false;
     std::unique_ptr<SecondCopy> second_copy;
+    // These six are of the latest write, as its trailer was verified. The slot's may have changed.
+    uint64_t serial;
+    Checksum body_digest;
+    uint64_t offset;  // In the body.
+    uint32_t write_bytes;
+    uint16_t slot;
+    bool is_stretch : 1;
+
+    bool has_new_mark : 1;
+    bool is_due : 1;
+    Stage stage = Stage::kEnded;
   };
+  static_assert(sizeof(Entry) == kCacheLineBytes && kSlotBits <= 16);
 
   Landing open(Link& link, FrameId frame, uint64_t body_bytes) {
     if (free_.empty()) grow();
     const Landing landing = free_.back();
     free_.pop_back();
-    entries_[landing] = {&link, frame, body_bytes};
+    Entry& entry = entries_[landing];
+    entry.link = &link;
+    entry.frame = frame;
+    entry.body_bytes = body_bytes;
+    entry.has_new_mark = false;
     return landing;
   }
   // Valid until the next is opened.
@@ -65,7 +76,8 @@ class Landings {
   }
 
   void make_due(Landing landing) noexcept {
-    if (!std::exchange(entries_[landing].is_due, true)) due_.push_back(landing);
+    if (!entries_[landing].is_due) due_.push_back(landing);
+    entries_[landing].is_due = true;
   }
   bool has_due() const { return !due_.empty(); }
   Landing pop_due() {
@@ -77,7 +89,7 @@ class Landings {
   }
 
  private:
-  void grow() {
+  [[gnu::cold]] void grow() {
     const size_t room = std::bit_ceil(entries_.size() + 1);
     free_.reserve(room);
     due_.reserve(room);
@@ -88,6 +100,29 @@ class Landings {
   std::vector<Entry> entries_;
   std::vector<Landing> free_;
   std::vector<Landing> due_;
+};
+
+// The serials of one peer's landings that must not be acknowledged yet. They are few.
+class WithheldSerials {
+ public:
+  // Everything before this may be.
+  uint64_t least() const { return least_; }
+  void add(uint64_t serial) {
+    serials_.push_back(serial);
+    least_ = std::min(least_, serial);
+  }
+  // If it is there.
+  void remove(uint64_t serial) noexcept {
+    const auto found = std::ranges::find(serials_, serial);
+    if (found == serials_.end()) return;
+    *found = serials_.back();
+    serials_.pop_back();
+    if (serial == least_) least_ = serials_.empty() ? UINT64_MAX : std::ranges::min(serials_);
+  }
+
+ private:
+  uint64_t least_ = UINT64_MAX;
+  std::vector<uint64_t> serials_;
 };
 
 }  // namespace lc::net::fabric

@@ -36,22 +36,25 @@ struct Station {
 
   uint64_t mark(Ticket ticket) const { return ticket & mark_mask; }
   // These two return whether anything was sent. The second is for a poll that has found nothing.
-  bool retry_blocked();
+  bool retry_blocked() { return !blocked.empty() && retry_each(); }
   bool grant_slots_to_one();
 
   Card& card;
   const uint64_t mark_mask;
   JobRank self = 0;
-  Seals seals;
   uint64_t backlog_bytes = 0;  // What the card has yet to read, of links that are in use.
-  std::vector<Link*> blocked;  // Those that the card has told to try again.
+  Fifo<Link*> blocked;         // Those that the card has told to try again.
   std::vector<Link*> short_of_slots;
   Registry registry{card};
   Grants grants{registry};
   Writes writes{registry};
   Landings landings;
+  Seals seals;
   alignas(
       kCacheLineBytes) std::array<std::byte, kPacketBytes> packet;  // The one being put together.
+
+ private:
+  bool retry_each();
 };
 
 class Link {
@@ -65,6 +68,12 @@ class Link {
 
   JobRank peer() const { return route_.peer; }
   void prefetch() const { prefetch_for_writing(this, kBusyBytes); }
+  // While the trailer of a write is fetched.
+  void prefetch_for_landing() const {
+    prefetch();
+    outbox_.prefetch_oldest();
+    __builtin_prefetch(slots_.data() + slots_.size());
+  }
 
   // ---- Sending: link_sending.cpp ----
 
@@ -127,12 +136,12 @@ class Link {
 
  private:
   struct WaitingFrame {
-    Outbox::Frame* frame;
+    Outbox::Index frame;
     Body body;
   };
   struct OpenOffer {
     uint32_t number;
-    Outbox::Frame* frame;
+    Outbox::Index frame;
     Body rest;
   };
   // For a body that the peer has offered.
@@ -146,14 +155,14 @@ class Link {
     uint64_t filled_bytes = 0;
     bool has_slot = false;
   };
-  static constexpr size_t kBusyBytes = 4 * kCacheLineBytes;
+  static constexpr size_t kBusyBytes = 8 * kCacheLineBytes;
 
-  bool start_body(Outbox::Frame& frame, Body& body);
+  bool start_body(Outbox::Index index, Body& body);
   void start_waiting_bodies();
   void write_stretch(const StretchGrant& grant);
-  void write(const SlotGrant& slot, Header header, ByteView head, Body&& body);
+  void write(const SlotGrant& slot, Header header, ByteView head, Body& body);
   void post_write(const Card::Write& write);
-  void send_numbered(Content content, const Outbox::Frame& frame, ByteView rest);
+  void send_numbered(Content content, FrameId id, ByteView head, ByteView rest);
   void send_packet(Header header, ByteView head, ByteView rest);
   template <typename Note>
   void send_note(const Note& note) {
@@ -191,10 +200,12 @@ class Link {
   void look_again(Landing landing, Place* place);
   void finish_write(Landing landing) noexcept;
   bool keep_second_copy(FrameId id, ByteView head, const Body& body);
-  bool owes_requested_acknowledgement() const;
+  bool owes_requested_acknowledgement() const {
+    return serials_taken_told_ < last_serial_requested_ &&
+           serials_to_acknowledge() >= last_serial_requested_;
+  }
   uint64_t serials_to_acknowledge() const {
-    const uint64_t taken = serials_taken_.without_gap();
-    return withheld_serials_.empty() ? taken : std::min(taken, withheld_serials_.front() - 1);
+    return std::min(serials_taken_.without_gap(), withheld_serials_.least() - 1);
   }
 
   // What every frame touches comes first.
@@ -220,23 +231,23 @@ class Link {
   uint64_t last_serial_awaited_ = 0;  // Notes alone need no acknowledgement.
   uint64_t last_serial_owed_ = 0;     // The same, of the other direction.
   uint64_t serials_taken_told_ = 0;
-  uint64_t last_serial_requested_ = 0;      // To be acknowledged as soon as it can be.
-  std::vector<uint64_t> withheld_serials_;  // In order.
+  uint64_t last_serial_requested_ = 0;  // To be acknowledged as soon as it can be.
+  WithheldSerials withheld_serials_;
   Serials serials_taken_;
   uint64_t backlog_bytes_ = 0;
   std::vector<SlotGrant> slots_;  // At the peer.
   FrameIds ids_;
   Outbox outbox_;
-  Inbox inbox_;
   std::list<WaitingFrame> waiting_bodies_;
   std::list<Bytes> packets_beyond_limit_;
   std::list<Bytes> blocked_packets_;
-  std::list<uint32_t> blocked_writes_;
+  Fifo<Card::Write> blocked_writes_;
+  Inbox inbox_;
 
+  Bytes long_head_;                          // The parts so far.
+  std::map<uint32_t, Bytes> early_packets_;  // By number.
   std::vector<OpenOffer> offers_;
   std::list<Place> places_;
-  std::map<uint32_t, Bytes> early_packets_;  // By number.
-  Bytes long_head_;                          // The parts so far.
 };
 
 }  // namespace lc::net::fabric

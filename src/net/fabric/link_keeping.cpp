@@ -21,12 +21,15 @@ using Stage = Landings::Stage;
 // The receiver may settle it at once, so all is set up before it is asked.
 bool Link::ask_to_keep(const Header& trailer, ByteView head, Landed landed, Receiver& receiver) {
   const uint32_t slot = slot_of(trailer.ticket);
-  withheld_serials_.insert(std::ranges::upper_bound(withheld_serials_, trailer.serial),
-                           trailer.serial);
+  withheld_serials_.add(trailer.serial);
   Landings::Entry& entry = station_.landings[landed.landing];
   landed.position = Grants::position_of_trailer(slot) - landed.bytes.size();
   landed.body_bytes = entry.body_bytes;
-  entry.trailer = trailer;
+  entry.serial = trailer.serial;
+  entry.body_digest = trailer.body_digest;
+  entry.write_bytes = trailer.body_bytes;
+  entry.slot = slot;
+  entry.is_stretch = trailer.content == Content::kStretch;
   entry.stage = Stage::kInSlot;
   entry.offset = landed.offset;
   station_.grants.set_landing(slot, landed.landing);
@@ -37,7 +40,7 @@ bool Link::ask_to_keep(const Header& trailer, ByteView head, Landed landed, Rece
     return true;
   }
   station_.grants.set_landing(slot, std::nullopt);
-  std::erase(withheld_serials_, trailer.serial);
+  withheld_serials_.remove(trailer.serial);
   station_.landings.end(landed.landing);
   return false;
 }
@@ -45,7 +48,7 @@ bool Link::ask_to_keep(const Header& trailer, ByteView head, Landed landed, Rece
 Verdict Link::settle(Landing landing, Checksum of_copy) noexcept {
   Landings::Entry& entry = station_.landings[landing];
   LC_CHECK(entry.stage == Stage::kInSlot);
-  if (of_copy != entry.trailer.body_digest) {
+  if (of_copy != entry.body_digest) {
     entry.stage = Stage::kDamaged;
     station_.landings.make_due(landing);
     return Verdict::kDamaged;
@@ -67,15 +70,9 @@ void Link::end_landing(Landing landing) noexcept {
 
 void Link::finish_write(Landing landing) noexcept {
   const Landings::Entry& entry = station_.landings[landing];
-  if (entry.has_slot()) station_.grants.end(slot_of(entry.trailer.ticket));
-  std::erase(withheld_serials_, entry.trailer.serial);
-  if (entry.trailer.content == Content::kStretch || owes_requested_acknowledgement())
-    station_.landings.make_due(landing);
-}
-
-bool Link::owes_requested_acknowledgement() const {
-  return serials_taken_told_ < last_serial_requested_ &&
-         serials_to_acknowledge() >= last_serial_requested_;
+  if (entry.has_slot()) station_.grants.end(entry.slot);
+  withheld_serials_.remove(entry.serial);
+  if (entry.is_stretch || owes_requested_acknowledgement()) station_.landings.make_due(landing);
 }
 
 void Link::note_new_mark(Landing landing) {
@@ -85,10 +82,11 @@ void Link::note_new_mark(Landing landing) {
 
 void Link::look_again(Landing landing, Place* place) {
   Landings::Entry& entry = station_.landings[landing];
-  if (!std::exchange(entry.has_new_mark, false)) return;
-  const std::byte* end = station_.grants.trailer_in(slot_of(entry.trailer.ticket));
-  const auto rest = std::make_shared<Bytes>(end - entry.trailer.body_bytes, end);
-  if (station_.seals.checksum(*rest) != entry.trailer.body_digest) return;
+  if (!entry.has_new_mark) return;
+  entry.has_new_mark = false;
+  const std::byte* end = station_.grants.trailer_in(entry.slot);
+  const auto rest = std::make_shared<Bytes>(end - entry.write_bytes, end);
+  if (station_.seals.checksum(*rest) != entry.body_digest) return;
   rest->resize(entry.body_bytes - entry.offset);
   if (entry.is_last()) keep_second_copy(entry.frame, {}, {*rest, owner_of(rest)});
   if (place != nullptr) place->body = {*rest, owner_of(rest)};
@@ -142,7 +140,7 @@ bool Link::keep_second_copy(FrameId id, ByteView head, const Body& body) {
   Landings::Entry& entry = station_.landings[*landing];
   entry.second_copy = std::make_unique<Landings::SecondCopy>(
       Landings::SecondCopy{{head.begin(), head.end()}, body});
-  if (entry.stage != Stage::kDamaged) std::erase(withheld_serials_, entry.trailer.serial);
+  if (entry.stage != Stage::kDamaged) withheld_serials_.remove(entry.serial);
   station_.landings.make_due(*landing);
   return true;
 }
@@ -155,7 +153,7 @@ void Link::use_second_copy(Landing landing, Receiver& receiver) {
   const bool is_withdrawn = copy->body.bytes.empty();
   if (entry.stage == Stage::kDamaged && !is_withdrawn) receiver.on_damaged(peer());
   if (entry.stage == Stage::kEnded) return;  // The receiver has just discarded it.
-  if (entry.has_slot()) station_.grants.end(slot_of(entry.trailer.ticket));
+  if (entry.has_slot()) station_.grants.end(entry.slot);
   station_.landings.end(landing);
   receiver.on_sent_again(landing, copy->body.bytes);
   if (is_withdrawn) receiver.on_withdrawn(peer(), copy->head);

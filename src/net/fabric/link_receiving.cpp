@@ -93,7 +93,7 @@ bool Link::take_note(Tag tag, WireReader& in) {
     case Tag::kStretchReturn: {
       const auto number = in.get<uint32_t>();
       const Grants::Grant grant = station_.grants.of_slot(number);
-      if (!in.ok() || grant.holder != peer() || grant.landing) return false;
+      if (!in.ok() || grant.holder != this || grant.landing) return false;
       station_.grants.end(number);
       if (tag == Tag::kSlotReturn) allowance_.note_returned();
       return true;
@@ -162,7 +162,7 @@ void Link::grant_stretches() {
     if (place.has_slot) continue;
     if (!station_.grants.make_room() && std::ranges::any_of(places_, &Place::has_slot)) return;
     place.has_slot = true;
-    send_note(StretchGrant{station_.grants.grant(peer()), place.offer});
+    send_note(StretchGrant{station_.grants.grant(*this), place.offer});
   }
 }
 

@@ -15,10 +15,10 @@ bool has_room_for(const Composer& out, size_t most_bytes) {
 
 }  // namespace
 
-bool Station::retry_blocked() {
-  if (blocked.empty()) return false;
+// Those that are still blocked join the end of the list again.
+bool Station::retry_each() {
   bool progressed = false;
-  for (Link* link : std::exchange(blocked, {})) progressed |= link->retry();
+  for (size_t left = blocked.size(); left > 0; --left) progressed |= blocked.pop()->retry();
   return progressed;
 }
 
@@ -36,41 +36,45 @@ bool Station::grant_slots_to_one() {
 
 void Link::send(ByteView head, Body&& body) {
   const bool is_short = is_copied(body.bytes.size());
+  if (!is_short) station_.writes.prefetch_next();
   Outbox::Frame& frame =
       outbox_.add(ids_.next(!body.bytes.empty()), head, body,
                   is_short ? 0 : digest_to_send(station_.seals.body_key(), body));
   ids_.use(frame.id);
   if (is_short) {
-    send_numbered(Content::kFrame, frame, frame.short_body());
+    send_numbered(Content::kFrame, frame.id, head, body.bytes);
     frame.last_serial = serials_sent_;
     return;
   }
   add_backlog(std::ssize(body.bytes));
   bodies_expected_ -= bodies_expected_ > 0 ? 1 : 0;
-  if (waiting_bodies_.empty() && start_body(frame, body)) return;
-  waiting_bodies_.push_back({&frame, std::move(body)});
+  if (!waiting_bodies_.empty() || !start_body(outbox_.newest_index(), body))
+    waiting_bodies_.push_back({outbox_.newest_index(), std::move(body)});
 }
 
 // Takes the body, unless that must wait.
-bool Link::start_body(Outbox::Frame& frame, Body& body) {
-  const bool for_slot = fits_slot(frame.head_bytes, body.bytes.size());
+bool Link::start_body(Outbox::Index index, Body& body) {
+  Outbox::Frame& frame = outbox_[index];
+  const ByteView head = outbox_.head_of(frame);
+  const bool for_slot = fits_slot(head.size(), body.bytes.size());
   if (for_slot) ticks_without_body_ = 0;
-  if (for_slot && !slots_.empty()) {
+  if (for_slot && !slots_.empty()) [[likely]] {
     const SlotGrant slot = slots_.back();
     slots_.pop_back();
-    write(slot, {.frame = frame.id, .content = Content::kFrame}, frame.head(), std::move(body));
+    write(slot, {.body_digest = frame.checksum, .frame = frame.id, .content = Content::kFrame},
+          head, body);
     frame.last_serial = serials_sent_;
     return true;
   }
   if (offers_.size() == kMostOffers) return false;
-  send_numbered(Content::kOffer, frame, bytes_of(Offer{body.bytes.size(), for_slot}));
-  offers_.push_back({packets_sent_ - 1, &frame, std::move(body)});
+  send_numbered(Content::kOffer, frame.id, head, bytes_of(Offer{body.bytes.size(), for_slot}));
+  offers_.push_back({packets_sent_ - 1, index, std::move(body)});
   return true;
 }
 
 void Link::start_waiting_bodies() {
   while (!waiting_bodies_.empty() &&
-         start_body(*waiting_bodies_.front().frame, waiting_bodies_.front().body)) {
+         start_body(waiting_bodies_.front().frame, waiting_bodies_.front().body)) {
     waiting_bodies_.pop_front();
   }
 }
@@ -82,9 +86,8 @@ void Link::write_stretch(const StretchGrant& grant) {
     if (is_wanted) send_note(StretchReturn{slot_of(grant.slot.ticket)});
     return;
   }
-  Outbox::Frame& frame = *offer->frame;
+  Outbox::Frame& frame = outbox_[offer->frame];
   if (&frame == &outbox_.oldest()) stalled_ticks_ = 0;
-  const Header header{.number = offer->number, .content = Content::kStretch};
   Body& rest = offer->rest;
   const bool is_last = !is_wanted || rest.bytes.size() <= kMostBytesInSlot;
   Body stretch;
@@ -96,41 +99,49 @@ void Link::write_stretch(const StretchGrant& grant) {
     rest.bytes = rest.bytes.subspan(kMostBytesInSlot);
     rest.checksum = nullptr;
   }
-  is_wanted ? write(grant.slot, header, {}, std::move(stretch))
-            : add_backlog(-std::ssize(stretch.bytes));
+  if (is_wanted) {
+    write(grant.slot,
+          {.body_digest = digest_to_send(station_.seals.body_key(), stretch),
+           .number = static_cast<uint32_t>(grant.offer),
+           .content = Content::kStretch},
+          {}, stretch);
+  } else {
+    add_backlog(-std::ssize(stretch.bytes));
+  }
   if (is_last) frame.last_serial = is_wanted ? serials_sent_ : 0;
 }
 
 // The trailer comes last, so that a card which writes in order has finished once that is there.
-void Link::write(const SlotGrant& slot, Header header, ByteView head, Body&& body) {
-  station_.writes.prefetch_next();
-  Writes::Pending& pending = station_.writes.add(*this, route_, std::move(body));
-  const Writes::TrailerRoom room = station_.writes.trailer_room(pending.write.id);
+void Link::write(const SlotGrant& slot, Header header, ByteView head, Body& body) {
+  const uint32_t id = station_.writes.add(*this, body);
+  const Writes::Pending& pending = station_.writes[id];
   header.ticket = slot.ticket;
-  header.body_bytes = pending.body.bytes.size();
-  header.body_digest = digest_to_send(station_.seals.body_key(), pending.body);
-  Composer trailer(room.data);
+  header.body_bytes = body.bytes.size();
+  Composer trailer(pending.trailer);
   add_notes(trailer, kMostTrailerBytes - head.size());
   seal(trailer, header, head);
-  pending.write.sources[1] = {trailer.bytes(), room.descriptor};
-  pending.write.target = {slot.trailer.address - header.body_bytes, slot.trailer.key};
-  pending.write.data = station_.mark(slot.ticket);
-  post_write(pending.write);
+  post_write({.to = route_,
+              .id = id,
+              .sources = {{{body.bytes, pending.pin->descriptor},
+                           {trailer.bytes(), pending.trailer_descriptor}}},
+              .target = {slot.trailer.address - body.bytes.size(), slot.trailer.key},
+              .data = station_.mark(slot.ticket)});
 }
 
 void Link::post_write(const Card::Write& write) {
-  if (blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard &&
-      station_.card.write(write)) {
+  if (blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard && station_.card.write(write))
+      [[likely]] {
     ++writes_at_card_;
-    return station_.writes.prefetch_next();
+    station_.writes.prefetch_next();
+    return outbox_.prefetch_next();
   }
-  blocked_writes_.push_back(write.id);
+  blocked_writes_.push(write);
   if (writes_at_card_ < kMostWritesAtCard) note_blocked();
 }
 
 void Link::handle_written(uint32_t id) {
   --writes_at_card_;
-  if (backlog_bytes_ > 0) add_backlog(-std::ssize(station_.writes[id].body.bytes));
+  if (backlog_bytes_ > 0) add_backlog(-int64_t{station_.writes[id].body_bytes});
   station_.writes.remove(id);
   if (!blocked_writes_.empty()) note_blocked();
 }
@@ -149,14 +160,13 @@ void Link::request_acknowledgement() {
   send_notes(packet);
 }
 
-void Link::send_numbered(Content content, const Outbox::Frame& frame, ByteView rest) {
-  ByteView head = frame.head();
+void Link::send_numbered(Content content, FrameId id, ByteView head, ByteView rest) {
   while (head.size() + rest.size() > kMostContentBytes) {
     const ByteView part = head.first(std::min(head.size(), kMostContentBytes));
     send_packet({.content = Content::kPartOfHead}, part, {});
     head = head.subspan(part.size());
   }
-  send_packet({.frame = frame.id, .content = content}, head, rest);
+  send_packet({.frame = id, .content = content}, head, rest);
 }
 
 // One that must wait for the peer carries no notes, because the peer may be waiting for those.
@@ -192,7 +202,7 @@ void Link::send_notes(Composer packet) {
 void Link::add_notes(Composer& out, size_t most_bytes) {
   while (allowance_.is_owed() && has_room_for<SlotGrant>(out, most_bytes) &&
          station_.grants.make_room()) {
-    out.add_note(station_.grants.grant(peer()));
+    out.add_note(station_.grants.grant(*this));
     allowance_.note_granted();
   }
   packets_taken_told_ = packets_taken_;
@@ -225,7 +235,7 @@ void Link::post_packet(ByteView packet) {
 // ---- What is left for later ----
 
 void Link::note_blocked() {
-  if (!std::exchange(is_blocked_, true)) station_.blocked.push_back(this);
+  if (!std::exchange(is_blocked_, true)) station_.blocked.push(this);
 }
 
 bool Link::retry() {
@@ -238,9 +248,9 @@ bool Link::retry() {
   const auto may_write = [&] {
     return !blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard;
   };
-  while (may_write() && station_.card.write(station_.writes[blocked_writes_.front()].write)) {
+  while (may_write() && station_.card.write(blocked_writes_.front())) {
     ++writes_at_card_;
-    blocked_writes_.pop_front();
+    blocked_writes_.drop_front();
   }
   if (!blocked_packets_.empty() || may_write()) note_blocked();
   return blocked_packets_.size() + blocked_writes_.size() < before;
@@ -263,7 +273,10 @@ void Link::acknowledge() {
 void Link::tick() {
   const bool waits = !outbox_.empty() || (!is_set_aside_ && !blocked_packets_.empty());
   stalled_ticks_ = waits ? stalled_ticks_ + 1 : 0;
-  if (!has_spoken_) acknowledge();
+  if (!has_spoken_) {
+    acknowledge();
+    outbox_.shrink();
+  }
   has_spoken_ = false;
   if (!slots_.empty() && ++ticks_without_body_ >= kTicksUntilSlotsReturn) return_slots();
 }
@@ -290,12 +303,12 @@ void Link::set_aside() {
 
 void Link::close() {
   set_aside();
-  for (const uint32_t id : std::exchange(blocked_writes_, {})) station_.writes.remove(id);
+  while (!blocked_writes_.empty()) station_.writes.remove(blocked_writes_.pop().id);
   blocked_packets_.clear();
   packets_beyond_limit_.clear();
   places_.clear();
   backlog_bytes_ = 0;
-  std::erase(station_.blocked, this);
+  station_.blocked.erase_if([this](const Link* link) { return link == this; });
   std::erase(station_.short_of_slots, this);
 }
 

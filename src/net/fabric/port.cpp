@@ -60,6 +60,8 @@ class Port final : public Card {
 
  private:
   struct Receives {
+    bool is_short() const { return posted < wanted; }
+
     size_t wanted = 0;
     size_t posted = 0;
   };
@@ -97,10 +99,14 @@ class Port final : public Card {
   ssize_t post_write(Operation& operation, std::span<const Source> sources, Target target);
   bool post_second(const SecondWrite& second);
   void end_write(Operation& operation, ssize_t status);
-  bool accepted(ssize_t status, Route to, const char* action);
+  bool accepted(ssize_t status, Route to, const char* action) {
+    if (status != 0 && status != -FI_EAGAIN) report_failure(status, to, action);
+    return status == 0;
+  }
+  [[gnu::cold]] void report_failure(ssize_t status, Route to, const char* action);
   void post_receives() {
-    post_receives(for_ranks_, tag_);
-    post_receives(for_strangers_, std::nullopt);
+    if (for_ranks_.is_short()) post_receives(for_ranks_, tag_);
+    if (for_strangers_.is_short()) post_receives(for_strangers_, std::nullopt);
   }
   void post_receives(Receives& receives, std::optional<uint64_t> tag);
   void send_unsent_data();
@@ -277,10 +283,8 @@ void Port::end_write(Operation& operation, ssize_t status) {
   end(operation);
 }
 
-bool Port::accepted(ssize_t status, Route to, const char* action) {
-  if (status != 0 && status != -FI_EAGAIN)
-    client_->on_failed(to.peer, fmt::format("cannot {}: {}", action, describe_status(status)));
-  return status == 0;
+void Port::report_failure(ssize_t status, Route to, const char* action) {
+  client_->on_failed(to.peer, fmt::format("cannot {}: {}", action, describe_status(status)));
 }
 
 void Port::post_receives(Receives& receives, std::optional<uint64_t> tag) {
@@ -298,16 +302,15 @@ void Port::post_receives(Receives& receives, std::optional<uint64_t> tag) {
 }
 
 void Port::send_unsent_data() {
-  for (const auto& [to, data] : std::exchange(unsent_data_, {})) {
-    if (!send(to, bytes_of(data))) unsent_data_.emplace_back(to, data);
-  }
+  std::erase_if(unsent_data_, [&](auto& each) { return send(each.first, bytes_of(each.second)); });
 }
 
 bool Port::progress() {
   if (!domain_.is_enabled()) return false;
   post_receives();
-  std::erase_if(unposted_writes_, [&](const SecondWrite& each) { return post_second(each); });
-  send_unsent_data();
+  if (!unposted_writes_.empty())
+    std::erase_if(unposted_writes_, [&](const SecondWrite& each) { return post_second(each); });
+  if (!unsent_data_.empty()) send_unsent_data();
   std::array<fi_cq_data_entry, kCompletionsPerProgress> entries;
   const ssize_t count = fi_cq_read(domain_.completions(), entries.data(), entries.size());
   if (count == -FI_EAGAIN || count == 0) return false;
@@ -320,7 +323,7 @@ bool Port::progress() {
   const auto batch = std::span(entries).first(count);
   for (const fi_cq_data_entry& entry : batch) prefetch_for(entry);
   for (const fi_cq_data_entry& entry : batch) complete(entry);
-  send_unsent_data();
+  if (!unsent_data_.empty()) send_unsent_data();
   return true;
 }
 

@@ -33,7 +33,8 @@ void Registry::forget_if(Predicate unwanted) {
 }
 
 void Registry::forget_unmapped() {
-  forget_if([](const Entry& entry) { return entry.mapping.expired(); });
+  if (std::erase_if(mappings_, [](const auto& mapping) { return mapping.expired(); }) > 0)
+    forget_if([](const Entry& entry) { return entry.mapping.expired(); });
 }
 
 void Registry::close() {
@@ -53,6 +54,11 @@ Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home, Ac
 Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Access access) {
   if (bytes_ + bytes.size() > kMostBytes / processes_ || entries_.size() >= kMostEntries)
     forget_if([](const Entry&) { return true; });
+  const auto is_its_mapping = [home](const auto& some) {
+    return !some.owner_before(home->mapping) && !home->mapping.owner_before(some);
+  };
+  if (home != nullptr && std::ranges::none_of(mappings_, is_its_mapping))
+    mappings_.push_back(home->mapping);
   Entry& entry = entries_.emplace_front(Entry{.bytes = bytes,
                                               .access = access,
                                               .has_home = home != nullptr,
@@ -64,7 +70,10 @@ Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Acc
   return entry;
 }
 
-void Registry::remove(Entry& entry) {
+void Registry::let_go(Entry& entry) {
+  entry.is_kept = false;
+  entry.kept.reset();
+  if (entry.has_home) return;
   bytes_ -= entry.bytes.size();
   entries_.erase(entry.position);
 }

@@ -32,7 +32,6 @@ class Registry {
 
   // With so many processes in all, or as many as before if that is more.
   void share_limit(uint32_t processes) { processes_ = std::max(processes_, processes); }
-  uint32_t processes() const { return processes_; }
 
   // For `bytes`, which lie in `home`. Without one, the registration ends with the pin.
   Pin pin(std::span<std::byte> bytes, const Home* home, Access access) {
@@ -54,6 +53,12 @@ class Registry {
              !mapping.expired();
     }
     Target target_of(const std::byte* data) const { return region->target_of(data); }
+    // Until the last pin goes. False if the memory has no home.
+    bool keep_mapped() {
+      kept = mapping.lock();
+      is_kept = true;
+      return has_home;
+    }
 
     std::span<std::byte> bytes;
     std::weak_ptr<const void> mapping;  // Once that has gone, other pages may have the addresses.
@@ -62,6 +67,8 @@ class Registry {
     uint32_t pins = 0;
     Access access;
     bool has_home;
+    bool is_kept = false;
+    std::shared_ptr<const void> kept;
     std::unique_ptr<Region> region;
     std::list<Entry>::iterator position;
   };
@@ -82,9 +89,9 @@ class Registry {
   Entry& find(std::span<std::byte> bytes, const Home& home, Access access);
   Entry& add(std::span<std::byte> bytes, const Home* home, Access access);
   void unpin(Entry& entry) {
-    if (--entry.pins == 0 && !entry.has_home) remove(entry);
+    if (--entry.pins == 0 && (!entry.has_home || entry.is_kept)) let_go(entry);
   }
-  void remove(Entry& entry);
+  void let_go(Entry& entry);
   template <typename Predicate>
   void forget_if(Predicate unwanted);
 
@@ -92,6 +99,7 @@ class Registry {
   std::list<Entry> entries_;  // The newest first.
   FlatMap<Entry*> by_page_;   // A hint, for bodies that start there.
   Entry* last_source_ = nullptr;
+  std::vector<std::weak_ptr<const void>> mappings_;  // Of the entries, each once.
   uint64_t bytes_ = 0;
   uint32_t processes_ = 1;
 };

@@ -66,7 +66,7 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
   const size_t end = std::clamp<size_t>(whole.bytes, start, whole.data.size());
   const std::optional<Route> route =
       card_->route_to(rank, std::span(whole.data).subspan(start, end - start));
-  Peer& added = peers_.emplace_back(Peer{.link{route.value_or(Route{.peer = rank}), station_}});
+  Peer& added = peers_.emplace_back(route.value_or(Route{.peer = rank}), station_);
   by_rank_.find_or_add(rank) = &added;
   if (!route) {
     added.is_heard = false;
@@ -77,17 +77,16 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
 
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   check_frame(station_.self, to, lane, head, body);
-  Peer& target = peer(to);
-  Link& link = target.link;
+  Peer& link = peer(to);
   link.prefetch();
   // The fabric is faster than UDP. Being droppable, express frames need not pile up.
   if (lane == Lane::kExpress) {
     const size_t queued =
         link.is_set_aside() ? tcp().backlog_bytes() / kPacketBytes : link.queued_packets();
-    if (target.is_lost || head.size() > DatagramSocket::kMaxBytes || queued > kMostQueuedForExpress)
+    if (link.is_lost || head.size() > DatagramSocket::kMaxBytes || queued > kMostQueuedForExpress)
       return;
   }
-  if (target.is_lost) {
+  if (link.is_lost) {
     links_to_close_.insert(to);
   } else if (link.is_set_aside()) {
     detour_.send(link, head, std::move(body), station_.seals);
@@ -135,11 +134,11 @@ bool FabricTransport::progress() {
 void FabricTransport::follow_up_landings() {
   while (station_.landings.has_due()) {
     const Landing landing = station_.landings.pop_due();
-    Peer& from = peer(station_.landings[landing].link->peer());
+    Peer& from = static_cast<Peer&>(*station_.landings[landing].link);
     if (!from.is_heard) continue;
     try {
-      if (!from.is_closed) from.link.follow_up(landing);
-      from.link.use_second_copy(landing, *receiver_);
+      if (!from.is_closed) from.follow_up(landing);
+      from.use_second_copy(landing, *receiver_);
     } catch (const std::exception&) {
       refuse(from);
       throw;
@@ -148,7 +147,7 @@ void FabricTransport::follow_up_landings() {
 }
 
 void FabricTransport::request_acknowledgements() {
-  for (Peer& each : peers_) each.link.request_acknowledgement();
+  for (Peer& each : peers_) each.request_acknowledgement();
   tcp().request_acknowledgements();
 }
 
@@ -157,8 +156,8 @@ bool FabricTransport::drained() {
   bool awaits_any = !tcp().drained();
   for (Peer& each : peers_) {
     if (!each.is_heard || each.is_closed) continue;
-    each.link.acknowledge();
-    awaits_any |= !each.link.is_set_aside() && each.link.awaits_peer();
+    each.acknowledge();
+    awaits_any |= !each.is_set_aside() && each.awaits_peer();
   }
   return !awaits_any;
 }
@@ -180,7 +179,7 @@ void FabricTransport::receive(Peer& from, Handle handle) {
 
 void FabricTransport::refuse(Peer& from) {
   from.is_heard = false;
-  lose(from.link.peer(), "a frame was refused");
+  lose(from.peer(), "a frame was refused");
 }
 
 void FabricTransport::on_packet(ByteView packet) {
@@ -190,31 +189,31 @@ void FabricTransport::on_packet(ByteView packet) {
   if (!in.ok() || header.ticket != kNoTicket) return;
   Peer* from = find(header.from);
   if (header.password !=
-      (from ? from->link.peers_password() : seals.password({header.from, station_.self})))
+      (from ? from->peers_password() : seals.password({header.from, station_.self})))
     return;
   try {
     if (from == nullptr) from = &add_peer(header.from);
   } catch (const std::exception&) {
     thrown_ = std::current_exception();
   }
-  if (from == nullptr || from->link.is_replay(header)) return;
+  if (from == nullptr || from->is_replay(header)) return;
   const std::optional<Parsed> parsed = Parsed::from(packet);
-  if (!parsed || !seals.is_sealed(packet)) return from->link.inbox().note_damage();
-  receive(*from, [&] { return from->link.handle_packet(*parsed, packet, *receiver_); });
+  if (!parsed || !seals.is_sealed(packet)) return from->inbox().note_damage();
+  receive(*from, [&] { return from->handle_packet(*parsed, packet, *receiver_); });
 }
 
 void FabricTransport::prefetch_landed(uint64_t data) {
-  const Peer* holder = find(station_.grants.of_slot(slot_of(data)).holder);
-  if (holder == nullptr) return;
-  prefetch(station_.grants.trailer_in(slot_of(data)), kUsualTrailerBytes);
-  holder->link.prefetch();
+  const uint32_t slot = slot_of(data);
+  if (!station_.grants.has_slot(slot)) return;
+  prefetch(station_.grants.trailer_in(slot), kUsualTrailerBytes);
+  if (const Link* holder = station_.grants.of_slot(slot).holder) holder->prefetch_for_landing();
 }
 
 void FabricTransport::on_landed(uint64_t data) {
-  const auto [holder, ticket, landing] = station_.grants.of_slot(slot_of(data));
-  Peer* from = find(holder);
-  if (from == nullptr || data != station_.mark(ticket)) return;
-  receive(*from, [&] { return from->link.handle_landed(slot_of(data), *receiver_); });
+  const Grants::Grant grant = station_.grants.of_slot(slot_of(data));
+  if (grant.holder == nullptr || data != station_.mark(grant.ticket)) return;
+  Peer& from = static_cast<Peer&>(*grant.holder);
+  receive(from, [&] { return from.handle_landed(slot_of(data), *receiver_); });
 }
 
 // TCP acknowledges what is dropped here, so its sender would never find out by itself.
@@ -222,7 +221,7 @@ Link* FabricTransport::link_from(JobRank rank) {
   Peer& from = peer(rank);
   from.has_sent = true;
   if (!from.is_heard) links_to_close_.insert(rank);
-  return from.is_heard ? &from.link : nullptr;
+  return from.is_heard ? &from : nullptr;
 }
 
 std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip,

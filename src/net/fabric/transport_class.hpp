@@ -24,8 +24,12 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
     station_.retry_blocked();
     if (detour_.is_in_use()) tcp().flush();
   }
-  uint64_t backlog_bytes() const override { return station_.backlog_bytes + tcp().backlog_bytes(); }
-  uint64_t departing_bytes() override { return station_.backlog_bytes + tcp().departing_bytes(); }
+  uint64_t backlog_bytes() const override {
+    return station_.backlog_bytes + (detour_.is_in_use() ? tcp().backlog_bytes() : 0);
+  }
+  uint64_t departing_bytes() override {
+    return station_.backlog_bytes + (detour_.is_in_use() ? tcp().departing_bytes() : 0);
+  }
   Activity poll(Receiver& receiver, Duration timeout) override;
   void forgive(const std::function<bool(JobRank)>& is_forgiven) override {
     tcp().forgive(is_forgiven);
@@ -34,9 +38,12 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   void request_acknowledgements() override;
   bool drained() override;
 
-  void share_limits(uint32_t processes) override { station_.registry.share_limit(processes); }
+  void share_limits(uint32_t processes) override {
+    station_.registry.share_limit(processes);
+    station_.grants.share_limit(processes);
+  }
   void expect_body(JobRank to) override {
-    if (Link& link = peer(to).link; !link.is_set_aside()) link.expect_body();
+    if (Link& link = peer(to); !link.is_set_aside()) link.expect_body();
   }
   void allow_detours(bool on) override { may_detour_ = on; }
   uint32_t slots_granted() const override { return station_.grants.count(); }
@@ -56,16 +63,19 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   // Enough to empty the completion queue, though other peers may keep filling it.
   static constexpr int kMaxProgressBeforeLoss = 128;
 
-  struct alignas(kCacheLineBytes) Peer {
+  struct Health {
     // What had arrived from a peer that is lost is delivered until that has been reported.
     bool is_heard = true;
     bool is_lost = false;
     bool is_closed = false;  // Its link.
     bool has_sent = false;   // Since the last tick, either way.
-    Link link;
-
     bool has_stalled_over_tcp = false;
     uint32_t busy_ticks_on_detour = 0;
+  };
+  // Every link of the station is one of these.
+  struct alignas(kCacheLineBytes) Peer : Health, Link {
+    using Link::Link;
+
     std::string why_lost;
   };
 

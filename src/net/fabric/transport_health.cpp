@@ -32,7 +32,7 @@ void FabricTransport::tick(Time now) {
   std::vector<JobRank> stalled;
   for (Peer& each : peers_) {
     if (each.is_lost) continue;
-    if (check(each)) stalled.push_back(each.link.peer());
+    if (check(each)) stalled.push_back(each.peer());
     warn_of_long_detour(each);
   }
   for (const JobRank rank : stalled) receiver_->on_stalled(rank);
@@ -43,7 +43,7 @@ void FabricTransport::tick(Time now) {
 
 // Returns whether the link has just stalled. From then on, TCP reports the stalls.
 bool FabricTransport::check(Peer& each) {
-  Link& link = each.link;
+  Link& link = each;
   if (!each.is_closed) link.tick();
   const bool has_stalled = may_detour_ && link.stalled_ticks() > kTicksUntilDetour;
   if (has_stalled) {
@@ -62,9 +62,9 @@ bool FabricTransport::check(Peer& each) {
 // Only ticks with traffic count, so a peer that is paused or has gone causes no warning.
 void FabricTransport::warn_of_long_detour(Peer& each) {
   const uint32_t busy = std::exchange(each.has_sent, false) ? 1 : 0;
-  each.busy_ticks_on_detour = each.link.is_set_aside() ? each.busy_ticks_on_detour + busy : 0;
+  each.busy_ticks_on_detour = each.is_set_aside() ? each.busy_ticks_on_detour + busy : 0;
   if (each.busy_ticks_on_detour < kBusyTicksUntilWarning || has_warned_) return;
-  const std::string path = describe_path(each.link.peer());
+  const std::string path = describe_path(each.peer());
   print_to_stderr("latecomer: warning: " + path +
                   " has failed or stalled, so TCP is used in its place\n");
   has_warned_ = true;
@@ -74,8 +74,7 @@ void FabricTransport::warn_of_long_detour(Peer& each) {
 void FabricTransport::on_stalled(JobRank stalled) {
   int greetings = std::exchange(peer(stalled).has_stalled_over_tcp, true) ? 0 : kThirdPeersGreeted;
   for (const Peer& third : peers_) {
-    if (!third.is_lost && !third.link.is_set_aside() && greetings-- > 0)
-      detour_.greet(third.link.peer());
+    if (!third.is_lost && !third.is_set_aside() && greetings-- > 0) detour_.greet(third.peer());
   }
   receiver_->on_stalled(stalled);
 }
@@ -108,13 +107,13 @@ void FabricTransport::close_links() {
   for (const JobRank rank : std::exchange(links_to_close_, {})) {
     Peer& each = peer(rank);
     each.is_closed = true;
-    each.link.close();
+    each.close();
     if (!each.is_lost) {
-      detour_.send_again(each.link, station_.seals);
+      detour_.send_again(each, station_.seals);
       continue;
     }
     each.is_heard = false;
-    each.link.outbox().clear();
+    each.outbox().clear();
     receiver_->on_lost(rank, each.why_lost);
   }
 }
