@@ -83,6 +83,7 @@ std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Ope
   retired_.erase(place);
   static_cast<Progress&>(*active) = {};
   active->context.restart(seq, operation);
+  active->relief.restart();
   active->straggler_sum.reset();
   if (!is_same) active->schedule.reset(), active->halo.reset();
   if (active->schedule) active->schedule->restart();
@@ -109,7 +110,7 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
 }
 
 void Participant::start_schedule(Active& active) {
-  std::vector<NodeId> declined;
+  std::span<const NodeId> declined;
   if (Relief::is_eligible(options_.algorithm, active.context))
     declined = relief_.handle_entry(active.context, active.relief);
   if (!is_divided(active.context.operation(), options_.role.count))

@@ -102,7 +102,6 @@ class Participant {
     Time deadline = kNever;                           // In NodeIo::running_time.
     Time arrival{};                                   // At the first operation of its call.
     Arrivals arrivals;
-    Relief::Entry relief;
   };
 
   // An operation that a local rank has entered and that is not committed yet. The next one that is
@@ -115,6 +114,7 @@ class Participant {
     std::unique_ptr<HaloExchange> halo;
     std::unique_ptr<StragglerSum> straggler_sum;
     Bytes partial;
+    Relief::Entry relief;
 
     bool has_all_pieces() const { return schedule->finished() && context.all_stored(); }
     bool holds_result() const;

@@ -1,12 +1,18 @@
 #include "protocol/flow/spacing.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace lc::protocol {
 
 void HeldPayloads::push(Envelope&& envelope, Time due) {
   const size_t index = index_of(envelope.to);
-  if (index == receivers_.size()) receivers_.push_back({envelope.to, due});
+  if (index == receivers_.size()) {
+    spare_lists_.reserve(std::bit_ceil(receivers_.size() + spare_lists_.size() + 1));
+    if (spare_lists_.empty()) spare_lists_.emplace_back();
+    receivers_.push_back({envelope.to, due, std::move(spare_lists_.back())});
+    spare_lists_.pop_back();
+  }
   due_ = std::min(due_, receivers_[index].due);
   std::vector<Envelope>& payloads = receivers_[index].payloads;
   const auto place =
@@ -40,6 +46,9 @@ size_t HeldPayloads::index_of(JobRank rank) const {
 }
 
 void HeldPayloads::update_due() {
+  for (Receiver& receiver : receivers_) {
+    if (receiver.payloads.empty()) spare_lists_.push_back(std::move(receiver.payloads));
+  }
   std::erase_if(receivers_, [](const Receiver& receiver) { return receiver.payloads.empty(); });
   due_ = empty() ? kNever : std::ranges::min_element(receivers_, {}, &Receiver::due)->due;
 }

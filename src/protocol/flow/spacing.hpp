@@ -87,6 +87,7 @@ class HeldPayloads {
 
   std::vector<Receiver> receivers_;  // Seldom more than a few.
   Time due_ = kNever;
+  std::vector<std::vector<Envelope>> spare_lists_;  // With room for those of all receivers.
 };
 
 }  // namespace lc::protocol

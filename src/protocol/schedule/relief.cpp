@@ -51,16 +51,16 @@ std::vector<NodeId> senders_to(NodeId node, const Grid& grid, uint32_t pieces) {
   return senders;
 }
 
-// The other nodes whose turnaround is over `limit`, except those that this one holds up.
+// Finds the other nodes whose turnaround is over `limit`, except those that this one holds up.
 // Backpressure from a slow link can make a whole row seem slow. The cause is then the node with a
 // queue in front of its link, or if the senders have kept that short, the one that is clearly
 // slowest.
-std::vector<Warning> slow_by_themselves(const Relief::Entry& entry, const Operation& operation,
-                                        Duration limit, Duration round_trip) {
-  std::vector<Warning> slow = entry.warnings;
+void find_slow_by_themselves(const Relief::Entry& entry, const Operation& operation, Duration limit,
+                             Duration round_trip, std::vector<Warning>& slow) {
+  slow = entry.warnings;
   std::erase_if(slow, [&](const Warning& other) { return other.turnaround <= limit; });
   const uint32_t other_owners = operation.plan.row_nodes - 1 - entry.pace.others_declined;
-  if (!entry.own_warning || slow.empty() || slow.size() < kMostOfARow * other_owners) return slow;
+  if (!entry.own_warning || slow.empty() || slow.size() < kMostOfARow * other_owners) return;
   std::ranges::sort(slow, {}, &Warning::queue_delay);
   const Duration long_queue = 2 * slow[(slow.size() - 1) / 2].queue_delay + round_trip / 4;
   const Warning& own = *entry.own_warning;
@@ -73,7 +73,6 @@ std::vector<Warning> slow_by_themselves(const Relief::Entry& entry, const Operat
     const Duration worst = std::ranges::max(slow, {}, &Warning::turnaround).turnaround;
     if (longest_queue || own.turnaround > kClearlySlower * worst) slow.clear();
   }
-  return slow;
 }
 
 }  // namespace
@@ -85,15 +84,15 @@ bool Relief::is_eligible(Algorithm algorithm, const OpContext& context) {
          operation.plan.row_nodes > 2 && 2 * operation.piece_count() > operation.plan.row_nodes;
 }
 
-std::vector<NodeId> Relief::handle_entry(const OpContext& context, Entry& entry) {
+std::span<const NodeId> Relief::handle_entry(const OpContext& context, Entry& entry) {
   entry.number = ++entered_;
   std::erase_if(others_, [&](const Declined& other) { return other.lease.end <= entered_; });
-  std::vector<NodeId> declined;
-  if (own_.covers(entered_)) declined.push_back(context.self());
+  declined_.clear();
+  if (own_.covers(entered_)) declined_.push_back(context.self());
   for (const auto& [node, lease] : others_) {
-    if (lease.covers(entered_)) declined.push_back(node);
+    if (lease.covers(entered_)) declined_.push_back(node);
   }
-  return declined;
+  return declined_;
 }
 
 // Every lease is true, so it does not matter if an older one replaces a newer.
@@ -151,9 +150,10 @@ void Relief::handle_commit(OpContext& context, const Entry& entry, const Observa
   warn_above_[size_class(operation.bytes())] = limit;
 
   const double slowdown = slowdown_of(pace.turnaround);
-  std::vector<double> others;
-  for (const Warning& other : slow_by_themselves(entry, operation, limit, round_trip))
-    others.push_back(slowdown_of(other.turnaround));
+  find_slow_by_themselves(entry, operation, limit, round_trip, slow_);
+  std::vector<double>& others = slowdowns_;
+  others.clear();
+  for (const Warning& other : slow_) others.push_back(slowdown_of(other.turnaround));
   std::ranges::sort(others, std::greater());
   const double gain =
       gain_of_declining(operation, slowdown, others, pace.others_declined) / kLeastGain;
@@ -203,9 +203,12 @@ void Relief::decline(OpContext& context, uint64_t operations) {
   const uint64_t next = entered_ + 1;
   own_ = {own_.end < next ? next : own_.first, std::max(own_.end, next + operations)};
   const Operation& operation = context.operation();
-  const Grid grid(context.layout().node_count(), operation.plan);
-  for (const NodeId node : senders_to(context.self(), grid, operation.piece_count()))
-    context.tell(node, own_);
+  if (operation != senders_for_) {
+    const Grid grid(context.layout().node_count(), operation.plan);
+    senders_ = senders_to(context.self(), grid, operation.piece_count());
+    senders_for_ = operation;
+  }
+  for (const NodeId node : senders_) context.tell(node, own_);
 }
 
 }  // namespace lc::protocol

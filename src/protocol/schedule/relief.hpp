@@ -28,6 +28,11 @@ class Relief {
  public:
   // What is kept for each operation under way.
   struct Entry {
+    void restart() {
+      warnings.clear();
+      *this = {.warnings = std::move(warnings)};
+    }
+
     uint64_t number = 0;  // Zero if it is not eligible.
     Pace pace;
     std::optional<Warning> own_warning;
@@ -38,7 +43,8 @@ class Relief {
   static bool is_eligible(Algorithm algorithm, const OpContext& context);
 
   // For each eligible operation, in order. Returns who has declined, this node first.
-  std::vector<NodeId> handle_entry(const OpContext& context, Entry& entry);
+  // That lasts until the next call.
+  std::span<const NodeId> handle_entry(const OpContext& context, Entry& entry);
   void handle_queue_delay(Duration delay) {
     total_queue_delay_ += delay;
     ++queue_delays_;
@@ -85,6 +91,12 @@ class Relief {
   uint64_t resting_until_ = 0;   // Holds unless an operation under the lease has gone well.
   uint64_t rest_ = 0;            // How long that is.
   Observation::Relieved found_;  // When it was last found slow.
+  std::vector<NodeId> senders_;  // To this node, in that operation.
+  Operation senders_for_;
+  // Working space.
+  std::vector<NodeId> declined_;
+  std::vector<Warning> slow_;
+  std::vector<double> slowdowns_;
 };
 
 }  // namespace lc::protocol
