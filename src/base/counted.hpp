@@ -14,6 +14,9 @@ namespace lc {
 template <typename Item>
 class Ref;
 
+// It cannot follow the count, and would report leaks.
+void hide_from_analyzer(void* object);
+
 // The base of such an object. A copy of the object has no owners yet.
 class Counted {
  public:
@@ -43,6 +46,9 @@ class Ref {
   Ref(Item* item, Counted::Disposer dispose) : item_(item) {
     item->dispose_ = dispose;
     item->references_ = 1;
+#ifdef __clang_analyzer__
+    hide_from_analyzer(item);
+#endif
   }
   Ref(const Ref& other) noexcept : item_(other.item_) { retain(); }
   Ref(Ref&& other) noexcept : item_(std::exchange(other.item_, nullptr)) {}
@@ -54,12 +60,10 @@ class Ref {
     std::swap(item_, other.item_);
     return *this;
   }
-  // NOLINTBEGIN(clang-analyzer-cplusplus.NewDelete*): it cannot follow the count.
   ~Ref() {
     const Counted* counted = item_;
     if (counted && --counted->references_ == 0) counted->dispose_(const_cast<Counted*>(counted));
   }
-  // NOLINTEND(clang-analyzer-cplusplus.NewDelete*)
 
   Item* get() const { return item_; }
   Item& operator*() const { return *item_; }

@@ -277,7 +277,7 @@ bool NodeEngine::post_tasks() {
   while (may_have_tasks_ && busy() && occupied_ != TaskQueue::bit(TaskQueue::kPlaces) - 1) {
     std::optional<ReduceTask> task = participant_.poll_task(Priority::kNeeded);
     // A spare task is posted only when it would be taken next, so that it delays no needed one.
-    if (!task && (posted > 0 || node_.tasks.waiting() > 0)) break;
+    if (!task && occupied_ != 0 && (posted > 0 || node_.tasks.waiting() > 0)) break;
     if (!task) task = participant_.poll_task(Priority::kSpare);
     may_have_tasks_ = task.has_value();
     if (!task) break;

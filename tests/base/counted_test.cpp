@@ -34,7 +34,7 @@ TEST(Ref, ACopyOfTheObjectHasOwnersOfItsOwn) {
   EXPECT_EQ(copy.use_count(), 1);
   copy.reset();
   EXPECT_EQ(life.use_count(), 2);
-}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it cannot follow the count.
+}
 
 }  // namespace
 }  // namespace lc

@@ -55,7 +55,7 @@ bool read_message(WireReader& reader, Message& message, bool& more_follow, Messa
   if (!read_topic(number & ~kMoreFollow, reader, message.topic)) return false;
   const ByteView seen = reader.get_raw(has_observation(message.topic) ? sizeof(Observation) : 0);
   const ByteView value = more_follow ? reader.get_sized() : reader.rest();
-  if (!reader.ok() || !message.operation.well_formed()) return false;
+  if (!reader.ok() || !parts.is_well_formed(message.operation)) return false;
   if (seen.empty() && value.empty()) return true;
   Ref<Annex> annex = parts.annex(value);
   if (!seen.empty()) WireReader(seen).get_into(annex->seen);
@@ -85,6 +85,13 @@ Ref<Annex> MessageParts::annex(ByteView value, const Observation& seen) {
 Message& MessageParts::add_merged(Message& first) {
   if (!first.more) first.more = lists_.take();
   return first.more->messages.emplace_back();
+}
+
+bool MessageParts::is_well_formed(const Operation& operation) {
+  if (operation == last_well_formed_) return true;
+  if (!operation.well_formed()) return false;
+  last_well_formed_ = operation;
+  return true;
 }
 
 // An exact sum can be very long, and a frame's head has room for one such only.

@@ -182,8 +182,11 @@ class MessageParts {
   Ref<Annex> annex(ByteView value, const Observation& seen);
   // `first` must not have been copied since it was last added to.
   Message& add_merged(Message& first);
+  // As Operation::well_formed, but quick for a run of messages about one.
+  bool is_well_formed(const Operation& operation);
 
  private:
+  Operation last_well_formed_;
   RefPool<Annex> annexes_;
   RefPool<MergedMessages> lists_;
 };

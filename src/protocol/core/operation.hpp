@@ -98,7 +98,11 @@ struct Operation {
   uint32_t count = 0;
   Plan plan;
 
-  bool operator==(const Operation&) const = default;
+  // Every message is compared so, and the bytes take a few instructions where the fields take 30.
+  bool operator==(const Operation& other) const {
+    static_assert(std::has_unique_object_representations_v<Operation>);
+    return std::memcmp(this, &other, sizeof other) == 0;
+  }
 
   size_t element_bytes() const { return sum::element_bytes(call.reduction().type); }
   uint64_t bytes() const { return uint64_t{count} * element_bytes(); }

@@ -63,10 +63,10 @@ class Spacing {
 // The payloads that wait for a gap to end. Others pass them, so a receiver delays only its own.
 class HeldPayloads {
  public:
-  bool empty() const { return receivers_.empty(); }
+  bool empty() const { return count_ == 0; }
   // When the first of them may go.
   Time due() const { return due_; }
-  bool has(JobRank to) const { return !empty() && index_of(to) < receivers_.size(); }
+  bool has(JobRank to) const { return index_of(to) < count_; }
 
   void push(Envelope&& envelope, Time due);
   // The most urgent one for the receiver that is due first, which must then be given a new time.
@@ -79,15 +79,21 @@ class HeldPayloads {
   struct Receiver {
     JobRank rank;
     Time due;
-    std::vector<Envelope> payloads;  // The most urgent last.
+    Fifo<Envelope> payloads;  // The most urgent first.
   };
 
-  size_t index_of(JobRank rank) const;
+  size_t index_of(JobRank rank) const {
+    return std::ranges::find(receivers_.data(), receivers_.data() + count_, rank, &Receiver::rank) -
+           receivers_.data();
+  }
+  void remove_if_served(size_t index);
   void update_due();
 
-  std::vector<Receiver> receivers_;  // Seldom more than a few.
+  // Seldom more than a few. Those from `count_` on have no payloads, and keep their memory.
+  std::vector<Receiver> receivers_;
+  size_t count_ = 0;
+  size_t first_due_ = 0;
   Time due_ = kNever;
-  std::vector<std::vector<Envelope>> spare_lists_;  // With room for those of all receivers.
 };
 
 }  // namespace lc::protocol
