@@ -2,7 +2,7 @@
 include(CMakePackageConfigHelpers)
 
 set(libraries latecomer)
-foreach(mpi openmpi mpich)
+foreach(mpi openmpi mpich abi)
   if(TARGET latecomer-${mpi})
     list(APPEND libraries latecomer-${mpi})
     set_target_properties(latecomer-${mpi} PROPERTIES EXPORT_NAME ${mpi})

@@ -1,2 +1,2 @@
-# Defines latecomer::latecomer, and latecomer::openmpi or latecomer::mpich if that shim was built.
+# Defines latecomer::latecomer, and latecomer::openmpi, ::mpich or ::abi if that shim was built.
 include(${CMAKE_CURRENT_LIST_DIR}/latecomer-targets.cmake)

@@ -36,9 +36,11 @@ function(lc_mpi_shim name title)
     redirection.cpp
     reductions.cpp
     requests.cpp
+    right_mpi.cpp
     session.cpp
     staging.cpp
-    survivors.cpp)
+    survivors.cpp
+    ulfm.cpp)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls mpi::${name} ${CMAKE_DL_LIBS})
   # Never unloaded, since MPI's symbols point into it.
@@ -48,3 +50,4 @@ endfunction()
 
 lc_mpi_shim(openmpi "Open MPI")
 lc_mpi_shim(mpich MPICH)
+lc_mpi_shim(abi "MPI 5's standard interface")

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "mpi/newer_calls.hpp"
+#include "mpi/ulfm.hpp"
 
 namespace lc::mpi {
 
@@ -78,9 +79,10 @@ CarriedSum::CarriedSum(const FloatSum& sum, Slots slots)
 }
 
 CarriedSum::~CarriedSum() {
-  if (!under_way_.empty()) {
+  if (!under_way_.empty() || mpi_code_ != MPI_SUCCESS) {
     // A collective cannot be cancelled, so MPI keeps all that it was given.
     [[maybe_unused]] static std::atomic<std::list<Round>*> abandoned;
+    under_way_.splice(under_way_.end(), idle_);
     abandoned = new (std::nothrow) std::list<Round>(std::move(under_way_));
     return;
   }
@@ -106,7 +108,8 @@ int CarriedSum::make_persistent() {
 }
 
 void CarriedSum::rewind() {
-  if (!has_ended()) throw Error(LC_ERR_ARGUMENT, "this persistent sum has lost a rank; free it");
+  if (!has_ended() || mpi_code_ != MPI_SUCCESS)
+    throw Error(LC_ERR_ARGUMENT, "this persistent sum has lost a rank; free it");
   next_slot_ = 0;
   error_.reset();
 }
@@ -144,16 +147,24 @@ void CarriedSum::start_next() {
   const int code = persistent_
                        ? LC_REAL(Start)(&round.request)
                        : call_mpi(LC_REAL(Ireduce), LC_REAL(Iallreduce), round, &round.request);
-  if (code != MPI_SUCCESS) throw Error(LC_ERR_ARGUMENT, text_of(code));
+  if (code != MPI_SUCCESS) return give_up(code);
   under_way_.splice(under_way_.end(), idle_, idle_.begin());
+}
+
+// Further rounds would each call the error handler again.
+void CarriedSum::give_up(int mpi_code) {
+  mpi_code_ = Ulfm::code_for_round(mpi_code);
+  error_ = text_of(mpi_code_);
+  next_slot_ = slots_.size();
+  idle_.splice(idle_.end(), under_way_);
 }
 
 void CarriedSum::advance(size_t most) {
   while (!under_way_.empty()) {
     int done = 0;
     const int code = LC_REAL(Test)(&under_way_.front().request, &done, MPI_STATUS_IGNORE);
-    if (code == MPI_SUCCESS && !done) break;
-    if (code != MPI_SUCCESS) error_ = text_of(code);
+    if (code != MPI_SUCCESS) return give_up(code);
+    if (!done) break;
     deliver(under_way_.front());
     idle_.splice(idle_.begin(), under_way_, under_way_.begin());
   }

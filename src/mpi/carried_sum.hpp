@@ -41,6 +41,8 @@ class CarriedSum {
   bool has_started_all() const { return next_slot_ == slots_.size(); }
   bool has_ended() const { return has_started_all() && under_way_.empty(); }
   const std::optional<std::string>& error() const { return error_; }
+  // MPI's code, if the error is one that it has given to the handler itself.
+  int mpi_code() const { return mpi_code_; }
 
   // While this is set, only the backlog may use the rest.
   std::atomic<bool> in_backlog = false;
@@ -61,6 +63,7 @@ class CarriedSum {
   Round& lay_out_next();
   void fill(Round& round) const;
   void start_next();
+  void give_up(int mpi_code);
   void deliver(const Round& round);
   template <typename Reduce, typename Allreduce, typename... More>
   int call_mpi(Reduce reduce, Allreduce allreduce, Round& round, More... more) const;
@@ -75,6 +78,7 @@ class CarriedSum {
   std::list<Round> under_way_;  // The oldest first.
   std::list<Round> idle_;
   std::optional<std::string> error_;
+  int mpi_code_ = MPI_SUCCESS;
 };
 
 }  // namespace lc::mpi

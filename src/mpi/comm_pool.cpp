@@ -28,8 +28,13 @@ int allgather_over_mpi(const void* mine, void* all, size_t bytes, void* context)
 lc_comm* CommPool::lease(MPI_Comm comm, const std::vector<int>& members, size_t limit) {
   Ballot ballot{};
   lc_comm* offered = fill_in(ballot, members, limit);
-  LC_REAL(Allreduce)
-  (MPI_IN_PLACE, &ballot, sizeof ballot / sizeof(int64_t), MPI_INT64_T, MPI_MAX, comm);
+  const int code = LC_REAL(Allreduce)(MPI_IN_PLACE, &ballot, sizeof ballot / sizeof(int64_t),
+                                      MPI_INT64_T, MPI_MAX, comm);
+  if (code != MPI_SUCCESS) {
+    // Other members may have got through, and would wait in it for this one.
+    if (offered) park(offered, /*usable=*/false);
+    throw Error(LC_ERR_STARTUP, "MPI failed while a communicator was being set up");
+  }
   if (offered && ballot.parked_serial == -ballot.negated_serial) return offered;
   if (offered) park(offered);
   return ballot.full ? nullptr : create(comm, members, ballot.new_serial);
@@ -72,13 +77,13 @@ lc_comm* CommPool::evict() {
   return comm;
 }
 
-void CommPool::park(lc_comm* comm) {
+void CommPool::park(lc_comm* comm, bool usable) {
   std::unique_lock lock(mutex_);
   const auto entry = std::ranges::find(entries_, comm, &Entry::comm);
   if (entry == entries_.end()) return;  // The pool is closed.
   lc_failure failure{};
   lc_comm_failure(comm, &failure);
-  if (failure.cause == LC_CAUSE_NONE) {
+  if (usable && failure.cause == LC_CAUSE_NONE) {
     entry->parked = true;
     entries_.splice(entries_.end(), entries_, entry);
   } else {

@@ -29,7 +29,8 @@ class CommPool {
   // if a new communicator is needed and any has `limit` in use already. Throws, on all of them,
   // if it cannot be made.
   lc_comm* lease(MPI_Comm comm, const std::vector<int>& members, size_t limit);
-  void park(lc_comm* comm);
+  // One that is not `usable`, or has failed, is freed instead.
+  void park(lc_comm* comm, bool usable = true);
   // Collective over the world. Frees every communicator, parked or not.
   void close();
 

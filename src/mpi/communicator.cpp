@@ -70,6 +70,18 @@ Neighbourhood distributed_graph_neighbours(MPI_Comm comm) {
   return {numbered(targets), numbered(sources)};
 }
 
+int call_handler(MPI_Comm comm, int code, const std::string& text) {
+  if (LossAlarm::InFileCall::holds) LossAlarm::instance().end_job(text.c_str());
+  // A fatal handler may cut the text short, or be killed before it has printed anything.
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  PMPI_Comm_get_errhandler(comm, &handler);
+  if (is_fatal(handler)) fmt::print(stderr, "latecomer: {}\n", text);
+  PMPI_Errhandler_free(&handler);
+  LossAlarm::instance().note_error_raised();
+  PMPI_Comm_call_errhandler(comm, code);
+  return code;
+}
+
 }  // namespace
 
 std::vector<int> world_ranks_in(MPI_Comm comm, int size) {
@@ -104,13 +116,18 @@ Communicator::Communicator(MPI_Comm comm, std::shared_ptr<CommPool> pool)
 }
 
 Communicator::~Communicator() {
-  if (pool_ && library_) pool_->park(library_);
+  if (pool_ && library_) pool_->park(library_, /*usable=*/!revoked_);
 }
 
 std::shared_ptr<Communicator> Communicator::for_one_request(
     const std::shared_ptr<Communicator>& parent, std::shared_ptr<CommPool> pool) {
   auto made = std::make_shared<Communicator>(parent->comm_, std::move(pool));
   made->parent_ = parent;
+  {
+    const std::lock_guard lock(parent->revoking_);
+    std::erase_if(parent->children_, [](const auto& child) { return child.expired(); });
+    parent->children_.push_back(made);
+  }
   if (made->awaits_set_up() && !made->lease(kMostForRequests))
     made->disposition_ = Disposition::kNoRoom;
   return made;
@@ -144,8 +161,12 @@ bool Communicator::lease(size_t limit) {
     return true;
   }
   try {
-    library_ = pool_->lease(comm_, *members, limit);
-    if (!library_) return false;
+    const Ulfm::Unheard unheard(comm_);
+    lc_comm* leased = pool_->lease(comm_, *members, limit);
+    if (!leased) return false;
+    const std::lock_guard lock(revoking_);
+    library_ = leased;
+    if (revoked_) lc_comm_abort(library_);
     disposition_ = Disposition::kTaken;
   } catch (const Error&) {
     disposition_ = Disposition::kSetUpFailed;
@@ -163,8 +184,37 @@ const std::optional<Neighbourhood>& Communicator::neighbourhood() {
   return neighbourhood_;
 }
 
+void Communicator::revoke() {
+  const std::lock_guard lock(revoking_);
+  if (std::exchange(revoked_, true)) return;
+  if (library_) lc_comm_abort(library_);
+  for (const auto& child : children_) {
+    if (const auto alive = child.lock()) alive->revoke();
+  }
+}
+
 int Communicator::raise(const std::string& text) const {
-  return raise_on((parent_ ? parent_->freed_ : freed_) ? MPI_COMM_WORLD : comm_, text);
+  return raise_on(is_freed() ? MPI_COMM_WORLD : comm_, text);
+}
+
+int Communicator::raise_failure(const std::string& text) const {
+  lc_failure failure{};
+  if (Ulfm::is_on() && Session::current()) lc_comm_failure(library_, &failure);
+  if (failure.cause != LC_CAUSE_LOST && failure.cause != LC_CAUSE_ABORTED) return raise(text);
+  const int code = Ulfm::code_for(failure.cause, is_freed() ? MPI_COMM_NULL : comm_);
+  return call_handler(is_freed() ? MPI_COMM_WORLD : comm_, code, text);
+}
+
+bool is_fatal(MPI_Errhandler handler) {
+#if defined(MPI_ERRORS_ABORT)
+  const MPI_Errhandler aborts = MPI_ERRORS_ABORT;
+#elif !defined(OPEN_MPI)
+  const MPI_Errhandler aborts = MPI_ERRORS_ARE_FATAL;
+#else  // The Open MPI that we run under may have it.
+  static const auto aborts =
+      static_cast<MPI_Errhandler>(dlsym(RTLD_DEFAULT, "ompi_mpi_errors_abort"));
+#endif
+  return handler == MPI_ERRORS_ARE_FATAL || handler == aborts;
 }
 
 int raise_for_request(MPI_Comm comm, const std::string& text) {
@@ -172,7 +222,6 @@ int raise_for_request(MPI_Comm comm, const std::string& text) {
 }
 
 int raise_on(MPI_Comm comm, const std::string& text) {
-  if (LossAlarm::InFileCall::holds) LossAlarm::instance().end_job(text.c_str());
   // One code for all, because MPI has only so many and a failed communicator fails every call.
   static const int code = [] {
     // MPICH 4.0 garbles the string of a code that is added to a predefined class.
@@ -184,14 +233,7 @@ int raise_on(MPI_Comm comm, const std::string& text) {
   }();
   const std::string line = "latecomer: " + text;
   PMPI_Add_error_string(code, line.substr(0, MPI_MAX_ERROR_STRING - 1).c_str());
-  // The fatal handler may cut the text short, or be killed before it has printed anything.
-  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
-  PMPI_Comm_get_errhandler(comm, &handler);
-  if (handler == MPI_ERRORS_ARE_FATAL) fmt::print(stderr, "{}\n", line);
-  PMPI_Errhandler_free(&handler);
-  LossAlarm::instance().note_error_raised();
-  PMPI_Comm_call_errhandler(comm, code);
-  return code;
+  return call_handler(comm, code, text);
 }
 
 }  // namespace lc::mpi

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -56,11 +57,17 @@ class Communicator {
   void set_up_if_cheap();
 
   void note_freed() { freed_ = true; }
-  // Calls the error handler, and returns the code for the program.
+  // Fails the library's communicator on all ranks, and those of its persistent sums. Thread-safe.
+  void revoke();
+
+  // Each calls the error handler, and returns the code for the program. The second is for a call
+  // that the library has failed.
   int raise(const std::string& text) const;
+  int raise_failure(const std::string& text) const;
 
  private:
   bool lease(size_t limit);
+  bool is_freed() const { return parent_ ? parent_->freed_ : freed_; }
 
   MPI_Comm comm_;
   std::shared_ptr<Communicator> parent_;  // Which is told when `comm_` is freed.
@@ -70,9 +77,15 @@ class Communicator {
   int size_ = 0;
   Disposition disposition_ = Disposition::kNotSetUp;
   lc_comm* library_ = nullptr;
+  std::mutex revoking_;  // For the next two, and for setting `library_`.
+  bool revoked_ = false;
+  std::vector<std::weak_ptr<Communicator>> children_;
   std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;
 };
+
+// Whether it ends the job.
+bool is_fatal(MPI_Errhandler handler);
 
 // Calls the error handler of `comm` with a code of the shim's own class, whose string is `text`.
 int raise_on(MPI_Comm comm, const std::string& text);

@@ -33,6 +33,7 @@ using Parameter = std::tuple_element_t<Index, decltype(parameters_of(Function))>
 #define LC_PARAMETERS_10(Name) LC_PARAMETERS_9(Name), lc::mpi::Parameter<&PMPI_##Name, 9> a9
 #define LC_PARAMETERS_11(Name) LC_PARAMETERS_10(Name), lc::mpi::Parameter<&PMPI_##Name, 10> a10
 #define LC_PARAMETERS_12(Name) LC_PARAMETERS_11(Name), lc::mpi::Parameter<&PMPI_##Name, 11> a11
+#define LC_PARAMETERS_13(Name) LC_PARAMETERS_12(Name), lc::mpi::Parameter<&PMPI_##Name, 12> a12
 
 #define LC_ARGUMENTS_1 a0
 #define LC_ARGUMENTS_2 LC_ARGUMENTS_1, a1
@@ -46,3 +47,4 @@ using Parameter = std::tuple_element_t<Index, decltype(parameters_of(Function))>
 #define LC_ARGUMENTS_10 LC_ARGUMENTS_9, a9
 #define LC_ARGUMENTS_11 LC_ARGUMENTS_10, a10
 #define LC_ARGUMENTS_12 LC_ARGUMENTS_11, a11
+#define LC_ARGUMENTS_13 LC_ARGUMENTS_12, a12

@@ -71,7 +71,7 @@ class InterceptedCall {
   bool accept(int64_t bytes);
   void count() const;
   int code_for(lc_status status) const {
-    return status == LC_OK ? MPI_SUCCESS : comm().raise(lc_last_error());
+    return status == LC_OK ? MPI_SUCCESS : comm().raise_failure(lc_last_error());
   }
 
   Process& process_ = Process::instance();

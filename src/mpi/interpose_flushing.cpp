@@ -1,8 +1,8 @@
 // The calls that are collective or may block, and that the shim has no other reason to see. They
-// always go to MPI, once they have flushed the backlog.
+// always go to MPI, once they have flushed the backlog, and are watched as loss_alarm.hpp says.
 
-#include "mpi/backlog.hpp"
 #include "mpi/forwarding.hpp"
+#include "mpi/group_calls.hpp"
 #include "mpi/newer_calls.hpp"
 
 // Every parameter is an integer or a pointer, and so is passed as one word.
@@ -18,13 +18,12 @@
 #define LC_WORDS_10 LC_WORDS_9, uintptr_t a9
 #define LC_WORDS_11 LC_WORDS_10, uintptr_t a10
 
-#define LC_FLUSHING_AS(INTERPOSE, Name, count)        \
-  INTERPOSE(Name, LC_WORDS_##count) {                 \
-    const lc::mpi::Backlog::Blocked blocked;          \
-    return LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count); \
+#define LC_FLUSHING_AS(INTERPOSE, Name, count)                                             \
+  INTERPOSE(Name, LC_WORDS_##count) {                                                      \
+    return lc::mpi::watch_over([&] { return LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count); }); \
   }
 #define LC_FLUSHING(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_NEWER, Name, count)
-#define LC_INIT(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_PERSISTENT, Name, count)
+#define LC_INIT(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Name, count)
 
 #define LC_COUNTED_CALLS(suffix)                \
   LC_INIT(Bcast_init##suffix, 7)                \
@@ -50,7 +49,12 @@ LC_COUNTED_CALLS()
 LC_FLUSHING(Comm_idup, 3)
 LC_FLUSHING(Comm_idup_with_info, 4)
 LC_FLUSHING(Comm_set_info, 2)
-LC_FLUSHING(Comm_join, 2)
+#ifdef OPEN_MPI
+LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Comm_agree, 2)
+LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Comm_iagree, 3)
+#endif
+LC_FLUSHING(Comm_create_from_group, 5)
+LC_FLUSHING(Intercomm_create_from_groups, 8)
 #if MPI_VERSION >= 4
 LC_COUNTED_CALLS(_c)
 LC_FLUSHING(Comm_flush_buffer, 1)
@@ -60,7 +64,10 @@ LC_FLUSHING(Comm_detach_buffer_c, 3)
 LC_FLUSHING(Session_detach_buffer, 3)
 LC_FLUSHING(Session_detach_buffer_c, 3)
 LC_FLUSHING(Buffer_flush, 1)  // It has none, and a spare one does no harm.
-#else                         // Otherwise interpose_watched.cpp has these.
-LC_FLUSHING(Comm_create_from_group, 5)
-LC_FLUSHING(Intercomm_create_from_groups, 8)
 #endif
+
+// It waits for one rank of another job, which may take its time.
+LC_WRAP(Comm_join, 2) {
+  const lc::mpi::Backlog::Blocked blocked;
+  return LC_FORWARD(Comm_join, 2);
+}

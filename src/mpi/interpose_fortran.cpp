@@ -6,9 +6,16 @@
 
 namespace {
 
+// The standard interface does not say how wide a Fortran integer is.
+#ifdef MPI_ABI_VERSION
+using Integer = int;
+#else
+using Integer = MPI_Fint;
+#endif
+
 // With mpi_f08, `code` is optional. A Fortran library that was opened privately cannot be found.
-void finalize(const char* name, MPI_Fint* code) {
-  if (void* next = dlsym(RTLD_NEXT, name)) return reinterpret_cast<void (*)(MPI_Fint*)>(next)(code);
+void finalize(const char* name, Integer* code) {
+  if (void* next = dlsym(RTLD_NEXT, name)) return reinterpret_cast<void (*)(Integer*)>(next)(code);
   const int returned = MPI_Finalize();
   if (code != nullptr) *code = returned;
 }
@@ -16,7 +23,7 @@ void finalize(const char* name, MPI_Fint* code) {
 }  // namespace
 
 #define LC_FORTRAN_FINALIZE(name) \
-  extern "C" [[gnu::visibility("default")]] void name(MPI_Fint* code) { finalize(#name, code); }
+  extern "C" [[gnu::visibility("default")]] void name(Integer* code) { finalize(#name, code); }
 
 // NOLINTBEGIN(readability-identifier-naming, bugprone-reserved-identifier)
 LC_FORTRAN_FINALIZE(mpi_finalize)

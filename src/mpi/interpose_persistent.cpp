@@ -10,9 +10,9 @@ using lc::mpi::Process;
 
 // `root` is the parameter's declaration and its name, each with a comma, or is twice nothing.
 #define LC_PERSISTENT_REDUCTION(Name, call, Counts, root_parameter, root)                     \
-  LC_INTERPOSE_PERSISTENT(Name, const void* in, void* out, Counts counts, MPI_Datatype type,  \
-                          MPI_Op op, LC_LIST root_parameter MPI_Comm comm, MPI_Info hints,    \
-                          MPI_Request* request) {                                             \
+  LC_INTERPOSE_EXTENSION(Name, const void* in, void* out, Counts counts, MPI_Datatype type,   \
+                         MPI_Op op, LC_LIST root_parameter MPI_Comm comm, MPI_Info hints,     \
+                         MPI_Request* request) {                                              \
     lc::mpi::Backlog::flush();                                                                \
     const lc::mpi::MaybeStatus code = lc::mpi::make_persistent_sum(                           \
         {Call::call, in, out, lc::mpi::counts_of(counts), {type, op}, comm, LC_LIST root},    \

@@ -152,6 +152,10 @@ LC_TRANSFERS(_c, MPI_Count)
 
 LC_BUFFERED(Bsend, 6)
 LC_BUFFERED(Ibsend, 7)
+#if MPI_VERSION >= 4
+LC_BUFFERED(Bsend_c, 6)
+LC_BUFFERED(Ibsend_c, 7)
+#endif
 
 LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
   const auto look = [&] { return LC_REAL(Iprobe)(from, tag, comm, found, status); };

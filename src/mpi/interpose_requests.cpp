@@ -1,5 +1,6 @@
 // MPI's wait and test calls. See requests.hpp.
 
+#include <algorithm>
 #include <ranges>
 
 #include "mpi/blocking_call.hpp"
@@ -61,16 +62,8 @@ class WaitInTurn {
   WaitInTurn(int count, MPI_Request* requests, MPI_Status* statuses)
       : requests_(requests), statuses_(statuses), ended_(count) {}
 
-  // As in MPICH, those go first that advance only while they are waited for.
   int run(Batch& batch) {
-    int code = wait_for(batch.polled_requests());
-    // A sum among survivors does not fail by itself, and must not hide a halo that never comes.
-    if (code == MPI_SUCCESS && LossAlarm::instance().program_handles_errors()) {
-      batch.settle(WaitMode::kWaitUntilALoss);
-      if (!batch.is_settled()) code = wait_for(batch.other_requests());
-    }
-    batch.settle(code == MPI_SUCCESS ? WaitMode::kWait : WaitMode::kTest);
-    if (code == MPI_SUCCESS) code = wait_for(std::views::iota(0, static_cast<int>(ended_.size())));
+    const int code = lc::mpi::Ulfm::is_on() ? until_any_fails(batch) : in_turn(batch);
     for (size_t index = 0; reports() && index < ended_.size(); ++index) {
       if (ended_[index]) continue;
       statuses_[index].MPI_ERROR =
@@ -82,10 +75,38 @@ class WaitInTurn {
  private:
   bool reports() const { return statuses_ != MPI_STATUSES_IGNORE && statuses_ != nullptr; }
 
+  // As in MPICH, those go first that advance only while they are waited for.
+  int in_turn(Batch& batch) {
+    int code = wait_for(batch.polled_requests());
+    // A sum among survivors does not fail by itself, and must not hide a halo that never comes.
+    if (code == MPI_SUCCESS && LossAlarm::instance().program_handles_errors()) {
+      batch.settle(WaitMode::kWaitUntilALoss);
+      if (!batch.is_settled()) code = wait_for(batch.other_requests());
+    }
+    batch.settle(code == MPI_SUCCESS ? WaitMode::kWait : WaitMode::kTest);
+    return code != MPI_SUCCESS ? code
+                               : wait_for(std::views::iota(0, static_cast<int>(ended_.size())));
+  }
+
+  // Under ULFM, the other requests may end only after this rank has had the error and revoked.
+  int until_any_fails(Batch& batch) {
+    const auto look = [&](int* done) -> int {
+      batch.settle(WaitMode::kTest);
+      for (int index = 0; index < std::ssize(ended_); ++index) {
+        if (const int code = ended_[index] ? MPI_SUCCESS : test(index); code != MPI_SUCCESS)
+          return code;
+      }
+      *done = std::ranges::count(ended_, false) == 0;
+      return batch.has_failure() ? MPI_ERR_IN_STATUS : MPI_SUCCESS;
+    };
+    return lc::mpi::wait_clock.time(
+        [&] { return LossAlarm::instance().poll(MPI_COMM_WORLD, look); });
+  }
+
   template <typename Indices>
   int wait_for(const Indices& indices) {
     if (indices.empty()) return MPI_SUCCESS;
-    auto advance = [&, next = indices.begin()](int* done) mutable {
+    auto advance = [&, next = indices.begin()](int* done) mutable -> int {
       for (; next != indices.end(); ++next) {
         const int code = ended_[*next] ? MPI_SUCCESS : test(*next);
         if (code != MPI_SUCCESS || !ended_[*next]) return code;

@@ -8,6 +8,7 @@
 #include "mpi/allocations.hpp"
 #include "mpi/blocking_call.hpp"
 #include "mpi/newer_calls.hpp"
+#include "mpi/right_mpi.hpp"
 #include "mpi/session.hpp"
 
 namespace {
@@ -15,28 +16,18 @@ namespace {
 using lc::mpi::Allocations;
 using lc::mpi::LossAlarm;
 using lc::mpi::Process;
+using lc::mpi::require_our_mpi;
 using lc::mpi::Session;
-
-// With the other MPI's shim, the first handle that we passed would crash the program.
-void require_our_mpi() {
-#ifdef OPEN_MPI
-  const auto [other, its_symbol] = std::pair("mpich", "MPIR_Dup_fn");
-#else
-  const auto [other, its_symbol] = std::pair("openmpi", "ompi_mpi_comm_world");
-#endif
-  if (!dlsym(RTLD_DEFAULT, its_symbol)) return;
-  std::fprintf(stderr, "latecomer: this program's MPI needs liblatecomer-%s.so instead\n", other);
-  std::exit(EXIT_FAILURE);
-}
 
 // A nonblocking call cannot set a communicator up, so one that saw only such calls would never be
 // taken. Its constructor is the one blocking call that it is sure to see.
 template <typename Constructor>
-int construct(const MPI_Comm* made, Constructor constructor) {
+int construct(const MPI_Comm* made, Constructor constructor,
+              bool all_agree = !lc::mpi::Ulfm::is_on()) {
   return lc::mpi::block_in_mpi([&] {
     const int code = constructor();
     Session* session = Session::current();
-    if (code == MPI_SUCCESS && session && *made != MPI_COMM_NULL)
+    if (code == MPI_SUCCESS && session && all_agree && *made != MPI_COMM_NULL)
       session->directory().find(*made)->set_up_if_cheap();
     return code;
   });
@@ -90,8 +81,7 @@ LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* s
 
 // Without a world there is nothing to add the counts over, so each process prints its own.
 LC_INTERPOSE_NEWER(Session_finalize, void* session) {
-  lc::mpi::Backlog::flush();
-  const int code = LC_REAL_NEWER(Session_finalize)(session);
+  const int code = LC_BLOCKING(LC_REAL_NEWER(Session_finalize)(session));
   if (code != MPI_SUCCESS || !Process::instance().note_mpi_session_closed()) return code;
   lc::mpi::CallCounts* counts = Process::instance().call_counts();
   const std::string lines = counts && !Session::current() ? counts->describe() : "";
@@ -123,6 +113,22 @@ LC_INTERPOSE(Comm_free, MPI_Comm* comm) { return destruct(comm, LC_REAL(Comm_fre
 LC_INTERPOSE(Comm_disconnect, MPI_Comm* comm) {
   return LC_BLOCKING(destruct(comm, LC_REAL(Comm_disconnect)));
 }
+
+// See ulfm.hpp.
+#ifdef OPEN_MPI
+LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
+  const int code = LC_REAL_NEWER(Comm_revoke)(comm);
+  Session* session = Session::current();
+  if (code == MPI_SUCCESS && session && lc::mpi::Ulfm::is_on())
+    session->directory().find(comm)->revoke();
+  return code;
+}
+
+LC_INTERPOSE_EXTENSION(Comm_shrink, MPI_Comm comm, MPI_Comm* made) {
+  return construct(
+      made, [&] { return LC_REAL_NEWER(Comm_shrink)(comm, made); }, /*all_agree=*/true);
+}
+#endif
 
 // The last parameter, for the new communicator, is implied.
 #define LC_CONSTRUCTOR(Name, arguments, ...)                                        \

@@ -4,6 +4,7 @@
 #include "mpi/blocking_call.hpp"
 #include "mpi/forwarding.hpp"
 #include "mpi/group_calls.hpp"
+#include "mpi/newer_calls.hpp"
 
 using lc::mpi::LossAlarm;
 using Windows = lc::mpi::Memberships<MPI_Win>;
@@ -52,6 +53,10 @@ int on_window(MPI_Win window, Call call) {
   LC_ON_WINDOW(Get##suffix, 8, a7)                        \
   LC_ON_WINDOW(Accumulate##suffix, 9, a8)                 \
   LC_ON_WINDOW(Get_accumulate##suffix, 12, a11)           \
+  LC_ON_WINDOW(Rput##suffix, 9, a7)                       \
+  LC_ON_WINDOW(Rget##suffix, 9, a7)                       \
+  LC_ON_WINDOW(Raccumulate##suffix, 10, a8)               \
+  LC_ON_WINDOW(Rget_accumulate##suffix, 13, a11)          \
   LC_WATCHED(Buffer_detach##suffix, 2)
 
 LC_COUNTED_CALLS()
@@ -80,23 +85,17 @@ LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5)
 LC_MEETS_ANOTHER_JOB(Comm_spawn_multiple, 9, a6)
 LC_MEETS_ANOTHER_JOB(Comm_accept, 5, a3)
 LC_MEETS_ANOTHER_JOB(Comm_connect, 5, a3)
-#if MPI_VERSION >= 4
-LC_WATCHED(Comm_create_from_group, 5)
-LC_WATCHED(Intercomm_create_from_groups, 8)
-#endif
 
 LC_WRAP(Win_free, 1) {
   return Windows::instance().free(a0, [&] { return LC_FORWARD(Win_free, 1); });
 }
 
-#if MPI_VERSION >= 4
-LC_INTERPOSE(Parrived, MPI_Request request, int partition, int* done) {
+LC_INTERPOSE_NEWER(Parrived, MPI_Request request, int partition, int* done) {
   lc::mpi::Backlog::advance();
-  const int code = LC_REAL(Parrived)(request, partition, done);
+  const int code = LC_REAL_NEWER(Parrived)(request, partition, done);
   return code != MPI_SUCCESS || *done != 0 ? code
                                            : LossAlarm::instance().raise_if_untold(MPI_COMM_WORLD);
 }
-#endif
 
 LC_INTERPOSE(Win_test, MPI_Win window, int* done) {
   const int code = lc::mpi::look_twice(done, [&] { return LC_REAL(Win_test)(window, done); });

@@ -90,12 +90,12 @@ void LossAlarm::release() {
 
 void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
   if (comm == MPI_COMM_WORLD) world_returns_ = handler == MPI_ERRORS_RETURN;
-  if (handler != MPI_ERRORS_ARE_FATAL) handled_ = true;
+  if (!is_fatal(handler)) handled_ = true;
 }
 
 // On the library's watchdog thread, or once that has let go of the world.
 void LossAlarm::sound(const char* text) {
-  if (lost_) return;
+  if (lost_ || is_left_to_mpi()) return;
   std::snprintf(first_text_.data(), first_text_.size(), "%s", text);
   text_ = first_text_.data();
   untold_since_ = monotonic_now();

@@ -9,6 +9,7 @@
 //   - Otherwise, waits and point-to-point calls are made by *polling* their nonblocking forms, and
 //     raise the error themselves. That cannot be done for a collective, whose two forms do not
 //     match. So such a call is only *watched*, and the thread ends the job if it is stuck.
+//   - Under ULFM, such a program hears of losses from MPI, and none of this happens.
 //
 // We cannot tell whom a call waits for. So once the program has had the error, a call gets more
 // time, in which the survivors can still talk to each other. Calls whose members are known, and
@@ -24,6 +25,7 @@
 #include "mpi/backlog.hpp"
 #include "mpi/real_mpi.hpp"
 #include "mpi/survivors.hpp"
+#include "mpi/ulfm.hpp"
 
 namespace lc::mpi {
 
@@ -58,7 +60,10 @@ class LossAlarm {
   void note_finalizing() { finalizing_ = true; }
   void note_finalized() { finalized_ = true; }
 
-  bool program_handles_errors() const { return handled_.load(std::memory_order_relaxed); }
+  // Whether it has a handler, to which we must bring losses.
+  bool program_handles_errors() const {
+    return handled_.load(std::memory_order_relaxed) && !Ulfm::is_on();
+  }
   bool world_returns_errors() const { return world_returns_.load(std::memory_order_relaxed); }
 
   // Returns MPI's code. `test(done)` is a nonblocking call of the real MPI.
@@ -96,6 +101,7 @@ class LossAlarm {
   static LossAlarm only;
 
   void note_failure(Source& failed, lc_cause cause, const char* text);
+  bool is_left_to_mpi() const { return handled_ && Ulfm::is_on(); }
   void note_further_loss(const std::string& text);
   void end_job_when_stuck();
 

@@ -55,6 +55,7 @@ class PersistentSum : public Persistent {
     int any = Process::instance().has_mpi_sessions();
     if (sum_.inter || std::ranges::count(world_ranks_in(programs_comm_, sum_.ranks), MPI_UNDEFINED))
       return any != 0;  // It is carried anyway, and the others may have no world.
+    const Ulfm::Unheard unheard(programs_comm_);
     LC_REAL(Allreduce)(MPI_IN_PLACE, &any, 1, MPI_INT, MPI_MAX, programs_comm_);
     return any != 0;
   }

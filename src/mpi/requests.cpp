@@ -48,6 +48,7 @@ void test_carried(Pending& pending) {
   const LossAlarm& alarm = LossAlarm::instance();
   if (is_ours && sum.has_ended()) {
     pending.error = sum.error();
+    pending.mpi_code = sum.mpi_code();
     pending.carried.reset();
   } else if (alarm.has_news()) {
     const Time now = monotonic_now();
@@ -78,7 +79,8 @@ void Pending::settle(WaitMode mode) {
 }
 
 int Pending::raise() const {
-  return comm ? comm->raise(*error) : raise_for_request(carrier, *error);
+  if (mpi_code != MPI_SUCCESS) return mpi_code;
+  return comm ? comm->raise_failure(*error) : raise_for_request(carrier, *error);
 }
 
 MPI_Request Requests::add(const std::shared_ptr<Pending>& pending) {
@@ -186,6 +188,11 @@ std::vector<int> Batch::other_requests() const {
 
 bool Batch::is_settled() const {
   return std::ranges::all_of(members_ | std::views::values, &Pending::is_settled);
+}
+
+bool Batch::has_failure() const {
+  return std::ranges::any_of(members_,
+                             [](const auto& member) { return member.second->error.has_value(); });
 }
 
 bool Batch::has_been_tested_for(Duration patience) const {

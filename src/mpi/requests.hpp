@@ -41,6 +41,7 @@ struct Pending {
   // If it is carried.
   MPI_Comm carrier = MPI_COMM_NULL;
   std::shared_ptr<CarriedSum> carried;  // Null once settled.
+  int mpi_code = MPI_SUCCESS;           // See CarriedSum::mpi_code.
   Time gives_up_at = kNever;            // After a loss.
 
   std::optional<std::string> error;
@@ -105,6 +106,7 @@ class Batch {
   std::vector<int> other_requests() const;
   void settle(Pending::WaitMode mode);
   bool is_settled() const;
+  bool has_failure() const;
 
   // For a test that has found nothing after a loss. Returns whether tests of these requests have
   // done so for `patience`, in which case the time starts again.

@@ -9,6 +9,7 @@
 #include "base/settings.hpp"
 #include "mpi/allocations.hpp"
 #include "mpi/loss_alarm.hpp"
+#include "mpi/newer_calls.hpp"
 
 namespace lc::mpi {
 
@@ -31,7 +32,7 @@ int Session::start() {
   }
   // MPI_Finalize begins by deleting these attributes, the oldest last. So libraries that clean up
   // in the same way can still free their buffers and use their communicators.
-  const auto on_finalize = [](MPI_Comm, int, void* session, void*) {
+  const auto on_finalize = [](MPI_Comm, int, void* session, void*) -> int {
     static_cast<Session*>(session)->stop();
     return MPI_SUCCESS;
   };
@@ -42,9 +43,11 @@ int Session::start() {
 }
 
 Session::Session() {
+  Ulfm::detect();
   agree_on_settings();
-  // Not of MPI_COMM_SELF: MPICH answers a probe of one rank without polling the network.
-  LC_REAL(Comm_dup)(MPI_COMM_WORLD, &silent_comm_);
+  // MPICH answers a probe of one rank without polling the network. Under ULFM, one of the world
+  // would fail after a loss.
+  LC_REAL(Comm_dup)(Ulfm::is_on() ? MPI_COMM_SELF : MPI_COMM_WORLD, &silent_comm_);
   pool_ = std::make_shared<CommPool>(join());
   request_pool_ = std::make_shared<CommPool>(world());
   directory_.emplace(pool_);
@@ -129,18 +132,25 @@ void Session::print_summary(CallCounts& counts, const std::string& transport) {
   const std::string own = counts.serialise();
   counts.clear();
   const int own_bytes = own.size();
+  MPI_Comm survivors = MPI_COMM_WORLD;
+  if (Ulfm::is_on()) {
+    LC_REAL_NEWER(Comm_shrink)(MPI_COMM_WORLD, &survivors);
+    LC_REAL(Comm_set_errhandler)(survivors, MPI_ERRORS_RETURN);
+  }
   int rank = 0;
   int size = 0;
-  PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  PMPI_Comm_size(MPI_COMM_WORLD, &size);
+  PMPI_Comm_rank(survivors, &rank);
+  PMPI_Comm_size(survivors, &size);
   std::vector<int> bytes(size);
-  PMPI_Gather(&own_bytes, 1, MPI_INT, bytes.data(), 1, MPI_INT, 0, MPI_COMM_WORLD);
+  if (LC_REAL(Gather)(&own_bytes, 1, MPI_INT, bytes.data(), 1, MPI_INT, 0, survivors) !=
+      MPI_SUCCESS)
+    return;
   std::vector<int> offsets(bytes.size());
   std::exclusive_scan(bytes.begin(), bytes.end(), offsets.begin(), 0);
   std::string all(offsets.back() + bytes.back(), '\0');
-  PMPI_Gatherv(own.data(), own_bytes, MPI_CHAR, all.data(), bytes.data(), offsets.data(), MPI_CHAR,
-               0, MPI_COMM_WORLD);
-  if (rank != 0) return;
+  const int code = LC_REAL(Gatherv)(own.data(), own_bytes, MPI_CHAR, all.data(), bytes.data(),
+                                    offsets.data(), MPI_CHAR, 0, survivors);
+  if (rank != 0 || code != MPI_SUCCESS) return;
   CallCounts total;
   total.add(all);
   fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", size,

@@ -7,12 +7,15 @@
 #include <array>
 #include <string_view>
 
+#include "base/mpi_kind.hpp"
+
 namespace lc::runtime {
 
 namespace {
 
 // An interpreter may have loaded one of these without making its symbols global.
-constexpr std::array kLibraries{"libmpi.so.40", "libmpi.so.12", "libmpich.so.12"};
+constexpr std::array kLibraries{"libmpi.so.40", "libmpi.so.12", "libmpich.so.12",
+                                "libmpi_abi.so.1"};
 
 template <typename Function>
 bool find(void* library, const char* name, Function& function) {
@@ -57,13 +60,18 @@ void IdleHook::look_for_mpi() {
 }
 
 bool IdleHook::find_mpi(void* library) {
-  if (const void* world = ::dlsym(library, "ompi_mpi_comm_world")) {
-    abi_ = {.world = reinterpret_cast<uintptr_t>(world), .any_source = -1, .ignored_status = 0};
-  } else if (::dlsym(library, "MPIR_Dup_fn") != nullptr) {
-    // MPICH, whose ABI is also that of Intel MPI, Cray MPICH and MVAPICH.
-    abi_ = {.world = 0x4400'0000, .any_source = -2, .ignored_status = 1};
+  const std::optional<MpiKind> kind = mpi_kind_of(library);
+  if (!kind) return false;
+  if (kind == MpiKind::kOpenMpi) {
+    // Under ULFM, a probe of the world would fail once a rank is lost.
+    const auto self = reinterpret_cast<uintptr_t>(::dlsym(library, "ompi_mpi_comm_self"));
+    abi_ = {.comm = self, .any_source = -1, .ignored_status = 0, .funneled = 1, .multiple = 3};
+  } else if (kind == MpiKind::kMpich) {
+    abi_ = {
+        .comm = 0x4400'0000, .any_source = -2, .ignored_status = 1, .funneled = 1, .multiple = 3};
   } else {
-    return false;
+    abi_ = {
+        .comm = 0x101, .any_source = -1, .ignored_status = 0, .funneled = 1024, .multiple = 4096};
   }
   return find(library, "PMPI_Initialized", initialized_) &&
          find(library, "PMPI_Finalized", finalized_) &&
@@ -74,11 +82,9 @@ bool IdleHook::find_mpi(void* library) {
 
 // With MPI_THREAD_SERIALIZED, another thread may be inside MPI, and only the program knows.
 bool IdleHook::may_call_mpi() const {
-  constexpr int kFunneled = 1;
-  constexpr int kMultiple = 3;
   if (!answer_of(initialized_) || answer_of(finalized_)) return false;
   const int level = answer_of(thread_level_);
-  return level == kMultiple || (level <= kFunneled && answer_of(is_main_thread_));
+  return level == abi_.multiple || (level <= abi_.funneled && answer_of(is_main_thread_));
 }
 
 void IdleHook::call() {
@@ -88,7 +94,7 @@ void IdleHook::call() {
     if (lock && !has_mpi_ && mpi_may_be_new(loads_seen_)) look_for_mpi();
   }
   int found = 0;
-  if (is_wanted()) probe_(abi_.any_source, kRareTag, abi_.world, &found, abi_.ignored_status);
+  if (is_wanted()) probe_(abi_.any_source, kRareTag, abi_.comm, &found, abi_.ignored_status);
 }
 
 }  // namespace lc::runtime

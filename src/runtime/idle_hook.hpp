@@ -32,9 +32,11 @@ class IdleHook {
   // The constants that differ between MPIs. A handle is an int or a pointer, and either travels in
   // one register.
   struct Abi {
-    uintptr_t world;
+    uintptr_t comm;  // The world, unless a probe of one rank polls the network too.
     int any_source;
     uintptr_t ignored_status;
+    int funneled;
+    int multiple;
   };
   using Query = int (*)(int* answer);
 

@@ -3,11 +3,18 @@ lc_test(mpi_calls SOURCES calls_test.cpp wait_clock_test.cpp LINKS lc_mpi_calls)
 set(launch ${CMAKE_CURRENT_SOURCE_DIR}/launch)
 set(take_all LATECOMER_MPI_CALLS=all)
 
-# mpi_test(NAME COMMAND...)
+# mpi_test(NAME COMMAND...), which gets the variables in `mpi_environment`.
 function(mpi_test name)
   add_test(NAME mpi.${name} COMMAND ${ARGN})
   set_tests_properties(mpi.${name} PROPERTIES LABELS mpi TIMEOUT 300 PROCESSORS 4
-                                              ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
+                                              ENVIRONMENT "ASAN_OPTIONS=detect_leaks=0;${mpi_environment}")
+endfunction()
+
+# mpi_python_tests(FILE CLASS...), likewise.
+function(mpi_python_tests file)
+  lc_program_tests(mpi ${file} ${ARGN})
+  list(TRANSFORM ARGN PREPEND mpi.)
+  set_property(TEST ${ARGN} APPEND PROPERTY ENVIRONMENT ASAN_OPTIONS=detect_leaks=0 ${mpi_environment})
 endfunction()
 
 # Compiled by the MPI's own wrapper, since the project itself has no Fortran.
@@ -29,64 +36,93 @@ function(fortran_tests mpi)
   endforeach()
 endfunction()
 
-function(whole_step_tests mpi)
-  foreach(name blocked half_ported)
-    add_executable(${name}_${mpi} ${name}.c)
-    set_target_properties(${name}_${mpi} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  endforeach()
-  target_link_libraries(blocked_${mpi} PRIVATE latecomer-${mpi} mpi::${mpi})
-  target_link_libraries(half_ported_${mpi} PRIVATE latecomer mpi::${mpi})
-  foreach(nodes 1 2)
-    mpi_test(${mpi}_half_ported_on_${nodes} ${launch} ${mpi} 2 ${nodes} $<TARGET_FILE:half_ported_${mpi}>)
-  endforeach()
-  string(REPLACE openmpi OpenMpi class ${mpi})
-  string(REPLACE mpich Mpich class ${class})
-  lc_program_tests(mpi whole_step_test.py ${class}Errors ${class}Guide)
-  set_property(TEST mpi.${class}Errors mpi.${class}Guide APPEND PROPERTY ENVIRONMENT
-               ASAN_OPTIONS=detect_leaks=0)
-  if(NOT LATECOMER_SANITIZE)
-    lc_program_tests(mpi plug_ins_test.py ${class}PlugIns)
-  endif()
-endfunction()
-
-foreach(mpi openmpi mpich)
-  if(NOT TARGET latecomer-${mpi})
-    continue()
-  endif()
+function(shim_programs mpi)
   add_executable(${mpi}_test collectives_test.cpp communicators_test.cpp failures_test.cpp files_test.cpp
                              main.cpp memory_test.cpp pairs_test.cpp point_to_point_test.cpp requests_test.cpp
                              shortage_test.cpp)
-  set_target_properties(${mpi}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${mpi}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} mpi::${mpi} GTest::gmock)
+  add_executable(blocked_${mpi} blocked.c)
+  target_link_libraries(blocked_${mpi} PRIVATE latecomer-${mpi} mpi::${mpi})
+  add_executable(half_ported_${mpi} half_ported.c)
+  target_link_libraries(half_ported_${mpi} PRIVATE latecomer mpi::${mpi})
+  set_target_properties(${mpi}_test blocked_${mpi} half_ported_${mpi} PROPERTIES
+                        RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  sums_program(${mpi}_sums_test latecomer-${mpi} mpi::${mpi})
+endfunction()
 
+# The tests of the programs for `mpi`, with names that begin with `name`.
+function(shim_tests name mpi)
   set(program $<TARGET_FILE:${mpi}_test> --gtest_brief=1)
   set(most --gtest_filter=-LostRank.*:StoppedRank.*:Ending.*:Shortage.*)
-  mpi_test(${mpi}_one_node ${launch} ${mpi} 4 1 ${take_all} ${program} ${most})
-  mpi_test(${mpi}_three_nodes ${launch} ${mpi} 4 3 ${take_all} ${program} ${most})
-  mpi_test(${mpi}_lost_rank ${launch} ${mpi} 4 3 ${take_all} ${program} --gtest_filter=LostRank.*)
-  mpi_test(${mpi}_lost_rank_by_default ${launch} ${mpi} 4 3 ${program} --gtest_filter=LostRank.*)
+  mpi_test(${name}_one_node ${launch} ${mpi} 4 1 ${take_all} ${program} ${most})
+  mpi_test(${name}_three_nodes ${launch} ${mpi} 4 3 ${take_all} ${program} ${most})
+  mpi_test(${name}_lost_rank ${launch} ${mpi} 4 3 ${take_all} ${program} --gtest_filter=LostRank.*)
+  mpi_test(${name}_lost_rank_by_default ${launch} ${mpi} 4 3 ${program} --gtest_filter=LostRank.*)
   # Above, the rank that stops is alone on its node.
-  mpi_test(${mpi}_lost_rank_not_waited_for ${launch} ${mpi} 4 2 LATECOMER_WAIT_FOR_STOPPED=0 ${program}
+  mpi_test(${name}_lost_rank_not_waited_for ${launch} ${mpi} 4 2 LATECOMER_WAIT_FOR_STOPPED=0 ${program}
            --gtest_filter=LostRank.*)
   foreach(nodes 1 2)
-    mpi_test(${mpi}_stopped_rank_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program}
+    mpi_test(${name}_stopped_rank_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program}
              --gtest_filter=StoppedRank.*)
-    mpi_test(${mpi}_shortage_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program} --gtest_filter=Shortage.*)
+    mpi_test(${name}_shortage_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program} --gtest_filter=Shortage.*)
   endforeach()
-  mpi_test(${mpi}_ending ${launch} ${mpi} 2 1 ${program} --gtest_filter=Ending.*)
+  mpi_test(${name}_ending ${launch} ${mpi} 2 1 ${program} --gtest_filter=Ending.*)
   # Four ranks never left the registers in use, but three do.
-  mpi_test(${mpi}_registers ${launch} ${mpi} 3 2 ${program} --gtest_filter=*SseCode)
-  mpi_test(${mpi}_default ${CMAKE_CURRENT_SOURCE_DIR}/default_test ${mpi} $<TARGET_FILE:${mpi}_test>)
-  mpi_test(${mpi}_choice ${CMAKE_CURRENT_SOURCE_DIR}/choice_test ${mpi} $<TARGET_FILE:${mpi}_test>)
-  whole_step_tests(${mpi})
+  mpi_test(${name}_registers ${launch} ${mpi} 3 2 ${program} --gtest_filter=*SseCode)
+  mpi_test(${name}_default ${CMAKE_CURRENT_SOURCE_DIR}/default_test ${mpi} $<TARGET_FILE:${mpi}_test>)
+  mpi_test(${name}_choice ${CMAKE_CURRENT_SOURCE_DIR}/choice_test ${mpi} $<TARGET_FILE:${mpi}_test>)
+  foreach(nodes 1 2)
+    mpi_test(${name}_half_ported_on_${nodes} ${launch} ${mpi} 2 ${nodes} $<TARGET_FILE:half_ported_${mpi}>)
+  endforeach()
+  sums_tests(${name} ${mpi})
+endfunction()
+
+# Under the current MPIs, nothing is compiled again: they have the binary interfaces of Debian's.
+function(current_tests mpi class)
+  lc_find_prefix(prefix ${mpi})
+  if(NOT prefix)
+    mpi_test(current_${mpi} ${PROJECT_SOURCE_DIR}/scripts/prefix ${mpi})
+    set_tests_properties(mpi.current_${mpi} PROPERTIES SKIP_REGULAR_EXPRESSION .)
+    return()
+  endif()
+  set(mpi_environment MPIEXEC=${prefix}/bin/mpiexec)
+  newer_sums_tests(${mpi} ${prefix})
+  if(mpi STREQUAL mpich)
+    if(TARGET latecomer-abi)
+      shim_programs(abi)
+      shim_tests(abi abi)
+    endif()
+    # Debian has renamed MPICH's library.
+    file(CREATE_LINK ${prefix}/lib/libmpi.so.12 ${CMAKE_CURRENT_BINARY_DIR}/libmpich.so.12 SYMBOLIC)
+  endif()
+  list(APPEND mpi_environment MPI_LIBRARY_PATH=${CMAKE_CURRENT_BINARY_DIR}:${prefix}/lib)
+  shim_tests(current_${mpi} ${mpi})
+  mpi_python_tests(whole_step_test.py Current${class}Errors)
+endfunction()
+
+include(sums.cmake)
+
+set(mpis openmpi mpich)
+set(classes OpenMpi Mpich)
+foreach(mpi class IN ZIP_LISTS mpis classes)
+  if(NOT TARGET latecomer-${mpi})
+    continue()
+  endif()
+  shim_programs(${mpi})
+  shim_tests(${mpi} ${mpi})
+  mpi_python_tests(whole_step_test.py ${class}Errors ${class}Guide)
   # A sanitized library cannot be preloaded into a program that is not.
   if(NOT LATECOMER_SANITIZE)
+    mpi_python_tests(plug_ins_test.py ${class}PlugIns)
     fortran_tests(${mpi})
+    current_tests(${mpi} ${class})
   endif()
 endforeach()
 
-include(sums.cmake)
+if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND NOT LATECOMER_SANITIZE)
+  mpi_python_tests(current_mpis_test.py EveryCall Interfaces Ulfm)
+endif()
 
 if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND mpif90_mpich AND NOT LATECOMER_SANITIZE)
   mpi_test(wrong_shim ${launch} mpich 1 1 LD_PRELOAD=$<TARGET_FILE:latecomer-openmpi>

@@ -34,7 +34,7 @@ class Collectives : public MpiJob {
         MPI_Reduce_local(input_of(other).data(), expected.data(), kCount, type, op);
       std::vector<T> result(kCount);
       MPI_Allreduce(input_of(rank).data(), result.data(), kCount, type, op, comm);
-      EXPECT_TRUE(result == expected) << typeid(T).name() << ", operation " << MPI_Op_c2f(op);
+      EXPECT_TRUE(result == expected) << typeid(T).name() << ", operation " << op;
     }
   }
 

@@ -140,7 +140,7 @@ class Callbacks : public MpiJob {
  protected:
   Callbacks() {
     sums.clear();
-    const auto on_free = [](MPI_Comm freed, int, void*, void*) {
+    const auto on_free = [](MPI_Comm freed, int, void*, void*) -> int {
       sums.push_back(telltale_sum(freed));
       return MPI_SUCCESS;
     };

@@ -187,7 +187,7 @@ TEST_F(PointToPoint, AWaitForAnyReportsTheErrorOfAPersistentReceive) {
   int index = 0;
   int error_class = MPI_SUCCESS;
   MPI_Error_class(MPI_Waitany(2, requests, &index, &status), &error_class);
-  EXPECT_EQ(std::pair(index, error_class), std::pair(1, MPI_ERR_TRUNCATE));
+  EXPECT_EQ(std::pair(index, error_class), std::pair(1, int{MPI_ERR_TRUNCATE}));
   if (requests[1] != MPI_REQUEST_NULL) MPI_Request_free(&requests[1]);
 }
 

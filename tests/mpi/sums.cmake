@@ -10,50 +10,35 @@ function(sums_program name)
   target_link_libraries(${name} PRIVATE ${ARGN} lc_sum GTest::gmock)
 endfunction()
 
-function(sums_tests mpi)
-  sums_program(${mpi}_sums_test latecomer-${mpi} mpi::${mpi})
+function(sums_tests name mpi)
   set(program $<TARGET_FILE:${mpi}_sums_test> --gtest_brief=1)
-  mpi_test(${mpi}_sums ${launch} ${mpi} 4 2 ${program} --gtest_filter=-Memory.*:Spawned.*:Crowd.*:Loss.* multiple)
-  mpi_test(${mpi}_sums_lost_rank ${launch} ${mpi} 4 3 ${program} --gtest_filter=Loss.* single)
-  mpi_test(${mpi}_sums_summary ${CMAKE_CURRENT_SOURCE_DIR}/sums_summary_test ${mpi}
+  mpi_test(${name}_sums ${launch} ${mpi} 4 2 ${program} --gtest_filter=-Memory.*:Spawned.*:Crowd.*:Loss.* multiple)
+  mpi_test(${name}_sums_lost_rank ${launch} ${mpi} 4 3 ${program} --gtest_filter=Loss.* single)
+  mpi_test(${name}_sums_summary ${CMAKE_CURRENT_SOURCE_DIR}/sums_summary_test ${mpi}
            $<TARGET_FILE:${mpi}_sums_test>)
   # A sanitizer keeps memory that was freed.
   if(NOT LATECOMER_SANITIZE)
-    mpi_test(${mpi}_sums_memory ${launch} ${mpi} 4 1 ${program} --gtest_filter=Memory.* single)
+    mpi_test(${name}_sums_memory ${launch} ${mpi} 4 1 ${program} --gtest_filter=Memory.* single)
   endif()
   # Debian's MPICH cannot spawn, and takes long over many collectives if it has too few cores.
-  if(mpi STREQUAL openmpi)
+  if(name STREQUAL openmpi)
     # Two jobs have no shared memory, which is all that `launch` allows.
     find_program(openmpi_launcher NAMES mpiexec.openmpi mpiexec)
-    mpi_test(${mpi}_sums_spawned ${openmpi_launcher} --allow-run-as-root --oversubscribe --bind-to none
+    mpi_test(${name}_sums_spawned ${openmpi_launcher} --allow-run-as-root --oversubscribe --bind-to none
              --mca btl self,tcp --mca btl_tcp_if_include lo --mca mpi_yield_when_idle 1 -n 3
              -x LATECOMER_INTERFACE=lo ${program} --gtest_filter=Spawned.* single)
-    mpi_test(${mpi}_sums_crowd ${launch} ${mpi} 4 1 ${program} --gtest_filter=Crowd.* single)
+    mpi_test(${name}_sums_crowd ${launch} ${mpi} 4 1 ${program} --gtest_filter=Crowd.* single)
   endif()
 endfunction()
 
-function(current_sums_tests mpi)
-  set(name current_${mpi}_sums)
-  lc_find_prefix(prefix ${mpi})
-  if(NOT prefix)
-    mpi_test(${name} ${PROJECT_SOURCE_DIR}/scripts/prefix ${mpi})
-    set_tests_properties(mpi.${name} PROPERTIES SKIP_REGULAR_EXPRESSION .)
-    return()
-  endif()
+# These need the current mpi.h.
+function(newer_sums_tests mpi prefix)
+  set(name newer_${mpi}_sums)
   sums_program(${name}_test ${prefix}/lib/libmpi.so)
   target_compile_options(${name}_test PRIVATE -idirafter ${prefix}/include -DMPICH_SKIP_MPICXX)
   target_link_options(${name}_test PRIVATE LINKER:--allow-shlib-undefined)
-  set(job env MPIEXEC=${prefix}/bin/mpiexec ${launch} ${mpi} 4 1
+  set(job ${launch} ${mpi} 4 1
           LD_PRELOAD=$<TARGET_FILE:latecomer-${mpi}> $<TARGET_FILE:${name}_test> --gtest_brief=1)
   mpi_test(${name} ${job} --gtest_filter=Persistent.*:Nonblocking.* single)
   mpi_test(${name}_in_a_session ${job} --gtest_filter=*FirstCommunicator:Persistent.Sums* sessions)
 endfunction()
-
-foreach(mpi openmpi mpich)
-  if(TARGET latecomer-${mpi})
-    sums_tests(${mpi})
-    if(NOT LATECOMER_SANITIZE)
-      current_sums_tests(${mpi})
-    endif()
-  endif()
-endforeach()

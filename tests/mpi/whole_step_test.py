@@ -213,6 +213,15 @@ class MpichErrors(Errors, ProgramTest):
     mpi = "mpich"
 
 
+# CTest points these two at the current MPIs.
+class CurrentOpenMpiErrors(Errors, ProgramTest):
+    mpi = "openmpi"
+
+
+class CurrentMpichErrors(MpichErrors):
+    pass
+
+
 class OpenMpiGuide(Guide, ProgramTest):
     mpi = "openmpi"
 

@@ -1,0 +1,48 @@
+#pragma once
+
+// ULFM is the extension by which an MPI program outlives a rank: calls that needed the rank return
+// an error, and the program *revokes* its communicators, which fails all their calls everywhere,
+// and *shrinks* them to the survivors. If a job was started with it, the shim changes in four ways:
+//
+//   - MPI tells of losses in its own calls, and only in those that need the lost rank. The alarm
+//     (loss_alarm.hpp) would fail the others too, so it stays silent.
+//   - A call that is taken fails with one of ULFM's two classes of error.
+//   - Revoking aborts the library's communicator, since ranks may be waiting there for this one.
+//   - A constructor may succeed on some ranks only. Those would wait for ever for the rest to set
+//     the communicator up, so only a shrink, on which all agree, does that.
+
+#include "latecomer/latecomer.h"
+#include "mpi/real_mpi.hpp"
+
+namespace lc::mpi {
+
+class Ulfm {
+ public:
+  // Lasts as long as a call of the shim's own on `comm`. The program's handler may repair or jump,
+  // so it must not see that call fail. The program's own call then fails in the same way.
+  class Unheard {
+   public:
+    explicit Unheard(MPI_Comm comm);
+    Unheard(const Unheard&) = delete;
+    ~Unheard();
+
+   private:
+    MPI_Comm comm_;
+    MPI_Errhandler programs_ = MPI_ERRHANDLER_NULL;
+  };
+
+  // Once the real MPI has started.
+  static void detect();
+  static bool is_on() { return on; }
+
+  // The code for a call whose library communicator has failed for `cause`, LC_CAUSE_LOST or
+  // LC_CAUSE_ABORTED. MPI's queries on `comm`, unless that is null, then say the same.
+  static int code_for(lc_cause cause, MPI_Comm comm);
+  // The code for a nonblocking collective of MPI's that has failed with `code`.
+  static int code_for_round(int code);
+
+ private:
+  static inline bool on = false;
+};
+
+}  // namespace lc::mpi
