@@ -36,5 +36,6 @@ Reading the list found that the buffer flushes and the persistent constructors w
 Building the shims and tests again for each current MPI would double their share of the build. Those MPIs have the binary interfaces of Debian's, so the same programs run with another library path,
 and a test checks which library they got. Only the standard interface is compiled anew. [The test of installing](installing.md) builds shims against the current headers.
 
-MPICH 5.0.2 differed twice, both times also without the shim. It returns a success after calling a handler of the program's, so one test now uses `MPI_ERRORS_RETURN`. And it prints complaints about
+MPICH 5.0.2 differed three times, each time also without the shim. It returns a success after calling a handler of the program's, so one test now uses `MPI_ERRORS_RETURN`. It raises the errors of `MPI_Waitall` on
+`MPI_COMM_SELF`, which now returns them in the tests. And it prints complaints about
 its own lock if an attribute's callback communicates inside `MPI_Request_free`.
