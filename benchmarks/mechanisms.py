@@ -35,6 +35,7 @@ JOBS = [
     ("karsvik", "karsvik", "--buffers private --order blocking"),
     *(("karsvik", f"{name} --ranks 8", "--buffers private") for name in ("calm", "one-late")),
     *(("tcp-100g", f"{name} {TCP}", "--buffers private") for name in ("calm", "one-late")),
+    ("tcp-100g", "one-late --ranks 32 --late-us 4000", "--buffers private"),
     ("tcp-100g", f"same-late {TCP}", LOCAL),
     *(("tcp-100g", f"calm {TCP} --data {kind}", "") for kind in ("wide", "owned")),
     ("tcp-100g", f"calm {TCP} --ranks-per-node 1 --data sparse", ""),

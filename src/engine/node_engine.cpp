@@ -93,7 +93,7 @@ bool NodeEngine::poll_operation(Time now, Watch& watch) {
     if (watch.scheduled) progressed |= poll_ahead(now, watch);
   }
   if (!watch.arrived || !watch.scheduled || watch.all_reported || over(watch)) return progressed;
-  progressed |= poll_unfolded(now, watch);
+  progressed |= watch.keeps_inputs ? poll_kept(now, watch) : poll_unfolded(now, watch);
   progressed |= !over(watch) && poll_folds(now, watch);
   watch.all_reported = !over(watch) && watch.next_unfolded == watch.unfolded_end &&
                        watch.next_folded == watch.view->piece_count() && watch.folding == 0;
@@ -127,7 +127,7 @@ bool NodeEngine::poll_arrival(Time now, Watch& watch) {
   watch.arrived = true;
   count(Event::kArrival, Event::kVectorArrival, view);
   if (view.last_passes_through()) watch.unfolded_end = watch.next_ahead;
-  if (view.passes_through()) watch.unfolded_end = view.piece_count();
+  if (view.passes_through() || watch.keeps_inputs) watch.unfolded_end = view.piece_count();
   watch.next_folded = watch.unfolded_end;
   participant().handle_arrival(now, watch.seq, partial, node_.memory.arrivals(watch.seq));
   return true;

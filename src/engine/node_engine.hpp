@@ -98,6 +98,7 @@ class NodeEngine final : protocol::NodeIo {
     uint32_t halo_entries = 0;
     bool arrived = false;
     bool all_reported = false;
+    bool keeps_inputs = false;
 
     bool handles(uint32_t position) const {
       return pieces.contains(view->order().piece_at(position));
@@ -106,6 +107,7 @@ class NodeEngine final : protocol::NodeIo {
 
   void send(NodeId to, protocol::Urgency urgency, protocol::Message&& message) override;
   void expect_payload(NodeId to) override { node_.link.expect_payload(to); }
+  void keep_inputs(Seq seq) override;
   protocol::Payload input(Seq seq, uint32_t index, uint32_t piece) override {
     return node_.memory.input(seq, index, piece);
   }
@@ -125,6 +127,7 @@ class NodeEngine final : protocol::NodeIo {
   void stripe_finished(Seq seq, const protocol::StripeReport& report) override;
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override { return node_.memory.absent_ranks(seq); }
+  protocol::LinkProfile link() override { return node_.pacer.link(); }
   Time running_time(Time now) override { return node_.cores.running_time(now); }
 
   // Use this for any call that changes the participant, so that its tasks and timeout are looked at
@@ -147,6 +150,9 @@ class NodeEngine final : protocol::NodeIo {
   bool is_about_to_arrive(Seq seq);
   bool poll_ahead(Time now, Watch& watch);
   bool poll_unfolded(Time now, Watch& watch);
+  bool poll_kept(Time now, Watch& watch);
+  void hand_over_unfolded(Time now, const Watch& watch, uint32_t position,
+                          protocol::FoldedPiece early);
   bool poll_folds(Time now, Watch& watch);
   bool report_if_folded(Time now, const Watch& watch, uint32_t position);
   bool collect_tasks(Time now);

@@ -44,13 +44,18 @@ sum::Truncation OpView::truncation(const protocol::Ledger& ledger) const {
   return seq_ < ledger.truncation_resumes() ? sum::Truncation::kAccepted : sum::Truncation::kWanted;
 }
 
+uint32_t OpView::ready_in_all() const {
+  uint32_t ready = piece_count_;
+  for (uint32_t ticket = 0; ticket < local_ranks_; ++ticket)
+    ready = std::min(ready, ready_pieces(ticket));
+  return ready;
+}
+
 std::optional<Fold> OpView::claim_final() {
   if (ready_pieces_ < piece_count_) {
     if (!all_agree() || passes_through_) return std::nullopt;
     skips_ahead_ = last_passes_through();
-    ready_pieces_ = piece_count_;
-    for (uint32_t ticket = 0; ticket < local_ranks_; ++ticket)
-      ready_pieces_ = std::min(ready_pieces_, ready_pieces(ticket));
+    ready_pieces_ = ready_in_all();
   }
   return board_.claim_final(ready_pieces_, skips_ahead_);
 }

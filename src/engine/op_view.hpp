@@ -65,10 +65,10 @@ class OpView {
   bool scheduled() const { return scheduled_; }
   bool passes_through() const { return passes_through_; }
   // Once all have entered: whether the last rank's input is sent without a further copy, after the
-  // sums that went ahead. A straggler's input never leaves the node.
-  bool last_passes_through() const {
-    return is_staged(local_ranks_ - 1) || operation_.plan.straggler == node_;
-  }
+  // sums that went ahead.
+  bool last_passes_through() const { return is_staged(local_ranks_ - 1); }
+  // Likewise: so many positions are ready in every input.
+  uint32_t ready_in_all() const;
   // For a fold, and for a task.
   sum::Truncation truncation(const protocol::Ledger& ledger, const protocol::Fold& fold) const {
     return fold.direct ? sum::Truncation::kNever : truncation(ledger);

@@ -21,7 +21,8 @@ lc_component(protocol
     flow/spacing.cpp
     participant.cpp
     participant_commit.cpp
-    plan/planner.cpp
+    plan/patience.cpp
+  plan/planner.cpp
     plan/selector.cpp
     plan/shape_rule.cpp
     plan/straggler_forecast.cpp
@@ -38,7 +39,8 @@ lc_component(protocol
     schedule/schedule.cpp
     schedule/shares.cpp
     schedule/slowness.cpp
-    schedule/straggler_schedule.cpp
+    schedule/candidacy.cpp
+  schedule/grid_schedule_straggler.cpp
     stats/comm_stats.cpp
   LINKS lc_base lc_sum)
 

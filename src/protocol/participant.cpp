@@ -70,9 +70,9 @@ Participant::Active& Participant::add_active(Seq seq, const Operation& operation
 }
 
 std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Operation& operation) {
-  auto kept =
-      std::ranges::find(retired_.rbegin(), retired_.rend(), operation,
-                        [](const auto& some) -> auto& { return some->context.operation(); });
+  auto kept = std::ranges::find(
+      retired_.rbegin(), retired_.rend(), operation,
+      [](const auto& some) -> auto& { return some->context.operation(); });
   const bool is_same = kept != retired_.rend();
   if (!is_same && retired_.size() < kOperationsKept) {
     return std::make_unique<Active>(
@@ -101,6 +101,7 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
   if (is_scheduled(options_.algorithm, operation)) {
     start_schedule(active);
+    stand_as_candidate(now, active);
   } else if (operation.call.kind == Kind::kHalo) {
     if (!active.halo) active.halo = std::make_unique<HaloExchange>(active.context);
   } else if (operation.plan.straggler != Plan::kNoStraggler) {
@@ -117,6 +118,15 @@ void Participant::start_schedule(Active& active) {
     return add_schedule(active, declined);
   io_.start_stripes(active.context.seq(), declined);
   if (!active.schedule) active.schedule = std::make_unique<DividedSchedule>();
+}
+
+void Participant::stand_as_candidate(Time now, Active& active) const {
+  if (!ledger_.mechanisms().allows(Mechanism::kStragglerClaims)) return;
+  const std::optional<Patience> patience =
+      options_.patience ? options_.patience
+                        : patience_.patience_for(active.context.operation(), io_.link());
+  active.context.set_time(now);
+  if (patience) active.schedule->stand_as_candidate(*patience);
 }
 
 void Participant::add_schedule(Active& active, std::span<const NodeId> declined) const {
@@ -185,6 +195,7 @@ void Participant::handle_ahead(Time now, Seq seq, uint32_t piece, Addend addend)
 void Participant::handle_arrival(Time now, Seq seq, ByteView partial, const Arrivals& arrivals) {
   Active& active = at(seq);
   active.arrived = true;
+  if (active.schedule) active.schedule->handle_arrival();
   if (!options_.role.is_main()) return;
   if (active.context.operation().first == 0) call_arrival_ = now;
   active.arrival = call_arrival_;
@@ -321,6 +332,10 @@ void Participant::handle_timeout(Time now) {
       if (active.halo) active.halo->flush();
       if (active.schedule && active.context.drained()) active.schedule->handle_idle();
     }
+    if (active.schedule && active.schedule->poll_timeout() <= now) {
+      active.context.set_time(now);
+      active.schedule->handle_timeout();
+    }
     if (active.stall <= now) {
       active.stall = kNever;
       active.context.tell((self_ + 1) % node_count_, Probe{});
@@ -344,6 +359,7 @@ Time Participant::poll_timeout() const {
   for (const auto& active : active_) {
     earliest = std::min(
         {earliest, active->idle, active->stall, active->overdue, active->next_status_query});
+    if (active->schedule) earliest = std::min(earliest, active->schedule->poll_timeout());
   }
   return earliest;
 }

@@ -47,7 +47,8 @@ class Participant {
     Duration deadline{0};
     Tuning tuning;
     EngineRole role;
-    CommStats* stats = nullptr;  // To be kept up to date, if anybody is to read it.
+    std::optional<Patience> patience;  // To force that.
+    CommStats* stats = nullptr;        // To be kept up to date, if anybody is to read it.
   };
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io, Options options);
@@ -128,6 +129,7 @@ class Participant {
   Active& add_active(Seq seq, const Operation& operation);
   std::unique_ptr<Active> make_active(Seq seq, const Operation& operation);
   void start_schedule(Active& active);
+  void stand_as_candidate(Time now, Active& active) const;
   void add_schedule(Active& active, std::span<const NodeId> declined) const;
   void deliver_early(Time now, Active& active);
   void deliver(Time now, Active& active, NodeId from, Message&& message);
@@ -173,6 +175,7 @@ class Participant {
   AbsenceQuery absence_query_;
   std::map<Seq, uint32_t> unsent_after_commit_;  // Payloads, of a baseline.
   TruncationPauses truncation_pauses_;
+  PatienceRule patience_;
   StragglerForecast forecast_;
   Selector selector_;
 };

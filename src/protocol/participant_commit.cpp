@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "protocol/participant.hpp"
+#include "protocol/schedule/candidacy.hpp"
 
 namespace lc::protocol {
 
@@ -98,6 +99,8 @@ void Participant::learn(Active& active, const Observation& seen) {
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
     const Operation& operation = active.context.operation();
     selector_.observe(operation, seen, late_threshold_.round_trip());
+    if (options_.tuning.over_sockets && Candidacy::is_possible(active.context))
+      patience_.observe(operation, seen);
     if (operation.plan.straggler != Plan::kNoStraggler)
       ledger_.mechanisms().count(Mechanism::kStragglerAsRoot);
     if (ledger_.mechanisms().allows(Mechanism::kStragglerAsRoot))

@@ -1,5 +1,5 @@
-"""Faults aimed at stripes, relayed pieces and merged halo blocks. Each waits for the library's own
-count to show that its path is in use, and the summary says in how many jobs it did."""
+"""Faults aimed at stripes, relayed pieces, claims and merged halo blocks. Each waits for the library's
+own count to show that its path is in use, and the summary says in how many jobs it did."""
 
 from dataclasses import replace
 
@@ -102,6 +102,22 @@ class PathScenarios(Choices):
         node = self._relayed_job()
         self._rejoins()
         self._strike("joining-at-root", node, self._loss_of(self._rank_or_node(node), node))
+
+    def _claimed_job(self):
+        """Another rank is late in each step. The vector is too short for a link to seem slow."""
+        choose = self._random.choice
+        self._set_sizes([choose([2, 2, 3]) for _ in range(choose([3, 4]))])
+        self._steps("--order", "overlapped", "--vector-bytes", 128 << 10, "--late-us", 30_000)
+        self.plan.settings["LATECOMER_PIECE_BYTES"] = str(8 << 10)
+        return choose(self._nodes)
+
+    def claimed_loss(self):
+        node = self._claimed_job()
+        self._strike("straggler-claims", node, self._loss_of(self._rank_or_node(node), node))
+
+    def claimed_brief_pauses(self):
+        node = self._claimed_job()
+        self._strike("straggler-claims", node, *self._brief_pauses_of(self._ranks_on([node])))
 
     def _bundled_job(self):
         """Calls block, so with agreed completion only halo blocks can share a message."""

@@ -87,7 +87,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
               *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "stopped_"))),
               *(name for name in SCENARIOS if name.startswith(("link_", "verbs_"))),
-              *(name for name in SCENARIOS if name.startswith(("striped_", "relayed_", "bundled_"))),
+              *(name for name in SCENARIOS if name.startswith(("striped_", "relayed_", "claimed_", "bundled_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
 WITH_ONE_NODE = {"one_rank", "rank_zero", "half_the_ranks", "brief_pauses", "very_late_rank",

@@ -9,6 +9,7 @@ lc_test(protocol
     frozen_node_test.cpp
     grid_test.cpp ledger_test.cpp
     late_rank_test.cpp
+    candidacy_test.cpp
     message_test.cpp
     pacer_test.cpp
     participant_test.cpp

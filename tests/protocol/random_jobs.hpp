@@ -61,6 +61,7 @@ struct RandomJob {
   uint32_t decline_permille = 0;
   bool sums_ahead = false;
   bool stragglers = false;  // Each operation names one at random, so nearly all guesses are wrong.
+  bool claims = false;      // The nodes form one row, and late ones try to become the straggler.
   bool packs = false;
   uint32_t small_bytes = kSmallBytes;
   bool cancels = false;
@@ -74,15 +75,18 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   const auto between = [&](uint32_t low, uint32_t high) -> uint16_t {
     return low + random() % (high - low + 1);
   };
-  std::vector<uint32_t> ranks_by_node(between(2, 40));
+  std::vector<uint32_t> ranks_by_node(between(2, job.claims ? 12 : 40));
   for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
-  TestCluster cluster(ranks_by_node, seed, {algorithm, between(1, 100) * 1us});
+  Participant::Options options{algorithm, between(1, 100) * 1us};
+  if (job.claims) options.patience = {between(1, 100) * 1us, between(1, 3000) * 1us};
+  TestCluster cluster(ranks_by_node, seed, options);
   cluster.decline_at_random(job.decline_permille);
   if (job.packs) cluster.pack_at_random();
   if (job.sums_ahead) cluster.let_only_one_rank_be_late();
   if (job.repeats) cluster.repeat_agreement_messages();
   Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
   tuning.small_bytes = job.small_bytes;
+  if (job.claims) tuning.row_nodes = ranks_by_node.size();
 
   std::deque<Inputs> inputs;
   std::vector<Time> clock(ranks_by_node.size());

@@ -80,6 +80,12 @@ BUGS = {
     "a node sums what it has declined": (
         "schedule/grid_schedule.cpp", "summer = summer_of_received(piece);",
         "summer = self();", "--shares"),
+    "a node answers an asker before it has arrived, and so may claim as well": (
+        "schedule/candidacy.cpp", "arrived_ && holds_for(from)", "holds_for(from)", "--claims"),
+    "a straggler declines pieces that it has begun to sum": (
+        "schedule/shares.cpp", "kept_pieces_ = kept_pieces;", "kept_pieces_ = 0;", "--claims"),
+    "a straggler counts its early ranks' sum again after it has gone ahead": (
+        "../engine/node_engine_straggler.cpp", " && !early.ahead", "", "--claims"),
     "a straggler rounds a small sum before it is whole": (
         "commit/straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
         "--straggler"),

@@ -1,5 +1,5 @@
-// One rank is last in every step. The recorded paths must show that its node was then sent the
-// others' sum, and made the results itself.
+// One rank is far behind in every step. The recorded paths must show that its node was then sent
+// the others' sum, and made the results itself.
 
 #include <filesystem>
 #include <fstream>
@@ -27,6 +27,8 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
     return GetParam() ? request.wait_local() : request.wait();
   }
 
+  int late_rank(int step) const { return changes ? 5 * step % size : size - 1; }
+
   void play_step(latecomer::Communicator& traced, int step) {
     const int buffers = step % kKindsOfBuffers;
     const std::span<double> in = buffers >= kLibraryInPlace ? std::span(library_) : std::span(own_);
@@ -34,7 +36,7 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
     for (size_t i = 0; i < kCount; ++i) in[i] = value_of(rank, i + step);
     const auto expected = tabulate(kCount, [&](size_t i) { return sum_of(size, i + step); });
     double energy = value_of(rank, step);
-    if (rank == size - 1) std::this_thread::sleep_for(50ms);
+    if (rank == late_rank(step)) std::this_thread::sleep_for(50ms);
 
     latecomer::Request small = traced.iallreduce({&energy, 1}, std::span(&energy, 1));
     const auto check = [&](std::span<const double> total) {
@@ -60,10 +62,10 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
     library_ = {};
   }
 
-  // By operation, the kinds of event that the last node's engine saw.
-  std::map<int, std::set<std::string>> read(const std::filesystem::path& folder) const {
+  // By operation, the kinds of event that the engine of that rank's node saw.
+  std::map<int, std::set<std::string>> read(const std::filesystem::path& folder, int of) const {
     int engine = 0;
-    while (comm.node(engine) != comm.node(size - 1)) ++engine;
+    while (comm.node(engine) != comm.node(of)) ++engine;
     std::ifstream file(folder / ("paths-" + std::to_string(engine) + ".csv"));
     std::map<int, std::set<std::string>> events;
     for (std::string line; std::getline(file, line);) {
@@ -76,6 +78,23 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
     return events;
   }
 
+  static bool made_the_results(const std::set<std::string>& events) {
+    const auto is_a_result = [](auto& what) { return what.starts_with("received_result"); };
+    const auto was_sent = [](auto& what) { return what.starts_with("sent_result"); };
+    return std::ranges::any_of(events, was_sent) && std::ranges::none_of(events, is_a_result);
+  }
+
+  std::filesystem::path play_and_record() {
+    int id = getpid();
+    comm.broadcast(std::span(&id, 1), 0);
+    auto folder = std::filesystem::temp_directory_path() / ("lc-last-" + std::to_string(id));
+    play(folder);
+    comm.barrier();
+    return folder;
+  }
+
+  bool changes = false;
+
  private:
   std::vector<double> own_ = std::vector<double>(kCount);
   std::vector<double> result_ = std::vector<double>(kCount);
@@ -83,27 +102,39 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
 };
 
 TEST_P(Straggler, MakesTheResultsItselfIfItCompletesLocally) {
-  int id = getpid();
-  comm.broadcast(std::span(&id, 1), 0);
-  const auto folder = std::filesystem::temp_directory_path() / ("lc-last-" + std::to_string(id));
-  play(folder);
-  comm.barrier();
+  const auto folder = play_and_record();
   if (rank != 0) return;
 
-  auto events = read(folder);
+  auto events = read(folder, size - 1);
   std::filesystem::remove_all(folder);
   std::set<int> buffers_as_root;
   bool small_sums_came_ahead = false;
   for (int step = 0; step < kSteps; ++step) {
     const int seq = kFirstVector + kOperationsInAStep * step;
-    const auto is_a_result = [](auto& what) { return what.starts_with("received_result"); };
-    if (events[seq].contains("sent_result") && std::ranges::none_of(events[seq], is_a_result))
-      buffers_as_root.insert(step % kKindsOfBuffers);
+    if (made_the_results(events[seq])) buffers_as_root.insert(step % kKindsOfBuffers);
     EXPECT_TRUE(step > 0 || buffers_as_root.empty()) << "it cannot have been known so soon";
     small_sums_came_ahead |= events[seq - 1].contains("received_for_straggler");
   }
   EXPECT_EQ(buffers_as_root.size(), GetParam() ? kKindsOfBuffers : 0);
   EXPECT_EQ(small_sums_came_ahead, GetParam());
+}
+
+TEST_P(Straggler, MayBeAnotherNodeInEachStep) {
+  changes = true;
+  const auto folder = play_and_record();
+  if (rank != 0) return;
+
+  std::set<int> buffers_as_root;
+  std::set<int> roots;
+  for (int step = 0; step < kSteps; ++step) {
+    const int seq = kFirstVector + kOperationsInAStep * step;
+    if (!made_the_results(read(folder, late_rank(step))[seq])) continue;
+    buffers_as_root.insert(step % kKindsOfBuffers);
+    roots.insert(comm.node(late_rank(step)));
+  }
+  std::filesystem::remove_all(folder);
+  EXPECT_EQ(buffers_as_root.size(), kKindsOfBuffers);
+  EXPECT_EQ(roots.size(), 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(AgreedAndLocal, Straggler, ::testing::Bool());

@@ -26,6 +26,15 @@ Scenario job_for(Mechanism mechanism) {
       scenario.play.completion = workload::Completion::kLocal;
       scenario.warmup_steps = 30;
       break;
+    case Mechanism::kStragglerClaims:
+      scenario.workload = workload::generate({.name = "one-late",
+                                              .ranks = 32,
+                                              .ranks_per_node = 8,
+                                              .steps = 3,
+                                              .vector_bytes = 1 * kMiB},
+                                             {.late = 2ms});
+      scenario.machine = read_machine(MACHINES "/tcp-100g.toml");
+      break;
     case Mechanism::kStripes:
       scenario.workload.vector_bytes = 4 * kMiB;
       break;

@@ -154,7 +154,7 @@ std::string_view topic_name(const Message& message) {
   static constexpr std::array<std::string_view, std::variant_size_v<Message::Topic>> kNames{
       "lease",   "contribution", "result", "halo",    "halo_wanted", "report",
       "vote",    "commit",       "probe",  "overdue", "absent",      "for_straggler",
-      "refetch", "refetched",    "timing", "warning"};
+      "refetch", "refetched",    "timing", "warning", "standing"};
   return kNames[message.topic.index()];
 }
 

@@ -50,6 +50,15 @@ struct Result {
   uint32_t piece;
   Duty duty = Duty::kNone;
 };
+// What a node says on the way to becoming the straggler, and what it is told: see candidacy.hpp.
+struct Standing {
+  enum class Word : uint32_t { kAsk, kArrived, kWithdraw, kClaim };
+
+  Word word;
+  // In an answer, the asker has been sent nothing for any piece from this one on. In a claim, it
+  // declines those.
+  uint32_t pieces = 0;
+};
 // Goes beside an owner's last result: see pace.hpp.
 struct Timing {
   Duration held;  // Since the receiver's last contribution came.
@@ -148,7 +157,7 @@ struct MergedMessages;
 struct Message {
   using Topic =
       std::variant<Lease, Contribution, Result, Halo, HaloWanted, Report, Vote, Commit, Probe,
-                   Overdue, Absent, ForStraggler, Refetch, Refetched, Timing, Warning>;
+                   Overdue, Absent, ForStraggler, Refetch, Refetched, Timing, Warning, Standing>;
 
   ByteView value() const { return annex ? ByteView(annex->value) : ByteView(); }
   const Observation& seen() const;

@@ -2,6 +2,7 @@
 
 #include "base/inplace_vector.hpp"
 #include "protocol/core/failure.hpp"
+#include "protocol/core/link_profile.hpp"
 #include "protocol/core/message.hpp"
 
 namespace lc::protocol {
@@ -73,6 +74,8 @@ class NodeIo {
   virtual void send(NodeId to, Urgency urgency, Message&& message) = 0;
   // A payload will soon go to a node that seldom gets one from here, so the way may be prepared.
   virtual void expect_payload(NodeId /*to*/) {}
+  // This node is the straggler: its inputs will be sent nowhere, so they need not be folded.
+  virtual void keep_inputs(Seq /*seq*/) {}
   // One local rank's own input, once all have arrived. `index` is below their number.
   virtual Payload input(Seq seq, uint32_t index, uint32_t piece) = 0;
   // If one of those is not to be had for this piece: the partial of them all, not truncated.
@@ -98,6 +101,7 @@ class NodeIo {
   virtual void committed(Seq seq) = 0;
   // The local ranks that have not entered `seq`.
   virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
+  virtual LinkProfile link() { return {}; }
   // `now` on a clock that stands still while this node is paused.
   virtual Time running_time(Time now) { return now; }
   virtual void complain(Complaint complaint) = 0;

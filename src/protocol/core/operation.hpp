@@ -84,7 +84,7 @@ struct Plan {
   uint16_t row_nodes = 2;       // The first dimension of the grid.
   uint16_t upper_radix = 2;     // The most that any other dimension may be.
   uint16_t tree_radix = 2;      // Of the tree that carries reports and small values.
-  // The node that is expected last, and finishes every sum: see straggler_schedule.hpp.
+  // The node that is expected last, and finishes every sum: see grid_schedule.hpp.
   uint16_t straggler = kNoStraggler;
 
   bool operator==(const Plan&) const = default;

@@ -10,8 +10,7 @@ namespace {
 // A nominee has been last in so many of the latest samples.
 constexpr size_t kSamplesToNominate = 5;
 constexpr size_t kTimesLastToNominate = 4;
-// A nomination is judged by so many, and ends at once after a run of misses.
-constexpr size_t kSamplesToJudge = 8;
+// A nomination ends at once after a run of misses.
 constexpr size_t kMostMissesInARow = 3;
 // One stall of the network must not outweigh the other samples.
 constexpr int kWorstWaitFactor = 2;
@@ -30,14 +29,17 @@ void StragglerForecast::observe(const Operation& operation, const Observation& s
   // A decision takes a window of operations to come into use.
   if (operation.plan.straggler != history.nominee.value_or(Plan::kNoStraggler)) return;
 
-  if (history.recent.size() == (history.nominee ? kSamplesToJudge : kSamplesToNominate))
-    history.recent.pop_front();
   const bool completes_locally = arrivals.local_wait < Arrivals::kLongest;
   const bool far_behind = 4 * arrivals.after_nodes >= 3 * seen.since_arrival;
-  history.recent.push_back({.last = layout_.node_of(arrivals.rank),
-                            .could_gain = completes_locally && far_behind,
-                            .own_wait = std::min(arrivals.local_wait, seen.since_arrival),
-                            .longest_wait = seen.since_arrival});
+  const Sample sample{.last = layout_.node_of(arrivals.rank),
+                      .could_gain = completes_locally && far_behind,
+                      .own_wait = std::min(arrivals.local_wait, seen.since_arrival),
+                      .longest_wait = seen.since_arrival};
+  if (history.recent.size() < (history.nominee ? kSamplesToJudge : kSamplesToNominate)) {
+    history.recent.push_back(sample);
+  } else {
+    *std::shift_left(history.recent.begin(), history.recent.end(), 1) = sample;
+  }
   if (!history.nominee) {
     consider_nominating(history);
   } else if (++history.uses; !still_pays(history)) {
@@ -51,12 +53,12 @@ void StragglerForecast::observe(const Operation& operation, const Observation& s
 void StragglerForecast::consider_nominating(History& history) {
   if (history.rest > 0 && --history.rest > 0) return;
   const NodeId candidate = history.recent.back().last;
-  std::vector<Duration> waits;
+  InplaceVector<Duration, kSamplesToNominate> waits;
   for (const Sample& sample : history.recent) {
     if (sample.last == candidate && sample.could_gain) waits.push_back(sample.own_wait);
   }
   if (waits.size() < kTimesLastToNominate || candidate >= Plan::kNoStraggler) return;
-  std::ranges::sort(waits);
+  std::ranges::nth_element(waits, waits.begin() + waits.size() / 2);
   history = {
       .nominee = candidate, .wait_before = waits[waits.size() / 2], .failures = history.failures};
 }

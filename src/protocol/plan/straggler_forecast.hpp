@@ -1,7 +1,7 @@
 #pragma once
 
 // Decides whether a node is so regularly last that plans should make it their straggler
-// (straggler_schedule.hpp).
+// (schedule/grid_schedule.hpp).
 //
 // A node is *nominated* once it has been last in nearly all recent allreduces of one size, by about
 // as long as they take: the others' sum can then reach it before it arrives. From then on the
@@ -16,9 +16,7 @@
 // Every node is given the same observations in the same order, so all make the same decision
 // without extra messages.
 
-#include <deque>
-#include <map>
-
+#include "base/inplace_vector.hpp"
 #include "protocol/core/observation.hpp"
 #include "protocol/core/operation.hpp"
 #include "protocol/core/shape.hpp"
@@ -35,6 +33,9 @@ class StragglerForecast {
   const Stragglers& stragglers() const { return stragglers_; }
 
  private:
+  // A nomination is judged by so many.
+  static constexpr size_t kSamplesToJudge = 8;
+
   struct Sample {
     NodeId last;
     // It completes locally, and the others could have sent it their sum meanwhile.
@@ -45,7 +46,7 @@ class StragglerForecast {
   // Of one size of vector.
   struct History {
     // With the nominee as straggler, or with none if there is no nominee.
-    std::deque<Sample> recent;
+    InplaceVector<Sample, kSamplesToJudge> recent;
     std::optional<NodeId> nominee;
     Duration wait_before{0};
     uint32_t uses = 0;      // Of this nomination.
@@ -58,7 +59,7 @@ class StragglerForecast {
   static void withdraw(History& history);
 
   const Layout& layout_;
-  std::map<size_t, History> histories_;  // By size class.
+  std::array<History, kSizeClasses> histories_;
   Stragglers stragglers_{};
 };
 

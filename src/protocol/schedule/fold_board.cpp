@@ -97,6 +97,17 @@ std::optional<FoldedPiece> FoldBoard::take_ahead(uint32_t position) {
   return piece;
 }
 
+bool FoldBoard::reserve_finals() {
+  constexpr uint32_t kReserved = UINT32_MAX;
+  uint32_t claimed = 0;
+  return counters_->claimed.compare_exchange_strong(claimed, kReserved) || claimed == kReserved;
+}
+
+std::optional<FoldedPiece> FoldBoard::take_reserved(uint32_t position) {
+  const uint64_t cell = cells_[position].fetch_or(kFinalDue);
+  return cell & (kEarlyRunning | kDirect) ? std::nullopt : std::optional(unpack(cell));
+}
+
 bool FoldBoard::went_ahead(uint32_t position) const { return cells_[position].load() & kAhead; }
 
 std::optional<FoldedPiece> FoldBoard::finished(uint32_t position) const {

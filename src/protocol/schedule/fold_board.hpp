@@ -77,9 +77,16 @@ class FoldBoard {
   // it.
   std::optional<FoldedPiece> take_ahead(uint32_t position);
 
+  // From now on nobody claims a final fold. Returns false, and does nothing, if somebody has.
+  bool reserve_finals();
+  // After that, in place of the final fold: what early ones have left. Nothing if a rank is at the
+  // piece, and so will finish it.
+  std::optional<FoldedPiece> take_reserved(uint32_t position);
+
   // No final fold from here on has been started.
   uint32_t claimed() const {
-    return std::max(counters_->claimed.load(), counters_->direct_end.load());
+    return std::clamp<uint32_t>(counters_->claimed.load(), counters_->direct_end.load(),
+                                cells_.size());
   }
   std::optional<FoldedPiece> finished(uint32_t position) const;
   bool went_ahead(uint32_t position) const;

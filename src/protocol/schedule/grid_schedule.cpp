@@ -19,7 +19,8 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
       row_nodes_(grid_.hierarchy().nodes(row_)),
       last_owned_(row_nodes_.size(), kMaxPieces),
       progress_(ranks_by_position(), position(self()), count_own_pieces()),
-      meter_(row_nodes_.size()) {
+      meter_(row_nodes_.size()),
+      takes_claims_(adaptive && Candidacy::is_possible(context)) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
     const bool handled = context.pieces().contains(piece);
@@ -28,6 +29,10 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
     if (handled) last_owned_[piece % row_nodes_.size()] = piece;
   }
   leaders_.reserve(row_nodes_.size());
+  if (takes_claims_) {
+    held_.reserve(operation.piece_count());
+    roots_.reserve(operation.piece_count());
+  }
   restart();
 }
 
@@ -40,6 +45,9 @@ void GridSchedule::restart() {
   results_missing_ = results_wanted_;
   leaders_.clear();
   knows_leaders_ = sends_ahead_ = measures_pace_ = false;
+  if (takes_claims_) candidacy_ = {};
+  held_.clear();
+  if (is_straggler()) become_straggler();
 }
 
 uint32_t GridSchedule::count_own_pieces() const {
@@ -73,10 +81,13 @@ void GridSchedule::handle_message(NodeId from, Message&& message) {
     handle_result(from, *result, message.payload);
   } else if (const auto* timing = std::get_if<Timing>(&message.topic)) {
     if (row_nodes_.contains(from)) meter_.note_timing(position(from), *timing);
+  } else if (const auto* standing = std::get_if<Standing>(&message.topic)) {
+    handle_standing(from, *standing);
   }
 }
 
 Pace GridSchedule::pace() {
+  if (is_straggler()) return {.late = shares_.has_claim()};
   // A node that has sent sums ahead had less to do than the others.
   Pace pace = sends_ahead_ ? Pace{} : meter_.pace();
   pace.declined = shares_.has_declined(self());
@@ -88,6 +99,7 @@ Pace GridSchedule::pace() {
 // ---- On the way up ----
 
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
+  if (is_straggler()) return add_as_straggler(piece, std::move(addend));
   progress_.note_start();
   meter_.note_contribution(now());
   contribute_own(piece, std::move(addend));
@@ -97,10 +109,15 @@ bool GridSchedule::wants_ahead() const {
   // Few enough that the late rank's own pieces never queue behind them for long. A card counts
   // a payload until it has been acknowledged, and with fewer the link would wait for that.
   constexpr uint32_t kMostUnsent = 8;
-  return adaptive_ && progress_.is_behind() && context_.unsent() < kMostUnsent;
+  return is_straggler() || (adaptive_ && progress_.is_behind() && !candidacy_.is_undecided() &&
+                            context_.unsent() < kMostUnsent);
 }
 
 void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
+  if (is_straggler()) {
+    addend.direct_ranks = 1;  // So that the others' sum is added before the last rank comes.
+    return add_as_straggler(piece, std::move(addend));
+  }
   sends_ahead_ = true;
   contribute_own(piece, std::move(addend));
 }
@@ -108,10 +125,16 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
 void GridSchedule::contribute_own(uint32_t piece, Addend addend) {
   const NodeId owner = shares_.acting_owner(row_, piece);
   if (owner == self()) return add(self(), piece, std::move(addend));
+  if (candidacy_.holds_for(owner)) return held_.push_back({piece, std::move(addend)});
+  candidacy_.note_addend(owner, piece);
   context_.contribute(owner, Urgency::kContribution, piece, std::move(addend));
 }
 
 void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend addend) {
+  if (is_sum_of_others(addend)) {
+    roots_[piece] = from;
+    return add_as_straggler(piece, std::move(addend));
+  }
   const NodeId summer = summer_of_received(piece);
   if (summer == self()) return add(from, piece, std::move(addend));
   note_progress(from, piece, addend);
@@ -120,10 +143,12 @@ void GridSchedule::handle_contribution(NodeId from, uint32_t piece, Addend adden
 
 // The sender knew that all before this node in the order of succession have declined.
 NodeId GridSchedule::summer_of_received(uint32_t piece) const {
-  return shares_.has_declined(self()) ? shares_.successor(self(), piece) : self();
+  return shares_.has_declined(self(), piece) ? shares_.successor(self(), piece) : self();
 }
 
 void GridSchedule::add(NodeId from, uint32_t piece, Addend addend) {
+  if (is_straggler()) return add_as_straggler(piece, std::move(addend));
+  candidacy_.note_addend(self(), piece);
   note_progress(from, piece, addend);
   if (sums_.is_taken(piece)) {
     relay(piece, std::move(addend));
@@ -150,6 +175,10 @@ void GridSchedule::handle_task_done(const ReduceTask& task, Payload output) {
 void GridSchedule::pass_on_if_complete(uint32_t piece) {
   std::optional<Addend> total = sums_.take_complete(piece);
   if (!total) return;
+  if (is_straggler()) {
+    keep_result(piece, total->payload);
+    return hand_back(piece, total->payload);
+  }
   const NodeGroup group = subtree(piece);
   if (group != grid_.hierarchy().top()) {
     const bool will_relay = total->direct_ranks > 0 && sums_.excused_ranks() > 0;
@@ -173,7 +202,7 @@ void GridSchedule::note_progress(NodeId from, uint32_t piece, const Addend& adde
 }
 
 void GridSchedule::excuse_late_ranks() {
-  if (progress_.late_ranks() == sums_.excused_ranks() || !adaptive_ ||
+  if (progress_.late_ranks() == sums_.excused_ranks() || !adaptive_ || shares_.has_claim() ||
       !context_.mechanisms().allows(Mechanism::kJoiningAtRoot))
     return;
   sums_.excuse(progress_.late_ranks());

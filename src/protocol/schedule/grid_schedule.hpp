@@ -26,8 +26,14 @@
 // that it stands for. So whatever path it takes, a sum is complete exactly when the ranks add up.
 // Every node is sent each result once.
 //
-// The one thing that is agreed beforehand is a straggler: see straggler_schedule.hpp.
+// An operation may also have a *straggler*: a node that comes last, owns nothing, and sends its
+// inputs nowhere. The others run the grid without it, and each root sends it their exact sum in
+// place of rounding that. When its late rank comes, one pass over that input gives the result,
+// which goes back to the root to be distributed. So from then on the node only sends, and only one
+// vector. Either the plan names it (straggler_forecast.hpp), or it claims the part while it waits
+// (candidacy.hpp). If it is not last after all, its sums simply wait for the others'.
 
+#include "protocol/schedule/candidacy.hpp"
 #include "protocol/schedule/piece_sums.hpp"
 #include "protocol/schedule/row_progress.hpp"
 #include "protocol/schedule/schedule.hpp"
@@ -42,12 +48,16 @@ class GridSchedule final : public Schedule {
   void restart() override;
   void handle_declined(NodeId node) override { shares_.add_declined(node); }
   void measure_pace() override { measures_pace_ = true; }
+  void stand_as_candidate(Patience patience) override;
+  void handle_arrival() override;
   void handle_local(uint32_t piece, Addend addend) override;
   bool wants_ahead() const override;
   void handle_ahead(uint32_t piece, Addend addend) override;
   void handle_message(NodeId from, Message&& message) override;
   void handle_task_done(const ReduceTask& task, Payload output) override;
   void handle_idle() override { sums_.handle_idle(); }
+  void handle_timeout() override { candidacy_.handle_timeout(context_); }
+  Time poll_timeout() const override { return candidacy_.poll_timeout(); }
   std::optional<ReduceTask> poll_task(Priority priority) override {
     return sums_.poll_task(priority);
   }
@@ -55,6 +65,12 @@ class GridSchedule final : public Schedule {
   Pace pace() override;
 
  private:
+  // One of this node's contributions, whose owner may be about to decline it.
+  struct Held {
+    uint32_t piece;
+    Addend addend;
+  };
+
   NodeId self() const { return context_.self(); }
   Time now() const { return context_.now(); }
   uint32_t position(NodeId node) const { return node - row_nodes_.first; }
@@ -88,6 +104,16 @@ class GridSchedule final : public Schedule {
     return shares_.acting_owner(grid_.hierarchy().top(), piece);
   }
 
+  // A straggler.
+  bool is_straggler() const { return shares_.is_straggler(self()); }
+  void handle_standing(NodeId from, Standing standing);
+  void follow_claim(Candidacy::Claim claim);
+  void become_straggler();
+  void release_held();
+  bool is_sum_of_others(const Addend& addend) const;
+  void add_as_straggler(uint32_t piece, Addend addend);
+  void hand_back(uint32_t piece, const Payload& payload);
+
   // On the way down.
   void handle_result(NodeId from, const Result& result, const Payload& payload);
   void keep_result(uint32_t piece, const Payload& payload);
@@ -116,6 +142,10 @@ class GridSchedule final : public Schedule {
   uint32_t results_missing_ = 0;
   bool sends_ahead_ = false;
   bool measures_pace_ = false;
+  bool takes_claims_;
+  Candidacy candidacy_;
+  std::vector<Held> held_;
+  std::vector<NodeId> roots_;  // By piece: who has sent the straggler the others' sum, or itself.
 };
 
 }  // namespace lc::protocol

@@ -65,6 +65,11 @@ void PieceSums::excuse(uint32_t ranks) {
   }
 }
 
+void PieceSums::change_goals(Goal goal) {
+  for (Sum& sum : sums_) sum.goal = goal;
+  excuse(0);
+}
+
 void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
   if (!has_work(sum)) return;
   if (is_complete(sum)) {

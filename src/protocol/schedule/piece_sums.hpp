@@ -26,6 +26,8 @@ class PieceSums {
   void add(uint32_t piece, Goal goal, Addend addend);
   // From now on, a sum below the root is complete if it lacks no more than so many ranks.
   void excuse(uint32_t ranks);
+  // For all the sums under way. No rank is excused any more.
+  void change_goals(Goal goal);
   uint32_t excused_ranks() const { return excused_ranks_; }
   void handle_task_done(const ReduceTask& task, Payload output);
   // Makes every piece with several addends worth a spare task.

@@ -1,7 +1,6 @@
 #include "protocol/schedule/schedule.hpp"
 
 #include "protocol/schedule/grid_schedule.hpp"
-#include "protocol/schedule/straggler_schedule.hpp"
 
 namespace lc::protocol {
 
@@ -15,8 +14,6 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context)
   const Operation& operation = context.operation();
   if (const Routing* routing = algorithm.routing_of(operation.call))
     return routing->make_schedule(context);
-  if (operation.plan.straggler == context.self())
-    return std::make_unique<StragglerSchedule>(context);
   // A commit must need every payload. In a reduce, a result that a sink passed to a substitute
   // would be needed by nobody, and could land in memory that a later operation has.
   const bool adaptive = follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce;

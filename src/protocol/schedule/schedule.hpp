@@ -4,6 +4,7 @@
 
 #include "protocol/core/algorithm.hpp"
 #include "protocol/core/op_context.hpp"
+#include "protocol/plan/patience.hpp"
 #include "protocol/schedule/pace.hpp"
 
 namespace lc::protocol {
@@ -30,6 +31,10 @@ class Schedule {
   virtual void handle_declined(NodeId /*node*/) {}
   // Makes it send Timings: see pace.hpp.
   virtual void measure_pace() {}
+  // If a rank is missing for that long, the node may become the straggler: see candidacy.hpp.
+  virtual void stand_as_candidate(Patience /*patience*/) {}
+  // All the node's ranks have entered.
+  virtual void handle_arrival() {}
   // Inputs of this node's own ranks.
   virtual void handle_local(uint32_t piece, Addend addend) = 0;
   // Whether this node is so late that its idle link should carry what its early ranks have.
@@ -42,6 +47,8 @@ class Schedule {
   virtual void handle_task_done(const ReduceTask& task, Payload output) = 0;
   // The link is idle and nothing has happened for a while: somebody must be late.
   virtual void handle_idle() {}
+  virtual void handle_timeout() {}
+  virtual Time poll_timeout() const { return kNever; }
 
   virtual std::optional<ReduceTask> poll_task(Priority priority) = 0;
   // Whether the node holds every piece of the result that it needs.

@@ -15,6 +15,12 @@ void Shares::add_declined(NodeId node) {
   if (!has_declined(node)) declined_.push_back(node);
 }
 
+void Shares::add_claim(NodeId node, uint32_t kept_pieces) {
+  straggler_ = node;
+  claimed_ = true;
+  kept_pieces_ = kept_pieces;
+}
+
 uint32_t Shares::declined_in(NodeRange nodes) const {
   return std::ranges::count_if(declined_, [&](NodeId node) { return nodes.contains(node); });
 }
@@ -39,9 +45,10 @@ NodeId Shares::successor(NodeId node, uint32_t piece) const {
   std::pair<uint64_t, NodeId> last{own_place, node};
   for (NodeId other = row.first; other < row.end; ++other) {
     const std::pair place{place_in_succession(other, row, piece), other};
-    if (place.first <= own_place || is_straggler(other)) continue;
+    // A claim must leave the order as it is, since some have followed it already.
+    if (place.first <= own_place || (is_straggler(other) && !claimed_)) continue;
     last = std::max(last, place);
-    if (!has_declined(other)) first_willing = std::min(first_willing, place);
+    if (!has_declined(other, piece)) first_willing = std::min(first_willing, place);
   }
   return first_willing.second != node ? first_willing.second : last.second;
 }

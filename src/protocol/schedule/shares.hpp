@@ -14,6 +14,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "protocol/schedule/grid.hpp"
@@ -24,19 +25,29 @@ class Shares {
  public:
   Shares(const Grid& grid, const Operation& operation);
 
-  // Forgets all that have declined but the straggler.
-  void restart() { declined_.resize(straggler_ ? 1 : 0); }
+  // Forgets all that have declined but a straggler that the plan names.
+  void restart() {
+    if (std::exchange(claimed_, false)) straggler_.reset();
+    declined_.resize(straggler_ ? 1 : 0);
+  }
   // This node's own choice must be added before anything else happens in the operation.
   void add_declined(NodeId node);
+  // That node has become the straggler, and declines all but the first so many pieces.
+  void add_claim(NodeId node, uint32_t kept_pieces);
+  // Its whole share.
   bool has_declined(NodeId node) const { return std::ranges::count(declined_, node) > 0; }
+  bool has_declined(NodeId node, uint32_t piece) const {
+    return has_declined(node) || (is_straggler(node) && piece >= kept_pieces_);
+  }
   uint32_t declined_in(NodeRange nodes) const;
   bool is_straggler(NodeId node) const { return node == straggler_; }
   std::optional<NodeId> straggler() const { return straggler_; }
+  bool has_claim() const { return claimed_; }
 
   // Where to send what is meant for the piece's owner in that group.
   NodeId acting_owner(NodeGroup group, uint32_t piece) const {
     const NodeId owner = grid_.owner(group, piece);
-    return has_declined(owner) ? successor(owner, piece) : owner;
+    return has_declined(owner, piece) ? successor(owner, piece) : owner;
   }
   // Who follows `node` in its row. That is `node` itself if it is the last.
   NodeId successor(NodeId node, uint32_t piece) const;
@@ -50,6 +61,8 @@ class Shares {
   const Grid& grid_;
   uint32_t piece_count_;
   std::optional<NodeId> straggler_;
+  bool claimed_ = false;  // Otherwise the plan has named it.
+  uint32_t kept_pieces_ = 0;
   std::vector<NodeId> declined_;  // Few, and nearly always none.
 };
 

@@ -28,6 +28,7 @@ add_test(NAME recovery.paused_again COMMAND fault_sim --paused-again --seeds ${s
 add_test(NAME recovery.local COMMAND fault_sim --local --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.straggler COMMAND fault_sim --straggler --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.shares COMMAND fault_sim --shares --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.claims COMMAND fault_sim --claims --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.long_results COMMAND fault_sim --long --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.path_setup COMMAND fault_sim --path-setup --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.scarce_memory COMMAND fault_sim --scarce-memory --seeds ${stall_seeds} --threads 4)
@@ -50,7 +51,7 @@ set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.la
                      recovery.cut_that_nobody_ran_to_see recovery.scarce_memory
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
-                     recovery.straggler recovery.last_free_after_a_pause
+                     recovery.straggler recovery.claims recovery.last_free_after_a_pause
                      recovery.long_results recovery.shares recovery.paused_again
                      recovery.reset_during_a_pause
                      PROPERTIES LABELS recovery PROCESSORS 4)

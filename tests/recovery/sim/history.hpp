@@ -52,6 +52,7 @@ struct History {
   uint64_t most_datagrams_to_a_node = 0;
   uint64_t overflowed_datagrams = 0;
   bool declined = false;  // Some node, its share.
+  bool claimed = false;   // Some node, to be the straggler.
   bool paced = false;     // Some pacer has held a payload back.
   bool stopped_inside_a_step = false;
 };

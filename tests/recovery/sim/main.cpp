@@ -9,6 +9,7 @@
 //   fault_sim --local --seeds 20000      the same jobs, with local completion
 //   fault_sim --straggler --seeds 20000  those, with a node that is sent the others' sums ahead
 //   fault_sim --shares --seeds 20000     any of those, with nodes that decline their shares
+//   fault_sim --claims --seeds 20000     a single row, whose late nodes make themselves stragglers
 //   fault_sim --long --seeds 20000       the same jobs, with long results that ride on the commit
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
@@ -45,6 +46,7 @@ struct Options {
   bool local = false;
   bool straggler = false;
   bool shares = false;
+  bool claims = false;
   bool long_results = false;
   bool path_setup = false;
   bool scarce_memory = false;
@@ -59,6 +61,7 @@ class CommStats {
                 .stopped_inside = history.stopped_inside_a_step,
                 .overflows = history.overflowed_datagrams > 0,
                 .declines = history.declined,
+                .claims = history.claimed,
                 .paced = history.paced};
     Seq last_success = 0;
     Seq first_doubt = ~Seq{0};
@@ -91,9 +94,10 @@ class CommStats {
         "{} runs: {} stopped a rank inside a step, {} overflowed a socket, {} had errors, {} a "
         "verdict, "
         "{} a rank in doubt, {} doubt beside success, {} an error for a ready value, {} a share "
-        "declined, {} a payload held back\n",
+        "declined, {} a claim, {} a payload held back\n",
         total_.runs, total_.stopped_inside, total_.overflows, total_.errors, total_.verdicts,
-        total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines, total_.paced);
+        total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines, total_.claims,
+        total_.paced);
     fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
                largest_datagram_bytes_, most_datagrams_);
     if (times_to_error_.empty()) return;
@@ -109,14 +113,14 @@ class CommStats {
 
  private:
   struct Counts {
-    uint64_t runs, stopped_inside, overflows, declines, paced, errors, verdicts, doubts, mixed,
-        ready_in_vain;
+    uint64_t runs, stopped_inside, overflows, declines, claims, paced, errors, verdicts, doubts,
+        mixed, ready_in_vain;
 
     void operator+=(const Counts& other) {
       for (const auto count :
            {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::declines,
-            &Counts::paced, &Counts::errors, &Counts::verdicts, &Counts::doubts, &Counts::mixed,
-            &Counts::ready_in_vain}) {
+            &Counts::claims, &Counts::paced, &Counts::errors, &Counts::verdicts, &Counts::doubts,
+            &Counts::mixed, &Counts::ready_in_vain}) {
         this->*count += other.*count;
       }
     }
@@ -149,6 +153,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.long_results) return long_results_scenario(seed);
   if (options.starved) return starved_scenario(seed);
   if (options.paused_again) return paused_again_scenario(seed);
+  if (options.claims) return claims_scenario(seed);
   if (options.shares) return shares_scenario(seed);
   if (options.straggler) return straggler_scenario(seed);
   if (options.local) return local_scenario(seed);
@@ -217,6 +222,7 @@ int main(int argc, char** argv) {
   app.add_flag("--local", options.local, "Use results as soon as they are ready");
   app.add_flag("--straggler", options.straggler, "The same, and plan with a straggler");
   app.add_flag("--shares", options.shares, "Let nodes decline their shares at random");
+  app.add_flag("--claims", options.claims, "Let late nodes claim to be the straggler");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");

@@ -38,7 +38,7 @@ Node::Node(World& world, NodeId self)
           {kComm, *world.layout, self, static_cast<uint32_t>(world.layout->ranks_on(self).size()),
            world.memories[self].ledger(), stripes_, ranks_.tasks(), pacer_, tally_, ranks_, ranks_,
            *this},
-          {}) {}
+          {.patience = world.scenario.patience}) {}
 
 Time Node::now() const { return world_.scheduler.now(); }
 
@@ -154,6 +154,8 @@ void Node::note_sent(NodeId to, const protocol::Message& message) {
   LC_CHECK(to != self_);
   stop_at_every_other_point();
   world_.history.declined |= std::holds_alternative<protocol::Lease>(message.topic);
+  const auto* standing = std::get_if<protocol::Standing>(&message.topic);
+  world_.history.claimed |= standing && standing->word == protocol::Standing::Word::kClaim;
 }
 
 // A message passes two, inside the protocol's step and as it leaves. If both always counted, a

@@ -141,6 +141,14 @@ void Process::schedule_call() {
   const bool straggles =
       scenario.straggler == node_ && self_ == world_.layout->ranks_on(node_).back();
   if (straggles && !scenario.calls[entered()].overlaps) lateness += scenario.stragglers_lateness;
+  if (scenario.patience && !scenario.calls[entered()].overlaps) {
+    Dice call(mix(scenario.seed, 13, entered()));  // Alike on all ranks.
+    for (const uint32_t percent : {100, 30}) {
+      if (call.below(world_.members.size()) == self_ &&
+          mix(scenario.seed, entered()) % 100 < percent)
+        lateness += world_.dice.up_to(scenario.changing_lateness);
+    }
+  }
   scheduler_.at(scheduler_.now() + scenario.calls[entered()].computes_for + lateness, self_,
                 [this] { start_call(); });
 }

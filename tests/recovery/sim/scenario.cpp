@@ -299,6 +299,24 @@ Scenario shares_scenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario claims_scenario(uint64_t seed) {
+  Dice dice(mix(seed, 11));
+  const auto draw = dice.one_of({small_scenario, local_scenario, shares_scenario});
+  Scenario scenario = draw(seed);
+  while (scenario.ranks_by_node.size() < 2 || scenario.calls.size() < 3)
+    scenario = draw(mix(scenario.seed, 12));
+  scenario.straggler.reset();
+  scenario.tuning.row_nodes = 32;
+  for (Scenario::Call& call : std::span(scenario.calls).first(scenario.calls.size() - 1)) {
+    if (dice.percent(scenario.calls.size() > 8 ? 30 : 90)) call.elements = dice.between(200, 2000);
+  }
+  scenario.patience = {dice.one_of<Duration>({1us, 10us, 100us}),
+                       dice.one_of<Duration>({80us, 300us, 5ms})};
+  // A claim takes about 100 us, so ranks often come in the middle of one.
+  scenario.changing_lateness = dice.one_of<Duration>({150us, 400us, 5ms});
+  return scenario;
+}
+
 Scenario queued_scenario(uint64_t seed, Duration delay) {
   Dice dice(mix(seed, 4));
   const uint32_t nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/plan/patience.hpp"
 #include "protocol/plan/planner.hpp"
 
 namespace lc::faultsim {
@@ -73,6 +74,10 @@ struct Scenario {
   // The node that every plan expects last. Nodes then also send their early ranks' sums ahead.
   std::optional<NodeId> straggler;
   Duration stragglers_lateness{0};  // Of its last rank, in every call that does not overlap.
+  // If set, nodes that lack a rank try to become the straggler. In every call that does not
+  // overlap, another rank is that late, and now and then a second one.
+  std::optional<protocol::Patience> patience;
+  Duration changing_lateness{0};
   // After this part of its events, a node declines its share of the next few vectors.
   uint32_t decline_percent = 0;
   // Whether the kernel shows ranks that are not stopped as running, or as asleep.
@@ -116,6 +121,9 @@ Scenario straggler_scenario(uint64_t seed);
 // A job of more nodes and vectors, in which nodes decline their shares at random. It may have local
 // completion and a straggler.
 Scenario shares_scenario(uint64_t seed);
+// A job of a single row and many vectors, in which late nodes claim to be the straggler. It may
+// have local completion and declined shares.
+Scenario claims_scenario(uint64_t seed);
 // The same job and faults, with results of up to 4 KiB that ride on the commit.
 Scenario long_results_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
