@@ -25,6 +25,8 @@ constexpr uint64_t kShortestRest = 8;
 constexpr uint64_t kLongestRest = 256;
 constexpr uint64_t kRestGrowth = 4;
 constexpr double kHarm = 1.05;
+// Slowdowns within this ratio are taken for the same fault.
+constexpr double kSameSlowdown = 1.25;
 // The slowdown that a healthy node may have from its work as a substitute.
 constexpr double kBusySubstitute = 1.25;
 // If this part of a row's owners is slow, the row is.
@@ -179,12 +181,16 @@ bool Relief::should_decline(const Entry& entry, const Sample& sample) {
     resting_until_ = rest_ = 0;
     return sample.gain > 1;
   }
+  if (entry.pace.others_declined == 0) unrelieved_ = sample;
   // A slow substitute would make its neighbour's lease fail, so it cannot wait for more evidence.
   const bool follows =
       entry.pace.others_declined > 0 && sample.gain > 1 && sample.slowdown > kBusySubstitute;
   const bool is_slow = test_.add(sample.gain, sample.slowdown) || follows;
   if (!is_slow || !entry.own_warning || entry.number < resting_until_) return false;
   before_lease_ = sample;
+  // A neighbour's lease may be doing harm just now, and must not make this one look good.
+  if (kSameSlowdown * unrelieved_.slowdown >= sample.slowdown)
+    before_lease_.took = std::min(sample.took, unrelieved_.took);
   rest_ = std::clamp(kRestGrowth * rest_, kShortestRest, kLongestRest);
   resting_until_ = entry.number + rest_;
   return true;

@@ -88,6 +88,7 @@ class Relief {
   Duration total_queue_delay_{0};  // These two are since the last eligible report.
   uint32_t queue_delays_ = 0;
   Sample before_lease_{};
+  Sample unrelieved_{};          // The latest in which nobody in the row had declined.
   uint64_t resting_until_ = 0;   // Holds unless an operation under the lease has gone well.
   uint64_t rest_ = 0;            // How long that is.
   Observation::Relieved found_;  // When it was last found slow.
