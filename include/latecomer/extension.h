@@ -22,6 +22,10 @@ LC_API lc_status lc_fortran_call(void* arguments, const void* views, void* reque
  * while the program may still read library buffers. */
 LC_API lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count);
 
+/* Acts as if a deadline had just passed for this request. If ranks are absent the communicator
+ * fails, between nodes within a second. Say it again for as long as the request is pending. */
+LC_API lc_status lc_declare_overdue(lc_request* request);
+
 /* Makes the buffers from lc_alloc last until the process ends, whatever communicators are freed. */
 LC_API lc_status lc_keep_buffers(lc_comm* comm);
 

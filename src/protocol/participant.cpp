@@ -348,6 +348,7 @@ void Participant::handle_timeout(Time now) {
     }
     if (active.next_status_query <= now) {
       active.next_status_query = ledger_.frozen() ? kNever : now + kStatusQueryPeriod;
+      if (ledger_.is_overdue(seq)) absence_query_.request(seq, 0);
       if (seq == ledger_.committed() + 1) absence_query_.request(seq, ++active.status_queries);
     }
   }

@@ -172,6 +172,14 @@ lc_status lc_comm_abort(lc_comm* comm) {
   return guarded(__func__, comm, [&] { unwrap(comm).abort("it called lc_comm_abort"); });
 }
 
+lc_status lc_declare_overdue(lc_request* request) {
+  return guarded(__func__, nullptr, [&] {
+    require(request != nullptr, "the request is null");
+    const auto& own = *reinterpret_cast<Request*>(request);
+    if (own.pending()) unless_inherited(*own.comm).declare_overdue(own);
+  });
+}
+
 lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors) {
   return guarded(__func__, comm, [&] {
     require(survivors != nullptr, "the pointer for the new communicator is null");

@@ -303,6 +303,13 @@ void Communicator::restart_deadline(Time now) {
   if (process_->settings().deadline > 0s) oldest_since_ = process_->watchdog().running_time(now);
 }
 
+void Communicator::declare_overdue(const Request& request) {
+  const std::lock_guard lock(mutex_);
+  if (!request.pending()) return;
+  if (!in_flight_.empty()) memory_.ledger().declare_overdue(in_flight_.front().seq);
+  enforce_deadline();
+}
+
 // The watchdogs find ranks that are stopped. Between nodes, the engines find those that are absent,
 // but they know nothing of an operation that still waits for its slot.
 void Communicator::enforce_deadline() {

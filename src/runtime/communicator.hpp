@@ -61,6 +61,9 @@ class Communicator {
   // The number of the latest call.
   uint64_t calls() const;
 
+  // Enforces a deadline that the caller keeps.
+  void declare_overdue(const Request& request);
+
   bool release(const void* shared_result);
   void abort(const char* reason) noexcept;
   void abort(const std::exception& error) noexcept;

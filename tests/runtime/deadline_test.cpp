@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <string>
 
+#include "latecomer/extension.h"
 #include "runtime/job.hpp"
 
 namespace lc::test {
@@ -62,6 +63,19 @@ TEST_F(Deadline, PassesThoughNoNodeHasAFreeSlot) {
   const std::vector<int> blamed = blamed_with_all_slots_taken(rank % 2 == 1);
   EXPECT_THAT(blamed, Not(IsEmpty()));
   EXPECT_THAT(blamed, Each(AnyOf(1, 3)));
+}
+
+TEST_F(Deadline, MayBeKeptByTheCaller) {
+  latecomer::Communicator own = comm.dup();
+  lc_request* request = nullptr;
+  if (rank != 3) lc_ibarrier(own.get(), &request);
+  comm.barrier();
+  const auto enter_overdue = [&] {
+    for (int done = 0; request && lc_wait_for(&request, 0.1, &done) == LC_OK && !done;)
+      EXPECT_EQ(lc_declare_overdue(request), LC_OK);
+    own.barrier();  // Throws the failure.
+  };
+  EXPECT_THAT(blamed_in(enter_overdue, rank == 3), ElementsAre(3));
 }
 
 TEST_F(Deadline, CountsTheTimeBetweenTwoTests) {

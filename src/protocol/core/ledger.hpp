@@ -115,6 +115,10 @@ class Ledger {
   // Zero if this node's ranks have never used local completion.
   Seq last_awaited_locally() const;
 
+  // Some local rank's own deadline for `seq` has passed. Any rank may say so.
+  void declare_overdue(Seq seq) { overdue_.store(seq); }
+  bool is_overdue(Seq seq) const { return overdue_.load() == seq; }
+
   // Operations before this one should not truncate their partial sums (refetch.hpp). Only speed
   // depends on it.
   void resume_truncation_at(Seq seq) { truncation_resumes_.store(seq, std::memory_order_relaxed); }
@@ -145,6 +149,7 @@ class Ledger {
   alignas(kCacheLineBytes) std::array<std::atomic<Seq>, kWindow> awaited_locally_;
   std::array<Stragglers, kWindow> stragglers_;
   std::atomic<Seq> truncation_resumes_;
+  std::atomic<Seq> overdue_;
   mutable Mechanisms mechanisms_;
   alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
   std::array<Decision, kMostRanksDecidingAlone> decided_;
