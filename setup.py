@@ -1,4 +1,5 @@
-"""`pip install .` builds the library with CMake and puts it inside the package.
+"""`pip install .` builds the library with CMake and puts it inside the package. It also compiles the
+PyTorch back end, if this Python has PyTorch.
 
 PREBUILT_LIBLATECOMER may name a library to take instead, such as build/lib/liblatecomer.so.
 """
@@ -7,6 +8,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -29,6 +31,13 @@ class BuildWithLibrary(build_py):
         super().run()
         library = os.environ.get("PREBUILT_LIBLATECOMER") or build_library(Path(scratch, "cmake"))
         shutil.copy(library, Path(self.build_lib, "latecomer/liblatecomer.so"))
+        headers = Path(self.build_lib, "latecomer/torch/native/latecomer")
+        headers.mkdir(exist_ok=True)
+        for name in "latecomer.h", "extension.h":
+            shutil.copy(ROOT / "include/latecomer" / name, headers)
+        # pip hides the user's packages from a build by environment variables, which -E ignores. The rest of
+        # the package needs no PyTorch, so it is the back end's import that tells of a failure here.
+        subprocess.run([sys.executable, "-E", "-B", "-m", "latecomer.build_torch"], cwd=self.build_lib)
 
 
 class WithMachineCode(Distribution):

@@ -2,12 +2,33 @@
 set(package ${CMAKE_CURRENT_BINARY_DIR}/latecomer)
 file(GLOB sources CONFIGURE_DEPENDS latecomer/*.py latecomer/py.typed)
 file(GLOB torch_sources CONFIGURE_DEPENDS latecomer/torch/*.py)
-file(MAKE_DIRECTORY ${package}/torch)
-foreach(source ${sources} ${torch_sources})
+file(GLOB native_sources CONFIGURE_DEPENDS latecomer/torch/native/*pp)
+set(headers ${PROJECT_SOURCE_DIR}/include/latecomer/latecomer.h
+            ${PROJECT_SOURCE_DIR}/include/latecomer/extension.h)
+file(MAKE_DIRECTORY ${package}/torch/native/latecomer)
+foreach(source ${sources} ${torch_sources} ${native_sources})
   file(RELATIVE_PATH name ${CMAKE_CURRENT_SOURCE_DIR}/latecomer ${source})
   file(CREATE_LINK ${source} ${package}/${name} SYMBOLIC)
 endforeach()
+foreach(header ${headers})
+  cmake_path(GET header FILENAME name)
+  file(CREATE_LINK ${header} ${package}/torch/native/latecomer/${name} SYMBOLIC)
+endforeach()
 file(CREATE_LINK ../../lib/liblatecomer.so ${package}/liblatecomer.so SYMBOLIC)
+
+# The PyTorch back end, for the tests. Elsewhere its first import compiles it.
+lc_find_prefix(pytorch pytorch)
+if(pytorch AND BUILD_TESTING AND NOT (LATECOMER_SANITIZE OR LATECOMER_PAUSES))
+  add_custom_command(OUTPUT ${package}/torch/_backend.so
+                     COMMAND ${CMAKE_COMMAND} -E env "CXX=${CMAKE_CXX_COMPILER_LAUNCHER} ${CMAKE_CXX_COMPILER}"
+                             "CXXFLAGS=-Wall -Wextra -Wno-missing-field-initializers $<$<BOOL:${LATECOMER_WERROR}>:-Werror>"
+                             ${pytorch}/bin/python -B -m latecomer.build_torch
+                     DEPENDS ${native_sources} ${headers} latecomer/build_torch.py
+                             ${pytorch}/.environment.yml
+                     VERBATIM)
+  add_custom_target(torch_backend ALL DEPENDS ${package}/torch/_backend.so)
+  add_dependencies(torch_backend latecomer)
+endif()
 
 # The package suits any version of Python, so by default it is installed for none in particular.
 set(LATECOMER_PYTHON_DIR lib/python3/dist-packages CACHE STRING
@@ -20,3 +41,5 @@ file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/packaging)
 file(CREATE_LINK ${library} ${installed_link} SYMBOLIC)
 install(FILES ${sources} ${installed_link} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer)
 install(FILES ${torch_sources} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer/torch)
+install(FILES ${native_sources} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer/torch/native)
+install(FILES ${headers} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer/torch/native/latecomer)

@@ -159,14 +159,9 @@ class Handle:
     def compare(self, label: str | None) -> None:
         """Makes the next collective a mismatch unless all ranks have given it the same label."""
         if label is not None:
-            self.start_comparison(lib.lc_ihalo_tagged, ring_arguments(label, self.rank, self.size), None)
-
-    def start_comparison(self, function: Any, arguments: tuple[Any, ...], buffers: object) -> Request[None]:
-        """A call of our own before the next collective, which the program does not count."""
-        request = self.start(function, arguments, buffers, lambda: None)
-        self._comparisons += 1
-        self._latest_comparisons.append(self.calls)
-        return request
+            self.start(lib.lc_ihalo_tagged, ring_arguments(label, self.rank, self.size), None, lambda: None)
+            self._comparisons += 1
+            self._latest_comparisons.append(self.calls)
 
     def refuse(self, error: BaseException) -> None:
         """Takes the place of a collective that `error` has stopped: a null request is an error."""
@@ -221,9 +216,12 @@ class Handle:
             with contextlib.suppress(RuntimeError):  # Python is exiting.
                 threading.Thread(target=close, name="latecomer-close", daemon=True).start()
 
+    def abort(self) -> None:
+        self.use_if_there(lib.lc_comm_abort)
+
     def abandon(self) -> None:
         """The call that was interrupted goes on, so the communicator is freed at exit, if ever."""
-        self.use_if_there(lib.lc_comm_abort)
+        self.abort()
         self.is_open, self.stays = False, True
 
     def _check(self, status: int) -> None:

@@ -182,7 +182,8 @@ class Pip(PackageTest):
     @needs("numpy", "pip", "setuptools", "wheel")
     def test_installs_a_package_that_holds_its_own_library(self):
         source, site = self.scratch / "source", self.scratch.resolve() / "site"
-        shutil.copytree(ROOT / "python", source / "python")
+        for name in "python", "include":
+            shutil.copytree(ROOT / name, source / name)
         for name in "CMakeLists.txt", "pyproject.toml", "setup.py":
             shutil.copy(ROOT / name, source)
         self.output_of(run("env", f"PREBUILT_LIBLATECOMER={BIN.parent / 'lib/liblatecomer.so'}",

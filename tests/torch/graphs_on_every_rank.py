@@ -5,7 +5,7 @@ import time
 import unittest
 from datetime import timedelta
 
-import latecomer.torch
+import latecomer.torch  # noqa: F401
 import torch
 import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
@@ -39,7 +39,9 @@ CALLS = {
     "all_to_all_single": lambda x, y, **how: dist.all_to_all_single(y, x, **how),
     "transfer": transfer,
 }
-KEPT = {"all_reduce", "maximum_of_a_column", "broadcast", "all_gather_single", "reduce_scatter_single"}
+KEPT_BY_MAKE_FX = set(CALLS) - {"all_reduce_coalesced", "transfer"}
+KEPT_BY_EXPORT = {"all_reduce", "maximum_of_a_column", "all_gather", "all_gather_single", "reduce_scatter",
+                  "reduce_scatter_single", "all_to_all_single"}
 
 
 def data():
@@ -47,13 +49,15 @@ def data():
 
 
 class Model(torch.nn.Module):
-    def __init__(self, call):
+    def __init__(self, call, is_async=False):
         super().__init__()
-        self.call = call
+        self.call, self.is_async = call, is_async
 
     def forward(self, x):
         y = x * 2
-        self.call(x + 1, y, async_op=False)
+        work = self.call(x + 1, y, async_op=self.is_async)
+        if self.is_async and work:
+            work.wait()
         return y + 0
 
 
@@ -102,16 +106,16 @@ class WaitTensor(unittest.TestCase):
 
 
 class Tracing(unittest.TestCase):
-    def check(self, trace, kept):
+    def check(self, trace, kept, is_async=False):
         for name, call in CALLS.items():
             with self.subTest(name):
                 expected = Model(call)(data())
                 try:
-                    traced = trace(Model(call), torch.ones(4))
-                except latecomer.ArgumentError as error:
-                    self.assertIn("outside the traced function", str(error))
-                    self.assertNotIn(name, kept)
+                    traced = trace(Model(call, is_async), torch.ones(4))
+                except Exception as error:  # noqa: BLE001 (PyTorch's own refusals have no common class)
+                    self.assertNotIn(name, kept, error)
                 else:
+                    time.sleep(0.01 * RANK)  # So that a missing wait shows.
                     self.assertEqual(traced(data()).tolist(), expected.tolist())
 
     def test_make_fx(self):
@@ -123,13 +127,14 @@ class Tracing(unittest.TestCase):
                 return traced
 
             with self.subTest(**options):
-                self.check(trace, KEPT)
+                self.check(trace, KEPT_BY_MAKE_FX, is_async=True)
 
     def test_jit_trace(self):
         self.check(lambda model, x: torch.jit.trace(model, x, check_trace=False), set())
 
     def test_export(self):
-        self.check(lambda model, x: torch.export.export(model, (x,)).run_decompositions({}).module(), KEPT)
+        self.check(lambda model, x: torch.export.export(model, (x,)).run_decompositions({}).module(), KEPT_BY_EXPORT)
+        self.check(lambda model, x: torch.export.export(model, (x,)).module(), set(), is_async=True)
 
     def test_compile(self):
         def trace(model, x):
@@ -150,15 +155,11 @@ class Tracing(unittest.TestCase):
     def test_one_rank_alone_may_trace_with_fake_tensors(self):
         if RANK == 0:
             with FakeTensorMode():
-                dist.all_reduce(torch.ones(4))
-                self.assertRaises(latecomer.ArgumentError, dist.barrier)
+                dist.all_reduce(fake := torch.ones(1 << 21)[1 << 20:])
+                dist.barrier()
+            dist.all_reduce(fake)  # Its address is a mere offset, which may be mapped.
         dist.all_reduce(total := data())
         self.assertEqual(total.tolist(), [10, 12, 14, 16])
-
-    def test_a_fake_tensor_outside_its_mode_is_refused(self):
-        with FakeTensorMode():
-            far_inside = torch.ones(1 << 21)[1 << 20:]
-        self.assertRaisesRegex(latecomer.ArgumentError, "no memory", dist.all_reduce, far_inside)
 
 
 if __name__ == "__main__":

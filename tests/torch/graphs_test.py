@@ -1,18 +1,24 @@
-"""wait_tensor and the tracers, on current PyTorch."""
+"""wait_tensor and the tracers, and what PyTorch builds on collectives."""
 
 import unittest
 from pathlib import Path
 
-from prefixes import prefix
-from programs import BIN, ProgramTest, run_job
+from jobs_test import PYTHON, setUpModule  # noqa: F401
+from programs import ProgramTest, run_job
 
 
 class Graphs(ProgramTest):
     def test_on_every_rank(self):
-        finished = run_job(2, 1, "env", f"PYTHONPATH={BIN.parent / 'python'}", "OMP_NUM_THREADS=1",
-                           prefix("pytorch") / "bin/python", "-B", Path(__file__).with_name("graphs_on_every_rank.py"))
+        finished = run_job(2, 1, *PYTHON, Path(__file__).with_name("graphs_on_every_rank.py"))
         self.output_of(finished)
         self.assertEqual(finished.stderr.count("OK"), 2)
+
+
+class Parallelism(ProgramTest):
+    def test_on_every_rank(self):
+        finished = run_job(4, 2, *PYTHON, Path(__file__).with_name("parallelism_on_every_rank.py"), self.scratch)
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("OK"), 4)
 
 
 if __name__ == "__main__":

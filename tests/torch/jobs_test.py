@@ -1,25 +1,28 @@
 """Jobs of PyTorch programs, under `latecomer run` and under PyTorch's own launcher."""
 
-import importlib.util
 import json
 import re
-import sys
 import textwrap
 import unittest
 from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
+from prefixes import prefix
 from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 HERE = Path(__file__).parent
 EXAMPLE = HERE.parents[1] / "examples/train_ddp.py"
-PYTHON = ("env", f"PYTHONPATH={BIN.parent / 'python'}", "OMP_NUM_THREADS=1", sys.executable, "-B")
+PYTHON = ["env", f"PYTHONPATH={BIN.parent / 'python'}", "OMP_NUM_THREADS=1"]  # setUpModule completes it.
+TORCHRUN = ("-m", "torch.distributed.run", "--rdzv_backend=c10d", "--rdzv_endpoint=127.0.0.1:0",
+            "--local_addr=127.0.0.1", "--monitor_interval=0.1")
 
 PRELUDE = """
 import datetime, os, signal, sys, threading, time
 import torch, torch.distributed as dist, latecomer.torch
 dist.init_process_group("latecomer")
 rank = dist.get_rank()
+"""
+WITH_A_MODEL = """
 model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(500, 500))
 def step():
     model(torch.ones(500)).sum().backward()
@@ -28,12 +31,12 @@ step(), step()
 
 
 def setUpModule():
-    if not importlib.util.find_spec("torch"):
-        raise unittest.SkipTest("needs PyTorch")
+    PYTHON.extend([prefix("pytorch") / "bin/python", "-B"])
 
 
 def program(script):
-    return *PYTHON, "-c", PRELUDE + textwrap.dedent(script)
+    needs_model = re.search(r"\b(model|step\(\))", script)  # DDP imports PyTorch's compiler, which takes seconds.
+    return *PYTHON, "-c", PRELUDE + (WITH_A_MODEL if needs_model else "") + textwrap.dedent(script)
 
 
 def delay_of_new_group(victim, function, arguments):
@@ -105,12 +108,8 @@ class Training(ProgramTest):
             assert (model.module.weight.grad == torch.tensor(0.1).half().float()).all()""")))
 
     def test_the_weights_depend_on_no_launcher_placement_delay_or_bucket(self):
-        # Without --redirects and --tee, version 1.13's launcher crashes on Python 3.11.
-        torchrun = (*PYTHON, "-m", "torch.distributed.run", "--redirects=1", "--tee=1",
-                    f"--log_dir={self.scratch}", "--rdzv_backend=c10d",
-                    "--rdzv_endpoint=localhost:0", "--monitor_interval=0.1", "--nproc_per_node=4")
         weights = []
-        for finished in (run(*torchrun, EXAMPLE),
+        for finished in (run(*PYTHON, *TORCHRUN, "--nproc_per_node=4", EXAMPLE),
                          run_job(4, 3, *PYTHON, EXAMPLE, "--late-ms", 20),
                          run_job(4, 4, *PYTHON, EXAMPLE, "--late-ms", 5, "--bucket-mb", 0.01)):
             weights += re.findall(r"weights (\w+)", self.output_of(finished))
@@ -159,7 +158,7 @@ class Training(ProgramTest):
     def test_destroyed_groups_give_back_their_threads_files_and_memory(self):
         self.output_of(run_job(2, 2, *program("""
             def usage():
-                maps = open("/proc/self/maps").read().count("latecomer-")
+                maps = open("/proc/self/maps").read().count("memfd:latecomer-")
                 return len(os.listdir("/proc/self/task")), len(os.listdir("/proc/self/fd")), maps
 
             def settle(most):
@@ -169,6 +168,7 @@ class Training(ProgramTest):
                     time.sleep(0.01)
 
             first, kept = usage(), []
+            assert all(first), first
             for _ in range(8):
                 dist.destroy_process_group()
                 dist.init_process_group("latecomer")
@@ -229,37 +229,39 @@ class Failures(ProgramTest):
 
     def test_a_call_that_ctrl_c_stops_as_it_prepares_is_not_replaced_by_the_next(self):
         output = self.output_of(run_job(2, 1, *program("""
-            plain_copy = torch.Tensor.copy_
-            def interrupted_copy(*_):
-                torch.Tensor.copy_ = plain_copy
-                raise KeyboardInterrupt
+            other = dist.new_group()
+            signal.signal(signal.SIGINT, signal.default_int_handler)
             if rank == 0:
-                torch.Tensor.copy_ = interrupted_copy
+                threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
                 try:
-                    dist.all_reduce(torch.ones(2, 2).t())
+                    dist.all_reduce(torch.ones(2).to_sparse())  # It waits for the others' indices.
                 except KeyboardInterrupt:
                     print("interrupted")
+            dist.barrier(other)
             try:
-                dist.all_reduce(torch.ones(4))
+                dist.barrier()
             except RuntimeError:
                 print("failed")""")))
         self.assertCountEqual(output.replace("[1]", "").split(), ["interrupted", "failed", "failed"])
 
-    def test_ctrl_c_as_a_call_wakes_the_groups_thread_leaves_no_later_one_hanging(self):
-        output = self.output_of(run_job(1, 1, *program("""
-            def interrupt(frame, event, function):
-                if event == "c_return" and frame.f_code.co_name == "notify" and function.__name__ == "release":
-                    raise KeyboardInterrupt
+    def test_a_call_whose_wait_ctrl_c_stops_goes_on_and_leaves_no_later_one_hanging(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            other, own = dist.new_group(), torch.ones(4)[::2]
+            signal.signal(signal.SIGINT, signal.default_int_handler)
             signal.alarm(20)
-            time.sleep(0.1)
-            sys.setprofile(interrupt)
-            for _ in range(2):
+            if rank == 0:
+                threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
                 try:
-                    dist.barrier()
-                except (KeyboardInterrupt, RuntimeError) as error:
-                    print(type(error).__name__)
-                time.sleep(0.1)""")))
-        self.assertEqual(output.split(), ["KeyboardInterrupt", "Error"])
+                    dist.all_reduce(own)
+                except KeyboardInterrupt:
+                    dist.barrier(other)
+                while own[0] == 1:
+                    time.sleep(0.01)
+            else:
+                dist.barrier(other), dist.all_reduce(own)
+            dist.barrier()
+            print(own.tolist())""")))
+        self.assertEqual(output.count("[2.0, 2.0]"), 2)
 
     def test_ctrl_c_a_timeout_and_an_early_exit_each_end_a_wait(self):
         output = self.output_of(run_job(2, 2, *program("""
@@ -351,7 +353,7 @@ class Exits(ProgramTest):
                 print("left at", time.monotonic(), flush=True)
                 {leave}
             try:
-                dist.recv(torch.ones(1), 1) if rank == 3 else dist.new_group([0, 1])
+                dist.recv(torch.ones(1), 1) if rank == 3 else dist.new_group([0, 1, 2])
             except RuntimeError:
                 print("failed at", time.monotonic(), flush=True)
             dist.barrier(rest)"""))
@@ -374,8 +376,8 @@ class Exits(ProgramTest):
 
     def test_a_rank_that_is_killed_while_a_group_of_ours_is_made_is_not_waited_for(self):
         for victim, function in ((0, "communicator_for"), (1, "communicator_for"),
-                                 (0, "PointToPoint"), (1, "PointToPoint")):
-            delay_s = delay_of_new_group(victim, f"latecomer.torch.{function}", "")
+                                 (0, "point_to_point_for"), (1, "point_to_point_for")):
+            delay_s = delay_of_new_group(victim, f"latecomer.torch._group.{function}", "")
             self.assertLess(delay_s, 2, (victim, function))
 
     def test_so_does_one_that_is_killed(self):
@@ -408,7 +410,7 @@ class Exits(ProgramTest):
             if rank == 0:
                 last = start()
                 dist.send(torch.ones(1), 1)
-                dist.destroy_process_group()  # The model still refers to it.
+                dist.destroy_process_group()
                 destroyed.set()
             try:
                 print("sum", last.wait())
@@ -500,7 +502,7 @@ class OpenBugs(ProgramTest):
             if rank == 1:
                 work.wait()
             dist.destroy_process_group()"""))
-        promise("in wait" not in finished.stderr, "the rank that did not wait never made it")
+        promise("exited early" not in finished.stderr, "the rank that did not wait never made it")
         self.output_of(finished)
 
     @expected_to_fail

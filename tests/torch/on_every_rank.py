@@ -7,7 +7,6 @@ import threading
 import time
 import unittest
 from datetime import timedelta
-from unittest import mock
 
 import torch
 import torch.distributed as dist
@@ -23,6 +22,7 @@ dist.init_process_group("latecomer")
 RANK, SIZE = dist.get_rank(), dist.get_world_size()
 RANKS, LAST = range(SIZE), SIZE - 1
 FLOATS = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
+UNSIGNED = (torch.uint64, torch.uint32, torch.uint16)
 INTEGERS = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8)
 LENGTHS = (0, 3, 100_000)  # The last is long enough for a call for each block of a list.
 
@@ -99,11 +99,31 @@ class Reductions(Test):
         dist.broadcast(matrix.t(), LAST)
         self.assert_same(matrix.data, torch.tensor([SIZE, 1.0]).repeat(4, 3))
 
+    def test_negated_and_conjugated_views(self):
+        for group in dist.group.WORLD, dist.new_group(backend="gloo"):
+            whole = torch.empty(SIZE)
+            dist.all_gather_single(whole, torch.tensor([1j]).conj().imag, group)
+            self.assert_same(whole, -torch.ones(SIZE))
+        number = torch.tensor([1j])
+        dist.all_reduce(number.conj().imag)
+        dist.group.WORLD.allreduce([number.conj()]).wait()
+        self.assert_same(number, torch.tensor([SIZE * SIZE * 1j]))
+
+    def test_unsigned_integers(self):
+        for dtype in UNSIGNED:
+            dist.all_reduce(own := torch.tensor([torch.iinfo(dtype).max, 1], dtype=dtype))
+            self.assertEqual(own.tolist(), [torch.iinfo(dtype).max + 1 - SIZE, SIZE])
+
     def test_the_library_is_given_the_tensor_itself(self):
-        own, native = torch.ones(1000, dtype=torch.bfloat16), latecomer._native.lib
-        with mock.patch.object(native, "lc_iallreduce", wraps=native.lc_iallreduce) as call:
-            dist.all_reduce(own)
-        self.assertEqual(call.call_args.args[1:3], (own.data_ptr(), own.data_ptr()))
+        def copies_of(own):
+            with torch.profiler.profile() as profile:
+                dist.all_reduce(own)
+            names = [event.name for event in profile.events()]
+            self.assertIn("latecomer:all_reduce", names)
+            return names.count("aten::copy_")
+
+        own = torch.ones(1000, dtype=torch.bfloat16)
+        self.assertEqual((copies_of(own), copies_of(own[::2])), (0, 2))
 
 
 class Movement(Test):
@@ -116,6 +136,14 @@ class Movement(Test):
         whole = torch.empty(SIZE, 50)
         dist.all_gather_into_tensor(whole, block(RANK))
         self.assert_same(whole, torch.stack([block(rank) for rank in RANKS]))
+
+    def test_the_coalesced_and_single_forms(self):
+        expected = [[block(rank, length=length) for length in LENGTHS] for rank in RANKS]
+        outputs = [[torch.empty(length) for length in LENGTHS] for _ in RANKS]
+        dist.all_gather_coalesced(outputs, expected[RANK])
+        self.assert_same(outputs, expected)
+        dist.gather_single(block(RANK), whole := torch.empty(50 * SIZE) if RANK == LAST else None, LAST)
+        self.assert_same(whole, torch.cat([block(rank) for rank in RANKS]) if RANK == LAST else None)
 
     def test_gather_and_scatter(self):
         for length in LENGTHS:
@@ -173,14 +201,14 @@ class PointToPoint(Test):
 
     def test_a_monitored_barrier_names_who_is_missing(self):
         group = dist.new_group()
-        group.monitored_barrier()
+        dist.monitored_barrier(group)
         if RANK == 0:
-            self.assertRaisesRegex(RuntimeError, "Rank 1", group.monitored_barrier, timedelta(seconds=0.1))
+            self.assertRaisesRegex(RuntimeError, "Rank 1", dist.monitored_barrier, group, timedelta(seconds=0.1))
         dist.barrier()
 
     def test_a_group_can_do_without(self):
         group = dist.new_group(pg_options={"point_to_point": False})
-        self.assertRaisesRegex(RuntimeError, "pg_options", dist.send, torch.ones(1), 0, group)
+        self.assertRaisesRegex(RuntimeError, "pg_options", dist.send, torch.ones(1), (RANK + 1) % SIZE, group)
 
 
 class Groups(Test):
@@ -194,6 +222,30 @@ class Groups(Test):
                 dist.all_reduce(total, group=group)
                 dist.broadcast(first, ranks[-1], group=group)
                 self.assertEqual((total, first), (sum(2**rank for rank in ranks), ranks[-1]))
+
+    def test_a_group_can_be_split_and_merged(self):
+        ranks = list(RANKS[RANK % 2::2])
+        part = dist.group.WORLD.split_group(ranks, group_name=f"part {RANK % 2}")
+        part.allreduce([total := torch.tensor(RANK)]).wait()
+        self.assertEqual((total, part.rank()), (sum(ranks), RANK // 2))
+        store = dist.PrefixStore("merged", dist.group.WORLD.get_group_store())
+        whole = part.merge_remote_group(store, SIZE, timedelta(minutes=1), "whole")
+        whole.allreduce([total := torch.tensor(whole.rank())]).wait()
+        self.assertEqual(total, sum(RANKS))
+
+    def test_a_call_may_have_a_shorter_timeout_than_its_group_or_a_longer_one(self):
+        group = dist.new_group()
+        group.set_timeout(timedelta(seconds=0.4))
+        time.sleep(1.2 * (RANK == LAST))
+        dist.barrier(group, timeout=timedelta(minutes=1))
+        dist.barrier()
+        if RANK == LAST:
+            dist.barrier()
+        with self.assertRaisesRegex(latecomer.Error, f"in vain for rank.* {LAST}") as caught:
+            dist.barrier(group)
+        self.assertEqual((caught.exception.cause, caught.exception.sequence), ("deadline", 2))
+        if RANK != LAST:
+            dist.barrier()
 
     def test_a_call_returns_at_once_and_completes_with_nobody_waiting(self):
         side, own, ended = dist.new_group(), torch.ones(3_000_000), threading.Event()
@@ -219,25 +271,24 @@ class Groups(Test):
         good = torch.ones(4)
         quantized = torch.quantize_per_tensor(good, 1 / (RANK + 1), 0, torch.quint8)
         for text, call in [
-            ("only CPU tensors, and this one is on meta", lambda: dist.all_reduce(good.to("meta"))),
-            ("only CPU tensors", lambda: dist.all_gather([good.to("meta")] * SIZE, good)),
-            ("sparse", lambda: dist.broadcast(good.to_sparse(), 0)),
-            ("quantized", lambda: dist.broadcast(quantized, 0)),
-            ("quantized", lambda: dist.all_gather([quantized] * SIZE, quantized)),
-            ("quantized", lambda: dist.all_to_all([quantized] * SIZE, [quantized] * SIZE)),
-            ("quantized", lambda: dist.send(quantized, 0)),
+            ("only CPU tensors, and this one is on meta", lambda: dist.all_gather([good.to("meta")] * SIZE, good)),
+            ("SparseCPU", lambda: dist.broadcast(good.to_sparse(), 0)),
+            ("QuantizedCPU", lambda: dist.broadcast(quantized, 0)),
+            ("QuantizedCPU", lambda: dist.all_gather([quantized] * SIZE, quantized)),
+            ("QuantizedCPU", lambda: dist.all_to_all([quantized] * SIZE, [quantized] * SIZE)),
+            ("QuantizedCPU", lambda: dist.send(quantized, (RANK + 1) % SIZE)),
             ("avg is not defined on int32", lambda: dist.all_reduce(good.int(), ReduceOp.AVG)),
             ("blocks of 4", lambda: dist.all_gather_into_tensor(torch.ones(5), good)),
             ("1 tensors for", lambda: dist.all_to_all([good], [good])),
-            ("only CPU tensors", lambda: dist.send(good.to("meta"), 0)),
+            ("cannot reduce Float8", lambda: dist.all_reduce(good.to(torch.float8_e5m2))),
         ]:
             self.assertRaisesRegex(RuntimeError, text, call)
             dist.barrier()
 
     def test_a_rank_cannot_skip_a_collective_by_getting_it_wrong(self):
         doomed = dist.new_group()
-        with self.assertRaisesRegex(latecomer.Error, "CPU" if RANK == 0 else "bad arguments"):
-            dist.all_reduce(torch.ones(1, device="meta" if RANK == 0 else "cpu"), group=doomed)
+        with self.assertRaisesRegex(latecomer.Error, "blocks" if RANK == 0 else "bad arguments"):
+            dist.all_gather_single(torch.ones(SIZE + (RANK == 0)), torch.ones(1), doomed)
 
 
 class DataParallel(Test):
@@ -300,4 +351,4 @@ class DataParallel(Test):
 
 
 if __name__ == "__main__":
-    unittest.main(failfast=True)
+    unittest.main(failfast=True, warnings="ignore")

@@ -23,7 +23,7 @@ torch.set_num_threads(1)
 dist.init_process_group("latecomer")
 RANK, SIZE = dist.get_rank(), dist.get_world_size()
 RANKS = range(SIZE)
-# Version 1.13's batched hook fails on any back end, by passing one matrix where a batch is expected.
+# The batched hook fails on any back end, by passing one matrix where a batch is expected.
 power._orthogonalize = lambda matrices, *rest, plain=power._orthogonalize: plain(
     matrices[None] if matrices.dim() == 2 else matrices, *rest)
 
@@ -289,17 +289,11 @@ class Hooks(Test):
                 self.assert_same(model.module.bias.grad, torch.ones(1))
 
     def test_a_work_that_only_cpp_holds_ends_however_many_others_there_are(self):
-        def busy_broadcast(*arguments):
-            work = broadcast(*arguments)
-            for _ in range(70):
-                dist.barrier(async_op=True)
-            return work
-
-        group = dist.new_group()
-        broadcast, own = group.broadcast, torch.full((3,), float(RANK))
-        group.broadcast = busy_broadcast
-        dist._broadcast_coalesced(group, [own], 1 << 20, 1)
-        self.assert_same(own, torch.ones(3))
+        group, own = dist.new_group(), torch.full((70, 300), float(RANK))
+        for _ in range(70):
+            dist.barrier(group, async_op=True)
+        dist._broadcast_coalesced(group, list(own), 1000, 1)
+        self.assert_same(own, torch.ones_like(own))
 
 
 class Overlaps(Test):

@@ -1,22 +1,52 @@
 """Ranks that are started by hand, and meet at PyTorch's store, which anyone can reach."""
 
+import re
 import socket
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from jobs_test import PYTHON, setUpModule  # noqa: F401
+from jobs_test import PYTHON, TORCHRUN, setUpModule  # noqa: F401
 from programs import ProgramTest, run
 
 STEP = "SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=2 SLURM_STEP_ID="
 SUM = """
-import datetime, torch, torch.distributed as dist, latecomer.torch
-dist.init_process_group("latecomer")
-total = torch.ones(1)
-if dist.get_world_size() > 2:  # With a timeout of its own, a group meets afresh.
-    dist.new_group([0, 2], datetime.timedelta(minutes=5))
-dist.all_reduce(total)
+import os, torch, torch.distributed as dist, latecomer.torch
+total, group = torch.ones(1), None
+if os.environ["WORLD_SIZE"] == "2":
+    dist.init_process_group("latecomer")
+else:  # Under another back end, each group meets afresh.
+    dist.init_process_group("gloo")
+    group, _ = dist.new_group(backend="latecomer"), dist.new_group([0, 2], backend="latecomer")
+dist.all_reduce(total, group=group)
 print(total.item())
 """
+# Some ranks count more restarts than others, as the nodes of a job do. Each attempt loses rank 1 at a later place.
+ATTEMPTS = """
+import datetime, os, signal, time, torch, torch.distributed as dist, latecomer.torch
+attempt, rank = int(os.environ["TORCHELASTIC_RESTART_COUNT"]), int(os.environ["RANK"])
+os.environ["TORCHELASTIC_RESTART_COUNT"] = str(attempt * rank)
+def pass_place(place):
+    if (attempt, rank) == (place, 1):
+        time.sleep(1)  # The others get ahead.
+        os.kill(os.getpid(), signal.SIGKILL) if place < 2 else 1 / 0
+signal.alarm(60)
+pass_place(0)
+dist.init_process_group("latecomer")
+pass_place(1)
+time.sleep(0.3 * rank)  # So that the others look who is gone.
+group = dist.new_group()
+pass_place(2)
+dist.all_reduce(total := torch.ones(1), group=group)
+dist.send(total, 1) if rank == 0 else dist.recv(total, 0)
+os.write(1, b"attempt %d has %d;" % (attempt, total))
+"""
+
+
+class Restarts(ProgramTest):
+    def test_what_earlier_attempts_have_left_in_the_store_does_no_harm(self):
+        (script := self.scratch / "attempts.py").write_text(ATTEMPTS)
+        finished = run("env", "GLOO_SOCKET_IFNAME=lo", *PYTHON, *TORCHRUN, "--nproc_per_node=2", "--max_restarts=3", script)
+        self.assertEqual(re.findall(r"attempt \d has \d", self.output_of(finished)), ["attempt 3 has 2"] * 2)
 
 
 class Store(ProgramTest):
@@ -26,7 +56,8 @@ class Store(ProgramTest):
             reserved.bind(("127.0.0.1", 0))
             reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             env = ("env", "-u", "LATECOMER_SECRET", "-u", "LATECOMER_JOB", f"XDG_STATE_HOME={self.scratch}",
-                   f"WORLD_SIZE={len(variables)}", "MASTER_ADDR=127.0.0.1", f"MASTER_PORT={reserved.getsockname()[1]}")
+                   f"WORLD_SIZE={len(variables)}", "GLOO_SOCKET_IFNAME=lo", "MASTER_ADDR=127.0.0.1",
+                   f"MASTER_PORT={reserved.getsockname()[1]}")
             ranks = [threads.submit(run, *env, f"RANK={rank}", *own.split(), *PYTHON, "-c", SUM)
                      for rank, own in enumerate(variables)]
         return [rank.result() for rank in ranks]

@@ -1,8 +1,8 @@
-"""Gives the callbacks of our futures their turns (see _order.py).
+"""Tells the gate (native/gate.hpp) of the callbacks of futures, and names them.
 
 PyTorch runs a callback on the thread that ends the future, or on the caller's if it has ended already,
-so timing would decide when it runs. A future that can carry an error to C++ cannot be of a class of
-ours. So the methods of PyTorch's own class are replaced.
+so timing would decide when it runs. It tells a back end nothing of callbacks, least of all those of the
+program's own futures. So the methods of its class are wrapped.
 
 A callback has a turn in one group only. What it issues in another is labelled, so that it can match
 only what the same callback issues on the other ranks: any other order is a mismatch.
@@ -23,14 +23,16 @@ from typing import Any, Callable, Iterator
 import torch
 
 from .._errors import Error
-from ._order import Order, Turn, note_failed_callback
+from . import _backend, _gates
+from ._gates import Gate
 
 Callback = Callable[[Any], Any]
 
-plain_then = torch._C.Future.then
+_plain_then = torch._C.Future.then
 _plain_add_done_callback = torch._C.Future.add_done_callback
 _plain_wait = torch._C.Future.wait
 _plain_collect_all = torch._C._collect_all
+_plain_get_future = torch.distributed.Work.get_future
 
 _POLL_S = 0.001
 _PATIENCE_S = 1
@@ -74,12 +76,12 @@ class _Name:
             name = name._parent
         return False
 
-    def wait_for_earlier(self, order: Order) -> None:
+    def wait_for_earlier(self, gate: Gate) -> None:
         """One of its function that runs on another thread may be about to issue there, or may issue nothing."""
         limit_s = time.monotonic() + _PATIENCE_S
-        while self._parent and order.birth_ns not in self._issued and time.monotonic() < limit_s and any(
+        while self._parent and gate.birth_ns not in self._issued and time.monotonic() < limit_s and any(
                 each.function == self.function and each._count < self._count and not each._has_failed
-                and each._thread != self._thread and order.birth_ns not in each._issued
+                and each._thread != self._thread and gate.birth_ns not in each._issued
                 for each in list(self._parent._unreturned)):
             time.sleep(_POLL_S)
 
@@ -94,27 +96,27 @@ class _Name:
         if self._parent and not has_failed:
             del self._parent._unreturned[self]
 
-    def next_place(self, order: Order) -> str:
+    def next_place(self, gate: Gate) -> str:
         """Of a collective. The text alone would pass for that of an earlier callback, on a rank that
         has one more of the same function. So this also says how many earlier ones were skipped."""
-        self._issued[order.birth_ns] += 1
+        self._issued[gate.birth_ns] += 1
         skipped, name = [], self
         while name._parent:
-            skipped.append(sum(name._skips(each, order) for each in list(name._parent._unreturned)))
+            skipped.append(sum(name._skips(each, gate) for each in list(name._parent._unreturned)))
             name = name._parent
-        return _hash(self.text, self._issued[order.birth_ns], skipped)
+        return _hash(self.text, self._issued[gate.birth_ns], skipped)
 
-    def _skips(self, other: _Name, order: Order) -> bool:
+    def _skips(self, other: _Name, gate: Gate) -> bool:
         """One that merely runs on another thread does not count, since that depends on timing."""
         return (other.function == self.function and other._count < self._count
-                and order.birth_ns not in other._issued and (other._has_failed or other._thread == self._thread))
+                and gate.birth_ns not in other._issued and (other._has_failed or other._thread == self._thread))
 
 
 class _Origin:
     """Where in the program a callback was added."""
 
-    def __init__(self, order: Order | None, number: int, name: _Name, name_in_group: _Name) -> None:
-        self.order = order  # None if no one group's order says when it runs.
+    def __init__(self, gate: Gate | None, number: int, name: _Name, name_in_group: _Name) -> None:
+        self.gate = gate  # None if no one group's order says when it runs.
         self.number = number  # Rises with each that the program itself adds.
         self.name = name
         self.name_in_group = name_in_group  # Some ranks may have used the function in other groups too.
@@ -127,79 +129,63 @@ class _Thread(threading.local):
 
 
 _thread = _Thread()
-_order_of: weakref.WeakKeyDictionary[Any, Order] = weakref.WeakKeyDictionary()
+_gate_of: weakref.WeakKeyDictionary[Any, Gate] = weakref.WeakKeyDictionary()
 _of_the_program: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures that depend on one that the program has made.
 _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
 _numbers = itertools.count()
 _program = _Name()
-_program_in: weakref.WeakKeyDictionary[Order, _Name] = weakref.WeakKeyDictionary()
-_added_in: weakref.WeakKeyDictionary[Order, str] = weakref.WeakKeyDictionary()
+_program_in: weakref.WeakKeyDictionary[Gate, _Name] = weakref.WeakKeyDictionary()
 
 
-def belonging_to(order: Order | None, future: Any) -> Any:
-    if order and future is not None:
-        _order_of[future] = order
+def _belonging_to(gate: Gate | None, future: Any) -> Any:
+    if gate and future is not None:
+        _gate_of[future] = gate
     return future
 
 
-def place_in_running_callback(order: Order) -> str | None:
+def origin_in_running_callback(gate: Gate) -> tuple[str | None, str, bool, bool]:
+    """Of a collective that this thread is about to issue there: its label, and the rest as in native/place.hpp."""
     origin = _thread.origin
-    return origin and (origin.name_in_group if origin.order is order else origin.name).next_place(order)
+    is_at_home = origin.gate is gate
+    label = None if is_at_home else _label_away_from_home(origin, gate)
+    # On another rank, a callback that is older than the group may have failed before there was one to tell.
+    return (label, (origin.name_in_group if is_at_home else origin.name).next_place(gate),
+            origin.birth_ns < gate.birth_ns, origin.gate is None and origin.name.passes_another())
 
 
-def running_callback_is_older_than(order: Order) -> bool:
-    """On another rank it may then have failed before there was a group to tell."""
-    return _thread.origin is not None and _thread.origin.birth_ns < order.birth_ns
-
-
-def running_callback_passes_another() -> bool:
-    origin = _thread.origin
-    return origin is not None and origin.order is None and origin.name.passes_another()
-
-
-def callbacks_added_before(order: Order) -> str | None:
-    """For a collective of the program's own: a digest of the functions that it has added there since its last."""
-    return None if _thread.origin else _hash(_added_in.pop(order, ""))
-
-
-def label_for(order: Order) -> str | None:
-    """For a collective that this thread is about to issue in that group."""
-    origin = _thread.origin
-    if origin is None or origin.order is order:
-        return None
-    if origin.order is None:
-        origin.name.wait_for_earlier(order)
+def _label_away_from_home(origin: _Origin, gate: Gate) -> str:
+    if origin.gate is None:
+        origin.name.wait_for_earlier(gate)
         return origin.label
     # One that has overtaken another of its own group must neither pass for it, nor wait for those that wait for it.
-    first = min(each.number for each in [origin, *list(_waiting.values())] if each.order is origin.order)
-    while any(each.order not in (None, origin.order) and each.number < first for each in list(_waiting.values())):
+    first = min(each.number for each in [origin, *list(_waiting.values())] if each.gate is origin.gate)
+    while any(each.gate not in (None, origin.gate) and each.number < first for each in list(_waiting.values())):
         time.sleep(_POLL_S)
     return origin.name.text if first < origin.number else origin.label
 
 
 def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
     outer, _thread.origin = _thread.origin, origin
+    _backend.set_in_callback(True)
     origin.name.note_start(), origin.name_in_group.note_start()
     has_failed = False
     try:
         return callback(future)
     except BaseException:
         has_failed = True
-        note_failed_callback()
-        if origin.order and future.done():  # Otherwise we have refused it, and it has not run.
-            origin.order.note_own_failure()
+        _gates.note_failed_callback()
+        if origin.gate and future.done():  # Otherwise we have refused it, and it has not run.
+            origin.gate.note_own_failure()
         raise
     finally:
         _thread.origin = outer
+        _backend.set_in_callback(outer is not None)
         origin.name.note_end(has_failed), origin.name_in_group.note_end(has_failed)
 
 
-class _CallbackTurn(Turn):
-    is_callback = True
-
-    def __init__(self, order: Order, future: Any, callback: Callback, origin: _Origin) -> None:
-        super().__init__()
-        self._order, self._arguments = order, (callback, future, origin)
+class _CallbackTurn:
+    def __init__(self, gate: Gate, future: Any, callback: Callback, origin: _Origin) -> None:
+        self._gate, self._arguments = gate, (callback, future, origin)
         self.trigger: torch.futures.Future = torch.futures.Future()
 
     def run(self, _trigger: Any) -> Any:
@@ -209,25 +195,25 @@ class _CallbackTurn(Turn):
             return _call(*self._arguments)
         finally:
             del _waiting[self]
-            self._order.callback_has_returned()
+            self._gate.callback_has_returned()
 
-    def end(self, order: Order) -> None:
+    def start(self) -> None:
         self.trigger.set_result(None)
 
     def _refuse(self, _future: Any) -> None:
-        self._order.require_running()
+        self._gate.require_running()
         raise Error("a callback cannot run, because the one before it waits for a later collective")
 
 
-def _origin_of(callback: Callback, order: Order | None) -> _Origin:
+def _origin_of(callback: Callback, gate: Gate | None) -> _Origin:
     if outer := _thread.origin:
-        return _Origin(order if outer.order is order else None, outer.number,
+        return _Origin(gate if outer.gate is gate else None, outer.number,
                        outer.name.next_for(callback), outer.name_in_group.next_for(callback))
-    in_group = _program_in.setdefault(order, _Name("in a group")).next_for(callback) if order else _Name()
-    origin = _Origin(order, next(_numbers), _program.next_for(callback), in_group)
-    if order:  # These share a label, since ranks may be in different groups. They go by their numbers.
+    in_group = _program_in.setdefault(gate, _Name("in a group")).next_for(callback) if gate else _Name()
+    origin = _Origin(gate, next(_numbers), _program.next_for(callback), in_group)
+    if gate:  # These share a label, since ranks may be in different groups. They go by their numbers.
         origin.label = "a callback of another group"
-        _added_in[order] = _hash(_added_in.get(order), in_group.function)
+        gate.note_added(in_group.function)
     return origin
 
 
@@ -235,46 +221,47 @@ def _is_of_collectives(future: Any) -> bool:
     return not isinstance(future, torch.futures.Future) and future not in _of_the_program
 
 
-def _derived(order: Order | None, future: Any, *causes: Any) -> Any:
-    if not order and future is not None and not all(map(_is_of_collectives, causes)):
+def _derived(gate: Gate | None, future: Any, *causes: Any) -> Any:
+    if not gate and future is not None and not all(map(_is_of_collectives, causes)):
         _of_the_program.add(future)
-    return belonging_to(order, future)
+    return _belonging_to(gate, future)
 
 
 def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callback) -> Any:
-    order = _order_of.get(future)
-    if order:
-        order.advance_until(future.done)
-        if order.is_own_thread() and not future.done():  # It is the running callback's own.
-            order = None
-    origin = _origin_of(callback, order)
+    gate = _gate_of.get(future)
+    if gate:
+        gate.advance_until(future.done)
+        if gate.is_own_thread() and not future.done():  # It is the running callback's own.
+            gate = None
+    origin = _origin_of(callback, gate)
     if not _is_of_collectives(future):
         origin.name.note_unordered()
-    if not order or order.is_own_thread() or (future.done() and order.is_idle()):
-        child = plain(future, lambda done: _call(callback, belonging_to(order, done), origin))
-        return _derived(order, child, future)
-    turn = _CallbackTurn(order, future, callback, origin)
+    if not gate or gate.is_own_thread() or (future.done() and gate.is_idle()):
+        child = plain(future, lambda done: _call(callback, _belonging_to(gate, done), origin))
+        return _derived(gate, child, future)
+    turn = _CallbackTurn(gate, future, callback, origin)
     child = plain(turn.trigger, turn.run)
     _waiting[turn] = origin
-    order.add(turn)
-    return belonging_to(order, child)
+    _gates.add_callback(gate, turn.start)
+    return _belonging_to(gate, child)
 
 
 def _wait(future: Any) -> Any:
-    if order := _order_of.get(future):
-        order.advance_until(future.done)
+    if gate := _gate_of.get(future):
+        gate.advance_until(future.done)
     return _plain_wait(future)
 
 
 def _collect_all(futures: list[Any]) -> Any:
     collected = _plain_collect_all(futures)
-    orders = {_order_of.get(future) for future in futures}
-    return _derived(orders.pop() if len(orders) == 1 else None, collected, *futures)
+    gates = {_gate_of.get(future) for future in futures}
+    return _derived(gates.pop() if len(gates) == 1 else None, collected, *futures)
 
 
 def give_callbacks_turns() -> None:
-    torch._C.Future.then = lambda future, callback: _attach(plain_then, future, callback)
+    torch._C.Future.then = lambda future, callback: _attach(_plain_then, future, callback)
     torch._C.Future.add_done_callback = lambda future, callback: _attach(_plain_add_done_callback, future,
                                                                          callback)
     torch._C.Future.wait = _wait
     torch._C._collect_all = _collect_all
+    _backend.Work.get_future = lambda work: _belonging_to(work._gate, _plain_get_future(work))

@@ -8,7 +8,7 @@ import os
 import socket
 from datetime import timedelta
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Sequence
 
 import numpy as np
 import torch.distributed as dist
@@ -17,12 +17,10 @@ from .._communicator import Communicator, init
 from .._errors import Error
 from .._lifetime import Handle, adopt
 from .._native import Allgather, Config, lib
-from ._leaving import stand_in_for_server, watched
+from ._leaving import stand_in_for_server
+from ._meeting import Members
 
 _PATH_BYTES = 4096
-
-# The default group's communicator and timeout, if that group is ours.
-_world: tuple[Communicator, timedelta] | None = None
 
 
 class _StoreAllgather:
@@ -30,6 +28,7 @@ class _StoreAllgather:
 
     def __init__(self, store: dist.Store, rank: int, size: int) -> None:
         self._store, self._rank, self._size = store, rank, size
+        self._rounds = 0
         self.error: Exception | None = None  # An exception cannot pass through C.
         self.function = Allgather(self._callback)
 
@@ -49,8 +48,8 @@ class _StoreAllgather:
         return 0
 
     def _gather(self, block: bytes) -> bytes:
-        # The store counts the rounds, because it may still hold the keys of a destroyed group.
-        prefix = f"latecomer/{self._store.add(f'latecomer/rounds/{self._rank}', 1)}"
+        self._rounds += 1
+        prefix = f"round-{self._rounds}"
         self._store.set(f"{prefix}/{self._rank}", block)
         if self._rank == 0:
             blocks = b"".join(self._store.get(f"{prefix}/{rank}") for rank in range(self._size))
@@ -58,41 +57,22 @@ class _StoreAllgather:
         return self._store.get(f"{prefix}/all")
 
 
-def communicator_for(options: Any) -> Communicator:
-    """Only a group's members come here. `options` is PyTorch's _DistributedBackendOptions.
-
-    A subgroup shares the default group's threads and connections. But a deadline belongs to a whole
-    job, so a group with another timeout starts a job of its own, as does one under another back end.
-    """
-    global _world
-    allgather = _StoreAllgather(watched(options.store, options), options.group_rank, options.group_size)
-    is_subgroup = dist.is_initialized()
+def communicator_for(members: Members, parent: Handle | None, ranks: Sequence[int]) -> Handle:
+    """With a `parent`, of those of its `ranks`. It then shares the parent's threads and connections."""
+    allgather = _StoreAllgather(members.store, members.rank, members.size)
     try:
-        if is_subgroup and dist.get_backend() == "latecomer" and _world and _world[1] == options.timeout:
-            ranks = list(options.global_ranks_in_group)
-            return Communicator(_create(_world[0]._handle, ranks, allgather))
-        comm = Communicator(_join(options, allgather))
+        if parent:
+            return adopt(lib.lc_comm_create, parent, parent.get(), (ctypes.c_int * len(ranks))(*ranks),
+                         len(ranks), allgather.function, None)
+        config = Config(struct_bytes=ctypes.sizeof(Config), allgather=allgather.function, allgather_is_public=1,
+                        rank=members.rank, size=members.size)
+        return adopt(lib.lc_init, None, ctypes.byref(config))
     except Error as error:
         if isinstance(allgather.error, Error):  # It names who is gone.
             raise allgather.error from None
         raise error from allgather.error
     finally:
         allgather.close()
-    if not is_subgroup:
-        _world = comm, options.timeout
-    return comm
-
-
-def _create(parent: Handle, ranks: list[int], allgather: _StoreAllgather) -> Any:
-    return adopt(lib.lc_comm_create, parent, parent.get(), (ctypes.c_int * len(ranks))(*ranks),
-                 len(ranks), allgather.function, None)
-
-
-def _join(options: Any, allgather: _StoreAllgather) -> Any:
-    deadline_s = 0 if "LATECOMER_DEADLINE" in os.environ else options.timeout.total_seconds()
-    config = Config(struct_bytes=ctypes.sizeof(Config), allgather=allgather.function, allgather_is_public=1,
-                    rank=options.group_rank, size=options.group_size, deadline_s=deadline_s)
-    return adopt(lib.lc_init, None, ctypes.byref(config))
 
 
 def add_store_to_launcher() -> None:
@@ -103,7 +83,7 @@ def add_store_to_launcher() -> None:
     usual = handlers["env"]
 
     def handler(url: str, **keywords: Any) -> Iterator[tuple[dist.Store, int, int]]:
-        if "MASTER_ADDR" in os.environ:
+        if {"MASTER_ADDR", "MASTER_PORT"} <= os.environ.keys():
             yield from usual(url, **keywords)
         else:
             yield _open_store(keywords.get("timeout", dist.default_pg_timeout))

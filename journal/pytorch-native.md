@@ -1,0 +1,62 @@
+# A native back end for PyTorch, and what is left of our hold on its futures
+
+**Decision.** A `c10d::Backend` in C++, compiled for the user's own PyTorch. Its *gate* keeps the order of the program's text. The wrappers of PyTorch's futures stay, because no gate can
+do without them. PyTorch 1.13 is dropped.
+
+## The problem
+We had only ever run on Debian's 1.13. On 2.14, 89 cases were played beside Gloo: 58 were right, 4 silently wrong, 1 hung, 1 crashed, 17 raised, and Gloo refused 8 too. Most had one cause:
+[a process group in Python](pytorch.md) goes round the dispatcher, and has no `Backend` for the CPU. It also cost about 170 us a call.
+
+| Option | One float, one node | Outcome |
+|---|--:|---|
+| Mend the Python group | 180 to 224 us | [Stopgaps](bugs/torch-graphs-drop-collectives.md) cured the wrong answers. Pipelining, `async_save` and others ask for the `Backend` itself. |
+| A `Backend` in Python, which 2.14 allows (a prototype) | 36 us | `is_completed()` never became true, and `batch_isend_irecv` crashed. |
+| Native, with a gate that blocks callers (a prototype) | 12 us | Three programs that were right hung, and one that was refused got a wrong sum. |
+| **Native, with a gate that holds collectives** | 8 to 17 us | 82 cases are right, and Gloo refuses the other 7 too. |
+
+The prototypes ran with three ranks on a shared Xeon, and the rest with two on a busy EPYC.
+
+## Why the wrappers of futures stay
+The plan was to delete them. The prototype's gate needs to know only that Python has taken a future: a later collective then waits in its call until that future's callbacks have returned. That fails in two ways.
+
+- *It blocks the caller.* A callback may wait for a collective that the program issues later, and then neither goes on. So our gate queues the collective and returns. To bring it forward,
+  it must be told that a callback waits, and `Future::wait` is a condition variable in a final class.
+- *It cannot see the program's own futures.* Say that all ranks add two callbacks of one function to futures of their own, and that rank 0 ends the first while the others end the second.
+  Every rank calls the back end from the same line with the same stack, exactly as in a right program. Only `then` saw the difference. That program was refused before, and would silently sum unrelated tensors.
+
+Refusing every collective from a callback of such a future would also need the wrapper. So `_futures.py` stays, to name callbacks and give them turns. The queue and the comparison of places moved to C++,
+and a program without callbacks runs none of our Python in a collective.
+
+**The comparison stays too:** a maximum of seven integers beside each collective. A rank whose callback has failed must ask the others what they have added, and they cannot know that it will ask. Comparing only
+where a rank has callbacks would make a logger on rank 0 a mismatch. In flight beside the collective, it could not be told from noise on a busy machine. With and without it, in turn, one float took
+13, 17, 8 and 13, 14, 10 us on one node, and 77, 105, 95 and 97, 131, 103 us on two.
+
+**A blocking call ends its own turn.** The Python version woke the group's thread and was woken by it. `async_op=True` still does, and takes 5 to 10 us longer.
+
+## What the dispatcher took away
+Each of these was right or refused before, and would have become silently wrong. Gloo has them all. We found them by playing the old tests and some odd tensors on both versions.
+
+- The operators' schemas do not say that they write. So a negated or conjugated view is resolved into a copy, and the sum is lost: -1 where -3 is right.
+- `make_fx` records a call, but not its `wait`. A replayed `async_op=True` or `recv` went on with the old data.
+
+`_dispatch.py` registers kernels for just those keys. A kernel for `PreDispatch` was never reached, because the Python dispatcher comes first. We left one change: a collective of meta or fake tensors does nothing,
+where we raised an error. PyTorch's own inference of shapes relies on that.
+
+## Timeouts
+The group's timeout was the job's deadline, so a group with another timeout needed a job of its own. `barrier(timeout=)` may also be *longer* than the group's. A deadline for each communicator, in the node's
+memory, lets a slow rank overwrite a fast one's. So the back end keeps the time itself, and calls `lc_declare_overdue`. The engine notices at its next query for `latecomer status`, which costs a steady step nothing,
+and is up to a second late. All subgroups now share the default group's threads and connections.
+
+## Restarts
+`torchrun` keeps one store for all attempts. After a kill before `init_process_group` or `new_group`, the ranks' own counters in it differed for good. The obvious cure, `TORCHELASTIC_RESTART_COUNT` in the keys, relies on a count that
+each node's agent keeps for itself. So ranks draw tickets (`_meeting.py`), and the test gives them different counts. The list of workers that have exited was stale in the same way.
+
+## Compiling
+`Backend.hpp` changed between 2.13 and 2.14, so no wheel can serve both. pip hides the user's PyTorch from a build, by environment variables that `python -E` ignores. Where that finds none, the first import compiles.
+A module for another PyTorch is an error, not rebuilt: two environments may share the folder. All files are one unit, of 35 s, since nearly all of that goes to PyTorch's headers.
+
+## What went wrong
+- The digest of "no callbacks added" became zero, which also stood for "from a callback". An old test of a failed callback caught the wrong sum.
+- On 1.13, a barrier after `new_group` hid that we made a group without Gloo when a member died as that connected.
+
+Not done: 2.14's experimental `reconfigure`, which Gloo has. It raises an error.

@@ -1,0 +1,102 @@
+#pragma once
+
+// The methods that PyTorch's dispatcher calls. Python makes the communicator, and frees it.
+
+#include "point_to_point.hpp"
+#include "work.hpp"
+
+namespace lc::pytorch {
+
+using BackendPointer = c10::intrusive_ptr<c10d::Backend>;
+using StorePointer = c10::intrusive_ptr<c10d::Store>;
+
+// Set by the wrapper in which callbacks run. Only then is Python asked where a call comes from.
+inline thread_local bool is_in_callback = false;
+
+class Backend final : public c10d::Backend {
+ public:
+  // `group` is the Python half: a latecomer.torch._group.Group.
+  Backend(std::shared_ptr<Gate> gate, std::shared_ptr<PointToPoint> point_to_point,
+          PythonObject group);
+  ~Backend() override { shutdown(); }
+
+  const std::string getBackendName() const override { return "latecomer"; }
+  c10::intrusive_ptr<Options> getBackendOptions() override;
+  uint64_t getSequenceNumberForGroup() override { return calls_; }
+  c10d::ErrorType getError() override;
+  void setTimeout(Milliseconds timeout) override { gate_->set_timeout(timeout); }
+  void enableCollectivesTiming() override {}  // As on Gloo: it is about a GPU's events.
+  void abort() override { gate_->abort(); }
+  void shutdown() override;  // Waits for no other rank.
+
+  bool supportsSplitting() const override { return true; }
+  BackendPointer split(const StorePointer& store, const std::vector<int>& ranks,
+                       const c10::intrusive_ptr<Options>& options) override;
+  BackendPointer merge(const StorePointer& store, const c10::intrusive_ptr<Options>& options,
+                       const int& rank, const int& size) override;
+
+  WorkPointer allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) override;
+  WorkPointer allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions& options) override;
+  WorkPointer allreduce_coalesced(Tensors& tensors,
+                                  const c10d::AllreduceCoalescedOptions& options) override;
+  WorkPointer reduce(Tensors& tensors, const c10d::ReduceOptions& options) override;
+  WorkPointer broadcast(Tensors& tensors, const c10d::BroadcastOptions& options) override;
+  WorkPointer barrier(const c10d::BarrierOptions& options) override;
+
+  WorkPointer allgather(std::vector<Tensors>& outputs, Tensors& inputs,
+                        const c10d::AllgatherOptions& options) override;
+  WorkPointer allgather_coalesced(std::vector<Tensors>& outputs, Tensors& inputs,
+                                  const c10d::AllgatherOptions& options) override;
+  WorkPointer all_gather_single(Tensor& output, Tensor& input,
+                                const c10d::AllgatherOptions& options) override;
+  WorkPointer all_gather_single_coalesced(Tensors& outputs, Tensors& inputs,
+                                          const c10d::AllgatherOptions& options) override;
+
+  WorkPointer reduce_scatter(Tensors& outputs, std::vector<Tensors>& inputs,
+                             const c10d::ReduceScatterOptions& options) override;
+  WorkPointer reduce_scatter_single(Tensor& output, Tensor& input,
+                                    const c10d::ReduceScatterOptions& options) override;
+  WorkPointer reduce_scatter_single_coalesced(Tensors& outputs, Tensors& inputs,
+                                              const c10d::ReduceScatterOptions& options) override;
+
+  WorkPointer gather(std::vector<Tensors>& outputs, Tensors& inputs,
+                     const c10d::GatherOptions& options) override;
+  WorkPointer gather_single(Tensor& output, Tensor& input,
+                            const c10d::GatherOptions& options) override;
+  WorkPointer scatter(Tensors& outputs, std::vector<Tensors>& inputs,
+                      const c10d::ScatterOptions& options) override;
+  WorkPointer alltoall(Tensors& outputs, Tensors& inputs,
+                       const c10d::AllToAllOptions& options) override;
+  WorkPointer all_to_all_single(Tensor& output, Tensor& input, std::vector<int64_t>& output_rows,
+                                std::vector<int64_t>& input_rows,
+                                const c10d::AllToAllOptions& options) override;
+
+  WorkPointer send(Tensors& tensors, int to, int tag) override;
+  WorkPointer recv(Tensors& tensors, int from, int tag) override;
+  WorkPointer recvAnysource(Tensors& tensors, int tag) override;
+  void monitoredBarrier(const c10d::BarrierOptions& options, bool waits_for_all) override;
+
+ private:
+  // `plan` fills a Collective, and returns the tensors that the future will hold.
+  WorkPointer issue(c10d::OpType type, const char* title, const auto& options, const auto& plan);
+  Origin origin_of(Collective& collective) const;
+  // Gives a step of a longer collective a turn of its own, and waits for it.
+  void run(const std::function<void(Collective&)>& plan, Milliseconds timeout);
+  void plan_allreduce(Collective& call, const Tensor& tensor,
+                      const c10d::AllreduceOptions& options);
+  void plan_sparse_sum(Collective& call, const Tensor& tensor,
+                       const c10d::AllreduceOptions& options);
+
+  int root_of(const auto& options) const;
+  const Tensors& block_each(const Tensors& blocks) const;
+  Collective::Blocks by_rank(const Tensors& blocks) const;
+  Tensors split_rows(const Tensor& tensor, std::vector<int64_t> rows) const;
+
+  const std::shared_ptr<Gate> gate_;
+  const std::shared_ptr<PointToPoint> point_to_point_;
+  const PythonObject group_;
+  const bool library_has_deadline_ = std::getenv("LATECOMER_DEADLINE") != nullptr;
+  std::atomic<uint64_t> calls_ = 0;
+};
+
+}  // namespace lc::pytorch

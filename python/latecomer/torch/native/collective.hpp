@@ -1,0 +1,82 @@
+#pragma once
+
+// The library's calls for one call of a process group, and the copies before and after them. A
+// dense tensor of a type that the library knows is never copied.
+//
+// The result is as if all inputs were read first, and then the outputs written one after the other.
+// So a tensor that overlaps an output goes through a copy, unless the library's call is in place.
+
+#include <functional>
+
+#include "tensors.hpp"
+
+namespace lc::pytorch {
+
+class Collective {
+ public:
+  using Call = std::function<lc_status(lc_comm*, lc_request**)>;
+  using Blocks = std::vector<std::pair<int, Tensor>>;  // Each with its rank.
+
+  Collective(int rank, int size) : rank_(rank), size_(size) {}
+
+  // Must come first, with all that this rank's call may write.
+  const Tensors& writes(const Tensors& outputs);
+
+  void allreduce(const Tensor& tensor, const c10d::ReduceOp& op);
+  void reduce(const Tensor& source, const Tensor& target, const c10d::ReduceOp& op, int root);
+  void reduce_scatter(const Tensor& source, const Tensor& target, const c10d::ReduceOp& op);
+  void reduce_scatter(const Tensors& blocks, const Tensor& target, const c10d::ReduceOp& op);
+  void broadcast(const Tensor& tensor, int root);
+  void allgather(const Tensor& source, const Tensor& target);
+  void allgather(const Tensor& source, const Tensors& blocks);
+  void exchange(const Blocks& sends, const Blocks& receives);
+  void barrier() { calls_.emplace_back(lc_ibarrier); }
+
+  // What the ranks must have alike, and the library is not told.
+  void add_label(const std::string& label) { label_ += label + " "; }
+  void afterwards(std::function<void()> step) { steps_.push_back(std::move(step)); }
+
+  // In its turn, since a callback may write the inputs until then. Makes the first copies.
+  const std::vector<Call>& prepare();
+  // Once all the calls have succeeded.
+  void put_outputs_in_place();
+
+ private:
+  // What a reduction of the library takes. `out` is null if this rank gets nothing.
+  struct Reduction {
+    const void* in;
+    void* out;
+    Elements elements;
+    lc_op op;
+  };
+
+  // `target` gets `count` elements of the reduced source, from `first` on. Returns nothing if the
+  // library has no such reduction, and other calls have been made for it.
+  std::optional<Reduction> reduction(const Tensor& source, const Tensor* target,
+                                     const c10d::ReduceOp& op, int64_t first, int64_t count);
+  void multiply(const Tensor& source, const Tensor* target, int64_t first, int64_t count);
+  void require_a_block_each(const Tensor& whole, const Tensor& block) const;
+  void label_type(const Tensor& tensor);
+  Call comparison_of_labels() const;
+
+  // The number of outputs that it may share memory with.
+  ptrdiff_t overlaps(const Tensor& tensor) const;
+  Tensor copy_of(const Tensor& tensor, at::ScalarType type);
+  void copy_afterwards(const Tensor& source, const Tensor& target);
+  // The memory to give to the library.
+  std::byte* input(const Tensor& tensor, at::ScalarType type, const void* in_place_at = nullptr);
+  std::byte* output(const Tensor& tensor, at::ScalarType type);
+  std::byte* keep(Tensor tensor);
+
+  int rank_;
+  int size_;
+  c10::SmallVector<uintptr_t, 2> firsts_;  // These two hold the outputs' extents, each ascending.
+  c10::SmallVector<uintptr_t, 2> ends_;
+  c10::SmallVector<Tensor, 2> kept_;
+  std::vector<std::pair<Tensor, Tensor>> copies_;  // Each a source and its target.
+  std::string label_;
+  std::vector<Call> calls_;
+  std::vector<std::function<void()>> steps_;
+};
+
+}  // namespace lc::pytorch

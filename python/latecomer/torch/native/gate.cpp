@@ -1,0 +1,217 @@
+#include "gate.hpp"
+
+#include <c10/util/StringUtil.h>
+
+namespace lc::pytorch {
+
+namespace {
+
+const std::thread::id kNobody;
+constexpr const char* kDestroyed = "the group has been destroyed";
+constexpr const char* kPlacesDiffer =
+    "the calls differ: ranks have issued this collective from different places, after a callback "
+    "failed or waited for a later collective";
+constexpr const char* kPassed =
+    "the calls differ, or may: a callback has issued this collective before an earlier one of the "
+    "same function has started. End your own futures in the order of their callbacks, and drop "
+    "none";
+
+void run_signal_handlers() {
+  const py::gil_scoped_acquire gil;
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+}  // namespace
+
+void Gate::serve() {
+  Lock lock(mutex_);
+  while (!is_over_) {
+    work_for_thread_.wait(lock,
+                          [&] { return ender_ == kNobody && (has_turns() || is_finishing_); });
+    ender_ = std::this_thread::get_id();
+    while (has_turns()) end_next(lock, kLongestWait);
+    ender_ = kNobody;
+    is_over_ |= is_finishing_;
+  }
+}
+
+void Gate::finish() {
+  if (::getpid() != process_) return;  // A forked child may have inherited the mutex locked.
+  const Lock lock(mutex_);
+  is_finishing_ = true;
+  work_for_thread_.notify_one();
+}
+
+void Gate::finish_for_exit() {
+  if (const Lock lock(mutex_); !stop_) stop_.emplace(Error::kOther, "the program is exiting");
+  is_exiting_ = true;
+  finish();
+}
+
+void Gate::abort() {
+  const py::gil_scoped_acquire gil;
+  handle_->attr("abort")();
+}
+
+bool Gate::fail_if_stuck() {
+  {
+    const Lock lock(mutex_);
+    if (held_.empty() || !in_callback_since_ || Clock::now() - *in_callback_since_ < timeout())
+      return false;
+    stop_.emplace(Error::kOther,
+                  c10::str("a future's callback has not returned within ", timeout().count() / 1e3,
+                           " s: the collectives that were asked for after it wait for that"));
+    is_over_ = true;
+  }
+  abort();
+  advance_until([] { return false; });
+  return true;
+}
+
+void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
+  require(::getpid() == process_, "a forked child cannot use its parent's group");
+  Lock lock(mutex_);
+  Origin* origin = turn->origin();
+  if (origin && is_finishing_)
+    throw Error(Error::kArgument, is_exiting_ ? stop_->what() : kDestroyed);
+  if (origin && origin->added) origin->added = disturbances_.take_added();
+  // On the thread that ends turns, it comes from the callback whose turn it is.
+  const bool is_held = !origin || (has_callbacks() && !is_own_thread());
+  is_held ? held_.push_back(turn) : issue(turn);
+  const bool must_end_it = is_own_thread() || is_over_;
+  lock.unlock();
+  if (must_end_it) return advance_until([&] { return turn->has_ended(); });
+  if (is_held || !caller_waits) work_for_thread_.notify_one();
+}
+
+bool Gate::wait_for(const Turn& turn, Clock::time_point limit) {
+  if (is_own_thread()) advance_until([&] { return turn.has_ended(); });
+  for (Clock::time_point now = Clock::now(); !turn.has_ended() && now < limit; now = Clock::now()) {
+    wait_briefly_for(turn, std::min(kLongestWait, limit - now));
+    if (!turn.has_ended()) run_signal_handlers();
+  }
+  return turn.has_ended();
+}
+
+void Gate::wait_briefly_for(const Turn& turn, Clock::duration patience) {
+  const Clock::time_point limit = Clock::now() + patience;
+  Lock lock(mutex_);
+  const auto may_end_one = [&] { return ender_ == kNobody && !issued_.empty(); };
+  news_for_waiters_.wait_until(lock, limit, [&] { return turn.has_ended() || may_end_one(); });
+  if (turn.has_ended() || !may_end_one()) return;
+  ender_ = std::this_thread::get_id();
+  do {
+    end_next(lock, patience);
+  } while (!turn.has_ended() && !issued_.empty() && (patience = limit - Clock::now()).count() > 0);
+  ender_ = kNobody;
+  if (has_turns() || is_finishing_) work_for_thread_.notify_one();
+}
+
+void Gate::advance_until(const std::function<bool()>& done) {
+  while (!done()) {
+    Lock lock(mutex_);
+    if (!(is_own_thread() || is_over_) || !has_turns()) return;
+    end_next(lock, kLongestWait);
+  }
+}
+
+void Gate::issue(std::shared_ptr<Turn> turn) {
+  if (const Origin* origin = turn->origin()) {
+    ++open_collectives_;
+    stop_ ? turn->turn_away(*stop_)
+          : turn->issue(disturbances_.place_of(*origin, running_callbacks_ > 0));
+  } else {
+    ++running_callbacks_;
+  }
+  issued_.push_back(std::move(turn));
+}
+
+void Gate::issue_first_held() {
+  issue(std::move(held_.front()));
+  held_.pop_front();
+}
+
+void Gate::end_next(Lock& lock, Clock::duration patience) {
+  if (issued_.empty()) {
+    if (running_callbacks_ > 0) disturbances_.note_turn_brought_forward();
+    issue_first_held();
+  }
+  std::shared_ptr<Turn> turn = std::move(issued_.front());
+  issued_.pop_front();
+  in_callback_since_ = turn->origin() ? std::nullopt : std::optional(Clock::now());
+  lock.unlock();
+  if (turn->await(patience)) {
+    turn->end();
+    turn->has_ended_ = true;
+    turn.reset();  // Without the mutex, since the end of a tensor may run any code.
+  }
+  lock.lock();
+  if (turn) return issued_.push_front(std::move(turn));
+  if (running_callbacks_ > 0) in_callback_since_ = Clock::now();
+  news_for_waiters_.notify_all();
+}
+
+bool Gate::is_idle() {
+  const Lock lock(mutex_);
+  return open_collectives_ == 0 && !has_callbacks();
+}
+
+std::optional<Error> Gate::reason_for_stop() {
+  const Lock lock(mutex_);
+  return stop_;
+}
+
+void Gate::require_same_places(const Place& place, const Origin& origin) {
+  Lock lock(mutex_);
+  if (origin.added && place.callbacks_differ() && running_callbacks_ > 0)
+    disturbances_.note_passing_unlike();
+  if (place.differs() || place.anyone_passes())
+    stop_.emplace(Error::kMismatch, place.differs() ? kPlacesDiffer : kPassed);
+  if (!stop_ || stop_->kind != Error::kMismatch) return;
+  const Error mismatch = *stop_;
+  lock.unlock();
+  abort();
+  throw mismatch;
+}
+
+Error Gate::error_of(lc_status status, const std::string& text, uint64_t number) {
+  const py::gil_scoped_acquire gil;
+  const py::object error = handle_->attr("error_of")(static_cast<int>(status), py::bytes(text));
+  if (status == LC_ERR_FAILED) {
+    if (!has_failed()) first_failed_ = number;
+    error.attr("sequence") = first_failed_.load();  // The library counts our comparisons too.
+  }
+  return {status == LC_ERR_ARGUMENT ? Error::kArgument : Error::kOther, py::str(error),
+          share(error)};
+}
+
+void Gate::collective_has_ended() {
+  const Lock lock(mutex_);
+  --open_collectives_;
+}
+
+void Gate::callback_has_returned() {
+  const Lock lock(mutex_);
+  if (--running_callbacks_ == 0) in_callback_since_.reset();
+  // It may have found its group destroyed, and later collectives must not take the place of its
+  // own.
+  if (!held_.empty() && is_finishing_ && !stop_) stop_.emplace(Error::kOther, kDestroyed);
+  while (running_callbacks_ == 0 && !held_.empty() && held_.front()->origin()) issue_first_held();
+}
+
+void Gate::note_added(const std::string& function) {
+  const Lock lock(mutex_);
+  disturbances_.note_added(function);
+}
+
+void Gate::note_failed_callback() {
+  const Lock lock(mutex_);
+  disturbances_.note_failed_callback();
+}
+
+void Gate::note_own_failure() {
+  const Lock lock(mutex_);
+  disturbances_.note_own_failure();
+}
+
+}  // namespace lc::pytorch

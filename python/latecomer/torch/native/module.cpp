@@ -1,0 +1,103 @@
+// latecomer.torch._backend: what the package's Python needs of the classes beside this file.
+
+#include <pybind11/chrono.h>
+#include <pybind11/functional.h>
+#include <torch/csrc/utils/pybind.h>
+
+#include "backend.hpp"
+
+namespace lc::pytorch {
+
+namespace {
+
+const py::call_guard<py::gil_scoped_release> kWithoutGil;
+
+class CallbackTurn final : public Turn {
+ public:
+  explicit CallbackTurn(PythonObject function) : function_(std::move(function)) {}
+
+ private:
+  void end() noexcept override {
+    const py::gil_scoped_acquire gil;
+    try {
+      (*function_)();
+    } catch (py::error_already_set& error) {
+      error.discard_as_unraisable("a future's callback");
+    }
+  }
+
+  const PythonObject function_;
+};
+
+void add_callback(Gate& gate, py::object function) {
+  const auto turn = std::make_shared<CallbackTurn>(share(std::move(function)));
+  const WithoutGil without_gil;
+  gate.add(turn, false);
+}
+
+void translate(std::exception_ptr thrown) {
+  try {
+    if (thrown) std::rethrow_exception(thrown);
+  } catch (const Error& error) {
+    const py::object made = error.in_python
+                                ? *error.in_python
+                                : py::module_::import("latecomer.torch._exceptions")
+                                      .attr("error_of")(static_cast<int>(error.kind), error.what());
+    py::set_error(py::type::of(made), made);
+  }
+}
+
+void bind_gate(py::module_& module) {
+  py::class_<Gate, std::shared_ptr<Gate>>(module, "Gate")
+      .def(py::init([](py::object handle, Milliseconds timeout) {
+        auto* comm = reinterpret_cast<lc_comm*>(handle.attr("pointer").cast<uintptr_t>());
+        return std::make_shared<Gate>(comm, share(std::move(handle)), timeout);
+      }))
+      .def_property_readonly(
+          "birth_ns",
+          [](const Gate& gate) {
+            return std::chrono::nanoseconds(gate.birth().time_since_epoch()).count();
+          })
+      .def("add_callback", add_callback)
+      .def("is_own_thread", &Gate::is_own_thread)
+      .def(
+          "require_running",
+          [](Gate& gate) {
+            if (const std::optional<Error> reason = gate.reason_for_stop()) throw *reason;
+          },
+          kWithoutGil)
+      .def("serve", &Gate::serve, kWithoutGil)
+      .def("finish_for_exit", &Gate::finish_for_exit, kWithoutGil)
+      .def("fail_if_stuck", &Gate::fail_if_stuck, kWithoutGil)
+      .def("advance_until", &Gate::advance_until, kWithoutGil)
+      .def("is_idle", &Gate::is_idle, kWithoutGil)
+      .def("callback_has_returned", &Gate::callback_has_returned, kWithoutGil)
+      .def("note_added", &Gate::note_added, kWithoutGil)
+      .def("note_failed_callback", &Gate::note_failed_callback, kWithoutGil)
+      .def("note_own_failure", &Gate::note_own_failure, kWithoutGil);
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_backend, module) {
+  py::register_exception_translator(translate);
+  bind_gate(module);
+  py::class_<Work, c10::intrusive_ptr<Work>>(
+      module, "Work", py::module_::import("torch._C._distributed_c10d").attr("Work"))
+      .def_property_readonly("_gate", &Work::gate);
+  py::class_<PointToPoint, std::shared_ptr<PointToPoint>>(module, "PointToPoint")
+      .def(py::init([](std::optional<BackendPointer> gloo, std::string obstacle, py::object store) {
+        return std::make_shared<PointToPoint>(gloo.value_or(nullptr), std::move(obstacle),
+                                              share(std::move(store)));
+      }))
+      .def("close", &PointToPoint::close, kWithoutGil);
+  module.def("set_in_callback", [](bool is_in) { is_in_callback = is_in; });
+  module.def("create",
+             [](std::shared_ptr<Gate> gate, std::shared_ptr<PointToPoint> point_to_point,
+                py::object group) -> BackendPointer {
+               return c10::make_intrusive<Backend>(std::move(gate), std::move(point_to_point),
+                                                   share(std::move(group)));
+             });
+}
+
+}  // namespace lc::pytorch

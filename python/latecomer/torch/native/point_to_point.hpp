@@ -1,0 +1,34 @@
+#pragma once
+
+// send and recv, which the library does not have. They go through a Gloo group of the same ranks.
+
+#include <mutex>
+#include <torch/csrc/distributed/c10d/Backend.hpp>
+
+#include "tensors.hpp"
+
+namespace lc::pytorch {
+
+using WorkPointer = c10::intrusive_ptr<c10d::Work>;
+
+class PointToPoint {
+ public:
+  // Without `gloo`, `obstacle` says why. Gloo does not keep a `store` alive that is Python's.
+  PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store)
+      : store_(std::move(store)), gloo_(std::move(gloo)), obstacle_(std::move(obstacle)) {}
+
+  c10::intrusive_ptr<c10d::Backend> gloo();
+  void close();
+
+  WorkPointer send(const Tensor& tensor, int to, int tag, std::chrono::milliseconds timeout);
+  WorkPointer receive(const Tensor& tensor, std::optional<int> from, int tag,
+                      std::chrono::milliseconds timeout);
+
+ private:
+  PythonObject store_;
+  std::mutex mutex_;
+  c10::intrusive_ptr<c10d::Backend> gloo_;
+  std::string obstacle_;
+};
+
+}  // namespace lc::pytorch

@@ -1,0 +1,136 @@
+#include "work.hpp"
+
+#include <torch/csrc/distributed/c10d/ProcessGroup.hpp>
+
+#include "latecomer/extension.h"
+
+namespace lc::pytorch {
+
+namespace {
+
+// A call with no place for its request is refused, and so takes a collective's place.
+void refuse(lc_comm* comm) { lc_ibarrier(comm, nullptr); }
+
+}  // namespace
+
+Work::Work(std::shared_ptr<Gate> gate, const Description& description,
+           std::unique_ptr<Collective> collective, Tensors outputs)
+    : c10d::Work(-1, description.type, description.title, outputs),
+      gate_(std::move(gate)),
+      is_registered_(c10d::allow_inflight_collective_as_graph_input()),
+      description_(description),
+      collective_(std::move(collective)),
+      outputs_(std::move(outputs)),
+      future_(c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors())) {}
+
+void Work::take_turn(bool blocks) {
+  const auto self = c10::intrusive_ptr<Work>::reclaim_copy(this);
+  gate_->add({std::make_shared<c10::intrusive_ptr<Work>>(self), this}, blocks);
+  if (blocks) gate_->wait_for(*this);
+  if (was_refused_) throw gate_->error_of(status_, error_text_, description_.number);
+}
+
+bool Work::wait(Milliseconds timeout) {
+  if (!has_ended() && !(gate_->is_own_thread() && isCompleted())) {
+    const WithoutGil without_gil;
+    const bool is_limited = timeout > kNoTimeout;
+    if (!gate_->wait_for(*this, is_limited ? Clock::now() + timeout : Clock::time_point::max())) {
+      throw Error(Error::kTimeout, c10::str("the collective has not completed within ",
+                                            timeout.count() / 1e3, " s, and goes on"));
+    }
+  }
+  return c10d::Work::wait(kNoTimeout);
+}
+
+// PyTorch would keep the tensors for good, if the wait came outside the mode that registers them.
+void Work::synchronize() {
+  if (is_registered_) c10d::unregister_work(c10::intrusive_ptr<Work>::reclaim_copy(this));
+}
+
+Tensors Work::result() {
+  wait(kNoTimeout);
+  return outputs_;
+}
+
+void Work::issue(const Place& place) noexcept try {
+  lc_comm* comm = gate_->comm();
+  if (!collective_) return refuse(comm);
+  const std::vector<Collective::Call>& calls = collective_->prepare();
+  auto& words = (place_ = place).words();
+  lc_request* comparison = nullptr;
+  succeeded(
+      lc_iallreduce(comm, words.data(), words.data(), words.size(), LC_INT64, LC_MAX, &comparison));
+  if (comparison) requests_.push_back(comparison);
+  for (auto call = calls.begin(); call != calls.end() && status_ == LC_OK; ++call) {
+    lc_request* request = nullptr;
+    if (succeeded((*call)(comm, &request))) requests_.push_back(request);
+  }
+  was_refused_ = status_ == LC_ERR_ARGUMENT;
+} catch (...) {
+  obstacle_ = std::current_exception();
+  refuse(gate_->comm());  // Or the next collective would take this one's place.
+}
+
+void Work::turn_away(const Error& reason) noexcept { obstacle_ = std::make_exception_ptr(reason); }
+
+// Requests end in order, and a failure ends them all.
+bool Work::await(Clock::duration patience) noexcept {
+  if (requests_.empty()) return true;
+  const Clock::time_point start = Clock::now();
+  const double patience_s = std::chrono::duration<double>(patience).count();
+  int is_done = 0;
+  const lc_status last =
+      lc_wait_for(&requests_.back(), gate_->is_exiting() ? 0 : patience_s, &is_done);
+  if (!succeeded(last) || is_done) {
+    succeeded(lc_wait_all(requests_.size(), requests_.data()));
+    requests_.clear();
+    return true;
+  }
+  enforce_timeout(Clock::now() - start);
+  return gate_->is_exiting();
+}
+
+// A wait that lasts far longer than it should was a pause of this rank, perhaps with the whole job.
+void Work::enforce_timeout(Clock::duration waited) {
+  waited_ += std::min(waited, 2 * kLongestWait);
+  if (description_.timeout > kNoTimeout && waited_ >= description_.timeout)
+    lc_declare_overdue(requests_.back());
+}
+
+bool Work::succeeded(lc_status status) {
+  if (status != LC_OK && status_ == LC_OK) {
+    status_ = status;
+    error_text_ = lc_last_error();
+  }
+  return status == LC_OK;
+}
+
+void Work::end() noexcept {
+  std::exception_ptr error;
+  try {
+    conclude();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  if (requests_.empty()) {
+    collective_.reset();
+  } else {
+    c10::raw::intrusive_ptr::incref(static_cast<c10d::Work*>(this));  // The library still writes.
+  }
+  gate_->collective_has_ended();
+  finish(error);
+  error ? future_->setError(error) : future_->markCompleted(outputs_);
+}
+
+void Work::conclude() {
+  if (obstacle_) std::rethrow_exception(obstacle_);
+  if (status_ != LC_OK || !requests_.empty()) {
+    if (const std::optional<Error> reason = gate_->reason_for_stop()) throw *reason;
+    throw gate_->error_of(status_, error_text_, description_.number);
+  }
+  if (!collective_) return;
+  gate_->require_same_places(place_, description_.origin);
+  collective_->put_outputs_in_place();
+}
+
+}  // namespace lc::pytorch

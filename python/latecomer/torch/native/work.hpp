@@ -1,0 +1,65 @@
+#pragma once
+
+// The handle of one collective, which is also its turn at the gate.
+
+#include <torch/csrc/distributed/c10d/Work.hpp>
+
+#include "collective.hpp"
+#include "gate.hpp"
+
+namespace lc::pytorch {
+
+class Work final : public c10d::Work, public Turn {
+ public:
+  struct Description {
+    c10d::OpType type;
+    const char* title;  // For the profiler.
+    uint64_t number;    // A group's first is 1.
+    Milliseconds timeout;
+    Origin origin;
+  };
+
+  // Without a collective, it takes the place of one whose arguments were wrong.
+  Work(std::shared_ptr<Gate> gate, const Description& description,
+       std::unique_ptr<Collective> collective, Tensors outputs);
+
+  const std::shared_ptr<Gate>& gate() const { return gate_; }
+  // Needs the GIL released. Throws if the library refuses the arguments at once.
+  void take_turn(bool blocks);
+
+  bool wait(Milliseconds timeout) override;
+  void synchronize() override;
+  // Waits if it must: until the end, the tensors may hold anything.
+  Tensors result() override;
+  c10::intrusive_ptr<c10::ivalue::Future> getFuture() override { return future_; }
+  uint64_t getSequencenumber() const override { return description_.number; }
+  Milliseconds getTimeout() const override { return description_.timeout; }
+
+ private:
+  Origin* origin() override { return &description_.origin; }
+  void issue(const Place& place) noexcept override;
+  void turn_away(const Error& reason) noexcept override;
+  bool await(Clock::duration patience) noexcept override;
+  void end() noexcept override;
+
+  bool succeeded(lc_status status);
+  void enforce_timeout(Clock::duration waited);
+  void conclude();
+
+  const std::shared_ptr<Gate> gate_;
+  const bool is_registered_;  // For wait_tensor.
+  Description description_;
+  std::unique_ptr<Collective> collective_;
+  const Tensors outputs_;
+  const c10::intrusive_ptr<c10::ivalue::Future> future_;
+
+  Place place_;
+  c10::SmallVector<lc_request*, 3> requests_;
+  Clock::duration waited_{0};
+  std::exception_ptr obstacle_;  // It has kept the collective from the library.
+  lc_status status_ = LC_OK;     // The library's first error, and its text.
+  std::string error_text_;
+  std::atomic<bool> was_refused_ = false;  // If so, those two change no more.
+};
+
+}  // namespace lc::pytorch
