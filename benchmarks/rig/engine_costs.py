@@ -27,6 +27,7 @@ WARMUP_STEPS = 6
 LONGEST_STEP_US = 1500
 # Karsvik's fabric, as the slow clock tells it.
 FABRIC = {"RIG_GBIT": 200, "RIG_LATENCY_US": 2.5}
+FULL_SPEED_GBIT = 50  # What one core can carry.
 FACTS_IN_TABLE = ("us for each end of a message, besides its bytes", "GB/s for memcpy",
                   "us of the engines in a step", "us of the ranks in a step", "us for a step, by the slow clock")
 
@@ -45,9 +46,25 @@ def ranks_of(options, turns, work):
                     for node in (*range(1, options.nodes), options.nodes - 1)]
 
 
-def analyse(turn_paths: list[Path], work_paths: list[Path]) -> tuple[dict[str, float], ...]:
+def give_cores_of_their_own(ranks: list[job.Rank], options: argparse.Namespace) -> None:
+    """At full speed, every card and every peer needs one."""
+    peers = ranks[len(options.node_cores):]
+    endpoints = ranks[:options.engines] + peers[:-1]
+    free = list(options.peer_cores)
+    if len(free) < len(peers) + len(endpoints):
+        raise SystemExit(f"at full speed, these peers and cards need {len(peers) + len(endpoints)} cores")
+    for rank in ranks:
+        rank.variables.update(RIG_GATHER_US=0, RIG_CARD_CORES="", RIG_GBIT=FULL_SPEED_GBIT)
+    for rank in peers:
+        rank.cores = [free.pop()]
+    for rank in endpoints:
+        rank.variables["RIG_CARD_CORES"] = free.pop()
+
+
+def analyse(turn_paths: list[Path], work_paths: list[Path], slowdown: float) -> tuple[dict[str, float], ...]:
     """The table's figures by key, the microseconds of a step that went into each, and some facts about the run."""
-    turns = fit.joined([fit.read_turns(path, WARMUP_STEPS) for path in turn_paths])
+    engines = [fit.read_turns(path, WARMUP_STEPS) for path in turn_paths]
+    turns = fit.joined([{**each, "stale": fit.stale(each, slowdown)} for each in engines])
     work = rank_work.read(work_paths, turns["end_ticks"].min(), turns["end_ticks"].max())
     steps = turns["vector_commit"].sum() / len(turn_paths)
     event_us, per_step, facts = fit.costs_of(turns, len(turn_paths))
@@ -69,6 +86,8 @@ def measure(options, algorithm, seed, folder):
     turns = [(options.turns or folder) / f"turns-{host}.csv" for host in range(hosts)]
     work = [(options.turns or folder) / f"work-{rank}.csv" for rank in range(len(options.node_cores))]
     ranks = ranks_of(options, turns, work)
+    if options.slowdown == 1:
+        give_cores_of_their_own(ranks, options)
     workload = folder / f"{algorithm}-{seed}"
     job.latecomer(options.build, "workload", options.workload, workload, "--ranks", len(ranks),
                   "--ranks-per-node", 1, "--steps", options.steps, "--seed", seed,
@@ -80,9 +99,9 @@ def measure(options, algorithm, seed, folder):
     variables["LATECOMER_ENGINES"] = options.engines  # A peer runs them all in its one process.
     variables["LATECOMER_DISABLE"] = "slow-relief"  # It would take the measured node's share away.
     summary = job.last_json(job.run(options.build, ranks, command, variables))
-    costs, step_us, facts = analyse(turns, work)
+    costs, step_us, facts = analyse(turns, work, options.slowdown)
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]
-    if algorithm in ALGORITHMS[:3] and summary["mean_step_us"] > LONGEST_STEP_US:
+    if options.slowdown > 1 and algorithm in ALGORITHMS[:3] and summary["mean_step_us"] > LONGEST_STEP_US:
         print("warning: the peers were too slow, so these costs are too high", file=sys.stderr)
     if options.verbose:
         print(f"{'':36}{'us a step':>11}", file=sys.stderr)
@@ -119,7 +138,7 @@ def parse_options():
     parser.add_argument("--piece-bytes", type=int, default=32768, help="likewise")
     parser.add_argument("--engines", type=int, default=3, help="as on a node of eight ranks")
     parser.add_argument("--workload", default="karsvik")
-    parser.add_argument("--slowdown", type=float, default=400, help="of the clock that the library reads")
+    parser.add_argument("--slowdown", type=float, default=400, help="of the clock that the library reads; 1 checks the method, among a few nodes")
     parser.add_argument("--gather-us", type=float, default=20, help="of traffic, handled back to back")
     parser.add_argument("--prefix", default="", help="for the rank that drives, such as 'perf record -g'")
     parser.add_argument("--turns", type=Path, help="keep the last run's turns in this folder")

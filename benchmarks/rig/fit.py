@@ -6,6 +6,10 @@ bill, however the turns were cut. The transport's own packets count as control m
 do in the simulator. A turn that only hears of finished sends has no event to pay for it, so its time
 is spread over all the messages.
 
+Slow motion puts milliseconds between messages that are microseconds apart. A virtual core's caches do not last that long,
+even while it only spins. So a turn is left out as *stale* if it does something that was last done that long ago, but would
+not have been at full speed. Its events are charged at the cost that they have in the other turns.
+
 A turn's passes over payloads are timed apart, and fitted in the same way to the bytes that it sent and received.
 """
 
@@ -15,8 +19,13 @@ import numpy as np
 LONGEST_GAP_NS = 2000
 # A turn that takes this much longer than its events explain has lost its core.
 LONGEST_EXCESS_NS = 50_000
-NOT_EVENTS = ("own_ns", "timing_ns", "provider_ns", "gap_ns", "pass_ns", "pass_bytes", "end_ticks",
-              "posts", "completions", "arrivals", "own_work")
+NOT_EVENTS = ("own_ns", "timing_ns", "provider_ns", "gap_ns", "pass_ns", "pass_bytes", "end_ticks", "end_ns",
+              "posts", "completions", "arrivals", "own_work", "stale")
+# After so long, an idle core's lines are still in its own cache. After 1 ms they are not.
+LONGEST_FRESH_NS = 200_000
+# These come a few times in a step, and really find cold caches. Their turns are never stale.
+RARE_EVENTS = ("halo_rank", "entry", "arrival", "commit")
+LEAST_FRESH_SHARE = 0.1
 PAYLOAD_ENDS = [f"{end}_{kind}" for end in ("send", "receive") for kind in ("contribution", "result", "halo")]
 # If the engines pass over less of some payloads' bytes, that is the fit's noise, or a root's own results.
 LEAST_SHARE_TOUCHED = 0.05
@@ -29,6 +38,20 @@ def read_turns(path, warmup_steps):
         rows = np.loadtxt(file, delimiter=",")
     ends = np.flatnonzero(rows[:, names.index("vector_commit")])
     return dict(zip(names, rows[ends[warmup_steps] + 1:ends[-1] + 1].T))
+
+
+def stale(turns: dict[str, np.ndarray], slowdown: float) -> np.ndarray:
+    """Of one engine's turns."""
+    found = np.zeros(len(turns["end_ns"]), bool)
+    for counts in [turns["completions"] - turns["arrivals"], *(turns[name] for name in events_of(turns))]:
+        rows = np.flatnonzero(counts)
+        ages_ns = np.diff(turns["end_ns"][rows])
+        found[rows[1:]] |= (LONGEST_FRESH_NS < ages_ns) & (ages_ns < LONGEST_FRESH_NS * slowdown)
+    return found & (sum(turns[name] for name in RARE_EVENTS) == 0)
+
+
+def events_of(turns: dict[str, np.ndarray]) -> list[str]:
+    return [name for name in turns if name not in NOT_EVENTS and not name.startswith("bytes_")]
 
 
 def joined(engines):
@@ -83,7 +106,7 @@ def byte_costs_of(turns: dict[str, np.ndarray]) -> dict[str, float]:
 def costs_of(turns, engines=1):
     """Microseconds by name, how often each comes in a step, and some facts about the run."""
     turns = with_transports_packets(turns)
-    events = [name for name in turns if name not in NOT_EVENTS and not name.startswith("bytes_")]
+    events = events_of(turns)
     counts = np.column_stack([np.ones_like(turns["own_ns"]), *(turns[name] for name in events)])
     gaps = turns["gap_ns"]
     times = turns["own_ns"] + np.where(gaps < LONGEST_GAP_NS, gaps, np.median(gaps))
@@ -92,11 +115,15 @@ def costs_of(turns, engines=1):
     quiet = usable & ~counted & (times < LONGEST_EXCESS_NS)
     on_wire = turns["posts"] + turns["completions"] > 0
     empty_ns = np.median(times[quiet & ~on_wire])
-    transport_ns = np.sum(times[quiet & on_wire] - empty_ns)
+    fresh = turns["stale"] == 0
+    alone = quiet & on_wire
+    transport_ns = np.sum(times[alone & fresh] - empty_ns) * alone.sum() / max(1, np.sum(alone & fresh))
 
-    kept = uninterrupted(counts[counted], times[counted])
-    counts, kept_times = counts[counted][kept], times[counted][kept]
-    costs = nonnegative_fit(counts, kept_times)
+    counts, times, fresh = counts[counted], times[counted], fresh[counted]
+    # An event that only stale turns have would cost nothing.
+    fresh |= counts[:, counts[fresh].sum(axis=0) < LEAST_FRESH_SHARE * counts.sum(axis=0)].any(axis=1)
+    kept = uninterrupted(counts[fresh], times[fresh])
+    costs = nonnegative_fit(counts[fresh][kept], times[fresh][kept])
     is_message = np.array([name.startswith(("send_", "receive_")) for name in ["turn", *events]])
     ends = counts[:, is_message].sum()
     costs[is_message] += max(transport_ns, 0) / ends
@@ -104,6 +131,7 @@ def costs_of(turns, engines=1):
     steps = turns["vector_commit"].sum() / engines
     facts = {"us for each end of a message, besides its bytes": counts.sum(axis=0) @ costs / ends / 1e3,
              "of which in turns of the transport alone": transport_ns / ends / 1e3,
+             "percent of turns stale": 100 * (1 - fresh.mean()),
              "percent of turns interrupted": 100 * (1 - kept.mean()),
              "percent of turns with a sum or packing": 100 * (~usable).sum() / counted.sum()}
     per_step = dict(zip(["turn", *events], counts.sum(axis=0) / steps))

@@ -93,8 +93,8 @@ class TurnLog {
     const double call_ticks = (overhead_ticks(8) - turn_ticks) / 8;
     const double tick_ns = ns_per_tick();
     std::ofstream file(setup().turns_path);
-    file << "own_ns,timing_ns,provider_ns,gap_ns,pass_ns,pass_bytes,end_ticks,posts,completions,"
-            "arrivals";
+    file << "own_ns,timing_ns,provider_ns,gap_ns,pass_ns,pass_bytes,end_ticks,end_ns,posts,"
+            "completions,arrivals";
     for (const std::string_view name : engine::kEventNames) file << ',' << name;
     for (size_t end = 0; end < engine::kMessageEvents; ++end)
       file << ",bytes_" << engine::kEventNames[end];
@@ -107,6 +107,7 @@ class TurnLog {
                                  1.0 * row.gap_ticks, 1.0 * row.pass_ticks})
         file << static_cast<int64_t>(ticks * tick_ns) << ',';
       file << row.pass_bytes << ',' << row.end_ticks << ',';
+      file << static_cast<int64_t>((row.end_ticks - kFirstTicks) * tick_ns) << ',';
       file << row.posts << ',' << row.completions << ',' << row.arrivals;
       for (const uint32_t count : row.tally.counts) file << ',' << count;
       for (const uint64_t bytes : row.tally.payload_bytes) file << ',' << bytes;
