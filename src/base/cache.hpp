@@ -28,6 +28,12 @@ inline void prefetch(const void* first, size_t bytes) {
     __builtin_prefetch(static_cast<const char*>(first) + at);
 }
 
+// For a line of a long stream. The second-level cache can wait for more lines at once than the
+// first. Unless it is inlined early, GCC finds that it has no effect, and drops the calls.
+[[gnu::always_inline]] inline void prefetch_far(const void* line) {
+  __builtin_prefetch(line, 0, 2);
+}
+
 // Starts to take the lines from the cores that share them.
 inline void prefetch_for_writing(const void* first, size_t bytes) {
   for (size_t at = 0; at < bytes; at += kCacheLineBytes) {
@@ -46,6 +52,22 @@ enum class CachePath : uint8_t {
   kToMemory,  // Neither reads the destination first nor evicts anything.
 };
 
+// ThreadSanitizer would not see a store to memory.
+constexpr bool bypasses_cache([[maybe_unused]] CachePath cache_path) {
+#ifdef __SANITIZE_THREAD__
+  return false;
+#else
+  return cache_path == CachePath::kToMemory;
+#endif
+}
+
+// Stores to memory are not ordered with later ones until this.
+inline void finish_stores([[maybe_unused]] CachePath cache_path) {
+#ifdef __x86_64__
+  if (cache_path == CachePath::kToMemory) _mm_sfence();
+#endif
+}
+
 #ifdef __x86_64__
 // All of it is read before any is written: see copy_lines.
 inline void copy_line(std::byte* to, const std::byte* from, CachePath cache_path) {
@@ -57,8 +79,7 @@ inline void copy_line(std::byte* to, const std::byte* from, CachePath cache_path
 #pragma GCC unroll 4
   for (size_t i = 0; i < kParts; ++i) {
     auto* part = reinterpret_cast<__m128i*>(to) + i;
-    cache_path == CachePath::kToMemory ? _mm_stream_si128(part, parts[i])
-                                       : _mm_store_si128(part, parts[i]);
+    bypasses_cache(cache_path) ? _mm_stream_si128(part, parts[i]) : _mm_store_si128(part, parts[i]);
   }
 }
 #endif
@@ -85,8 +106,8 @@ inline void copy_lines(std::byte* to, ByteView from, [[maybe_unused]] CachePath 
     for (size_t at = head; at < done; at += kCacheLineBytes)
       copy_line(to + at, from.data() + at, cache_path);
   }
-  if (cache_path == CachePath::kToMemory) _mm_sfence();
 #endif
+  finish_stores(cache_path);
   std::memcpy(to + done, from.data() + done, from.size() - done);
 }
 

@@ -1,6 +1,7 @@
 #include "sum/accumulator.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "sum/element_list.hpp"
 #include "sum/near_overflow.hpp"
@@ -52,14 +53,14 @@ Accumulator::Accumulator(const Kernels& kernels, const RawKernels& raw_kernels, 
       divisor_(divisor),
       // Numbers near 1.
       guess_{-raw_kernels.digits - 16, 4},
+      taken_(memory),
       storage_(memory),
       sparse_storage_(memory),
       whole_rows_(memory) {}
 
 bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Section> sections,
                       size_t rows) {
-  limbs_.rows = rows;
-  growth_bits_ = std::bit_width(raws.size() + sections.size());
+  begin(raws.size() + sections.size(), rows);
   BitRange packed;
   for (const Section& section : sections) packed.include(section.header.range());
 
@@ -82,7 +83,62 @@ bool Accumulator::sum(std::span<const std::byte* const> raws, std::span<const Se
     add(sections[i]);
     if ((i + 1) % kTermsBetweenCarries == 0) normalise();
   }
-  return !blocks.mask_non_finite;
+  raws_were_finite_ = !blocks.mask_non_finite;
+  return raws_were_finite_;
+}
+
+bool Accumulator::sum_in_one_pass(std::span<const std::byte* const> raws,
+                                  std::span<const Section> sections, std::byte* out) {
+  if (!raws_were_finite_ || sections.size() >= kTermsBetweenCarries) return false;
+  BitRange expected = raws.empty() ? BitRange{} : guess_;
+  taken_.clear();
+  for (const Section& section : sections) {
+    expected.include(section.header.range());
+    if (OnePass::takes(section.header)) taken_.push_back(&section);
+  }
+  if (raws.empty() && taken_.empty()) return false;
+  begin(raws.size() + sections.size(), rows_of(kBlockElements));
+  cover(expected);
+  if (limbs_.count != 2 || near_overflow()) return false;
+
+  bool has_others = false;
+  for (const Section& section : sections) {
+    if (OnePass::takes(section.header) || section.header.width == 0) continue;
+    if (!std::exchange(has_others, true)) split({});
+    add(section);
+  }
+  rounded_ = out != nullptr && divisor_ == 1;
+  const BitRange found = pass_over({raws, taken_, has_others, rounded_ ? out : nullptr});
+  raws_were_zeros_ = found.empty();
+  if (found.high > raw_kernels_.highest_bit) return false;
+  if (!found.empty()) guess_ = found;
+  return covers(found);
+}
+
+// In groups, of which only the last may round.
+BitRange Accumulator::pass_over(OnePass all) {
+  BitRange found;
+  for (bool last = false; !last; all.adds_to_limbs = true) {
+    const size_t raws = std::min(all.raws.size(), kStreams);
+    const size_t sections = std::min(all.sections.size(), kStreams - raws);
+    last = raws == all.raws.size() && sections == all.sections.size();
+    const OnePass::Outcome outcome =
+        kernels_.sum_in_one_pass({all.raws.first(raws), all.sections.first(sections),
+                                  all.adds_to_limbs, last ? all.rounded : nullptr},
+                                 limbs_);
+    all.raws = all.raws.subspan(raws);
+    all.sections = all.sections.subspan(sections);
+    found.include(outcome.raws);
+    extent_ = outcome.extent;
+  }
+  return found;
+}
+
+void Accumulator::begin(size_t terms, size_t rows) {
+  limbs_.rows = rows;
+  growth_bits_ = std::bit_width(terms);
+  extent_.reset();
+  rounded_ = false;
 }
 
 // Most of the bits to spare go at the bottom: the least of many numbers varies more than the
@@ -151,6 +207,7 @@ void Accumulator::add(const Section& section) {
 }
 
 bool Accumulator::round(std::byte* out) {
+  if (rounded_ && extent_) return extent_->has_zeros;
   const bool divides_doubles = divisor_ > 1 && &raw_kernels_ == &kernels_.float64;
   if (!divides_doubles && !near_overflow()) return raw_kernels_.round(limbs_, divisor_, out);
   const bool has_zeros = normalise().has_zeros;
@@ -168,6 +225,7 @@ bool Accumulator::round_both_ends(double slack, std::byte* least, std::byte* gre
   const int bit = std::max(std::ilogb(slack) + 1, limbs_.base);
   if (!covers({bit, bit})) return false;
   normalise();
+  extent_.reset();
   round(least);
   const int limb = std::min((bit - limbs_.base) / kDigitBits, limbs_.top());
   const uint64_t term = uint64_t{1} << (bit - limbs_.unit(limb));

@@ -24,6 +24,11 @@ class Accumulator {
   // finite.
   bool sum(std::span<const std::byte* const> raws, std::span<const Section> sections, size_t rows);
 
+  // In place of that, for a whole block of doubles. False if they do not suit one pass, which is
+  // mostly known beforehand. The caller may name the `out` with which it will call round().
+  bool sum_in_one_pass(std::span<const std::byte* const> raws, std::span<const Section> sections,
+                       std::byte* out);
+
   bool raws_were_zeros() const { return raws_were_zeros_; }
 
   // Then either: writes whole rows of rounded sums. True if any may be zero.
@@ -33,7 +38,7 @@ class Accumulator {
   bool round_both_ends(double slack, std::byte* least, std::byte* greatest);
 
   // Or, in this order: measures the sums, perhaps drops the zeros, and packs what is left.
-  Extent normalise() { return kernels_.normalise(limbs_); }
+  Extent normalise() { return extent_ ? *extent_ : kernels_.normalise(limbs_); }
   ElementMask non_zeros() const { return kernels_.find_non_zeros(limbs_); }
   void keep_only(const ElementMask& mask);
   void pack(PlaneLayout layout, int shift, std::byte* planes);
@@ -42,6 +47,8 @@ class Accumulator {
 
  private:
   bool near_overflow() const { return limbs_.unit(limbs_.top()) > kHighestVectorUnit; }
+  void begin(size_t terms, size_t rows);
+  BitRange pass_over(OnePass all);
   void cover(BitRange range);
   bool covers(BitRange range) const;
   BitRange split(RawBlocks raws);
@@ -57,6 +64,10 @@ class Accumulator {
   int growth_bits_ = 0;  // How far the sums may outgrow the terms.
   BitRange guess_;
   bool raws_were_zeros_ = false;
+  bool raws_were_finite_ = true;
+  std::optional<Extent> extent_;            // If the sums were measured as they were made...
+  bool rounded_ = false;                    // ...or rounded.
+  std::pmr::vector<const Section*> taken_;  // By the one pass.
   std::pmr::vector<Limb> storage_;
   std::pmr::vector<Limb> sparse_storage_;   // A sparse section's integers, before they are spread.
   std::pmr::vector<std::byte> whole_rows_;  // Planes whose rows are short on the wire.

@@ -31,8 +31,8 @@ inline constexpr size_t kStreams = 8;
 // How far ahead to prefetch each of `operands` that are read side by side. A core has only so many
 // misses in flight, and prefetches beyond those hold up the loads that are needed now.
 constexpr size_t prefetch_bytes(size_t operands) {
-  constexpr size_t kBytesInFlight = 4096;
-  return kBytesInFlight / std::bit_ceil(std::clamp<size_t>(operands, 2, kStreams));
+  constexpr size_t kBytesInFlight = 2048;
+  return kBytesInFlight / std::bit_ceil(std::min(operands, kStreams));
 }
 
 constexpr size_t rows_of(size_t elements) { return (elements + kRowElements - 1) / kRowElements; }

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/cache.hpp"
+
 namespace lc::sum {
 namespace {
 
@@ -53,8 +55,9 @@ BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Rounding 
   sections_.reserve(std::ranges::count(operands, Form::kPartial, &Operand::form) + 1);
   // The kernels ask for each block while they work on the one before, and the first has none.
   for (const Operand& operand : operands) {
-    const size_t bytes = std::min(operand.bytes.size(), prefetch_bytes(operands.size()));
-    for (size_t at = 0; at < bytes; at += kCacheLineBytes) __builtin_prefetch(&operand.bytes[at]);
+    const size_t streams = operand.form == Form::kPartial ? 1 : operands.size();
+    const size_t bytes = std::min(operand.bytes.size(), prefetch_bytes(streams));
+    for (size_t at = 0; at < bytes; at += kCacheLineBytes) prefetch_far(&operand.bytes[at]);
     Source& source = unread_.emplace_back(Source{Source::kPlain, operand.bytes});
     if (operand.form == Form::kPartial) {
       source.encoding = Source::kSections;
@@ -66,7 +69,7 @@ BlockSum<T>::BlockSum(size_t count, std::span<const Operand> operands, Rounding 
 }
 
 template <typename T>
-bool BlockSum<T>::sum_next(size_t elements_left) {
+bool BlockSum<T>::sum_next(size_t elements_left, std::byte* rounded) {
   count_ = std::min(elements_left, kBlockElements);
   // What lies beyond the operands is likely to be another core's work.
   const size_t ahead_bytes = std::min(prefetch_bytes(1), (elements_left - count_) * sizeof(T));
@@ -79,7 +82,10 @@ bool BlockSum<T>::sum_next(size_t elements_left) {
   if (all_zeros_) return true;
   if (count_ % kRowElements != 0) pad_raws_to_whole_rows();
 
-  const bool raws_are_finite = accumulator_.sum(raws_, sections_, rows_of(count_));
+  const bool summed =
+      std::is_same_v<T, double> && count_ == kBlockElements &&
+      accumulator_.sum_in_one_pass(raws_, sections_, slack_ == 0 ? rounded : nullptr);
+  const bool raws_are_finite = summed || accumulator_.sum(raws_, sections_, rows_of(count_));
   expect_zeros_ = accumulator_.raws_were_zeros();
   find_infinities(!raws_are_finite);
   return true;

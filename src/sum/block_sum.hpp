@@ -24,8 +24,9 @@ class BlockSum {
   BlockSum(size_t count, std::span<const Operand> operands, Rounding rounding,
            std::pmr::memory_resource* memory);
 
-  // Sums the next block. False if an operand is malformed.
-  bool sum_next(size_t elements_left);
+  // Sums the next block. False if an operand is malformed. `rounded` is null, or what
+  // write_rounded() will be given.
+  bool sum_next(size_t elements_left, std::byte* rounded);
   bool operands_are_used_up() const;
 
   // One of these follows each sum_next(), and returns the bytes written, if they fit, or zero if

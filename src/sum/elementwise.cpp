@@ -2,6 +2,7 @@
 
 #include "sum/elementwise.hpp"
 
+#include "base/cache.hpp"
 #include "base/check.hpp"
 #include "sum/block.hpp"
 #include "sum/operations.hpp"
@@ -11,7 +12,6 @@
 #define HWY_TARGET_INCLUDE "sum/elementwise.cpp"
 #include <hwy/foreach_target.h>
 // These come after foreach_target.h.
-#include <hwy/cache_control.h>
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
@@ -23,7 +23,7 @@ using Kernel = void (*)(size_t count, std::span<const Operand> operands, std::by
 constexpr size_t kTileBytes = 4 * kCacheLineBytes;
 
 HWY_INLINE void prefetch_tile(const std::byte* tile) {
-  for (size_t at = 0; at < kTileBytes; at += kCacheLineBytes) hwy::Prefetch(tile + at);
+  for (size_t at = 0; at < kTileBytes; at += kCacheLineBytes) prefetch_far(tile + at);
 }
 
 // Folds elements from `first` on, in tiles of kTile whose state stays in registers across all the

@@ -45,10 +45,10 @@ template <typename T>
   for (size_t first = 0; first < count; first += kBlockElements) {
     // Other cores often hold these lines, and give them up while the block is summed.
     prefetch_for_writing(out.data() + written, std::min(expected_bytes, out.size() - written));
-    if (!blocks.sum_next(count - first)) return std::nullopt;
-    const std::optional<size_t> bytes = out_form == Form::kRaw
-                                            ? blocks.write_rounded(out.data() + written)
-                                            : blocks.write_sections(out.subspan(written));
+    std::byte* const rounded = out_form == Form::kRaw ? out.data() + written : nullptr;
+    if (!blocks.sum_next(count - first, rounded)) return std::nullopt;
+    const std::optional<size_t> bytes =
+        rounded ? blocks.write_rounded(rounded) : blocks.write_sections(out.subspan(written));
     if (bytes.value_or(0) == 0) return bytes;
     written += *bytes;
     expected_bytes = *bytes + 2 * kCacheLineBytes;

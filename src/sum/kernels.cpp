@@ -4,6 +4,7 @@
 #define HWY_TARGET_INCLUDE "sum/kernels.cpp"
 #include <hwy/foreach_target.h>
 // These come after foreach_target.h, which compiles this file once for each instruction set.
+#include "sum/one_pass_kernels-inl.hpp"
 #include "sum/packing_kernels-inl.hpp"
 #include "sum/plane_kernels-inl.hpp"
 #include "sum/raw_kernels-inl.hpp"
@@ -25,6 +26,7 @@ const Kernels* kernel_table() {
                                     normalise,
                                     find_non_zeros,
                                     pack,
+                                    sum_in_one_pass,
                                     all_bits_clear,
                                     pack_block,
                                     unpack_block};

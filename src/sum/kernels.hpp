@@ -44,6 +44,24 @@ struct Extent {
   bool has_zeros = true;
 };
 
+// Up to kStreams terms of a whole block of doubles, for two limbs: see one_pass_kernels-inl.hpp.
+struct OnePass {
+  std::span<const std::byte* const> raws;
+  std::span<const Section* const> sections;  // The limbs cover them, and it `takes` them.
+  bool adds_to_limbs;                        // Otherwise to zero.
+  std::byte* rounded;                        // If null, the sums are left in the limbs, normalised.
+
+  static bool takes(const SectionHeader& header) {
+    return !header.has(SectionHeader::kSparse) && header.width > kWordBits &&
+           header.width <= kWordBits + kWordBits / 2;
+  }
+
+  struct Outcome {
+    BitRange raws;  // As from RawKernels::split. Unless the limbs cover it, the sums are nonsense.
+    Extent extent;  // Of rounded sums, only whether there are zeros.
+  };
+};
+
 struct Kernels {
   RawKernels float64;
   RawKernels float32;
@@ -55,6 +73,8 @@ struct Kernels {
   Extent (*normalise)(const Limbs& limbs);
   ElementMask (*find_non_zeros)(const Limbs& limbs);
   void (*pack)(const Limbs& limbs, int width, int shift, std::byte* planes);
+
+  OnePass::Outcome (*sum_in_one_pass)(const OnePass& pass, const Limbs& limbs);
 
   // For whole blocks, of any type.
   bool (*all_bits_clear)(std::span<const std::byte* const> blocks, size_t bytes,

@@ -10,6 +10,7 @@
 #include <hwy/cache_control.h>
 #include <hwy/highway.h>
 
+#include "base/cache.hpp"
 #include "sum/kernels.hpp"
 
 HWY_BEFORE_NAMESPACE();

@@ -54,7 +54,7 @@ HWY_INLINE void unpack_words(const std::byte* plane, size_t rows, Place place) {
   HWY_UNROLL(4)
   for (size_t i = 0; i < rows * kRowElements; i += kLanes) {
     const std::byte* in = plane + i * sizeof(uint64_t);
-    hwy::Prefetch(in + place.ahead_bytes);
+    prefetch_far(in + place.ahead_bytes);
     add_field<kSpan, false>(load_words(in), place, i);
   }
 }
@@ -80,7 +80,7 @@ HWY_INLINE void read_top(const std::byte* plane, size_t rows, int bits, Place pl
       if (HWY_LIKELY(unread_bits >= bits)) {
         unread = hn::ShiftLeftSame(unread, bits);
       } else {
-        hwy::Prefetch(in + place.ahead_bytes);
+        prefetch_far(in + place.ahead_bytes);
         const Words next = load_words(in);
         in += kRowBytes;
         field = hn::Or(field, hn::ShiftRightSame(next, unread_bits));
@@ -137,7 +137,7 @@ HWY_INLINE bool is_last_pair(const Limbs& limbs, Place word, int words_left) {
 HWY_INLINE void unpack_last_pair(const std::byte* planes, size_t rows, int bits, Place place) {
   read_top(planes + rows * kRowBytes, rows, bits, place, [=](Words top, size_t i) HWY_ATTR {
     const std::byte* in = planes + i * sizeof(uint64_t);
-    hwy::Prefetch(in + place.ahead_bytes);
+    prefetch_far(in + place.ahead_bytes);
     const Words word = load_words(in);
     const Words high = hn::Or(hn::ShiftRightSame(word, kDigitBits - place.offset),
                               hn::ShiftLeftSame(top, kWordBits - kDigitBits + place.offset));

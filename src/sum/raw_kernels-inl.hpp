@@ -81,7 +81,7 @@ inline bool all_bits_clear(std::span<const std::byte* const> blocks, size_t byte
     Words any = hn::Zero(kWords);
     for (const std::byte* block : blocks) {
       for (size_t at = 0; at < kTileBytes; at += kLanes * sizeof(uint64_t)) {
-        if (at % kCacheLineBytes == 0) hwy::Prefetch(block + tile + at + ahead_bytes);
+        if (at % kCacheLineBytes == 0) prefetch_far(block + tile + at + ahead_bytes);
         any = hn::Or(any, load_words(block + tile + at));
       }
     }
@@ -120,7 +120,7 @@ HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwri
       for (size_t v = 0; v < kVectors; ++v) {
         const size_t i = first + v * kLanes;
         if (v * kLanes * sizeof(T) % kCacheLineBytes == 0)
-          hwy::Prefetch(block + i * sizeof(T) + ahead_bytes);
+          prefetch_far(block + i * sizeof(T) + ahead_bytes);
         Doubles rest = load_elements<T>(block, i);
         finder.see(rest);
         for (int j = kLimbs - 1; j >= 0; --j)
@@ -136,7 +136,7 @@ HWY_INLINE size_t split_in_registers(RawBlocks blocks, Limbs limbs, bool overwri
 
 template <typename T, int kLimbs>
 BitRange split_into_few(RawBlocks blocks, const Limbs& limbs, bool overwrite) {
-  constexpr size_t kVectors = kLanes == kRowElements ? 4 : 2;  // As the registers allow.
+  constexpr size_t kVectors = 2;  // With more, many streams are fetched less well.
   RangeFinder<T> finder;
   const size_t done = split_in_registers<T, kLimbs, kVectors>(blocks, limbs, overwrite, 0, finder);
   if (done < limbs.rows * kRowElements)
@@ -167,7 +167,7 @@ BitRange split_into_any(RawBlocks blocks, Limbs limbs, bool overwrite) {
   for (const std::byte* block : blocks.each) {
     RangeFinder<T> finder;
     for (size_t i = 0; i < count; i += kLanes) {
-      hwy::Prefetch(block + i * sizeof(T) + limbs.ahead_bytes);
+      prefetch_far(block + i * sizeof(T) + limbs.ahead_bytes);
       const Doubles elements = load_elements<T, kMaskNonFinite>(block, i);
       finder.see(elements);
       put(bits_of(elements), rests, i);

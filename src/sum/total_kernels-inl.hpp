@@ -50,31 +50,50 @@ uint64_t bits_in_use(const Limbs& limbs, int limb) {
   return or_of_lanes(all);
 }
 
+// Finds the Extent of integers whose limbs are digits, but for the top one.
+class ExtentFinder {
+ public:
+  HWY_INLINE ExtentFinder()
+      : low_lanes_(hn::Zero(kWords)), high_lanes_(low_lanes_), zeros_(hn::FirstN(kWords, 0)) {}
+
+  HWY_INLINE void see(Words lowest, Words top, Words or_of_all) {
+    low_lanes_ = hn::Or(low_lanes_, lowest);
+    high_lanes_ = hn::Or(high_lanes_, hn::Xor(top, sign_of(top)));
+    zeros_ = hn::Or(zeros_, hn::Eq(or_of_all, hn::Zero(kWords)));
+  }
+
+  // Nearly always the outer limbs have the outermost bits. If not, this reads the others.
+  HWY_INLINE Extent extent(const Limbs& limbs) const {
+    int low = 0;
+    int high = limbs.top();
+    uint64_t low_bits = or_of_lanes(low_lanes_);
+    uint64_t high_bits = or_of_lanes(high_lanes_);
+    const bool has_zeros = !hn::AllFalse(kWords, zeros_);
+    while (low_bits == 0 && low < high) low_bits = bits_in_use<false>(limbs, ++low);
+    if (low_bits == 0) return {};
+    while (high_bits == 0 && high > low) high_bits = bits_in_use<true>(limbs, --high);
+    const int shift = low * kDigitBits + std::countr_zero(low_bits);
+    const int sign_bit = high * kDigitBits + std::bit_width(high_bits);
+    return {shift, sign_bit + 1 - shift, has_zeros};
+  }
+
+ private:
+  Words low_lanes_;
+  Words high_lanes_;
+  hn::Mask<decltype(kWords)> zeros_;
+};
+
 template <int kLimbs>
 Extent normalise_limbs(const Limbs& limbs) {
   Limb* const at = limbs.at;
   const int top = top_limb<kLimbs>(limbs);
-  Words low_lanes = hn::Zero(kWords);
-  Words high_lanes = hn::Zero(kWords);
-  auto zeros = hn::FirstN(kWords, 0);
+  ExtentFinder finder;
   for (size_t i = 0, count = limbs.rows * kRowElements; i < count; i += kLanes) {
     const Words top_words = carry_up(at, top, i);
     put(top_words, at[top], i);
-    low_lanes = hn::Or(low_lanes, get(at[0], i));
-    high_lanes = hn::Or(high_lanes, hn::Xor(top_words, sign_of(top_words)));
-    zeros = hn::Or(zeros, hn::Eq(or_of_limbs(at, top, i), hn::Zero(kWords)));
+    finder.see(get(at[0], i), top_words, or_of_limbs(at, top, i));
   }
-  // Nearly always the outer limbs have the outermost bits.
-  int low = 0;
-  int high = top;
-  uint64_t low_bits = or_of_lanes(low_lanes);
-  uint64_t high_bits = or_of_lanes(high_lanes);
-  while (low_bits == 0 && low < top) low_bits = bits_in_use<false>(limbs, ++low);
-  if (low_bits == 0) return {};
-  while (high_bits == 0 && high > low) high_bits = bits_in_use<true>(limbs, --high);
-  const int shift = low * kDigitBits + std::countr_zero(low_bits);
-  const int sign_bit = high * kDigitBits + std::bit_width(high_bits);
-  return {shift, sign_bit + 1 - shift, !hn::AllFalse(kWords, zeros)};
+  return finder.extent(limbs);
 }
 
 inline Extent normalise(const Limbs& limbs) {
