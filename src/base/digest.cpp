@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/cache.hpp"
 #include "base/check.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -20,7 +19,6 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kUnitWords = kDigestUnitBytes / sizeof(uint64_t);
-// More than a sum copies at a time, or it would wait for the end of each part.
 constexpr size_t kAheadBytes = 2560;
 // x^128 in the field, whose elements are polynomials over GF(2) with bit i for x^i.
 constexpr uint64_t kX128 = 0x87;
@@ -106,30 +104,40 @@ HWY_INLINE Element times_point(Element a, const DigestKey& key) {
   return low_product(a, b) ^ times_x64(middle ^ times_x64(high_product(a, b)));
 }
 
-template <bool kCopies>
+enum class Copy : uint8_t { kNone, kThroughCache, kToMemory };
+
+template <Copy kCopy>
+HWY_INLINE void store(Vector vector, uint64_t* to) {
+  kCopy == Copy::kToMemory ? hn::Stream(vector, Words(), to) : hn::StoreU(vector, Words(), to);
+}
+
+template <Copy kCopy>
 HWY_INLINE void add_unit(const std::byte* from, std::byte* to, const uint64_t* masks,
                          Products& products) {
   const Words words;
   const auto* const in = reinterpret_cast<const uint64_t*>(from);
-  for (size_t i = 0, j = kUnitWords / 2; j < kUnitWords; i += Lanes(words), j += Lanes(words)) {
-    const Vector first = hn::LoadU(words, in + i);
-    const Vector second = hn::LoadU(words, in + j);
-    if constexpr (kCopies) {
-      // Or the compiler might load them again for the products, after somebody has written there.
-      asm volatile("" : : : "memory");
-      hn::StoreU(first, words, reinterpret_cast<uint64_t*>(to) + i);
-      hn::StoreU(second, words, reinterpret_cast<uint64_t*>(to) + j);
-    }
-    products ^=
-        products_of(first ^ hn::LoadU(words, masks + i), second ^ hn::LoadU(words, masks + j));
+  constexpr size_t kLanes = hn::MaxLanes(words);
+  constexpr size_t kVectors = kUnitWords / kLanes;
+  Vector unit[kVectors];
+  HWY_UNROLL(16)
+  for (size_t v = 0; v < kVectors; ++v) unit[v] = hn::LoadU(words, in + v * kLanes);
+  if constexpr (kCopy != Copy::kNone) {
+    // Or the compiler might load them again for the products, after somebody has written there.
+    asm volatile("" : : : "memory");
+    HWY_UNROLL(16)
+    for (size_t v = 0; v < kVectors; ++v)
+      store<kCopy>(unit[v], reinterpret_cast<uint64_t*>(to) + v * kLanes);
+  }
+  HWY_UNROLL(16)
+  for (size_t v = 0, w = kVectors / 2; w < kVectors; ++v, ++w) {
+    products ^= products_of(unit[v] ^ hn::LoadU(words, masks + v * kLanes),
+                            unit[w] ^ hn::LoadU(words, masks + w * kLanes));
   }
 }
 
 // `units` are whole.
-template <bool kCopies>
-HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to,
-                     size_t bytes_after) {
-  const size_t last = units.size() + bytes_after - 1;
+template <Copy kCopy>
+HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to) {
   Element value = element_of(state.value);
   for (size_t at = 0; at < units.size();) {
     const size_t in_stretch = (state.bytes + at) % kDigestStretchBytes;
@@ -138,13 +146,13 @@ HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView unit
     const uint64_t* masks = &key.masks[in_stretch / sizeof(uint64_t)];
     Products products = no_products();
     for (; at < end; at += kDigestUnitBytes, masks += kUnitWords) {
-      if (at + kAheadBytes + kCacheLineBytes <= last) {
-        __builtin_prefetch(units.data() + at + kAheadBytes);
-        __builtin_prefetch(units.data() + at + kAheadBytes + kCacheLineBytes);
+      if (at + kAheadBytes < units.size()) {
+        prefetch_far(units.data() + at + kAheadBytes);
+        prefetch_far(units.data() + at + kAheadBytes + kCacheLineBytes);
+        if (kCopy == Copy::kThroughCache)
+          prefetch_for_writing(to + at + kAheadBytes, kDigestUnitBytes);
       }
-      if (kCopies && at + kAheadBytes < units.size())
-        prefetch_for_writing(to + at + kAheadBytes, kDigestUnitBytes);
-      add_unit<kCopies>(units.data() + at, kCopies ? to + at : nullptr, masks, products);
+      add_unit<kCopy>(units.data() + at, kCopy == Copy::kNone ? nullptr : to + at, masks, products);
     }
     value ^= sum_of(Words(), products);
   }
@@ -154,12 +162,14 @@ HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView unit
 }  // namespace
 
 void add_units(const DigestKey& key, Digester::State& state, ByteView units) {
-  pass<false>(key, state, units, nullptr, 0);
+  pass<Copy::kNone>(key, state, units, nullptr);
 }
 
 void copy_units(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to,
-                size_t bytes_after) {
-  pass<true>(key, state, units, to, bytes_after);
+                CachePath cache_path) {
+  const bool aligned = reinterpret_cast<uintptr_t>(to) % kCacheLineBytes == 0;
+  if (bypasses_cache(cache_path) && aligned) return pass<Copy::kToMemory>(key, state, units, to);
+  pass<Copy::kThroughCache>(key, state, units, to);
 }
 
 void join_part(const DigestKey& key, Digester::State& state, const DigestPart& part) {
@@ -214,11 +224,11 @@ void Digester::add(ByteView bytes) {
   state_.bytes -= padded.size() - rest.size();
 }
 
-void Digester::copy(ByteView from, std::byte* to, size_t bytes_after) {
+void Digester::copy(ByteView from, std::byte* to, CachePath cache_path) {
   LC_CHECK(from.empty() || state_.bytes % kDigestUnitBytes == 0);
   const ByteView units = whole_units(from);
   const ByteView rest = from.subspan(units.size());
-  HWY_DYNAMIC_DISPATCH(copy_units)(*key_, state_, units, to, rest.size() + bytes_after);
+  HWY_DYNAMIC_DISPATCH(copy_units)(*key_, state_, units, to, cache_path);
   if (!rest.empty()) add({to + units.size(), copy_bytes(rest, to + units.size())});
 }
 
@@ -252,10 +262,12 @@ Checksum digest_of(const DigestKey& key, ByteView bytes) {
   return digester.finish();
 }
 
-Checksum copy_and_digest(const DigestKey& key, ByteView from, std::byte* to) {
+Checksum copy_and_digest(const DigestKey& key, ByteView from, std::byte* to, CachePath cache_path) {
   Digester digester(key);
-  digester.copy(from, to);
-  return digester.finish();
+  digester.copy(from, to, cache_path);
+  const Checksum digest = digester.finish();
+  finish_stores(cache_path);
+  return digest;
 }
 
 }  // namespace lc

@@ -10,6 +10,7 @@
 
 #include <array>
 
+#include "base/cache.hpp"
 #include "base/checksum.hpp"
 
 namespace lc {
@@ -48,8 +49,8 @@ class Digester {
 
   void add(ByteView bytes);
   // Reads each byte once, so the digest is that of the copy whatever happens to `from` meanwhile.
-  // The caller will soon want the `bytes_after` that follow `from`.
-  void copy(ByteView from, std::byte* to, size_t bytes_after = 0);
+  // The caller must finish_stores() before it tells others of the copy.
+  void copy(ByteView from, std::byte* to, CachePath cache_path);
 
   // Of the body's units that lie wholly within `bytes`, if those are at `offset` in it.
   static DigestPart part_of(const DigestKey& key, ByteView bytes, uint64_t offset);
@@ -71,6 +72,7 @@ class Digester {
 
 Checksum digest_of(const DigestKey& key, ByteView bytes);
 // The digest of the copy, as with Digester::copy.
-Checksum copy_and_digest(const DigestKey& key, ByteView from, std::byte* to);
+Checksum copy_and_digest(const DigestKey& key, ByteView from, std::byte* to,
+                         CachePath cache_path = CachePath::kThroughCache);
 
 }  // namespace lc

@@ -14,6 +14,7 @@ lc_component(shm
     mismatch.cpp
     op_state.cpp
     path_log.cpp
+    payload_writer.cpp
     region.cpp
     slot_memory.cpp
     small_exchange.cpp

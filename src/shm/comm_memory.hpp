@@ -198,9 +198,12 @@ class CommMemory {
   CommFile& file() { return file_; }
   std::span<std::byte> at(Address address, uint64_t bytes) {
     if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
-    Region& region =
-        address.area == Address::kHeap ? local_processes_[address.owner]->heap() : blocks_;
-    return region.at(address.offset, bytes);
+    return region_of(address).at(address.offset, bytes);
+  }
+  // As Region's.
+  bool map_pages(Address address, uint64_t bytes, Nearby nearby) {
+    return address.area != Address::kControl &&
+           region_of(address).map_pages(address.offset, bytes, nearby);
   }
   void read_unmapped(Address block, std::span<std::byte> out) const {
     blocks_.read(block.offset, out);
@@ -217,6 +220,10 @@ class CommMemory {
   }
 
  private:
+  Region& region_of(Address address) {
+    return address.area == Address::kHeap ? local_processes_[address.owner]->heap() : blocks_;
+  }
+
   Place place_;
   DigestKey body_key_;  // Never in the shared file.
   std::vector<std::shared_ptr<LocalProcess>> local_processes_;

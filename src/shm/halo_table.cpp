@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
+#include "shm/payload_writer.hpp"
 #include "sum/work_timer.hpp"
 
 namespace lc::shm {
@@ -62,11 +63,12 @@ void copy_unless_failed(CommMemory& memory, Address place, const lc_tagged_send&
   constexpr uint64_t kPartBytes = 4 * kMiB;
   if (send.bytes == 0) return;
   std::byte* to = memory.at(place, send.bytes).data();
+  const CachePath cache_path = path_to_other_cores(send.bytes, memory.local_ranks());
   const auto* from = static_cast<const std::byte*>(send.data);
   const sum::WorkTimer timer(sum::TimedWork::kHaloCopy, send.bytes);
   for (uint64_t done = 0; done < send.bytes; done += kPartBytes) {
     if (memory.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
-    std::memcpy(to + done, from + done, std::min(kPartBytes, send.bytes - done));
+    copy_lines(to + done, {from + done, std::min(kPartBytes, send.bytes - done)}, cache_path);
   }
 }
 
@@ -97,10 +99,12 @@ void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address
     const uint64_t bytes = sends[i].bytes;
     const Address place = place_in_bundle(memory, info, seq, sends[i]).value_or(next);
     table.sends()[i].data.store(place, std::memory_order_relaxed);
+    if (place != next) memory.map_pages(place, bytes, Nearby::kMorePayloads);
     copy_unless_failed(memory, place, sends[i]);
     if (has_parts(info, sends[i])) {
-      table.parts()[i] = HaloDigests::parts_of(memory.body_key(), memory.at(place, bytes),
-                                               place == next ? 0 : offset_in_bundle(memory, place));
+      table.parts()[i] = HaloDigests::parts_of(
+          memory.body_key(), {static_cast<const std::byte*>(sends[i].data), bytes},
+          place == next ? 0 : offset_in_bundle(memory, place));
     }
     if (place == next) next = next + round_up(bytes, kCacheLineBytes);
   }

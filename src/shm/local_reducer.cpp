@@ -37,22 +37,30 @@ bool LocalReducer::run_task_of(uint32_t engine) {
 
 void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   TaskBoard::ReduceTask& task = board.at(place);
-  operands_.clear();
-  for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count)) {
-    operands_.push_back({input.form, memory_.at(input.address, input.bytes)});
-  }
-  const std::span<std::byte> out = memory_.at(task.output.address, task.output.bytes);
-  if (task.kind == TaskKind::kUnpack) {
-    if (!sum::unpack(operands_[0].bytes, out)) task.output.bytes = TaskBoard::kFailed;
-  } else {
-    sum::WorkTimer timer(sum::TimedWork::kSum);
-    const auto bytes = sum::combine(task.reduction, task.count, operands_, task.output.form, out);
-    timer.note_sum(task.reduction, task.count, operands_, task.output.form, bytes);
-    task.output.bytes = bytes.value_or(TaskBoard::kFailed);
-    if (task.output.bytes != TaskBoard::kFailed)
-      task.seal = memory_.seal(out.first(task.output.bytes));
+  if (task.kind != TaskKind::kUnpack) {
+    run_sum(task);
+  } else if (!sum::unpack(memory_.at(task.inputs[0].address, task.inputs[0].bytes),
+                          memory_.at(task.output.address, task.output.bytes))) {
+    task.output.bytes = TaskBoard::kFailed;
   }
   board.finish(place);
+}
+
+void LocalReducer::run_sum(TaskBoard::ReduceTask& task) {
+  auto& [operands, writer] = workspace_;
+  operands.clear();
+  for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count))
+    operands.push_back({input.form, memory_.at(input.address, input.bytes)});
+  const std::span<std::byte> out = memory_.at(task.output.address, task.output.bytes);
+  const std::span room = writer.room_for(out, task.count * sum::element_bytes(task.reduction.type));
+  sum::WorkTimer timer(sum::TimedWork::kSum);
+  const auto bytes = sum::combine(task.reduction, task.count, operands, task.output.form, room);
+  timer.note_sum(task.reduction, task.count, operands, task.output.form, bytes);
+  task.output.bytes = bytes.value_or(TaskBoard::kFailed);
+  if (!bytes) return;
+  memory_.map_pages(task.output.address, *bytes,
+                    task.output.form == sum::Form::kRaw ? Nearby::kMorePayloads : Nearby::kUnused);
+  task.seal = writer.put_sealed(room.first(*bytes), out.data());
 }
 
 bool LocalReducer::run_take(engine::TakeOrder order) {
@@ -79,10 +87,13 @@ std::optional<engine::Take> LocalReducer::run_take_of(uint32_t engine, engine::T
   if (!number) return std::nullopt;
   const engine::Take take = queue.at(*number);
   const ByteView landed = memory_.engine_host(engine).slots().at(take.from, take.bytes);
-  std::byte* place = memory_.at({Address::kBlocks, 0, take.to}, take.bytes).data();
+  const Address to{Address::kBlocks, 0, take.to};
+  memory_.map_pages(to, take.bytes, Nearby::kMorePayloads);
+  std::byte* place = memory_.at(to, take.bytes).data();
+  const CachePath cache_path = path_to_other_cores(take.bytes, memory_.local_ranks());
   const Checksum digest = [&] {
     const sum::WorkTimer timer(sum::TimedWork::kTake, take.bytes);
-    return copy_and_digest(memory_.body_key(), landed, place);
+    return copy_and_digest(memory_.body_key(), landed, place, cache_path);
   }();
   queue.finish(*number, digest);
   return take;
@@ -111,12 +122,8 @@ bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
 }
 
 uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) {
-  const std::optional<uint32_t> bytes = op_state.run(fold, own, operands_);
+  const std::optional<uint32_t> bytes = op_state.run(fold, own, workspace_);
   if (!bytes) return 0;
-  if (op_state.concerns_engine(fold) && op_state.scheduled() && !info_.single_node()) {
-    memory_.slot(op_state.seq()).fold_seals[fold.position][fold.output_side()] =
-        memory_.seal(memory_.at(op_state.partial(fold.position, fold.output_side()), *bytes));
-  }
   paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
                  op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
                  *bytes});

@@ -14,7 +14,7 @@ namespace lc::shm {
 class LocalReducer {
  public:
   LocalReducer(CommMemory& memory, const CommInfo& info, PathLog& paths)
-      : memory_(memory), info_(info), paths_(paths) {}
+      : memory_(memory), info_(info), paths_(paths), workspace_{{}, PayloadWriter(memory)} {}
 
   // Nothing if the operation is not open yet.
   OpState* op_state(Seq seq);
@@ -38,6 +38,7 @@ class LocalReducer {
 
  private:
   void run_claimed_task(TaskBoard& board, uint32_t place);
+  void run_sum(TaskBoard::ReduceTask& task);
   // Returns the take that it has done, if any.
   std::optional<engine::Take> run_take_of(uint32_t engine, engine::TakeOrder order);
 
@@ -45,7 +46,7 @@ class LocalReducer {
   const CommInfo& info_;
   PathLog& paths_;
   std::array<std::optional<OpState>, protocol::kWindow> op_states_;
-  std::vector<sum::Operand> operands_;
+  OpState::Workspace workspace_;
 };
 
 }  // namespace lc::shm

@@ -52,7 +52,8 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
                                                         : memory.small_partials(seq)),
       stride_bytes_(scheduled() || !fits_entry(operation())
                         ? partial_stride_bytes(info, operation())
-                        : memory.small_partial_bytes()) {}
+                        : memory.small_partial_bytes()),
+      nearby_(operation().bytes() >= kMiB ? Nearby::kMorePayloads : Nearby::kUnused) {}
 
 uint32_t OpState::count_entries() {
   while (agreeing_ < memory_.local_ranks() && !mismatch_) {
@@ -91,54 +92,96 @@ std::nullopt_t OpState::fail_fold() {
   return std::nullopt;
 }
 
-std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own,
-                                     std::vector<sum::Operand>& operands) {
+std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& workspace) {
   if (operation().call.kind == Kind::kHalo) {
     return match_local_halo(memory_, info_, seq()) ? fail_fold() : std::optional(0U);
   }
   const uint32_t piece = order().piece_at(fold.position);
-  if (operation().count == 0 || !is_source(piece)) return 0;
-
-  const bool is_result = fold.final && scheduled() && info_.single_node();
-  const std::span<std::byte> out =
-      is_result ? memory_.at(result(piece), piece_bytes(piece))
-                : memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
-  if (fold.before.ahead) {
-    const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
-    const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
-    std::memcpy(out.data(), last.data(), last.size());
-    return last.size();
+  if (operation().count == 0 || !is_source(piece)) {
+    if (Seal* seal = seal_of(fold)) *seal = {};
+    return 0;
   }
-  const auto bytes =
-      operation().call.gathers() ? gather(piece, out) : reduce(fold, own, out, operands);
-  if (bytes && is_result) memory_.slot(seq()).stored.set(piece);
+  if (fold.before.ahead) return copy_last_input(fold);
+  std::optional<uint32_t> bytes;
+  if (operation().call.gathers()) {
+    const std::span out = output_of(fold);
+    bytes = gather(piece, out);
+    if (Seal* seal = seal_of(fold)) *seal = memory_.seal(out.first(*bytes));
+  } else {
+    bytes = reduce(fold, own, workspace);
+  }
+  if (bytes && makes_result(fold)) memory_.slot(seq()).stored.set(piece);
   return bytes;
 }
 
-std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, std::span<std::byte> out,
-                                        std::vector<sum::Operand>& operands) {
+bool OpState::makes_result(const Fold& fold) const {
+  return fold.final && scheduled() && info_.single_node();
+}
+
+Seal* OpState::seal_of(const Fold& fold) {
+  if (!concerns_engine(fold) || !scheduled() || info_.single_node()) return nullptr;
+  return &memory_.slot(seq()).fold_seals[fold.position][fold.output_side()];
+}
+
+ByteView OpState::input_at(uint32_t ticket, uint32_t piece) {
+  const Address address = input(ticket, piece);
+  memory_.map_pages(address, piece_bytes(piece), nearby_);
+  return memory_.at(address, piece_bytes(piece));
+}
+
+// Partials lie far apart, and take little more than their pieces. A process that has had to map
+// one will need all on that side.
+std::span<std::byte> OpState::output_of(const Fold& fold) {
   const uint32_t piece = order().piece_at(fold.position);
+  if (makes_result(fold)) {
+    memory_.map_pages(result(piece), piece_bytes(piece), nearby_);
+    return memory_.at(result(piece), piece_bytes(piece));
+  }
+  const uint64_t usual_bytes = std::min(stride_bytes_, piece_bytes(0) * 9 / 8);
+  for (uint32_t i = 0; i < piece_count(); ++i) {
+    const Address some = partial((fold.position + i) % piece_count(), fold.output_side());
+    if (!memory_.map_pages(some, usual_bytes, Nearby::kUnused) && i == 0) break;
+  }
+  return memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
+}
+
+uint32_t OpState::copy_last_input(const Fold& fold) {
+  const ByteView last = input_at(fold.inputs - 1, order().piece_at(fold.position));
+  std::byte* out = output_of(fold).data();
+  const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
+  copy_lines(out, last, path_to_other_cores(last.size(), local_ranks()));
+  if (Seal* seal = seal_of(fold)) *seal = memory_.seal(last);
+  return last.size();
+}
+
+std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspace& workspace) {
+  const uint32_t piece = order().piece_at(fold.position);
+  auto& [operands, writer] = workspace;
   operands.clear();
   if (fold.before.inputs > 0) {
     operands.push_back({sum::Form::kPartial,
                         memory_.at(partial(fold.position, fold.before.side), fold.before.bytes)});
   }
-  const uint64_t offset = offset_of(piece);
-  const uint64_t raw_bytes = piece_bytes(piece);
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
     const bool in_place = fold.direct && ticket == own.ticket;
-    operands.push_back({sum::Form::kRaw,
-                        in_place
-                            ? ByteView(own.elements + offset, raw_bytes)
-                            : memory_.at(memory_.entry(seq(), ticket).input + offset, raw_bytes)});
+    operands.push_back(
+        {sum::Form::kRaw, in_place ? ByteView(own.elements + offset_of(piece), piece_bytes(piece))
+                                   : input_at(ticket, piece)});
   }
   const sum::Form form = fold.final && info_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
   sum::Reduction reduction = info_.reduction(operation().call);
   reduction.truncation = truncation(memory_.ledger(), fold);
+  const std::span out = output_of(fold);
+  const std::span room = writer.room_for(out, piece_bytes(piece));
   sum::WorkTimer timer(sum::TimedWork::kFold);
-  const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, out);
+  const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, room);
   timer.note_sum(reduction, operation().piece(piece).count, operands, form, bytes);
   if (!bytes) return fail_fold();
+  if (Seal* seal = seal_of(fold)) {
+    *seal = writer.put_sealed(room.first(*bytes), out.data());
+  } else {
+    PayloadWriter::put(room.first(*bytes), out.data());
+  }
   return bytes;
 }
 

@@ -2,7 +2,7 @@
 
 #include "engine/op_view.hpp"
 #include "shm/comm_info.hpp"
-#include "shm/comm_memory.hpp"
+#include "shm/payload_writer.hpp"
 
 namespace lc::shm {
 
@@ -32,9 +32,13 @@ class OpState final : public engine::OpView {
     uint32_t ticket;
     const std::byte* elements;  // From the operation's first.
   };
-  // Returns the bytes written, or nothing if there is now a complaint. `operands` is working space.
-  std::optional<uint32_t> run(const protocol::Fold& fold, OwnInput own,
-                              std::vector<sum::Operand>& operands);
+  // One thread's, from fold to fold.
+  struct Workspace {
+    std::vector<sum::Operand> operands;
+    PayloadWriter writer;
+  };
+  // Returns the bytes written, or nothing if there is now a complaint. Seals what may be sent.
+  std::optional<uint32_t> run(const protocol::Fold& fold, OwnInput own, Workspace& workspace);
 
   uint64_t piece_bytes(uint32_t piece) const {
     return operation().piece(piece).count * element_bytes_;
@@ -47,8 +51,13 @@ class OpState final : public engine::OpView {
   uint64_t offset_of(uint32_t piece) const {
     return (operation().piece(piece).first - operation().first) * element_bytes_;
   }
-  std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, std::span<std::byte> out,
-                                 std::vector<sum::Operand>& operands);
+  bool makes_result(const protocol::Fold& fold) const;
+  // Null unless the fold's output may be sent.
+  Seal* seal_of(const protocol::Fold& fold);
+  ByteView input_at(uint32_t ticket, uint32_t piece);
+  std::span<std::byte> output_of(const protocol::Fold& fold);
+  uint32_t copy_last_input(const protocol::Fold& fold);
+  std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, Workspace& workspace);
   std::nullopt_t fail_fold();
   uint32_t gather(uint32_t piece, std::span<std::byte> out);
 
@@ -57,6 +66,7 @@ class OpState final : public engine::OpView {
   size_t element_bytes_;
   Address partials_;
   uint64_t stride_bytes_;
+  Nearby nearby_;  // A piece of an input or of the result.
 
   uint32_t agreeing_ = 0;
   bool mismatch_ = false;

@@ -20,6 +20,9 @@ constexpr uint64_t kLargestWindowBytes = 1024 * kMiB;
 constexpr uint64_t kSmallestWindowBytes = 4 * kMiB;
 // With this much more, a piece that starts in a window seldom needs another mapping.
 constexpr uint64_t kOverlapBytes = 2 * kMiB;
+// A system call costs about as much as a fault.
+constexpr uint64_t kLeastMappedBytes = 2 * kPageBytes;
+constexpr int kPopulateRead = 22;  // Older headers lack MADV_POPULATE_READ.
 }  // namespace
 
 Fd create_shared_file(const char* name) {
@@ -50,10 +53,29 @@ const Region::Window* Region::map(uint64_t offset, uint64_t bytes) {
   if (window == windows_.end()) {
     const uint64_t first = offset - offset % window_bytes();
     const uint64_t length = round_up(offset + bytes + 1 - first, window_bytes()) + kOverlapBytes;
-    window = windows_.insert(windows_.begin(), {first, Mapping(fd_, first, length, access_)});
+    window = windows_.insert(windows_.begin(), {first, Mapping(fd_, first, length, access_),
+                                                std::vector<std::atomic<uint16_t>>(length / kMiB)});
   }
   recent(offset) = &*window;
   return &*window;
+}
+
+bool Region::map_pages(uint64_t offset, uint64_t bytes, Nearby nearby) {
+  if (bytes < kLeastMappedBytes || bytes > kMiB) return false;
+  const Window& window = window_for(offset, bytes);
+  const uint64_t first = offset - window.offset;
+  std::atomic<uint16_t>& mapped = window.mapped[first / kMiB];
+  const uint16_t before = mapped.load(std::memory_order_relaxed);
+  const uint16_t own = 1 << first % kMiB / (kMiB / 16);
+  if ((before & own) != 0) return false;
+  const bool all = before != 0 && nearby == Nearby::kMorePayloads;
+  mapped.store(all ? UINT16_MAX : before | own, std::memory_order_relaxed);
+  const uint64_t start = all ? first - first % kMiB : first;
+  const uint64_t end = std::max(first + bytes, all ? start + kMiB : 0);
+  // Pages of a shared file that are mapped for reading can be written without another fault.
+  const std::span pages = pages_of({window.mapping.data() + start, end - start});
+  ::madvise(pages.data(), pages.size(), kPopulateRead);
+  return true;
 }
 
 void Region::read(uint64_t offset, std::span<std::byte> out) const {

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <list>
 #include <mutex>
+#include <vector>
 
 #include "base/fd.hpp"
 #include "shm/mapping.hpp"
@@ -19,6 +20,9 @@ inline constexpr uint64_t kLargestFileBytes = uint64_t{1} << 44;
 Fd create_shared_file(const char* name);
 uint64_t file_bytes(int fd);
 
+// Whether the megabyte around a payload is full of others that will be used as it is.
+enum class Nearby : uint8_t { kUnused, kMorePayloads };
+
 // A shared file, mapped in windows as it is used. They are large, unless `ulimit -v` makes address
 // space scarce. A mapping runs on past its window as far as any range that starts in it needs, and
 // stays as long as the region, because pointers into it are in use. Thread-safe.
@@ -29,10 +33,13 @@ class Region {
   Region(const Region&) = delete;
 
   std::span<std::byte> at(uint64_t offset, uint64_t bytes) {
-    const Window* window = recent(offset).load(std::memory_order_acquire);
-    if (!window || !window->covers(offset, bytes)) window = map(offset, bytes);
-    return {window->mapping.data() + (offset - window->offset), bytes};
+    const Window& window = window_for(offset, bytes);
+    return {window.mapping.data() + (offset - window.offset), bytes};
   }
+  // Any rank may get any piece, so each would go on meeting new pages for dozens of steps, at a
+  // fault each. This maps a payload's pages at once, and with the second payload of a megabyte
+  // those `nearby`. True if it had to. Only time is lost if the system declines.
+  bool map_pages(uint64_t offset, uint64_t bytes, Nearby nearby);
   // Copies without a mapping, and so needs no address space.
   void read(uint64_t offset, std::span<std::byte> out) const;
   // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.
@@ -49,6 +56,8 @@ class Region {
   struct Window {
     uint64_t offset;
     Mapping mapping;
+    // For each megabyte, the sixteenths in which map_pages() has been at work.
+    mutable std::vector<std::atomic<uint16_t>> mapped;
 
     bool covers(uint64_t first, uint64_t bytes) const {
       return first >= offset && first + bytes <= offset + mapping.size();
@@ -57,6 +66,10 @@ class Region {
 
   std::atomic<const Window*>& recent(uint64_t offset) {
     return recent_[(offset >> window_shift_) % recent_.size()];
+  }
+  const Window& window_for(uint64_t offset, uint64_t bytes) {
+    const Window* window = recent(offset).load(std::memory_order_acquire);
+    return window && window->covers(offset, bytes) ? *window : *map(offset, bytes);
   }
   const Window* map(uint64_t offset, uint64_t bytes);
 

@@ -26,7 +26,10 @@ class SlotMemory {
   // For the engine: the next so many bytes. Their pages go back to the system with the mapping.
   std::shared_ptr<const Mapping> add_slab(uint64_t bytes);
   // For any thread. The bytes may change at any moment.
-  ByteView at(uint64_t position, uint64_t bytes) { return read_only_.at(start_ + position, bytes); }
+  ByteView at(uint64_t position, uint64_t bytes) {
+    read_only_.map_pages(start_ + position, bytes, Nearby::kMorePayloads);
+    return read_only_.at(start_ + position, bytes);
+  }
 
  private:
   Region read_only_;

@@ -83,6 +83,20 @@ TEST_P(Digest, MeetsItsDefinitionAtEveryLengthAndAlignment) {
   }
 }
 
+TEST_P(Digest, CopiesPastTheCacheToAnyPlace) {
+  for (size_t length = 0; length < 9000; length += 1 + length / 8) {
+    const Bytes source = random_bytes(length);
+    for (size_t to = 0; to < 2 * kCacheLineBytes; to += 8) {
+      Bytes copy(to + length + kDigestUnitBytes, std::byte{0x55});
+      Bytes expected_copy = copy;
+      copy_bytes(source, &expected_copy[to]);
+      ASSERT_EQ(copy_and_digest(key_, source, &copy[to], CachePath::kToMemory),
+                defined_digest(key_, source));
+      ASSERT_TRUE(copy == expected_copy) << length;
+    }
+  }
+}
+
 TEST_P(Digest, MeetsItsDefinitionWhereEveryBitIsSet) {
   DigestKey key = key_;
   key.masks = {};
@@ -101,7 +115,8 @@ TEST_P(Digest, IsTheSameInParts) {
     for (ByteView rest = bytes; !rest.empty();) {
       const ByteView part = rest.first(std::min(rest.size(), random_() % 40 * kDigestUnitBytes));
       rest = rest.subspan(part.size());
-      random_() % 2 == 0 ? digester.add(part) : digester.copy(part, copy.data(), rest.size());
+      random_() % 2 == 0 ? digester.add(part)
+                         : digester.copy(part, copy.data(), CachePath::kToMemory);
     }
     ASSERT_EQ(digester.finish(), digest_of(key_, bytes));
   }

@@ -6,8 +6,8 @@ foreach(target latecomer lc_baselines lc_engine lc_net lc_protocol lc_recovery l
 endforeach()
 target_link_options(latecomer PRIVATE LINKER:--wrap=getrlimit,--wrap=memcpy,--wrap=memmove,--wrap=mmap
   LINKER:--wrap=sched_getaffinity
-  LINKER:--wrap=_ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_
-  LINKER:--wrap=_ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_m)
+  LINKER:--wrap=_ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_NS_9CachePathE
+  LINKER:--wrap=_ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_NS_9CachePathE)
 
 find_package(CLI11 REQUIRED)
 add_executable(pause_test call.cpp hooks.cpp job.cpp main.cpp pauses.cpp program.cpp)

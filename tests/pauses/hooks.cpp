@@ -92,17 +92,15 @@ void* __wrap_memmove(void* to, const void* from, size_t bytes) {
 
 // lc::copy_and_digest and lc::Digester::copy.
 Checksum
-__wrap__ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_(
-    const DigestKey& key, ByteView from, std::byte* to) {
+__wrap__ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_NS_9CachePathE(
+    const DigestKey& key, ByteView from, std::byte* to, CachePath cache_path) {
   const SlotRead read = before_copy(from, to);
-  return copy_and_digest(key, from, to);
+  return copy_and_digest(key, from, to, cache_path);
 }
-void __wrap__ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_m(Digester& digester,
-                                                                               ByteView from,
-                                                                               std::byte* to,
-                                                                               size_t bytes_after) {
+void __wrap__ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_NS_9CachePathE(
+    Digester& digester, ByteView from, std::byte* to, CachePath cache_path) {
   const SlotRead read = before_copy(from, to);
-  digester.copy(from, to, bytes_after);
+  digester.copy(from, to, cache_path);
 }
 
 void __tsan_init() {}

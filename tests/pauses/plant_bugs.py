@@ -41,8 +41,8 @@ BUGS = {
     "a slot's earlier operation counts as copied": (
         WRONG_VECTOR, "runtime/result_copier.cpp", "if (posted.copied_pieces == 0) copied = {};", ""),
     "a piece is marked as stored before it is": (
-        WRONG_VECTOR, "shm/op_state.cpp", "const auto bytes = operation().call.gathers()",
-        "if (is_result) memory_.slot(seq()).stored.set(piece); const auto bytes = operation().call.gathers()"),
+        WRONG_VECTOR, "shm/op_state.cpp", "std::optional<uint32_t> bytes;",
+        "if (makes_result(fold)) memory_.slot(seq()).stored.set(piece); std::optional<uint32_t> bytes;"),
 }
 # These break rules of models/slot.pml, and are hunted with --slots.
 SLOT_BUGS = {
@@ -51,7 +51,7 @@ SLOT_BUGS = {
         ("queue.finish(*number, digest_of(memory_.body_key(), landed)); copy_bytes(landed, place); return take;"
          "const Checksum digest = [&] {")),
     "the slot is hashed, and not the copy": (
-        WRONG_VALUE, "shm/local_reducer.cpp", "copy_and_digest(memory_.body_key(), landed, place)",
+        WRONG_VALUE, "shm/local_reducer.cpp", "copy_and_digest(memory_.body_key(), landed, place, cache_path)",
         "(copy_bytes(landed, place), digest_of(memory_.body_key(), landed))"),
     "a damaged body counts as sound": (
         WRONG_VALUE, "net/fabric/link_keeping.cpp", "of_copy != entry.body_digest", "false"),

@@ -8,6 +8,7 @@ target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tool
                                            lc_workload GTest::gmock GTest::gtest_main)
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
+lc_test(shm SOURCES payloads_test.cpp LINKS lc_shm)
 lc_test(served SOURCES served_test.cpp LINKS lc_shm)
 lc_test(driver_lease SOURCES driver_lease_test.cpp
         LINKS lc_shm)

@@ -1,0 +1,46 @@
+#include "shm/payload_writer.hpp"
+
+#include <thread>
+
+#include "base/small_limits.hpp"
+#include "sum/packing.hpp"
+#include "sum/work_timer.hpp"
+
+namespace lc::shm {
+
+// Among many ranks most are distant. On a large machine even two may be, and long pieces lose
+// little if they are not. A short payload is wanted too soon to go by way of memory.
+CachePath path_to_other_cores(uint64_t bytes, uint32_t local_ranks) {
+  constexpr uint32_t kCoresOfOneCache = 8;
+  static const bool large_machine = std::thread::hardware_concurrency() > 2 * kCoresOfOneCache;
+  const bool distant = local_ranks >= kCoresOfOneCache
+                           ? bytes >= scaled(4 * kKiB)
+                           : local_ranks > 1 && large_machine && bytes >= scaled(24 * kKiB);
+  return distant ? CachePath::kToMemory : CachePath::kThroughCache;
+}
+
+std::span<std::byte> PayloadWriter::room_for(std::span<std::byte> place, uint64_t usual_bytes) {
+  if (path_to_other_cores(usual_bytes, memory_.local_ranks()) == CachePath::kThroughCache)
+    return place;
+  size_t bytes = place.size() + kCacheLineBytes;
+  if (scratch_bytes_ < bytes) {
+    scratch_ = std::make_unique_for_overwrite<std::byte[]>(bytes);
+    scratch_bytes_ = bytes;
+  }
+  void* start = scratch_.get();
+  return {static_cast<std::byte*>(std::align(kCacheLineBytes, place.size(), start, bytes)),
+          place.size()};
+}
+
+void PayloadWriter::put(ByteView made, std::byte* place) {
+  if (made.data() != place) copy_lines(place, made, CachePath::kToMemory);
+}
+
+Seal PayloadWriter::put_sealed(ByteView made, std::byte* place) const {
+  if (made.data() == place) return memory_.seal(made);
+  const sum::WorkTimer timer(sum::TimedWork::kSeal, made.size());
+  return {copy_and_digest(memory_.body_key(), made, place, CachePath::kToMemory),
+          sum::seem_mostly_zeros(made)};
+}
+
+}  // namespace lc::shm

@@ -1,0 +1,88 @@
+// How ranks get at payloads in the node's memory: the mapping of their pages, and their writing.
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <random>
+
+#include "shm/payload_writer.hpp"
+
+namespace lc::shm {
+namespace {
+
+constexpr uint64_t kPieceBytes = 32 * kKiB;
+
+class Payloads : public testing::Test {
+ protected:
+  uint64_t used_bytes() const {
+    struct stat status {};
+    ::fstat(file->get(), &status);
+    return status.st_blocks * 512;
+  }
+
+  static long faults_to_write(std::span<std::byte> bytes) {
+    rusage before{};
+    rusage after{};
+    ::getrusage(RUSAGE_THREAD, &before);
+    for (size_t at = 0; at < bytes.size(); at += kPageBytes) write(&bytes[at]);
+    ::getrusage(RUSAGE_THREAD, &after);
+    return after.ru_minflt - before.ru_minflt;
+  }
+  // A sanitizer would fault on its own pages.
+  [[gnu::no_sanitize("address", "thread")]] static void write(volatile std::byte* byte) {
+    *byte = {};
+  }
+
+  const std::shared_ptr<Fd> file = std::make_shared<Fd>(create_shared_file("test"));
+};
+
+TEST_F(Payloads, TheSecondOfAMegabyteMapsAllOfIt) {
+  Region region(file->get());
+  ASSERT_TRUE(region.map_pages(kMiB + 5 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads));
+  if (used_bytes() == 0) GTEST_SKIP() << "this kernel cannot map pages ahead";
+  EXPECT_FALSE(region.map_pages(kMiB + 5 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads));
+  EXPECT_TRUE(region.map_pages(kMiB + 20 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads));
+  EXPECT_FALSE(region.map_pages(kMiB, kPieceBytes, Nearby::kMorePayloads));
+  EXPECT_LE(faults_to_write(region.at(kMiB, kMiB)), 2);
+}
+
+TEST_F(Payloads, ThoseThatLieApartTakeOnlyTheirOwnPages) {
+  Region mapped(file->get());
+  for (uint64_t at = 0; at < 4 * kMiB; at += 8 * kPieceBytes)
+    mapped.map_pages(at, kPieceBytes, Nearby::kUnused);
+  const uint64_t bytes = used_bytes();
+  for (uint64_t at = 0; at < 4 * kMiB; at += 8 * kPieceBytes)
+    faults_to_write(mapped.at(at, kPieceBytes));
+  EXPECT_TRUE(bytes == 0 || bytes == used_bytes());
+}
+
+TEST_F(Payloads, ArriveWholeAndSealedOnNodesOfAnySize) {
+  std::mt19937 random(1);
+  for (const size_t ranks : {1, 2, 8}) {
+    CommMemory memory({file, static_cast<uint32_t>(std::bit_width(ranks))},
+                      std::vector<std::shared_ptr<LocalProcess>>(ranks), 0, DigestKey());
+    PayloadWriter writer(memory);
+    for (const uint64_t bytes : {100UL, 4099UL, kPieceBytes, 5 * kPieceBytes + 4, 5000UL}) {
+      for (const bool sealed : {false, true}) {
+        const uint64_t lead = random() % 3 * 32;
+        const std::span place = memory.at(memory.file().take(kMiB) + lead, 2 * bytes);
+        Bytes expected(place.size());
+        std::generate_n(expected.begin(), bytes, [&] { return static_cast<std::byte>(random()); });
+        const std::span room = writer.room_for(place, bytes);
+        ASSERT_EQ(room.size(), place.size());
+        copy_bytes(std::span(expected).first(bytes), room.data());
+        if (sealed) {
+          EXPECT_EQ(writer.put_sealed(room.first(bytes), place.data()).digest,
+                    digest_of(DigestKey(), std::span(expected).first(bytes)));
+        } else {
+          PayloadWriter::put(room.first(bytes), place.data());
+        }
+        EXPECT_TRUE(std::ranges::equal(place, expected));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lc::shm
