@@ -20,6 +20,7 @@ class Latecomer(CMakePackage):
     depends_on("cxx", type="build")
     depends_on("cmake@3.25:", type="build")
     depends_on("pkgconfig", type="build")
+    depends_on("boost", type="build", when="+tools")
     depends_on("cli11@2.1:", type="build", when="+tools")
     depends_on("fmt@9:", type="build")
     depends_on("nlohmann-json@3.11:", type="build", when="+tools")

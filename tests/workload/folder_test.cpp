@@ -67,6 +67,38 @@ TEST_F(FolderTest, AcceptsRowsInAnyOrderAndWindowsLineEnds) {
   EXPECT_EQ(workload.worst_lateness(2), 5us);
 }
 
+TEST_F(FolderTest, ReadsTablesAsSpreadsheetsSaveThem) {
+  const std::vector<Lateness> expected = {{0, 3, 1500ns}, {2, 1, 1234ns}};
+  for (const char* table :
+       {"\xef\xbb\xbfstep,rank,late_us\r\n0,3,1.5\r\n2,1,1.234\r\n",
+        "\"step\",\"rank\",\"late_us\"\n\"0\",\"3\",\"1.5\"\n2,1,1.234\n",
+        "sep=;\nstep;rank;late_us\n0;3;1,5\n2;1;1,234\n;;\n",
+        "step;rank;late_us\n2;1;1.234\n0;3;1.5",
+        ",late_us,rank,step,note\n0,1.5,3,0,\"slow, again\"\n1,1.234,1,2,\n",
+        "Lateness of Monday\t\t\n\nStep\tRank\tLate_us\n0\t3\t1.5\n2\t1\t1.234\n",
+        "step,rank,late_us,,\r0.0,3.0,1.5,,\r,,,,\r2,1,1.234,,\r"}) {
+    put("late.csv", table);
+    EXPECT_EQ(read_workload(folder).late, expected) << table;
+  }
+}
+
+TEST_F(FolderTest, NamesTheCauseIfItCannot) {
+  using namespace std::string_literals;
+  for (const auto& [table, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"\xff\xfes\0t\0"s, "UTF-16"},
+           {"PK\3\4\x14\0"s, "not UTF-8 text"},
+           {"step;rank;late_us\n0;3;950\n2;1;1.234\n", "csv:3: '1.234' may have a decimal mark or"},
+           {"step;rank;late_us\n0;3;1,5\n2;1;1.234\n", "csv:3: '1.234' has another mark"},
+           {"step,rank,late_us\n0,3,\"1,234\"\n", "no unit or thousands separator, not '1,234'"},
+           {"step,rank,late_us\n0,3,1,5\n", "csv:2: expected 3 fields"},
+           {"0,3,1\nstep,rank,late_us\n", "csv:1: the header must name"},
+           {"step,rank,late_us,note\n0,3,1,5,\n", "csv:2: expected 4 fields"},
+           {"step,rank,rank,late_us\n", "once, and is 'step,rank,rank,late_us'"}}) {
+    EXPECT_THAT(complaint_about("late.csv", table), HasSubstr(cause));
+  }
+  EXPECT_THAT(complaint_about("workload.toml", "\xff\xfen\0"s), HasSubstr("UTF-16"));
+}
+
 TEST_F(FolderTest, NamesTheKeyAndItsLine) {
   EXPECT_THAT(complaint_after_edit("steps", "stpes"), HasSubstr("toml:4: unknown key 'stpes'"));
   EXPECT_THAT(complaint_after_edit("ranks = 10", "ranks = 0"), HasSubstr("toml:2: ranks must"));
@@ -80,7 +112,7 @@ TEST_F(FolderTest, NamesTheKeyAndItsLine) {
 
 TEST_F(FolderTest, NamesTheLineOfABadLateRow) {
   const std::string start = "step,rank,late_us\n0,0,1\n";
-  EXPECT_THAT(complaint_about("late.csv", "rank,step,late_us\n"), HasSubstr("late.csv:1: "));
+  EXPECT_THAT(complaint_about("late.csv", "rank,step,late\n"), HasSubstr("late.csv:1: "));
   EXPECT_THAT(complaint_about("late.csv", start + "3,0,1"), HasSubstr("late.csv:3: step"));
   EXPECT_THAT(complaint_about("late.csv", start + "1,10,1"), HasSubstr("late.csv:3: rank"));
   EXPECT_THAT(complaint_about("late.csv", start + "1,1,-4"), HasSubstr("late.csv:3: late_us"));

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "record/record.hpp"
+#include "workload/text_file.hpp"
 
 namespace lc::record {
 namespace {
@@ -139,8 +140,14 @@ void write_record(const Record& record, const std::filesystem::path& path) {
 }
 
 Record read_record(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  if (!file) throw_errno(LC_ERR_ARGUMENT, "read " + path.string());
+  if (std::filesystem::is_directory(path)) {
+    throw Error(
+        LC_ERR_ARGUMENT,
+        path.string() +
+            " is a folder, not a run record. If it is a workload or a recording, "
+            "play it with `latecomer sim` or `latecomer bench`, and give that `--record FILE`");
+  }
+  std::ifstream file = workload::open_text_file(path);
   try {
     return parse(Json::parse(file), path.string());
   } catch (const Json::exception& error) {

@@ -7,14 +7,14 @@
 #include <fstream>
 
 #include "base/error.hpp"
+#include "workload/text_file.hpp"
 #include "workload/workload.hpp"
 
 namespace lc::workload {
 
 KeyFile::KeyFile(const std::filesystem::path& path, std::span<const std::string_view> known)
     : path_(path.string()) {
-  std::ifstream file(path);
-  if (!file) throw_errno(LC_ERR_ARGUMENT, "read " + path_);
+  std::ifstream file = open_text_file(path);
   try {
     table_ = toml::parse(file);
   } catch (const toml::parse_error& error) {
