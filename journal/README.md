@@ -120,6 +120,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And if it is linked, not preloaded?](linking-the-shim.md) | Linkers dropped it. It now defines one Fortran procedure, so that they keep it. |
 | [What about ranks that are blocked in MPI?](blocked-in-mpi.md) | After a loss a thread ends the job, or polled calls return the error. Time in MPI is not lateness. |
 | [What do current MPIs need of it?](current-mpis.md) | A third shim, and under ULFM a silent alarm and a revocation that reaches the library. |
+| [How is it installed without root?](installing.md) | By one script, in an environment inside the prefix, against the site's MPI. |
+| [How does a user learn what there is to gain?](what-would-i-gain.md) | From the shim's shares of time and bytes. A recording says what it leaves out. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [And the sums that it cannot take?](carried-sums.md) | MPI reduces exact partial sums, in rounds. A persistent sum gets an order of its own. |
 | [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. Waits are made in short turns, so that Ctrl-C gets through. |

@@ -32,6 +32,9 @@ LC_API lc_status lc_keep_buffers(lc_comm* comm);
 /* Waits until all that this process has recorded for LATECOMER_PATHS is in its file. */
 LC_API lc_status lc_flush_paths(lc_comm* comm);
 
+/* Tells LATECOMER_TRACE that this rank has communicated so many bytes outside the library. */
+LC_API lc_status lc_note_unseen_bytes(lc_comm* comm, uint64_t bytes);
+
 /* Sets a flag for each rank of a failed communicator: whether this one may still count on it.
  * Unlike other calls, it may be made in an lc_failure_fn. */
 LC_API void lc_find_survivors(lc_comm* comm, int* survives);

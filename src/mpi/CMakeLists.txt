@@ -1,6 +1,6 @@
 # The MPI shim, built once for each MPI that is installed, because their handles differ.
 
-lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp pairs.cpp slots.cpp LINKS lc_base lc_sum)
+lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp meter.cpp pairs.cpp slots.cpp LINKS lc_base lc_sum)
 
 # lc_mpi_shim(NAME TITLE): build/lib/liblatecomer-NAME.so, if that kind of MPI was found.
 function(lc_mpi_shim name title)
@@ -11,6 +11,7 @@ function(lc_mpi_shim name title)
   add_library(latecomer-${name} SHARED
     allocations.cpp
     backlog.cpp
+    call_bytes.cpp
     carried_sum.cpp
     collectives.cpp
     comm_pool.cpp
@@ -27,6 +28,7 @@ function(lc_mpi_shim name title)
     interpose_persistent.cpp
     interpose_point_to_point.cpp
     interpose_requests.cpp
+    interpose_sends.cpp
     interpose_session.cpp
     interpose_watched.cpp
     loss_alarm.cpp

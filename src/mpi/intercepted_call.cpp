@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/float_traps.hpp"
+#include "latecomer/extension.h"
 #include "mpi/blocking_call.hpp"
 #include "mpi/carried_sum.hpp"
 
@@ -57,6 +58,7 @@ bool InterceptedCall::accept(int64_t bytes) {
     const MaskedFloatTraps masked;
     lc_note_wait(session_->world(), std::chrono::duration<double>(waited).count());
   }
+  if (Meter::is_on()) lc_note_unseen_bytes(session_->world(), Meter::take_unseen_bytes());
   return true;
 }
 

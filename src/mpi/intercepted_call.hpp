@@ -21,6 +21,8 @@ class InterceptedCall {
                   MPI_Request* request, TypeAndOp type_and_op);
   InterceptedCall(const InterceptedCall&) = delete;
   ~InterceptedCall() {
+    if (disposition_ && Meter::is_on())
+      Meter::Scope::reroute_innermost(route_of(carried_ ? Disposition::kCarried : *disposition_));
     if (disposition_ && process_.call_counts()) count();
   }
 

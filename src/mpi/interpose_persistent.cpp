@@ -1,9 +1,9 @@
 // Persistent reductions, and the calls that start persistent requests.
 
 #include "mpi/backlog.hpp"
-#include "mpi/forwarding.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/persistent_sum.hpp"
+#include "mpi/right_mpi.hpp"
 
 using lc::mpi::Call;
 using lc::mpi::Process;
@@ -32,31 +32,31 @@ LC_PERSISTENT_REDUCTIONS(, int)
 LC_PERSISTENT_REDUCTIONS(_c, MPI_Count)
 #endif
 
-// A request does not tell whether it is of a buffered send, which may need room as MPI_Bsend does
-// (interpose_point_to_point.cpp). MPICH looks for that by itself.
-static std::atomic<bool> starts_buffered_sends = false;
+namespace {
 
-#ifdef OPEN_MPI
-LC_WRAP(Bsend_init, 7) {
-  starts_buffered_sends = true;
-  return LC_FORWARD(Bsend_init, 7);
+template <typename Start>
+int start_in_mpi(int count, const MPI_Request* handles, Start start) {
+  lc::mpi::Requests& requests = Process::instance().requests();
+  // MPICH looks for room by itself.
+  if (lc::mpi::kOurKind != lc::MpiKind::kMpich && requests.has_buffered_sends())
+    lc::mpi::Session::free_buffer_room();
+  return LC_METERED(kPointToPoint, requests.bytes_sent_by({handles, static_cast<size_t>(count)}),
+                    start());
 }
-#endif
+
+}  // namespace
 
 LC_INTERPOSE(Start, MPI_Request* request) {
-  if (starts_buffered_sends) lc::mpi::Session::free_buffer_room();
   const auto ours = request ? Process::instance().requests().find_persistent(*request) : nullptr;
-  if (!ours) return LC_REAL(Start)(request);
+  if (!ours) return start_in_mpi(1, request, [&] { return LC_REAL(Start)(request); });
   if (ours->started == MPI_REQUEST_NULL) return ours->start(&ours->started);
   return lc::mpi::raise_for_request(ours->comm,
                                     "a persistent sum was started again before its wait");
 }
 
 LC_INTERPOSE(Startall, int count, MPI_Request requests[]) {
-  if (count <= 0 || !requests || !Process::instance().requests().has_persistent()) {
-    if (starts_buffered_sends) lc::mpi::Session::free_buffer_room();
-    return LC_REAL(Startall)(count, requests);
-  }
+  if (count <= 0 || !requests || !Process::instance().requests().has_persistent())
+    return start_in_mpi(count, requests, [&] { return LC_REAL(Startall)(count, requests); });
   int code = MPI_SUCCESS;
   for (int i = 0; i < count && code == MPI_SUCCESS; ++i) code = PMPI_Start(&requests[i]);
   return code;

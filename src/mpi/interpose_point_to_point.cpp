@@ -1,16 +1,18 @@
 // Blocking sends and receives, and probes. They always go to MPI, and are seen only for the sake of
-// loss_alarm.hpp, wait_clock.hpp and backlog.hpp.
+// loss_alarm.hpp, wait_clock.hpp, meter.hpp and backlog.hpp.
 
 #include "mpi/blocking_call.hpp"
-#include "mpi/forwarding.hpp"
-#include "mpi/session.hpp"
+#include "mpi/call_bytes.hpp"
 #include "runtime/idle_hook.hpp"
 
 namespace {
 
 using lc::mpi::block_in_mpi;
+using lc::mpi::bytes_sent;
 using lc::mpi::look_twice;
 using lc::mpi::LossAlarm;
+using lc::mpi::Meter;
+using lc::mpi::Route;
 
 // Withdraws what an error has left open, as far as MPI can.
 void abandon(MPI_Request& request) {
@@ -51,6 +53,7 @@ int finish(LossAlarm& alarm, int code, MPI_Request& request, MPI_Comm comm, MPI_
 // `begin(request)` is the nonblocking form of `blocking()`.
 template <typename Blocking, typename Begin>
 int transfer(MPI_Comm comm, MPI_Status* status, Blocking blocking, Begin begin) {
+  const Meter::Scope scope(Route::kPointToPoint);
   return block_in_mpi(blocking, [&](LossAlarm& alarm) {
     if (!may_poll(alarm, comm)) return lc::mpi::watch_over(blocking);
     MPI_Request request = MPI_REQUEST_NULL;
@@ -73,68 +76,73 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
 
 }  // namespace
 
-#define LC_SEND(Name, Iname, Count)                                                               \
-  LC_INTERPOSE(Name, const void* data, Count count, MPI_Datatype type, int to, int tag,           \
-               MPI_Comm comm) {                                                                   \
-    return transfer(                                                                              \
-        comm, MPI_STATUS_IGNORE, [&] { return LC_REAL(Name)(data, count, type, to, tag, comm); }, \
-        [&](MPI_Request* begun) {                                                                 \
-          return PMPI_##Iname(data, count, type, to, tag, comm, begun);                           \
-        });                                                                                       \
+#define LC_SEND(Name, Iname, Count)                                                        \
+  LC_INTERPOSE(Name, const void* data, Count count, MPI_Datatype type, int to, int tag,    \
+               MPI_Comm comm) {                                                            \
+    return LC_METERED(kPointToPoint, bytes_sent(count, type, to),                          \
+                      transfer(                                                            \
+                          comm, MPI_STATUS_IGNORE,                                         \
+                          [&] { return LC_REAL(Name)(data, count, type, to, tag, comm); }, \
+                          [&](MPI_Request* begun) {                                        \
+                            return PMPI_##Iname(data, count, type, to, tag, comm, begun);  \
+                          }));                                                             \
   }
 
-#define LC_TRANSFERS(suffix, Count)                                                             \
-  LC_SEND(Send##suffix, Isend##suffix, Count)                                                   \
-  LC_SEND(Ssend##suffix, Issend##suffix, Count)                                                 \
-  LC_SEND(Rsend##suffix, Irsend##suffix, Count)                                                 \
-  LC_INTERPOSE(Recv##suffix, void* data, Count count, MPI_Datatype type, int from, int tag,     \
-               MPI_Comm comm, MPI_Status* status) {                                             \
-    if (from == MPI_PROC_NULL)                                                                  \
-      return LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status);                 \
-    return transfer(                                                                            \
-        comm, status,                                                                           \
-        [&] { return LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status); },      \
-        [&](MPI_Request* begun) {                                                               \
-          return PMPI_Irecv##suffix(data, count, type, from, tag, comm, begun);                 \
-        });                                                                                     \
-  }                                                                                             \
-  LC_INTERPOSE(Mrecv##suffix, void* data, Count count, MPI_Datatype type, MPI_Message* message, \
-               MPI_Status* status) {                                                            \
-    if (!message || *message == MPI_MESSAGE_NO_PROC)                                            \
-      return LC_REAL(Mrecv##suffix)(data, count, type, message, status);                        \
-    return transfer(                                                                            \
-        MPI_COMM_WORLD, status,                                                                 \
-        [&] { return LC_REAL(Mrecv##suffix)(data, count, type, message, status); },             \
-        [&](MPI_Request* begun) {                                                               \
-          return PMPI_Imrecv##suffix(data, count, type, message, begun);                        \
-        });                                                                                     \
-  }                                                                                             \
-  LC_INTERPOSE(Sendrecv##suffix, const void* in, Count in_count, MPI_Datatype in_type, int to,  \
-               int in_tag, void* out, Count out_count, MPI_Datatype out_type, int from,         \
-               int out_tag, MPI_Comm comm, MPI_Status* status) {                                \
-    if (from == MPI_PROC_NULL && lc::mpi::must_poll()) {                                        \
-      const int code = PMPI_Send##suffix(in, in_count, in_type, to, in_tag, comm);              \
-      return code != MPI_SUCCESS                                                                \
-                 ? code                                                                         \
-                 : PMPI_Recv##suffix(out, out_count, out_type, from, out_tag, comm, status);    \
-    }                                                                                           \
-    return exchange(                                                                            \
-        comm, status,                                                                           \
-        [&] {                                                                                   \
-          return LC_REAL(Sendrecv##suffix)(in, in_count, in_type, to, in_tag, out, out_count,   \
-                                           out_type, from, out_tag, comm, status);              \
-        },                                                                                      \
-        [&](MPI_Request* begun) {                                                               \
-          return PMPI_Irecv##suffix(out, out_count, out_type, from, out_tag, comm, begun);      \
-        },                                                                                      \
-        [&](MPI_Request* begun) {                                                               \
-          return PMPI_Isend##suffix(in, in_count, in_type, to, in_tag, comm, begun);            \
-        });                                                                                     \
-  }                                                                                             \
-  LC_INTERPOSE(Sendrecv_replace##suffix, void* data, Count count, MPI_Datatype type, int to,    \
-               int in_tag, int from, int out_tag, MPI_Comm comm, MPI_Status* status) {          \
-    return LC_BLOCKING(LC_REAL(Sendrecv_replace##suffix)(data, count, type, to, in_tag, from,   \
-                                                         out_tag, comm, status));               \
+#define LC_TRANSFERS(suffix, Count)                                                               \
+  LC_SEND(Send##suffix, Isend##suffix, Count)                                                     \
+  LC_SEND(Ssend##suffix, Issend##suffix, Count)                                                   \
+  LC_SEND(Rsend##suffix, Irsend##suffix, Count)                                                   \
+      LC_INTERPOSE(Recv##suffix, void* data, Count count, MPI_Datatype type, int from, int tag,   \
+                   MPI_Comm comm, MPI_Status* status) {                                           \
+    if (from == MPI_PROC_NULL)                                                                    \
+      return LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status);                   \
+    return transfer(                                                                              \
+        comm, status,                                                                             \
+        [&] { return LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status); },        \
+        [&](MPI_Request* begun) {                                                                 \
+          return PMPI_Irecv##suffix(data, count, type, from, tag, comm, begun);                   \
+        });                                                                                       \
+  }                                                                                               \
+  LC_INTERPOSE(Mrecv##suffix, void* data, Count count, MPI_Datatype type, MPI_Message* message,   \
+               MPI_Status* status) {                                                              \
+    if (!message || *message == MPI_MESSAGE_NO_PROC)                                              \
+      return LC_REAL(Mrecv##suffix)(data, count, type, message, status);                          \
+    return transfer(                                                                              \
+        MPI_COMM_WORLD, status,                                                                   \
+        [&] { return LC_REAL(Mrecv##suffix)(data, count, type, message, status); },               \
+        [&](MPI_Request* begun) {                                                                 \
+          return PMPI_Imrecv##suffix(data, count, type, message, begun);                          \
+        });                                                                                       \
+  }                                                                                               \
+  LC_INTERPOSE(Sendrecv##suffix, const void* in, Count in_count, MPI_Datatype in_type, int to,    \
+               int in_tag, void* out, Count out_count, MPI_Datatype out_type, int from,           \
+               int out_tag, MPI_Comm comm, MPI_Status* status) {                                  \
+    if (from == MPI_PROC_NULL && lc::mpi::must_poll()) {                                          \
+      const int code = PMPI_Send##suffix(in, in_count, in_type, to, in_tag, comm);                \
+      return code != MPI_SUCCESS                                                                  \
+                 ? code                                                                           \
+                 : PMPI_Recv##suffix(out, out_count, out_type, from, out_tag, comm, status);      \
+    }                                                                                             \
+    return LC_METERED(                                                                            \
+        kPointToPoint, bytes_sent(in_count, in_type, to),                                         \
+        exchange(                                                                                 \
+            comm, status,                                                                         \
+            [&] {                                                                                 \
+              return LC_REAL(Sendrecv##suffix)(in, in_count, in_type, to, in_tag, out, out_count, \
+                                               out_type, from, out_tag, comm, status);            \
+            },                                                                                    \
+            [&](MPI_Request* begun) {                                                             \
+              return PMPI_Irecv##suffix(out, out_count, out_type, from, out_tag, comm, begun);    \
+            },                                                                                    \
+            [&](MPI_Request* begun) {                                                             \
+              return PMPI_Isend##suffix(in, in_count, in_type, to, in_tag, comm, begun);          \
+            }));                                                                                  \
+  }                                                                                               \
+  LC_INTERPOSE(Sendrecv_replace##suffix, void* data, Count count, MPI_Datatype type, int to,      \
+               int in_tag, int from, int out_tag, MPI_Comm comm, MPI_Status* status) {            \
+    return LC_METERED(kPointToPoint, bytes_sent(count, type, to),                                 \
+                      LC_BLOCKING(LC_REAL(Sendrecv_replace##suffix)(                              \
+                          data, count, type, to, in_tag, from, out_tag, comm, status)));          \
   }
 
 // A receive from MPI_PROC_NULL is left to the blocking call: MPICH 4.0 gives its request the wrong
@@ -144,19 +152,6 @@ LC_TRANSFERS(, int)
 LC_TRANSFERS(_c, MPI_Count)
 #endif
 
-#define LC_BUFFERED(Name, count)          \
-  LC_WRAP(Name, count) {                  \
-    lc::mpi::Session::free_buffer_room(); \
-    return LC_FORWARD(Name, count);       \
-  }
-
-LC_BUFFERED(Bsend, 6)
-LC_BUFFERED(Ibsend, 7)
-#if MPI_VERSION >= 4
-LC_BUFFERED(Bsend_c, 6)
-LC_BUFFERED(Ibsend_c, 7)
-#endif
-
 LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* status) {
   const auto look = [&] { return LC_REAL(Iprobe)(from, tag, comm, found, status); };
   // A program that calls the library itself would never see an error in the library's probe.
@@ -164,12 +159,14 @@ LC_INTERPOSE(Iprobe, int from, int tag, MPI_Comm comm, int* found, MPI_Status* s
     lc::mpi::Backlog::advance();
     return look();
   }
+  const Meter::Scope scope(Route::kPointToPoint);
   const int code = look_twice(found, look);
   return code != MPI_SUCCESS || *found != 0 ? code : LossAlarm::instance().raise_if_untold(comm);
 }
 
 LC_INTERPOSE(Improbe, int from, int tag, MPI_Comm comm, int* found, MPI_Message* message,
              MPI_Status* status) {
+  const Meter::Scope scope(Route::kPointToPoint);
   const int code =
       look_twice(found, [&] { return LC_REAL(Improbe)(from, tag, comm, found, message, status); });
   return code != MPI_SUCCESS || *found != 0 ? code : LossAlarm::instance().raise_if_untold(comm);
@@ -177,6 +174,7 @@ LC_INTERPOSE(Improbe, int from, int tag, MPI_Comm comm, int* found, MPI_Message*
 
 LC_INTERPOSE(Probe, int from, int tag, MPI_Comm comm, MPI_Status* status) {
   const auto test = [&](int* found) { return LC_REAL(Iprobe)(from, tag, comm, found, status); };
+  const Meter::Scope scope(Route::kPointToPoint);
   return block_in_mpi([&] { return LC_REAL(Probe)(from, tag, comm, status); },
                       [&](LossAlarm& alarm) { return alarm.poll(comm, test); });
 }
@@ -185,6 +183,7 @@ LC_INTERPOSE(Mprobe, int from, int tag, MPI_Comm comm, MPI_Message* message, MPI
   const auto test = [&](int* found) {
     return LC_REAL(Improbe)(from, tag, comm, found, message, status);
   };
+  const Meter::Scope scope(Route::kPointToPoint);
   return block_in_mpi([&] { return LC_REAL(Mprobe)(from, tag, comm, message, status); },
                       [&](LossAlarm& alarm) { return alarm.poll(comm, test); });
 }

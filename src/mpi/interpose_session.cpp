@@ -87,8 +87,8 @@ LC_INTERPOSE_NEWER(Session_finalize, void* session) {
   const std::string lines = counts && !Session::current() ? counts->describe() : "";
   if (lines.empty()) return code;
   counts->clear();
-  std::fprintf(stderr, "latecomer: MPI collectives under sessions, counted in process %d\n%s",
-               ::getpid(), lines.c_str());
+  std::fprintf(stderr, "latecomer: MPI collectives under sessions, counted in process %d\n%s%s",
+               ::getpid(), lines.c_str(), lc::mpi::Meter::totals().describe().c_str());
   return code;
 }
 

@@ -1,11 +1,13 @@
 // One-sided calls, and the others that may wait for a rank and cannot be polled. They always go to
-// MPI, and are seen only for the sake of loss_alarm.hpp.
+// MPI, and are seen only for the sake of loss_alarm.hpp and meter.hpp.
 
 #include "mpi/blocking_call.hpp"
+#include "mpi/call_bytes.hpp"
 #include "mpi/forwarding.hpp"
 #include "mpi/group_calls.hpp"
 #include "mpi/newer_calls.hpp"
 
+using lc::mpi::bytes_sent;
 using lc::mpi::LossAlarm;
 using Windows = lc::mpi::Memberships<MPI_Win>;
 
@@ -33,10 +35,12 @@ int on_window(MPI_Win window, Call call) {
     return Windows::instance().make(comm, made, [&] { return LC_FORWARD(Name, count); }); \
   }
 
-#define LC_ON_WINDOW(Name, count, window)                              \
-  LC_WRAP(Name, count) {                                               \
-    return on_window(window, [&] { return LC_FORWARD(Name, count); }); \
+#define LC_MOVES(Name, count, window, bytes)                                       \
+  LC_WRAP(Name, count) {                                                           \
+    return LC_METERED(kOneSided, bytes,                                            \
+                      on_window(window, [&] { return LC_FORWARD(Name, count); })); \
   }
+#define LC_ON_WINDOW(Name, count, window) LC_MOVES(Name, count, window, 0)
 
 // Survivors may take their time to start a replacement.
 #define LC_MEETS_ANOTHER_JOB(Name, count, comm)                  \
@@ -45,19 +49,19 @@ int on_window(MPI_Win window, Call call) {
     return LC_FORWARD(Name, count);                              \
   }
 
-#define LC_COUNTED_CALLS(suffix)                          \
-  LC_MAKES_WINDOW(Win_create##suffix, 6, a4, a5)          \
-  LC_MAKES_WINDOW(Win_allocate##suffix, 6, a3, a5)        \
-  LC_MAKES_WINDOW(Win_allocate_shared##suffix, 6, a3, a5) \
-  LC_ON_WINDOW(Put##suffix, 8, a7)                        \
-  LC_ON_WINDOW(Get##suffix, 8, a7)                        \
-  LC_ON_WINDOW(Accumulate##suffix, 9, a8)                 \
-  LC_ON_WINDOW(Get_accumulate##suffix, 12, a11)           \
-  LC_ON_WINDOW(Rput##suffix, 9, a7)                       \
-  LC_ON_WINDOW(Rget##suffix, 9, a7)                       \
-  LC_ON_WINDOW(Raccumulate##suffix, 10, a8)               \
-  LC_ON_WINDOW(Rget_accumulate##suffix, 13, a11)          \
-  LC_WATCHED(Buffer_detach##suffix, 2)
+#define LC_COUNTED_CALLS(suffix)                                                                 \
+  LC_MAKES_WINDOW(Win_create##suffix, 6, a4, a5)                                                 \
+  LC_MAKES_WINDOW(Win_allocate##suffix, 6, a3, a5)                                               \
+  LC_MAKES_WINDOW(Win_allocate_shared##suffix, 6, a3, a5)                                        \
+      LC_MOVES(Put##suffix, 8, a7, bytes_sent(a1, a2, a3))                                       \
+          LC_MOVES(Get##suffix, 8, a7, bytes_sent(a1, a2, a3))                                   \
+              LC_MOVES(Accumulate##suffix, 9, a8, bytes_sent(a1, a2, a3))                        \
+                  LC_MOVES(Get_accumulate##suffix, 12, a11, bytes_sent(a4, a5, a6))              \
+                      LC_MOVES(Rput##suffix, 9, a7, bytes_sent(a1, a2, a3))                      \
+                          LC_MOVES(Rget##suffix, 9, a7, bytes_sent(a1, a2, a3)) LC_MOVES(        \
+                              Raccumulate##suffix, 10, a8, bytes_sent(a1, a2, a3))               \
+                              LC_MOVES(Rget_accumulate##suffix, 13, a11, bytes_sent(a4, a5, a6)) \
+                                  LC_WATCHED(Buffer_detach##suffix, 2)
 
 LC_COUNTED_CALLS()
 #if MPI_VERSION >= 4

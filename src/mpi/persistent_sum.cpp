@@ -36,11 +36,15 @@ class PersistentSum : public Persistent {
   int start(MPI_Request* request) override {
     if (disposition_ == Disposition::kTaken && !Session::current())
       return raise_on(MPI_COMM_WORLD, "a persistent sum cannot start this late in MPI_Finalize");
+    return LC_METERED(kTaken, sum_.in.size(), take_or_carry(request));
+  }
+
+ private:
+  int take_or_carry(MPI_Request* request) const {
     InterceptedCall intercepted(call_, own_comm_, disposition_, request, type_and_op_);
     return *(intercepted.open() ? take(intercepted) : intercepted.carry(sum_, restarted_));
   }
 
- private:
   Disposition lease() {
     Session* session = Session::current();
     // A session's request may outlive MPI_Finalize, which ends the library's communicators.

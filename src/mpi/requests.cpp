@@ -74,6 +74,7 @@ void settle_carried(Pending& pending, Pending::WaitMode mode) {
 
 void Pending::settle(WaitMode mode) {
   if (is_settled()) return;
+  const Meter::Scope scope(carried ? Route::kCarried : Route::kTaken);
   (carried ? settle_carried : settle_taken)(*this, mode);
   if (is_settled()) PMPI_Grequest_complete(handle);
 }
@@ -114,8 +115,9 @@ std::shared_ptr<Persistent> Requests::find_persistent(MPI_Request handle) {
 }
 
 std::shared_ptr<Persistent> Requests::remove_persistent(MPI_Request handle) {
-  if (!has_persistent_) return nullptr;
+  if (!has_persistent_ && !Meter::is_on()) return nullptr;
   const std::lock_guard lock(mutex_);
+  sent_bytes_.erase(handle);
   const auto entry = persistent_.extract(handle);
   has_persistent_ = !persistent_.empty();
   recount();
@@ -135,6 +137,21 @@ void Requests::add_polled_request(MPI_Request handle) {
   const std::lock_guard lock(mutex_);
   polled_requests_.insert(handle);
   recount();
+}
+
+void Requests::add_persistent_send(MPI_Request handle, int64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  sent_bytes_[handle] = bytes;
+}
+
+int64_t Requests::bytes_sent_by(std::span<const MPI_Request> handles) {
+  const std::lock_guard lock(mutex_);
+  int64_t bytes = 0;
+  for (const MPI_Request handle : handles) {
+    if (const auto found = sent_bytes_.find(handle); found != sent_bytes_.end())
+      bytes += found->second;
+  }
+  return bytes;
 }
 
 Batch::Batch(Requests& requests, int count, MPI_Request* handles)

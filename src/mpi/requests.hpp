@@ -17,6 +17,7 @@
 
 #include "base/clock.hpp"
 #include "mpi/communicator.hpp"
+#include "mpi/meter.hpp"
 #include "mpi/staging.hpp"
 
 namespace lc::mpi {
@@ -66,11 +67,17 @@ class Requests {
   // Returns MPI's code.
   int add(const std::shared_ptr<Persistent>& persistent, MPI_Comm comm, MPI_Request* handle);
   bool has_persistent() const { return has_persistent_; }
-  // Both give null for a request that is not ours.
+  // Both give null for a request that is not ours. The second also forgets a send.
   std::shared_ptr<Persistent> find_persistent(MPI_Request handle);
   std::shared_ptr<Persistent> remove_persistent(MPI_Request handle);
   // One of MPI's own that advances only while it is waited for, as collective file access does.
   void add_polled_request(MPI_Request handle);
+
+  // A persistent request does not tell what it sends. Its bytes are kept only for the meter.
+  void add_persistent_send(MPI_Request handle, int64_t bytes);
+  int64_t bytes_sent_by(std::span<const MPI_Request> handles);
+  void note_buffered_send() { has_buffered_sends_ = true; }
+  bool has_buffered_sends() const { return has_buffered_sends_; }
 
  private:
   friend class Batch;
@@ -88,6 +95,8 @@ class Requests {
   std::unordered_map<MPI_Request, Time> tested_since_;    // In vain, and after a loss.
   std::atomic<size_t> count_ = 0;                         // Of all four.
   std::atomic<bool> has_persistent_ = false;
+  std::unordered_map<MPI_Request, int64_t> sent_bytes_;
+  std::atomic<bool> has_buffered_sends_ = false;
 };
 
 // What the shim knows of the arguments of one wait or test. Its members are those that are ours.
@@ -128,6 +137,7 @@ class Batch {
     std::shared_ptr<Persistent> persistent;
   };
 
+  Meter::Scope metered_{Route::kPointToPoint};
   Requests* requests_;
   std::span<MPI_Request> handles_;
   Time tested_since_ = kNever;

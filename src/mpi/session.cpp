@@ -131,6 +131,7 @@ void Session::stop() {
 void Session::print_summary(CallCounts& counts, const std::string& transport) {
   const std::string own = counts.serialise();
   counts.clear();
+  Totals totals = Meter::totals();
   const int own_bytes = own.size();
   MPI_Comm survivors = MPI_COMM_WORLD;
   if (Ulfm::is_on()) {
@@ -141,6 +142,8 @@ void Session::print_summary(CallCounts& counts, const std::string& transport) {
   int size = 0;
   PMPI_Comm_rank(survivors, &rank);
   PMPI_Comm_size(survivors, &size);
+  LC_REAL(Allreduce)
+  (MPI_IN_PLACE, &totals, sizeof totals / sizeof(int64_t), MPI_INT64_T, MPI_SUM, survivors);
   std::vector<int> bytes(size);
   if (LC_REAL(Gather)(&own_bytes, 1, MPI_INT, bytes.data(), 1, MPI_INT, 0, survivors) !=
       MPI_SUCCESS)
@@ -153,8 +156,8 @@ void Session::print_summary(CallCounts& counts, const std::string& transport) {
   if (rank != 0 || code != MPI_SUCCESS) return;
   CallCounts total;
   total.add(all);
-  fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}", size,
-             total.describe());
+  fmt::print(stderr, "latecomer: MPI collectives, counted over all {} ranks\n{}{}", size,
+             total.describe(), totals.describe());
   fmt::print(stderr, "latecomer: transport between nodes: {}\n", transport);
 }
 

@@ -125,6 +125,12 @@ lc_status lc_note_wait(lc_comm* comm, double seconds) {
                  [&] { unwrap(comm).process()->note_wait(lc::from_seconds("the wait", seconds)); });
 }
 
+lc_status lc_note_unseen_bytes(lc_comm* comm, uint64_t bytes) {
+  return guarded(__func__, comm, [&] {
+    if (Trace* trace = unwrap(comm).process()->trace()) trace->note_other_bytes(bytes);
+  });
+}
+
 lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version, const void* algorithm,
                                      lc_comm** copy) {
   if (!version || std::strcmp(version, lc_version()) != 0) algorithm = nullptr;

@@ -56,6 +56,11 @@ void Trace::note_wait(Duration time) {
   left_at_ = std::min(left_at_ + time, monotonic_now());
 }
 
+void Trace::note_other_bytes(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  other_bytes_ += bytes;
+}
+
 void Trace::enter(bool polling) {
   const std::lock_guard lock(mutex_);
   const Duration away = monotonic_now() - left_at_;
@@ -71,11 +76,14 @@ void Trace::leave() {
 void Trace::note(const Request& request, size_t ranks, bool blocking) {
   const protocol::Call& call = request.call;
   const bool is_halo = call.kind == protocol::Kind::kHalo;
-  if (ranks != job_ranks_ || (!is_halo && call.kind != protocol::Kind::kAllreduce)) return;
-  uint64_t bytes = is_halo ? 0 : call.count * sum::element_bytes(call.reduction().type);
+  uint64_t bytes = is_halo ? 0 : call.vector_bytes(ranks);
   for (const lc_tagged_send& send : request.sends) bytes += send.bytes;
+  if (ranks != job_ranks_ || (!is_halo && call.kind != protocol::Kind::kAllreduce))
+    return note_other_bytes(ranks > 1 ? bytes : 0);
 
   const std::lock_guard lock(mutex_);
+  if (other_bytes_ > 0)
+    file_->write(fmt::format("{},other,{}\n", busy_.count(), std::exchange(other_bytes_, 0)));
   const std::string row = fmt::format("{},{},{}\n", busy_.count(),
                                       is_halo ? "halo" : allreduce_name(request, blocking), bytes);
   file_->write(row);

@@ -45,6 +45,8 @@ class Trace {
 
   // The rank has spent `time` waiting outside the library, since it last left it.
   void note_wait(Duration time);
+  // Traffic that a workload has no place for. It gets one row, before the next call that has one.
+  void note_other_bytes(uint64_t bytes);
   void hurry(bool on) { file_->hurry(on); }
 
  private:
@@ -61,6 +63,7 @@ class Trace {
   uint32_t threads_inside_ = 0;
   bool was_polling_ = false;
   uint64_t rows_ = 0;
+  uint64_t other_bytes_ = 0;
 };
 
 }  // namespace lc::runtime

@@ -51,6 +51,15 @@ class Browser(RunsTest):
         for name in names:
             self.assertGreater(self.browser.execute_script(COLOURED_PIXELS, f"{name}-chart"), 20, name)
 
+    def test_a_recording_that_leaves_out_most_traffic_has_no_hours(self):
+        workload, record = self.workload("calm", "--ranks", 16, "--steps", 2), self.scratch / "partial.json"
+        with open(workload / "workload.toml", "a") as keys:
+            keys.write("left_out_share = 0.9\n")
+        self.output_of(run(LATECOMER, "sim", workload, "--machine", "karsvik", "--record", record))
+        self.open(record)
+        self.assertEqual(self.chart("hours", "labels"), [])
+        self.assertRegex(self.find("#left-out").text, r"leaves out 90(\.00)?% ")
+
     def test_hours_stand_beside_the_baseline_and_the_floor(self):
         paths = self.simulated("ours"), self.simulated("tree", "--baseline", "binomial")
         self.open(*paths)

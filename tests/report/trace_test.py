@@ -131,6 +131,13 @@ class Trace(ProgramTest):
             self.assertEqual(self.order_and_buffers(*player, "--order", "overlapped"), ("overlapped", "private"))
             self.assertEqual(self.order_and_buffers(*player, "--buffers", "shared"), ("blocking", "shared"))
 
+    def test_allreduces_that_no_step_has_count_as_left_out(self):
+        calls = [(0, 800), (100, 792), (200, 784), (300, 776), (500, 800), (600, 8), (1000, 800)]
+        self.assertAlmostEqual(self.replay(self.write_trace(calls))[0]["left_out_share"], 2352 / 3960)
+
+    def test_a_report_on_a_recording_says_how_to_get_one(self):
+        self.assertIn("is a folder, not a run record", run(LATECOMER, "report", self.scratch).stderr)
+
     def test_says_so_if_the_program_had_no_steps(self):
         finished = run(LATECOMER, "workload", self.write_trace([(0, 8)]), self.scratch / "out")
         self.assertIn("rank 0 has no step", finished.stderr)

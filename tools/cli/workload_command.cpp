@@ -8,6 +8,7 @@
 #include "cli/option_types.hpp"
 #include "workload/folder.hpp"
 #include "workload/generate.hpp"
+#include "workload/summary.hpp"
 
 namespace lc::cli {
 namespace {
@@ -42,7 +43,8 @@ Workload reshape(const Workload& base, const WorkloadOptions& options) {
           .data = data_kind_named(options.data).value_or(base.data),
           .seed = options.seed.value_or(base.seed),
           .order = base.order,
-          .buffers = base.buffers};
+          .buffers = base.buffers,
+          .left_out_share = base.left_out_share};
 }
 
 // A public name wins over a folder of that name, which is likely to be an earlier output.
@@ -66,6 +68,7 @@ void run(const WorkloadOptions& options) {
   fmt::print("{}: {} ranks on {} nodes, {} steps, {} late arrivals, {} bursts\n", options.out,
              workload.ranks, workload.nodes(), workload.steps, workload.late.size(),
              workload.bursts.size());
+  if (workload.leaves_out_most()) warn_of_left_out(workload.left_out_share);
 }
 
 void add_shape_options(CLI::App& command, WorkloadOptions& options) {

@@ -95,7 +95,11 @@ function hoursBars(runs) {
 
 function showHours(runs, runSteps) {
   const hours = (us) => (us * runSteps) / US_IN_AN_HOUR;
-  const bars = hoursBars(runs);
+  const isPartial = (run) => "left_out_share" in run.summary;
+  const bars = hoursBars(runs.filter((run) => !isPartial(run)));
+  find("#left-out").textContent = runs.filter(isPartial).map(({ name, summary }) =>
+    `${name} has no hours: its recording leaves out ${figure(100 * summary.left_out_share, 2)}% of the ` +
+    "program's bytes, so one of its steps may be many of the program's.").join(" ");
   const part = (label, i, backgroundColor) =>
     ({ label, backgroundColor, data: bars.map((bar) => hours(bar.parts[i])) });
   find("#run-steps").textContent = figure(runSteps);
@@ -107,7 +111,7 @@ function showHours(runs, runSteps) {
   }, { indexAxis: "y", scales: { x: axis("hours", { stacked: true }), y: { stacked: true } } });
 
   fillTable("#runs", ["run", "hours", "steps timed", "mean µs", "p50 µs", "p99 µs", "exposed µs", "wrong"],
-    runs.map(({ name, summary: s }) => [name, figure(hours(s.mean_step_us), 2),
+    runs.map(({ name, summary: s }) => [name, isPartial({ summary: s }) ? "" : figure(hours(s.mean_step_us), 2),
       ...[s.steps, s.mean_step_us, s.p50_step_us, s.p99_step_us, s.exposed_us, s.wrong]
         .map((value) => figure(value))]));
 }

@@ -20,9 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLateHeader = "step,rank,late_us";
 constexpr std::string_view kBurstsHeader = "start_us,duration_us,node,share";
-constexpr std::array<std::string_view, 11> kKeys = {
+constexpr std::array<std::string_view, 12> kKeys = {
     "name",         "ranks", "ranks_per_node", "steps", "compute_us", "halo_bytes",
-    "vector_bytes", "data",  "seed",           "order", "buffers"};
+    "vector_bytes", "data",  "seed",           "order", "buffers",    "left_out_share"};
 
 // A key that may be left out, and then means `usual`.
 template <typename Choice>
@@ -51,6 +51,7 @@ Workload read_keys(const fs::path& path) {
   workload.seed = keys.integer("seed", INT64_MIN, INT64_MAX);
   workload.order = either(keys, "order", Order::kOverlapped, Order::kBlocking);
   workload.buffers = either(keys, "buffers", Buffers::kShared, Buffers::kPrivate);
+  if (keys.has("left_out_share")) workload.left_out_share = keys.number("left_out_share", 0, 1);
   return workload;
 }
 
@@ -109,6 +110,7 @@ void write_keys(std::ostream& out, const Workload& workload) {
              static_cast<int64_t>(workload.seed));
   if (workload.order == Order::kBlocking) out << "order = \"blocking\"\n";
   if (workload.buffers == Buffers::kPrivate) out << "buffers = \"private\"\n";
+  if (workload.leaves_out_most()) fmt::print(out, "left_out_share = {}\n", workload.left_out_share);
 }
 
 }  // namespace

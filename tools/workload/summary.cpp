@@ -49,28 +49,42 @@ double exposed_us(const Workload& workload, std::span<const Duration> steps) {
 Summary summarise(const Workload& workload, const PlayOptions& options,
                   std::span<const Duration> steps, uint64_t wrong) {
   const Distribution times = distribution_of(steps);
-  return {{"workload", workload.name},
-          {"ranks", workload.ranks},
-          {"nodes", workload.nodes()},
-          {"steps", steps.size()},
-          {"compute_us", to_us(workload.compute)},
-          {"halo_bytes", workload.halo_bytes},
-          {"vector_bytes", workload.vector_bytes},
-          {"data", name_of(workload.data)},
-          {"schedule", schedule_name(options)},
-          {"buffers", name_of(options.buffers)},
-          {"parts", options.parts},
-          {"order", name_of(options.order)},
-          {"completion", name_of(options.completion)},
-          {"mean_step_us", times.mean_us},
-          {"p50_step_us", times.p50_us},
-          {"p99_step_us", times.p99_us},
-          {"max_step_us", times.max_us},
-          {"exposed_us", exposed_us(workload, steps)},
-          {"wrong", wrong}};
+  Summary summary = {{"workload", workload.name},
+                     {"ranks", workload.ranks},
+                     {"nodes", workload.nodes()},
+                     {"steps", steps.size()},
+                     {"compute_us", to_us(workload.compute)},
+                     {"halo_bytes", workload.halo_bytes},
+                     {"vector_bytes", workload.vector_bytes},
+                     {"data", name_of(workload.data)},
+                     {"schedule", schedule_name(options)},
+                     {"buffers", name_of(options.buffers)},
+                     {"parts", options.parts},
+                     {"order", name_of(options.order)},
+                     {"completion", name_of(options.completion)},
+                     {"mean_step_us", times.mean_us},
+                     {"p50_step_us", times.p50_us},
+                     {"p99_step_us", times.p99_us},
+                     {"max_step_us", times.max_us},
+                     {"exposed_us", exposed_us(workload, steps)},
+                     {"wrong", wrong}};
+  if (workload.leaves_out_most()) summary["left_out_share"] = workload.left_out_share;
+  return summary;
+}
+
+void warn_of_left_out(double share) {
+  fmt::print(
+      stderr,
+      "latecomer: warning: this recording leaves out {:.2f}% of the program's bytes, such as MPI's "
+      "sends and "
+      "all-to-alls. Its step runs from one main allreduce to the next, which may be many of the "
+      "program's steps. "
+      "It shows what that allreduce costs, but predicts neither the program's step nor its run\n",
+      100 * share);
 }
 
 void print_summary(std::ostream& out, const Summary& summary, bool json) {
+  if (summary.contains("left_out_share")) warn_of_left_out(summary["left_out_share"]);
   if (json) {
     out << summary.dump() << std::endl;
     return;

@@ -36,7 +36,10 @@ using Summary = nlohmann::ordered_json;
 Summary summarise(const Workload& workload, const PlayOptions& options,
                   std::span<const Duration> steps, uint64_t wrong);
 
-// As one line of JSON, or as a table for people.
+// On standard error, for a workload that leaves out most of its program's traffic.
+void warn_of_left_out(double share);
+
+// As one line of JSON, or as a table for people. With that warning, if it applies.
 void print_summary(std::ostream& out, const Summary& summary, bool json);
 
 }  // namespace lc::workload

@@ -21,10 +21,15 @@ constexpr std::array<std::string_view, 3> kKeys = {"name", "ranks", "ranks_per_n
 // Vectors with a short gap between them belong to one step.
 constexpr size_t kLongGapPercentile = 90;
 constexpr int kShortGapsInALongOne = 10;
+constexpr uint64_t kMostOtherBytes = uint64_t{1} << 62;
 
 struct TracedCall {
+  enum class Kind : uint8_t { kAllreduce, kHalo, kOther };
+
+  bool is_allreduce() const { return kind == Kind::kAllreduce; }
+
   Duration busy;
-  bool is_halo;
+  Kind kind;
   Order order;
   Buffers buffers;
   uint64_t bytes;
@@ -38,10 +43,12 @@ std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
     const Duration busy(static_cast<int64_t>(csv.number(0, kMaxTimeUs * 1000)));
     if (!calls.empty() && busy < calls.back().busy) csv.fail("busy_ns must not fall");
     const std::string_view name = csv.text(1);
-    calls.push_back({busy, name == "halo",
-                     name.starts_with("iallreduce") ? Order::kOverlapped : Order::kBlocking,
-                     name.ends_with("_shared") ? Buffers::kShared : Buffers::kPrivate,
-                     static_cast<uint64_t>(csv.number(2, kMaxBytes))});
+    using enum TracedCall::Kind;
+    const auto kind = name == "halo" ? kHalo : name == "other" ? kOther : kAllreduce;
+    calls.push_back(
+        {busy, kind, name.starts_with("iallreduce") ? Order::kOverlapped : Order::kBlocking,
+         name.ends_with("_shared") ? Buffers::kShared : Buffers::kPrivate,
+         static_cast<uint64_t>(csv.number(2, kind == kOther ? kMostOtherBytes : kMaxBytes))});
   }
   return calls;
 }
@@ -49,7 +56,7 @@ std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
 uint64_t find_vector_bytes(std::span<const TracedCall> calls) {
   std::map<uint64_t, uint64_t> times_made;
   for (const TracedCall& call : calls) {
-    if (!call.is_halo) ++times_made[call.bytes];
+    if (call.is_allreduce()) ++times_made[call.bytes];
   }
   std::erase_if(times_made, [](const auto& entry) { return entry.second < 2; });
   const auto traffic = [](const auto& entry) { return 1.0 * entry.first * entry.second; };
@@ -61,7 +68,7 @@ std::vector<size_t> find_step_starts(std::span<const TracedCall> calls, uint64_t
   std::vector<Duration> gaps;
   std::optional<Duration> previous;
   for (const TracedCall& call : calls) {
-    if (call.is_halo || call.bytes != vector_bytes) continue;
+    if (!call.is_allreduce() || call.bytes != vector_bytes) continue;
     if (previous) gaps.push_back(call.busy - *previous);
     previous = call.busy;
   }
@@ -78,7 +85,10 @@ std::vector<size_t> find_step_starts(std::span<const TracedCall> calls, uint64_t
 
 struct RankSteps {
   std::vector<Duration> compute;  // By step.
-  uint64_t halo_bytes = 0;        // Sent in all of them.
+  // In all of them.
+  uint64_t halo_bytes = 0;
+  double all_bytes = 0;
+  double left_out_bytes = 0;
 };
 
 RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_bytes,
@@ -86,15 +96,24 @@ RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_byte
   RankSteps steps;
   std::optional<Duration> previous;
   uint64_t halo_bytes = 0;
+  double all_bytes = 0;
+  double left_out_bytes = 0;
   size_t vectors = 0;
   for (const TracedCall& call : calls) {
-    if (call.is_halo) {
-      if (previous) halo_bytes += call.bytes;
-    } else if (call.bytes == vector_bytes && std::ranges::binary_search(starts, vectors++)) {
-      if (previous) steps.compute.push_back(call.busy - *previous);
-      previous = call.busy;
-      steps.halo_bytes = halo_bytes;
+    const bool is_halo = call.kind == TracedCall::Kind::kHalo;
+    const bool is_vector = call.is_allreduce() && call.bytes == vector_bytes;
+    const bool is_scalar = call.is_allreduce() && call.bytes <= sizeof(double);
+    if (previous) {
+      halo_bytes += is_halo ? call.bytes : 0;
+      all_bytes += call.bytes;
+      left_out_bytes += is_halo || is_vector || is_scalar ? 0 : call.bytes;
     }
+    if (!is_vector || !std::ranges::binary_search(starts, vectors++)) continue;
+    if (previous) steps.compute.push_back(call.busy - *previous);
+    previous = call.busy;
+    steps.halo_bytes = halo_bytes;
+    steps.all_bytes = all_bytes;
+    steps.left_out_bytes = left_out_bytes;
   }
   return steps;
 }
@@ -103,9 +122,19 @@ RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_byte
 const TracedCall& typical_vector(std::span<const TracedCall> calls, uint64_t vector_bytes) {
   std::vector<const TracedCall*> vectors;
   for (const TracedCall& call : calls) {
-    if (!call.is_halo && call.bytes == vector_bytes) vectors.push_back(&call);
+    if (call.is_allreduce() && call.bytes == vector_bytes) vectors.push_back(&call);
   }
   return *vectors[vectors.size() / 2];
+}
+
+double left_out_share_of(std::span<const RankSteps> ranks) {
+  double all = 0;
+  double left_out = 0;
+  for (const RankSteps& rank : ranks) {
+    all += rank.all_bytes;
+    left_out += rank.left_out_bytes;
+  }
+  return all > 0 ? left_out / all : 0;
 }
 
 void add_lateness(Workload& workload, std::span<const RankSteps> ranks) {
@@ -157,6 +186,7 @@ Workload read_trace(const fs::path& folder) {
   const TracedCall& vector = typical_vector(first_calls, vector_bytes);
   workload.order = vector.order;
   workload.buffers = vector.buffers;
+  workload.left_out_share = left_out_share_of(ranks);
   add_lateness(workload, ranks);
   return workload;
 }

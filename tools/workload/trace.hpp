@@ -6,7 +6,7 @@
 // repeats, the one that carries most bytes in all. Several of them back to back count as one. A
 // rank's compute time in a step is the advance of its busy clock from one vector to the next. A
 // rank is on time if it takes as long as the quickest does in the median step. The form
-// of the vector's call gives the workload its order and its buffers.
+// of the vector's call gives the workload its order and its buffers. Other traffic is only weighed.
 
 #include <filesystem>
 

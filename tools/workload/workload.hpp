@@ -59,10 +59,13 @@ struct Workload {
   // How a recorded program made its calls. See follow_recording.
   Order order = Order::kOverlapped;
   Buffers buffers = Buffers::kShared;
+  double left_out_share = 0;   // Of a recorded program's bytes, those that no step has.
   std::vector<Lateness> late;  // Ascending by step, then by rank.
   std::vector<Burst> bursts;   // Ascending by start.
 
   uint32_t nodes() const { return ceil_div(ranks, ranks_per_node); }
+  // Then a step may be many of the program's, and its time says little about the program's own.
+  bool leaves_out_most() const { return left_out_share > 0.5; }
   uint64_t vector_count() const { return vector_bytes / sizeof(double); }
   std::span<const Lateness> late_in(uint32_t step) const;
   Duration lateness(uint32_t step, Rank rank) const;

@@ -25,6 +25,8 @@ void add_floors(Summary& summary, const Outcome& outcome) {
   summary["floor_step_us"] = floor_us;
   summary["floor_in_bursts_us"] =
       unavoidable_us + mean_us(outcome, std::mem_fn(&StepOutcome::burst_floor));
+  if (summary.contains("left_out_share"))
+    return;  // Nobody knows how many of these steps a run has.
   summary["run_hours"] = step_us * kStepsOfARun / kUsPerHour;
   summary["floor_hours"] = floor_us * kStepsOfARun / kUsPerHour;
 }
