@@ -1,5 +1,6 @@
 # The `latecomer` command. Each folder uses only the library and those above it.
 add_subdirectory(launch)
+add_subdirectory(hosts)
 add_subdirectory(status)
 add_subdirectory(workload)
 add_subdirectory(kernel_costs)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <system_error>
 #include <thread>
 
@@ -19,6 +20,15 @@ using namespace std::chrono_literals;
 // After this the kernel's own retries come too seldom to notice a machine that has just come up.
 constexpr Duration kConnectTimeout = 4s;
 constexpr Duration kLongestPause = 500ms;
+constexpr size_t kMostQuickAttempts = 10;
+
+// Of an attempt that has ended.
+net::Connecting outcome_of(Fd socket, net::Endpoint to) {
+  if (const int error = net::take_socket_error(socket.get())) return {.error = error};
+  // While nobody listens on a local port, the kernel may lend us that very port to call from.
+  if (net::local_endpoint(socket.get()) == to) return {.error = ECONNREFUSED};
+  return {std::move(socket)};
+}
 
 }  // namespace
 
@@ -33,12 +43,30 @@ std::optional<HostPort> parse_host_port(const std::string& text) {
 net::Connecting connect_once(net::Endpoint to, Time deadline) {
   net::Connecting attempt = net::connect_tcp(to);
   if (attempt.error != 0) return attempt;
-  const int fd = attempt.socket.get();
-  if (!await_events({fd}, POLLOUT, deadline)) return {.error = ETIMEDOUT};
-  if (const int error = net::take_socket_error(fd)) return {.error = error};
-  // While nobody listens on a local port, the kernel may lend us that very port to call from.
-  if (net::local_endpoint(fd) == to) return {.error = ECONNREFUSED};
-  return attempt;
+  if (!await_events({attempt.socket.get()}, POLLOUT, deadline)) return {.error = ETIMEDOUT};
+  return outcome_of(std::move(attempt.socket), to);
+}
+
+net::Connecting connect_patiently(net::Endpoint to, Duration period,
+                                  const std::function<bool()>& goes_on) {
+  std::vector<Fd> sockets;
+  std::vector<pollfd> entries;
+  Time due_at{0};
+  do {
+    if (monotonic_now() >= due_at) {
+      net::Connecting attempt = net::connect_tcp(to);
+      if (attempt.error != 0) return attempt;
+      entries.push_back({attempt.socket.get(), POLLOUT, 0});
+      sockets.push_back(std::move(attempt.socket));
+      due_at = monotonic_now() + period;
+      // Each is repeated by the kernel too, and a long limit must not take many descriptors.
+      if (sockets.size() >= kMostQuickAttempts) period *= 2;
+    }
+    if (::poll(entries.data(), entries.size(), 10) <= 0) continue;
+    const auto ended = std::ranges::find_if(entries, &pollfd::revents);
+    return outcome_of(std::move(sockets[ended - entries.begin()]), to);
+  } while (goes_on());
+  return {.error = ETIMEDOUT};
 }
 
 Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom,

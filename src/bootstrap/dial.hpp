@@ -18,6 +18,11 @@ std::optional<HostPort> parse_host_port(const std::string& text);
 // Gives a connected socket or an errno.
 net::Connecting connect_once(net::Endpoint to, Time deadline);
 
+// The same, but begins another attempt each `period` until one of them ends. Gives up when
+// `goes_on`, which it asks every 10 ms, says no.
+net::Connecting connect_patiently(net::Endpoint to, Duration period,
+                                  const std::function<bool()>& goes_on);
+
 // Calls `to` again and again until a Listener greets us: it may not be listening yet. At the
 // deadline it throws, saying that `whom` cannot be reached and why.
 Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom,

@@ -64,7 +64,7 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     own_.in_a_hurry = ranks.in_a_hurry();
     if (!has_come(&own_) && monotonic_now() >= vacancies_.claimed_until) return std::nullopt;
     Selection selection = select();
-    note_vacancies(selection);
+    ranks.note(Reach::kMet, note_vacancies(selection));
     if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
     if (selection.step == Selection::Step::kTry) return admit_all(selection);
     if (selection.step == Selection::Step::kNumber) {
@@ -152,12 +152,14 @@ Selection RejoinHost::select() {
   return select();
 }
 
-void RejoinHost::note_vacancies(const Selection& selection) {
+std::vector<uint32_t> RejoinHost::note_vacancies(const Selection& selection) {
   const Time now = monotonic_now();
   // If we have been paused, we have not listened.
   const Duration listened = std::min(now - std::exchange(noted_at_, now), presence_period(1));
-  for (size_t member = 0; const Presence* launcher : selection.chosen) {
+  std::vector<uint32_t> vacant;
+  for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
     const bool is_vacant = selection.job != 0 && (launcher == nullptr || launcher->generation == 0);
+    if (is_vacant) vacant.push_back(member);
     if (!is_vacant) vacancies_.lasted[member] = Duration::zero();
     ++member;
   }
@@ -180,6 +182,7 @@ void RejoinHost::note_vacancies(const Selection& selection) {
         {member, fate_of_old_launcher(visitor.presence, is_heard ? listened : Duration::zero()),
          is_blamed(selection, visitor.presence)});
   }
+  return vacant;
 }
 
 // After a try that failed, either of two launchers may have been the last in the place.

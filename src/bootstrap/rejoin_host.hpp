@@ -42,7 +42,8 @@ class RejoinHost {
   void note(Listener::ClientId client, const Tether& tether);
   void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
-  void note_vacancies(const Selection& selection);
+  // Returns the members whose own machines have not come.
+  std::vector<uint32_t> note_vacancies(const Selection& selection);
   Fate fate_of_old_launcher(const Presence& newcomer, Duration listened);
   bool is_blamed(const Selection& selection, const Presence& newcomer) const;
   bool has_lasted(const Claim& claim) const;

@@ -49,24 +49,13 @@ uint64_t hash_of(std::span<const std::string> command) {
 // The host is told at once if this changes.
 auto urgent_news(const Presence& own) { return std::pair(is_ready(own), own.in_a_hurry); }
 
-// A new connection each time, because the kernel's own retries back off during an outage.
-Link call(net::Endpoint address, const net::JobKey& key, Duration time_limit) {
-  net::Connecting attempt = connect_once(address, monotonic_now() + time_limit);
-  if (attempt.error != 0) {
-    throw Error(LC_ERR_STARTUP, std::generic_category().message(attempt.error));
-  }
-  Link link(std::move(attempt.socket), Cipher::Role::kCaller, key);
-  if (!link.await_greeting(monotonic_now() + time_limit)) throw Error(LC_ERR_STARTUP, "no answer");
-  return link;
-}
-
 }  // namespace
 
 RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces,
                                    std::span<const std::string> command)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
-      address_(address_of(rendezvous_)),
+      first_address_(address_of(rendezvous_)),
       port_(take_hosts_port(rendezvous_)),
       key_(rendezvous_key(rendezvous_, settings_)),
       own_{.join = join_of(rendezvous_),
@@ -94,7 +83,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Wel
                                    KeptPort port)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
-      address_(address_of(rendezvous_)),
+      first_address_(address_of(rendezvous_)),
       port_(std::move(port)),
       key_(net::derive_key(first.tree_key, "rejoin")),
       own_{.join = join_of(rendezvous_), .generation = 1, .lineups = {Lineup()}} {
@@ -119,9 +108,10 @@ std::optional<JoinResult> RejoinRendezvous::meet(WaitingRanks& ranks, Duration t
   return std::move(answer->joined);
 }
 
-void RejoinRendezvous::note_success() {
+uint64_t RejoinRendezvous::note_success() {
   own_.generation = generation_tried_;
   own_.lineups.erase(own_.lineups.begin(), own_.lineups.end() - 1);
+  return own_.generation;
 }
 
 Time RejoinRendezvous::next_look_in() const {
@@ -136,7 +126,7 @@ void RejoinRendezvous::keep_place(WaitingRanks& nobody) {
       attend(nobody, Duration::zero());
       return;
     }
-    Link host = call_host(shortest_vacancy(rendezvous_.members));
+    Link host = call_host(nobody, shortest_vacancy(rendezvous_.members));
     await_answer(host, nobody);
   } catch (const Error&) {
     return;  // It is closed, as it usually is. A refusal is repeated when our ranks ask.
@@ -161,10 +151,11 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
                                                                      Duration time_limit) {
   Fd listener = listen_for_children(rendezvous_, settings_);
   own_.join.port = net::local_endpoint(listener.get()).port;
-  for (; ranks.poll(); std::this_thread::sleep_for(redial_pause(rendezvous_.members))) {
+  for (reach_ = Reach::kSilent; ranks.poll();
+       std::this_thread::sleep_for(redial_pause(rendezvous_.members))) {
     std::optional<Link> host;
     try {
-      host = call_host(longest_silence(rendezvous_.members, settings_));
+      host = call_host(ranks, longest_silence(rendezvous_.members, settings_));
     } catch (const Error& error) {
       ranks.inform(attendance_without_host(error.what()));
       continue;
@@ -180,17 +171,43 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
   return std::nullopt;
 }
 
+net::Endpoint RejoinRendezvous::address() const {
+  return rendezvous_.moved_to ? rendezvous_.moved_to() : first_address_;
+}
+
+// The kernel's own retries back off during an outage, so new attempts begin beside the old ones.
+Link RejoinRendezvous::call(WaitingRanks& ranks, Duration time_limit) {
+  const net::Endpoint to = address();
+  const Time began_at = monotonic_now();
+  net::Connecting attempt = connect_patiently(to, look_in_period(rendezvous_.members) / 2, [&] {
+    if (monotonic_now() - began_at >= shortest_vacancy(rendezvous_.members))
+      reach_ = Reach::kSilent;
+    if (!ranks.poll()) return false;
+    ranks.note(reach_, {});
+    return address() == to && monotonic_now() - began_at < time_limit;
+  });
+  reach_ =
+      attempt.error == 0 || attempt.error == ECONNREFUSED ? Reach::kKernelAnswers : Reach::kSilent;
+  ranks.note(reach_, {});
+  if (attempt.error != 0) {
+    throw Error(LC_ERR_STARTUP, std::generic_category().message(attempt.error));
+  }
+  Link link(std::move(attempt.socket), Cipher::Role::kCaller, key_);
+  if (!link.await_greeting(monotonic_now() + time_limit)) throw Error(LC_ERR_STARTUP, "no answer");
+  return link;
+}
+
 // The tether comes first, so that the host has it before it admits us.
-Link RejoinRendezvous::call_host(Duration time_limit) {
+Link RejoinRendezvous::call_host(WaitingRanks& ranks, Duration time_limit) {
   if (own_.replaceable != 0 && is_numbered(own_)) {
-    Link tether = call(address_, key_, time_limit);
+    Link tether = call(ranks, time_limit);
     tether.send(
         Tether{own_.job, own_.launcher, own_.generation, rendezvous_.member, ++tethers_made_});
     // To close the one that the host has would be to say that we have ended.
     if (tether.await_message(monotonic_now() + time_limit)) tethers_.clear();
     if (tether.state() == Link::State::kOpen) tethers_.push_back(std::move(tether));
   }
-  return call(address_, key_, time_limit);
+  return call(ranks, time_limit);
 }
 
 std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& host,
@@ -208,6 +225,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
     own_.waiting = std::move(*waiting);
     own_.blamed = ranks.blamed();
     own_.in_a_hurry = ranks.in_a_hurry();
+    ranks.note(Reach::kMet, {});
     if (monotonic_now() >= due_at || urgent_news(own_) != told) {
       host.send(own_);
       due_at = monotonic_now() + presence_period(rendezvous_.members);
@@ -242,8 +260,8 @@ void RejoinRendezvous::report_end_of_call(const Link& host, WaitingRanks& ranks)
 }
 
 Attendance RejoinRendezvous::attendance_without_host(const std::string& obstacle) const {
-  Attendance attendance{
-      .obstacle = fmt::format("cannot reach node 0 at {}: {}", net::to_string(address_), obstacle)};
+  Attendance attendance{.obstacle = fmt::format("cannot reach node 0 at {}: {}",
+                                                net::to_string(address()), obstacle)};
   if (!is_numbered(own_)) return attendance;
   attendance.missing = RankBits(own_.job_ranks, false);
   for (JobRank rank = 0; rank < first_.nodes.front().ranks_each; ++rank) {

@@ -25,6 +25,9 @@
 
 namespace lc::bootstrap {
 
+// How far a member's latest call of the host has got.
+enum class Reach : uint8_t { kSilent, kKernelAnswers, kMet };
+
 // The ranks on whose behalf a launcher comes.
 class WaitingRanks {
  public:
@@ -32,6 +35,8 @@ class WaitingRanks {
   // Those that are waiting now, ascending; or nothing, if the launcher should leave. Called often.
   virtual std::optional<std::vector<JobRank>> poll() = 0;
   virtual void inform(const Attendance& attendance) = 0;
+  // Called often. The host also knows the members whose own machines have not come, ascending.
+  virtual void note(Reach /*host*/, const std::vector<uint32_t>& /*vacant*/) {}
   // Whether one of them will soon give up.
   virtual bool in_a_hurry() const { return false; }
   // The ranks that their verdicts have blamed, ascending.
@@ -89,6 +94,7 @@ class RejoinRendezvous {
   const Welcome& first_welcome() const { return first_; }
   // Random, and the same for all its launchers.
   uint64_t job() const { return own_.job; }
+  uint32_t members() const { return rendezvous_.members; }
   uint32_t own_ranks() const { return rendezvous_.ranks; }
   // A replacement that has yet to take its place.
   bool is_newcomer() const { return own_.generation == 0; }
@@ -96,8 +102,9 @@ class RejoinRendezvous {
   // Waits until all ranks of the job are waiting, and returns the tree for a try. Returns nothing
   // if `ranks` leave first. Throws Refused, or another Error if the try has failed already.
   std::optional<JoinResult> meet(WaitingRanks& ranks, Duration time_limit);
-  // The latest try has given the ranks all that they need, so they may form a world.
-  void note_success();
+  // The latest try has given the ranks all that they need, so they may form a world. Returns its
+  // generation.
+  uint64_t note_success();
 
   // When `keep_place` is due, if no rank asks before.
   Time next_look_in() const;
@@ -116,14 +123,17 @@ class RejoinRendezvous {
   void set_numbers(uint64_t job, Welcome welcome);
   std::optional<Answer> attend(WaitingRanks& ranks, Duration time_limit);
   std::optional<Answer> visit_host(WaitingRanks& ranks, Duration time_limit);
-  Link call_host(Duration time_limit);
+  net::Endpoint address() const;
+  Link call_host(WaitingRanks& ranks, Duration time_limit);
+  Link call(WaitingRanks& ranks, Duration time_limit);
   std::optional<Answer> await_answer(Link& host, WaitingRanks& ranks);
   void report_end_of_call(const Link& host, WaitingRanks& ranks) const;
   Attendance attendance_without_host(const std::string& obstacle) const;
 
   Rendezvous rendezvous_;
   Settings settings_;
-  net::Endpoint address_;
+  net::Endpoint first_address_;
+  Reach reach_ = Reach::kSilent;
   KeptPort port_;
   Vacancies vacancies_;
   Time closed_at_{0};

@@ -27,6 +27,8 @@ struct Rendezvous {
   uint32_t ranks = 1;  // That this member stands for,
   uint32_t nodes = 1;  // and the nodes that they make up, as `ranks_on_node` divides them.
   JobName name;
+  // If set, where a rejoin looks for the host: a new one need not have the old address.
+  std::function<net::Endpoint()> moved_to;
 };
 
 // Whether some members have connections to make besides that to the host.

@@ -15,7 +15,8 @@ set_target_properties(init_twice meet rejoiner stages without_streams without_fi
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
                 restart_test.cpp nesting_test.cpp output_test.cpp job_names_test.cpp secret_test.cpp
-        LINKS lc_bootstrap lc_test_command)
+                spare_rule_test.cpp
+        LINKS lc_bootstrap lc_hosts lc_test_command)
 add_dependencies(launch_test latecomer latecomer_cli init_twice meet without_streams without_first_thread)
 target_compile_definitions(launch_test PRIVATE
   LATECOMER_PROGRAM="$<TARGET_FILE:latecomer_cli>"
@@ -41,6 +42,9 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
+  lc_program_tests(launch hosts_test.py HostsOnOneMachine HostsBySsh HostsThatFail HostsOfSlurm)
+  lc_program_tests(launch spares_test.py SparesInTime SparesTakePlaces SparesLeavePlaces)
+  set_tests_properties(launch.SparesInTime launch.SparesLeavePlaces PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)
   lc_program_tests(launch input_test.py RestartsAndInput)

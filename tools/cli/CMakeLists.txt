@@ -25,6 +25,7 @@ target_link_libraries(latecomer_cli PRIVATE
   lc_base
   lc_bench_library
   lc_calibrate
+  lc_hosts
   lc_launch
   lc_report
   lc_sim

@@ -2,6 +2,8 @@
 
 #include "bootstrap/messages.hpp"
 #include "cli/commands.hpp"
+#include "hosts/daemon.hpp"
+#include "hosts/head.hpp"
 #include "launch/child_process.hpp"
 #include "launch/launcher.hpp"
 #include "net/socket.hpp"
@@ -32,8 +34,9 @@ void add_choice(CLI::App& command, const char* option, Choice& choice,
 
 void add_job_options(CLI::App& command, launch::Options& options) {
   const CLI::Validator count = CLI::Range(1U, bootstrap::kMaxRanks).description("");
-  command.add_option("-n,--ranks", options.ranks, "Ranks to start on this machine; also -np")
-      ->required()
+  command
+      .add_option("-n,--ranks", options.ranks,
+                  "Ranks to start on this machine, or on each host; also -np")
       ->check(count);
   command
       .add_option("--emulate-nodes", options.emulated_nodes,
@@ -47,6 +50,23 @@ void add_job_options(CLI::App& command, launch::Options& options) {
   rendezvous->type_name("HOST:PORT")->needs(nodes);
   add_setting(command, "--interface", "LATECOMER_INTERFACE", "Interface names or CIDR blocks");
   add_setting(command, "--ports", "LATECOMER_PORTS", "FIRST-LAST: the ports to listen on");
+}
+
+void add_host_options(CLI::App& command, hosts::Job& job) {
+  auto* list = command.add_option("--hosts")->type_name("LIST")->description(
+      "Start the job on all of these, as in a,b:4,c[01-16]; `slurm` takes the allocation");
+  auto* file = command.add_option("--hostfile")
+                   ->type_name("FILE")
+                   ->description("The same, with a host on each line");
+  auto* shell =
+      command.add_option("--remote-shell")
+          ->type_name("COMMAND")
+          ->description("What runs a command on a host, in place of ssh; {} stands for the host");
+  auto* spares = command.add_option(
+      "--spares", job.spares,
+      "Keep so many of the last hosts idle, to replace lost ones; implies --max-restarts 1");
+  for (CLI::Option* option : {list, file, shell, spares}) option->excludes("--nodes");
+  list->excludes(file);
 }
 
 void add_process_options(CLI::App& command, launch::Options& options) {
@@ -73,8 +93,40 @@ void add_process_options(CLI::App& command, launch::Options& options) {
       ->check(CLI::Range(0.0, 1e9).description(""));
 }
 
-void run(const launch::Options& options) {
-  if (options.emulated_nodes > options.ranks) {
+void complete_hosts(const CLI::App& command, hosts::Job& job) {
+  const auto text_of = [&](const char* option) { return command[option]->as<std::string>(); };
+  const uint32_t ranks = job.options.ranks;
+  if (command.count("--hostfile") > 0) {
+    job.hosts = hosts::read_host_file(text_of("--hostfile"), ranks);
+  } else if (text_of("--hosts") == "slurm") {
+    job.hosts = hosts::slurm_hosts(command.count("-n") > 0 ? std::optional(ranks) : std::nullopt);
+    job.shell = hosts::RemoteShell::slurm();
+  } else {
+    job.hosts = hosts::parse_host_list(text_of("--hosts"), ranks);
+  }
+  if (command.count("--remote-shell") > 0)
+    job.shell = hosts::RemoteShell::named(text_of("--remote-shell"));
+  if (job.spares == 0) return;
+  if (job.hosts.size() < size_t{job.spares} + 2)
+    throw CLI::ValidationError("--spares", "must leave at least two of the hosts for the job");
+  if (command.count("--max-restarts") == 0) job.options.max_restarts = 1;
+  if (job.options.max_restarts == 0)
+    throw CLI::ValidationError("--spares", "needs --max-restarts of 1 or more");
+}
+
+void run(const CLI::App& command, hosts::Job& job) {
+  const launch::Options& options = job.options;
+  uint32_t fewest_ranks = options.ranks;
+  if (command.count("--hosts") + command.count("--hostfile") > 0) {
+    complete_hosts(command, job);
+    const auto nodes = std::span(job.hosts).first(job.hosts.size() - job.spares);
+    fewest_ranks = std::ranges::min(nodes, {}, &hosts::Host::ranks).ranks;
+  } else if (command.count("--spares") + command.count("--remote-shell") > 0) {
+    throw CLI::ValidationError("--spares and --remote-shell", "need --hosts or --hostfile");
+  } else if (command.count("-n") == 0) {
+    throw CLI::RequiredError("--ranks");
+  }
+  if (options.emulated_nodes > fewest_ranks) {
     throw CLI::ValidationError("--emulate-nodes", "there must be a rank for every node");
   }
   if (options.launcher >= options.launchers) {
@@ -87,7 +139,9 @@ void run(const launch::Options& options) {
   const Settings settings = load_settings(LC_CONFIG_INIT);
   net::parse_port_range(settings.ports);
   try {
-    if (const int code = launch::run_job(options, settings)) throw CLI::RuntimeError(code);
+    const int code =
+        job.hosts.empty() ? launch::run_job(options, settings) : hosts::run_head(job, settings);
+    if (code != 0) throw CLI::RuntimeError(code);
   } catch (const launch::ExecError& error) {
     fmt::print(stderr, "latecomer: {}\n", error.what());
     throw CLI::RuntimeError(error.exit_code());
@@ -97,10 +151,15 @@ void run(const launch::Options& options) {
 }  // namespace
 
 void add_run_command(CLI::App& app, std::span<char*> argv) {
-  const auto options = std::make_shared<launch::Options>();
-  CLI::App* command = app.add_subcommand("run", "Start this machine's ranks of a job");
+  app.add_subcommand("daemon", "What `run --hosts` starts on each host")
+      ->group("")
+      ->callback(hosts::run_daemon);
+  const auto job = std::make_shared<hosts::Job>();
+  launch::Options* options = &job->options;
+  CLI::App* command = app.add_subcommand("run", "Start a job, on this machine or on several");
   command->footer("Example: latecomer run -n 8 --emulate-nodes 2 -- ./program ARGUMENTS");
   add_job_options(*command, *options);
+  add_host_options(*command, *job);
   add_process_options(*command, *options);
   const auto* program =
       command->add_option("program", options->command, "The program and its arguments")->required();
@@ -109,7 +168,7 @@ void add_run_command(CLI::App& app, std::span<char*> argv) {
     // CLI11 takes a word in square brackets for a list, and splits it. So it only counts the words.
     const auto words = argv.last(std::ranges::count(command->parse_order(), program));
     options->command.assign(words.begin(), words.end());
-    run(*options);
+    run(*command, *job);
   });
 }
 

@@ -33,7 +33,8 @@ std::vector<char*> as_c_list(std::span<const std::string> words) {
 // Returns only if the program cannot be run.
 void become(const ProcessSpec& spec, pid_t parent, char* const* arguments,
             char* const* environment) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::prctl(PR_SET_PDEATHSIG, spec.is_detached ? SIGTERM : SIGKILL);
+  if (spec.is_detached) ::setsid();
   if (::getppid() != parent) return;
   for (int stream = 0; stream < 3; ++stream) {
     if (spec.streams[stream] >= 0) ::dup2(spec.streams[stream], stream);

@@ -31,6 +31,8 @@ struct ProcessSpec {
   Cpus cpus;
   rlimit open_files{};
   rlimit file_locks{};
+  // It gets no signal from our terminal, and SIGTERM in place of SIGKILL when we die.
+  bool is_detached = false;
 };
 
 // The program could not be run. Carries the exit code that a shell would give.
@@ -43,8 +45,8 @@ class ExecError : public Error {
   int exit_code_;
 };
 
-// Starts a child that dies with the calling thread, which must be the main one. It stays
-// in our process group, so that a terminal treats the job as it would a pipeline.
+// Starts a child that dies with the calling thread, which must be the main one. Unless detached, it
+// stays in our process group, so that a terminal treats the job as it would a pipeline.
 pid_t spawn(const ProcessSpec& spec);
 
 // From waitpid's status: "exited with status 3", or "killed by SIGKILL".

@@ -82,15 +82,17 @@ MetLaunchers meet_launchers(const bootstrap::Rendezvous& rendezvous, const Optio
 
 class Launcher {
  public:
-  Launcher(const Options& options, const Settings& settings, MetLaunchers met, rlimit open_files)
+  Launcher(const Options& options, const Settings& settings, const Overseer& overseer,
+           MetLaunchers met, rlimit open_files)
       : options_(options),
         settings_(settings),
+        overseer_(overseer),
         open_files_(open_files),
         welcome_(met.rejoin.first_welcome()),
         job_(met.rejoin.job()),
         reaper_(bootstrap::count_ranks(welcome_.nodes), mpi_folders_.tops()),
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
-        rejoin_(std::move(met.rejoin), settings, name_),
+        rejoin_(std::move(met.rejoin), settings, overseer, name_),
         pmi_(allgather_, job_, welcome_.nodes, [this] { prepare_for_mpi(); }),
         lost_output_(running_, [this](const auto& text) { say(text); }),
         shutdown_(reaper_, running_, lost_output_, options.grace,
@@ -144,6 +146,7 @@ class Launcher {
     // Opened last, so that what a rank wrote comes out before what we say about it.
     voice_ = relay_.open(STDERR_FILENO, "latecomer: ");
     relay_.start();
+    overseer_.tell(Started{});
     rejoin_.start();
   }
 
@@ -263,6 +266,7 @@ class Launcher {
       say(report);
       ++failures_told_;
     }
+    if (status != 0) overseer_.tell(RankFailed{});
     exit_statuses_.record(rank, status, shutdown_.begun());
     allgather_.fail(report);
     if (pmi_.in_session(rank)) end_mpi_job(std::max(exit_code_of(status), EXIT_FAILURE), report);
@@ -319,6 +323,7 @@ class Launcher {
 
   const Options& options_;
   const Settings& settings_;
+  const Overseer& overseer_;
   const std::string host_ = bootstrap::host_name();
   const std::string name_ = fmt::format("the launcher of node {} ({})", options_.launcher, host_);
   const rlimit open_files_;
@@ -345,10 +350,11 @@ class Launcher {
 
 }  // namespace
 
-int run_job(const Options& options, const Settings& settings) {
+int run_job(const Options& options, const Settings& settings, const Overseer& overseer) {
   // A shell starts background jobs with these ignored, and a spare may wait for hours.
   for (const int number : {SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);
-  const bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
+  bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
+  rendezvous.moved_to = overseer.rendezvous;
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
   ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
@@ -367,7 +373,7 @@ int run_job(const Options& options, const Settings& settings) {
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
   MetLaunchers met = meet_launchers(rendezvous, options, settings);
-  return Launcher(options, settings, std::move(met), open_files).run();
+  return Launcher(options, settings, overseer, std::move(met), open_files).run();
 }
 
 }  // namespace lc::launch

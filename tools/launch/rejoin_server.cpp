@@ -33,9 +33,11 @@ class NobodyWhile : public WaitingRanks {
 
 }  // namespace
 
-RejoinServer::RejoinServer(RejoinRendezvous rendezvous, const Settings& settings, std::string self)
+RejoinServer::RejoinServer(RejoinRendezvous rendezvous, const Settings& settings,
+                           const Overseer& overseer, std::string self)
     : rendezvous_(std::move(rendezvous)),
       settings_(settings),
+      overseer_(overseer),
       self_(std::move(self)),
       job_ranks_(count_ranks(rendezvous_.first_welcome().nodes)) {}
 
@@ -72,7 +74,7 @@ void RejoinServer::run() {
       }
       std::optional<JoinResult> joined = rendezvous_.meet(*this, time_limit());
       if (joined && serve_try(std::move(*joined), time_limit())) {
-        rendezvous_.note_success();
+        overseer_.tell(Formed{rendezvous_.note_success()});
         blamed_.clear();
       }
     } catch (const Refused& refusal) {
@@ -113,6 +115,15 @@ void RejoinServer::inform(const Attendance& attendance) {
   if (const Duration left = stands_by_until_ - monotonic_now(); left > 0s) {
     for (auto& [rank, link] : waiting_) link.send(StandBy{left / 1ms});
   }
+}
+
+void RejoinServer::note(Reach host, const std::vector<uint32_t>& vacant) {
+  Rejoining report{host, vacant, blamed(), in_a_hurry()};
+  if (report == told_ && monotonic_now() - told_at_ < presence_period(rendezvous_.members()))
+    return;
+  told_ = std::move(report);
+  told_at_ = monotonic_now();
+  overseer_.tell(told_);
 }
 
 bool RejoinServer::in_a_hurry() const {

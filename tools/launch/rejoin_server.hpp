@@ -12,13 +12,15 @@
 #include "bootstrap/rejoin_rendezvous.hpp"
 #include "bootstrap/rejoin_request.hpp"
 #include "launch/child_process.hpp"
+#include "launch/overseer.hpp"
 
 namespace lc::launch {
 
 class RejoinServer : bootstrap::WaitingRanks {
  public:
   // `self` names this launcher to the others.
-  RejoinServer(bootstrap::RejoinRendezvous rendezvous, const Settings& settings, std::string self);
+  RejoinServer(bootstrap::RejoinRendezvous rendezvous, const Settings& settings,
+               const Overseer& overseer, std::string self);
   ~RejoinServer() override;
 
   // Every rank inherits this.
@@ -39,6 +41,7 @@ class RejoinServer : bootstrap::WaitingRanks {
 
   std::optional<std::vector<JobRank>> poll() override;
   void inform(const bootstrap::Attendance& attendance) override;
+  void note(bootstrap::Reach host, const std::vector<uint32_t>& vacant) override;
   bool in_a_hurry() const override;
   std::vector<JobRank> blamed() const override { return {blamed_.begin(), blamed_.end()}; }
 
@@ -52,6 +55,7 @@ class RejoinServer : bootstrap::WaitingRanks {
 
   bootstrap::RejoinRendezvous rendezvous_;
   const Settings& settings_;
+  const Overseer& overseer_;
   const std::string self_;
   const uint32_t job_ranks_;
   Ends requests_ = open_socket_pair(SOCK_SEQPACKET);
@@ -63,6 +67,8 @@ class RejoinServer : bootstrap::WaitingRanks {
   uint32_t slow_tries_ = 0;                // The most that any of them has had.
   std::set<JobRank> blamed_;               // By the verdicts since the latest try that succeeded.
   Time stands_by_until_{0};
+  Rejoining told_;  // To the overseer.
+  Time told_at_{0};
 
   mutable std::mutex mutex_;
   std::set<JobRank> unanswered_;

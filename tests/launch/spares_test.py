@@ -1,0 +1,126 @@
+"""`--spares`: which hosts lose their places, and how soon."""
+
+import queue
+import signal
+import subprocess
+import threading
+import time
+import unittest
+
+from clusters import HANG_S, SshCluster, wait_until
+from programs import BIN
+
+FOR_EVER_S = 3600  # A place that is held for three quarters of this fails the test.
+POWER_LOSS_S = 3.5
+AWAY_S = 3  # Longer than the shortest vacancy.
+
+
+class JobWithSpares(SshCluster):
+    HOSTS = ("a", "b", "c", "d", "e", "spare1", "spare2")
+
+    def launch(self, hosts="a,b,c,d,e,spare1", limit_s=FOR_EVER_S, before="", **how):
+        script = f'case $(hostname) in spare*) export SPARE=1; esac; {before} exec "$@"'
+        self.head = self.start_job("--hosts", hosts, "--spares", hosts.count("spare"), "--", "sh", "-c", script, "sh",
+                                   BIN.parent / "tests/rejoiner", limit_s, stderr=None, **how)
+        self.lines = queue.Queue()
+        threading.Thread(target=lambda: [self.lines.put(line.split()) for line in self.head.stdout], daemon=True).start()
+
+    def begin(self, *arguments, **how):
+        self.launch(*arguments, **how)
+        self.assert_next_world_has_spares()
+        wait_until(lambda: all("latecomer" in self.processes_on(name).values() for name in self.hosts_named()), "spares")
+
+    def hosts_named(self):
+        return self.head.args[self.head.args.index("--hosts") + 1].split(",")
+
+    def await_line(self, first_word):
+        while (words := self.lines.get(timeout=HANG_S))[0] != first_word:
+            pass
+        return words[1:]
+
+    def assert_next_world_has_spares(self, *ranks):
+        self.assertEqual(tuple(map(int, self.await_line("spares"))), ranks)
+
+    def signal_ranks_on(self, name, number):
+        subprocess.run(["kill", f"-{number:d}", *(str(pid) for pid, command in self.processes_on(name).items()
+                                                  if command == "rejoiner")], check=True)
+
+
+class SparesInTime(JobWithSpares):
+    def test_they_take_over_from_node_0_and_from_another(self):
+        self.begin("a,b,c,d,e,spare1,spare2")
+        for name, ranks in ("c", (2,)), ("a", (0, 2)):
+            time.sleep(1)  # The round trips of a new world are measured by then.
+            lost_at = time.monotonic()
+            self.lose_power(name)
+            self.assert_next_world_has_spares(*ranks)
+            print(f"{name}: {time.monotonic() - lost_at:.2f} s")
+            self.assertLess(time.monotonic() - lost_at, POWER_LOSS_S)
+
+
+class SparesTakePlaces(JobWithSpares):
+    def test_of_a_host_that_cannot_be_started(self):
+        self.lab.filter(self.names.index("a"), "tcp dport 22 reject with tcp reset")
+        self.launch("a:2,b,c,spare1")
+        self.assert_next_world_has_spares(0, 1)
+
+    def test_of_node_0_twice_and_the_input_is_read_again(self):
+        (self.scratch / "input").write_text("input whole\n")
+        self.launch("a,b,c,spare1,spare2", before="cat;", stdin=self.enterContext((self.scratch / "input").open()))
+        for name, ranks in ("a", ()), ("spare1", (0,)):
+            self.assertEqual(self.await_line("input"), ["whole"])
+            self.assert_next_world_has_spares(*ranks)
+            self.signal_job_on(name, signal.SIGKILL)
+        self.assertEqual(self.await_line("input"), ["whole"])
+        self.assert_next_world_has_spares(0)
+
+    def test_of_a_frozen_node_0_only_after_most_of_the_limit(self):
+        self.begin(limit_s=6)
+        frozen_at = time.monotonic()
+        self.signal_job_on("a", signal.SIGSTOP)
+        self.assert_next_world_has_spares(0)
+        self.assertGreater(time.monotonic() - frozen_at, 4.5)
+        self.signal_job_on("a", signal.SIGCONT)
+        wait_until(lambda: "rejoiner" not in self.processes_on("a").values(), "the old node 0 to end")
+
+    def test_and_a_replaced_host_counts_for_nothing_at_the_end(self):
+        md = (BIN / "example-md", "--lattice", 8, "--steps", 400, "--report-every", 20, "--late-us", 2000, "--rejoin", 60)
+        expected = self.output_of(self.job("-n", 6, "--", *md)).splitlines()[-1]
+        for name in "ab":
+            job = self.start_job("-n", 2, "--hosts", f"{name},c,d,spare1", "--spares", 1, "--grace", FOR_EVER_S, "--", *md)
+            while job.stdout.readline().split()[:2] != ["step", "40"]:
+                pass
+            self.lose_power(name)
+            finished = self.finish(job)
+            self.assertEqual(self.output_of(finished).splitlines()[-1], expected)
+            self.assertIn(f"spare1 takes the place of {name} as node 0", finished.stderr)
+
+
+class SparesLeavePlaces(JobWithSpares):
+    def test_to_hosts_that_are_cut_off_briefly_and_serve_a_later_loss(self):
+        self.begin()
+        for name in "ba":
+            cut = self.cut_off(name)
+            time.sleep(1.9)
+            self.lab.heal(cut)
+            self.assert_next_world_has_spares()
+        self.signal_job_on("d", signal.SIGKILL)
+        self.assert_next_world_has_spares(3)
+
+    def test_to_a_silent_node_0_while_another_host_is_away(self):
+        self.begin("a,b,c,d,e,spare1,spare2")
+        cut = self.cut_off("a", "c")
+        time.sleep(2 + AWAY_S)
+        self.lab.heal(cut)
+        self.assert_next_world_has_spares()
+
+    def test_to_a_node_0_whose_launcher_runs_whatever_its_ranks_do(self):
+        self.begin(limit_s=4)
+        self.signal_ranks_on("a", signal.SIGSTOP)
+        wait_until(lambda: "rejoiner" not in self.processes_on("b").values(), "the others to give up")
+        self.assertNotIn("rejoiner", self.processes_on("spare1").values())
+        self.assertIn("rejoiner", self.processes_on("a").values())
+
+
+if __name__ == "__main__":
+    unittest.main()

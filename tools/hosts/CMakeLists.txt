@@ -1,0 +1,5 @@
+lc_component(hosts
+  SOURCES channel.cpp daemon.cpp head.cpp host_list.cpp input_feed.cpp places.cpp
+          remote_host.cpp remote_shell.cpp site.cpp spare_rule.cpp
+  LINKS lc_launch)
+target_compile_definitions(lc_hosts PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,108 @@
+#pragma once
+
+// What passes between the *head*, which is `latecomer run --hosts`, and the *daemon* that it starts
+// on each host. head.hpp explains when.
+
+#include "launch/options.hpp"
+#include "launch/overseer.hpp"
+#include "net/endpoint.hpp"
+
+namespace lc::hosts {
+
+// How often a daemon says something, so that the head can tell when it is cut off.
+inline constexpr Duration kPulsePeriod = std::chrono::milliseconds(500);
+
+// ---- From the daemon ----
+
+// Its first message, which has this form in every version.
+struct Hello {
+  std::string version;
+
+  auto fields() { return std::tie(version); }
+};
+
+// The answer to a Site: where the rendezvous would be, if this host were node 0.
+struct Ready {
+  net::Endpoint rendezvous;
+
+  auto fields() { return std::tie(rendezvous.ip, rendezvous.port); }
+};
+
+// Its launcher and all of that's processes are gone, and their output has been sent.
+struct Ended {
+  int32_t status = 0;  // As from waitpid.
+
+  auto fields() { return std::tie(status); }
+};
+
+struct Pulse {
+  bool launcher_is_stopped = false;
+
+  auto fields() { return std::tie(launcher_is_stopped); }
+};
+
+// ---- From the head ----
+
+// What a child of the head would inherit.
+struct Site {
+  std::string host;  // As the user has named it.
+  std::string folder;
+  std::vector<std::string> variables;  // NAME=VALUE
+  uint32_t umask = 0;
+  uint64_t stack_bytes = 0;
+  uint64_t core_bytes = 0;
+
+  auto fields() { return std::tie(host, folder, variables, umask, stack_bytes, core_bytes); }
+};
+
+// Start a launcher. The latest Rendezvous gives its address.
+struct Start {
+  launch::Options options;
+
+  auto fields() {
+    auto& o = options;
+    return std::tie(o.command, o.ranks, o.emulated_nodes, o.launcher, o.launchers, o.max_restarts,
+                    o.replacement, o.binding, o.labels, o.grace);
+  }
+};
+
+struct Rendezvous {
+  net::Endpoint address;
+
+  auto fields() { return std::tie(address.ip, address.port); }
+};
+
+// For the launcher.
+struct Signal {
+  int32_t number = 0;
+
+  auto fields() { return std::tie(number); }
+};
+
+// End the launcher, unless it has been in a world: it is a replacement that is not needed.
+struct Recall {
+  auto fields() { return std::tie(); }
+};
+
+// ---- Both ways ----
+
+// A part of a standard stream, or its end if empty. The next part must wait for a Taken, so that a
+// reader that stalls holds up no other message.
+struct Data {
+  uint8_t stream = 0;
+  std::string bytes;
+
+  auto fields() { return std::tie(stream, bytes); }
+};
+
+struct Taken {
+  uint8_t stream = 0;
+  bool has_reader = true;
+
+  auto fields() { return std::tie(stream, has_reader); }
+};
+
+using Message = std::variant<Hello, Ready, Ended, Pulse, launch::Report, Site, Start, Rendezvous,
+                             Signal, Recall, Data, Taken>;
+
+}  // namespace lc::hosts

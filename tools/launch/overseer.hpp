@@ -1,0 +1,49 @@
+#pragma once
+
+// Whoever has started a launcher, and may send a spare to take its place: see hosts/head.hpp.
+
+#include <functional>
+#include <variant>
+
+#include "bootstrap/rejoin_rendezvous.hpp"
+
+namespace lc::launch {
+
+// All its ranks have been started.
+struct Started {
+  auto fields() { return std::tie(); }
+};
+
+// One of them has failed, and will not be restarted.
+struct RankFailed {
+  auto fields() { return std::tie(); }
+};
+
+// They have all that they need for a new world.
+struct Formed {
+  uint64_t generation = 0;
+
+  auto fields() { return std::tie(generation); }
+};
+
+// Some wait for that. Repeated every `presence_period`, and at once if it changes.
+struct Rejoining {
+  bootstrap::Reach host = bootstrap::Reach::kMet;
+  std::vector<uint32_t> vacant;  // From node 0: the nodes whose own machines have not come.
+  std::vector<JobRank> blamed;
+  bool in_a_hurry = false;
+
+  bool operator==(const Rejoining&) const = default;
+  auto fields() { return std::tie(host, vacant, blamed, in_a_hurry); }
+};
+
+using Report = std::variant<Started, RankFailed, Formed, Rejoining>;
+
+struct Overseer {
+  // Called from any thread. It must not wait.
+  std::function<void(const Report&)> tell = [](const Report&) {};
+  // If set, says where node 0 listens now.
+  std::function<net::Endpoint()> rendezvous;
+};
+
+}  // namespace lc::launch
