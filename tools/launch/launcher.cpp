@@ -228,31 +228,43 @@ class Launcher {
     advance_restarts(now);
   }
 
+  // Ranks that end while we look for the remains of others are restarted together with those.
   void reap() {
     pmi_.service();  // A rank's last request may explain its end.
     const size_t ranks_before = running_.size();
-    int status = 0;
-    for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (const auto ended = running_.extract(pid)) {
-        handle_end(ended.mapped(), pid, status);
-      } else {
-        lost_output_.handle_orphan_ended(pid, status, !restarts_.empty());
-      }
-    }
+    for (auto failed = collect(); !failed.empty(); failed = collect()) reaper_.kill_remains(failed);
     if (running_.size() < ranks_before) lost_output_.handle_orphans(reaper_.processes(running_));
   }
 
-  void handle_end(JobRank rank, pid_t pid, int status) {
+  // Returns the ranks to restart, with their programs' inputs.
+  std::map<JobRank, std::optional<Pipe>> collect() {
+    std::map<JobRank, std::optional<Pipe>> failed;
+    int status = 0;
+    for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
+      const auto ended = running_.extract(pid);
+      if (!ended) {
+        lost_output_.handle_orphan_ended(pid, status, !restarts_.empty());
+      } else if (const JobRank rank = ended.mapped(); handle_end(rank, pid, status)) {
+        failed[rank] = pipe_of(bootstrap::input_of_latest_stage(slot_of(rank).stages));
+      }
+    }
+    return failed;
+  }
+
+  // Returns whether the rank is to be restarted.
+  bool handle_end(JobRank rank, pid_t pid, int status) {
     const std::string report =
         fmt::format("rank {} (pid {} on {}) {}", rank, pid, host_, describe_status(status));
     const End end{rank, status, report};
-    if (!may_restart(end)) return handle_final_end(end);
+    if (!may_restart(end)) {
+      handle_final_end(end);
+      return false;
+    }
     say(fmt::format("{}; restart {} of {}", report, slot_of(rank).restarts + 1,
                     options_.max_restarts));
-    const Fd& stages = slot_of(rank).stages;
-    bootstrap::end_stages(stages);
-    reaper_.kill_remains_but_filters(rank, pipe_of(bootstrap::input_of_latest_stage(stages)));
+    bootstrap::end_stages(slot_of(rank).stages);
     restarts_.emplace(monotonic_now() + options_.grace, end);
+    return true;
   }
 
   void handle_final_end(const End& end) {
@@ -291,25 +303,32 @@ class Launcher {
   // kill that. They need not have come through us: a batch system may signal every process.
   bool may_be_saving(const End& end) const {
     const int signal = exit_code_of(end.status) - 128;
-    return (signal == SIGUSR1 || signal == SIGUSR2) && !reaper_.remains_of(end.rank).empty();
+    return (signal == SIGUSR1 || signal == SIGUSR2) && reaper_.by_rank().contains(end.rank);
   }
 
   // A restart waits for the rank's old filters, since the new ones may write to the same files.
   void advance_restarts(Time now) {
+    if (restarts_.empty()) return;
+    Reaper::ByRank processes = reaper_.by_rank();
+    std::map<JobRank, std::optional<Pipe>> out_of_grace;
+    std::vector<End> ready;
     for (auto& [due, end] : std::exchange(restarts_, {})) {
+      const std::set<pid_t>& filters = processes[end.rank];
       if (!may_restart(end)) {
         handle_final_end(end);
-      } else if (const auto filters = reaper_.remains_of(end.rank); filters.empty() || now >= due) {
-        lost_output_.handle_leftovers(filters);
-        restart(end);
+      } else if (filters.empty() || now >= due) {
+        lost_output_.handle_leftovers({filters.begin(), filters.end()});
+        if (!filters.empty()) out_of_grace[end.rank] = std::nullopt;
+        ready.push_back(std::move(end));
       } else {
         restarts_.emplace(due, std::move(end));
       }
     }
+    reaper_.kill_remains(out_of_grace);
+    for (const End& end : ready) restart(end);
   }
 
   void restart(const End& end) {
-    reaper_.kill_remains(end.rank);
     ++slot_of(end.rank).restarts;
     try {
       start_rank(slot_of(end.rank));

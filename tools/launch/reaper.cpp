@@ -29,13 +29,16 @@ uint64_t random_mark(uint32_t job_ranks) {
          bootstrap::random_id() % kChoices;
 }
 
-bool is_marked(pid_t pid, uint64_t first, uint64_t count) {
+// The rank whose mark it has, if it is of the job whose first mark is `first`.
+std::optional<JobRank> rank_marked_on(pid_t pid, uint64_t first) {
   rlimit locks{};
-  if (::prlimit(pid, RLIMIT_LOCKS, nullptr, &locks) == 0 && locks.rlim_cur - first < count) {
-    return true;
+  if (::prlimit(pid, RLIMIT_LOCKS, nullptr, &locks) == 0 &&
+      locks.rlim_cur - first < bootstrap::kMaxRanks) {
+    return locks.rlim_cur - first;
   }
   const auto text = bootstrap::variable_at_start(pid, kMarkVariable);
-  return parse_number<uint64_t>(text.value_or("")).value_or(0) - first < count;
+  const uint64_t rank = parse_number<uint64_t>(text.value_or("")).value_or(0) - first;
+  return rank < bootstrap::kMaxRanks ? std::optional<JobRank>(rank) : std::nullopt;
 }
 
 bool is_a_guardian(pid_t pid) {
@@ -46,15 +49,16 @@ bool is_a_guardian(pid_t pid) {
 
 // With their descendants, which a launcher among them will have marked as its own. Only its
 // guardian can find those that have just lost their parent, so that is left to end by itself.
-std::set<pid_t> find_marked(const ProcessTable& table, uint64_t first, uint64_t count) {
+Reaper::ByRank find_marked(const ProcessTable& table, uint64_t first) {
   const std::vector<pid_t> living = table.living();
-  std::set<pid_t> found;
+  Reaper::ByRank found;
   for (const pid_t pid : living) {
-    if (!is_marked(pid, first, count)) continue;
-    found.insert(pid);
+    const std::optional<JobRank> rank = rank_marked_on(pid, first);
+    if (!rank) continue;
+    found[*rank].insert(pid);
     for (const pid_t descendant : table.descendants(pid)) {
       if (std::ranges::binary_search(living, descendant) && !is_a_guardian(descendant))
-        found.insert(descendant);
+        found[*rank].insert(descendant);
     }
   }
   return found;
@@ -71,14 +75,17 @@ void leave_out_filters(const ProcessTable& table, Pipe input, std::set<pid_t>& p
   }
 }
 
-// Given the program's input, it spares the filters.
-void kill_marked(uint64_t first, uint64_t count, std::optional<Pipe> input = {}) {
+// `spare` takes those that shall live out of a rank's processes.
+void kill_marked(uint64_t first, const auto& spare) {
   for (int i = 0; i < kMaxSweeps; ++i) {
     const ProcessTable table;
-    std::set<pid_t> marked = find_marked(table, first, count);
-    if (input) leave_out_filters(table, *input, marked);
-    if (marked.empty()) break;
-    for (const pid_t pid : marked) ::kill(pid, SIGKILL);
+    bool has_killed = false;
+    for (auto& [rank, processes] : find_marked(table, first)) {
+      spare(table, rank, processes);
+      for (const pid_t pid : processes) ::kill(pid, SIGKILL);
+      has_killed |= !processes.empty();
+    }
+    if (!has_killed) break;
     std::this_thread::sleep_for(kSweepPause);
   }
 }
@@ -124,15 +131,16 @@ void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
   spec.file_locks.rlim_cur = std::min<rlim_t>(first_mark_ + rank, spec.file_locks.rlim_max);
 }
 
-std::vector<pid_t> Reaper::remains_of(JobRank rank) const {
-  const std::set<pid_t> remains = find_marked(ProcessTable(), first_mark_ + rank, 1);
-  return {remains.begin(), remains.end()};
-}
+Reaper::ByRank Reaper::by_rank() const { return find_marked(ProcessTable(), first_mark_); }
 
-void Reaper::kill_remains(JobRank rank) const { kill_marked(first_mark_ + rank, 1); }
-
-void Reaper::kill_remains_but_filters(JobRank rank, Pipe input) const {
-  kill_marked(first_mark_ + rank, 1, input);
+void Reaper::kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs) const {
+  if (inputs.empty()) return;
+  kill_marked(first_mark_,
+              [&](const ProcessTable& table, JobRank rank, std::set<pid_t>& processes) {
+                const auto input = inputs.find(rank);
+                if (input == inputs.end()) return processes.clear();
+                if (input->second) leave_out_filters(table, *input->second, processes);
+              });
 }
 
 void Reaper::watch_launcher(int lifeline) const {
@@ -148,7 +156,7 @@ void Reaper::watch_launcher(int lifeline) const {
 
   char nothing = 0;
   std::ignore = ::read(STDIN_FILENO, &nothing, 1);
-  kill_marked(first_mark_, bootstrap::kMaxRanks);
+  kill_marked(first_mark_, [](const auto&... /*nobody*/) {});
   remove_folders();
   ::_exit(EXIT_SUCCESS);
 }

@@ -34,12 +34,13 @@ class Reaper {
   std::vector<pid_t> processes(const RunningRanks& apart_from = {}) const;
   // To all of them. Returns whether there were any.
   bool signal(int number) const;
-  // What a rank that has ended may have left running, as when it was a script.
-  std::vector<pid_t> remains_of(JobRank rank) const;
-  void kill_remains(JobRank rank) const;
-  // Spares those that read a pipe, and their descendants. They end once they have read it all.
-  // The program's own `input` does not count, since its helpers inherit that.
-  void kill_remains_but_filters(JobRank rank, Pipe input) const;
+  // These two read all of /proc, so ask once for all ranks. The processes of one that has ended are
+  // its *remains*, as when it was a script.
+  using ByRank = std::map<JobRank, std::set<pid_t>>;
+  ByRank by_rank() const;
+  // Of the ranks in `inputs`. Where the program's input is given, it spares those that read another
+  // pipe, and their descendants. They end once they have read it all.
+  void kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs) const;
   // Kills and reaps them all.
   void sweep();
 
