@@ -1,16 +1,17 @@
 #include "net/deferred_io.hpp"
 
 #include <sys/socket.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <cerrno>
 #include <cstring>
 #include <thread>
 
+#include "net/io_board.hpp"
+
 namespace lc::net {
 
-void DeferredIo::prepare_write(int socket, std::span<const iovec> pieces, ByteView movable) {
+void DeferredIo::prepare_write(int socket, std::span<const iovec> pieces,
+                               std::span<const FilePlace> places, ByteView movable) {
   const auto may_move = [&](const iovec& piece) {
     const auto* first = static_cast<const std::byte*>(piece.iov_base);
     return !std::less()(first, movable.data()) &&
@@ -20,6 +21,7 @@ void DeferredIo::prepare_write(int socket, std::span<const iovec> pieces, ByteVi
   for (const iovec& piece : pieces) bytes += may_move(piece) ? piece.iov_len : 0;
   own_bytes_.resize(bytes);
   pieces_.assign(pieces.begin(), pieces.end());
+  places_.assign(places.begin(), places.end());
 
   std::byte* copy = own_bytes_.data();
   for (iovec& piece : pieces_) {
@@ -47,10 +49,8 @@ void DeferredIo::prepare(int socket, bool writes) {
 
 void DeferredIo::run() noexcept {
   msghdr message{.msg_iov = pieces_.data(), .msg_iovlen = pieces_.size()};
-  // The peer may answer, and a body be reused, before this thread is back from the kernel. The
-  // sanitizers' own sendmsg would take that for a race, since it notes its reads only afterwards.
-  outcome_.result = outcome_.wrote ? ::syscall(SYS_sendmsg, socket_, &message, MSG_NOSIGNAL)
-                                   : ::recvmsg(socket_, &message, 0);
+  outcome_.result =
+      outcome_.wrote ? write_pieces(socket_, pieces_, places_, 0) : ::recvmsg(socket_, &message, 0);
   outcome_.error = errno;
   const bool filled = outcome_.result >= static_cast<ssize_t>(pieces_.front().iov_len);
   if (!outcome_.wrote && filled && !completed_body_.empty())
@@ -59,7 +59,10 @@ void DeferredIo::run() noexcept {
 }
 
 DeferredIo::Outcome DeferredIo::await() const {
-  while (!done()) std::this_thread::yield();
+  // It may be that no other thread would ever take it from its board.
+  while (!done()) {
+    if (board_ == nullptr || !board_->run_next()) std::this_thread::yield();
+  }
   return outcome_;
 }
 

@@ -14,8 +14,11 @@
 #include <vector>
 
 #include "base/digest.hpp"
+#include "net/socket_write.hpp"
 
 namespace lc::net {
+
+class IoBoard;
 
 class DeferredIo {
  public:
@@ -28,7 +31,8 @@ class DeferredIo {
   void run() noexcept;
 
   // The rest is for the transport. Pieces that lie within `movable` are copied.
-  void prepare_write(int socket, std::span<const iovec> pieces, ByteView movable);
+  void prepare_write(int socket, std::span<const iovec> pieces, std::span<const FilePlace> places,
+                     ByteView movable);
   // `room` is where the next bytes of `body` belong.
   void prepare_read(int socket, std::span<std::byte> room, ByteView body);
 
@@ -45,11 +49,15 @@ class DeferredIo {
   ByteView scratch() const { return own_bytes_; }
 
  private:
+  friend class IoBoard;
+
   void prepare(int socket, bool writes);
 
   const DigestKey& body_key_;
+  IoBoard* board_ = nullptr;  // If it has been posted on one.
   int socket_ = -1;
   std::vector<iovec> pieces_;
+  std::vector<FilePlace> places_;
   Bytes own_bytes_;
   ByteView completed_body_;  // If the first piece is filled.
   Outcome outcome_;

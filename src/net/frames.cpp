@@ -12,6 +12,8 @@ namespace {
 
 // Copying a body this small costs less than two more entries in a system call's vector.
 constexpr size_t kCopiedBodyBytes = 512;
+// For less, the further system calls cost what the copy would.
+constexpr size_t kLeastSplicedBytes = 32 * kKiB;
 // Three packets, so that a part has a fair chance wherever a handshake has.
 constexpr size_t kPartBytes = 4 * kKiB;
 
@@ -19,6 +21,10 @@ uint64_t parts_in(uint64_t bytes) { return bytes / kPartBytes + (bytes % kPartBy
 
 std::span<std::byte> part_at(const Body& body, uint64_t offset) {
   return body.bytes.subspan(offset, std::min(kPartBytes, body.bytes.size() - offset));
+}
+
+FilePlace file_place_of(const Body& body) {
+  return body.file_offset == 0 ? FilePlace{} : FilePlace{body.home->file, body.file_offset};
 }
 
 FramePrefix sealed(FramePrefix prefix) {
@@ -67,7 +73,7 @@ void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t receive
   // Memory is had first, so that a lack of it leaves no part of a frame in the stream.
   if (copied_.capacity() < copied_.size() + copied_bytes)
     copied_.reserve(2 * copied_.size() + copied_bytes);
-  frames_.push_back({copied_bytes, std::move(body)});
+  frames_.push({copied_bytes, std::move(body)});
   WireWriter out(copied_);
   out.put(prefix);
   out.put_raw(head);
@@ -78,28 +84,32 @@ void FrameQueue::push(ByteView head, Body body, FrameKind kind, uint64_t receive
 // Its methods return false once there is no room for more.
 class FrameQueue::Gatherer {
  public:
-  Gatherer(std::span<iovec> pieces, size_t max_bytes, uint64_t skip)
-      : pieces_(pieces), max_bytes_(max_bytes), skip_(skip) {}
+  Gatherer(std::span<iovec> pieces, std::span<FilePlace> places, size_t max_bytes, uint64_t skip)
+      : pieces_(pieces), places_(places), max_bytes_(max_bytes), skip_(skip) {}
 
   Gathered gathered() const { return gathered_; }
 
-  bool add(std::span<std::byte> bytes) {
+  bool add(std::span<std::byte> bytes, FilePlace file = {}) {
     const size_t skipped = std::min<uint64_t>(skip_, bytes.size());
     skip_ -= skipped;
     bytes = bytes.subspan(skipped, std::min(bytes.size() - skipped, max_bytes_ - gathered_.bytes));
     if (bytes.empty()) return true;
-    if (bytes.data() != end_of_piece_) {
+    const bool spliced = file.fd >= 0 && !places_.empty() && bytes.size() >= kLeastSplicedBytes;
+    if (spliced || bytes.data() != end_of_piece_) {
       if (gathered_.pieces == pieces_.size()) return false;
+      if (!places_.empty())
+        places_[gathered_.pieces] =
+            spliced ? FilePlace{file.fd, file.offset + skipped} : FilePlace{};
       pieces_[gathered_.pieces++] = {bytes.data(), 0};
     }
     pieces_[gathered_.pieces - 1].iov_len += bytes.size();
-    end_of_piece_ = bytes.data() + bytes.size();
+    end_of_piece_ = spliced ? nullptr : bytes.data() + bytes.size();
     gathered_.bytes += bytes.size();
     return gathered_.bytes < max_bytes_;
   }
 
   bool add_body(Frame& frame) {
-    if (frame.part_checksums.empty()) return add(frame.body.bytes);
+    if (frame.part_checksums.empty()) return add(frame.body.bytes, file_place_of(frame.body));
     constexpr size_t kStride = kPartBytes + sizeof(Checksum);
     size_t index = skip_ / kStride;
     for (skip_ %= kStride; index < frame.part_checksums.size(); ++index) {
@@ -114,18 +124,20 @@ class FrameQueue::Gatherer {
 
  private:
   std::span<iovec> pieces_;
+  std::span<FilePlace> places_;
   size_t max_bytes_;
   uint64_t skip_;
   Gathered gathered_;
   const std::byte* end_of_piece_ = nullptr;
 };
 
-FrameQueue::Gathered FrameQueue::gather(std::span<iovec> pieces, size_t max_bytes) {
-  Gatherer gatherer(pieces, max_bytes, next_written_);
+FrameQueue::Gathered FrameQueue::gather(std::span<iovec> pieces, size_t max_bytes,
+                                        std::span<FilePlace> places) {
+  Gatherer gatherer(pieces, places, max_bytes, next_written_);
   std::byte* copied = copied_.data() + copied_of_next_;
-  for (auto frame = frames_.begin() + static_cast<ptrdiff_t>(next_); frame != frames_.end();
-       copied += frame++->copied_bytes) {
-    if (!gatherer.add({copied, frame->copied_bytes}) || !gatherer.add_body(*frame)) break;
+  for (size_t index = next_; index < frames_.size(); copied += frames_[index++].copied_bytes) {
+    Frame& frame = frames_[index];
+    if (!gatherer.add({copied, frame.copied_bytes}) || !gatherer.add_body(frame)) break;
   }
   return gatherer.gathered();
 }
@@ -145,7 +157,7 @@ bool FrameQueue::acknowledge(uint64_t count) {
   if (count > written()) return false;
   for (; acknowledged_ < count; ++acknowledged_, --next_) {
     copied_of_first_ += frames_.front().copied_bytes;
-    frames_.pop_front();
+    frames_.drop_front();
   }
   // Moving the rest only once half is gone makes the cost of a byte constant.
   if (2 * copied_of_first_ >= copied_.size()) {
@@ -161,7 +173,8 @@ void FrameQueue::rewind(uint64_t kept_bytes) {
   next_ = next_written_ = bytes_ = 0;
   copied_of_next_ = copied_of_first_;
   std::span<std::byte> copied = std::span(copied_).subspan(copied_of_first_);
-  for (Frame& frame : frames_) {
+  for (size_t index = 0; index < frames_.size(); ++index) {
+    Frame& frame = frames_[index];
     auto prefix = WireReader(copied).get<FramePrefix>();
     const ByteView body = frame.body.bytes;
     frame.first_byte = kept_bytes < body.size() && body.size() > kPartBytes ? kept_bytes : 0;
@@ -180,7 +193,8 @@ void FrameQueue::rewind(uint64_t kept_bytes) {
 
 void FrameQueue::withdraw_bodies() {
   std::span<std::byte> copied = std::span(copied_).subspan(copied_of_first_);
-  for (Frame& frame : frames_) {
+  for (size_t index = 0; index < frames_.size(); ++index) {
+    Frame& frame = frames_[index];
     auto prefix = WireReader(copied).get<FramePrefix>();
     if (!frame.body.bytes.empty()) withdraw(prefix, frame.body);
     frame.first_byte = 0;

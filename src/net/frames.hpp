@@ -18,9 +18,9 @@
 
 #include <sys/uio.h>
 
-#include <deque>
-
+#include "base/fifo.hpp"
 #include "net/body_key.hpp"
+#include "net/socket_write.hpp"
 
 namespace lc::net {
 
@@ -67,8 +67,9 @@ class FrameQueue {
     size_t pieces = 0;
     size_t bytes = 0;
   };
-  // Points `pieces` at the next bytes to write. They are valid until the queue changes.
-  Gathered gather(std::span<iovec> pieces, size_t max_bytes);
+  // Points `pieces` at the next bytes to write. They are valid until the queue changes. If there
+  // are as many `places`, those say which pieces are worth splicing, and from where.
+  Gathered gather(std::span<iovec> pieces, size_t max_bytes, std::span<FilePlace> places = {});
   // Those of them that the queue has copied lie in here.
   ByteView copied() const { return copied_; }
   // Says that the next `count` bytes have been written.
@@ -106,7 +107,7 @@ class FrameQueue {
   class Gatherer;
 
   const DigestKey& body_key_;
-  std::deque<Frame> frames_;
+  Fifo<Frame> frames_;
   uint64_t acknowledged_ = 0;
   size_t next_ = 0;            // The first of `frames_` that has not been written in full,
   uint64_t next_written_ = 0;  // and how much of it has.

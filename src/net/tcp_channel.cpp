@@ -162,9 +162,10 @@ TcpChannel::Moved TcpChannel::write(Time now) {
 
 TcpChannel::Moved TcpChannel::write_once(size_t most_bytes, int flags, Time now) {
   std::array<iovec, kMaxPiecesPerWrite> pieces;
-  const FrameQueue::Gathered gathered = queue_.gather(pieces, most_bytes);
-  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = gathered.pieces};
-  const ssize_t result = ::sendmsg(socket(), &message, MSG_NOSIGNAL | flags);
+  std::array<FilePlace, kMaxPiecesPerWrite> places;
+  const FrameQueue::Gathered gathered = queue_.gather(pieces, most_bytes, places);
+  const ssize_t result =
+      write_pieces(socket(), std::span(pieces).first(gathered.pieces), places, flags);
   return note_written({.offered_bytes = gathered.bytes, .result = result, .error = errno}, now);
 }
 
@@ -183,11 +184,11 @@ TcpChannel::Moved TcpChannel::note_written(DeferredIo::Outcome outcome, Time now
 
 TcpChannel::Moved TcpChannel::read(Receiver& receiver, std::span<std::byte> scratch,
                                    bool leave_long_body) {
-  Moved total;
-  for (bool more = true; more && total.bytes < kTurnBytes;) {
+  Moved total{.more = true};
+  while (total.more && total.bytes < kTurnBytes) {
     if (leave_long_body && has_long_read()) break;
-    const Moved moved = read_once(receiver, scratch, more);
-    total = {total.bytes + moved.bytes, moved.end, moved.closed};
+    const Moved moved = read_once(receiver, scratch);
+    total = {total.bytes + moved.bytes, moved.end, moved.closed, moved.more};
   }
   return note_read(total);
 }
@@ -212,8 +213,10 @@ bool TcpChannel::has_long_read() const {
 
 DeferredIo& TcpChannel::defer_write() {
   std::array<iovec, kMaxPiecesPerWrite> pieces;
-  const size_t count = queue_.gather(pieces, kTurnBytes).pieces;
-  io_.prepare_write(socket(), std::span(pieces).first(count), queue_.copied());
+  std::array<FilePlace, kMaxPiecesPerWrite> places;
+  const size_t count = queue_.gather(pieces, kTurnBytes, places).pieces;
+  io_.prepare_write(socket(), std::span(pieces).first(count), std::span(places).first(count),
+                    queue_.copied());
   busy_ = true;
   return io_;
 }
@@ -258,8 +261,7 @@ void TcpChannel::resume(Resume peers, Time now) {
 }
 
 // One call takes the rest of a body, straight to its place, and the frames that follow it.
-TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte> scratch,
-                                        bool& more) {
+TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte> scratch) {
   std::span<std::byte> room = parser_.body_room();
   if (room.size() > kTurnBytes) {
     room = room.first(kTurnBytes);
@@ -269,8 +271,8 @@ TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte>
   msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
   const ssize_t result = room.empty() ? ::recv(socket(), scratch.data(), scratch.size(), 0)
                                       : ::recvmsg(socket(), &message, 0);
-  const Moved moved = parse({.result = result, .error = errno}, room.size(), scratch, receiver);
-  more = moved.end == nullptr && moved.bytes == room.size() + scratch.size();
+  Moved moved = parse({.result = result, .error = errno}, room.size(), scratch, receiver);
+  moved.more = moved.end == nullptr && moved.bytes == room.size() + scratch.size();
   return moved;
 }
 
@@ -301,9 +303,12 @@ void TcpChannel::read_remains(Receiver& receiver, std::span<std::byte> scratch) 
 // With nothing in the device, whatever TCP keeps back waits for the peer or the path.
 std::optional<uint64_t> TcpChannel::departing_bytes() const {
   if (!connected()) return 0;
-  const uint64_t unsent = queued_in_kernel(socket(), SIOCOUTQNSD);
   const uint64_t in_device = queued_in_device(socket());
-  if (queue_.bytes() + unsent + in_device == 0) return std::nullopt;
+  // To ask for more would be to wait for the thread that has the socket.
+  if (busy_) return in_device > 0 ? queue_.bytes() + in_device : 0;
+  if (in_device == 0 && queue_.bytes() > 0) return 0;
+  const uint64_t unsent = queued_in_kernel(socket(), SIOCOUTQNSD);
+  if (unsent + in_device == 0) return std::nullopt;
   return in_device > 0 ? queue_.bytes() + unsent + in_device : 0;
 }
 

@@ -50,6 +50,7 @@ class TcpChannel {
     size_t bytes = 0;
     const char* end = nullptr;  // Why the connection has ended, if it has.
     bool closed = false;        // In good order, as when the peer's process ends.
+    bool more = false;          // A read has stopped before the socket was empty.
   };
   // Each moves a limited amount, so that other channels get their turn. `scratch` takes whatever is
   // not known to be part of a body.
@@ -142,7 +143,7 @@ class TcpChannel {
   int socket() const { return connection_->socket.get(); }
   void push(ByteView head, Body body, FrameKind kind);
   Moved write_once(size_t most_bytes, int flags, Time now);
-  Moved read_once(Receiver& receiver, std::span<std::byte> scratch, bool& more);
+  Moved read_once(Receiver& receiver, std::span<std::byte> scratch);
   Moved note_written(DeferredIo::Outcome outcome, Time now);
   Moved parse(DeferredIo::Outcome outcome, size_t room_bytes, ByteView scratch, Receiver& receiver);
   Moved note_read(Moved moved);

@@ -103,7 +103,8 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
     }
   }
   activity.received = std::exchange(received_, false);
-  activity.unread = !unread_.empty() || std::ranges::any_of(busy_, &Channel::has_long_read);
+  // What comes for a socket that another thread holds does not even show in the poller.
+  activity.unread = std::exchange(left_unread_, false) || !unread_.empty() || !busy_.empty();
   replace_ended(receiver);
   report_losses(receiver);
   return activity;
@@ -186,7 +187,9 @@ template <typename Read>
 bool TcpTransport::note_reading(Channel& channel, Read read) {
   const auto position = [&] { return std::pair(channel.data_received(), channel.body_missing()); };
   const auto before = position();
-  const bool moved = note(channel, read());
+  const TcpChannel::Moved read_now = read();
+  left_unread_ |= read_now.more;
+  const bool moved = note(channel, read_now);
   if (position() == before) return moved;
   received_ = true;
   if (channel.id().is_bulk()) bulk_read_at_ = next_tick_;

@@ -95,7 +95,8 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   std::vector<Channel*> busy_;
   bool needs_ticks_ = false;
   Time next_tick_{};
-  bool received_ = false;  // In this poll.
+  bool received_ = false;     // In this poll.
+  bool left_unread_ = false;  // Likewise.
   bool has_warned_of_mtu_ = false;
   Time next_acknowledgements_{};
   Time bulk_read_at_ = -kNever / 2;

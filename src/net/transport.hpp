@@ -37,6 +37,7 @@ inline constexpr size_t kMaxHeadBytes = 256 * kKiB;
 // Mapped memory that keeps its pages, so that a card need register them only once.
 struct Home {
   std::weak_ptr<const void> mapping;  // Expires before the memory is unmapped.
+  int file = -1;                      // Of which it is a mapping, if any.
 };
 
 // Memory that stays valid until `owner` is dropped. A sender's is kept until the peer has
@@ -50,6 +51,8 @@ struct Body {
   // Dropped as soon as a sender's bytes have been handed to the network for the first time.
   Owner until_written;
   const Home* home = nullptr;  // Lasts as long as `owner`.
+  // Unless zero, where the bytes lie in their home's file. A socket then need not copy them.
+  uint64_t file_offset = 0;
 };
 
 // Memory for slots. Its `owner` is dropped only once the card has closed.

@@ -29,7 +29,8 @@ inline net::Body body_of(Ref<const SharedBlock> block) {
   return {.bytes = {kept.data, kept.bytes},
           .owner = std::move(block),
           .checksum = &kept.checksum,
-          .home = kept.home};
+          .home = kept.home,
+          .file_offset = kept.address.area == shm::Address::kBlocks ? kept.address.offset : 0};
 }
 
 // Of a body that has arrived in what body_of gave.
@@ -82,7 +83,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
   void give_back(Block block);
 
   std::shared_ptr<shm::CommMemory> memory_;
-  net::Home home_{memory_};
+  net::Home home_{memory_, memory_->place().file->get()};
   SpareList leases_;
   size_t leases_out_ = 0;
   std::shared_ptr<Arena> self_;
