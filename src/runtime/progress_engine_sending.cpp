@@ -30,7 +30,11 @@ struct ProgressEngine::SendCompletion : Counted {
   static void dispose(Counted* dropped) noexcept {
     auto* self = static_cast<SendCompletion*>(dropped);
     ProgressEngine& engine = self->engine;
-    engine.pacer_.handle_released(self->to, self->departure);
+    if (engine.over_tcp_) {
+      engine.pacer_.handle_written(monotonic_now(), self->to, self->departure);
+    } else {
+      engine.pacer_.handle_released(self->to, self->departure);
+    }
     try {
       engine.completed_sends_.push({self->id, self->seq});
     } catch (const std::bad_alloc&) {

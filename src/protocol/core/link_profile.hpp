@@ -7,10 +7,12 @@
 namespace lc::protocol {
 
 // What has been measured of a link at its best. Every choice that depends on the kind of network
-// is a rule on these two figures. Each is zero until it is known.
+// is a rule on these figures. Each is zero until it is known.
 struct LinkProfile {
   Duration round_trip{0};  // With no queue on the way.
   double bytes_per_ns = 0;
+  // Of the latest payloads, those that have waited for the node to read them.
+  float waited_share = 0;
 
   bool knows_rate() const { return bytes_per_ns > 0; }
   uint64_t bytes_in(Duration time) const { return bytes_per_ns * time.count(); }

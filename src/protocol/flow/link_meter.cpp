@@ -33,6 +33,8 @@ Duration LinkMeter::observe(Time now, Path& path, const Stamp& stamp, uint64_t p
   const Duration no_queue =
       profile_.time_for(stamp.backlog_bytes) + std::max(on_wire, now - caught_up_);
   delays_ = {std::max(Duration::zero(), excess - no_queue), delays_[0], delays_[1]};
+  const bool waited = std::min(excess, now - caught_up_) > 2 * on_wire;
+  profile_.waited_share += (static_cast<float>(waited) - profile_.waited_share) / 256;
   observe_rate(now, excess, payload_bytes);
   return delays_[0] + on_wire;
 }

@@ -120,7 +120,16 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
     learn_usual(reported);
     rate_limit_.handle_delay(stamp.delay);
   }
-  adjust_spacing(from, peer, reported);
+  adjust_spacing(from, peer, reported - std::min(stamp.delay, peer.waited_here));
+}
+
+// A payload that has waited for one of this node's cores seems to its receiver to have been queued
+// in the network. A gap would only add to that wait. The news may come a few payloads later.
+void Pacer::handle_written(Time now, JobRank to, Time departure) noexcept {
+  Peer* peer = peers_.find(to);
+  if (peer == nullptr) return;
+  peer->waited_here =
+      std::max(for_stamp(now - departure), peer->waited_here - peer->waited_here / 4);
 }
 
 // A driver that has been away cannot tell when the acknowledgement came, only when it had not.

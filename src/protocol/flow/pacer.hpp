@@ -61,7 +61,9 @@ class Pacer {
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
   // The link no longer needs a payload. `departure` is as `departure_of` gave it.
   void handle_released(JobRank to, Time departure) noexcept;
-  // The two above have been told of everything that had happened by `time`.
+  // The same, for a socket, which has taken the payload only `now`.
+  void handle_written(Time now, JobRank to, Time departure) noexcept;
+  // Those above have been told of everything that had happened by `time`.
   void handle_caught_up(Time time) { meter_.handle_caught_up(time); }
   // The network has dropped packets on the way to that peer.
   void handle_loss(JobRank to);
@@ -85,6 +87,7 @@ class Pacer {
     Spacing spacing;
     Time lossy_until{0};
     Stamp::ShortDuration unreported_delay{0};
+    Stamp::ShortDuration waited_here{0};  // For a core: the most of its latest payloads.
   };
 
   bool is_auto() const { return pacing_.mode == Pacing::Mode::kAuto; }
