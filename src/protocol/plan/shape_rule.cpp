@@ -17,6 +17,10 @@ constexpr Duration kPieceTimeOnCard = 2us;
 // the link, which likes shorter ones. The added bytes let pieces that are too short grow.
 constexpr Duration kPieceTimeOnSocket = 70us;
 constexpr uint64_t kAddedBytesOnSocket = 24 * kKiB;
+// With nobody late, a link loses next to nothing by longer ones as long as every node has a few to
+// sum, and cores gain much.
+constexpr Duration kPieceTimeWhenCalm = 160us;
+constexpr double kLeastPiecesOfNode = 2;
 // In a tunnel the rest of a round trip is waiting, and no cost of the message.
 constexpr Duration kLongestPieceTime = 750us;
 // A guess for a whole operation, until a call has been timed.
@@ -60,7 +64,8 @@ double short_vector_factor(uint64_t call_bytes) {
   return std::ldexp(1, -static_cast<int>(std::bit_width(kOperationBytes / call_bytes)) / 3);
 }
 
-double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool over_sockets) {
+double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool over_sockets,
+                         uint32_t node_count) {
   if (conditions.striped && !over_sockets && call_bytes >= kLeastDividedBytes)
     return std::min(kLongestStripedPieceBytes, std::bit_floor(call_bytes / kLeastStripedPieces));
   const double factor =
@@ -75,7 +80,12 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
   const double least = (over_sockets ? kLeastPieceBytesOnSocket : kPieceBytesOnCard) *
                        (in_tunnel(conditions.round_trip) ? share_in_tunnel : factor);
   double bytes = bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count();
-  if (over_sockets && !in_tunnel(conditions.round_trip)) bytes += kAddedBytesOnSocket * factor;
+  if (over_sockets && !in_tunnel(conditions.round_trip)) {
+    const double added = kAddedBytesOnSocket * factor;
+    const double when_calm = std::min(bytes_per_ns * kPieceTimeWhenCalm.count() + added,
+                                      call_bytes / (kLeastPiecesOfNode * node_count));
+    bytes = std::max(bytes + added, conditions.one_node_late ? 0 : when_calm);
+  }
   return std::clamp<double>(bytes, least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
 }
 
@@ -117,7 +127,7 @@ uint32_t row_limit(uint64_t pieces, uint32_t node_count, uint32_t upper_radix) {
 Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape current,
                    uint32_t node_count, const Tuning& tuning) {
   const bool tunnelled = tuning.over_sockets && in_tunnel(conditions.round_trip);
-  double ideal_bytes = ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets);
+  double ideal_bytes = ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets, node_count);
   if (tunnelled) ideal_bytes = bounded_in_tunnel(ideal_bytes, call_bytes, conditions, node_count);
   Shape shape{piece_kib_for(ideal_bytes, current.piece_kib)};
   const uint64_t pieces =
