@@ -35,6 +35,7 @@ add_library(latecomer SHARED
   progress_engine_sending.cpp
   rejoin.cpp
   result_copier.cpp
+  staging_breaks.cpp
   trace.cpp
   unacknowledged_sends.cpp
   failure_text.cpp)

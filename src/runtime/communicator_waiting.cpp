@@ -8,12 +8,14 @@
 #include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
 #include "runtime/communicator.hpp"
+#include "runtime/staging_breaks.hpp"
 
 namespace lc::runtime {
 
 namespace {
 
 using namespace std::chrono_literals;
+using Lent = shm::CoreLoan::Lent;
 
 // Enough to fold, commit and complete a small operation for one lock and one look at the clock.
 constexpr int kTasksPerStep = 3;
@@ -146,13 +148,17 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
     const Time now = monotonic_now();
-    if (drives && process_->engine().take_turn(now)) spinner.note_progress();
+    if (drives && (process_->engine().take_turn(now) || process_->engine().run_io()))
+      spinner.note_progress();
     work_may_be_left = step(now);
-    if (loan && !finished) loan->lend_for_a_turn(group_->engine_of(group_->info.node()));
+    const Lent lent = loan && !finished
+                          ? loan->lend_for_a_turn(group_->engine_of(group_->info.node()))
+                          : Lent::kNo;
+    if (lent == Lent::kUsed) spinner.note_progress();
     if (now >= limit) break;
     if (work_may_be_left) continue;
     if (may_spin) call_idle_hook_if_due(now, spinner, hook_due);
-    if (may_spin && spinner.spin(now)) continue;
+    if (may_spin && (lent == Lent::kNo ? spinner.spin(now) : spinner.goes_on(now))) continue;
     if (loan) loan->end();
     sleep_unless(step, drives, std::min(time_to_sleep(now), limit - now));
   }
@@ -222,20 +228,12 @@ bool Communicator::engine_carries_pieces() const {
   return engine::carries_pieces(group_->local_index(), divided);
 }
 
-bool Communicator::ranks_lend_cores() {
-  const bool fast_link = !memory_.header().link_policy.load().one_core_is_enough;
-  return engine::lends_cores(process_->core_budget().own_core, fast_link,
-                             group_->layout().node_count(), bytes_in_flight_) &&
-         process_->settings().over_tcp() &&
-         memory_.ledger().mechanisms().try_use(protocol::Mechanism::kIoThreads);
-}
+bool Communicator::ranks_lend_cores() { return lends_cores(*process_, *group_, bytes_in_flight_); }
 
 shm::CoreLoan* Communicator::loan_of_core() {
   if (group_->info.single_node() || group_->runs_engine()) return nullptr;
   const std::lock_guard lock(mutex_);
-  if (!ranks_lend_cores()) return nullptr;
-  const uint32_t index = group_->local_index();
-  return index < engine::kMostCoresAtLink ? &memory_.local_process(index)->core_loan() : nullptr;
+  return ranks_lend_cores() ? runtime::loan_of_core(*group_) : nullptr;
 }
 
 Communicator::WorkScope Communicator::scope_of_driver() {

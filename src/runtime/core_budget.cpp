@@ -5,6 +5,7 @@
 
 #include "base/cache.hpp"
 #include "base/clock.hpp"
+#include "base/yield_budget.hpp"
 
 namespace lc::runtime {
 
@@ -14,11 +15,8 @@ using namespace std::chrono_literals;
 
 // Other programs may want the core even if this job does not.
 constexpr Duration kSpinBeforeYielding = 20us;
-// But one that computes gets a whole time slice for each yield, however low its priority. Once that
-// has happened, the thread sleeps instead for a while. It then has the core as soon as it is woken.
-constexpr Duration kLongestYield = 500us;
-constexpr Duration kContestedFor = 100ms;
-thread_local Time core_contested_until{0};
+// Once that is spent, the thread sleeps instead. It then has the core as soon as it is woken.
+thread_local YieldBudget yield_budget;
 
 }  // namespace
 
@@ -51,17 +49,21 @@ bool Spinner::has_waited_long(Time now) const {
   return own_core_ && now - std::min(idle_since_, now) >= kSpinBeforeYielding;
 }
 
-bool Spinner::spin(Time now) {
+bool Spinner::goes_on(Time now) {
   idle_since_ = std::min(idle_since_, now);
-  if (now - idle_since_ > spin_time_) return false;
+  return now - idle_since_ <= spin_time_;
+}
+
+bool Spinner::spin(Time now) {
+  if (!goes_on(now)) return false;
   if (own_core_ && !has_waited_long(now)) {
     relax();
     return true;
   }
-  if (own_core_ && now < core_contested_until) return false;
+  if (own_core_ && !yield_budget.allows(now)) return false;
+  const Time start = own_core_ ? monotonic_now() : now;
   ::sched_yield();
-  if (own_core_ && monotonic_now() - now > kLongestYield)
-    core_contested_until = now + kContestedFor;
+  if (own_core_) yield_budget.note(start, monotonic_now() - start);
   return true;
 }
 

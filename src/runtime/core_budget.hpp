@@ -29,6 +29,8 @@ class Spinner {
   void note_progress() { idle_since_ = kNever; }
   // Pauses briefly and returns true, or returns false once it is time to sleep.
   bool spin(Time now);
+  // The same without the pause, for a thread that has just yielded.
+  bool goes_on(Time now);
   // Whether the thread has had nothing to do for a while, on a core of its own.
   bool has_waited_long(Time now) const;
 

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "engine/rules.hpp"
 #include "engine/staging_order.hpp"
+#include "runtime/staging_breaks.hpp"
 #include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
 
@@ -227,8 +228,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
                                    group_.info.algorithm);
   const CachePath cache_path = staging_route(operation, memory_.local_ranks());
   const bool is_last = ticket + 1 == memory_.local_ranks() && !group_.info.single_node();
-  if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
-    process_.engine().hand_back();
+  StagingBreaks breaks(process_, group_, seq, ticket, operation.bytes());
   engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
                              seq >= direct_folds_resume_ && memory_.ledger().mechanisms().allows(
                                                                 protocol::Mechanism::kDirectFolds));
@@ -250,6 +250,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
     entry.passed_pieces.store(steps.passed(), std::memory_order_release);
     entry.ready_pieces.store(steps.ready());
     announce(operation);
+    breaks.take(steps.passed());
   }
 }
 

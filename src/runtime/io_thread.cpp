@@ -32,12 +32,22 @@ void IoThread::work_while_lent() {
   while (const std::optional<int> cpu = lent_cpu()) {
     move_to(*cpu);
     const Time now = monotonic_now();
-    if (engine_.take_turn(now)) busy_at = now;
+    if (work(now)) {
+      busy_at = monotonic_now();
+      lender_->core_loan().note_work(busy_at - now);
+    }
     // A rank that has been killed or paused does not end its offer.
     if (now - busy_at > engine::spin_time(/*has_own_core=*/true)) lender_->core_loan().cancel();
     ::sched_yield();
   }
   engine_.end_io();
+}
+
+bool IoThread::work(Time now) {
+  if (engine_.is_driver()) return engine_.take_turn(now) || engine_.run_io();
+  const bool ran = engine_.run_io();
+  if (ran) now = monotonic_now();
+  return (engine_.is_unattended(now) && engine_.take_turn(now)) || ran;
 }
 
 std::optional<int> IoThread::lent_cpu() const {

@@ -20,6 +20,9 @@ using engine::kLinkCheckPeriod;
 
 // In case a rank was paused just before it rang the doorbell.
 constexpr Duration kLongestSleep = 100ms;
+// Of a turn that only posts its long reads and writes, and of one of those or a sum.
+constexpr Duration kLongestTurn = 25us;
+constexpr Duration kLongestWork = 2ms;
 // Long enough that faulting the pages in again is never a noticeable share of the time.
 constexpr Duration kTrimEvery = 10s;
 
@@ -95,15 +98,15 @@ void ProgressEngine::run() {
   prefer_short_time_slices();
   Spinner spinner(deps_.core_budget.spare_cores, engine::spin_time(deps_.core_budget.spare_cores));
   while (!stopping_) {
-    if (const Time now = monotonic_now(); lease_.is_held(now)) {
-      lease_given_back_.sleep_unless([&] { return !lease_.is_held(now); },
+    if (const Time now = monotonic_now(); is_leased(now)) {
+      lease_given_back_.sleep_unless([&] { return !is_leased(now); },
                                      lease_.time_to_next_look(now));
       continue;
     }
     // Without the lock: a rank that is given the core may keep it for milliseconds, and meanwhile
     // come to drive.
     const bool may_sleep = !spinner.spin(monotonic_now());
-    if (lease_.is_held(monotonic_now())) continue;
+    if (is_leased(monotonic_now())) continue;
     const std::lock_guard lock(turn_mutex_);
     try {
       if (take_threads_turn(may_sleep)) spinner.note_progress();
@@ -124,6 +127,7 @@ bool ProgressEngine::take_threads_turn(bool may_sleep) {
   if (failure_) return run_commands(), false;
   is_driven_ = false;
   transport_->defer_io(false);
+  while (run_io()) continue;
   if (may_sleep) deps_.self.set_engine_asleep(true);
   const bool progressed = run_turn(monotonic_now(), may_sleep);
   if (may_sleep) deps_.self.set_engine_asleep(false);
@@ -132,7 +136,7 @@ bool ProgressEngine::take_threads_turn(bool may_sleep) {
 
 bool ProgressEngine::take_turn(Time now) {
   lease_.renew(now);
-  std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {
     deps_.self.wake_engine();
     return false;
@@ -140,17 +144,35 @@ bool ProgressEngine::take_turn(Time now) {
   try {
     if (failure_) return run_commands(), false;
     is_driven_ = true;
+    if (!is_driver()) driver_ = std::this_thread::get_id();
     transport_->defer_io(io_threads_at_work_ > 0);
     const bool progressed = run_turn(now, /*may_sleep=*/false);
-    net::DeferredIo* io = transport_->claim_io();
-    lock.unlock();
-    if (io != nullptr) io->run();
-    return progressed || io != nullptr;
+    return post_io() || progressed;
   } catch (const std::exception& error) {
-    if (!lock) lock.lock();
     abort_all(error);
     return false;
   }
+}
+
+// No more than the cores will soon take, since each keeps its connection from any other use.
+bool ProgressEngine::post_io() {
+  const uint32_t most = std::min(io_threads_at_work_ + 1, net::IoBoard::kPlaces);
+  bool posted = false;
+  for (; io_board_.waiting() < most; posted = true) {
+    net::DeferredIo* io = transport_->claim_io();
+    if (io == nullptr) break;
+    io_board_.post(*io);
+  }
+  return posted;
+}
+
+bool ProgressEngine::is_unattended(Time now) const {
+  return !lease_.is_held(now + engine::DriverLease::kLength - kLongestTurn);
+}
+
+// With all cores at long sums or writes, the thread would only get in their way.
+bool ProgressEngine::is_leased(Time now) const {
+  return lease_.is_held(io_threads_at_work_ > 0 ? now - kLongestWork : now);
 }
 
 bool ProgressEngine::start_io_threads(const Group& group) {
@@ -191,7 +213,9 @@ void ProgressEngine::abort_all(const std::exception& error) noexcept {
   });
 }
 
+// The last of the I/O threads will, if need be.
 void ProgressEngine::hand_back() {
+  if (io_threads_at_work_ > 0) return;
   lease_.give_back();
   lease_given_back_.wake();
 }
@@ -214,7 +238,7 @@ struct ProgressEngine::TurnHost {
     return helped;
   }
   bool receive(bool idle) const {
-    const bool sleeps = may_sleep && idle && !self.stopping_ && !self.lease_.is_held(now);
+    const bool sleeps = may_sleep && idle && !self.stopping_ && !self.is_leased(now);
     return self.receive(sleeps ? self.time_to_sleep(now) : 0ns);
   }
 
@@ -340,6 +364,7 @@ CommDriver* ProgressEngine::find(CommId id) {
 
 void ProgressEngine::drain() {
   transport_->defer_io(false);
+  while (run_io()) continue;
   const Time limit = monotonic_now() + deps_.settings.timeout / 16;
   deps_.self.drain_doorbell();
   send_envelopes();

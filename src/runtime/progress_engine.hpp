@@ -6,12 +6,13 @@
 // progress thread does, so nothing waits for that rank to arrive. One engine serves every
 // communicator for which its process has such a role, and starts with the first.
 //
-// Other waiting ranks lend their cores to I/O threads, which take turns as that rank does. A turn
-// holds a lock, but may end with a long read or write that does not.
+// Other waiting ranks lend their cores to I/O threads, for which a turn posts its long reads and
+// writes. A turn holds a lock, but those do not.
 
 #include <deque>
 #include <map>
 #include <mutex>
+#include <thread>
 #include <unordered_map>
 
 #include "base/clock.hpp"
@@ -19,6 +20,7 @@
 #include "base/thread.hpp"
 #include "engine/driver_lease.hpp"
 #include "engine/rules.hpp"
+#include "net/io_board.hpp"
 #include "net/transport.hpp"
 #include "protocol/detection/stall_ages.hpp"
 #include "runtime/comm_driver.hpp"
@@ -53,6 +55,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   // A rank of this process that is waiting anyway takes a turn instead of the thread, which saves
   // two switches between threads for every message. Returns whether anything happened.
   bool take_turn(Time now) override;
+  // One of the reads and writes that turns have left to whichever core is free, if any.
+  bool run_io() override { return io_board_.run_next(); }
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.
   void hand_back();
   // Makes sure of an I/O thread for each of the group's ranks that may lend its core. Returns false
@@ -88,6 +92,10 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   void begin_io() override { ++io_threads_at_work_; }
   void end_io() override;
+  bool is_driver() const override { return driver_.load() == std::this_thread::get_id(); }
+  bool is_unattended(Time now) const override;
+  bool is_leased(Time now) const;
+  bool post_io();
 
   void submit(Command command);
   void run();
@@ -126,6 +134,8 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   std::map<JobRank, IoThread> io_threads_;  // By the rank that lends its core.
   bool io_threads_refused_ = address_space_limit_bytes() != kUnlimited;
   std::atomic<uint32_t> io_threads_at_work_ = 0;
+  std::atomic<std::thread::id> driver_;  // Of the latest turn but the thread's.
+  net::IoBoard io_board_;
 
   std::mutex turn_mutex_;
   engine::DriverLease lease_;

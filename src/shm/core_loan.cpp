@@ -6,31 +6,24 @@
 
 namespace lc::shm {
 
-namespace {
-
-using namespace std::chrono_literals;
-
-// An I/O thread's turn takes far less than this. So another program has had the core for a time
-// slice, and would get one at every yield.
-constexpr Duration kLongestTurn = 1500us;
-constexpr Duration kPauseOnBusyCore = 100ms;
-
-}  // namespace
-
-void CoreLoan::lend_for_a_turn(JobRank engine) {
+CoreLoan::Lent CoreLoan::lend_for_a_turn(JobRank engine) {
   const Time start = monotonic_now();
   const int cpu = ::sched_getcpu();
-  if (start < paused_until_.load() || cpu < 0) return;
+  YieldBudget budget = budget_.load();
+  if (!budget.allows(start) || cpu < 0) return Lent::kNo;
   const uint64_t offer = uint64_t{engine} << 32 | static_cast<uint32_t>(cpu + 1);
+  const int64_t worked_before_ns = worked_ns_.load();
   if (offer_.load() != offer) {
     offer_ = offer;
     borrowers_.wake();
   }
   ::sched_yield();
-  if (const Time now = monotonic_now(); now - start > kLongestTurn) {
-    paused_until_ = now + kPauseOnBusyCore;
-    cancel();
-  }
+  const Duration worked(worked_ns_.load() - worked_before_ns);
+  const Time now = monotonic_now();
+  budget.note(start, now - start - worked);
+  budget_.store(budget, std::memory_order_relaxed);
+  if (!budget.allows(now)) cancel();
+  return worked > Duration::zero() ? Lent::kUsed : Lent::kInVain;
 }
 
 void CoreLoan::end() {
