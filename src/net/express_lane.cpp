@@ -9,13 +9,14 @@ namespace {
 
 // Heads share a packet only while it would pass a 1,500-byte link, or a tunnel, in one piece.
 constexpr size_t kSharedPacketBytes = 1300;
-constexpr int kMaxPacketsPerReceive = 64;
 // In place of the first head's size. The time of the ping follows.
 constexpr uint32_t kPing = UINT32_MAX;
 constexpr uint32_t kPong = UINT32_MAX - 1;
 // So do a lane and a Receipt after these.
 constexpr uint32_t kReceiptRequest = UINT32_MAX - 2;
 constexpr uint32_t kReceipt = UINT32_MAX - 3;
+// A DatagramCopies::Header follows this, and then one head.
+constexpr uint32_t kNumbered = UINT32_MAX - 4;
 
 }  // namespace
 
@@ -27,6 +28,19 @@ void ExpressLane::start(JobRank self, DatagramSocket::Directory directory, const
 void ExpressLane::queue(JobRank to, ByteView head) {
   const size_t bytes = sizeof(uint32_t) + head.size();
   if (bytes <= DatagramSocket::kMaxBytes) WireWriter(packet_for(to, bytes).bytes).put_sized(head);
+}
+
+bool ExpressLane::send_and_keep_copy(Time now, JobRank to, ByteView head) {
+  if (sizeof kNumbered + sizeof(DatagramCopies::Header) + head.size() > kSharedPacketBytes)
+    return false;
+  const std::optional<DatagramCopies::Header> header = copies_.keep(now, to, head);
+  if (!header) return false;
+  numbered_packet_.clear();
+  WireWriter out(numbered_packet_);
+  out.put(kNumbered, *header);
+  out.put_raw(head);
+  socket_.send(to, numbered_packet_);
+  return true;
 }
 
 ExpressLane::Packet& ExpressLane::packet_for(JobRank to, size_t bytes) {
@@ -47,9 +61,9 @@ bool ExpressLane::flush() {
   return std::exchange(packets_used_, 0) > 0;
 }
 
-bool ExpressLane::receive(Receiver& receiver, Prober& prober) {
+bool ExpressLane::receive(Receiver& receiver, Prober& prober, int most_packets) {
   int packets = 0;
-  for (; packets < kMaxPacketsPerReceive; ++packets) {
+  for (; packets < most_packets; ++packets) {
     const auto datagram = socket_.receive();
     if (!datagram) break;
     handle_packet(*datagram, receiver, prober);
@@ -61,6 +75,13 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
                                 Prober& prober) {
   WireReader probe(packet.bytes);
   const auto kind = probe.get<uint32_t>();
+  if (kind == kNumbered) {
+    const auto header = probe.get<DatagramCopies::Header>();
+    if (!probe.ok()) return;
+    receiver.on_frame(packet.from, probe.rest(), {});
+    // Only now, since the receiver may have thrown.
+    return copies_.handle_header(packet.from, header);
+  }
   const auto pinged_at = probe.get<Time>();
   if (kind == kPong) return prober.on_pong(packet.from, pinged_at);
   if (kind == kPing) {

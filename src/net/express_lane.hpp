@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/channel_id.hpp"
+#include "net/datagram_copies.hpp"
 #include "net/datagram_socket.hpp"
 #include "net/receipt_watch.hpp"
 #include "net/transport.hpp"
@@ -9,9 +10,11 @@ namespace lc::net {
 
 // Carries Lane::kExpress, whose frames may be lost, as datagrams. Frames queued for one peer share
 // a packet, each preceded by its size. It also carries the transport's own pings, which the peer
-// answers when it polls.
+// answers when it polls, and those frames of Lane::kQuick that go as datagrams.
 class ExpressLane {
  public:
+  static constexpr int kMostPacketsInAPoll = 64;
+
   class Prober {
    public:
     virtual ~Prober() = default;
@@ -28,10 +31,13 @@ class ExpressLane {
   void start(JobRank self, DatagramSocket::Directory directory, const JobKey& key);
 
   void queue(JobRank to, ByteView head);
+  // Sends it at once, or returns false if it is to take the connection.
+  bool send_and_keep_copy(Time now, JobRank to, ByteView head);
+  DatagramCopies& copies() { return copies_; }
   bool empty() const { return packets_used_ == 0; }
   // These two return whether any packet moved.
   bool flush();
-  bool receive(Receiver& receiver, Prober& prober);
+  bool receive(Receiver& receiver, Prober& prober, int most_packets = kMostPacketsInAPoll);
   // Goes at once, in an IP packet of at least `packet_bytes`. The pong is always small.
   void ping(JobRank to, Time now, uint32_t packet_bytes = 0);
   void ask_for_receipt(ChannelId channel, Time now);
@@ -50,6 +56,8 @@ class ExpressLane {
   DatagramSocket socket_;
   std::vector<Packet> packets_;  // Those not in use keep their memory for the next time.
   size_t packets_used_ = 0;
+  DatagramCopies copies_;
+  Bytes numbered_packet_;
 };
 
 }  // namespace lc::net

@@ -47,6 +47,8 @@ void TcpTransport::start(JobRank self, Directory directory, const JobKey& key, i
 void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   check_frame(self_, to, lane, head, body);
   if (lane == Lane::kExpress) return express_.queue(to, head);
+  if (lane == Lane::kQuick && send_as_datagram(to, head)) return;
+  if (lane == Lane::kQuick) lane = Lane::kControl;
   if (lost_.contains(to)) {
     losses_to_report_.insert(to);
     return;
@@ -85,6 +87,7 @@ uint64_t TcpTransport::departing_bytes() {
 Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   const Time now = monotonic_now();
   if (now >= next_tick_) tick(receiver, now);
+  if (now >= express_.copies().poll_timeout()) send_copies(now);
   Activity activity{.progressed = take_outcomes(receiver, now)};
   activity.progressed |= write_all(now);
   if (now >= dialer_.poll_timeout()) dialer_.handle_timeout(now, time_limit(now));
@@ -92,8 +95,9 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   if (activity.progressed || !ended_.empty() || !losses_to_report_.empty()) timeout = 0s;
   if (deferring_ || !busy_.empty()) timeout = 0s;
   unread_.clear();
-  timeout =
-      std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout, dialer_.poll_timeout() - now});
+  if (receive_awaited_datagrams(receiver)) return {.progressed = true, .unread = true};
+  timeout = std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout,
+                      dialer_.poll_timeout() - now, express_.copies().poll_timeout() - now});
   const std::span<const epoll_event> events = poller_.wait(timeout);
   for (const bool bulk : {false, true}) {
     for (const epoll_event& event : events) {
@@ -119,6 +123,7 @@ void TcpTransport::request_acknowledgements() {
 
 // Whoever asks is about to close, and cannot wait for acknowledgements to come by themselves.
 bool TcpTransport::drained() {
+  send_copies(monotonic_now());
   request_acknowledgements();
   return express_.empty() &&
          std::ranges::all_of(channels_, [](auto& entry) { return entry.second.drained(); });

@@ -9,7 +9,7 @@ namespace lc::net {
 
 void check_frame(JobRank self, JobRank to, Lane lane, ByteView head, const Body& body) {
   if (to == self) throw Error(LC_ERR_FAILED, "a message was addressed to its own sender");
-  const bool heads_only = lane == Lane::kExpress;
+  const bool heads_only = lane == Lane::kExpress || lane == Lane::kQuick;
   if (head.size() > kMaxHeadBytes || (heads_only && !body.bytes.empty()))
     throw Error(LC_ERR_FAILED, "a message was too large for its lane");
 }

@@ -27,6 +27,8 @@ enum class Lane : uint8_t {
   kBulk3,
   kBulk4,
   kExpress,  // Heads only. May be lost, and costs no connection; dropped if too large for a packet.
+  // Heads only. As kControl, but they may come twice and in any order, which can be quicker.
+  kQuick,
 };
 
 inline constexpr std::array kBulkLanes{Lane::kBulk, Lane::kBulk2, Lane::kBulk3, Lane::kBulk4};

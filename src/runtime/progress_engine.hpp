@@ -117,7 +117,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   uint64_t backlog_of_others() const;
   void publish_backlog();
   bool send_envelopes();
-  void send(protocol::Envelope& envelope);
+  void send(protocol::Envelope& envelope, net::Lane for_control);
   net::Lane bulk_lane_for(const protocol::Envelope& envelope, const CommDriver& driver);
   Duration time_to_sleep(Time now) const;
   void drain();

@@ -11,9 +11,9 @@ namespace {
 
 using protocol::Urgency;
 
-net::Lane lane_of(Urgency urgency) {
+net::Lane lane_of(Urgency urgency, net::Lane for_control) {
   if (urgency == Urgency::kExpress) return net::Lane::kExpress;
-  return urgency == Urgency::kControl ? net::Lane::kControl : net::Lane::kBulk;
+  return urgency == Urgency::kControl ? for_control : net::Lane::kBulk;
 }
 
 }  // namespace
@@ -74,12 +74,14 @@ bool ProgressEngine::send_envelopes() {
              pacer_.poll(now_, backlog_bytes, others_bytes)) {
     if (envelope->message.payload) backlog_bytes += envelope->message.payload->bytes;
     tally_.add(engine::sending_of(envelope->message), envelope->message);
-    send(*envelope);
+    // These may come twice. Behind payloads they would be no quicker, and might be dropped.
+    const bool quick =
+        over_tcp_ && backlog_bytes == 0 && protocol::Agreement::handles(envelope->message);
+    send(*envelope, quick ? net::Lane::kQuick : net::Lane::kControl);
     any = true;
     // Each peer has one of these at most. If they were stamped together and then written one after
     // another, the last would seem to have had a long way.
-    if (!over_tcp_ || backlog_bytes > 0 || !protocol::Agreement::handles(envelope->message))
-      continue;
+    if (!quick) continue;
     transport_->flush();
     now_ = monotonic_now();
   }
@@ -87,9 +89,9 @@ bool ProgressEngine::send_envelopes() {
   return any;
 }
 
-void ProgressEngine::send(protocol::Envelope& envelope) {
+void ProgressEngine::send(protocol::Envelope& envelope, net::Lane for_control) {
   protocol::Message& message = envelope.message;
-  net::Lane lane = lane_of(envelope.urgency);
+  net::Lane lane = lane_of(envelope.urgency, for_control);
   net::Body body;
   if (message.payload) {
     CommDriver* driver = drivers_.find(envelope.comm);
