@@ -4,8 +4,6 @@
 
 namespace lc::protocol {
 
-static const int kShape = getenv("SHAPE") ? atoi(getenv("SHAPE")) : 0;
-
 void Agreement::Tally::restart(const Operation& operation, std::span<const NodeId> awaited) {
   sum.restart(operation);
   missing.assign(awaited.begin(), awaited.end());
@@ -118,7 +116,6 @@ void Agreement::take_shortcut(Instance& instance) {
   const Tally& subtree = instance.subtree;
   const std::vector<NodeId>& missing = subtree.missing;
   const bool holds_rest = instance.has_rest || (!instance.tree->parent && !missing.empty());
-  if (kShape == 2) return;
   if (!holds_rest || missing.size() > 1 || (missing.size() == 1 && missing[0] == self_)) return;
   if (!ledger_.mechanisms().try_use(Mechanism::kStraightReports)) return;
   const Tally* known = &subtree;
@@ -141,9 +138,7 @@ void Agreement::send_report(NodeId to, ReportRoute route, const Instance& instan
 void Agreement::send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency) {
   const Report report{instance.tree->root, tally.sum.ranks(), ReportRoute::kToWitness};
   const Ref<const Annex> annex = io_.parts().annex(tally.sum.partial(), tally.seen.at(now_));
-  const uint32_t me = std::ranges::find(witnesses_, self_) - witnesses_.begin();
-  for (uint32_t i = 0; i < witnesses_.size(); ++i) {
-    const NodeId witness = witnesses_[kShape ? ((is_witness_ ? me : self_) + i) % witnesses_.size() : i];
+  for (const NodeId witness : witnesses_) {
     if (witness != self_) tell(witness, instance, report, annex, urgency);
   }
   sum_as_witness(instance, {report.root, report.ranks, annex->seen, annex->value});
@@ -179,11 +174,8 @@ void Agreement::spread_vote(Instance& instance) {
   instance.result->seen = instance.total.seen.at(now_);
   if (self_ != witnesses_[0]) instance.result->value.clear();
   const Ref<const Annex> vote = std::move(instance.result);
-  const uint32_t me = std::ranges::find(witnesses_, self_) - witnesses_.begin();
-  for (uint32_t i = 1; kShape && i < witnesses_.size(); ++i)
-    tell(witnesses_[(me + i) % witnesses_.size()], instance, Vote{}, vote);
   for (const NodeId root : instance.tree->roots) {
-    if (!kShape && root != self_) tell(root, instance, Vote{}, vote);
+    if (root != self_) tell(root, instance, Vote{}, vote);
   }
   count_vote(instance, self_, vote);
 }
@@ -201,11 +193,6 @@ void Agreement::count_vote(Instance& instance, NodeId witness, const Ref<const A
 void Agreement::commit_down(Instance& instance, Ref<const Annex> decision) {
   if (instance.decision) return;
   for (const NodeId child : instance.tree->children) tell(child, instance, Commit{}, decision);
-  if (kShape == 1 && is_witness_) {
-    const auto& roots = instance.tree->roots;
-    for (size_t i = std::ranges::find(witnesses_, self_) - witnesses_.begin(); i + witnesses_.size() < roots.size(); i += witnesses_.size())
-      tell(roots[i], instance, Commit{}, decision);
-  }
   instance.decision = std::move(decision);
   // The way of the report and the commit together gives a sample of the round trip.
   const uint32_t hops = instance.hops_up + instance.tree->hops;

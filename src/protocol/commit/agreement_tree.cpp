@@ -47,15 +47,6 @@ AgreementTree::AgreementTree(const Layout& layout, NodeId self, uint32_t radix) 
   NodeRange run{0, layout.node_count() - static_cast<uint32_t>(witnesses.size())};
   roots = divider.children_in(run);
   roots.insert(roots.end(), witnesses.begin(), witnesses.end());
-  if (getenv("SHAPE") && atoi(getenv("SHAPE")) == 2) {
-    roots.assign(witnesses.begin(), witnesses.end());
-    for (NodeId place = 0; place < run.end; ++place) {
-      const NodeId node = divider.node_at(place), above = witnesses[place % witnesses.size()];
-      if (above == self) children.push_back(node);
-      if (node == self) parent = root = above;
-    }
-    return;
-  }
   if (layout.is_witness(self)) return;
 
   for (const NodeId place = divider.place_of(self);;) {
