@@ -39,15 +39,14 @@ Agreement::Instance* Agreement::find_or_add(Seq seq, const Operation& operation)
   if (Instance* known = find(seq)) return known->operation == operation ? known : nullptr;
   if (spares_.empty()) spares_.push_back(std::make_unique<Instance>());
   Instance& instance = *spares_.back();
-  static const int wide = getenv("WIDE") ? atoi(getenv("WIDE")) : 0;
-  instance.up = &tree_of(wide && operation.is_bulk() ? wide : operation.plan.tree_radix);
-  instance.down = &tree_of(operation.plan.tree_radix);
-  const AgreementTree& tree = *instance.up;
+  if (!instance.tree || instance.operation.plan.tree_radix != operation.plan.tree_radix)
+    instance.tree = &tree_of(operation.plan.tree_radix);
+  const AgreementTree& tree = *instance.tree;
   instance.seq = seq;
   instance.operation = operation;
   instance.reported = kNever;
   instance.hops_up = tree.hops;
-  instance.votes_missing = instance.down->parent ? 0 : (1U << witnesses_.size()) - 1;
+  instance.votes_missing = tree.parent ? 0 : (1U << witnesses_.size()) - 1;
   instance.has_rest = false;
   instance.subtree.restart(operation, tree.children);
   instance.subtree.missing.push_back(self_);
@@ -97,7 +96,7 @@ void Agreement::handle_report(Instance& instance, NodeId from, const Message& me
   const Part part{to_witness ? report.root : from, report.ranks, message.seen(), message.value()};
   if (to_witness) return sum_as_witness(instance, part);
   if (report.route == ReportRoute::kToParent) return gather(instance, part);
-  if (from != instance.up->parent || instance.has_rest || instance.subtree.missing.empty())
+  if (from != instance.tree->parent || instance.has_rest || instance.subtree.missing.empty())
     return;
   instance.rest.restart(instance.operation, {&from, 1});
   instance.has_rest = instance.rest.add(now_, part);
@@ -108,15 +107,15 @@ void Agreement::gather(Instance& instance, const Part& part) {
   if (!instance.subtree.add(now_, part)) return;
   take_shortcut(instance);
   if (!instance.subtree.missing.empty()) return;
-  if (!instance.up->parent)
+  if (!instance.tree->parent)
     return send_to_witnesses(instance, instance.subtree, Urgency::kControl);
-  send_report(*instance.up->parent, ReportRoute::kToParent, instance, instance.subtree);
+  send_report(*instance.tree->parent, ReportRoute::kToParent, instance, instance.subtree);
 }
 
 void Agreement::take_shortcut(Instance& instance) {
   const Tally& subtree = instance.subtree;
   const std::vector<NodeId>& missing = subtree.missing;
-  const bool holds_rest = instance.has_rest || (!instance.up->parent && !missing.empty());
+  const bool holds_rest = instance.has_rest || (!instance.tree->parent && !missing.empty());
   if (!holds_rest || missing.size() > 1 || (missing.size() == 1 && missing[0] == self_)) return;
   if (!ledger_.mechanisms().try_use(Mechanism::kStraightReports)) return;
   const Tally* known = &subtree;
@@ -132,12 +131,12 @@ void Agreement::take_shortcut(Instance& instance) {
 
 void Agreement::send_report(NodeId to, ReportRoute route, const Instance& instance,
                             const Tally& tally) {
-  tell(to, instance, Report{instance.up->root, tally.sum.ranks(), route},
+  tell(to, instance, Report{instance.tree->root, tally.sum.ranks(), route},
        io_.parts().annex(tally.sum.partial(), tally.seen.at(now_)));
 }
 
 void Agreement::send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency) {
-  const Report report{instance.up->root, tally.sum.ranks(), ReportRoute::kToWitness};
+  const Report report{instance.tree->root, tally.sum.ranks(), ReportRoute::kToWitness};
   const Ref<const Annex> annex = io_.parts().annex(tally.sum.partial(), tally.seen.at(now_));
   for (const NodeId witness : witnesses_) {
     if (witness != self_) tell(witness, instance, report, annex, urgency);
@@ -175,7 +174,7 @@ void Agreement::spread_vote(Instance& instance) {
   instance.result->seen = instance.total.seen.at(now_);
   if (self_ != witnesses_[0]) instance.result->value.clear();
   const Ref<const Annex> vote = std::move(instance.result);
-  for (const NodeId root : instance.down->roots) {
+  for (const NodeId root : instance.tree->roots) {
     if (root != self_) tell(root, instance, Vote{}, vote);
   }
   count_vote(instance, self_, vote);
@@ -193,10 +192,10 @@ void Agreement::count_vote(Instance& instance, NodeId witness, const Ref<const A
 
 void Agreement::commit_down(Instance& instance, Ref<const Annex> decision) {
   if (instance.decision) return;
-  for (const NodeId child : instance.down->children) tell(child, instance, Commit{}, decision);
+  for (const NodeId child : instance.tree->children) tell(child, instance, Commit{}, decision);
   instance.decision = std::move(decision);
   // The way of the report and the commit together gives a sample of the round trip.
-  const uint32_t hops = instance.hops_up + instance.down->hops;
+  const uint32_t hops = instance.hops_up + instance.tree->hops;
   if (instance.reported <= now_)
     round_trip_ = std::min(round_trip_, 2 * (now_ - instance.reported) / hops);
 }

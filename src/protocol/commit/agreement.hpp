@@ -47,7 +47,7 @@ class Agreement {
   }
   bool has_passed_on_commit(Seq seq) const {
     const Instance* instance = find(seq);
-    return instance && instance->decision && !instance->down->children.empty();
+    return instance && instance->decision && !instance->tree->children.empty();
   }
   void forget(Seq seq);
 
@@ -77,8 +77,7 @@ class Agreement {
   struct Instance {
     Seq seq = 0;
     Operation operation;
-    const AgreementTree* up = nullptr;  // For the reports.
-    const AgreementTree* down = nullptr;
+    const AgreementTree* tree = nullptr;
     Ref<const Annex> decision;
     Ref<const Annex> first_vote;
     Ref<Annex> result;  // As a witness, once the total has all ranks.
