@@ -16,7 +16,7 @@ lc_test(protocol
     planner_test.cpp
     refetch_test.cpp
     selector_test.cpp
-    shares_test.cpp
+    shares_test.cpp small_sum_test.cpp
     slowness_test.cpp
     stall_ages_test.cpp
     straggler_forecast_test.cpp

@@ -34,7 +34,9 @@ BUGS = {
     "a commit on the first vote": (
         "commit/agreement.cpp", "if (instance.votes_missing == 0)", "if (instance.first_vote)"),
     "a straight report leaves out the rest of its tree": (
-        "commit/agreement.cpp", "rest.sum.add(subtree.sum.partial(),", "rest.sum.add(rest.sum.partial(),"),
+        "commit/agreement.cpp", "below = subtree.sum.partial();",
+        "above = rest.sum.partial(); const Bytes copy(above->begin(), above->end());"
+        " const std::optional<ByteView> below = copy;"),
     "a frozen witness votes": (
         "core/ledger.cpp", "if (now.frozen) return false; LC_CHECK(seq == now.voted + 1",
         "LC_CHECK(seq == now.voted + 1"),

@@ -113,14 +113,15 @@ void Agreement::gather(Instance& instance, const Part& part) {
 }
 
 void Agreement::take_shortcut(Instance& instance) {
-  const Tally& subtree = instance.subtree;
+  Tally& subtree = instance.subtree;
   const std::vector<NodeId>& missing = subtree.missing;
   const bool holds_rest = instance.has_rest || (!instance.tree->parent && !missing.empty());
   if (!holds_rest || missing.size() > 1 || (missing.size() == 1 && missing[0] == self_)) return;
   if (!ledger_.mechanisms().try_use(Mechanism::kStraightReports)) return;
-  const Tally* known = &subtree;
+  Tally* known = &subtree;
   if (Tally& rest = instance.rest; std::exchange(instance.has_rest, false)) {
-    if (!rest.sum.add(subtree.sum.partial(), subtree.sum.ranks())) return;
+    const std::optional<ByteView> below = subtree.sum.partial();
+    if (!below || !rest.sum.add(*below, subtree.sum.ranks())) return;
     rest.seen.add(now_, subtree.seen.at(now_));
     known = &rest;
   }
@@ -129,15 +130,21 @@ void Agreement::take_shortcut(Instance& instance) {
   send_to_witnesses(instance, *known, Urgency::kExpress);
 }
 
-void Agreement::send_report(NodeId to, ReportRoute route, const Instance& instance,
-                            const Tally& tally) {
-  tell(to, instance, Report{instance.tree->root, tally.sum.ranks(), route},
-       io_.parts().annex(tally.sum.partial(), tally.seen.at(now_)));
+// Null if a faulty peer has spoilt the sum.
+Ref<const Annex> Agreement::annex_of(Tally& tally) {
+  const std::optional<ByteView> partial = tally.sum.partial();
+  return partial ? io_.parts().annex(*partial, tally.seen.at(now_)) : nullptr;
 }
 
-void Agreement::send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency) {
+void Agreement::send_report(NodeId to, ReportRoute route, const Instance& instance, Tally& tally) {
+  if (const Ref<const Annex> annex = annex_of(tally))
+    tell(to, instance, Report{instance.tree->root, tally.sum.ranks(), route}, annex);
+}
+
+void Agreement::send_to_witnesses(Instance& instance, Tally& tally, Urgency urgency) {
   const Report report{instance.tree->root, tally.sum.ranks(), ReportRoute::kToWitness};
-  const Ref<const Annex> annex = io_.parts().annex(tally.sum.partial(), tally.seen.at(now_));
+  const Ref<const Annex> annex = annex_of(tally);
+  if (!annex) return;
   for (const NodeId witness : witnesses_) {
     if (witness != self_) tell(witness, instance, report, annex, urgency);
   }

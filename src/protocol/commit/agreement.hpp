@@ -104,8 +104,9 @@ class Agreement {
   void handle_report(Instance& instance, NodeId from, const Message& message);
   void gather(Instance& instance, const Part& part);
   void take_shortcut(Instance& instance);
-  void send_report(NodeId to, ReportRoute route, const Instance& instance, const Tally& tally);
-  void send_to_witnesses(Instance& instance, const Tally& tally, Urgency urgency);
+  Ref<const Annex> annex_of(Tally& tally);
+  void send_report(NodeId to, ReportRoute route, const Instance& instance, Tally& tally);
+  void send_to_witnesses(Instance& instance, Tally& tally, Urgency urgency);
 
   void sum_as_witness(Instance& instance, const Part& part);
   void vote_in_order();

@@ -33,8 +33,9 @@ std::optional<Bytes> StragglerSum::add(NodeId from, ByteView partial, uint32_t r
     };
     return added && sum_.ranks() == all ? rounded({}) : std::nullopt;
   }
-  if (std::erase(missing_, from) > 0 && sum_.add(partial, ranks) && missing_.empty())
-    context_.tell(next_, ForStraggler{sum_.ranks()}, sum_.partial());
+  const bool whole = std::erase(missing_, from) > 0 && sum_.add(partial, ranks) && missing_.empty();
+  if (const auto all_of_them = whole ? sum_.partial() : std::nullopt)
+    context_.tell(next_, ForStraggler{sum_.ranks()}, *all_of_them);
   return std::nullopt;
 }
 
