@@ -9,6 +9,7 @@ namespace {
 
 // Heads share a packet only while it would pass a 1,500-byte link, or a tunnel, in one piece.
 constexpr size_t kSharedPacketBytes = 1300;
+constexpr int kMaxPacketsPerReceive = 64;
 // In place of the first head's size. The time of the ping follows.
 constexpr uint32_t kPing = UINT32_MAX;
 constexpr uint32_t kPong = UINT32_MAX - 1;
@@ -61,9 +62,9 @@ bool ExpressLane::flush() {
   return std::exchange(packets_used_, 0) > 0;
 }
 
-bool ExpressLane::receive(Receiver& receiver, Prober& prober, int most_packets) {
+bool ExpressLane::receive(Receiver& receiver, Prober& prober) {
   int packets = 0;
-  for (; packets < most_packets; ++packets) {
+  for (; packets < kMaxPacketsPerReceive; ++packets) {
     const auto datagram = socket_.receive();
     if (!datagram) break;
     handle_packet(*datagram, receiver, prober);

@@ -13,8 +13,6 @@ namespace lc::net {
 // answers when it polls, and those frames of Lane::kQuick that go as datagrams.
 class ExpressLane {
  public:
-  static constexpr int kMostPacketsInAPoll = 64;
-
   class Prober {
    public:
     virtual ~Prober() = default;
@@ -37,7 +35,7 @@ class ExpressLane {
   bool empty() const { return packets_used_ == 0; }
   // These two return whether any packet moved.
   bool flush();
-  bool receive(Receiver& receiver, Prober& prober, int most_packets = kMostPacketsInAPoll);
+  bool receive(Receiver& receiver, Prober& prober);
   // Goes at once, in an IP packet of at least `packet_bytes`. The pong is always small.
   void ping(JobRank to, Time now, uint32_t packet_bytes = 0);
   void ask_for_receipt(ChannelId channel, Time now);

@@ -95,7 +95,6 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   if (activity.progressed || !ended_.empty() || !losses_to_report_.empty()) timeout = 0s;
   if (deferring_ || !busy_.empty()) timeout = 0s;
   unread_.clear();
-  if (receive_awaited_datagrams(receiver)) return {.progressed = true, .unread = true};
   timeout = std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout,
                       dialer_.poll_timeout() - now, express_.copies().poll_timeout() - now});
   const std::span<const epoll_event> events = poller_.wait(timeout);

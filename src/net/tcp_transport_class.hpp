@@ -56,7 +56,6 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
 
   bool send_as_datagram(JobRank to, ByteView head);
   void send_copies(Time now);
-  bool receive_awaited_datagrams(Receiver& receiver);
 
   Channel& channel(ChannelId id);
   Channel* find(ChannelId id);
@@ -101,7 +100,6 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   Time next_tick_{};
   bool received_ = false;     // In this poll.
   bool left_unread_ = false;  // Likewise.
-  uint32_t polls_of_datagrams_alone_ = 0;  // In a row.
   bool has_warned_of_mtu_ = false;
   Time next_acknowledgements_{};
   Time bulk_read_at_ = -kNever / 2;
