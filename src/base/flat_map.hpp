@@ -23,6 +23,14 @@ class FlatMap {
 
   Value* find(uint32_t key) { return const_cast<Value*>(std::as_const(*this).find(key)); }
 
+  // Starts to fetch what a lookup of that key will read first.
+  void prefetch(uint32_t key) const {
+    if (size_ == 0) return;
+    const auto* slot = reinterpret_cast<const char*>(&slots_[first_index_of(key)]);
+    __builtin_prefetch(slot);
+    __builtin_prefetch(slot + sizeof(Slot) - 1);
+  }
+
   // Adds `initial` first, if the key is new.
   Value& find_or_add(uint32_t key, Value initial = {}) {
     if (4 * size_ >= 3 * slots_.size()) grow();
@@ -47,10 +55,13 @@ class FlatMap {
     Value value{};
   };
 
-  // The key's slot, or the empty one where it belongs. Fibonacci hashing spreads ranks that are a
-  // power of two apart.
+  // Fibonacci hashing spreads ranks that are a power of two apart.
+  std::size_t first_index_of(uint32_t key) const {
+    return key * 0x9e3779b97f4a7c15 >> (64 - std::countr_zero(slots_.size()));
+  }
+  // The key's slot, or the empty one where it belongs.
   std::size_t index_of(uint32_t key) const {
-    std::size_t index = key * 0x9e3779b97f4a7c15 >> (64 - std::countr_zero(slots_.size()));
+    std::size_t index = first_index_of(key);
     while (slots_[index].used && slots_[index].key != key)
       index = (index + 1) & (slots_.size() - 1);
     return index;

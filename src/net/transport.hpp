@@ -70,6 +70,8 @@ using SlabSource = std::function<Slab(size_t bytes)>;
 class Receiver {
  public:
   virtual ~Receiver() = default;
+  // A hint that a frame from there may follow, once it has been verified. It may be no rank at all.
+  virtual void prefetch(JobRank /*from*/) const {}
   // Where the `body_bytes` (not 0) of the frame that starts with `head` should land. If the
   // result is too small, or empty, the frame is skipped: on_frame is not called for it. The head
   // has been verified. The body has not until on_frame, so the place must hold nothing that is in
@@ -120,6 +122,9 @@ class Transport {
   // May only queue. The next poll writes, so that frames for one peer share a system call. Throws
   // if the frame cannot be sent: see check_frame.
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
+  // A hint that a frame will soon go there. Most peers get only a few in a step, and find cold
+  // caches.
+  virtual void prefetch_path(JobRank /*to*/) const {}
   // Writes what it can at once, and reads nothing.
   virtual void flush() = 0;
   // Bytes given to send that have not been handed to the network yet.

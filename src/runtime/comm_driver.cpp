@@ -136,7 +136,7 @@ Rank CommDriver::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
   const Rank rank = info.local_ranks()[entry.local_index];
   // The lists for the six faces of a box, which that rank has just written.
   constexpr uint64_t kUsualListBytes = 6 * kCacheLineBytes;
-  prefetch(memory_.at(entry.input, 1).data(), kUsualListBytes);
+  lc::prefetch(memory_.at(entry.input, 1).data(), kUsualListBytes);
   const HaloTable table(memory_, entry.input);
   halo_receives_.push_back({seq, rank, table.receives()});
 

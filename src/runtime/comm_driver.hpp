@@ -48,6 +48,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
 
   // Has a rank take the body, whose place is the message's payload. False if it is of no use.
   bool keep(Time now, JobRank from, const net::Landed& landed, protocol::Message&& message);
+  void prefetch(JobRank from) const { node_of_engine_.prefetch(from); }
   Landings& landings() { return landings_; }
 
   // These four add what only the runtime knows to NodeEngine's methods of the same names.
@@ -103,6 +104,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   JobRank address_of(NodeId node) const override { return engine_of_node_[node]; }
   void expect_payload(NodeId to) override { services_.transport.expect_body(address_of(to)); }
   void note_sent(NodeId to, const protocol::Message& message) override {
+    services_.transport.prefetch_path(address_of(to));
     if (services_.paths.enabled()) record("sent_", to, message);
   }
   void complain(protocol::Complaint complaint) override {

@@ -77,6 +77,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   struct SendCompletion;
   struct TurnHost;
 
+  void prefetch(JobRank from) const override;
   net::Body place_body(JobRank from, ByteView head, uint64_t body_bytes) override;
   void on_frame(JobRank from, ByteView head, net::Body body) override;
   bool on_landed(JobRank from, ByteView head, const net::Landed& landed) override;

@@ -20,6 +20,10 @@ Time ProgressEngine::time_of_arrival(bool has_payload) {
   return now_;
 }
 
+void ProgressEngine::prefetch(JobRank from) const {
+  for (const CommDriver& driver : drivers_.awake() | std::views::take(2)) driver.prefetch(from);
+}
+
 net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
   if (!decode(head, incoming_, incoming_parts_) || !incoming_.stamp.has_message()) return {};
   CommDriver* driver = find(incoming_.comm);

@@ -68,8 +68,12 @@ class Link {
 
   JobRank peer() const { return route_.peer; }
   void prefetch() const { prefetch_for_writing(this, kBusyBytes); }
-  // While the trailer of a write is fetched.
-  void prefetch_for_landing() const {
+  // These two also wait for the link itself.
+  void prefetch_for_sending() const {
+    prefetch();
+    outbox_.prefetch_next();
+  }
+  void prefetch_for_receiving() const {
     prefetch();
     outbox_.prefetch_oldest();
     __builtin_prefetch(slots_.data() + slots_.size());

@@ -36,7 +36,6 @@ bool Station::grant_slots_to_one() {
 
 void Link::send(ByteView head, Body&& body) {
   const bool is_short = is_copied(body.bytes.size());
-  if (!is_short) station_.writes.prefetch_next();
   Outbox::Frame& frame =
       outbox_.add(ids_.next(!body.bytes.empty()), head, body,
                   is_short ? 0 : digest_to_send(station_.seals.body_key(), body));
@@ -132,8 +131,7 @@ void Link::post_write(const Card::Write& write) {
   if (blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard && station_.card.write(write))
       [[likely]] {
     ++writes_at_card_;
-    station_.writes.prefetch_next();
-    return outbox_.prefetch_next();
+    return;
   }
   blocked_writes_.push(write);
   if (writes_at_card_ < kMostWritesAtCard) note_blocked();

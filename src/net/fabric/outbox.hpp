@@ -81,8 +81,9 @@ class Outbox {
   // Gives back what a few very long frames have needed.
   void shrink();
 
+  // An acknowledgement will drop its owner.
   void prefetch_oldest() const {
-    if (!empty()) prefetch(&frames_.front(), sizeof(Frame));
+    if (!empty()) __builtin_prefetch(frames_.front().owner.get());
   }
   void prefetch_next() const {
     frames_.prefetch_next_place();

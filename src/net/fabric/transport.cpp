@@ -78,7 +78,7 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   check_frame(station_.self, to, lane, head, body);
   Peer& link = peer(to);
-  link.prefetch();
+  link.prefetch_for_sending();
   // The fabric is faster than UDP. Being droppable, express frames need not pile up.
   if (lane == Lane::kExpress) {
     const size_t queued =
@@ -187,7 +187,9 @@ void FabricTransport::on_packet(ByteView packet) {
   WireReader in(packet);
   const auto header = in.get<Header>();
   if (!in.ok() || header.ticket != kNoTicket) return;
+  if (receiver_ != nullptr) receiver_->prefetch(header.from);
   Peer* from = find(header.from);
+  if (from != nullptr) from->prefetch_for_receiving();
   if (header.password !=
       (from ? from->peers_password() : seals.password({header.from, station_.self})))
     return;
@@ -206,7 +208,10 @@ void FabricTransport::prefetch_landed(uint64_t data) {
   const uint32_t slot = slot_of(data);
   if (!station_.grants.has_slot(slot)) return;
   prefetch(station_.grants.trailer_in(slot), kUsualTrailerBytes);
-  if (const Link* holder = station_.grants.of_slot(slot).holder) holder->prefetch_for_landing();
+  const Link* holder = station_.grants.of_slot(slot).holder;
+  if (holder == nullptr || receiver_ == nullptr) return;
+  holder->prefetch_for_receiving();
+  receiver_->prefetch(holder->peer());
 }
 
 void FabricTransport::on_landed(uint64_t data) {

@@ -20,6 +20,9 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   TransportAddress address() const override;
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
+  void prefetch_path(JobRank to) const override {
+    if (const Peer* known = find(to)) known->prefetch();
+  }
   void flush() override {
     station_.retry_blocked();
     if (detour_.is_in_use()) tcp().flush();

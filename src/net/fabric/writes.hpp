@@ -33,6 +33,7 @@ class Writes {
     Pending& pending = pending_[id];
     pending.pin = registry_.pin(body.bytes, body.home, Access::kSource);
     first_free_ = pending.next_free;
+    if (first_free_ < pending_.size()) prefetch_for_writing(&pending_[first_free_], sizeof pending);
     pending.link = &link;
     pending.owner = std::move(body.owner);
     pending.until_written = std::move(body.until_written);
@@ -43,6 +44,8 @@ class Writes {
   Pending& operator[](uint32_t id) { return pending_[id]; }
   void remove(uint32_t id) {
     Pending& pending = pending_[id];
+    // The card was the last to read it.
+    prefetch_for_writing(pending.trailer, kUsualTrailerBytes);
     pending.pin.reset();
     pending.until_written.reset();
     pending.owner.reset();
@@ -51,11 +54,6 @@ class Writes {
   // A card may hold a link's writes for ever. Nobody needs what they say any more, so from now on
   // they keep their memory mapped, but not from being used for something else.
   void disown(const Link& link);
-  // The card was the last to read its trailer's room.
-  void prefetch_next() const {
-    if (first_free_ < pending_.size())
-      prefetch_for_writing(pending_[first_free_].trailer, kUsualTrailerBytes);
-  }
 
  private:
   struct alignas(kCacheLineBytes) Trailer {
