@@ -34,6 +34,7 @@ add_library(latecomer SHARED
   progress_engine_receiving.cpp
   progress_engine_sending.cpp
   rejoin.cpp
+  request.cpp
   result_copier.cpp
   staging_breaks.cpp
   trace.cpp

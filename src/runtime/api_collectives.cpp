@@ -61,7 +61,7 @@ lc_status complete(const char* function, lc_request** handle, int* done, bool po
     advance_if_pending(request, polling, advance);
     *done = !request || !request->pending();
     if (!*done || !request) return;
-    const std::unique_ptr<Request> ended(request);
+    const OwnedRequest ended(request);
     *handle = nullptr;
     check(*ended);
   });

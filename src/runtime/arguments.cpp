@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <memory_resource>
+
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "base/host_memory.hpp"
@@ -16,6 +18,8 @@ using protocol::Kind;
 
 // No machine has more, and sizes below it cannot overflow.
 constexpr uint64_t kMostBytes = uint64_t{1} << 56;
+// Enough for every face, edge and corner of a box.
+constexpr size_t kUsualHaloBlocks = 32;
 
 struct Extent {
   uintptr_t first;
@@ -57,11 +61,24 @@ void check_block(const Spec& spec, const Group& group) {
   require(spec.bytes < kMostBytes, "a halo block is too large");
 }
 
+// By rank and tag, and otherwise as given. A library's stable sort allocates, even for a few.
+template <typename Tagged>
+void sort_blocks(std::vector<Tagged>& list) {
+  const auto address = [](const Tagged& block) { return std::pair(block.rank, block.tag); };
+  if (list.size() > kUsualHaloBlocks) {
+    std::ranges::stable_sort(list, {}, address);
+    return;
+  }
+  for (auto next = list.begin(); next != list.end(); ++next)
+    std::rotate(std::ranges::upper_bound(list.begin(), next, address(*next), {}, address), next,
+                next + 1);
+}
+
 template <typename Tagged, typename Spec>
-std::vector<Tagged> checked_list(const Spec* specs, size_t count, const Group& group) {
+void fill_list(std::vector<Tagged>& list, const Spec* specs, size_t count, const Group& group) {
   require(specs != nullptr || count == 0, "a halo list is null");
   require(count <= INT32_MAX, "a halo list is too long, or its length is negative");
-  std::vector<Tagged> list;
+  list.clear();
   list.reserve(count);
   [[maybe_unused]] size_t tagged = 0;
   for (const Spec& spec : std::span(specs, count)) {
@@ -78,7 +95,7 @@ std::vector<Tagged> checked_list(const Spec* specs, size_t count, const Group& g
     check_block(spec, group);
     list.push_back({spec.rank, tag, spec.data, spec.bytes});
   }
-  return list;
+  sort_blocks(list);
 }
 
 }  // namespace
@@ -152,13 +169,14 @@ template <typename Send, typename Receive>
 void prepare_halo(Request& request, const Group& group, const Send* sends, size_t send_count,
                   const Receive* receives, size_t receive_count) {
   request.call.kind = Kind::kHalo;
-  request.sends = checked_list<lc_tagged_send>(sends, send_count, group);
-  request.receives = checked_list<lc_tagged_receive>(receives, receive_count, group);
-  const auto address = [](const lc_tagged_send& send) { return std::pair(send.rank, send.tag); };
-  std::ranges::stable_sort(request.sends, {}, address);
+  fill_list(request.sends, sends, send_count, group);
+  fill_list(request.receives, receives, receive_count, group);
 
   // Blocks to send are copied before any is received, so only those received may not overlap.
-  std::vector<Extent> extents;
+  alignas(Extent) std::byte room[kUsualHaloBlocks * sizeof(Extent)];
+  std::pmr::monotonic_buffer_resource memory(room, sizeof room);
+  std::pmr::vector<Extent> extents(&memory);
+  extents.reserve(request.receives.size());
   for (const lc_tagged_receive& receive : request.receives) {
     if (receive.bytes > 0) extents.emplace_back(receive.data, receive.bytes);
   }

@@ -92,7 +92,7 @@ void Communicator::enqueue(Request& request) {
   const Time now = monotonic_now();
   memory_.file().sweep(now);
   monitor_->note_use(now);
-  queue_.push_back(&request);
+  queue_.push(&request);
   if (queue_.size() == completed_ + 1) restart_deadline(now);
   request.comm = this;
   request.number = request.internal ? calls_ : ++calls_;
@@ -192,7 +192,7 @@ bool Communicator::complete_next(Time now) {
   Request& request = *posted.request;
   const bool last = posted.seq == request.last_seq;
   bytes_in_flight_ -= posted.operation.bytes();
-  in_flight_.pop_front();
+  in_flight_.erase(in_flight_.begin());
   restart_deadline(now);
   if (last) {
     closed_ = request.call.kind == Kind::kFree;

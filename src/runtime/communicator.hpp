@@ -11,9 +11,9 @@
 // node (result_copier.hpp). The request is then *ready*, and stays in the queue until it ends.
 
 #include <condition_variable>
-#include <deque>
 #include <list>
 
+#include "base/fifo.hpp"
 #include "base/polite_mutex.hpp"
 #include "base/thread.hpp"
 #include "runtime/failure_monitor.hpp"
@@ -153,10 +153,10 @@ class Communicator {
   ResultCopier copier_;
   History history_;
   uint64_t calls_ = 0;
-  std::deque<Request*> queue_;  // Pending, in order.
-  size_t completed_ = 0;        // The first in the queue, which wait only to be concluded.
-  size_t unposted_ = 0;         // The first in the queue with operations left to post.
-  std::deque<Posted> in_flight_;
+  Fifo<Request*> queue_;            // Pending, in order.
+  size_t completed_ = 0;            // The first in the queue, which wait only to be concluded.
+  size_t unposted_ = 0;             // The first in the queue with operations left to post.
+  std::vector<Posted> in_flight_;   // A window at most.
   size_t delivered_ = 0;            // So many of those have been copied out before their commits.
   uint64_t awaited_locally_ = 0;    // The latest call that the user wants as soon as it is ready.
   protocol::Shapes call_shapes_{};  // Of the call that is being posted.

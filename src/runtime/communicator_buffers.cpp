@@ -62,7 +62,9 @@ bool Communicator::move_output(Request& request, const std::byte* from, std::spa
     return other->in && !in_place && overlap(input_of(*other), to) &&
            process_->heap().offset_of(input_of(*other));
   };
-  if (std::ranges::any_of(queue_, reads_there)) return false;
+  for (size_t i = 0; i < queue_.size(); ++i) {
+    if (reads_there(queue_[i])) return false;
+  }
 
   if (request.out) request.out = to.data();
   for (lc_tagged_receive& receive : request.receives)

@@ -29,9 +29,7 @@ bool Communicator::conclude(const Request& request) {
 
 void Communicator::succeed_up_to(Seq last) {
   for (; completed_ > 0 && queue_.front()->last_seq <= last; --completed_, --unposted_) {
-    Request* request = queue_.front();
-    queue_.pop_front();
-    request->state.store(Request::State::kSucceeded, std::memory_order_release);
+    queue_.pop()->state.store(Request::State::kSucceeded, std::memory_order_release);
   }
   if (queue_.empty()) monitor_->note_idle(monotonic_now());
 }
@@ -73,7 +71,8 @@ void Communicator::fail_all(Time now) noexcept {
   }
   in_flight_.clear();
   completed_ = unposted_ = delivered_ = 0;
-  for (Request* request : queue_) {
+  while (!queue_.empty()) {
+    Request* request = queue_.pop();
     if_memory_allows([&] {
       request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
       if (first_error_.empty()) first_error_ = request->error;
@@ -87,7 +86,6 @@ void Communicator::fail_all(Time now) noexcept {
     request->failure_told = failure_told_;
     request->state.store(Request::State::kFailed, std::memory_order_release);
   }
-  queue_.clear();
 }
 
 const protocol::Outcome* Communicator::outcome() {

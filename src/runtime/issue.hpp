@@ -11,7 +11,8 @@ namespace lc::runtime {
 template <typename Prepare>
 lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
   return guarded_collective(function, handle, [&](Communicator& comm) {
-    Request request;
+    const OwnedRequest owned = new_request();
+    Request& request = *owned;
     check_or_refuse(comm, [&] { prepare(request, comm.group()); });
     const Trace::InLibrary in_library(comm.process()->trace());
     in_library.note(request, comm.group().members.size(), /*blocking=*/true);
@@ -24,7 +25,7 @@ template <typename Prepare>
 lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_request** started) {
   if (started) *started = nullptr;
   return guarded_collective(function, handle, [&](Communicator& comm) {
-    auto request = std::make_unique<Request>();
+    OwnedRequest request = new_request();
     check_or_refuse(comm, [&] {
       require(started != nullptr, "the pointer for the request is null");
       prepare(*request, comm.group());

@@ -40,6 +40,13 @@ struct Request {
   bool pending() const { return state.load(std::memory_order_acquire) == State::kPending; }
 };
 
+// Requests that have ended are used again, with the room of their lists. Thread-safe.
+struct RecycleRequest {
+  void operator()(Request* request) const noexcept;
+};
+using OwnedRequest = std::unique_ptr<Request, RecycleRequest>;
+OwnedRequest new_request();
+
 // An operation that this rank has posted and not completed.
 struct Posted {
   Seq seq;

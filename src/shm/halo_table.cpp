@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
-#include <map>
 
+#include "base/cache.hpp"
 #include "base/error.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 #include "shm/payload_writer.hpp"
@@ -30,13 +30,48 @@ bool has_parts(const CommInfo& info, const lc_tagged_send& send) {
 
 template <typename Spec>
 void fill(std::span<HaloTable::Item> items, std::span<const Spec> specs) {
-  std::map<std::pair<Rank, int>, uint32_t> seen;
+  uint32_t earlier_with_tag = 0;
   for (size_t i = 0; i < specs.size(); ++i) {
     const Rank peer = specs[i].rank;
-    const uint32_t ordinal = protocol::halo_ordinal(specs[i].tag, seen[{peer, specs[i].tag}]++);
+    const bool repeats =
+        i > 0 && specs[i - 1].rank == specs[i].rank && specs[i - 1].tag == specs[i].tag;
+    earlier_with_tag = repeats ? earlier_with_tag + 1 : 0;
+    const uint32_t ordinal = protocol::halo_ordinal(specs[i].tag, earlier_with_tag);
     new (&items[i]) HaloTable::Item{peer, ordinal, specs[i].bytes, Address{}};
   }
 }
+
+const HaloTable::Item* find_item(std::span<const HaloTable::Item> items, Rank peer,
+                                 uint32_t ordinal) {
+  const auto key = [](const HaloTable::Item& item) { return std::pair(item.peer, item.ordinal); };
+  const auto found = std::ranges::lower_bound(items, std::pair(peer, ordinal), {}, key);
+  return found != items.end() && key(*found) == std::pair(peer, ordinal) ? &*found : nullptr;
+}
+
+// Keeps the first in order, so that everybody who looks names the same.
+class FirstMismatch {
+ public:
+  void note(protocol::HaloBlock block, const HaloTable::Item* send,
+            const HaloTable::Item* receive) {
+    if (block_ && *block_ < block) return;
+    const auto size = [](const HaloTable::Item* item) {
+      return item ? std::optional(item->bytes) : std::nullopt;
+    };
+    block_ = block;
+    sent_ = size(send);
+    expected_ = size(receive);
+  }
+
+  std::optional<protocol::Complaint> complaint() const {
+    if (!block_) return std::nullopt;
+    return protocol::halo_mismatch(*block_, sent_, expected_);
+  }
+
+ private:
+  std::optional<protocol::HaloBlock> block_;
+  std::optional<uint64_t> sent_;
+  std::optional<uint64_t> expected_;
+};
 
 // A place beside the other local ranks' blocks for the same node, if there is one.
 std::optional<Address> place_in_bundle(CommMemory& memory, const CommInfo& info, Seq seq,
@@ -130,42 +165,44 @@ std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info,
     const Entry& entry = memory.entry(seq, ticket);
     if (entry.seq.load() != seq || info.local_ranks()[entry.local_index] != receive.peer) continue;
     if (entry.operation.call.kind != protocol::Kind::kHalo) break;
-    const auto key = [](const HaloTable::Item& item) { return std::pair(item.peer, item.ordinal); };
-    const auto found = std::ranges::equal_range(HaloTable(memory, entry.input).sends(),
-                                                std::pair(info.rank, receive.ordinal), {}, key);
-    if (!found.empty() && found.front().bytes == receive.bytes) return found.front().data.load();
+    const HaloTable::Item* send =
+        find_item(HaloTable(memory, entry.input).sends(), info.rank, receive.ordinal);
+    if (send && send->bytes == receive.bytes) return send->data.load();
   }
   return std::nullopt;
 }
 
 std::optional<protocol::Complaint> match_local_halo(CommMemory& memory, const CommInfo& info,
                                                     Seq seq) {
-  struct Ends {
-    const HaloTable::Item* send = nullptr;
-    HaloTable::Item* receive = nullptr;
-  };
-  std::map<protocol::HaloBlock, Ends> blocks;
+  std::array<uint16_t, CommMemory::kMaxLocalRanks> tickets;  // By local index.
   for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
     const Entry& entry = memory.entry(seq, ticket);
-    const Rank rank = info.local_ranks()[entry.local_index];
-    const HaloTable table(memory, entry.input);
-    for (const HaloTable::Item& item : table.sends()) {
-      if (info.is_local(item.peer)) blocks[{rank, item.peer, item.ordinal}].send = &item;
-    }
-    for (HaloTable::Item& item : table.receives()) {
-      if (info.is_local(item.peer)) blocks[{item.peer, rank, item.ordinal}].receive = &item;
-    }
+    tickets[entry.local_index] = ticket;
+    prefetch(memory.at(entry.input, 1).data(), HaloTable::kUsualListBytes);
   }
-  const auto size = [](const HaloTable::Item* item) {
-    return item ? std::optional(item->bytes) : std::nullopt;
+  const auto table_of = [&](Rank rank) {
+    return HaloTable(memory, memory.entry(seq, tickets[info.layout->local_index(rank)]).input);
   };
-  for (const auto& [block, ends] : blocks) {
-    if (size(ends.send) != size(ends.receive)) {
-      return protocol::halo_mismatch(block, size(ends.send), size(ends.receive));
+  FirstMismatch mismatch;
+  for (const Rank rank : info.local_ranks()) {
+    const HaloTable table = table_of(rank);
+    for (const HaloTable::Item& send : table.sends()) {
+      if (info.is_local(send.peer) &&
+          !find_item(table_of(send.peer).receives(), rank, send.ordinal))
+        mismatch.note({rank, send.peer, send.ordinal}, &send, nullptr);
     }
-    ends.receive->data.store(ends.send->data, std::memory_order_release);
+    for (HaloTable::Item& receive : table.receives()) {
+      if (!info.is_local(receive.peer)) continue;
+      const HaloTable::Item* send =
+          find_item(table_of(receive.peer).sends(), rank, receive.ordinal);
+      if (send && send->bytes == receive.bytes) {
+        receive.data.store(send->data, std::memory_order_release);
+      } else {
+        mismatch.note({receive.peer, rank, receive.ordinal}, send, &receive);
+      }
+    }
   }
-  return std::nullopt;
+  return mismatch.complaint();
 }
 
 }  // namespace lc::shm

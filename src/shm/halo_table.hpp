@@ -18,11 +18,14 @@ class HaloTable {
     std::atomic<Address> data;  // Zero for a block to receive that has not been matched yet.
   };
 
+  // The lists for the six faces of a box.
+  static constexpr uint64_t kUsualListBytes = 6 * kCacheLineBytes;
+
   static uint64_t bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count);
   // Parts tell of the key. So they have memory of their own, which is never sent, not even as the
   // padding of a later table's blocks. Zero if no send has any.
   static uint64_t bytes_for_parts(const CommInfo& info, std::span<const lc_tagged_send> sends);
-  // `sends` must be in order of rank and tag, so that a receiver can find its block quickly.
+  // Both lists must be in order of rank and tag, so that a block can be found quickly.
   static void write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
                     Address parts, std::span<const lc_tagged_send> sends,
                     std::span<const lc_tagged_receive> receives);
