@@ -2,21 +2,15 @@
 
 #include <thread>
 
-#include "base/small_limits.hpp"
+#include "engine/cache_paths.hpp"
 #include "sum/packing.hpp"
 #include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
-// Among many ranks most are distant. On a large machine even two may be, and long pieces lose
-// little if they are not. A short payload is wanted too soon to go by way of memory.
 CachePath path_to_other_cores(uint64_t bytes, uint32_t local_ranks) {
-  constexpr uint32_t kCoresOfOneCache = 8;
-  static const bool large_machine = std::thread::hardware_concurrency() > 2 * kCoresOfOneCache;
-  const bool distant = local_ranks >= kCoresOfOneCache
-                           ? bytes >= scaled(4 * kKiB)
-                           : local_ranks > 1 && large_machine && bytes >= scaled(24 * kKiB);
-  return distant ? CachePath::kToMemory : CachePath::kThroughCache;
+  static const uint32_t machine_cores = std::thread::hardware_concurrency();
+  return engine::path_to_other_cores(bytes, local_ranks, machine_cores);
 }
 
 std::span<std::byte> PayloadWriter::room_for(std::span<std::byte> place, uint64_t usual_bytes) {

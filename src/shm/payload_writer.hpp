@@ -3,7 +3,7 @@
 // Puts payloads into the node's memory, for other cores or the network card to read.
 //
 // Those readers still hold the lines from the last time. Where they share no cache with the writer,
-// plain stores win them back eight times more slowly than stores past the cache overwrite them
+// plain stores win them back two to eight times as slowly as stores past the cache overwrite them
 // (journal/streaming-stores.md). So a long payload is made in memory of the writer's own, and is
 // sealed as it is streamed to its place.
 
@@ -14,7 +14,7 @@
 
 namespace lc::shm {
 
-// For a piece or block of `bytes` that one of `local_ranks` writes, and others read.
+// As in engine/cache_paths.hpp, on this machine.
 CachePath path_to_other_cores(uint64_t bytes, uint32_t local_ranks);
 
 // For one thread at a time.
