@@ -148,7 +148,9 @@ HWY_INLINE void unpack_last_pair(const std::byte* planes, size_t rows, int bits,
 
 HWY_INLINE void pack_last_pair(Place place, size_t rows, int bits, std::byte* planes) {
   write_top(planes + rows * kRowBytes, rows, bits, [=](size_t i) HWY_ATTR {
-    const Words top = shift_right<true>(get(place.at[1], i), kWordBits - kDigitBits + place.offset);
+    // The field ends well below the limb's top, so the sign need not be kept.
+    const Words top =
+        hn::ShiftRightSame(get(place.at[1], i), kWordBits - kDigitBits + place.offset);
     std::byte* out = planes + i * sizeof(uint64_t);
     store_words(get_field<2>(place, i), out);
     return top;
