@@ -41,12 +41,14 @@ const std::vector<CallShape> kShapes{
     kPacking,
     {.raws = 1, .zeros = true, .task = Task::kPack},
     kUnpacking,
+    kStreaming,
     {1, 1, 255, Form::kRaw, {}, true},
     {.raws = 8, .out_form = Form::kPartial, .zeros = true},
     {.partials = 8, .out_form = Form::kPartial, .zeros = true},
 };
 
 std::string describe(const CallShape& shape) {
+  if (shape.task == Task::kStream) return "copy past the cache";
   if (shape.task != Task::kCombine)
     return shape.task == Task::kUnpack ? "unpack" : shape.zeros ? "pack, zeros" : "pack";
   std::vector<std::string> operands;

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/cache.hpp"
 #include "base/hash.hpp"
 #include "sum/packing.hpp"
 #include "sum/unaligned.hpp"
@@ -58,6 +59,10 @@ size_t call(const CallShape& shape, size_t count, std::span<const sum::Operand> 
   if (shape.task == Task::kCombine)
     return sum::combine(shape.reduction, count, operands, shape.out_form, out).value();
   if (shape.task == Task::kPack) return sum::pack(operands[0].bytes, out).value_or(0);
+  if (shape.task == Task::kStream) {
+    copy_lines(out.data(), operands[0].bytes, CachePath::kToMemory);
+    return out.size();
+  }
   return sum::unpack(operands[0].bytes, out) ? out.size() : 0;
 }
 

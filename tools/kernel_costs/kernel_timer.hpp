@@ -1,6 +1,7 @@
 #pragma once
 
-// Times sum::combine() and packing on a workload's kind of data, side by side with memcpy.
+// Times sum::combine(), packing and streaming on a workload's kind of data, side by side with
+// memcpy.
 
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace lc::kernel_costs {
 
-enum class Task : uint8_t { kCombine, kPack, kUnpack };
+enum class Task : uint8_t { kCombine, kPack, kUnpack, kStream };
 
 // The operands and the output of a call.
 struct CallShape {
@@ -25,6 +26,7 @@ struct CallShape {
 
 inline constexpr CallShape kPacking{.raws = 1, .task = Task::kPack};
 inline constexpr CallShape kUnpacking{.raws = 1, .packed_raws = true, .task = Task::kUnpack};
+inline constexpr CallShape kStreaming{.raws = 1, .task = Task::kStream};
 
 // The calls go round `footprint_bytes` of buffers in pieces of `piece_count` elements.
 struct Regime {
