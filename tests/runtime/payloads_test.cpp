@@ -30,7 +30,7 @@ class Payloads : public testing::Test {
     return after.ru_minflt - before.ru_minflt;
   }
   // A sanitizer would fault on its own pages.
-  [[gnu::no_sanitize("address", "thread")]] static void write(volatile std::byte* byte) {
+  __attribute__((no_sanitize("address", "thread"))) static void write(volatile std::byte* byte) {
     *byte = {};
   }
 
