@@ -38,3 +38,18 @@ Real runs of `tests/mpi/melt.lammps` on Open MPI, 4 ranks on emulated nodes of a
 | 2 | 0, with `LATECOMER_WAIT_FOR_STOPPED=0` | 4 s | the same error, for rank 0 |
 
 Between nodes a stop of over 1.45 s costs about a second more than its length, in which the resumed rank makes sure that nobody has given up.
+
+## A job that is resumed unevenly
+
+A scheduler suspends all nodes, and resumes them one by one. The first to run found nobody on the others to say that they were stopped, and ended the job: with one node 2 s late, MPI alone finished and the shim did not.
+
+- *Wait for 60 s after any pause of one's own.* Then a node that crashes or is cut off meanwhile is reported 60 s late.
+- *Datagrams to a closed port, for the ICMP answer.* Kernels ration those, and firewalls drop them.
+- *A new connection for each probe.* Nobody accepts them, so a minute of them would fill the listener's queue.
+- **One TCP connection to each process of the node, and a byte on it in every round** (kept). The kernel acknowledges it for a stopped process, and resets it for a dead one.
+  An acknowledgement counts as a heartbeat, so every deadline stands as it was.
+
+Only a node that has not been heard since the rank's own resume is excused, so one that freezes later is lost as before. A stopped node watches nobody, so a running one also watches those behind it,
+up to the next that runs. Without that, a kill in the middle of six stopped nodes would wait for their resume.
+
+A rank that runs no engine never accepts these connections. Each suspension leaves a few in its queue, which holds 4,096 by default. Once that is full, the node is no longer waited for.

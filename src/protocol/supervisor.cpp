@@ -127,7 +127,7 @@ bool Supervisor::in_quarantine() const {
 bool Supervisor::was_paused() const { return clock_.now() - resumed_at_ < timing_.give_up; }
 
 void Supervisor::handle_datagram(JobRank from, ByteView datagram, Time real_now) {
-  set_time(real_now);
+  stopped_.heard(from, set_time(real_now));
   for (const Message& message : courier_.open(from, datagram))
     std::visit([&](const auto& each) { handle(from, each); }, message);
 }
@@ -185,6 +185,7 @@ Time Supervisor::set_time(Time real_now) {
     if (clock_.now() - resumed_at_ >= timing_.stalled_link) paused_for_ = Duration(0);
     paused_for_ += pause;
     resumed_at_ = clock_.now();
+    stopped_.handle_own_pause(pause, resumed_at_);
     if (pause >= timing_.long_pause) quarantine_.begin();
     for (const auto& [comm, due_at] : recoveries_due_at_) {
       watched_.at(comm).recovery->handle_own_pause(clock_.now());

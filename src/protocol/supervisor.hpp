@@ -147,6 +147,7 @@ class Supervisor {
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
   void check_as_deputy(Watched& watched, Time now);
+  void check_beyond_suspended(Watched& watched, Time now);
   void enforce_deadline(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);

@@ -4,45 +4,16 @@
 
 #include <set>
 
-#include "base/hash.hpp"
 #include "protocol/supervisor.hpp"
 
 namespace lc::protocol::recovery {
 
-namespace {
-
-// The transport reports a stall after 200 ms, and every 100 ms while it lasts, whatever the
-// timeout.
-constexpr Duration kStallNoticedAfter = std::chrono::milliseconds(200);
-constexpr Duration kStallMemory = std::chrono::milliseconds(300);
-
-}  // namespace
-
-bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
-  const Time now = set_time(real_now);
-  quiet_.note(peer, now);
-  const auto [entry, fresh] = stalls_.try_emplace(peer);
-  Stall& stall = entry->second;
-  if (fresh || now - stall.reported_at >= kStallNoticedAfter)
-    stall.began_at = now - kStallNoticedAfter;
-  stall.reported_at = now;
-  if (fresh) round_due_at_ = now;
-  return fresh;
-}
-
-// A stall that has outlasted the deadline without an alarm was congestion, and began no trouble.
-Time Supervisor::stalled_since(JobRank peer) const {
-  const auto found = stalls_.find(peer);
-  const bool counts =
-      found != stalls_.end() && clock_.now() - found->second.began_at < timing_.give_up;
-  return counts ? found->second.began_at : clock_.now();
-}
-
 void Supervisor::run_round(Time now) {
   round_unfinished_ = true;
   round_due_at_ = now + timing_.heartbeat;
-  std::erase_if(stalls_,
-                [&](const auto& stall) { return now - stall.second.reported_at > kStallMemory; });
+  std::erase_if(stalls_, [&](const auto& stall) {
+    return now - stall.second.reported_at > timing_.stall_memory;
+  });
   recent_use_.update(watched_);
   most_members_ = 0;
   for (const auto& [comm, watched] : watched_) {
@@ -97,6 +68,7 @@ void Supervisor::check_peers(Watched& watched, Time now) {
   for (const Rank partner : member.partners()) {
     check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
   }
+  check_beyond_suspended(watched, now);
   for (const auto& [peer, stall] : stalls_) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
   }
@@ -159,6 +131,19 @@ void Supervisor::check_as_deputy(Watched& watched, Time now) {
   for (const Rank partner : member.partners_of(member.local_ranks().front())) {
     const Duration silence = check_peer(watched, partner, Detector::Contact::kDeputy, now);
     watched.deputy |= silence >= timing_.overdue;
+  }
+}
+
+// A suspended node watches nobody either.
+void Supervisor::check_beyond_suspended(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  if (member.self != member.local_ranks().front()) return;
+  const auto first_rank = [&](NodeId node) { return member.layout->ranks_on(node).front(); };
+  for (NodeId node = member.neighbour(kSides[0]);
+       stopped_.is_suspended(member.members[first_rank(node)], now);) {
+    node = beside(node, kSides[0], member.layout->node_count());
+    if (node == member.node()) return;
+    check_peer(watched, first_rank(node), Detector::Contact::kProbes, now);
   }
 }
 
@@ -273,58 +258,6 @@ void Supervisor::advance_node_probes(Watched& watched, Time now) {
     round_due_at_ =
         std::min(round_due_at_, node_probe.advance(member, member.neighbour(side), detector_, now));
     if (node_probe.found_nobody() && watched.recovery) recover(watched).accuse(side);
-  }
-}
-
-// Only the path is in question, so any rank at its far end may answer.
-void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
-  const Membership& member = watched.member;
-  const JobRank process = member.members[peer];
-  const Duration unanswered =
-      measure_silence(member, peer, Detector::Contact::kProbes, now).unanswered;
-  // A stall may be older than it seems, by as long as this process was paused.
-  const Duration unseen = now - resumed_at_ < timing_.stalled_link ? paused_for_ : Duration(0);
-  const Duration longest = timing_.stalled_link - timing_.time_for_work(watched_.size());
-  const Duration limit = may_be_starting(member, peer)
-                             ? timing_.startup_silence
-                             : std::max(timing_.silence, longest - unseen);
-  // While this node is behind a queue, so are the answers, and its partners' silence sets the
-  // limit.
-  const bool queued = ingress_.is_behind_queue(clock_.to_real(now));
-  const Time since = stalled_since(process);
-  // If the answers stop only later, that is a second fault, and the stall's time runs on.
-  const Duration left_of_stall =
-      std::max(limit + timing_.probe - (now - since), timing_.shortest_silence - unanswered);
-  const Duration left =
-      std::max(std::min(limit - unanswered, left_of_stall), queued ? timing_.probe : Duration(0));
-  const Time answered_at = now - std::min(unanswered, timing_.stalled_link);
-  if (left <= Duration(0)) {
-    suspect(watched, peer, unanswered, answered_at);
-    return watched.recovery->note_trouble(since);
-  }
-  if (unanswered >= timing_.indirect && limit <= timing_.stalled_link)
-    watched.silent_since = std::min(watched.silent_since, answered_at);
-  if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
-  // A link that comes back at the last moment must be able to lose a few probes.
-  const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
-  round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
-  if (unanswered < timing_.indirect || watched.recovery) return;
-  const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));
-  const Rank neighbour = ranks[mix(probes_beside_++) % ranks.size()];
-  if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
-}
-
-// Any node may have data stalled in this one's queue, and its probes with it. The way out is free,
-// so they are answered before they arrive. If paths open slowly, stalls are given that time
-// instead.
-void Supervisor::announce_queue(Watched& watched) {
-  const Membership& member = watched.member;
-  if (member.self != member.local_ranks().front() || timing_.path_setup > Duration(0)) return;
-  const uint32_t node_count = member.layout->node_count();
-  for (size_t i = 0; i < std::min<size_t>(node_count, kMostDatagramsAtOnce); ++i) {
-    const NodeId node = watched.told_of_queue++ % node_count;
-    if (node != member.node())
-      detector_.send_reply(member.members[member.layout->ranks_on(node).front()]);
   }
 }
 

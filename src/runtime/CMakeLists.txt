@@ -1,5 +1,6 @@
 lc_component(core_budget SOURCES core_budget.cpp)
-lc_component(watchdog SOURCES interface_counter.cpp process_state.cpp watchdog.cpp watchdog_priority.cpp
+lc_component(watchdog SOURCES interface_counter.cpp kernel_probes.cpp process_state.cpp watchdog.cpp
+                              watchdog_priority.cpp
                       LINKS lc_bootstrap lc_recovery lc_net)
 
 add_library(latecomer SHARED

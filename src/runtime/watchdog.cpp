@@ -64,7 +64,9 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
           timing_, *this, monotonic_now(),
           [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_running); },
           {settings.wait_for_stopped, roster.self, roster.node_of,
-           [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_stopped); }},
+           [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_stopped); },
+           [this](uint32_t node, Time now) { return kernel_probes_.poll(node, now); },
+           [this](uint32_t node) { kernel_probes_.close(node); }},
           [counter = InterfaceCounter(socket.endpoint().ip)] { return counter.received_bytes(); }) {
   if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
   if (roster.cards.size() > recovery::kMaxRanks) {

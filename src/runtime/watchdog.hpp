@@ -13,6 +13,7 @@
 #include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
 #include "protocol/supervisor.hpp"
+#include "runtime/kernel_probes.hpp"
 #include "runtime/process_state.hpp"
 #include "runtime/running_time.hpp"
 #include "runtime/watchdog_priority.hpp"
@@ -117,6 +118,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   std::vector<JobRank> peers_;  // The thread's copy of Supervisor::watched_peers.
 
   std::timed_mutex mutex_;
+  KernelProbes kernel_probes_{roster_};
   protocol::recovery::Supervisor supervisor_;
   std::unordered_map<JobRank, ProcessState> local_processes_;
   bool exiting_ = false;

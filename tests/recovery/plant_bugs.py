@@ -67,7 +67,7 @@ BUGS = {
     "any heartbeat clears a stalled link": (
         "detection/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
     "a stalled link is waited for without end": (
-        "supervisor_rounds.cpp", "std::min(limit - unanswered, left_of_stall)", "limit"),
+        "supervisor_stalls.cpp", "std::min(limit - unanswered, left_of_stall)", "limit"),
     "a stopped rank is stood in for": ("detection/proxy_heartbeats.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),

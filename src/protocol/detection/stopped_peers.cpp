@@ -17,6 +17,8 @@ std::optional<Time> StoppedPeers::check(JobRank peer, Duration silence, Time now
     state.asked_at = now;
     if (!is_local(peer)) {
       ask_neighbours(peer, state, silence, now);
+      if (may_be_suspended(peer, now) && (silence >= timing_.indirect || is_suspended(peer, now)))
+        note_stop(state, probe_kernel(around_.node_of[peer], now));
     } else if (around_.is_stopped(peer)) {
       note_stop(state, now);
     }
@@ -52,6 +54,42 @@ void StoppedPeers::handle_query(JobRank from, const StopQuery& query, Time now) 
   if (found == peers_.end() || query.asked_at > now) return;
   note_stop(found->second, query.asked_at);
   found->second.informant = from;
+}
+
+// After a shorter pause, a node that is still silent has been so for longer than this process.
+void StoppedPeers::handle_own_pause(Duration length, Time now) {
+  if (!around_.wait || !around_.probe_kernel || length < timing_.shortest_silence) return;
+  resumed_at_ = now;
+  resumed_nodes_.clear();
+}
+
+// What is read just after a pause has lain in the socket.
+void StoppedPeers::heard(JobRank from, Time now) {
+  if (from >= around_.node_of.size() || now - resumed_at_ < timing_.overdue) return;
+  const uint32_t node = around_.node_of[from];
+  if (may_be_suspended(from, now)) resumed_nodes_.insert(node);
+  if (probed_.erase(node) > 0) around_.end_probes(node);
+}
+
+bool StoppedPeers::is_suspended(JobRank peer, Time now) const {
+  if (!may_be_suspended(peer, now)) return false;
+  const auto found = probed_.find(around_.node_of[peer]);
+  return found != probed_.end() && now - found->second.answered_at < timing_.give_up;
+}
+
+bool StoppedPeers::may_be_suspended(JobRank peer, Time now) const {
+  return now - resumed_at_ < timing_.uneven_resume &&
+         !resumed_nodes_.contains(around_.node_of[peer]);
+}
+
+// Returns when it last answered.
+Time StoppedPeers::probe_kernel(uint32_t node, Time now) {
+  Probed& state = probed_[node];
+  if (now - state.polled_at >= timing_.probe / 2) {
+    state.polled_at = now;
+    state.answered_at = around_.probe_kernel(node, now).value_or(state.answered_at);
+  }
+  return state.answered_at;
 }
 
 bool StoppedPeers::is_local(JobRank process) const {

@@ -46,6 +46,10 @@ struct Timing {
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
   // The least time for a NodeProbe, which starts with the indirect probes.
   Duration shortest_node_probe = 450 * unit;
+  // The transport reports a stall after 200 ms, and every 100 ms while it lasts, whatever the
+  // timeout.
+  Duration stall_noticed_after = std::chrono::milliseconds(200);
+  Duration stall_memory = std::chrono::milliseconds(300);
   // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;
@@ -61,6 +65,9 @@ struct Timing {
   Duration long_pause = 1450 * unit;
   // ...so afterwards nothing may be completed until their silence would have been noticed and told.
   Duration quarantine = 950 * unit;
+  // How much later than this process other nodes may be resumed, where stopped ranks are waited
+  // for.
+  Duration uneven_resume = 60'000 * unit;
 
   Duration poll = 10 * unit;                  // Of the node's shared memory, during recovery.
   Duration representative_lease = 60 * unit;  // Before another rank becomes the representative.

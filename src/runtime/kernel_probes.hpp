@@ -1,0 +1,37 @@
+#pragma once
+
+// Finds out whether the processes of another node exist and can be reached, though none of them
+// runs. Each listens for TCP, and its kernel takes a connection and acknowledges bytes for it. The
+// kernel of one that has died resets the connection. One connection serves for all probes, since a
+// stopped process's queue of them is short.
+
+#include <map>
+#include <optional>
+
+#include "base/fd.hpp"
+#include "bootstrap/roster.hpp"
+
+namespace lc::runtime {
+
+class KernelProbes {
+ public:
+  explicit KernelProbes(const bootstrap::Roster& roster) : roster_(roster) {}
+
+  // Never waits, so call it again and again. Once all processes have answered a probe, it returns
+  // the time of the call before, when some had not yet, and sends the next.
+  std::optional<Time> poll(uint32_t node, Time now);
+  void close(uint32_t node) { nodes_.erase(node); }
+
+ private:
+  struct Node {
+    std::vector<Fd> sockets;
+    Time polled_at{0};
+  };
+
+  std::vector<Fd> connect_to(uint32_t node) const;
+
+  const bootstrap::Roster& roster_;
+  std::map<uint32_t, Node> nodes_;
+};
+
+}  // namespace lc::runtime

@@ -1,0 +1,55 @@
+"""A job that is suspended whole, and whose nodes resume at different times."""
+
+import unittest
+from time import monotonic, sleep
+
+from open_bugs import promise
+from rank import summing
+from wired_job import Job, wait_until
+
+
+class UnevenResume(unittest.TestCase):
+    def suspend(self, shape, first_back, **settings):
+        job = self.enterContext(Job(shape, summing(1 << 16), **{"WAIT_FOR_STOPPED": 1} | settings))
+        job.warm_up(0.4)
+        job.stop(job.ranks())
+        sleep(1.6)
+        self.resumed_at = job.resume(first_back)
+        return job
+
+    def test_a_suspended_job_waits_for_nodes_that_resume_late(self):
+        job = self.suspend([2, 1, 2, 1], [0, 1])
+        job.promise_no_error(1)
+        job.resume([3, 4])
+        job.promise_no_error(2.5)
+        job.resume([2, 5])
+        job.promise_progress()
+
+    def test_a_kill_on_a_suspended_node_is_reported_in_time_however_far_it_is(self):
+        job = self.suspend([1, 1, 1, 2, 1, 1, 1], [0])
+        job.promise_no_error(2.2)
+        job.promise_errors([0], job.kill([4]))
+
+    def test_a_cut_of_a_suspended_node_is_reported_in_time(self):
+        job = self.suspend([1] * 3, [0, 1])
+        job.promise_no_error(2.2)
+        job.promise_errors([0, 1], job.network.cut_off([2]))
+
+    def test_a_node_that_freezes_alone_after_a_suspension_is_lost(self):
+        job = self.suspend([1] * 3, [0, 1, 2])
+        job.promise_progress()
+        job.stay_healthy(0.3)
+        job.promise_errors([0, 1], job.stop([2]))
+
+    def test_a_suspended_node_is_not_waited_for_unless_stopped_ranks_are(self):
+        job = self.suspend([1] * 3, [0, 1], WAIT_FOR_STOPPED=0)
+        job.promise_errors([0, 1], self.resumed_at)
+
+    def test_a_suspended_node_is_waited_for_for_thirty_timeouts(self):
+        job = self.suspend([1] * 2, [0], TIMEOUT="0.5s")
+        job.promise_no_error(14.5)
+        promise(wait_until(lambda: job.events("error"), monotonic() + 2.5), "the wait does not end")
+
+
+if __name__ == "__main__":
+    unittest.main()
