@@ -223,6 +223,13 @@ void NodeEngine::committed(Seq seq) {
   node_.memory.committed(seq);
 }
 
+void NodeEngine::note_first_result(Seq seq) {
+  latest_with_result_ = seq;
+  const OpView& view = *node_.memory.find(seq);
+  const bool own_cores = view.local_ranks() <= node_.core_count;
+  wakeup_pending_ |= wakes_to_copy(view.operation(), own_cores) && node_.cores.any_rank_sleeps();
+}
+
 void NodeEngine::tell_ranks_of_commit() {
   if (std::exchange(wakeup_pending_, false))
     node_.cores.wake_ranks(node_.layout.ranks_on(node_.self).size());

@@ -114,6 +114,7 @@ class NodeEngine final : protocol::NodeIo {
   protocol::Payload sum_of_inputs(Seq seq, uint32_t piece) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override {
     node_.memory.store_result(seq, piece, payload);
+    if (seq > latest_with_result_) note_first_result(seq);
   }
   protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override {
     return node_.memory.halo_payload(seq, place, bytes);
@@ -141,6 +142,7 @@ class NodeEngine final : protocol::NodeIo {
   bool over(const Watch& watch) const { return watch.seq <= over(); }
 
   void count(Event event, Event for_vector, const OpView& view);
+  void note_first_result(Seq seq);
   bool poll_entries(Time now);
   void watch_entered(OpView& view);
   bool poll_stripes(Time now, Watch& watch);
@@ -168,6 +170,7 @@ class NodeEngine final : protocol::NodeIo {
   Seq entered_ = 0;
   uint64_t starts_ = 0;  // These two are for an engine of a stripe.
   Seq finished_ = 0;
+  Seq latest_with_result_ = 0;
   uint64_t published_backlog_bytes_ = 0;
   std::vector<Watch> watches_;
   // Positions below their operation's next whose final folds still run.

@@ -59,6 +59,13 @@ constexpr bool wakes_takers(uint32_t local_ranks, Duration since_last_time) {
   return local_ranks > 1 && since_last_time > std::chrono::milliseconds(1);
 }
 
+// Whether ranks that have fallen asleep over a late one are woken by the first piece of a result.
+// Otherwise they would copy all of it after the commit, and lend no core meanwhile.
+inline bool wakes_to_copy(const protocol::Operation& operation, bool core_for_each_rank) {
+  return core_for_each_rank && !operation.call.shared_result &&
+         operation.bytes() >= scaled(256 * kKiB);
+}
+
 // Over TCP, whether waiting ranks lend their cores to the engine (runtime/io_thread.hpp). It gains
 // nothing on a very slow link, and a tunnel needs those cores itself. Two nodes have only one peer
 // each, and so less to do side by side.
