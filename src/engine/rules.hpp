@@ -15,15 +15,15 @@ namespace lc::engine {
 enum class WorkKind : uint8_t {
   kOnwardTake,
   kTask,
-  kStayingTake,
   kFinalFold,
+  kStayingTake,
   kCopyResult,
   kEarlyFold
 };
 // In order of how soon somebody needs the work.
-inline constexpr std::array kWorkOrder{WorkKind::kOnwardTake,  WorkKind::kTask,
-                                       WorkKind::kStayingTake, WorkKind::kFinalFold,
-                                       WorkKind::kCopyResult,  WorkKind::kEarlyFold};
+inline constexpr std::array kWorkOrder{WorkKind::kOnwardTake, WorkKind::kTask,
+                                       WorkKind::kFinalFold,  WorkKind::kStayingTake,
+                                       WorkKind::kCopyResult, WorkKind::kEarlyFold};
 
 // The local index of the rank in whose process an engine runs.
 constexpr uint32_t host_of(uint32_t number, uint32_t local_ranks) { return number % local_ranks; }
