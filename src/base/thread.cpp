@@ -1,6 +1,7 @@
 #include "base/thread.hpp"
 
 #include <fmt/format.h>
+#include <link.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -30,6 +31,21 @@ struct SchedulingAttributes {
   uint64_t period_ns;
 };
 
+// The C library takes every thread's copy of these variables out of its stack. OpenMP's
+// threadprivate arrays are among them. Libraries that were opened later need none, but count too.
+size_t thread_local_bytes() {
+  const auto add = [](dl_phdr_info* object, size_t, void* total) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type == PT_TLS)
+        *static_cast<size_t*>(total) += segment.p_memsz + 2 * segment.p_align;
+    }
+    return 0;
+  };
+  size_t total = 0;
+  ::dl_iterate_phdr(add, &total);
+  return total;
+}
+
 }  // namespace
 
 void BackgroundThread::start(const char* name, std::function<void()> body) {
@@ -44,11 +60,9 @@ void BackgroundThread::start(const char* name, std::function<void()> body) {
   pthread_sigmask(SIG_SETMASK, &all, &before);
   pthread_attr_t attributes{};
   pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kStackBytes);
+  pthread_attr_setstacksize(&attributes, kStackBytes + thread_local_bytes());
   pthread_t thread{};
-  int code = pthread_create(&thread, &attributes, run, &body_);
-  // The program's thread-local variables lie in the stack, and may need a larger one.
-  if (code == EINVAL) code = pthread_create(&thread, nullptr, run, &body_);
+  const int code = pthread_create(&thread, &attributes, run, &body_);
   pthread_attr_destroy(&attributes);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 

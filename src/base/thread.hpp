@@ -10,7 +10,8 @@
 namespace lc {
 
 // One of the library's own threads. It blocks every signal, which belong to the program. It is no
-// std::thread because that takes a stack of `ulimit -s`, which Fortran users set to gigabytes.
+// std::thread because that takes a stack of `ulimit -s`, which Fortran users set to gigabytes,
+// and leaves almost none of it if the program has that much thread-local data.
 class BackgroundThread {
  public:
   // Throws lc::Error if the system refuses.

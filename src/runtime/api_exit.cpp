@@ -1,5 +1,4 @@
 #include <cstdlib>
-#include <future>
 
 #include "latecomer/extension.h"
 #include "runtime/api_support.hpp"
@@ -18,8 +17,14 @@ void free_all(int exit_status, void* context) {
     lc_comm_free(comm);
   };
   guarded(__func__, nullptr, [&] {
-    std::vector<std::future<void>> frees;
-    for (lc_comm* comm : *comms) frees.push_back(std::async(std::launch::async, free_one, comm));
+    std::vector<lc::BackgroundThread> threads(comms->size());
+    for (size_t index = 0; index < threads.size(); ++index) {
+      guarded("free_all", nullptr,
+              [&] { threads[index].start("lc-free", [&, index] { free_one((*comms)[index]); }); });
+    }
+    for (lc::BackgroundThread& thread : threads) {
+      if (thread.joinable()) thread.join();
+    }
   });
 }
 
