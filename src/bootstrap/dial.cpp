@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 // After this the kernel's own retries come too seldom to notice a machine that has just come up.
 constexpr Duration kConnectTimeout = 4s;
 constexpr Duration kLongestPause = 500ms;
+constexpr Duration kLookupPeriod = 2s;
 constexpr size_t kMostQuickAttempts = 10;
 
 // Of an attempt that has ended.
@@ -69,7 +70,28 @@ net::Connecting connect_patiently(net::Endpoint to, Duration period,
   return {.error = ETIMEDOUT};
 }
 
-Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom,
+net::Endpoint await_address(const HostPort& name, Time deadline) {
+  for (;; std::this_thread::sleep_for(kLongestPause)) {
+    try {
+      return {net::resolve_host(name.host), name.port};
+    } catch (const Error& error) {
+      if (monotonic_now() + kLongestPause < deadline) continue;
+      throw Error(error.status(), std::string(error.what()) + ", throughout the start-up timeout");
+    }
+  }
+}
+
+Link dial(const HostPort& to, const net::JobKey& key, Time deadline, const std::string& whom) {
+  net::Endpoint address = await_address(to, deadline);
+  Time looked_up_at = monotonic_now();
+  return dial(address, key, deadline, whom, [&] {
+    if (monotonic_now() < looked_up_at + kLookupPeriod) return;
+    address = await_address(to, deadline);
+    looked_up_at = monotonic_now();
+  });
+}
+
+Link dial(const net::Endpoint& to, const net::JobKey& key, Time deadline, const std::string& whom,
           const std::function<void()>& between_tries) {
   for (Duration pause = 2ms;; pause = std::min(2 * pause, kLongestPause)) {
     std::string obstacle = "what listens there is not a Latecomer job of this version";

@@ -24,8 +24,14 @@ net::Connecting connect_patiently(net::Endpoint to, Duration period,
                                   const std::function<bool()>& goes_on);
 
 // Calls `to` again and again until a Listener greets us: it may not be listening yet. At the
-// deadline it throws, saying that `whom` cannot be reached and why.
-Link dial(net::Endpoint to, const net::JobKey& key, Time deadline, const std::string& whom,
+// deadline it throws, saying that `whom` cannot be reached and why. `between_tries` may change
+// `to`.
+Link dial(const net::Endpoint& to, const net::JobKey& key, Time deadline, const std::string& whom,
           const std::function<void()>& between_tries = {});
+// The same for a name, which the name service may learn only later, or may still have wrong.
+Link dial(const HostPort& to, const net::JobKey& key, Time deadline, const std::string& whom);
+
+// Waits for the name service to know it. At the deadline it throws.
+net::Endpoint await_address(const HostPort& name, Time deadline);
 
 }  // namespace lc::bootstrap

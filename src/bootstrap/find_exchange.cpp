@@ -68,12 +68,12 @@ Found find_launcher(const Settings& settings) {
     return {through_rendezvous(read_place("RANK", "WORLD_SIZE"), settings), "TORCHELASTIC_RUN_ID"};
   }
 #ifdef LATECOMER_HAVE_PMIX
-  // An inherited descriptor can only come from the nearest launcher, so it goes first.
-  if (is_set("PMIX_RANK") && !is_set("PMI_FD")) {
+  if (is_set("PMIX_RANK") && !has_pmi_descriptor() &&
+      !comes_from_outside("PMIX_NAMESPACE", "PMI_PORT")) {
     return {open_pmix_exchange(settings), "PMIX_NAMESPACE"};
   }
 #endif
-  if (is_set("PMI_FD")) return {open_pmi_exchange(settings), "PMI_FD"};
+  if (has_pmi_descriptor()) return {open_pmi_exchange(settings), "PMI_FD"};
   if (is_set("PMI_PORT")) return {open_pmi_exchange(settings), "PMI_PORT"};
   if (is_set("MASTER_ADDR") && is_set("SLURM_STEP_NUM_TASKS")) {
     return {through_rendezvous(read_place("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"), settings)};

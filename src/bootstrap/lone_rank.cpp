@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
@@ -12,28 +11,6 @@
 
 namespace lc::bootstrap {
 namespace {
-
-// Zero if there is none, or we may not look.
-pid_t parent_of(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  pid_t parent = 0;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("PPid:\t")) parent = parse_number<pid_t>(line.substr(6)).value_or(0);
-  }
-  return parent;
-}
-
-// Then one of our ancestors had the variable as we have it, but not yet the sign.
-bool comes_from_outside(const char* variable, const char* sign) {
-  if (!environment_value(sign)) return false;
-  for (pid_t pid = ::getppid(); pid > 0; pid = parent_of(pid)) {
-    if (variable_at_start(pid, variable) == environment_value(variable) &&
-        variable_at_start(pid, sign) != environment_value(sign)) {
-      return true;
-    }
-  }
-  return false;
-}
 
 void refuse_unless_outer(const char* variable, const std::string& sign) {
   if (comes_from_outside(variable, sign.c_str())) return;

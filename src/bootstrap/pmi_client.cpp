@@ -27,7 +27,7 @@ Fd find_connection(net::Endpoint to) {
 }
 
 Fd connect_to_launcher(Time deadline, bool begun) {
-  if (environment_value("PMI_FD")) return socket_variable("PMI_FD");
+  if (has_pmi_descriptor()) return socket_variable("PMI_FD");
   const std::string text = environment_value("PMI_PORT").value_or("");
   const auto address = parse_host_port(text);
   if (!address) throw Error(LC_ERR_STARTUP, fmt::format("PMI_PORT={} is not HOST:PORT", text));
@@ -49,7 +49,7 @@ void require(bool condition, std::string_view what) {
 }  // namespace
 
 PmiClient::PmiClient(Time deadline, bool begun) : socket_(connect_to_launcher(deadline, begun)) {
-  if (environment_value("PMI_FD")) {
+  if (has_pmi_descriptor()) {
     size_ = number_variable("PMI_SIZE", 1, kMaxRanks);
     rank_ = number_variable("PMI_RANK", 0, size_ - 1);
   } else {
@@ -62,7 +62,7 @@ PmiClient::PmiClient(Time deadline, bool begun) : socket_(connect_to_launcher(de
 void PmiClient::begin(Time deadline) {
   require(succeeded(ask("cmd=init pmi_version=1 pmi_subversion=1", "response_to_init", deadline)),
           "does not speak version 1");
-  const bool under_slurm = environment_value("PMI_FD") && environment_value("PMI_JOBID");
+  const bool under_slurm = has_pmi_descriptor() && environment_value("PMI_JOBID");
   if (!under_slurm) return;
   relay_begun_session(static_cast<int>(number_variable("PMI_FD", 0, INT32_MAX)));
   socket_ = PmiSocket(socket_variable("PMI_FD"));

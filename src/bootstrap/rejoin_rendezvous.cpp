@@ -34,9 +34,9 @@ class NoRanksYet : public WaitingRanks {
 // Calling again soon matters, but a thousand callers must not keep the host's machine busy.
 Duration redial_pause(uint32_t members) { return presence_period(members) / 5; }
 
-net::Endpoint address_of(const Rendezvous& rendezvous) {
+net::Endpoint address_of(const Rendezvous& rendezvous, const Settings& settings) {
   if (rendezvous.member == 0) return {};
-  return {net::resolve_host(rendezvous.address.host), rendezvous.address.port};
+  return await_address(rendezvous.address, monotonic_now() + settings.startup_timeout);
 }
 
 uint64_t hash_of(std::span<const std::string> command) {
@@ -55,7 +55,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
                                    std::span<const std::string> command)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
-      first_address_(address_of(rendezvous_)),
+      first_address_(address_of(rendezvous_, settings_)),
       port_(take_hosts_port(rendezvous_)),
       key_(rendezvous_key(rendezvous_, settings_)),
       own_{.join = join_of(rendezvous_),
@@ -83,7 +83,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Wel
                                    KeptPort port)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
-      first_address_(address_of(rendezvous_)),
+      first_address_(address_of(rendezvous_, settings_)),
       port_(std::move(port)),
       key_(net::derive_key(first.tree_key, "rejoin")),
       own_{.join = join_of(rendezvous_), .generation = 1, .lineups = {Lineup()}} {

@@ -93,8 +93,7 @@ void accept_children(Fd listening, const Rendezvous& rendezvous, Time deadline, 
 
 JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
                       const net::JobKey& key, Time deadline) {
-  const net::Endpoint address{net::resolve_host(rendezvous.address.host), rendezvous.address.port};
-  Link host = dial(address, key, deadline, "the rendezvous");
+  Link host = dial(rendezvous.address, key, deadline, "the rendezvous");
   Fd listening = listen_for_children(rendezvous, settings);
   Join join = join_of(rendezvous);
   join.port = net::local_endpoint(listening.get()).port;

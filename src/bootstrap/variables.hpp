@@ -23,4 +23,10 @@ Fd launcher_socket(const char* name);
 // What another process's variable was when it started. Nothing if we may not look. Does not throw.
 std::optional<std::string> variable_at_start(pid_t pid, std::string_view name);
 
+// Whether one of our ancestors had the variable as we have it, but not yet the sign.
+bool comes_from_outside(const char* variable, const char* sign);
+
+// Whether PMI_FD is set, and not merely passed on by a nearer launcher of another kind.
+bool has_pmi_descriptor();
+
 }  // namespace lc::bootstrap

@@ -31,8 +31,15 @@ INSTANTIATE_TEST_SUITE_P(
     Values(std::pair("mpich", "mpiexec.mpich"), std::pair("mpich_port", "mpiexec.mpich -pmi-port"),
 #ifdef HAVE_PMIX
            std::pair("openmpi", "mpirun.openmpi --allow-run-as-root --oversubscribe"),
+           // Each passes on the variables of the one around it.
+           std::pair("openmpi_in_mpich",
+                     "mpiexec.mpich -n 1 mpirun.openmpi --allow-run-as-root --oversubscribe"),
+           std::pair("mpich_in_openmpi", "mpirun.openmpi --allow-run-as-root -n 1 mpiexec.mpich"),
+           std::pair("mpich_port_in_openmpi",
+                     "mpirun.openmpi --allow-run-as-root -n 1 mpiexec.mpich -pmi-port"),
            std::pair("slurm_pmix", WITH_SLURM " srun --mpi=pmix"),
 #endif
+           std::pair("mpich_port_in_mpich", "mpiexec.mpich -n 1 mpiexec.mpich -pmi-port"),
            std::pair("slurm_pmi2", WITH_SLURM " srun --mpi=pmi2"),
            std::pair("slurm_port", WITH_SLURM
                      " env LATECOMER_SECRET=ours MASTER_ADDR=localhost MASTER_PORT=7000 srun")),
