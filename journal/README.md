@@ -75,6 +75,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What if the network is made of processor time?](slow-networks.md) | Send fewer and larger messages. Following arrivals gains little there. |
 | [What limits the step on real machines?](what-limits-the-real-step.md) | The tunnel, and one slow machine. Five changes were weighed, and none was worth making. |
 | [How do 8,192 ranks meet?](startup.md) | Through a tree of launchers, with 75 bytes a rank. |
+| [What does start-up do about ordinary clusters?](ordinary-clusters.md) | It tries the addresses before it uses them, and passes files by socket between rootless containers. |
 | [How does one command start a job, and keep it whole?](one-command.md) | Ordinary launchers behind a remote shell's streams. Spares follow what the launchers report, so node 0 can be replaced too. |
 
 ## Faults

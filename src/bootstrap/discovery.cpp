@@ -8,6 +8,8 @@
 #include "base/codec.hpp"
 #include "base/environment.hpp"
 #include "base/error.hpp"
+#include "base/hash.hpp"
+#include "bootstrap/address_trial.hpp"
 #include "bootstrap/identity.hpp"
 #include "bootstrap/interface.hpp"
 #include "bootstrap/rank_list.hpp"
@@ -15,21 +17,26 @@
 #include "net/auth.hpp"
 
 namespace lc::bootstrap {
+
+struct Introduction {
+  JobRank rank = 0;
+  Identity identity;
+  uint64_t site = 0;  // See reachability.hpp.
+  Bytes key_seed;     // A whole key from rank 0. From the others, enough to tell a replay.
+  uint8_t chooses_transport = 0;  // That takes further rounds, so it must be compared first.
+  uint8_t rejoins = 0;
+  std::vector<JobName> name;  // One if the exchange is public, and otherwise none.
+
+  auto fields() {
+    return std::tie(rank, identity, site, key_seed, chooses_transport, rejoins, name);
+  }
+};
+
 namespace {
 
 constexpr size_t kNonceBytes = 8;
 // Shorter than any other record. It needs no signature: whoever can forge it can break the round.
 constexpr std::array kWithdrawal{std::byte{0}};
-
-struct Introduction {
-  JobRank rank = 0;
-  Identity identity;
-  Bytes key_seed;  // A whole key from rank 0. From the others, enough to tell a replay.
-  uint8_t chooses_transport = 0;  // That takes further rounds, so it must be compared first.
-  std::vector<JobName> name;      // One if the exchange is public, and otherwise none.
-
-  auto fields() { return std::tie(rank, identity, key_seed, chooses_transport, name); }
-};
 
 struct Signed {
   uint32_t terms = 0;  // Equal on ranks whose settings let them talk to each other.
@@ -96,13 +103,16 @@ void require_one_job(const std::vector<Introduction>& all) {
   }
 }
 
-std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings) {
+std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings, bool rejoins) {
   const JobRank self = exchange.place().rank;
   Bytes seed = to_bytes(net::random_key());
   if (self != 0) seed.resize(kNonceBytes);
-  const Bytes mine = to_bytes(Introduction{self, own_identity(settings), std::move(seed),
-                                           settings.chooses_transport(),
-                                           name_to_show(exchange.place(), settings)});
+  const Identity identity = own_identity(settings);
+  const uint64_t site = mix(identity.network, exchange.place().route_ip,
+                            std::hash<std::string>()(settings.interface));
+  const Bytes mine =
+      to_bytes(Introduction{self, identity, site, std::move(seed), settings.chooses_transport(),
+                            rejoins, name_to_show(exchange.place(), settings)});
   const std::vector<Bytes> records = exchange.allgather(mine);
   std::vector<Introduction> all = decode<Introduction>(records);
   for (JobRank rank = 0; rank < all.size(); ++rank) {
@@ -137,18 +147,13 @@ void require_same(const std::vector<Record>& all, Field Record::*terms,
 
 }  // namespace
 
-Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings)
+Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins)
     : exchange_(std::move(exchange)) {
   roster_.self = exchange_->place().rank;
-  const std::vector<Introduction> all = introduce(*exchange_, settings);
+  const std::vector<Introduction> all = introduce(*exchange_, settings, rejoins);
   require_one_job(all);
   require_same(all, &Introduction::chooses_transport);
-  std::unordered_map<uint64_t, uint32_t> numbers;
-  for (const Introduction& process : all) {
-    const auto [entry, is_new] = numbers.try_emplace(process.identity.node, numbers.size());
-    if (is_new) leaders_.push_back(process.rank);
-    roster_.node_of.push_back(entry->second);
-  }
+  form_nodes(all);
   const std::string secret =
       exchange_->place().is_public ? shared_secret(settings) : settings.secret;
   roster_.key = net::derive_key(net::key_from_secret(secret), "job", {to_bytes(all)});
@@ -157,17 +162,47 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   const net::Mac terms = net::compute_mac(roster_.key, "terms", {std::as_bytes(std::span(shared))});
   terms_ = WireReader(terms).get<uint32_t>();
 
-  const auto beside_first = [&](const Introduction& other) {
-    return other.identity.network == all.front().identity.network;
-  };
   try {
-    const Routes routes{std::ranges::all_of(all, beside_first), exchange_->place().route_ip,
-                        default_route_ip()};
-    local_ip_ = choose_ip(settings.interface, list_interfaces(), routes);
+    local_ip_ = find_address(all, settings);
   } catch (const std::exception&) {
     withdraw();
     throw;
   }
+}
+
+void Discovery::form_nodes(const std::vector<Introduction>& all) {
+  std::vector<Identity> identities;
+  std::ranges::transform(all, std::back_inserter(identities), &Introduction::identity);
+  Nodes nodes = find_nodes(identities);
+  roster_.node_of = std::move(nodes.node_of);
+  kept_apart_ = nodes.kept_apart;
+  for (JobRank rank = 0; rank < all.size(); ++rank) {
+    if (roster_.node_of[rank] == leaders_.size()) leaders_.push_back(rank);
+    node_spans_user_namespaces_ |= roster_.node_of[rank] == roster_.node_of[roster_.self] &&
+                                   identities[rank].users != identities[roster_.self].users;
+  }
+}
+
+uint32_t Discovery::find_address(const std::vector<Introduction>& all, const Settings& settings) {
+  const auto beside_first = [&](const Introduction& other) {
+    return other.identity.network == all.front().identity.network;
+  };
+  const Routes routes{std::ranges::all_of(all, beside_first), exchange_->place().route_ip,
+                      default_route_ip()};
+  const std::vector<uint32_t> ips = rank_ips(settings.interface, list_interfaces(), routes);
+  if (routes.all_local) return ips.front();
+
+  std::unordered_map<uint64_t, size_t> sites;
+  std::vector<JobRank> leaders;
+  for (const Introduction& process : all) {
+    if (sites.try_emplace(process.site, sites.size()).second) leaders.push_back(process.rank);
+  }
+  const auto [ip, obstacle] =
+      try_addresses(*this, leaders, sites[all[roster_.self].site], ips, settings);
+  if (obstacle.empty()) return ip;
+  const std::string text = "the job cannot form: " + obstacle;
+  if (std::ranges::any_of(all, &Introduction::rejoins)) throw Interrupted(text);
+  throw Error(LC_ERR_STARTUP, text);
 }
 
 void Discovery::withdraw() noexcept {
@@ -192,14 +227,18 @@ std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
       is_last ? exchange_->last_allgather(own) : exchange_->allgather(own);
   require_no_withdrawal(table);
   std::vector<Signed> all = decode<Signed>(table);
-  if (is_last) {
+  const auto require_same_terms = [&] {
     const bool is_public = exchange_->place().is_public;
     require_same(all, &Signed::terms, is_public ? fmt::format(" ({})", kHowToShareASecret) : "");
-  }
+  };
+  if (is_last) require_same_terms();
   std::vector<Bytes> records;
   for (auto& [terms, given, record] : all) {
     const JobRank rank = records.size();
-    if (!net::same_mac(given, signature(rank, terms, record))) throw_altered(rank);
+    if (!net::same_mac(given, signature(rank, terms, record))) {
+      require_same_terms();  // Another secret is the likelier cause.
+      throw_altered(rank);
+    }
     records.push_back(std::move(record));
   }
   between_rounds_ = !is_last;

@@ -1,9 +1,10 @@
 #pragma once
 
-// How a process finds the rest of its job, in two rounds of allgather. In the first, ranks say
-// where they run, which settles the nodes and whether loopback will do. In the second they exchange
-// their business cards. Whatever is the same for a node, or for the job, is said by one rank only,
-// because every process receives every record.
+// How a process finds the rest of its job, in rounds of allgather. In the first, ranks say where
+// they run, which settles the nodes and whether loopback will do. If it will not, they try their
+// addresses (address_trial.hpp). In the last they exchange their business cards. Whatever is the
+// same for a node, or for the job, is said by one rank only, because every process receives every
+// record.
 //
 // The exchange may pass through other people's hands. So the job's key is made from the secret and
 // from the whole first round, to which every rank adds something fresh, and each later record is
@@ -14,18 +15,23 @@
 
 namespace lc::bootstrap {
 
+struct Introduction;
+
 // Each round waits for every rank, and throws LC_ERR_STARTUP, naming those that did not come.
 class Discovery {
  public:
   static constexpr size_t kSignatureBytes = 24;
   static constexpr size_t kMaxRecordBytes = Exchange::kMaxRecordBytes - kSignatureBytes;
 
-  // The first round.
-  Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings);
+  // The first rounds. If any rank `rejoins`, a machine that cannot be reached is an Interrupted.
+  Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins = false);
 
   // The address on which this process should listen.
   uint32_t local_ip() const { return local_ip_; }
   uint32_t node_count() const { return leaders_.size(); }
+  bool node_spans_user_namespaces() const { return node_spans_user_namespaces_; }
+  // As in Nodes.
+  const std::optional<std::pair<JobRank, JobRank>>& kept_apart() const { return kept_apart_; }
   // It lacks the cards and the hosts.
   const Roster& roster_so_far() const { return roster_; }
   // For whatever else the ranks must settle before they can write their cards.
@@ -37,6 +43,8 @@ class Discovery {
   void withdraw() noexcept;
 
  private:
+  void form_nodes(const std::vector<Introduction>& all);
+  uint32_t find_address(const std::vector<Introduction>& all, const Settings& settings);
   std::vector<Bytes> signed_round(ByteView mine, bool is_last);
 
   std::unique_ptr<Exchange> exchange_;
@@ -45,6 +53,8 @@ class Discovery {
   uint32_t terms_ = 0;
   uint32_t signed_rounds_ = 0;
   uint32_t local_ip_ = 0;
+  bool node_spans_user_namespaces_ = false;
+  std::optional<std::pair<JobRank, JobRank>> kept_apart_;
   bool between_rounds_ = true;
 };
 

@@ -7,7 +7,10 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <unordered_map>
+#include <unordered_set>
 
+#include "base/hash.hpp"
 #include "net/auth.hpp"
 
 namespace lc::bootstrap {
@@ -31,21 +34,56 @@ uint64_t namespace_id(const std::string& kind) {
   return status.st_ino;
 }
 
+// As the enclosing user namespace knows it. Without a mapping, or as the id that all without one
+// have, it cannot be told from a stranger's in any other namespace.
+std::string outer_id(const std::string& kind, uint64_t id) {
+  constexpr uint64_t kOverflowId = 65534;
+  std::ifstream map("/proc/thread-self/" + kind + "_map");
+  for (uint64_t inner = 0, outer = 0, count = 0; map >> inner >> outer >> count;) {
+    if (id != kOverflowId && id - inner < count) return std::to_string(outer + id - inner);
+  }
+  return fmt::format("{} in {}", id, namespace_id("user"));
+}
+
 // The kernel shows a process's descriptors to those with the same credentials, unless it has
 // changed its own (a set-uid program, say): then it must be a node by itself.
 std::string access_group() {
   const bool open_to_peers =
       ::prctl(PR_GET_DUMPABLE) == 1 && ::access("/proc/thread-self/fd", R_OK) == 0;
-  return fmt::format("{} {} {} {} {}", namespace_id("pid"), namespace_id("user"), ::geteuid(),
-                     ::getegid(), open_to_peers ? 0 : ::getpid());
+  return fmt::format("{} {} {} {}", namespace_id("pid"), outer_id("uid", ::geteuid()),
+                     outer_id("gid", ::getegid()), open_to_peers ? 0 : ::getpid());
 }
 
 }  // namespace
 
 Identity own_identity(const Settings& settings) {
   const std::string network = fmt::format("{} {}", machine(), namespace_id("net"));
-  const std::string wish = settings.node.empty() ? network : machine() + " named " + settings.node;
-  return {.node = digest(access_group() + " " + wish), .network = digest(network)};
+  return {.wish = digest(settings.node.empty() ? network : machine() + " named " + settings.node),
+          .access = digest(access_group()),
+          .users = namespace_id("user"),
+          .network = digest(network)};
+}
+
+// Between user namespaces, files go through sockets whose names belong to a network namespace.
+Nodes find_nodes(std::span<const Identity> ranks) {
+  std::unordered_map<uint64_t, JobRank> first_with_wish;
+  std::unordered_set<uint64_t> wishes_across_networks;
+  for (JobRank rank = 0; rank < ranks.size(); ++rank) {
+    const JobRank first = first_with_wish.try_emplace(ranks[rank].wish, rank).first->second;
+    if (ranks[first].network != ranks[rank].network)
+      wishes_across_networks.insert(ranks[rank].wish);
+  }
+  Nodes nodes;
+  std::unordered_map<uint64_t, uint32_t> numbers;
+  for (const Identity& own : ranks) {
+    const uint64_t key =
+        mix(own.wish, own.access, wishes_across_networks.contains(own.wish) ? own.users : 0);
+    nodes.node_of.push_back(numbers.try_emplace(key, numbers.size()).first->second);
+    const JobRank first = first_with_wish[own.wish];
+    if (!nodes.kept_apart && nodes.node_of[first] != nodes.node_of.back())
+      nodes.kept_apart.emplace(first, nodes.node_of.size() - 1);
+  }
+  return nodes;
 }
 
 std::string host_name() {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/settings.hpp"
 
@@ -8,11 +10,22 @@ namespace lc::bootstrap {
 
 // Where a process runs, as hashes that are equal for processes that have these things in common.
 struct Identity {
-  uint64_t node = 0;     // They can open each other's /proc/PID/fd, and are meant to.
+  uint64_t wish = 0;    // They are meant to share memory.
+  uint64_t access = 0;  // They are one user's, and know each other by their process ids.
+  uint64_t users =
+      0;  // They are in one user namespace, so they can open each other's /proc/PID/fd.
   uint64_t network = 0;  // They reach each other over loopback.
 };
 
 Identity own_identity(const Settings& settings);
+
+struct Nodes {
+  std::vector<uint32_t> node_of;  // By rank. They are numbered in order of their lowest rank.
+  // The first two ranks that are meant to share memory and cannot, if there are any.
+  std::optional<std::pair<JobRank, JobRank>> kept_apart;
+};
+
+Nodes find_nodes(std::span<const Identity> ranks);
 
 std::string host_name();
 

@@ -8,6 +8,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <sstream>
 
@@ -110,23 +111,23 @@ uint32_t default_route_ip() {
   return net::local_endpoint(net::connect_udp({*parse_ip("203.0.113.1"), 9}).get()).ip;
 }
 
-uint32_t choose_ip(std::string_view wanted, std::span<const Interface> interfaces,
-                   const Routes& routes) {
+std::vector<uint32_t> rank_ips(std::string_view wanted, std::span<const Interface> interfaces,
+                               const Routes& routes) {
   const auto [included, excluded] = parse_wishes(wanted);
-  std::optional<std::pair<size_t, int>> best_score;
-  uint32_t best_ip = 0;
+  std::multimap<std::pair<size_t, int>, uint32_t> by_score;
   std::string offered;
   for (const Interface& interface : interfaces) {
     offered += fmt::format(" {} ({})", interface.name, ip_to_string(interface.ip));
     const std::pair score(first_match(included, interface), preference(interface, routes));
     const bool allowed = (included.empty() || score.first < included.size()) &&
                          first_match(excluded, interface) == excluded.size();
-    if (allowed && (!best_score || score < *best_score)) {
-      best_score = score;
-      best_ip = interface.ip;
-    }
+    if (allowed) by_score.emplace(score, interface.ip);
   }
-  if (best_score) return best_ip;
+  std::vector<uint32_t> ips;
+  for (const auto& [score, ip] : by_score) {
+    if (std::ranges::count(ips, ip) == 0 && (ips.empty() || !is_loopback(ip))) ips.push_back(ip);
+  }
+  if (!ips.empty()) return ips;
   throw Error(LC_ERR_STARTUP,
               fmt::format("no network interface fits LATECOMER_INTERFACE=\"{}\"; those up are:{}",
                           wanted, offered.empty() ? " none" : offered));

@@ -39,10 +39,15 @@ struct Routes {
   uint32_t default_ip = 0;
 };
 
-// `wanted` is LATECOMER_INTERFACE. Of the interfaces that it does not exclude, those that match its
-// earliest entry remain. Among them the order is: loopback if that will do, the proven route, the
-// default route, physical interfaces, container bridges. Throws if none remains.
-uint32_t choose_ip(std::string_view wanted, std::span<const Interface> interfaces,
-                   const Routes& routes);
+// The addresses that `wanted`, which is LATECOMER_INTERFACE, allows. Those that match an earlier
+// entry come first. Then the order is: loopback if that will do, the proven route, the default
+// route, physical interfaces, container bridges. Throws if there is none.
+std::vector<uint32_t> rank_ips(std::string_view wanted, std::span<const Interface> interfaces,
+                               const Routes& routes);
+
+inline uint32_t choose_ip(std::string_view wanted, std::span<const Interface> interfaces,
+                          const Routes& routes) {
+  return rank_ips(wanted, interfaces, routes).front();
+}
 
 }  // namespace lc::bootstrap

@@ -30,6 +30,7 @@ add_library(latecomer SHARED
   landings.cpp
   lifecycle.cpp
   link_survey.cpp
+  local_files.cpp
   process.cpp
   progress_engine.cpp
   progress_engine_receiving.cpp

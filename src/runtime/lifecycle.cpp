@@ -96,12 +96,14 @@ std::vector<SplitRequest> exchange_split_requests(Communicator& parent, const Sp
 // An owner that has died must get the blame, and not this rank for failing to open its file. It
 // may have entered the next collective first, so that could succeed without this report.
 Fd open_file_of(Communicator& parent, Rank owner, ExportedFd file) {
-  const bootstrap::BusinessCard& card =
-      parent.process()->roster().cards[parent.group().members[owner]];
+  const Process& process = *parent.process();
+  // An owner that stays silent fails the parent, unless that has failed before.
+  const auto keeps_waiting = [&](Duration waited) {
+    return waited < process.settings().timeout / 2 || !parent.outcome();
+  };
   try {
-    return import_fd(card.pid, file);
-  } catch (const Error& error) {
-    if (still_exports(card.pid, card.heap_fd)) throw;
+    return process.local_files().open(parent.group().members[owner], file, keeps_waiting);
+  } catch (const LocalFiles::OwnerGone& error) {
     parent.report_lost(owner, error.what());
     throw Error(LC_ERR_FAILED, "lost rank " + std::to_string(owner) + ": " + error.what());
   }

@@ -31,12 +31,14 @@ uint64_t wall_clock_ms() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
 }
 
-Fd import_at_start(JobRank owner, pid_t pid, ExportedFd exported) {
-  try {
-    return import_fd(pid, exported);
-  } catch (const Error& error) {
-    throw bootstrap::Interrupted(fmt::format("rank {} may have died: {}", owner, error.what()));
-  }
+void tell_once_why_apart(std::pair<JobRank, JobRank> ranks) {
+  static std::atomic<bool> told = false;  // A rejoin makes a new Process.
+  if (told.exchange(true)) return;
+  fmt::print(stderr,
+             "latecomer: ranks {} and {} are on one machine, but must use the network and not "
+             "shared memory. Give their containers one process namespace, one network namespace "
+             "and one user, or else different values of LATECOMER_NODE.\n",
+             ranks.first, ranks.second);
 }
 
 template <typename Field>
@@ -81,9 +83,10 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       given_settings_(settings),
       settings_(std::move(settings)),
       tuning_(tuning_from(settings_)) {
-  bootstrap::Discovery discovery(connect(), settings_);
+  bootstrap::Discovery discovery(connect(), settings_, rejoins);
   settings_.startup_timeout = startup_timeout;
   auto [transport, heap_file, doorbell] = join(discovery, rejoins, stage);
+  local_files_.start_serving();
   stage_ = bootstrap::common_stage(roster_);
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
@@ -113,6 +116,9 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
                                bootstrap::Stage stage) {
   try {
     const uint32_t ip = discovery.local_ip();
+    const bootstrap::Roster& so_far = discovery.roster_so_far();
+    if (discovery.node_spans_user_namespaces()) local_files_.open_socket(so_far.self, so_far.key);
+    if (so_far.self == 0 && discovery.kept_apart()) tell_once_why_apart(*discovery.kept_apart());
     world_file_ = shm::create_shared_file("latecomer-comm");
     std::unique_ptr<net::Transport> transport = open_transport(discovery);
     control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
@@ -143,14 +149,23 @@ std::unique_ptr<net::Transport> Process::open_transport(bootstrap::Discovery& di
   return std::move(choice.transport);
 }
 
+Fd Process::import_at_start(JobRank owner, ExportedFd file) const {
+  try {
+    return local_files_.open(owner, file,
+                             [&](Duration waited) { return waited < settings_.startup_timeout; });
+  } catch (const Error& error) {
+    throw bootstrap::Interrupted(fmt::format("rank {} may have died: {}", owner, error.what()));
+  }
+}
+
 // All at once, and now: a process's descriptors cannot be opened after it has died.
 void Process::open_local_processes() {
   for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
     if (roster_.node_of[rank] != roster_.node_of[roster_.self] || rank == roster_.self) continue;
     const bootstrap::BusinessCard& card = roster_.cards[rank];
-    local_processes_.emplace(rank, std::make_shared<shm::LocalProcess>(
-                                       import_at_start(rank, card.pid, card.heap_fd),
-                                       import_at_start(rank, card.pid, card.doorbell_fd)));
+    local_processes_.emplace(
+        rank, std::make_shared<shm::LocalProcess>(import_at_start(rank, card.heap_fd),
+                                                  import_at_start(rank, card.doorbell_fd)));
   }
 }
 
@@ -196,8 +211,7 @@ std::shared_ptr<Fd> Process::take_world_file() {
   const JobRank lowest = local_processes_.begin()->first;
   Fd own = std::move(world_file_);
   if (lowest == roster_.self) return std::make_shared<Fd>(std::move(own));
-  const bootstrap::BusinessCard& card = roster_.cards[lowest];
-  return std::make_shared<Fd>(import_at_start(lowest, card.pid, card.world_fd));
+  return std::make_shared<Fd>(import_at_start(lowest, roster_.cards[lowest].world_fd));
 }
 
 }  // namespace lc::runtime

@@ -6,6 +6,7 @@
 #include "protocol/plan/planner.hpp"
 #include "runtime/fork.hpp"
 #include "runtime/idle_hook.hpp"
+#include "runtime/local_files.hpp"
 #include "runtime/progress_engine.hpp"
 #include "runtime/trace.hpp"
 #include "shm/heap.hpp"
@@ -39,6 +40,7 @@ class Process {
   status::ExitSummary& summary() { return *summary_; }
   ProgressEngine& engine() { return *engine_; }
 
+  const LocalFiles& local_files() const { return local_files_; }
   // The file that holds the memory of the job's first communicator.
   std::shared_ptr<Fd> take_world_file();
   std::shared_ptr<shm::LocalProcess> local_process(JobRank rank) const {
@@ -72,6 +74,7 @@ class Process {
 
   Offered join(bootstrap::Discovery& discovery, bool rejoins, bootstrap::Stage stage);
   std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);
+  Fd import_at_start(JobRank owner, ExportedFd file) const;
   void open_local_processes();
   void open_recordings();
   uint16_t earlier_recordings() const;
@@ -87,6 +90,7 @@ class Process {
   std::atomic<Duration::rep> waited_elsewhere_ = 0;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;
+  LocalFiles local_files_{roster_};
   bootstrap::Stage stage_;
   CoreBudget core_budget_;
   Fd world_file_;

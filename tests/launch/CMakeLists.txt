@@ -10,14 +10,17 @@ add_executable(stages stages.cpp)
 target_link_libraries(stages PRIVATE latecomer)
 add_executable(rejoiner rejoiner.cpp)
 target_link_libraries(rejoiner PRIVATE latecomer)
-set_target_properties(init_twice meet rejoiner stages without_streams without_first_thread
+add_executable(thread_local_data thread_local_data.cpp)
+target_link_libraries(thread_local_data PRIVATE latecomer)
+set_target_properties(thread_local_data init_twice meet rejoiner stages without_streams without_first_thread
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
                 restart_test.cpp nesting_test.cpp output_test.cpp job_names_test.cpp secret_test.cpp
                 spare_rule_test.cpp
         LINKS lc_bootstrap lc_hosts lc_test_command)
-add_dependencies(launch_test latecomer latecomer_cli init_twice meet without_streams without_first_thread)
+add_dependencies(launch_test latecomer latecomer_cli init_twice meet thread_local_data without_streams
+                 without_first_thread)
 target_compile_definitions(launch_test PRIVATE
   LATECOMER_PROGRAM="$<TARGET_FILE:latecomer_cli>"
   LATECOMER_LIBRARY="$<TARGET_FILE:latecomer>"
@@ -47,6 +50,8 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(launch.SparesInTime launch.SparesLeavePlaces PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)
+  lc_program_tests(launch containers_test.py Containers NEEDS numpy)
+  set_tests_properties(launch.Containers PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
   set_property(TEST launch.ExitCodeOpenBugs

@@ -236,6 +236,12 @@ TEST(Launcher, LeavesNothingBehindWhoseFirstThreadHasEnded) {
   EXPECT_TRUE(eventually([&] { return is_gone(thread); }));
 }
 
+TEST(Threads, RunWhateverThreadLocalDataTheProgramHas) {
+  Command job("ulimit -s 8192; " + kRun +
+              "-n 4 --emulate-nodes 2 " TEST_PROGRAMS "/thread_local_data");
+  EXPECT_EQ(job.wait(), 0) << job.err();
+}
+
 TEST(Status, FindsAJobWhoseFirstThreadsHaveEnded) {
   const Command job("exec " + kRun +
                     "-n 2 --emulate-nodes 2 " TEST_PROGRAMS "/without_first_thread");

@@ -37,6 +37,31 @@ class Namespaces : public Test {
            "\nwait'";
   }
 
+  // The ranks meet by a route that they are then told not to prefer, as if they had met by MPI.
+  static std::string meet_after(const std::string& set_up) {
+    return two_machines(set_up + fmt::format(R"(
+      export WORLD_SIZE=2 MASTER_ADDR=10.1.0.1 MASTER_PORT=7000 LATECOMER_PORTS=7100-7103
+      export LATECOMER_INTERFACE=${{LATECOMER_INTERFACE-docker0,wire}}
+      RANK=1 $on1 {0} &
+      RANK=0 {0} || true)",
+                                             kMeet));
+  }
+
+  static void expect_both_to_fail(const std::string& set_up, const std::string& pattern) {
+    Command job(meet_after(set_up));
+    job.wait();
+    EXPECT_THAT(Views().add(job).places, IsEmpty());
+    const std::string error =
+        "the job cannot form: [^\n]*cannot reach[^\n]*" + pattern + "[^\n]*\n";
+    EXPECT_THAT(job.err(), MatchesRegex(error + error));
+  }
+
+  static std::string dropping(const std::string& packets) {
+    return R"($on1 nft "table inet wall { chain in { type filter hook input priority 0;
+                        ct state established meta length < 1000 accept; )" +
+           packets + " drop; }; }\"";
+  }
+
   static inline const std::string kInside =
       kOurJob + "PATH=$PATH:/usr/sbin unshare --map-root-user --net --mount sh -c ";
 };
@@ -64,6 +89,54 @@ TEST_F(Namespaces, ARendezvousWhoseNameIsLoopbackAtHomeStillWorks) {
   EXPECT_THAT(views.ips, ElementsAre("10.1.0.1", "10.1.0.1", "10.1.0.2"));
   EXPECT_EQ(views.places, places_of({0, 0, 1}));
   EXPECT_EQ(job.err(), "");
+}
+
+TEST_F(Namespaces, AnAddressThatPeersCannotReachIsPassedOver) {
+  Command job(meet_after(""));
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_THAT(Views().add(job).ips, ElementsAre("10.1.0.1", "10.1.0.2")) << job.err();
+}
+
+TEST_F(Namespaces, IfThereIsNoOtherTheErrorNamesItAndTheSetting) {
+  expect_both_to_fail("LATECOMER_INTERFACE=docker0",
+                      "From 172.17.0.1 to 172.17.0.1, TCP to port 710. .*LATECOMER_INTERFACE");
+}
+
+TEST_F(Namespaces, AFirewallThatLetsNoDatagramsInIsNamed) {
+  expect_both_to_fail(
+      dropping("meta l4proto udp"),
+      "From 10.1.0.1 to 10.1.0.2, TCP passes, but UDP to port 710. does not.*LATECOMER_PORTS");
+}
+
+TEST_F(Namespaces, SoIsOneThatLetsNoConnectionsIn) {
+  expect_both_to_fail(
+      dropping("tcp dport 7100-7103"),
+      "TCP to port 710. gets no answer, and UDP to port 710. passes.*LATECOMER_PORTS");
+}
+
+TEST_F(Namespaces, AndAPathThatLosesLongPackets) {
+  expect_both_to_fail(dropping("meta length > 1000"), "long packets are lost.*MTU");
+}
+
+TEST_F(Namespaces, OneThatIsOpenForTheJobsPortsIsNoObstacle) {
+  Command job(meet_after(dropping("th dport != 7100-7103")));
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_THAT(Views().add(job).places, SizeIs(2)) << job.err();
+}
+
+TEST_F(Namespaces, ARendezvousWhoseNameComesLateOrIsWrongAtFirstIsWaitedFor) {
+  for (const char* first_entry : {"127.0.0.1 localhost", "10.1.0.2 head"}) {
+    Command job(two_machines(fmt::format(R"(
+        echo "hosts: files" > /run/sources && mount --bind /run/sources /etc/nsswitch.conf
+        echo {2} > /run/hosts && mount --bind /run/hosts /etc/hosts
+        $on1 {0} -n 1 --node 1 --nodes 2 --rendezvous head:7000 {1} &
+        sleep 0.5
+        echo 10.1.0.1 head > /run/hosts
+        LATECOMER_STARTUP_TIMEOUT=20 {0} -n 1 --node 0 --nodes 2 --rendezvous head:7000 {1})",
+                                         kRun, kMeet, first_entry)));
+    ASSERT_EQ(job.wait(), 0) << job.err();
+    EXPECT_EQ(Views().add(job).places, places_of({0, 1}));
+  }
 }
 
 TEST_F(Namespaces, RanksThatCannotSeeEachOthersProcessesAreDifferentNodes) {

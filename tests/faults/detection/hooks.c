@@ -8,13 +8,14 @@
 #include <signal.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
 // Taken off the monotonic clock, as if that had stood still with a paused virtual machine.
 volatile int64_t* hook_lost_ns;
-int hook_stop_at_next_thread;
+int hook_stop_at_next_thread;      // Not counting the one that answers the probes of addresses.
 int hook_stop_at_port_other_than;  // Once, as it connects there.
 volatile int hook_disk_stalls;  // Writes to files that have a name wait for as long as it is set.
 int hook_keep_cores;            // As if the control group had no others.
@@ -41,11 +42,20 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return status;
 }
 
+static int has_shared_file;  // The library makes its first once it has an address.
+
+int memfd_create(const char* name, unsigned flags) {
+  __typeof__(memfd_create)* real = NULL;
+  *(void**)&real = dlsym(RTLD_NEXT, "memfd_create");
+  has_shared_file = 1;
+  return real(name, flags);
+}
+
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
                    void* argument) {
   __typeof__(pthread_create)* real = NULL;
   *(void**)&real = dlsym(RTLD_NEXT, "pthread_create");
-  if (hook_stop_at_next_thread) {
+  if (hook_stop_at_next_thread && has_shared_file) {
     hook_stop_at_next_thread = 0;
     raise(SIGSTOP);
   }

@@ -1,0 +1,42 @@
+# Start-up on ordinary clusters
+
+**Decision.** `lc_init` tries TCP and UDP between the machines before it chooses addresses. Ranks in different user namespaces pass their shared files over a Unix socket.
+
+Our tests had always made machines with one network, no firewall and no containers. Set up as sites really are, in namespaces, five things failed where plain Open MPI worked.
+
+## Addresses
+A head node had its default route on an outside card. Ranks that meet through MPI know no route, so it listened there, and the job failed without naming an address. Behind a firewall that dropped UDP,
+`lc_init` succeeded, and a healthy rank was lost 1.7 s later.
+
+| Option | Why not, or at what cost |
+|---|---|
+| Prefer a subnet that all machines have | Every machine has `docker0` at the same address, and routed racks share no subnet. It finds no firewall. |
+| Listen everywhere, and let each pair choose | Every connection and heartbeat would carry a list, and the job would listen on outside networks. |
+| Probe each address from any source | Our sockets are bound, and a strict reverse-path filter drops packets from the other card's address. So pairs are probed. |
+| Every machine probes every other | It is quadratic. |
+| **Each probes three: its two neighbours and the one opposite** | Two more rounds of allgather, and four if a preferred address fails. A job on one machine has none. |
+
+These were argued, and only the last was built. What it must not do is refuse a job that would have worked:
+
+- The library goes round one broken pair of machines, so only a choice that leaves the probes' graph not strongly connected is an error.
+- A paused rank answers nothing. The allgather before the second trial waits for it, and a prober counts its own retries, not the clock.
+- A connection that is made but stalls may be congested, so it gets 8 s, where silence gets 3 s. Its message is longer than a jumbo frame, so a wrong MTU shows too.
+- In a rejoin, the same error is only one try that has failed.
+
+Datagrams are sent from a second socket. From the one that answers, two neighbours' probes would open a stateful firewall for each other, which recovery's datagrams to any other machine cannot do.
+
+## Rootless containers
+The kernel does not show `/proc/PID/fd` across user namespaces, so each rank silently became a node, and short sums took 13 times as long.
+
+- *Files in `/dev/shm`,* as Open MPI has. A crash leaves them behind, and containers often have a small one, or their own.
+- *Push each file into the others' sockets.* The owner need not run then. But in a split every rank offers a file before it knows who needs it, which is quadratic.
+- **A thread that hands them out** (kept). It exists only on nodes that span user namespaces. It answers the node's own process ids with the same user, as the kernel reports them. A paused owner cannot answer, so a split
+  waits only until the communicator has failed.
+
+Ranks must still share a process namespace, since the watchdog asks the kernel about its neighbours by their ids. Where they do not, rank 0 now says so.
+
+## Smaller faults
+- glibc takes a thread's thread-local data out of its stack. With 16 MiB of it, our 8 MiB were refused, and the default that we fell back on left a few kilobytes. The size now includes every loaded object's. The threads that free
+  communicators at exit had the same fault.
+- The rendezvous's name was resolved once. It is now waited for, and looked up again every 2 s while nobody answers. A mistyped name therefore fails only at the start-up timeout.
+- `PMI_FD` was taken for the nearest launcher's, but Open MPI passes on the variable without the descriptor. Its number may even be another socket's by then. The ancestors' environments now tell which launcher is nearer, in both directions.

@@ -1,0 +1,165 @@
+#include "runtime/local_files.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/clock.hpp"
+#include "base/out_of_memory.hpp"
+#include "bootstrap/change_watcher.hpp"
+#include "net/auth.hpp"
+#include "net/socket.hpp"
+
+namespace lc::runtime {
+
+namespace {
+
+constexpr Duration kRetryPeriod = std::chrono::milliseconds(100);
+
+struct Address {
+  sockaddr_un name{AF_UNIX};
+  socklen_t bytes = sizeof name;
+
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&name); }
+};
+
+// It is abstract, so containers need no folder in common. Nobody can guess it and take it first.
+Address address_of(JobRank rank, const net::JobKey& key) {
+  Address address;
+  const net::Mac code = net::compute_mac(key, "local files", {net::bytes_of(rank)});
+  const char* end =
+      fmt::format_to(address.name.sun_path + 1, "latecomer-{:02x}", fmt::join(code, ""));
+  address.bytes = end - reinterpret_cast<const char*>(&address.name);
+  return address;
+}
+
+// With no name, the kernel gives it one.
+Fd bound_socket(Address address) {
+  Fd socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!socket || ::bind(socket.get(), address.get(), address.bytes) != 0)
+    throw_errno(LC_ERR_RESOURCE, "open a socket for the node's shared files");
+  net::try_socket_option(socket.get(), SOL_SOCKET, SO_PASSCRED, 1);
+  return socket;
+}
+
+// A request names a file, and so does the answer. That carries it too, if the owner still has it.
+struct Datagram {
+  ExportedFd named;
+  Address sender;
+  ucred credentials{};
+  Fd file;
+  bool has_lost_file = false;  // For want of a free descriptor.
+
+  bool is_from(pid_t pid) const { return credentials.pid == pid && credentials.uid == ::geteuid(); }
+};
+
+void send(const Fd& socket, Address* to, ExportedFd named, bool with_file) {
+  iovec data{&named, sizeof named};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{to ? to->get() : nullptr, to ? to->bytes : 0, &data, 1};
+  if (with_file) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(header), &named.number, sizeof(int));
+  }
+  ::sendmsg(socket.get(), &message,
+            MSG_DONTWAIT | MSG_NOSIGNAL);  // If it fails, it is asked again.
+}
+
+// Returns nothing once the socket is shut down.
+std::optional<Datagram> receive(const Fd& socket) {
+  Datagram got;
+  iovec data{&got.named, sizeof got.named};
+  // There is room for one descriptor, and the kernel closes any others.
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred)) + CMSG_LEN(sizeof(int))> control{};
+  msghdr message{got.sender.get(), got.sender.bytes, &data, 1, control.data(), control.size()};
+  if (::recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC) < 0) return got;
+  if (message.msg_controllen == 0) return std::nullopt;
+  got.sender.bytes = message.msg_namelen;
+  got.has_lost_file = (message.msg_flags & MSG_CTRUNC) != 0;
+  for (cmsghdr* each = CMSG_FIRSTHDR(&message); each; each = CMSG_NXTHDR(&message, each)) {
+    if (each->cmsg_type == SCM_CREDENTIALS)
+      std::memcpy(&got.credentials, CMSG_DATA(each), sizeof got.credentials);
+    if (each->cmsg_type != SCM_RIGHTS) continue;
+    int number = -1;
+    std::memcpy(&number, CMSG_DATA(each), sizeof number);
+    got.file = Fd(number);
+  }
+  return got;
+}
+
+}  // namespace
+
+LocalFiles::~LocalFiles() {
+  if (!thread_.joinable()) return;
+  ::shutdown(socket_.get(), SHUT_RD);
+  thread_.join();
+}
+
+void LocalFiles::open_socket(JobRank self, const net::JobKey& key) {
+  socket_ = bound_socket(address_of(self, key));
+}
+
+void LocalFiles::start_serving() {
+  if (!socket_) return;
+  for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
+    if (roster_.node_of[rank] == roster_.node_of[roster_.self])
+      local_pids_.push_back(roster_.cards[rank].pid);
+  }
+  thread_.start("lc-files", [this] { serve(); });
+}
+
+void LocalFiles::serve() const {
+  while (std::optional<Datagram> request = receive(socket_)) {
+    if (std::ranges::none_of(local_pids_, [&](pid_t pid) { return request->is_from(pid); }))
+      continue;
+    if_memory_allows([&] {
+      send(socket_, &request->sender, request->named, still_exports(::getpid(), request->named));
+    });
+  }
+}
+
+Fd LocalFiles::open(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const {
+  if (socket_) {
+    // Opened afresh, so that it shares no flags with the owner's, and is checked.
+    const Fd given = ask(owner, file, keeps_waiting);
+    return import_fd(::getpid(), {given.get(), file.file_id});
+  }
+  const bootstrap::BusinessCard& card = roster_.cards[owner];
+  try {
+    return import_fd(card.pid, file);
+  } catch (const Error& error) {
+    if (still_exports(card.pid, card.heap_fd)) throw;
+    throw OwnerGone(error.status(), error.what());
+  }
+}
+
+Fd LocalFiles::ask(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const {
+  const Fd socket = bound_socket({.bytes = sizeof(sa_family_t)});
+  Address server = address_of(owner, roster_.key);
+  for (Duration waited{0}; keeps_waiting(waited); waited += kRetryPeriod) {
+    if (::connect(socket.get(), server.get(), server.bytes) != 0)
+      throw OwnerGone(LC_ERR_RESOURCE, "another local rank's socket for shared files is closed");
+    const Time limit = monotonic_now() + kRetryPeriod;
+    if (!bootstrap::await_events({socket.get()}, POLLOUT, limit)) continue;
+    send(socket, nullptr, file, /*with_file=*/false);
+    if (!bootstrap::await_events({socket.get()}, POLLIN, limit)) continue;
+    std::optional<Datagram> answer = receive(socket);
+    if (!answer || !answer->is_from(roster_.cards[owner].pid)) continue;
+    if (answer->file) return std::move(answer->file);
+    throw Error(LC_ERR_RESOURCE, answer->has_lost_file
+                                     ? "cannot take another local rank's file: see ulimit -n"
+                                     : "another local rank no longer shares its file");
+  }
+  throw Error(LC_ERR_RESOURCE, "another local rank does not hand out its shared file");
+}
+
+}  // namespace lc::runtime

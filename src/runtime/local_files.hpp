@@ -1,0 +1,46 @@
+#pragma once
+
+// Opens the files that the other ranks of this node offer (base/exported_fd.hpp).
+//
+// Usually that goes through /proc, and needs nothing of the owner. But the kernel forbids it
+// between two user namespaces, as when each rank has a rootless container. Then each rank has a
+// thread that hands its files out over a Unix socket, to the node's own ranks alone.
+
+#include <functional>
+
+#include "base/error.hpp"
+#include "base/thread.hpp"
+#include "bootstrap/roster.hpp"
+
+namespace lc::runtime {
+
+class LocalFiles {
+ public:
+  // The process that offered the file has ended.
+  struct OwnerGone : Error {
+    using Error::Error;
+  };
+  // Asked from time to time while the owner does not answer. It may be paused.
+  using KeepsWaiting = std::function<bool(Duration waited)>;
+
+  explicit LocalFiles(const bootstrap::Roster& roster) : roster_(roster) {}
+  ~LocalFiles();
+
+  // For a node that spans user namespaces. The first must come before this rank shows its card, and
+  // the second once the roster is there.
+  void open_socket(JobRank self, const net::JobKey& key);
+  void start_serving();
+
+  Fd open(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const;
+
+ private:
+  Fd ask(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const;
+  void serve() const;
+
+  const bootstrap::Roster& roster_;
+  std::vector<pid_t> local_pids_;
+  Fd socket_;
+  BackgroundThread thread_;
+};
+
+}  // namespace lc::runtime
