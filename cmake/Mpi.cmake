@@ -61,7 +61,10 @@ function(lc_add_mpi wrapper)
   # By their paths: a folder on the link line would also offer its other libraries.
   foreach(name ${names})
     unset(library)
-    find_library(library ${name} HINTS ${folders} NO_CMAKE_PATH NO_CMAKE_ENVIRONMENT_PATH NO_CACHE REQUIRED)
+    find_library(library ${name} HINTS ${folders} NO_CMAKE_PATH NO_CMAKE_ENVIRONMENT_PATH NO_CACHE)
+    if(NOT library)
+      set(library ${name}) # Such as rt, which the compiler knows where to find.
+    endif()
     target_link_libraries(mpi::${kind} INTERFACE ${library})
   endforeach()
   # MPI's own dependencies are for the loader to find.
