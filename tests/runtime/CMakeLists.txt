@@ -145,6 +145,19 @@ if(NOT LATECOMER_SANITIZE)
   job_test(failed_allocation_two_nodes 4 2 "*")
   job_test(failed_allocation_lone_ranks 3 3 "*")
 
+  add_executable(steady_step_test job.cpp steady_step_test.cpp)
+  set_target_properties(steady_step_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(steady_step_test PRIVATE latecomer lc_base lc_test_support GTest::gmock GTest::gtest_main)
+  set(program steady_step_test)
+  job_test(steady_step_one_node 4 1 "*")
+  job_test(steady_step_tcp 4 2 "*")
+  job_test(steady_step_lone_ranks 4 4 "*")
+  if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
+    job_test(steady_step_libfabric 4 2 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768)
+    job_test(steady_step_stripes 4 2 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
+             LATECOMER_ENGINES=2)
+  endif()
+
   # The tests set the limits themselves.
   set(program runtime_test)
   job_test(limits_one_node 32 1 "Limits.*")
