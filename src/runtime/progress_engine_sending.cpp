@@ -84,6 +84,8 @@ bool ProgressEngine::send_envelopes() {
     if (!quick) continue;
     transport_->flush();
     now_ = monotonic_now();
+    // On shared cores a hop mostly waits for one, which the link's figures leave out.
+    if (deps_.core_budget.own_core) pacer_.handle_send_time(now_ - envelope->stamp.sent);
   }
   if (any) transport_->flush();
   return any;

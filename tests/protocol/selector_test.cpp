@@ -48,6 +48,13 @@ class Job {
     }
   }
 
+  // Returns the radix of the agreement's trees afterwards.
+  uint32_t run_scalars(uint32_t calls, uint64_t sends_in_hop) {
+    for (uint32_t call = 0; call < calls; ++call)
+      selector_->observe(operation_of(8), {.sends_in_hop = sends_in_hop}, round_trip_);
+    return operation_of(8).plan.tree_radix;
+  }
+
   Operation operation_of(uint64_t bytes, uint64_t first = 0) const {
     return plan_operation(sum_of(bytes), first, layout_, tuning_, Algorithm::kLatecomer,
                           selector_->shapes());
@@ -64,6 +71,15 @@ class Job {
   Tuning tuning_;
   std::optional<Selector> selector_;
 };
+
+TEST(Selector, NarrowsTheAgreementsTreesWhileASendIsMostOfAHop) {
+  Job job(kSocketRoundTrip);
+  EXPECT_EQ(job.run_scalars(100, 0), 6);
+  EXPECT_EQ(job.run_scalars(100, 1), 2);
+  for (int wobble = 0; wobble < 20; ++wobble) EXPECT_EQ(job.run_scalars(20, 3 + wobble % 2), 2);
+  EXPECT_EQ(job.run_scalars(100, UINT64_MAX), 6);
+  EXPECT_EQ(Job(kTunnelRoundTrip).run_scalars(100, 2), 16);
+}
 
 TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {
   EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(), 64 * kKiB);

@@ -13,7 +13,12 @@ struct LinkProfile {
   double bytes_per_ns = 0;
   // Of the latest payloads, those that have waited for the node to read them.
   float waited_share = 0;
+  Duration send_time{0};  // Of the sender's core, for a short message on a socket.
 
+  // How many of those can be sent until the first has been read. Zero if that is not known.
+  uint64_t sends_in_hop() const {
+    return send_time > Duration::zero() ? ceil_div(round_trip.count(), 2 * send_time.count()) : 0;
+  }
   bool knows_rate() const { return bytes_per_ns > 0; }
   uint64_t bytes_in(Duration time) const { return bytes_per_ns * time.count(); }
   Duration time_for(uint64_t bytes) const {

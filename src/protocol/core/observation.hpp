@@ -48,6 +48,8 @@ struct Observation {
     NodeId from = 0;
     NodeId to = 0;
   } damaged;
+  // The most that any node has measured: see LinkProfile. Zero if none has.
+  uint64_t sends_in_hop = 0;
 
   bool plausible() const { return since_arrival.count() >= 0 && round_trip.count() >= 0; }
 };
@@ -66,6 +68,7 @@ class Observer {
     arrivals_ = arrivals_ ? merge(*arrivals_, more) : more;
     if (seen.queue.delay > queue_.delay) queue_ = seen.queue;
     if (seen.damaged.from != seen.damaged.to) damaged_ = seen.damaged;
+    sends_in_hop_ = std::max(sends_in_hop_, seen.sends_in_hop);
   }
   Observation at(Time now) const {
     return {last_arrival_ == Time::min() ? Observation::kUnknown : now - last_arrival_,
@@ -74,7 +77,8 @@ class Observer {
             relieved_,
             arrivals_.value_or(Arrivals{}).shifted(-now),
             queue_,
-            damaged_};
+            damaged_,
+            sends_in_hop_};
   }
 
  private:
@@ -87,6 +91,7 @@ class Observer {
   std::optional<Arrivals> arrivals_;
   Observation::Queue queue_;
   Observation::Link damaged_;
+  uint64_t sends_in_hop_ = 0;
 };
 
 }  // namespace lc::protocol

@@ -13,7 +13,7 @@ struct Shape {
   uint16_t piece_kib = 0;
   uint8_t row_nodes = 0;  // These two are limits.
   uint8_t upper_radix = 0;
-  bool short_hops = false;  // The network has been measured, and is no tunnel.
+  uint8_t sends_in_hop = 0;  // Zero unless the network has been measured, and is no tunnel.
 
   auto operator<=>(const Shape&) const = default;
 };

@@ -39,6 +39,13 @@ Duration LinkMeter::observe(Time now, Path& path, const Stamp& stamp, uint64_t p
   return delays_[0] + on_wire;
 }
 
+// This follows the median, since a send that loses its core takes a thousand times as long.
+void LinkMeter::observe_send(Duration took) {
+  Duration& usual = profile_.send_time;
+  const Duration step = usual / kSmoothing + Duration(1);
+  usual = usual == Duration::zero() ? took : std::clamp(took, usual - step, usual + step);
+}
+
 // The mean creeps up under lasting congestion, so the profile has the least that it has been.
 void LinkMeter::observe_round_trip(Duration round_trip) {
   round_trip = std::clamp(round_trip, Duration::zero(), kLongestRoundTrip);

@@ -28,6 +28,7 @@ class LinkMeter {
     observe_rate(now, Duration::zero(), payload_bytes);
   }
   // Whatever had reached the node by `time` has been observed.
+  void observe_send(Duration took);
   void handle_caught_up(Time time) { caught_up_ = time; }
   Time caught_up() const { return caught_up_; }
 

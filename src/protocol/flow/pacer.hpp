@@ -65,6 +65,8 @@ class Pacer {
   void handle_written(Time now, JobRank to, Time departure) noexcept;
   // Those above have been told of everything that had happened by `time`.
   void handle_caught_up(Time time) { meter_.handle_caught_up(time); }
+  // Handing one short message to a socket has taken so long.
+  void handle_send_time(Duration took) { meter_.observe_send(took); }
   // The network has dropped packets on the way to that peer.
   void handle_loss(JobRank to);
 

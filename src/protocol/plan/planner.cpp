@@ -77,10 +77,10 @@ Tuning shaped(Tuning tuning, Shape shape) {
 // a tunnel, where the connections of another tree would cost most.
 uint16_t tree_radix(const Tuning& tuning, Shape shape) {
   constexpr uint16_t kOnCard = 4;
-  constexpr uint16_t kThroughSwitch = 6;
   constexpr uint16_t kThroughTunnel = 16;
   if (tuning.tree_radix != 0) return tuning.tree_radix;
-  return !tuning.over_sockets ? kOnCard : shape.short_hops ? kThroughSwitch : kThroughTunnel;
+  if (!tuning.over_sockets) return kOnCard;
+  return shape.sends_in_hop != 0 ? shape.sends_in_hop : kThroughTunnel;
 }
 
 uint32_t small_limit_bytes(const Layout& layout, const Tuning& tuning, Algorithm algorithm) {

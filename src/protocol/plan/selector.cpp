@@ -27,6 +27,9 @@ void Selector::observe(const Operation& operation, const Observation& seen,
     round_trip_ = std::min(*round_trip, kLongestSample);
     for (size_t size = 0; size < kSizeClasses; ++size) choose(size);
   }
+  if (hop_.observe(seen.sends_in_hop)) {
+    for (size_t size = 0; size < kSizeClasses; ++size) choose(size);
+  }
   train_.since_entry = Duration(sample_of(train_.since_entry) + sample_of(seen.arrivals.stride));
   const Call& call = operation.call;
   if (call.kind == Kind::kAllreduce && operation.is_bulk() &&
@@ -67,7 +70,7 @@ void Selector::choose(size_t size) {
   const Shape current = history.calls > kSamplesKept ? shapes_[size] : Shape{};
   shapes_[size] =
       choose_shape(call_bytes, history.conditions, current, layout_.node_count(), tuning_);
-  shapes_[size].short_hops = !LinkProfile{*round_trip_}.runs_in_software();
+  shapes_[size].sends_in_hop = LinkProfile{*round_trip_}.runs_in_software() ? 0 : hop_.sends();
 }
 
 const Selector::History& Selector::history_of(const Operation& operation) const {

@@ -10,6 +10,7 @@
 // extra messages.
 
 #include "protocol/core/observation.hpp"
+#include "protocol/plan/hop_length.hpp"
 #include "protocol/plan/recent_samples.hpp"
 #include "protocol/plan/shape_rule.hpp"
 
@@ -56,6 +57,7 @@ class Selector {
   const Layout& layout_;
   Tuning tuning_;
   std::optional<Duration> round_trip_;
+  HopLength hop_;
   std::array<History, kSizeClasses> histories_;
   Train train_;
   Shapes shapes_{};

@@ -144,6 +144,7 @@ bool SimEngine::start_sending() {
     return false;
   }
   tally_.add(engine::sending_of(envelope->message));
+  if (copies_payloads_ && !node_.cores.shared()) pacer_.handle_send_time(world_.host.message_cpu);
   Parcel parcel{.to = world_.layout.node_of(envelope->to), .head_bytes = head_bytes(*envelope)};
   parcel.envelope = std::move(*envelope);
   if (const protocol::Message& message = parcel.envelope.message; message.payload) {
