@@ -115,6 +115,14 @@ class HostsOnOneMachine(ProgramTest):
             job.communicate()
             self.assertEqual(job.returncode, 128 + signal.SIGTERM)
 
+    def test_a_signal_after_the_grace_ends_the_wait_for_a_stalled_reader(self):
+        with subprocess.Popen([LATECOMER, "run", "--interface", "lo", "--hosts", "a,b", "--grace", "0", *HERE, "--", "yes"],
+                              stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as job:
+            self.addCleanup(job.kill)
+            job.stdout.readline()
+            time.sleep(1)
+            wait_until(lambda: job.terminate() or job.poll(), "the command to end")
+
     def test_a_restarted_rank_0_reads_its_input_again(self):
         script = '[ $RANK = 1 ] || { cat; [ $LATECOMER_RESTART_COUNT = 1 ]; }; code=$?; [ $code = 0 ] && "$0" >/dev/null'
         finished = self.job("--hosts", "a,b", "--max-restarts", 1, *HERE, "--", "sh", "-c", script, TESTS / "meet",

@@ -83,6 +83,15 @@ class SparesTakePlaces(JobWithSpares):
         self.signal_job_on("a", signal.SIGCONT)
         wait_until(lambda: "rejoiner" not in self.processes_on("a").values(), "the old node 0 to end")
 
+    def test_though_another_rank_comes_after_their_start_up_timeout(self):
+        self.environment["LATECOMER_STARTUP_TIMEOUT"] = "3"
+        self.begin()
+        self.signal_ranks_on("b", signal.SIGSTOP)
+        self.signal_job_on("c", signal.SIGKILL)
+        time.sleep(5)
+        self.signal_ranks_on("b", signal.SIGCONT)
+        self.assert_next_world_has_spares(2)
+
     def test_and_a_replaced_host_counts_for_nothing_at_the_end(self):
         md = (BIN / "example-md", "--lattice", 8, "--steps", 400, "--report-every", 20, "--late-us", 2000, "--rejoin", 60)
         expected = self.output_of(self.job("-n", 6, "--", *md)).splitlines()[-1]

@@ -41,17 +41,17 @@ class Head {
   }
 
   int run() {
-    for (Time now = monotonic_now(); !is_over();) {
+    for (Time now = monotonic_now(); !is_over() && now < hangs_up_at_;) {
       bootstrap::await_events({watcher_.fd(), signals_.fd(), input_.fd()}, POLLIN,
                               now + kPulsePeriod);
       // If we have been paused, we have not listened.
       const Time before = std::exchange(now, monotonic_now());
       const Duration listened = std::min(now - before, 2 * kPulsePeriod);
-      while (const auto signal = signals_.take()) handle(*signal);
+      while (const auto signal = signals_.take()) handle(*signal, now);
       for (const int fd : watcher_.take_changed()) listen_to(*machine_at_.at(fd), now);
       watch_start(listened);
       watch_silence(listened, now);
-      if (!is_ending_) places_.advance(now);
+      if (!is_ending()) places_.advance(now);
       if (const std::optional<Data> data = input_.poll_data())
         places_.node_0()->remote->send(*data);
     }
@@ -59,9 +59,11 @@ class Head {
   }
 
  private:
+  bool is_ending() const { return ending_since_ != kNever; }
+
   bool is_over() const {
-    if (places_.node_0() == nullptr || (places_.cannot_start() && !is_ending_))
-      return places_.cannot_start() || is_ending_;
+    if (places_.node_0() == nullptr || (places_.cannot_start() && !is_ending()))
+      return places_.cannot_start() || is_ending();
     return std::ranges::none_of(machines_, [](const Machine& machine) {
       return machine.runs() || !machine.remote->is_drained();
     });
@@ -102,16 +104,18 @@ class Head {
   void handle(Machine& machine, const Ended& ended) { places_.handle(machine, ended); }
   static void handle(Machine&, const auto& /*from a head*/) {}
 
-  void handle(launch::Signals::Signal signal) {
+  void handle(launch::Signals::Signal signal, Time now) {
     if (signal.number == SIGCHLD) return;
     const bool ends = launch::ends_the_job(signal.number);
-    const bool second_ctrl_c = is_ending_ && signal.from_terminal;
-    is_ending_ |= ends;
-    if (second_ctrl_c) patience_ = kUnheard;
+    // It waits neither for the ranks nor for a reader of their output that has stalled.
+    const bool is_last =
+        ends && is_ending() && (signal.from_terminal || now - ending_since_ > job_.options.grace);
+    if (ends) ending_since_ = std::min(ending_since_, now);
+    if (is_last) hangs_up_at_ = std::min(hangs_up_at_, now + kTimeToHangUp);
     for (const Machine& machine : machines_) {
       // A launcher that has no ranks yet would die of any signal.
       if (machine.runs() && (ends || machine.has_started_ranks))
-        machine.remote->send(Signal{second_ctrl_c ? SIGKILL : signal.number});
+        machine.remote->send(Signal{is_last ? SIGKILL : signal.number});
     }
   }
 
@@ -145,7 +149,7 @@ class Head {
     const auto works = [&](const Machine& each) {
       return each.state == kHolding && is_heard(each);
     };
-    const bool can_hear = is_ending_ || std::ranges::any_of(machines_, is_heard);
+    const bool can_hear = is_ending() || std::ranges::any_of(machines_, is_heard);
     const bool is_done = std::ranges::none_of(machines_, works);
     for (Machine& machine : machines_) {
       machine.missed =
@@ -184,8 +188,9 @@ class Head {
   Places places_{job_, settings_, machines_, input_, [this](const auto& text) { say(text); }};
   Duration connecting_for_{0};
   Duration meeting_for_{0};
-  bool is_ending_ = false;                                          // By a signal.
-  Duration patience_ = std::max(job_.options.grace, 2 * kUnheard);  // With a silent host.
+  Time ending_since_ = kNever;  // By a signal.
+  Time hangs_up_at_ = kNever;
+  const Duration patience_ = std::max(job_.options.grace, 2 * kUnheard);  // With a silent host.
 };
 
 }  // namespace

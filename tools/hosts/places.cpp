@@ -42,6 +42,7 @@ void recall(Machine* claimant) {
 Places::Places(const Job& job, const Settings& settings, std::deque<Machine>& machines,
                InputFeed& input, launch::Voice say)
     : job_(job),
+      settings_(settings),
       machines_(machines),
       input_(input),
       say_(std::move(say)),
@@ -73,7 +74,10 @@ void Places::handle(Machine& machine, const Ended& ended) {
                      launch::describe_status(ended.status)));
   }
   note_end(machine, launch::exit_code_of(ended.status), monotonic_now());
-  machine.state = machine.state == kRecalled ? kIdle : kEnded;
+  // A replacement tires of waiting for ranks that compute for long, and must then come again.
+  const bool has_tired = machine.state == kClaiming &&
+                         monotonic_now() - machine.started_at >= settings_.startup_timeout;
+  machine.state = machine.state == kRecalled || has_tired ? kIdle : kEnded;
 }
 
 void Places::lose(Machine& machine, const std::string& what) {
@@ -131,6 +135,7 @@ void Places::start(Machine& machine, uint32_t node, bool is_replacement) {
   options.replacement = is_replacement;
   machine.state = places_[node].holder == &machine ? kHolding : kClaiming;
   machine.node = node;
+  machine.started_at = monotonic_now();
   machine.is_replacement = is_replacement;
   machine.has_started_ranks = false;
   machine.failed_at = kNever;

@@ -36,6 +36,7 @@ struct Machine {
 
   // Of its latest launcher.
   uint32_t node = 0;
+  Time started_at{0};
   bool is_replacement = false;
   bool has_started_ranks = false;
   bool is_stopped = false;
@@ -81,6 +82,7 @@ class Places {
   void give_place_to(Machine& machine);
 
   const Job& job_;
+  const Settings& settings_;
   std::deque<Machine>& machines_;
   InputFeed& input_;
   launch::Voice say_;
