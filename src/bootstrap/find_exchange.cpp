@@ -46,6 +46,14 @@ void require_job_of_one() {
   const auto* stated = std::ranges::find_if(kSizeVariables, is_set);
   const char* name = stated != std::end(kSizeVariables) ? *stated : "SLURM_NTASKS";
   if (const std::string size = environment_value(name).value_or("1"); size != "1") {
+#ifndef LATECOMER_HAVE_PMIX
+    if (is_set("PMIX_RANK")) {
+      throw Error(LC_ERR_STARTUP,
+                  "this job was started through PMIx, and Latecomer was built without PMIx's "
+                  "headers. Build it again with them, give lc_config an allgather, or use "
+                  "`latecomer run` or srun --mpi=pmi2");
+    }
+#endif
     throw Error(LC_ERR_STARTUP,
                 fmt::format("{}={} says that this process is not alone, but nothing says how to "
                             "reach the others: use `latecomer run`, mpirun, srun --mpi=pmix or "
