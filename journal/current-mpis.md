@@ -26,6 +26,8 @@ Two failures of the new tests were Open MPI's, and came without the shim too:
 - `MPI_Finalize` hung in its last fence within the first two jobs of each of three series, with three of six ranks killed. With `async_mpi_finalize`, 100 jobs of 100 ended.
 - A nonblocking collective that meets the loss between two of its stages gives no ULFM class: the 21st job without the shim, and the 6th and 7th with it, whose carried sums have several rounds. For those, the shim now supplies the class.
 
+Three of six ranks were also killed at random times within 33 ms, and so during repairs: 75 jobs of 75, on one, three and six nodes, ended with exact sums.
+
 MPICH's ULFM was not tried, and the shim does not look for it.
 
 ## Every call

@@ -10,6 +10,7 @@ from prefixes import prefix
 from programs import BIN, ProgramTest, run
 
 HERE = Path(__file__).parent
+DEADLINE_S = 2
 LIB = BIN.parent / "lib"
 # The environment, the compiler wrapper and the library of each kind of MPI.
 KINDS = {"openmpi": ("openmpi", "mpicc", "libmpi.so.40"),
@@ -79,6 +80,8 @@ class Ulfm(ProgramTest):
                           *scenario, options="--with-ft ulfm --mca async_mpi_finalize 1")
         self.assertEqual(finished.stdout.count(f"finished on {survivors}\n"), survivors, finished.stderr)
         self.assertIn(f"over all {survivors} ranks", finished.stderr)
+        for seconds in re.findall(r"error after (\S+) s", finished.stdout):
+            self.assertLess(float(seconds), DEADLINE_S)
         return finished.stderr
 
     def test_sums_are_exact_and_taken_after_each_loss(self):
@@ -86,6 +89,10 @@ class Ulfm(ProgramTest):
             for nodes in 1, 2, 6:
                 with self.subTest(scenario, nodes=nodes):
                     self.assertNotRegex(self.play(6, nodes, 3, scenario, 0, 4, 2), "allreduce .*carried")
+
+    def test_ranks_may_die_at_any_time_also_during_a_repair(self):
+        for nodes, delays_us in (1, (3000, 5000, 20000)), (3, (500, 9000, 9000)), (6, (15000, 1000, 30000)):
+            self.play(6, nodes, 3, "any_time", *delays_us)
 
     def test_a_carried_sum_fails_as_mpis_own_would(self):
         self.assertRegex(self.play(5, 2, 3, "carried", 1, 3), "iallreduce .*carried")

@@ -94,8 +94,10 @@ static MPI_Comm outlive(int victims, char** victim) {
   for (int step = 0; step < (victims + 1) * kStepsForALoss;) {
     const int is_due = repairs < victims && step == (repairs + 1) * kStepsForALoss;
     if (is_due && me == atoi(victim[repairs])) be_lost();
+    const double began = MPI_Wtime();
     int good =
         (is("overlapped") || is("carried") ? overlapped_step : blocking_sum)(comm) == MPI_SUCCESS;
+    if (!good) printf("error after %.3f s\n", MPI_Wtime() - began);
     if (!good) MPIX_Comm_revoke(comm);
     if (MPIX_Comm_agree(comm, &good) == MPI_SUCCESS && good) {
       ++step;
@@ -105,6 +107,27 @@ static MPI_Comm outlive(int victims, char** victim) {
     }
   }
   EXPECT(repairs == victims);
+  return comm;
+}
+
+static void die(int signal) { raise(SIGKILL); }
+
+/* The first ranks die after so many microseconds each, whatever they are doing. */
+static MPI_Comm outlive_at_any_time(int victims, char** delay_us) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  const int survivors = size_of(comm) - victims;
+  int good = 1;
+  MPIX_Comm_agree(comm, &good);
+  signal(SIGALRM, die);
+  if (me < victims) ualarm(atoi(delay_us[me]), 0);
+  for (int steps_since = 0; steps_since < kStepsForALoss;) {
+    good = blocking_sum(comm) == MPI_SUCCESS && overlapped_step(comm) == MPI_SUCCESS;
+    if (!good) MPIX_Comm_revoke(comm);
+    if (MPIX_Comm_agree(comm, &good) != MPI_SUCCESS || !good)
+      comm = repaired(comm);
+    else if (size_of(comm) == survivors)
+      ++steps_since;
+  }
   return comm;
 }
 
@@ -167,6 +190,7 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   scenario = argv[1];
   const MPI_Comm comm = is("revoked")      ? revoke_healthy()
+                        : is("any_time")   ? outlive_at_any_time(argc - 2, argv + 2)
                         : is("bystanders") ? stand_by()
                                            : outlive(argc - 2, argv + 2);
   const int size = size_of(comm);
