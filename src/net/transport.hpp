@@ -124,7 +124,7 @@ class Transport {
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
   // A hint that a frame will soon go there. Most peers get only a few in a step, and find cold
   // caches.
-  virtual void prefetch_path(JobRank /*to*/) const {}
+  virtual void prefetch_path(JobRank /*to*/, const std::byte* /*body*/) const {}
   // Writes what it can at once, and reads nothing.
   virtual void flush() = 0;
   // Bytes given to send that have not been handed to the network yet.

@@ -42,12 +42,12 @@ void Registry::close() {
 }
 
 Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home, Access access) {
-  Entry* const* hinted = by_page_.find(page_of(bytes));
+  Entry* const* hinted = by_page_.find(page_of(bytes.data()));
   if (hinted != nullptr && (*hinted)->serves(bytes, access)) return **hinted;
   const auto known =
       std::ranges::find_if(entries_, [&](const Entry& some) { return some.serves(bytes, access); });
   Entry& entry = known != entries_.end() ? *known : add(whole_pages(bytes), &home, access);
-  by_page_.find_or_add(page_of(bytes)) = &entry;
+  by_page_.find_or_add(page_of(bytes.data())) = &entry;
   return entry;
 }
 

@@ -39,6 +39,7 @@ class Registry {
     ++entry.pins;
     return {&entry, Unpin{this}};
   }
+  void prefetch(const std::byte* body) const { by_page_.prefetch(page_of(body)); }
   // Lets go of the pages of memory that has been unmapped.
   void forget_unmapped();
   // Ends every registration, for a card that is closing. Pins may still be dropped.
@@ -83,8 +84,8 @@ class Registry {
     prefetch_for_writing(entry.next ? entry.next : &entry, kCacheLineBytes);
     return *(last_source_ = &entry);
   }
-  static uint32_t page_of(std::span<std::byte> bytes) {
-    return reinterpret_cast<uintptr_t>(bytes.data()) / (4 * kKiB);
+  static uint32_t page_of(const std::byte* data) {
+    return reinterpret_cast<uintptr_t>(data) / (4 * kKiB);
   }
   Entry& find(std::span<std::byte> bytes, const Home& home, Access access);
   Entry& add(std::span<std::byte> bytes, const Home* home, Access access);

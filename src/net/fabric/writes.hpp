@@ -13,6 +13,14 @@ class Writes {
  public:
   // Those that have ended are used again, the warmest first.
   struct alignas(kCacheLineBytes) Pending {
+    // What its end touches. The card was the last to read the trailer, which is soon used again.
+    void prefetch() const {
+      __builtin_prefetch(owner.get());
+      __builtin_prefetch(until_written.get());
+      __builtin_prefetch(pin.get());
+      prefetch_for_writing(trailer, kUsualTrailerBytes);
+    }
+
     Link* link = nullptr;
     Owner owner;
     Owner until_written;
@@ -44,8 +52,6 @@ class Writes {
   Pending& operator[](uint32_t id) { return pending_[id]; }
   void remove(uint32_t id) {
     Pending& pending = pending_[id];
-    // The card was the last to read it.
-    prefetch_for_writing(pending.trailer, kUsualTrailerBytes);
     pending.pin.reset();
     pending.until_written.reset();
     pending.owner.reset();
