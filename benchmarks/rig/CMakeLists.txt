@@ -13,6 +13,10 @@ add_library(rig_fabric SHARED provider.cpp provider_transfers.cpp slow_motion.cp
 target_link_libraries(rig_fabric PRIVATE lc_rig ${CMAKE_DL_LIBS})
 set_target_properties(rig_fabric PROPERTIES OUTPUT_NAME fabric SOVERSION 1)
 
+# profile_turns.py compiles this again for itself.
+add_library(rig_call_log OBJECT call_log.cpp)
+target_link_libraries(rig_call_log PRIVATE lc_rig)
+
 add_executable(rig_calibrate calibrate.cpp folding_load.cpp)
 target_link_libraries(rig_calibrate PRIVATE lc_calibrate lc_rig)
 
