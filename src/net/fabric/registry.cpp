@@ -7,7 +7,7 @@
 namespace lc::net::fabric {
 namespace {
 
-// Each is searched for what is new.
+// A card has room for only so many.
 constexpr size_t kMostEntries = 8192;
 
 // The card pins whole pages anyway, and the next body there may be a little longer.
@@ -30,6 +30,9 @@ void Registry::forget_if(Predicate unwanted) {
   by_page_ = {};
   last_source_ = nullptr;
   for (Entry& entry : entries_) entry.next = nullptr;
+  for (Entry& entry : entries_) {
+    if (entry.has_home) by_page_.find_or_add(entry.page, &entry);
+  }
 }
 
 void Registry::forget_unmapped() {
@@ -41,13 +44,15 @@ void Registry::close() {
   for (Entry& entry : entries_) entry.region.reset();
 }
 
+// Bodies are longer than a page, so two that start in the same one have the same place. The longer
+// then serves both.
 Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home, Access access) {
-  Entry* const* hinted = by_page_.find(page_of(bytes.data()));
-  if (hinted != nullptr && (*hinted)->serves(bytes, access)) return **hinted;
-  const auto known =
-      std::ranges::find_if(entries_, [&](const Entry& some) { return some.serves(bytes, access); });
-  Entry& entry = known != entries_.end() ? *known : add(whole_pages(bytes), &home, access);
-  by_page_.find_or_add(page_of(bytes.data())) = &entry;
+  const uint32_t page = page_of(bytes.data());
+  Entry* const* known = by_page_.find(page);
+  if (known != nullptr && (*known)->serves(bytes, access)) return **known;
+  Entry& entry = add(whole_pages(bytes), &home, access);
+  entry.page = page;
+  by_page_.find_or_add(page) = &entry;
   return entry;
 }
 

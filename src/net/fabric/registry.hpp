@@ -69,6 +69,7 @@ class Registry {
     Access access;
     bool has_home;
     bool is_kept = false;
+    uint32_t page = 0;  // In `by_page_`.
     std::shared_ptr<const void> kept;
     std::unique_ptr<Region> region;
     std::list<Entry>::iterator position;
@@ -98,7 +99,7 @@ class Registry {
 
   Card& card_;
   std::list<Entry> entries_;  // The newest first.
-  FlatMap<Entry*> by_page_;   // A hint, for bodies that start there.
+  FlatMap<Entry*> by_page_;   // The newest for a body that starts there.
   Entry* last_source_ = nullptr;
   std::vector<std::weak_ptr<const void>> mappings_;  // Of the entries, each once.
   uint64_t bytes_ = 0;
