@@ -21,6 +21,7 @@ Time ProgressEngine::time_of_arrival(bool has_payload) {
 }
 
 void ProgressEngine::prefetch(JobRank from) const {
+  pacer_.prefetch(from);
   for (const CommDriver& driver : drivers_.awake() | std::views::take(2)) driver.prefetch(from);
 }
 

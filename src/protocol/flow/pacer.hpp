@@ -70,6 +70,7 @@ class Pacer {
   // The network has dropped packets on the way to that peer.
   void handle_loss(JobRank to);
 
+  void prefetch(JobRank peer) const { peers_.prefetch(peer); }
   bool has_envelopes() const { return !outbox_.empty() || !held_.empty(); }
   // Whether a payload waits for the backlog to shrink, of which a socket gives no sign.
   bool awaits_backlog() const { return awaits_backlog_; }
