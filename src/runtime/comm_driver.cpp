@@ -138,7 +138,8 @@ Rank CommDriver::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
   constexpr uint64_t kUsualListBytes = 6 * kCacheLineBytes;
   lc::prefetch(memory_.at(entry.input, 1).data(), kUsualListBytes);
   const HaloTable table(memory_, entry.input);
-  halo_receives_.push_back({seq, rank, table.receives()});
+  halo_receives_.resize(size_t{protocol::kWindow} * memory_.local_ranks());
+  halo_receives(seq, entry.local_index) = table.receives();
 
   for (uint32_t index = 0; index < table.sends().size(); ++index) {
     const HaloTable::Item& item = table.sends()[index];
@@ -200,11 +201,8 @@ Payload CommDriver::halo_payload(Seq seq, uint64_t place, uint64_t bytes) {
 
 void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
                             uint64_t offset) {
-  const auto local = std::ranges::find_if(halo_receives_, [&](const HaloReceives& each) {
-    return each.rank == rank && each.seq == seq;
-  });
-  local->items[index].data.store(SharedBlock::of(payload).address + offset,
-                                 std::memory_order_release);
+  halo_receives(seq, group_->layout().local_index(rank))[index].data.store(
+      SharedBlock::of(payload).address + offset, std::memory_order_release);
   if (halo_blocks_.empty() || halo_blocks_.back().second != payload)
     halo_blocks_.emplace_back(seq, payload);
 }
@@ -214,7 +212,6 @@ void CommDriver::committed(Seq seq) {
   if (unacknowledged_sends_) unacknowledged_sends_->wake_overdue_stripes();
   const engine::LinkPolicy policy = engine::link_policy(services_.pacer.link());
   if (memory_.header().link_policy.load() != policy) memory_.header().link_policy = policy;
-  std::erase_if(halo_receives_, [&](const HaloReceives& each) { return each.seq == seq; });
   halo_digests_.forget(seq);
   // The ranks cannot have copied the blocks of this very operation yet.
   if (halo_blocks_.empty() || halo_blocks_.front().first >= seq) return;

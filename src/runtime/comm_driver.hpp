@@ -70,12 +70,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   engine::NodeEngine& engine() { return engine_; }
 
  private:
-  struct HaloReceives {
-    Seq seq;
-    Rank rank;
-    std::span<shm::HaloTable::Item> items;
-  };
-
   engine::OpView* find(Seq seq) override;
   Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) override;
   protocol::Arrivals arrivals(Seq seq) override;
@@ -113,6 +107,10 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     services_.watchdog.raise(group_->id(), std::move(complaint));
   }
 
+  // Of a rank that has entered that exchange, until it is committed.
+  std::span<shm::HaloTable::Item>& halo_receives(Seq seq, uint32_t local_index) {
+    return halo_receives_[seq % protocol::kWindow * memory_.local_ranks() + local_index];
+  }
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
 
   std::shared_ptr<const Group> group_;
@@ -127,8 +125,8 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::shared_ptr<UnacknowledgedSends> unacknowledged_sends_;
   shm::LocalReducer reducer_;
   std::array<Ref<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
-  std::vector<HaloReceives> halo_receives_;  // Of the ranks in exchanges that are not committed.
-  shm::HaloDigests halo_digests_;            // Likewise.
+  std::vector<std::span<shm::HaloTable::Item>> halo_receives_;
+  shm::HaloDigests halo_digests_;  // Of the exchanges that are not committed.
   // Received halo blocks, until their receivers have copied them.
   std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
   engine::NodeEngine engine_;
