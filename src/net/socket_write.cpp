@@ -36,11 +36,15 @@ ssize_t splice_piece(int socket, FilePlace place, size_t bytes) {
   return result;
 }
 
-// The peer may answer, and a body be reused, before this thread is back from the kernel. The
-// sanitizers' own sendmsg would take that for a race, since it notes its reads only afterwards.
 ssize_t copy_pieces(int socket, std::span<iovec> pieces, int flags) {
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+#ifdef __SANITIZE_THREAD__
+  // The peer may answer, and a body be reused, before this thread is back from the kernel. The
+  // sanitizer's own sendmsg would take that for a race, since it notes its reads only afterwards.
   return ::syscall(SYS_sendmsg, socket, &message, MSG_NOSIGNAL | flags);
+#else
+  return ::sendmsg(socket, &message, MSG_NOSIGNAL | flags);
+#endif
 }
 
 }  // namespace

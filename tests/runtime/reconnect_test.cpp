@@ -28,20 +28,28 @@ uint64_t cookie_of(int socket) {
   return cookie;
 }
 
+bool swallows(int socket, size_t bytes) {
+  int armed = kNextWithAPayload;
+  if (bytes >= kCount && swallowing.compare_exchange_strong(armed, socket))
+    swallowing_cookie = cookie_of(socket);
+  return swallowing == socket && swallowing_cookie == cookie_of(socket);
+}
+
 }  // namespace
 }  // namespace lc::test
 
 // In place of the C library's.
 extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int socket, const msghdr* message,
                                                           int flags) {
-  using namespace lc::test;
   size_t bytes = 0;
   for (const iovec& part : std::span(message->msg_iov, message->msg_iovlen)) bytes += part.iov_len;
-  int armed = kNextWithAPayload;
-  if (bytes >= kCount && swallowing.compare_exchange_strong(armed, socket))
-    swallowing_cookie = cookie_of(socket);
-  const bool swallowed = swallowing == socket && swallowing_cookie == cookie_of(socket);
-  return swallowed ? bytes : ::syscall(SYS_sendmsg, socket, message, flags);
+  return lc::test::swallows(socket, bytes) ? bytes : ::syscall(SYS_sendmsg, socket, message, flags);
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t sendfile(int socket, int file, off_t* offset,
+                                                           size_t bytes) {
+  return lc::test::swallows(socket, bytes) ? bytes
+                                           : ::syscall(SYS_sendfile, socket, file, offset, bytes);
 }
 
 namespace lc::test {

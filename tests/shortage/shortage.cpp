@@ -160,6 +160,7 @@ LC_HOOK(epoll_ctl, static_cast<int>(b) == EPOLL_CTL_ADD ? kKernelMemory : kNone,
 LC_HOOK(poll, kKernelMemory, ENOMEM, -1)
 LC_HOOK(ppoll, kKernelMemory, ENOMEM, -1)
 LC_HOOK(send, kKernelMemory, ENOBUFS, -1)
+LC_HOOK(sendfile, kKernelMemory, ENOMEM, -1)
 LC_HOOK(sendmsg, kKernelMemory, ENOBUFS, -1)
 LC_HOOK(sendto, kKernelMemory, ENOBUFS, -1)
 LC_HOOK(setsockopt, kKernelMemory, ENOMEM, -1)
