@@ -129,7 +129,6 @@ class NodeEngine final : protocol::NodeIo {
   void committed(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override { return node_.memory.absent_ranks(seq); }
   protocol::LinkProfile link() override { return node_.pacer.link(); }
-  uint64_t sends_in_hop() const override { return node_.pacer.link().sends_in_hop(); }
   Time running_time(Time now) override { return node_.cores.running_time(now); }
 
   // Use this for any call that changes the participant, so that its tasks and timeout are looked at

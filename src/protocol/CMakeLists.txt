@@ -21,6 +21,7 @@ lc_component(protocol
     flow/spacing.cpp
     participant.cpp
     participant_commit.cpp
+    participant_entry.cpp
     plan/patience.cpp
   plan/planner.cpp
     plan/selector.cpp

@@ -18,9 +18,6 @@ constexpr Duration kStall = std::chrono::milliseconds(250);
 // fraction of the time that the node has been sending.
 constexpr int kIdleDivisor = 8;
 
-// So many different operations may take turns, and each find its schedule again.
-constexpr size_t kOperationsKept = 12;
-
 // Ranks that enter a halo exchange within this time of each other share its messages.
 constexpr Duration kHaloHold = std::chrono::microseconds(10);
 
@@ -61,97 +58,6 @@ Participant::Active& Participant::at(Seq seq) const {
   Active* active = find(seq);
   LC_CHECK(active != nullptr);
   return *active;
-}
-
-Participant::Active& Participant::add_active(Seq seq, const Operation& operation) {
-  // So that retiring cannot fail.
-  retired_.reserve(active_.size() + retired_.size() + 1);
-  return *active_.emplace_back(make_active(seq, operation));
-}
-
-std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Operation& operation) {
-  auto kept = std::ranges::find(
-      retired_.rbegin(), retired_.rend(), operation,
-      [](const auto& some) -> auto& { return some->context.operation(); });
-  const bool is_same = kept != retired_.rend();
-  if (!is_same && retired_.size() < kOperationsKept) {
-    return std::make_unique<Active>(
-        OpContext(layout_, self_, io_, ledger_.mechanisms(), seq, operation, options_.role));
-  }
-  const auto place = is_same ? std::prev(kept.base()) : retired_.begin();
-  std::unique_ptr<Active> active = std::move(*place);
-  retired_.erase(place);
-  static_cast<Progress&>(*active) = {};
-  active->context.restart(seq, operation);
-  active->relief.restart();
-  active->straggler_sum.reset();
-  if (!is_same) active->schedule.reset(), active->halo.reset();
-  if (active->schedule) active->schedule->restart();
-  if (active->halo) active->halo->restart();
-  return active;
-}
-
-void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
-  LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
-  Active& active = add_active(seq, operation);
-  if (options_.deadline > Duration::zero()) {
-    active.overdue = now + options_.deadline;
-    active.deadline = io_.running_time(now) + options_.deadline;
-  }
-  if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
-  if (is_scheduled(options_.algorithm, operation)) {
-    start_schedule(active);
-    stand_as_candidate(now, active);
-  } else if (operation.call.kind == Kind::kHalo) {
-    if (!active.halo) active.halo = std::make_unique<HaloExchange>(active.context);
-  } else if (operation.plan.straggler != Plan::kNoStraggler) {
-    active.straggler_sum = std::make_unique<StragglerSum>(active.context);
-  }
-  deliver_early(now, active);
-}
-
-void Participant::start_schedule(Active& active) {
-  std::span<const NodeId> declined;
-  if (Relief::is_eligible(options_.algorithm, active.context))
-    declined = relief_.handle_entry(active.context, active.relief);
-  if (!is_divided(active.context.operation(), options_.role.count))
-    return add_schedule(active, declined);
-  io_.start_stripes(active.context.seq(), declined);
-  if (!active.schedule) active.schedule = std::make_unique<DividedSchedule>();
-}
-
-void Participant::stand_as_candidate(Time now, Active& active) const {
-  if (!ledger_.mechanisms().allows(Mechanism::kStragglerClaims)) return;
-  const std::optional<Patience> patience =
-      options_.patience ? options_.patience
-                        : patience_.patience_for(active.context.operation(), io_.link());
-  active.context.set_time(now);
-  if (patience) active.schedule->stand_as_candidate(*patience);
-}
-
-void Participant::add_schedule(Active& active, std::span<const NodeId> declined) const {
-  if (!active.schedule) active.schedule = make_schedule(options_.algorithm, active.context);
-  for (const NodeId node : declined) active.schedule->handle_declined(node);
-  if (active.context.pieces().contains(0) &&
-      Relief::is_eligible(options_.algorithm, active.context))
-    active.schedule->measure_pace();
-}
-
-void Participant::handle_start(Time now, Seq seq, const Operation& operation,
-                               std::span<const NodeId> declined) {
-  Active& active = add_active(seq, operation);
-  add_schedule(active, declined);
-  deliver_early(now, active);
-}
-
-// Any for an earlier operation came after this stripe of it was finished.
-void Participant::deliver_early(Time now, Active& active) {
-  if (early_.empty()) return;
-  const Seq seq = active.context.seq();
-  for (auto& [from, message] : early_) {
-    if (message.seq == seq) deliver(now, active, from, std::move(message));
-  }
-  std::erase_if(early_, [&](const auto& early) { return early.second.seq <= seq; });
 }
 
 void Participant::handle_stripes_finished(Time now, Seq seq, const StripeReport& report) {
@@ -274,7 +180,7 @@ Refetcher* Participant::refetcher_of(Active& active) {
   return active.refetcher.get();
 }
 
-void Participant::offer_early(Seq seq, const std::optional<Bytes>& small_result) {
+void Participant::offer_early(Seq seq, std::optional<ByteView> small_result) {
   if (!small_result) return;
   ledger_.record_early_result(seq, *small_result);
   io_.output_arrived();

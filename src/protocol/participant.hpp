@@ -135,7 +135,7 @@ class Participant {
   void deliver(Time now, Active& active, NodeId from, Message&& message);
   void handle_lease(NodeId from, Lease lease);
   Refetcher* refetcher_of(Active& active);
-  void offer_early(Seq seq, const std::optional<Bytes>& small_result);
+  void offer_early(Seq seq, std::optional<ByteView> small_result);
   void note_activity(Time now, Active& active) const;
 
   void advance_after_piece(Time now, const Active& active);

@@ -45,7 +45,7 @@ bool Participant::acknowledge_next(Time now) {
                    .arrivals = next->arrivals.shifted(-now),
                    .queue = {std::exchange(longest_queue_, {}), self_},
                    .damaged = std::exchange(damaged_, {}),
-                   .sends_in_hop = io_.sends_in_hop()};
+                   .sends_in_hop = io_.link().sends_in_hop()};
   if (next->schedule)
     relief_.handle_report(next->context, next->relief, next->schedule->pace(), seen);
   agreement_.report(now, seen, seq, next->context.operation(), next->partial);

@@ -254,6 +254,50 @@ INSTANTIATE_TEST_SUITE_P(Lists, HaloMatch,
                          testing::Values(HaloCase{10, 10}, HaloCase{10, 12},
                                          HaloCase{10, std::nullopt}, HaloCase{std::nullopt, 10}));
 
+// An exchange takes over the one before it, with the order of its lists.
+TEST(HaloReuse, EachBlockReachesItsPlaceWhenTheListsChange) {
+  TestCluster cluster({1, 1}, 5);
+  const std::vector<std::vector<uint32_t>> orders{{0, 1, 2}, {0, 1, 2}, {2, 0, 1},   {2, 0, 1},
+                                                  {7, 1, 4}, {1},       {3, 2, 1, 0}};
+  for (Seq seq = 1; seq <= orders.size(); ++seq) {
+    HaloLists sender;
+    HaloLists receiver;
+    for (const uint32_t ordinal : orders[seq - 1]) {
+      sender.sends.push_back({{0, 1, ordinal}, 8, (10 * seq + ordinal) * kCacheLineBytes});
+      receiver.receives.push_back(
+          {{0, 1, ordinal}, 8, static_cast<uint32_t>(receiver.receives.size())});
+    }
+    cluster.issue_halo(0, seq, sender, seq * 10ms + seq % 2 * 2ms);
+    cluster.issue_halo(1, seq, receiver, seq * 10ms + 1ms);
+  }
+  cluster.run();
+  ASSERT_EQ(cluster.committed(1), orders.size());
+  for (Seq seq = 1; seq <= orders.size(); ++seq) {
+    Bytes expected;
+    for (const uint32_t ordinal : orders[seq - 1])
+      expected.push_back(std::byte(10 * seq + ordinal));
+    EXPECT_EQ(cluster.result(1, seq), expected);
+  }
+}
+
+TEST(Stripes, TakeWholeRoundsInTurnAndCountThem) {
+  for (const uint32_t pieces : {60, 61, 67, 128, 1024}) {
+    for (const uint32_t engines : {2, 3, 4}) {
+      const Operation operation{
+          .call = {.kind = Kind::kAllreduce, .type = LC_FLOAT64, .op = LC_SUM},
+          .count = pieces * 4096,
+          .plan = {.piece_elements = 4096, .row_nodes = 5}};
+      for (uint32_t index = 0; index < engines; ++index) {
+        const PieceSet set(operation, {index, engines});
+        uint32_t count = 0;
+        for (uint32_t piece = 0; piece < pieces; count += set.contains(piece++))
+          ASSERT_EQ(set.contains(piece), 1 + piece / 5 % (engines - 1) == index);
+        EXPECT_EQ(set.size(), count);
+      }
+    }
+  }
+}
+
 // Each rank of the first node sends the second node a block of 100 bytes, at these places and
 // times. Returns how many messages that took.
 size_t halo_messages(const std::vector<std::pair<uint64_t, Time>>& blocks) {

@@ -89,7 +89,7 @@ BUGS = {
     "a straggler counts its early ranks' sum again after it has gone ahead": (
         "../engine/node_engine_straggler.cpp", " && !early.ahead", "", "--claims"),
     "a straggler rounds a small sum before it is whole": (
-        "commit/straggler_sum.cpp", "added && sum_.ranks() == all ?", "added && sum_.ranks() + 1 >= all ?",
+        "commit/straggler_sum.cpp", "added && sum_.ranks() == all &&", "added && sum_.ranks() + 1 >= all &&",
         "--straggler"),
     "a substitute sends a result back to its owner": (
         "schedule/grid_schedule.cpp", "to != has_it &&", ""),

@@ -5,33 +5,37 @@
 namespace lc::protocol {
 
 StragglerSum::StragglerSum(OpContext& context)
-    : context_(context), straggler_(context.operation().plan.straggler), sum_(context.operation()) {
+    : context_(context), straggler_(context.operation().plan.straggler) {
   AgreementTree tree(context.layout(), context.self(), context.operation().plan.tree_radix);
   next_ = tree.parent.value_or(straggler_);
-  missing_ = std::move(tree.children);
-  std::erase(missing_, straggler_);
-  missing_.push_back(context.self());
+  awaited_ = std::move(tree.children);
+  std::erase(awaited_, straggler_);
+  awaited_.push_back(context.self());
+  restart();
 }
 
-std::optional<Bytes> StragglerSum::handle_arrival(ByteView partial) {
+void StragglerSum::restart() {
+  missing_ = awaited_;
+  sum_.restart(context_.operation());
+}
+
+std::optional<ByteView> StragglerSum::handle_arrival(ByteView partial) {
   return add(context_.self(), partial, context_.layout().ranks_on(context_.self()).size());
 }
 
-std::optional<Bytes> StragglerSum::handle_message(NodeId from, const Message& message) {
+std::optional<ByteView> StragglerSum::handle_message(NodeId from, const Message& message) {
   const auto* part = std::get_if<ForStraggler>(&message.topic);
   if (!part || part->ranks == 0 || part->ranks >= context_.layout().rank_count())
     return std::nullopt;
   return add(from, message.value(), part->ranks);
 }
 
-std::optional<Bytes> StragglerSum::add(NodeId from, ByteView partial, uint32_t ranks) {
+std::optional<ByteView> StragglerSum::add(NodeId from, ByteView partial, uint32_t ranks) {
   const uint32_t all = context_.layout().rank_count();
   if (context_.self() == straggler_) {
     const bool added = sum_.ranks() + ranks <= all && sum_.add(partial, ranks);
-    const auto rounded = [&](Bytes result) {
-      return sum_.round(result) ? std::optional(result) : std::nullopt;
-    };
-    return added && sum_.ranks() == all ? rounded({}) : std::nullopt;
+    const bool rounded = added && sum_.ranks() == all && sum_.round(result_);
+    return rounded ? std::optional<ByteView>(result_) : std::nullopt;
   }
   const bool whole = std::erase(missing_, from) > 0 && sum_.add(partial, ranks) && missing_.empty();
   if (const auto all_of_them = whole ? sum_.partial() : std::nullopt)

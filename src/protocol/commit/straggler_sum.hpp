@@ -17,18 +17,23 @@ class StragglerSum {
  public:
   explicit StragglerSum(OpContext& context);
 
-  // Each of these returns the result, once and on the straggler only.
-  std::optional<Bytes> handle_arrival(ByteView partial);
-  std::optional<Bytes> handle_message(NodeId from, const Message& message);
+  // Begins the context's next operation, which is just the same.
+  void restart();
+
+  // Each of these returns the result, once and on the straggler only. It lasts until the restart.
+  std::optional<ByteView> handle_arrival(ByteView partial);
+  std::optional<ByteView> handle_message(NodeId from, const Message& message);
 
  private:
-  std::optional<Bytes> add(NodeId from, ByteView partial, uint32_t ranks);
+  std::optional<ByteView> add(NodeId from, ByteView partial, uint32_t ranks);
 
   OpContext& context_;
   NodeId straggler_;
   NodeId next_;                  // Where this node's sum goes.
-  std::vector<NodeId> missing_;  // Of this node and its children.
+  std::vector<NodeId> awaited_;  // This node and its children.
+  std::vector<NodeId> missing_;
   SmallSum sum_;
+  Bytes result_;
 };
 
 }  // namespace lc::protocol

@@ -83,7 +83,7 @@ void Ledger::record_result(Seq seq, ByteView result) {
   LC_CHECK(result.size() <= kLongestSmallBytes);
   const size_t index = seq % results_.size();
   Result& slot = results_[index];
-  slot.bytes = result.size();
+  store_if_changed<uint64_t>(slot.bytes, result.size());
   copy_bytes(result, slot.bytes <= kSmallBytes ? slot.data.data() : long_results_[index].data());
 }
 

@@ -91,8 +91,8 @@ class Ledger {
   // What is chosen at the commit of one operation applies a window later. No rank can enter that
   // one before the commit, so all plan it alike.
   void record_shapes(Seq committing, const Shapes& shapes, const Stragglers& stragglers) {
-    shapes_[committing % kWindow] = shapes;
-    stragglers_[committing % kWindow] = stragglers;
+    store_if_changed(shapes_[committing % kWindow], shapes);
+    store_if_changed(stragglers_[committing % kWindow], stragglers);
   }
   const Shapes& shapes_for(Seq seq) const { return shapes_[seq % kWindow]; }
   const Stragglers& stragglers_for(Seq seq) const { return stragglers_[seq % kWindow]; }
@@ -128,6 +128,12 @@ class Ledger {
   Mechanisms& mechanisms() const { return mechanisms_; }
 
  private:
+  // Every rank reads these lines for every call, and keeps them unless they are written.
+  template <typename Value>
+  static void store_if_changed(Value& place, const Value& value) {
+    if (place != value) place = value;
+  }
+
   struct alignas(kCacheLineBytes) Result {
     uint64_t bytes;
     std::array<std::byte, kSmallBytes> data;  // Unless it is too long.

@@ -102,8 +102,6 @@ class NodeIo {
   // The local ranks that have not entered `seq`.
   virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
   virtual LinkProfile link() { return {}; }
-  // As in LinkProfile.
-  virtual uint64_t sends_in_hop() const { return 0; }
   // `now` on a clock that stands still while this node is paused.
   virtual Time running_time(Time now) { return now; }
   virtual void complain(Complaint complaint) = 0;

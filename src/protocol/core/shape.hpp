@@ -40,6 +40,7 @@ class Stragglers {
   void set(size_t size, std::optional<NodeId> node) {
     nodes_plus_one_[size] = node ? *node + 1 : 0;
   }
+  bool operator==(const Stragglers&) const = default;
 
  private:
   std::array<uint16_t, kSizeClasses> nodes_plus_one_;
