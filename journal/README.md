@@ -38,6 +38,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
 | [And over loopback, where sending is the cost?](expensive-sends.md) | It had a mode of its own, which paid nowhere else and was deleted. |
 | [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
+| [How quick can a short sum be?](agreement-in-datagrams.md) | Frequent messages go as datagrams, and the radix follows the cost of a send. On a card no other tree is quicker. |
 | [And once its messages cost 1.8 us?](one-tree.md) | One lopsided tree both ways, as wide as the network wants. The last node of a branch finishes its sum. |
 | [Must each halo block be a message?](halo-bundles.md) | No. Ranks put those for one node side by side, with the copy that they make anyway. |
 | [May a rank go on before the agreement?](local-completion.md) | If it asks to. Each rank judges its own readiness, which is never called success. |
@@ -56,6 +57,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What if another program wants the core?](busy-neighbour.md) | After one long yield, a waiting rank sleeps instead. |
 | [Who drives the network?](who-drives-the-network.md) | The node's lowest rank while it waits, and a thread otherwise. |
 | [How cheap can the engine be?](cheap-engine.md) | Its time is cache misses. It costs half as much as it did, and the step still misses 1.5 ms. |
+| [What need a step not build again?](reusing-a-step.md) | Whatever depends only on the plan. A steady step allocates nothing, which took a tenth off the engines' time. |
 | [Can several cores share a node's messages?](stripes.md) | Over RDMA, two more ranks run engines of their own, each for half of a vector's pieces. |
 | [What is left of the engine's cost?](what-is-left-of-the-cost.md) | 2,900 instructions an end, none of them dominant. Huge pages and prefetching were within the noise; a profile-guided build gained 15%. |
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
