@@ -58,5 +58,4 @@ A module for another PyTorch is an error, not rebuilt: two environments may shar
 ## What went wrong
 - The digest of "no callbacks added" became zero, which also stood for "from a callback". An old test of a failed callback caught the wrong sum.
 - On 1.13, a barrier after `new_group` hid that we made a group without Gloo when a member died as that connected.
-
-Not done: 2.14's experimental `reconfigure`, which Gloo has. It raises an error.
+- A handle kept the very exception that it raised, whose traceback held the handle. The collector cannot see such a cycle through C++, so every failure leaked the program's frames. It now raises a copy.

@@ -1,11 +1,13 @@
 """Tests that all ranks of a PyTorch job run together. jobs_test.py starts them."""
 
+import contextlib
 import copy
 import functools
 import itertools
 import threading
 import time
 import unittest
+import weakref
 from datetime import timedelta
 
 import torch
@@ -284,6 +286,17 @@ class Groups(Test):
         ]:
             self.assertRaisesRegex(RuntimeError, text, call)
             dist.barrier()
+
+    def test_an_error_keeps_no_frame_alive(self):
+        def fail():
+            local = torch.ones(1)
+            work = dist.all_reduce(torch.ones(1 + RANK), group=dist.new_group(), async_op=True)
+            with contextlib.suppress(latecomer.Error):
+                work.wait()
+            self.assertTrue(work.is_completed())
+            return weakref.ref(local)
+
+        self.assertIsNone(fail()())
 
     def test_a_rank_cannot_skip_a_collective_by_getting_it_wrong(self):
         doomed = dist.new_group()

@@ -5,8 +5,8 @@ import socket
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from jobs_test import PYTHON, TORCHRUN, setUpModule  # noqa: F401
-from programs import ProgramTest, run
+from jobs_test import PYTHON, TORCHRUN, program, setUpModule  # noqa: F401
+from programs import ProgramTest, run, run_job
 
 STEP = "SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=2 SLURM_STEP_ID="
 SUM = """
@@ -47,6 +47,28 @@ class Restarts(ProgramTest):
         (script := self.scratch / "attempts.py").write_text(ATTEMPTS)
         finished = run("env", "GLOO_SOCKET_IFNAME=lo", *PYTHON, *TORCHRUN, "--nproc_per_node=2", "--max_restarts=3", script)
         self.assertEqual(re.findall(r"attempt \d has \d", self.output_of(finished)), ["attempt 3 has 2"] * 2)
+
+    def test_survivors_may_reconfigure_their_group_with_a_rank_that_was_outside(self):
+        finished = run_job(4, 2, *program(f"""
+            store = dist.FileStore("{self.scratch / 'store'}")
+            dist.destroy_process_group()
+            dist.init_process_group("latecomer", store=store, rank=rank, world_size=4, enable_reconfigure=True)
+            store.set(str(rank), dist._get_reconfigure_handle())
+            signal.alarm(30)
+            for uuid, members in enumerate(([0, 1, 2], [3, 2, 0])):
+                if rank in members:
+                    dist._reconfigure(uuid, [store.get(str(each)).decode() for each in members]).wait()
+                    dist.all_reduce(total := torch.tensor(rank), group=dist.new_group() if uuid else None)
+                    print("rank", dist.get_rank(), "of", dist.get_world_size(), "has", total.item(), flush=True)
+                    dist.barrier()
+                    rank == 1 and (time.sleep(0.2), os.kill(os.getpid(), signal.SIGKILL))
+                    try:
+                        dist.barrier()
+                    except RuntimeError as error:
+                        print("lost", error.failed_ranks, flush=True)"""))
+        self.assertCountEqual(re.findall(r"rank \d of.*|lost.*", finished.stdout),
+                              [f"rank {rank} of 3 has {total}" for rank in range(3) for total in (3, 5)] + ["lost [1]"] * 2,
+                              finished.stderr)
 
 
 class Store(ProgramTest):

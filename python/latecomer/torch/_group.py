@@ -12,6 +12,7 @@ from typing import Any
 import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
+from .._errors import ArgumentError
 from .._lifetime import Handle
 from . import _backend, _leaving
 from ._futures import origin_in_running_callback
@@ -32,14 +33,14 @@ class Group:
         self._global_ranks, self._wants_point_to_point = members.global_ranks, point_to_point
         self.comm = communicator_for(members, parent, ranks)
         self.point_to_point = point_to_point_for(members, point_to_point)
-        self._gate = open_gate(self.comm, members.timeout)
+        self.gate = open_gate(self.comm, members.timeout)
         _groups.add(self)
 
     def backend(self) -> Any:
-        return _backend.create(self._gate, self.point_to_point, self)
+        return _backend.create(self.comm.rank, self.comm.size, self, None)
 
     def origin(self) -> tuple[str | None, str, bool, bool]:
-        return origin_in_running_callback(self._gate)
+        return origin_in_running_callback(self.gate)
 
     def split(self, store: dist.Store, ranks: list[int], timeout: timedelta) -> Any:
         known = [self._global_ranks[rank] for rank in ranks] if self._global_ranks else []
@@ -50,6 +51,30 @@ class Group:
         return Group(Members(store, rank, size, timeout, []), None, [], self._wants_point_to_point).backend()
 
 
+class Reconfigurer:
+    """For `enable_reconfigure=True`: gives a back end new members, who may be new processes."""
+
+    def __init__(self, options: Any, is_default: bool, point_to_point: bool | None) -> None:
+        self._store, self._timeout = options.store, options.timeout
+        self._is_default, self._point_to_point = is_default, point_to_point
+        self.handle = f"latecomer-{options.group_rank:09}-{os.urandom(8).hex()}"
+
+    def place_among(self, handles: list[str] | set[str]) -> tuple[int, int]:
+        ordered = handles if isinstance(handles, list) else sorted(handles)
+        if self.handle not in ordered or len(set(ordered)) < len(ordered):
+            raise ArgumentError("the handles must all differ, and include this rank's own")
+        return ordered.index(self.handle), len(ordered)
+
+    def join(self, uuid: int, place: tuple[int, int], timeout: timedelta | None) -> Group:
+        store = dist.PrefixStore(f"reconfigured-{uuid}", self._store)
+        group = Group(Members(store, *place, timeout or self._timeout, []), None, [], self._point_to_point)
+        group.gate.set_timeout(self._timeout)
+        if self._is_default:
+            _leaving.set_world(group.comm)
+            _leaving.forget_exits(c10d._get_default_store())  # Their ranks are now others'.
+        return group
+
+
 def create(options: Any, own_options: Any) -> Any:
     """Only a group's members come here. `options` is PyTorch's _DistributedBackendOptions."""
     is_default = not dist.is_initialized()
@@ -58,6 +83,10 @@ def create(options: Any, own_options: Any) -> Any:
     ranks = options.global_ranks_in_group or range(options.group_size)
     members = Members(options.store, options.group_rank, options.group_size, options.timeout, ranks)
     wanted = own_options.get("point_to_point") if isinstance(own_options, dict) else None
+    if options.enable_reconfigure:
+        if is_default:
+            _leaving.set_world(None)
+        return _backend.create(members.rank, members.size, None, Reconfigurer(options, is_default, wanted))
     group = Group(members, _leaving.world(), ranks, wanted)
     if is_default:
         _leaving.set_world(group.comm)

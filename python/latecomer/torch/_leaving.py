@@ -25,7 +25,7 @@ _HAS_NO_SERVER = "latecomer/no-server"
 _presence: int | None = None
 _losses: dict[int, str] = {}  # By the address of the communicator.
 _world: Handle | None = None  # Of the latest default group that was ours.
-_exits_of_earlier_attempts: int | None = None
+_forgotten_exits: int | None = None
 
 
 @Notify
@@ -34,7 +34,7 @@ def _note_failure(cause: int, text: bytes, key: int) -> None:
         _losses[key] = text.decode(errors="replace")
 
 
-def set_world(comm: Handle) -> None:
+def set_world(comm: Handle | None) -> None:
     global _world
     _world = comm
 
@@ -46,30 +46,31 @@ def world() -> Handle | None:
 
 def forget_earlier_attempts(default_store: dist.Store) -> None:
     """torchrun keeps one store for all the attempts of a job."""
-    global _exits_of_earlier_attempts
-    if _exits_of_earlier_attempts is None and dist.is_torchelastic_launched():
-        _exits_of_earlier_attempts = default_store.add(_EXITS, 0)
+    if _forgotten_exits is None and dist.is_torchelastic_launched():
+        forget_exits(default_store)
+
+
+def forget_exits(default_store: dist.Store) -> None:
+    global _forgotten_exits
+    _forgotten_exits = _store_of_exits(default_store).add(_EXITS, 0)
 
 
 def _enter_exit(store: dist.Store, rank: int) -> None:
     store.add(f"{_EXITS}/{store.add(_EXITS, 1)}", rank + 1)
 
 
-def _bare_store() -> dist.Store:
-    return c10d._get_default_store()._underlying_non_prefix_store
-
-
-def _store_of_exits() -> dist.Store:
+def _store_of_exits(default_store: dist.Store) -> dist.Store:
     """Any store but our own file may be shared with other jobs, each under its prefix."""
-    return _bare_store() if _has_no_server() else c10d._get_default_store()
+    return default_store._underlying_non_prefix_store if _has_no_server(default_store) else default_store
 
 
 def announce() -> None:
     if not dist.is_initialized():
         return
+    store = c10d._get_default_store()
     with contextlib.suppress(RuntimeError):
-        _enter_exit(_store_of_exits(), dist.get_rank())
-    if isinstance(store := _bare_store(), dist.TCPStore):
+        _enter_exit(_store_of_exits(store), dist.get_rank())
+    if isinstance(store := store._underlying_non_prefix_store, dist.TCPStore):
         keep_until_exit(store)  # It may be this worker that serves it.
 
 
@@ -92,11 +93,11 @@ def stand_in_for_server(store: dist.Store, path: str, rank: int) -> None:
 
 def is_watched() -> bool:
     """Whether `who_is_gone` can tell of a worker that is killed."""
-    return dist.is_initialized() and bool(world() or _has_no_server())
+    return dist.is_initialized() and bool(world() or _has_no_server(c10d._get_default_store()))
 
 
-def _has_no_server() -> bool:
-    return _presence is not None and _bare_store().add(_HAS_NO_SERVER, 0) > 0
+def _has_no_server(default_store: dist.Store) -> bool:
+    return _presence is not None and default_store._underlying_non_prefix_store.add(_HAS_NO_SERVER, 0) > 0
 
 
 def _has_ended(rank: int) -> bool:
@@ -108,7 +109,7 @@ def _has_ended(rank: int) -> bool:
 
 
 def who_is_gone(members: Collection[int]) -> str | None:
-    if not dist.is_initialized():
+    if not (members and dist.is_initialized()):
         return None
     if comm := world():
         # The library tells at once of a failure that it knows.
@@ -116,9 +117,9 @@ def who_is_gone(members: Collection[int]) -> str | None:
         comm.use_if_there(lib.lc_comm_on_failure, None, None)
         if comm.pointer in _losses:
             return _losses.pop(comm.pointer)
-    store = _store_of_exits()
-    entries = range((_exits_of_earlier_attempts or 0) + 1, store.add(_EXITS, 0) + 1)
+    store = _store_of_exits(default_store := c10d._get_default_store())
+    entries = range((_forgotten_exits or 0) + 1, store.add(_EXITS, 0) + 1)
     gone = [store.add(f"{_EXITS}/{entry}", 0) - 1 for entry in entries]
-    if not comm and _has_no_server():
+    if not comm and _has_no_server(default_store):
         gone += [other for other in members if other != dist.get_rank() and _has_ended(other)]
     return next((f"rank {rank} exited early" for rank in gone if rank in members), None)

@@ -1,9 +1,6 @@
 #include "backend.hpp"
 
-#include <pybind11/chrono.h>
-#include <torch/csrc/utils/pybind.h>
-
-#include <torch/csrc/distributed/c10d/Store.hpp>
+#include <pybind11/stl.h>
 
 namespace lc::pytorch {
 
@@ -20,44 +17,11 @@ const Item& only(const std::vector<Item>& items) {
 
 }  // namespace
 
-Backend::Backend(std::shared_ptr<Gate> gate, std::shared_ptr<PointToPoint> point_to_point,
-                 PythonObject group)
-    : c10d::Backend(lc_comm_rank(gate->comm()), lc_comm_size(gate->comm())),
-      gate_(std::move(gate)),
-      point_to_point_(std::move(point_to_point)),
-      group_(std::move(group)) {}
-
-c10::intrusive_ptr<Backend::Options> Backend::getBackendOptions() {
-  return c10::make_intrusive<Options>(getBackendName(), gate_->timeout());
-}
-
-c10d::ErrorType Backend::getError() {
-  return gate_->has_failed() ? c10d::ErrorType::COMM_ERROR : c10d::ErrorType::SUCCESS;
-}
-
-void Backend::shutdown() {
-  const WithoutGil without_gil;
-  gate_->finish();
-  point_to_point_->close();
-}
-
-BackendPointer Backend::split(const StorePointer& store, const std::vector<int>& ranks,
-                              const c10::intrusive_ptr<Options>& options) {
-  if (std::ranges::count(ranks, rank_) == 0) return nullptr;
-  const py::gil_scoped_acquire gil;
-  return group_->attr("split")(store, ranks, options->timeout).cast<BackendPointer>();
-}
-
-BackendPointer Backend::merge(const StorePointer& store, const c10::intrusive_ptr<Options>& options,
-                              const int& rank, const int& size) {
-  const py::gil_scoped_acquire gil;
-  return group_->attr("merge")(store, rank, size, options->timeout).cast<BackendPointer>();
-}
-
 WorkPointer Backend::issue(OpType type, const char* title, const auto& options, const auto& plan) {
   const WithoutGil without_gil;
+  const std::shared_ptr<Gate> gate = members()->gate;
   const Milliseconds timeout =
-      options.timeout == c10d::kUnsetTimeout ? gate_->timeout() : options.timeout;
+      options.timeout == c10d::kUnsetTimeout ? gate->timeout() : options.timeout;
   Work::Description description{type, title, 0, library_has_deadline_ ? kNoTimeout : timeout};
   auto collective = std::make_unique<Collective>(rank_, size_);
   Tensors outputs;
@@ -66,16 +30,16 @@ WorkPointer Backend::issue(OpType type, const char* title, const auto& options, 
     outputs = plan(*collective);
     description.origin = origin_of(*collective);
   } catch (const py::error_already_set&) {
-    gate_->abort();  // Ctrl-C has come between two steps, and the others have seen the first.
+    gate->abort();  // Ctrl-C has come between two steps, and the others have seen the first.
     throw;
   } catch (...) {
     description.number = ++calls_;
-    c10::make_intrusive<Work>(gate_, description, nullptr, Tensors())->take_turn(false);
+    c10::make_intrusive<Work>(gate, description, nullptr, Tensors())->take_turn(false);
     throw;
   }
   description.number = ++calls_;
   auto work =
-      c10::make_intrusive<Work>(gate_, description, std::move(collective), std::move(outputs));
+      c10::make_intrusive<Work>(gate, description, std::move(collective), std::move(outputs));
   work->take_turn(!options.asyncOp);
   return work;
 }
@@ -84,7 +48,8 @@ Origin Backend::origin_of(Collective& collective) const {
   if (!is_in_callback) return {.added = 0};  // The gate knows which.
   const py::gil_scoped_acquire gil;
   const auto [label, name, insists, passes] =
-      group_->attr("origin")()
+      members()
+          ->group->attr("origin")()
           .cast<std::tuple<std::optional<std::string>, std::string, bool, bool>>();
   if (label) collective.add_label(*label);
   return {.callback = digest_of(name), .insists = insists, .passes = passes};
@@ -262,21 +227,24 @@ WorkPointer Backend::all_to_all_single(Tensor& output, Tensor& input,
 }
 
 WorkPointer Backend::send(Tensors& tensors, int to, int tag) {
-  return point_to_point_->send(only(tensors), to, tag, gate_->timeout());
+  const auto own = members();
+  return own->point_to_point->send(only(tensors), to, tag, own->gate->timeout());
 }
 
 WorkPointer Backend::recv(Tensors& tensors, int from, int tag) {
-  return point_to_point_->receive(only(tensors), from, tag, gate_->timeout());
+  const auto own = members();
+  return own->point_to_point->receive(only(tensors), from, tag, own->gate->timeout());
 }
 
 WorkPointer Backend::recvAnysource(Tensors& tensors, int tag) {
-  return point_to_point_->receive(only(tensors), std::nullopt, tag, gate_->timeout());
+  const auto own = members();
+  return own->point_to_point->receive(only(tensors), std::nullopt, tag, own->gate->timeout());
 }
 
 void Backend::monitoredBarrier(const c10d::BarrierOptions& options, bool waits_for_all) {
   c10d::BarrierOptions own = options;
-  if (own.timeout == c10d::kUnsetTimeout) own.timeout = gate_->timeout();
-  point_to_point_->gloo()->monitoredBarrier(own, waits_for_all);
+  if (own.timeout == c10d::kUnsetTimeout) own.timeout = members()->gate->timeout();
+  members()->point_to_point->gloo()->monitoredBarrier(own, waits_for_all);
 }
 
 int Backend::root_of(const auto& options) const {

@@ -15,18 +15,18 @@ inline thread_local bool is_in_callback = false;
 
 class Backend final : public c10d::Backend {
  public:
-  // `group` is the Python half: a latecomer.torch._group.Group.
-  Backend(std::shared_ptr<Gate> gate, std::shared_ptr<PointToPoint> point_to_point,
-          PythonObject group);
+  // `group` is the Python half, a latecomer.torch._group.Group. If `reconfigurer` is not None, that
+  // makes them, and there is none until then.
+  Backend(int rank, int size, const py::object& group, py::object reconfigurer);
   ~Backend() override { shutdown(); }
 
   const std::string getBackendName() const override { return "latecomer"; }
   c10::intrusive_ptr<Options> getBackendOptions() override;
   uint64_t getSequenceNumberForGroup() override { return calls_; }
   c10d::ErrorType getError() override;
-  void setTimeout(Milliseconds timeout) override { gate_->set_timeout(timeout); }
+  void setTimeout(Milliseconds timeout) override { members()->gate->set_timeout(timeout); }
   void enableCollectivesTiming() override {}  // As on Gloo: it is about a GPU's events.
-  void abort() override { gate_->abort(); }
+  void abort() override;
   void shutdown() override;  // Waits for no other rank.
 
   bool supportsSplitting() const override { return true; }
@@ -34,6 +34,11 @@ class Backend final : public c10d::Backend {
                        const c10::intrusive_ptr<Options>& options) override;
   BackendPointer merge(const StorePointer& store, const c10::intrusive_ptr<Options>& options,
                        const int& rank, const int& size) override;
+
+  bool supportsReconfigure() const override { return true; }
+  c10d::ReconfigureHandle get_reconfigure_handle() const override;
+  // Blocks until the new members have met.
+  WorkPointer reconfigure(const c10d::ReconfigureOptions& options) override;
 
   WorkPointer allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) override;
   WorkPointer allreduce_sparse(Tensors& tensors, const c10d::AllreduceOptions& options) override;
@@ -77,6 +82,17 @@ class Backend final : public c10d::Backend {
   void monitoredBarrier(const c10d::BarrierOptions& options, bool waits_for_all) override;
 
  private:
+  struct Members {
+    std::shared_ptr<Gate> gate;
+    std::shared_ptr<PointToPoint> point_to_point;
+    PythonObject group;
+  };
+
+  std::shared_ptr<const Members> members_if_any() const;
+  std::shared_ptr<const Members> members() const;
+  void adopt(const py::object& group);
+  const py::object& reconfigurer() const;
+
   // `plan` fills a Collective, and returns the tensors that the future will hold.
   WorkPointer issue(c10d::OpType type, const char* title, const auto& options, const auto& plan);
   Origin origin_of(Collective& collective) const;
@@ -92,9 +108,9 @@ class Backend final : public c10d::Backend {
   Collective::Blocks by_rank(const Tensors& blocks) const;
   Tensors split_rows(const Tensor& tensor, std::vector<int64_t> rows) const;
 
-  const std::shared_ptr<Gate> gate_;
-  const std::shared_ptr<PointToPoint> point_to_point_;
-  const PythonObject group_;
+  const PythonObject reconfigurer_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Members> members_;
   const bool library_has_deadline_ = std::getenv("LATECOMER_DEADLINE") != nullptr;
   std::atomic<uint64_t> calls_ = 0;
 };

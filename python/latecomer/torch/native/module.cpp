@@ -39,8 +39,9 @@ void translate(std::exception_ptr thrown) {
   try {
     if (thrown) std::rethrow_exception(thrown);
   } catch (const Error& error) {
+    // A copy, or its traceback would hold the program's frames in a cycle that runs through C++.
     const py::object made = error.in_python
-                                ? *error.in_python
+                                ? py::module_::import("copy").attr("copy")(*error.in_python)
                                 : py::module_::import("latecomer.torch._exceptions")
                                       .attr("error_of")(static_cast<int>(error.kind), error.what());
     py::set_error(py::type::of(made), made);
@@ -59,6 +60,7 @@ void bind_gate(py::module_& module) {
             return std::chrono::nanoseconds(gate.birth().time_since_epoch()).count();
           })
       .def("add_callback", add_callback)
+      .def("set_timeout", &Gate::set_timeout)
       .def("is_own_thread", &Gate::is_own_thread)
       .def(
           "require_running",
@@ -92,12 +94,9 @@ PYBIND11_MODULE(_backend, module) {
       }))
       .def("close", &PointToPoint::close, kWithoutGil);
   module.def("set_in_callback", [](bool is_in) { is_in_callback = is_in; });
-  module.def("create",
-             [](std::shared_ptr<Gate> gate, std::shared_ptr<PointToPoint> point_to_point,
-                py::object group) -> BackendPointer {
-               return c10::make_intrusive<Backend>(std::move(gate), std::move(point_to_point),
-                                                   share(std::move(group)));
-             });
+  module.def("create", [](int rank, int size, const py::object& group, py::object reconfigurer) {
+    return BackendPointer(c10::make_intrusive<Backend>(rank, size, group, std::move(reconfigurer)));
+  });
 }
 
 }  // namespace lc::pytorch
