@@ -37,4 +37,4 @@ So four nodes gain 12 to 19% over libfabric. Shared cores and capped links were 
 - Engines still have 5,300 us of work in a step, with next to no bytes. Receiving costs 5 to 9 us a message, and sending 0.1 to 3.4.
 - Ranks have 13,000 us on the rig, where they had 7,600. A take costs 2.3 copies and a claim 2.1 us, so cheap messages alone will not reach 1,500.
 - Engines still pack, and hash bodies that are longer than a slot.
-- `Transport::is_sound` served only the sums that verified their addends. It should go unless they win a second measurement.
+- `Transport::is_sound` served only the sums that verified their addends. It [has since gone](cheap-messages.md).
