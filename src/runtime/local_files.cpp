@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <fmt/std.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
