@@ -16,6 +16,21 @@ We had only ever run on Debian's 1.13. On 2.14, 89 cases were played beside Gloo
 
 The prototypes ran with three ranks on a shared Xeon, and the rest with two on a busy EPYC.
 
+Beside Gloo, by `benchmarks/torch_sums.py`: two ranks on two cores of a busy machine, one job for each version, and the median of three rounds' medians, in us. These are no figures to publish.
+
+| | Gloo | the Python group | native |
+|---|--:|--:|--:|
+| one node: 4 bytes | 231 | 182 | 14 |
+| the same, with `async_op` | 200 | 178 | 19 |
+| 64 KiB | 3,622 | 233 | 28 |
+| 25 MiB | 20,200 | 10,608 | 8,030 |
+| a node a rank: 4 bytes | 179 | 272 | 45 |
+| the same, with `async_op` | 191 | 346 | 62 |
+| 64 KiB | 3,552 | 358 | 171 |
+| 25 MiB | 29,120 | 30,517 | 25,653 |
+
+Later jobs, with more load, were up to twice as slow between nodes: see the comparison's figures below. A long sum is one call of the library on the tensor itself, so its differences are not the binding's.
+
 ## Why the wrappers of futures stay
 The plan was to delete them. The prototype's gate needs to know only that Python has taken a future: a later collective then waits in its call until that future's callbacks have returned. That fails in two ways.
 
