@@ -29,7 +29,8 @@ def planted_turns():
     own_ns = sum(cost * turns[name] for name, cost in PLANTED_NS.items()) + np.where(counted, TURN_NS, EMPTY_NS)
     return {**turns, "own_ns": own_ns - GAP_NS, "gap_ns": np.full_like(own_ns, GAP_NS),
             "posts": turns["send_control"] + turns["send_result"], "arrivals": turns["receive_control"].copy(),
-            "completions": turns["receive_control"].copy(), "own_work": np.zeros_like(own_ns)}
+            "completions": turns["receive_control"].copy(), "own_work": np.zeros_like(own_ns),
+            "stale": np.zeros_like(own_ns)}
 
 
 class Fit(unittest.TestCase):
@@ -44,6 +45,27 @@ class Fit(unittest.TestCase):
         turns["own_work"][1::50] = 1
         turns["own_ns"][1::50] += 9000
         turns["gap_ns"][2::20] = 30_000
+        self.assert_finds_what_was_planted(turns)
+
+    def test_a_turn_is_stale_only_if_slow_motion_has_aged_it(self):
+        end_us = np.array([0, 50, 8000, 8010, 16_000, 200_000])
+        turns = {name: np.zeros(6) for name in (*fit.RARE_EVENTS, "completions", "arrivals")}
+        turns |= {"end_ns": 1e3 * end_us, "receive_result": np.ones(6)}
+        turns["commit"][4] = 1
+        self.assertEqual(np.flatnonzero(fit.stale(turns, 400)).tolist(), [2])
+        self.assertFalse(fit.stale(turns, 1).any())
+
+    def test_stale_turns_are_charged_at_the_costs_of_the_others(self):
+        turns = planted_turns()
+        per_step = fit.costs_of(turns)[1]
+        turns["stale"][::2] = 1
+        turns["own_ns"][::2] += 3000 * turns["posts"][::2]
+        self.assert_finds_what_was_planted(turns)
+        self.assertEqual(fit.costs_of(turns)[1], per_step)
+
+    def test_an_event_that_only_stale_turns_have_is_still_charged(self):
+        turns = planted_turns()
+        turns["stale"] = turns["send_result"] > 0
         self.assert_finds_what_was_planted(turns)
 
     def test_the_transports_own_packets_count_as_control_messages(self):
