@@ -38,51 +38,44 @@ using lc::mpi::bytes_of;
   LC_COLLECTIVE(Reduce_scatter##suffix, Ireduce_scatter##suffix, reduce_scatter,                   \
                 bytes_of(blocks_of_all(comm), counts, type), (in, out, counts, type, op, comm),    \
                 const void* in, void* out, const Count counts[], MPI_Datatype type, MPI_Op op,     \
-                MPI_Comm comm) LC_COLLECTIVE(Reduce_scatter_block##suffix,                         \
-                                             Ireduce_scatter_block##suffix, reduce_scatter_block,  \
-                                             bytes_of(blocks_of_all(comm), count, type),           \
-                                             (in, out, count, type, op, comm), const void* in,     \
-                                             void* out, Count count, MPI_Datatype type, MPI_Op op, \
-                                             MPI_Comm comm)                                        \
-      LC_COLLECTIVE(Bcast##suffix, Ibcast##suffix, bcast, bytes_of(count, type),                   \
-                    (data, count, type, root, comm), void* data, Count count, MPI_Datatype type,   \
-                    int root, MPI_Comm comm)                                                       \
-          LC_COLLECTIVE(Allgather##suffix, Iallgather##suffix, allgather,                          \
-                        bytes_of(blocks_of_all(comm), out_count, out_type),                        \
-                        (in, in_count, in_type, out, out_count, out_type, comm), const void* in,   \
-                        Count in_count, MPI_Datatype in_type, void* out, Count out_count,          \
-                        MPI_Datatype out_type, MPI_Comm comm)                                      \
-              LC_COLLECTIVE(Allgatherv##suffix, Iallgatherv##suffix, allgatherv,                   \
-                            bytes_of(blocks_of_all(comm), out_counts, out_type),                   \
-                            (in, in_count, in_type, out, out_counts, out_offsets, out_type, comm), \
-                            const void* in, Count in_count, MPI_Datatype in_type, void* out,       \
-                            const Count out_counts[], const Offset out_offsets[],                  \
-                            MPI_Datatype out_type, MPI_Comm comm)                                  \
-                  LC_COLLECTIVE(Neighbor_alltoall##suffix, Ineighbor_alltoall##suffix,             \
-                                neighbor_alltoall,                                                 \
-                                bytes_of(blocks_of_neighbours(comm), out_count, out_type),         \
-                                (in, in_count, in_type, out, out_count, out_type, comm),           \
-                                const void* in, Count in_count, MPI_Datatype in_type, void* out,   \
-                                Count out_count, MPI_Datatype out_type, MPI_Comm comm)             \
-                      LC_COLLECTIVE(Neighbor_alltoallv##suffix, Ineighbor_alltoallv##suffix,       \
-                                    neighbor_alltoallv,                                            \
-                                    bytes_of(blocks_of_neighbours(comm), out_counts, out_type),    \
-                                    (in, in_counts, in_offsets, in_type, out, out_counts,          \
-                                     out_offsets, out_type, comm),                                 \
-                                    const void* in, const Count in_counts[],                       \
-                                    const Offset in_offsets[], MPI_Datatype in_type, void* out,    \
-                                    const Count out_counts[], const Offset out_offsets[],          \
-                                    MPI_Datatype out_type, MPI_Comm comm)                          \
-                          LC_COLLECTIVE(                                                           \
-                              Neighbor_alltoallw##suffix, Ineighbor_alltoallw##suffix,             \
-                              neighbor_alltoallw,                                                  \
-                              bytes_of(blocks_of_neighbours(comm), out_counts, out_types),         \
-                              (in, in_counts, in_offsets, in_types, out, out_counts, out_offsets,  \
-                               out_types, comm),                                                   \
-                              const void* in, const Count in_counts[],                             \
-                              const MPI_Aint in_offsets[], const MPI_Datatype in_types[],          \
-                              void* out, const Count out_counts[], const MPI_Aint out_offsets[],   \
-                              const MPI_Datatype out_types[], MPI_Comm comm)
+                MPI_Comm comm)                                                                     \
+  LC_COLLECTIVE(Reduce_scatter_block##suffix, Ireduce_scatter_block##suffix, reduce_scatter_block, \
+                bytes_of(blocks_of_all(comm), count, type), (in, out, count, type, op, comm),      \
+                const void* in, void* out, Count count, MPI_Datatype type, MPI_Op op,              \
+                MPI_Comm comm)                                                                     \
+  LC_COLLECTIVE(Bcast##suffix, Ibcast##suffix, bcast, bytes_of(count, type),                       \
+                (data, count, type, root, comm), void* data, Count count, MPI_Datatype type,       \
+                int root, MPI_Comm comm)                                                           \
+  LC_COLLECTIVE(Allgather##suffix, Iallgather##suffix, allgather,                                  \
+                bytes_of(blocks_of_all(comm), out_count, out_type),                                \
+                (in, in_count, in_type, out, out_count, out_type, comm), const void* in,           \
+                Count in_count, MPI_Datatype in_type, void* out, Count out_count,                  \
+                MPI_Datatype out_type, MPI_Comm comm)                                              \
+  LC_COLLECTIVE(Allgatherv##suffix, Iallgatherv##suffix, allgatherv,                               \
+                bytes_of(blocks_of_all(comm), out_counts, out_type),                               \
+                (in, in_count, in_type, out, out_counts, out_offsets, out_type, comm),             \
+                const void* in, Count in_count, MPI_Datatype in_type, void* out,                   \
+                const Count out_counts[], const Offset out_offsets[], MPI_Datatype out_type,       \
+                MPI_Comm comm)                                                                     \
+  LC_COLLECTIVE(Neighbor_alltoall##suffix, Ineighbor_alltoall##suffix, neighbor_alltoall,          \
+                bytes_of(blocks_of_neighbours(comm), out_count, out_type),                         \
+                (in, in_count, in_type, out, out_count, out_type, comm), const void* in,           \
+                Count in_count, MPI_Datatype in_type, void* out, Count out_count,                  \
+                MPI_Datatype out_type, MPI_Comm comm)                                              \
+  LC_COLLECTIVE(                                                                                   \
+      Neighbor_alltoallv##suffix, Ineighbor_alltoallv##suffix, neighbor_alltoallv,                 \
+      bytes_of(blocks_of_neighbours(comm), out_counts, out_type),                                  \
+      (in, in_counts, in_offsets, in_type, out, out_counts, out_offsets, out_type, comm),          \
+      const void* in, const Count in_counts[], const Offset in_offsets[], MPI_Datatype in_type,    \
+      void* out, const Count out_counts[], const Offset out_offsets[], MPI_Datatype out_type,      \
+      MPI_Comm comm)                                                                               \
+  LC_COLLECTIVE(                                                                                   \
+      Neighbor_alltoallw##suffix, Ineighbor_alltoallw##suffix, neighbor_alltoallw,                 \
+      bytes_of(blocks_of_neighbours(comm), out_counts, out_types),                                 \
+      (in, in_counts, in_offsets, in_types, out, out_counts, out_offsets, out_types, comm),        \
+      const void* in, const Count in_counts[], const MPI_Aint in_offsets[],                        \
+      const MPI_Datatype in_types[], void* out, const Count out_counts[],                          \
+      const MPI_Aint out_offsets[], const MPI_Datatype out_types[], MPI_Comm comm)
 
 LC_COLLECTIVE(Barrier, Ibarrier, barrier, 0, (comm), MPI_Comm comm)
 LC_COUNTED_COLLECTIVES(, int, int)

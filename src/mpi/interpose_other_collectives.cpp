@@ -47,58 +47,53 @@ void count_passed_on(Call call, MPI_Comm comm, MPI_Request* request,
 #define LC_UNEVEN_AS(buffer, Count, Offset) \
   buffer, const Count buffer##_counts[], const Offset buffer##_offsets[], MPI_Datatype buffer##_type
 
-#define LC_OTHER_COLLECTIVES(suffix, Count, Offset)                                               \
-  LC_PASSED_ON(Gather##suffix, Igather##suffix, kGather,                                          \
-               in == MPI_IN_PLACE ? 0 : bytes_of(in_count, in_type),                              \
-               (in == MPI_IN_PLACE ? out_type : in_type), (LC_EVEN(in), LC_EVEN(out), root),      \
-               const void* LC_EVEN_AS(in, Count), void* LC_EVEN_AS(out, Count), int root)         \
-  LC_PASSED_ON(Gatherv##suffix, Igatherv##suffix, kGather,                                        \
-               in == MPI_IN_PLACE ? 0 : bytes_of(in_count, in_type),                              \
-               (in == MPI_IN_PLACE ? out_type : in_type), (LC_EVEN(in), LC_UNEVEN(out), root),    \
-               const void* LC_EVEN_AS(in, Count), void* LC_UNEVEN_AS(out, Count, Offset),         \
-               int root)                                                                          \
-  LC_PASSED_ON(Scatter##suffix, Iscatter##suffix, kScatter,                                       \
-               out == MPI_IN_PLACE ? 0 : bytes_of(out_count, out_type),                           \
-               (out == MPI_IN_PLACE ? in_type : out_type), (LC_EVEN(in), LC_EVEN(out), root),     \
-               const void* LC_EVEN_AS(in, Count), void* LC_EVEN_AS(out, Count), int root)         \
-      LC_PASSED_ON(                                                                               \
-          Scatterv##suffix, Iscatterv##suffix, kScatter,                                          \
-          out == MPI_IN_PLACE ? 0 : bytes_of(out_count, out_type),                                \
-          (out == MPI_IN_PLACE ? in_type : out_type), (LC_UNEVEN(in), LC_EVEN(out), root),        \
-          const void* LC_UNEVEN_AS(in, Count, Offset), void* LC_EVEN_AS(out, Count),              \
-          int root) LC_PASSED_ON(Alltoall##suffix, Ialltoall##suffix, kAlltoall,                  \
-                                 bytes_of(blocks_of_all(comm), out_count, out_type), (out_type),  \
-                                 (LC_EVEN(in), LC_EVEN(out)), const void* LC_EVEN_AS(in, Count),  \
-                                 void* LC_EVEN_AS(out, Count))                                    \
-          LC_PASSED_ON(Alltoallv##suffix, Ialltoallv##suffix, kAlltoall,                          \
-                       bytes_of(blocks_of_all(comm), out_counts, out_type), (out_type),           \
-                       (LC_UNEVEN(in), LC_UNEVEN(out)),                                           \
-                       const void* LC_UNEVEN_AS(in, Count, Offset),                               \
-                       void* LC_UNEVEN_AS(out, Count, Offset))                                    \
-              LC_PASSED_ON(Alltoallw##suffix, Ialltoallw##suffix, kAlltoall,                      \
-                           bytes_of(blocks_of_all(comm), out_counts, out_type), (),               \
-                           (LC_UNEVEN(in), LC_UNEVEN(out)), const void* in,                       \
-                           const Count in_counts[], const Offset in_offsets[],                    \
-                           const MPI_Datatype in_type[], void* out, const Count out_counts[],     \
-                           const Offset out_offsets[], const MPI_Datatype out_type[])             \
-                  LC_PASSED_ON(Neighbor_allgather##suffix, Ineighbor_allgather##suffix,           \
-                               kNeighborAllgather,                                                \
-                               bytes_of(blocks_of_neighbours(comm), out_count, out_type),         \
-                               (in_type), (LC_EVEN(in), LC_EVEN(out)),                            \
-                               const void* LC_EVEN_AS(in, Count), void* LC_EVEN_AS(out, Count))   \
-                      LC_PASSED_ON(Neighbor_allgatherv##suffix, Ineighbor_allgatherv##suffix,     \
-                                   kNeighborAllgather,                                            \
-                                   bytes_of(blocks_of_neighbours(comm), out_counts, out_type),    \
-                                   (in_type), (LC_EVEN(in), LC_UNEVEN(out)),                      \
-                                   const void* LC_EVEN_AS(in, Count),                             \
-                                   void* LC_UNEVEN_AS(out, Count, Offset))                        \
-                          LC_PASSED_ON(Scan##suffix, Iscan##suffix, kScan, bytes_of(count, type), \
-                                       (type, op), (in, out, count, type, op), const void* in,    \
-                                       void* out, Count count, MPI_Datatype type, MPI_Op op)      \
-                              LC_PASSED_ON(Exscan##suffix, Iexscan##suffix, kScan,                \
-                                           bytes_of(count, type), (type, op),                     \
-                                           (in, out, count, type, op), const void* in, void* out, \
-                                           Count count, MPI_Datatype type, MPI_Op op)
+#define LC_OTHER_COLLECTIVES(suffix, Count, Offset)                                             \
+  LC_PASSED_ON(Gather##suffix, Igather##suffix, kGather,                                        \
+               in == MPI_IN_PLACE ? 0 : bytes_of(in_count, in_type),                            \
+               (in == MPI_IN_PLACE ? out_type : in_type), (LC_EVEN(in), LC_EVEN(out), root),    \
+               const void* LC_EVEN_AS(in, Count), void* LC_EVEN_AS(out, Count), int root)       \
+  LC_PASSED_ON(Gatherv##suffix, Igatherv##suffix, kGather,                                      \
+               in == MPI_IN_PLACE ? 0 : bytes_of(in_count, in_type),                            \
+               (in == MPI_IN_PLACE ? out_type : in_type), (LC_EVEN(in), LC_UNEVEN(out), root),  \
+               const void* LC_EVEN_AS(in, Count), void* LC_UNEVEN_AS(out, Count, Offset),       \
+               int root)                                                                        \
+  LC_PASSED_ON(Scatter##suffix, Iscatter##suffix, kScatter,                                     \
+               out == MPI_IN_PLACE ? 0 : bytes_of(out_count, out_type),                         \
+               (out == MPI_IN_PLACE ? in_type : out_type), (LC_EVEN(in), LC_EVEN(out), root),   \
+               const void* LC_EVEN_AS(in, Count), void* LC_EVEN_AS(out, Count), int root)       \
+  LC_PASSED_ON(Scatterv##suffix, Iscatterv##suffix, kScatter,                                   \
+               out == MPI_IN_PLACE ? 0 : bytes_of(out_count, out_type),                         \
+               (out == MPI_IN_PLACE ? in_type : out_type), (LC_UNEVEN(in), LC_EVEN(out), root), \
+               const void* LC_UNEVEN_AS(in, Count, Offset), void* LC_EVEN_AS(out, Count),       \
+               int root)                                                                        \
+  LC_PASSED_ON(Alltoall##suffix, Ialltoall##suffix, kAlltoall,                                  \
+               bytes_of(blocks_of_all(comm), out_count, out_type), (out_type),                  \
+               (LC_EVEN(in), LC_EVEN(out)), const void* LC_EVEN_AS(in, Count),                  \
+               void* LC_EVEN_AS(out, Count))                                                    \
+  LC_PASSED_ON(Alltoallv##suffix, Ialltoallv##suffix, kAlltoall,                                \
+               bytes_of(blocks_of_all(comm), out_counts, out_type), (out_type),                 \
+               (LC_UNEVEN(in), LC_UNEVEN(out)), const void* LC_UNEVEN_AS(in, Count, Offset),    \
+               void* LC_UNEVEN_AS(out, Count, Offset))                                          \
+  LC_PASSED_ON(Alltoallw##suffix, Ialltoallw##suffix, kAlltoall,                                \
+               bytes_of(blocks_of_all(comm), out_counts, out_type), (),                         \
+               (LC_UNEVEN(in), LC_UNEVEN(out)), const void* in, const Count in_counts[],        \
+               const Offset in_offsets[], const MPI_Datatype in_type[], void* out,              \
+               const Count out_counts[], const Offset out_offsets[],                            \
+               const MPI_Datatype out_type[])                                                   \
+  LC_PASSED_ON(Neighbor_allgather##suffix, Ineighbor_allgather##suffix, kNeighborAllgather,     \
+               bytes_of(blocks_of_neighbours(comm), out_count, out_type), (in_type),            \
+               (LC_EVEN(in), LC_EVEN(out)), const void* LC_EVEN_AS(in, Count),                  \
+               void* LC_EVEN_AS(out, Count))                                                    \
+  LC_PASSED_ON(Neighbor_allgatherv##suffix, Ineighbor_allgatherv##suffix, kNeighborAllgather,   \
+               bytes_of(blocks_of_neighbours(comm), out_counts, out_type), (in_type),           \
+               (LC_EVEN(in), LC_UNEVEN(out)), const void* LC_EVEN_AS(in, Count),                \
+               void* LC_UNEVEN_AS(out, Count, Offset))                                          \
+  LC_PASSED_ON(Scan##suffix, Iscan##suffix, kScan, bytes_of(count, type), (type, op),           \
+               (in, out, count, type, op), const void* in, void* out, Count count,              \
+               MPI_Datatype type, MPI_Op op)                                                    \
+  LC_PASSED_ON(Exscan##suffix, Iexscan##suffix, kScan, bytes_of(count, type), (type, op),       \
+               (in, out, count, type, op), const void* in, void* out, Count count,              \
+               MPI_Datatype type, MPI_Op op)
 
 LC_OTHER_COLLECTIVES(, int, int)
 #if MPI_VERSION >= 4

@@ -92,8 +92,8 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
   LC_SEND(Send##suffix, Isend##suffix, Count)                                                     \
   LC_SEND(Ssend##suffix, Issend##suffix, Count)                                                   \
   LC_SEND(Rsend##suffix, Irsend##suffix, Count)                                                   \
-      LC_INTERPOSE(Recv##suffix, void* data, Count count, MPI_Datatype type, int from, int tag,   \
-                   MPI_Comm comm, MPI_Status* status) {                                           \
+  LC_INTERPOSE(Recv##suffix, void* data, Count count, MPI_Datatype type, int from, int tag,       \
+               MPI_Comm comm, MPI_Status* status) {                                               \
     if (from == MPI_PROC_NULL)                                                                    \
       return LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status);                   \
     return transfer(                                                                              \

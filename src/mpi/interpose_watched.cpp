@@ -49,19 +49,19 @@ int on_window(MPI_Win window, Call call) {
     return LC_FORWARD(Name, count);                              \
   }
 
-#define LC_COUNTED_CALLS(suffix)                                                                 \
-  LC_MAKES_WINDOW(Win_create##suffix, 6, a4, a5)                                                 \
-  LC_MAKES_WINDOW(Win_allocate##suffix, 6, a3, a5)                                               \
-  LC_MAKES_WINDOW(Win_allocate_shared##suffix, 6, a3, a5)                                        \
-      LC_MOVES(Put##suffix, 8, a7, bytes_sent(a1, a2, a3))                                       \
-          LC_MOVES(Get##suffix, 8, a7, bytes_sent(a1, a2, a3))                                   \
-              LC_MOVES(Accumulate##suffix, 9, a8, bytes_sent(a1, a2, a3))                        \
-                  LC_MOVES(Get_accumulate##suffix, 12, a11, bytes_sent(a4, a5, a6))              \
-                      LC_MOVES(Rput##suffix, 9, a7, bytes_sent(a1, a2, a3))                      \
-                          LC_MOVES(Rget##suffix, 9, a7, bytes_sent(a1, a2, a3)) LC_MOVES(        \
-                              Raccumulate##suffix, 10, a8, bytes_sent(a1, a2, a3))               \
-                              LC_MOVES(Rget_accumulate##suffix, 13, a11, bytes_sent(a4, a5, a6)) \
-                                  LC_WATCHED(Buffer_detach##suffix, 2)
+#define LC_COUNTED_CALLS(suffix)                                     \
+  LC_MAKES_WINDOW(Win_create##suffix, 6, a4, a5)                     \
+  LC_MAKES_WINDOW(Win_allocate##suffix, 6, a3, a5)                   \
+  LC_MAKES_WINDOW(Win_allocate_shared##suffix, 6, a3, a5)            \
+  LC_MOVES(Put##suffix, 8, a7, bytes_sent(a1, a2, a3))               \
+  LC_MOVES(Get##suffix, 8, a7, bytes_sent(a1, a2, a3))               \
+  LC_MOVES(Accumulate##suffix, 9, a8, bytes_sent(a1, a2, a3))        \
+  LC_MOVES(Get_accumulate##suffix, 12, a11, bytes_sent(a4, a5, a6))  \
+  LC_MOVES(Rput##suffix, 9, a7, bytes_sent(a1, a2, a3))              \
+  LC_MOVES(Rget##suffix, 9, a7, bytes_sent(a1, a2, a3))              \
+  LC_MOVES(Raccumulate##suffix, 10, a8, bytes_sent(a1, a2, a3))      \
+  LC_MOVES(Rget_accumulate##suffix, 13, a11, bytes_sent(a4, a5, a6)) \
+  LC_WATCHED(Buffer_detach##suffix, 2)
 
 LC_COUNTED_CALLS()
 #if MPI_VERSION >= 4
