@@ -36,6 +36,7 @@ bool Station::grant_slots_to_one() {
 
 void Link::send(ByteView head, Body&& body) {
   const bool is_short = is_copied(body.bytes.size());
+  if (!is_short) station_.writes.prefetch_next_trailer();
   Outbox::Frame& frame =
       outbox_.add(ids_.next(!body.bytes.empty()), head, body,
                   is_short ? 0 : digest_to_send(station_.seals.body_key(), body));

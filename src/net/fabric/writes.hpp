@@ -60,6 +60,11 @@ class Writes {
   // A card may hold a link's writes for ever. Nobody needs what they say any more, so from now on
   // they keep their memory mapped, but not from being used for something else.
   void disown(const Link& link);
+  // In case it has gone cold since its last write ended.
+  void prefetch_next_trailer() const {
+    if (first_free_ < pending_.size())
+      prefetch_for_writing(pending_[first_free_].trailer, kUsualTrailerBytes);
+  }
 
  private:
   struct alignas(kCacheLineBytes) Trailer {
