@@ -2,7 +2,7 @@
 
 **Decision.** The link keeps its slots, grants and marks. It has one seal for a message at each end, flat records, and no allocation. A piece takes a third fewer instructions.
 **But an end of a message still costs 4.3 to 4.7 us on the rig, where we wanted 1:** [the figures](#where-that-leaves-the-step) are at the end. We had guessed wrong. The time is in cache misses, which are spread evenly.
-Ranks do not receive, a node keeps its three engines, and their pieces should be longer.
+Ranks do not receive, a node keeps its three engines, and their pieces now have 44 KiB.
 
 ## The problem
 
@@ -102,4 +102,4 @@ Each table was played by its own build: 8,192 ranks, rows of 8, seeds 231 to 233
 
 **So a piece's own cost has hardly fallen, and the modelled gain is mostly that of the longer pieces.** The takes' gain is from streaming and mapping ahead, not from this page.
 On a starved host, a1daf020 had read a fifth less than b27c3296 for every kind of piece, both at 32 KiB, and at full speed [3.5 against 5.4](stale-turns.md). We do not know why this run shows less.
-Fewer pieces share each cold start, which may explain some. And the fetching ahead came in between, and was not measured alone. A rank's claim also reads 2.8 us where it read 1.8.
+Fewer pieces share each cold start, which may explain some. And the fetching ahead came in between, and was not measured alone: it had dropped the fetch of a trailer's room at each send, which is back. A rank's claim also reads 2.8 us where it read 1.8.

@@ -128,11 +128,12 @@ TEST(Selector, DoesNotTakeABusyCardForASocket) {
   EXPECT_EQ(job.piece_bytes(), 64 * kKiB);
 }
 
-TEST(Selector, HalvesACardsPiecesIfSeveralEnginesShareThem) {
+TEST(Selector, ShortensACardsPiecesIfSeveralEnginesShareThem) {
   Job job(kCardRoundTrip, 256, {.engines = 3});
-  EXPECT_EQ(job.piece_bytes(), 32 * kKiB);
+  EXPECT_EQ(job.piece_bytes(), 44 * kKiB);
   job.run(8, 700us);
-  EXPECT_EQ(job.piece_bytes(), 32 * kKiB);
+  EXPECT_EQ(job.piece_bytes(), 44 * kKiB);
+  EXPECT_TRUE(is_divided(job.operation_of(4 * kMiB), 3));
   job.run(8, 400us, 0us, 1200 * kKiB);
   EXPECT_TRUE(is_divided(job.operation_of(1200 * kKiB), 3));
   EXPECT_EQ(job.piece_bytes(64 * kKiB), 8 * kKiB);
