@@ -25,15 +25,11 @@ inline LinkPolicy link_policy(const protocol::LinkProfile& link) {
   // Far below what one core's TCP carries. An engine that lacks cores makes its link seem slow, and
   // must not be refused them for that.
   constexpr double kOneCoreGbit = 2.4;
-  // On a link that is the limit, a fifth of the payloads wait to be read at most. If more do, the
-  // rate is only that of the node's cores, which need help and no more work.
-  constexpr float kMostWaitedShare = 0.3F;
-  const double understated = link.waited_share > kMostWaitedShare ? 2.5 : 1;
-  return {.packs_everything = link.slower_than(kPackingGbit / understated),
+  return {.packs_everything = link.surely_slower_than(kPackingGbit),
           .needs_cores = link.runs_in_software(),
           // Until vectors have passed, a long round trip may only show that the job began on busy
           // cores.
-          .one_core_is_enough = link.slower_than(kOneCoreGbit / understated) ||
+          .one_core_is_enough = link.surely_slower_than(kOneCoreGbit) ||
                                 (link.knows_rate() && link.runs_in_software())};
 }
 

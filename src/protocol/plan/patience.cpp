@@ -30,7 +30,7 @@ std::optional<Patience> PatienceRule::patience_for(const Operation& operation,
                                                    const LinkProfile& link) const {
   const std::optional<size_t> size = straggler_class(operation);
   if (!size || std::popcount(histories_[*size].could_pay) < kLeastCallsOfEight ||
-      link.slower_than(kLeastGbit))
+      link.surely_slower_than(kLeastGbit))
     return std::nullopt;
   return histories_[*size].patience;
 }
