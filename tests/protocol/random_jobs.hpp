@@ -75,7 +75,7 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   const auto between = [&](uint32_t low, uint32_t high) -> uint16_t {
     return low + random() % (high - low + 1);
   };
-  std::vector<uint32_t> ranks_by_node(between(2, job.claims ? 12 : 40));
+  std::vector<uint32_t> ranks_by_node(between(2, job.claims ? 8 : 40));
   for (uint32_t& ranks : ranks_by_node) ranks = between(1, 3);
   Participant::Options options{algorithm, between(1, 100) * 1us};
   if (job.claims) options.patience = {between(1, 100) * 1us, between(1, 3000) * 1us};

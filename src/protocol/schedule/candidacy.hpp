@@ -21,8 +21,6 @@ namespace lc::protocol {
 
 class Candidacy {
  public:
-  static constexpr uint32_t kMostNodes = 32;
-
   // Whether any node may ask in this operation.
   static bool is_possible(const OpContext& context);
 
@@ -49,6 +47,9 @@ class Candidacy {
   const std::optional<Claim>& claim() const { return claim_; }
 
  private:
+  // Among more, the late node is not the limit, and the messages cost more than a claim saves.
+  static constexpr uint32_t kMostNodes = 8;
+
   enum class Stage : uint8_t { kWaiting, kAsking, kOver };
 
   void withdraw(OpContext& context);

@@ -303,10 +303,11 @@ Scenario claims_scenario(uint64_t seed) {
   Dice dice(mix(seed, 11));
   const auto draw = dice.one_of({small_scenario, local_scenario, shares_scenario});
   Scenario scenario = draw(seed);
-  while (scenario.ranks_by_node.size() < 2 || scenario.calls.size() < 3)
+  while (scenario.ranks_by_node.size() < 2 || scenario.ranks_by_node.size() > 8 ||
+         scenario.calls.size() < 3)
     scenario = draw(mix(scenario.seed, 12));
   scenario.straggler.reset();
-  scenario.tuning.row_nodes = 32;
+  scenario.tuning.row_nodes = 8;
   for (Scenario::Call& call : std::span(scenario.calls).first(scenario.calls.size() - 1)) {
     if (dice.percent(scenario.calls.size() > 8 ? 30 : 90)) call.elements = dice.between(200, 2000);
   }
