@@ -34,6 +34,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Where does a late rank's input go?](joining-at-the-root.md) | Straight to the root of each piece, instead of three hops. |
 | [Who takes it there?](relaying.md) | Its row's owners, since the late node has no time to ask every root for a slot. |
 | [And if the same rank is always late?](straggler-as-root.md) | With local completion, it is sent the others' sum beforehand and finishes the sum itself. |
+| [And if another is late in each step?](claiming-the-root.md) | On a few nodes over TCP, it claims that part while it waits. The real gain is small, as the late node was not the limit. Waking sleepers gained more. |
+| [What does the schedule itself cost?](what-the-schedule-costs.md) | A burst and the pipeline bound `karsvik` at about 1,490 us. Only making folds before takes gained. |
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
 | [And over loopback, where sending is the cost?](expensive-sends.md) | It had a mode of its own, which paid nowhere else and was deleted. |

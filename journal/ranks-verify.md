@@ -9,7 +9,7 @@ All figures are from eight cores of a virtual EPYC whose load average was about 
 
 - **A take is one cache line** in a ring of 64, which says both that it is posted and that it is finished. Ranks claim with one compare-and-swap. The task queue would have moved four lines
   for each. On the rig, a rank's mean cost to claim and publish any work was 1.2 to 1.5 us, where the table had 2.1 from another run. We did not build takes as tasks to compare.
-- **Each engine has two rings.** What other nodes wait for comes before sums. Halos and results that stay come after sums, and before folds. We did not try other orders.
+- **Each engine has two rings.** What other nodes wait for comes before sums. Halos and results that stay come after sums, and before folds. We did not try other orders then; [folds now come first](what-the-schedule-costs.md#where-the-cores-are-the-limit).
 - **A take is never taken back.** A paused rank holds its place in the ring. When the ring has come round, the engine takes new bodies by itself.
   A frozen communicator gives its slots up at once, since ranks only read them, and keeps the places.
 - **Slots lie at the end of the file that holds a process's library buffers.** A file of their own would cost each rank a descriptor for every local rank, and a field at start-up.

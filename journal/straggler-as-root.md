@@ -2,6 +2,8 @@
 
 **Decision.** With local completion, a node that is nearly always last is sent the others' sum beforehand, and finishes the sum itself. The plan names it, from a forecast that all nodes share.
 
+**Later:** a node can also [claim the part](claiming-the-root.md) within an operation, and the straggler's schedule became a mode of the grid's.
+
 Modelled figures are as in [joining-at-the-root](joining-at-the-root.md). `same-late` has one rank 400 us late in every step.
 
 ## The problem
