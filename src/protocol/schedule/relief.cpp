@@ -54,22 +54,22 @@ std::vector<NodeId> senders_to(NodeId node, const Grid& grid, uint32_t pieces) {
 }
 
 // Finds the other nodes whose turnaround is over `limit`, except those that this one holds up.
-// Backpressure from a slow link can make a whole row seem slow. The cause is then the node with a
-// queue in front of its link, or if the senders have kept that short, the one that is clearly
-// slowest.
+// Backpressure from a slow link can make others seem slow too. The cause is then the node with a
+// queue in front of its link, or if the senders have kept that short and the whole row is slow, the
+// one that is clearly slowest.
 void find_slow_by_themselves(const Relief::Entry& entry, const Operation& operation, Duration limit,
                              Duration round_trip, std::vector<Warning>& slow) {
   slow = entry.warnings;
   std::erase_if(slow, [&](const Warning& other) { return other.turnaround <= limit; });
   const uint32_t other_owners = operation.plan.row_nodes - 1 - entry.pace.others_declined;
-  if (!entry.own_warning || slow.empty() || slow.size() < kMostOfARow * other_owners) return;
+  if (!entry.own_warning || slow.empty()) return;
   std::ranges::sort(slow, {}, &Warning::queue_delay);
   const Duration long_queue = 2 * slow[(slow.size() - 1) / 2].queue_delay + round_trip / 4;
   const Warning& own = *entry.own_warning;
   const auto is_congested = [&](const Warning& node) { return node.queue_delay > long_queue; };
   if (is_congested(own)) {
     std::erase_if(slow, std::not_fn(is_congested));
-  } else if (!is_congested(slow.back())) {
+  } else if (slow.size() >= kMostOfARow * other_owners && !is_congested(slow.back())) {
     // Paused senders look like a queue to all their receivers, but the cause has its own on top.
     const bool longest_queue = own.queue_delay > std::max(slow.back().queue_delay, 2 * round_trip);
     const Duration worst = std::ranges::max(slow, {}, &Warning::turnaround).turnaround;
