@@ -47,12 +47,29 @@ The newest is sent again even if it has arrived, so a cut of TCP alone is found 
 - **Only a peer that gets more than eight in 20 ms gets datagrams.** Otherwise a job with steps of 20 ms would send every message twice, and wake engines while ranks compute.
 - **A peer that confirms none rests,** for twice as long each time. Behind a filter for that one port, each blocking call would otherwise wait 20 ms. A datagram from the peer ends the rest, or two that rest in turn would never confirm each other.
 
-Messages that would queue behind payloads stay on TCP.
+Messages that would queue behind payloads stay on TCP. So does one answer after each 8 KiB that has come by the connection. We had left that old rule out,
+and `Resources.NothingGrowsWithTheSteps` failed again: nothing acknowledged the long reports, so their senders kept up to a megabyte of them.
 
 ## The radix
 
 It was 6 on every socket network but a tunnel. The engine already read the clock around each of these sends, so it now keeps their median. Half the round trip, divided by that, rides on the reports, and the largest becomes the radix, from 2 to 6,
 once 32 commits in a row have brought it. In the models of `tcp-100g` and `tcp-10g`, 6 is still best, and the choice comes within 2% of its time. Where ranks share cores nothing is measured: a hop there waits for a core, which the least round trip leaves out.
+
+## Where that leaves us
+
+As above, with 2,000 calls, on another and less steady host. Sixteen nodes have 16 ranks. The two builds also differ in much else.
+
+| | 2 nodes | 4 | 8 | 16 | 8, one rank 200 us late |
+|---|---|---|---|---|---|
+| 71690abc | 40, 55, 54 | 66, 110, 52 | 106, 171, 116 | 235, 398, 252 | 151, 188, 193 |
+| **7b34be6a** | 33, 21, 28 | 43, 57, 74 | 71, 95, 92 | 103, 137, 136 | 105, 150, 123 |
+| with radix 6 | 23, 38, 35 | 43, 71, 62 | 73, 124, 122 | 127, 200, 208 | 120, 179, 192 |
+| without straight reports | 36, 43, 40 | 76, 76, 76 | 104, 97, 106 | 138, 140, 151 | 137, 155, 167 |
+| Open MPI 4 | 31, 32, 36 | 55, 52, 68 | 74, 78, 73 | 100, 139, 128 | 53, 87, 81 |
+| MPICH | 35, 51, 58 | 35, 50, 51 | 34, 52, 56 | 47, 76, 72 | 36, 52, 52 |
+
+Two nodes run the same code in three of those rows, which shows the noise. The goal of 1.2 times the best MPI is met on two nodes, is within the noise on four, and is missed on eight, at 1.8 times.
+With 16 ranks on four cores, 16 nodes take 930, 1,307 and 1,061 us where they took 986, 1,383 and 1,173. The rule of 8 KiB came after these runs.
 
 ## On a card, no other tree is quicker
 

@@ -23,7 +23,7 @@ Sampling had [misled us before](cheap-engine.md).
 | Halos | 81afd68f | Each local rank has a place, so nothing is quadratic in ranks. A list is sorted only if the last one's order does not fit it. |
 | Held payloads | e97cf987 | They lay in vectors that were shifted for each one. |
 | Reports' values wait | 36eb937a | Up to 16 short partials are summed in one call, and a witness sums and rounds them in one. |
-| The ledger's lines | | The plan's four lines are written only when they change. |
+| The ledger's lines | 942083d3 | The plan's four lines are written only when they change. |
 
 ## What it gained
 

@@ -45,6 +45,8 @@ class TcpChannel {
   bool blocked() const { return connected() && connection_->blocked; }
   // Whether the peer has said that it has all the data, and all that it is owed has been written.
   bool drained() const;
+  // Read since the peer was last told what has arrived. It keeps them until then.
+  uint64_t untold_bytes() const { return untold_bytes_; }
 
   struct Moved {
     size_t bytes = 0;

@@ -4,12 +4,18 @@
 
 namespace lc::net {
 
+namespace {
+// Beyond this, a frame takes the connection to acknowledge the peer's, or those would pile up.
+constexpr uint64_t kMostUntoldBytes = 8 * kKiB;
+}  // namespace
+
 // Only beside a connection that is in good order. Otherwise the path is in doubt, and frames must
 // wait in the channel, where that is noticed.
 bool TcpTransport::send_as_datagram(JobRank to, ByteView head) {
   const Channel* control = find({to, Lane::kControl});
   return control != nullptr && control->connected() && !control->relayed() &&
          !control->sends_short_packets() && !lost_.contains(to) &&
+         control->untold_bytes() < kMostUntoldBytes &&
          express_.send_and_keep_copy(monotonic_now(), to, head);
 }
 
