@@ -27,7 +27,7 @@ constexpr CachePath path_to_other_cores(uint64_t bytes, uint32_t local_ranks,
 // or will stay there for the user to find.
 constexpr CachePath path_to_user(uint64_t bytes, uint32_t local_ranks, bool in_place) {
   const bool vast = bytes * local_ranks >= 64 * kMiB;
-  const bool is_long = bytes >= 2 * kMiB && bytes * local_ranks >= 8 * kMiB;
+  const bool is_long = bytes >= 2 * kMiB && bytes * local_ranks >= 32 * kMiB;
   return vast || (is_long && !in_place) ? CachePath::kToMemory : CachePath::kThroughCache;
 }
 

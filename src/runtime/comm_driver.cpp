@@ -176,12 +176,13 @@ Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
   const bool sealed = folded.inputs + 1 >= memory_.local_ranks();
   return with_seal(
-      arena_->view(reducer_.op_state(seq)->partial(position, folded.side), folded.bytes),
+      arena_->view(reducer_.op_state(seq)->partial(position, folded.side, folded.bytes),
+                   folded.bytes),
       sealed ? memory_.slot(seq).fold_seals[position][folded.side] : shm::Seal{});
 }
 
 ByteView CommDriver::small_partial(Seq seq, FoldedPiece folded) {
-  return memory_.at(reducer_.op_state(seq)->partial(0, folded.side), folded.bytes);
+  return memory_.at(reducer_.op_state(seq)->partial(0, folded.side, folded.bytes), folded.bytes);
 }
 
 void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {

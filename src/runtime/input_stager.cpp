@@ -5,6 +5,7 @@
 
 #include "base/cache.hpp"
 #include "base/error.hpp"
+#include "engine/cache_paths.hpp"
 #include "engine/rules.hpp"
 #include "engine/staging_order.hpp"
 #include "runtime/staging_breaks.hpp"
@@ -20,15 +21,14 @@ using shm::Address;
 
 namespace {
 
-// Whoever folds a staged piece reads it sooner from memory than from a distant core's cache. Among
-// many ranks most are distant. On a large machine even two may be, which a long vector makes up for
-// if they are not.
+// A single piece is wanted too soon to go by way of memory. A few ranks may well share a cache, and
+// only a long vector makes up for that.
 CachePath staging_route(const Operation& operation, uint32_t local_ranks) {
-  constexpr uint32_t kCoresOfOneCache = 8;
-  static const bool large_machine = std::thread::hardware_concurrency() > 2 * kCoresOfOneCache;
-  const bool distant = local_ranks >= kCoresOfOneCache ||
-                       (large_machine && local_ranks > 1 && operation.bytes() >= kMiB);
-  return distant && operation.piece_count() > 1 ? CachePath::kToMemory : CachePath::kThroughCache;
+  if (operation.piece_count() == 1 ||
+      (local_ranks < engine::kCoresOfOneCache && operation.bytes() < kMiB))
+    return CachePath::kThroughCache;
+  return shm::path_to_other_cores(operation.piece(0).count * operation.element_bytes(),
+                                  local_ranks);
 }
 
 shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
@@ -164,6 +164,11 @@ void InputStager::open(Seq seq, const Operation& operation) {
   slot.partials =
       header.partials.lend(memory_.file(), partial_bytes, seq, over_for_engine()).address;
   if (!scheduled) return;
+  if (const uint64_t bytes =
+          2 * pieces * compact_stride_bytes(memory_.file(), group_.info, operation);
+      bytes > 0)
+    slot.compact_partials =
+        header.partials.lend(memory_.file(), bytes, seq, over_for_engine()).address;
 
   const bool shared = operation.call.shared_result;
   const size_t size = operation.element_bytes();

@@ -82,6 +82,7 @@ struct alignas(kCacheLineBytes) Slot {
   Address result;
   BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
+  Address compact_partials;                            // See op_state.hpp.
   alignas(kCacheLineBytes) PieceFlags stored;          // Pieces of the result.
   std::array<Seal, protocol::kMaxPieces> input_seals;  // Of the last input, by piece.
   // Of the folds that lack one input at most, by position and side.
@@ -201,9 +202,9 @@ class CommMemory {
     return region_of(address).at(address.offset, bytes);
   }
   // As Region's.
-  bool map_pages(Address address, uint64_t bytes, Nearby nearby) {
-    return address.area != Address::kControl &&
-           region_of(address).map_pages(address.offset, bytes, nearby);
+  void map_pages(Address address, uint64_t bytes, Nearby nearby = Nearby::kUnused) {
+    if (address.area != Address::kControl)
+      region_of(address).map_pages(address.offset, bytes, nearby);
   }
   void read_unmapped(Address block, std::span<std::byte> out) const {
     blocks_.read(block.offset, out);

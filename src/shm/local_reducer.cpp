@@ -58,6 +58,7 @@ void LocalReducer::run_sum(TaskBoard::ReduceTask& task) {
   timer.note_sum(task.reduction, task.count, operands, task.output.form, bytes);
   task.output.bytes = bytes.value_or(TaskBoard::kFailed);
   if (!bytes) return;
+  // A result lies among the others, but a partial's block has room for the widest data.
   memory_.map_pages(task.output.address, *bytes,
                     task.output.form == sum::Form::kRaw ? Nearby::kMorePayloads : Nearby::kUnused);
   task.seal = writer.put_sealed(room.first(*bytes), out.data());
@@ -144,8 +145,8 @@ bool LocalReducer::commit(Seq last) {
 
   ByteView result;
   if (!open->scheduled()) {
-    result =
-        memory_.at(open->partial(0, open->board().finished(0)->side), open->operation().bytes());
+    const uint64_t bytes = open->operation().bytes();
+    result = memory_.at(open->partial(0, open->board().finished(0)->side, bytes), bytes);
   }
   ledger.record_result(seq, result);
   if (!ledger.acknowledge(seq) || !ledger.vote(seq)) return false;

@@ -42,6 +42,16 @@ uint64_t partial_stride_bytes(const CommInfo& info, const Operation& operation) 
   return round_up(bytes, kCacheLineBytes);
 }
 
+uint64_t compact_stride_bytes(const CommFile& file, const CommInfo& info,
+                              const Operation& operation) {
+  if (operation.bytes() < scaled(kMiB) || operation.call.gathers() ||
+      file.capacity_bytes() < kLargestFileBytes)
+    return 0;
+  const uint64_t piece_bytes = operation.piece(0).count * operation.element_bytes();
+  const uint64_t bytes = round_up(piece_bytes * 3 / 2, kCacheLineBytes);
+  return partial_stride_bytes(info, operation) >= 3 * piece_bytes ? bytes : 0;
+}
+
 OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
     : OpView(*info.layout, info.node(), info.algorithm, memory.ledger().mechanisms(), seq,
              memory.entry(seq, 0).operation, fold_board(memory, seq)),
@@ -53,7 +63,10 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
       stride_bytes_(scheduled() || !fits_entry(operation())
                         ? partial_stride_bytes(info, operation())
                         : memory.small_partial_bytes()),
-      nearby_(operation().bytes() >= kMiB ? Nearby::kMorePayloads : Nearby::kUnused) {}
+      compact_stride_bytes_(scheduled() ? compact_stride_bytes(memory.file(), info, operation())
+                                        : 0),
+      compact_partials_(compact_stride_bytes_ > 0 ? memory.slot(seq).compact_partials : Address{}) {
+}
 
 uint32_t OpState::count_entries() {
   while (agreeing_ < memory_.local_ranks() && !mismatch_) {
@@ -101,10 +114,11 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& 
     if (Seal* seal = seal_of(fold)) *seal = {};
     return 0;
   }
+  map_pages(fold);
   if (fold.before.ahead) return copy_last_input(fold);
   std::optional<uint32_t> bytes;
   if (operation().call.gathers()) {
-    const std::span out = output_of(fold);
+    const std::span out = output_of(fold, piece_bytes(piece));
     bytes = gather(piece, out);
     if (Seal* seal = seal_of(fold)) *seal = memory_.seal(out.first(*bytes));
   } else {
@@ -123,31 +137,30 @@ Seal* OpState::seal_of(const Fold& fold) {
   return &memory_.slot(seq()).fold_seals[fold.position][fold.output_side()];
 }
 
-ByteView OpState::input_at(uint32_t ticket, uint32_t piece) {
-  const Address address = input(ticket, piece);
-  memory_.map_pages(address, piece_bytes(piece), nearby_);
-  return memory_.at(address, piece_bytes(piece));
+// Blocks are lent again and again, but a vast library buffer may be summed only once.
+void OpState::map_pages(const Fold& fold) {
+  constexpr uint64_t kMostMappedBytes = 1024 * kMiB;
+  if (!scheduled() || piece_count() == 1 || operation().call.gathers()) return;
+  const bool vast = operation().call.count * element_bytes_ > kMostMappedBytes / local_ranks();
+  for (; mapped_inputs_ < fold.inputs; ++mapped_inputs_) {
+    if (!vast || is_staged(mapped_inputs_))
+      memory_.map_pages(input(mapped_inputs_, 0), operation().bytes());
+  }
+  if (makes_result(fold)) return memory_.map_pages(result(0), operation().bytes());
+  if (const uint64_t stride = compact_stride_bytes_; stride > 0)
+    memory_.map_pages(partial(0, fold.output_side(), stride), piece_count() * stride);
 }
 
-// Partials lie far apart, and take little more than their pieces. A process that has had to map
-// one will need all on that side.
-std::span<std::byte> OpState::output_of(const Fold& fold) {
-  const uint32_t piece = order().piece_at(fold.position);
-  if (makes_result(fold)) {
-    memory_.map_pages(result(piece), piece_bytes(piece), nearby_);
-    return memory_.at(result(piece), piece_bytes(piece));
-  }
-  const uint64_t usual_bytes = std::min(stride_bytes_, piece_bytes(0) * 9 / 8);
-  for (uint32_t i = 0; i < piece_count(); ++i) {
-    const Address some = partial((fold.position + i) % piece_count(), fold.output_side());
-    if (!memory_.map_pages(some, usual_bytes, Nearby::kUnused) && i == 0) break;
-  }
-  return memory_.at(partial(fold.position, fold.output_side()), stride_bytes_);
+std::span<std::byte> OpState::output_of(const Fold& fold, uint64_t bytes) {
+  return memory_.at(makes_result(fold) ? result(order().piece_at(fold.position))
+                                       : partial(fold.position, fold.output_side(), bytes),
+                    bytes);
 }
 
 uint32_t OpState::copy_last_input(const Fold& fold) {
-  const ByteView last = input_at(fold.inputs - 1, order().piece_at(fold.position));
-  std::byte* out = output_of(fold).data();
+  const uint32_t piece = order().piece_at(fold.position);
+  const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
+  std::byte* out = output_of(fold, last.size()).data();
   const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
   copy_lines(out, last, path_to_other_cores(last.size(), local_ranks()));
   if (Seal* seal = seal_of(fold)) *seal = memory_.seal(last);
@@ -160,27 +173,32 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspac
   operands.clear();
   if (fold.before.inputs > 0) {
     operands.push_back({sum::Form::kPartial,
-                        memory_.at(partial(fold.position, fold.before.side), fold.before.bytes)});
+                        memory_.at(partial(fold.position, fold.before.side, fold.before.bytes),
+                                   fold.before.bytes)});
   }
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
     const bool in_place = fold.direct && ticket == own.ticket;
     operands.push_back(
         {sum::Form::kRaw, in_place ? ByteView(own.elements + offset_of(piece), piece_bytes(piece))
-                                   : input_at(ticket, piece)});
+                                   : memory_.at(input(ticket, piece), piece_bytes(piece))});
   }
   const sum::Form form = fold.final && info_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
   sum::Reduction reduction = info_.reduction(operation().call);
   reduction.truncation = truncation(memory_.ledger(), fold);
-  const std::span out = output_of(fold);
-  const std::span room = writer.room_for(out, piece_bytes(piece));
+  const uint64_t most_bytes = makes_result(fold) ? piece_bytes(piece) : stride_bytes_;
+  const bool place_is_known = makes_result(fold) || compact_stride_bytes_ == 0;
+  const std::span room = place_is_known
+                             ? writer.room_for(output_of(fold, most_bytes), piece_bytes(piece))
+                             : writer.scratch(most_bytes);
   sum::WorkTimer timer(sum::TimedWork::kFold);
   const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, room);
   timer.note_sum(reduction, operation().piece(piece).count, operands, form, bytes);
   if (!bytes) return fail_fold();
+  const std::span out = output_of(fold, *bytes);
   if (Seal* seal = seal_of(fold)) {
     *seal = writer.put_sealed(room.first(*bytes), out.data());
   } else {
-    PayloadWriter::put(room.first(*bytes), out.data());
+    writer.put(room.first(*bytes), out.data());
   }
   return bytes;
 }
@@ -208,8 +226,11 @@ Address OpState::input(uint32_t ticket, uint32_t piece) const {
 }
 
 // One side after the other, so that a side that is not used has no pages, whatever plans are tried.
-Address OpState::partial(uint32_t position, uint32_t side) const {
-  return partials_ + (side * operation().piece_count() + position) * stride_bytes_;
+Address OpState::partial(uint32_t position, uint32_t side, uint64_t bytes) const {
+  const uint64_t index = side * piece_count() + position;
+  return bytes <= compact_stride_bytes_ && bytes > 0
+             ? compact_partials_ + index * compact_stride_bytes_
+             : partials_ + index * stride_bytes_;
 }
 
 Address OpState::result(uint32_t piece) const {

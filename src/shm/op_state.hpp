@@ -8,6 +8,11 @@ namespace lc::shm {
 
 // The room that one side of one piece's partial needs, for a scheduled operation.
 uint64_t partial_stride_bytes(const CommInfo& info, const protocol::Operation& operation);
+// Hardly any partial needs that much, and every plan would have its partials in other pages. So
+// those of a long operation lie side by side if they fit this. Zero if there is no such room, as
+// under `ulimit -f`.
+uint64_t compact_stride_bytes(const CommFile& file, const CommInfo& info,
+                              const protocol::Operation& operation);
 
 // An open operation in shared memory: where each piece lies, and how to fold it.
 class OpState final : public engine::OpView {
@@ -44,7 +49,7 @@ class OpState final : public engine::OpView {
     return operation().piece(piece).count * element_bytes_;
   }
   Address input(uint32_t ticket, uint32_t piece) const;
-  Address partial(uint32_t position, uint32_t side) const;
+  Address partial(uint32_t position, uint32_t side, uint64_t bytes) const;
   Address result(uint32_t piece) const;
 
  private:
@@ -54,8 +59,8 @@ class OpState final : public engine::OpView {
   bool makes_result(const protocol::Fold& fold) const;
   // Null unless the fold's output may be sent.
   Seal* seal_of(const protocol::Fold& fold);
-  ByteView input_at(uint32_t ticket, uint32_t piece);
-  std::span<std::byte> output_of(const protocol::Fold& fold);
+  void map_pages(const protocol::Fold& fold);
+  std::span<std::byte> output_of(const protocol::Fold& fold, uint64_t bytes);
   uint32_t copy_last_input(const protocol::Fold& fold);
   std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, Workspace& workspace);
   std::nullopt_t fail_fold();
@@ -66,7 +71,9 @@ class OpState final : public engine::OpView {
   size_t element_bytes_;
   Address partials_;
   uint64_t stride_bytes_;
-  Nearby nearby_;  // A piece of an input or of the result.
+  uint64_t compact_stride_bytes_;
+  Address compact_partials_;
+  uint32_t mapped_inputs_ = 0;
 
   uint32_t agreeing_ = 0;
   bool mismatch_ = false;

@@ -24,8 +24,10 @@ class PayloadWriter {
 
   // Where to make a payload of about `usual_bytes` that is meant for `place`. It may be there.
   std::span<std::byte> room_for(std::span<std::byte> place, uint64_t usual_bytes);
+  // For one whose place depends on its length.
+  std::span<std::byte> scratch(uint64_t most_bytes);
   // Either of these follows, with the first bytes of that room.
-  static void put(ByteView made, std::byte* place);
+  void put(ByteView made, std::byte* place) const;
   Seal put_sealed(ByteView made, std::byte* place) const;
 
  private:

@@ -60,22 +60,21 @@ const Region::Window* Region::map(uint64_t offset, uint64_t bytes) {
   return &*window;
 }
 
-bool Region::map_pages(uint64_t offset, uint64_t bytes, Nearby nearby) {
-  if (bytes < kLeastMappedBytes || bytes > kMiB) return false;
-  const Window& window = window_for(offset, bytes);
-  const uint64_t first = offset - window.offset;
-  std::atomic<uint16_t>& mapped = window.mapped[first / kMiB];
-  const uint16_t before = mapped.load(std::memory_order_relaxed);
-  const uint16_t own = 1 << first % kMiB / (kMiB / 16);
-  if ((before & own) != 0) return false;
-  const bool all = before != 0 && nearby == Nearby::kMorePayloads;
-  mapped.store(all ? UINT16_MAX : before | own, std::memory_order_relaxed);
-  const uint64_t start = all ? first - first % kMiB : first;
-  const uint64_t end = std::max(first + bytes, all ? start + kMiB : 0);
-  // Pages of a shared file that are mapped for reading can be written without another fault.
-  const std::span pages = pages_of({window.mapping.data() + start, end - start});
-  ::madvise(pages.data(), pages.size(), kPopulateRead);
-  return true;
+void Region::map_pages(uint64_t offset, uint64_t bytes, Nearby nearby) {
+  constexpr uint64_t kPartBytes = kMiB / 16;
+  if (bytes < kLeastMappedBytes) return;
+  const uint64_t unit = nearby == Nearby::kMorePayloads ? kMiB : kPartBytes;
+  const uint64_t end = round_up(offset + bytes, unit);
+  for (uint64_t at = offset / unit * unit, length = 0; at < end; at += length) {
+    length = std::min(end - at, kMiB - at % kMiB);
+    const Window& window = window_for(at, length);
+    const uint16_t parts = ((1 << length / kPartBytes) - 1) << at % kMiB / kPartBytes;
+    std::atomic<uint16_t>& mapped = window.mapped[(at - window.offset) / kMiB];
+    if ((mapped.load(std::memory_order_relaxed) & parts) == parts) continue;
+    mapped.fetch_or(parts, std::memory_order_relaxed);
+    // Pages of a shared file that are mapped for reading can be written without another fault.
+    ::madvise(window.mapping.data() + (at - window.offset), length, kPopulateRead);
+  }
 }
 
 void Region::read(uint64_t offset, std::span<std::byte> out) const {

@@ -37,9 +37,9 @@ class Region {
     return {window.mapping.data() + (offset - window.offset), bytes};
   }
   // Any rank may get any piece, so each would go on meeting new pages for dozens of steps, at a
-  // fault each. This maps a payload's pages at once, and with the second payload of a megabyte
-  // those `nearby`. True if it had to. Only time is lost if the system declines.
-  bool map_pages(uint64_t offset, uint64_t bytes, Nearby nearby);
+  // fault each. This maps the pages of payloads, and those `nearby`, unless it has done so before.
+  // It also makes them exist. Only time is lost if the system declines.
+  void map_pages(uint64_t offset, uint64_t bytes, Nearby nearby);
   // Copies without a mapping, and so needs no address space.
   void read(uint64_t offset, std::span<std::byte> out) const;
   // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.
@@ -56,7 +56,7 @@ class Region {
   struct Window {
     uint64_t offset;
     Mapping mapping;
-    // For each megabyte, the sixteenths in which map_pages() has been at work.
+    // For each megabyte, the sixteenths that map_pages() has mapped.
     mutable std::vector<std::atomic<uint16_t>> mapped;
 
     bool covers(uint64_t first, uint64_t bytes) const {

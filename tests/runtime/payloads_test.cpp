@@ -37,24 +37,23 @@ class Payloads : public testing::Test {
   const std::shared_ptr<Fd> file = std::make_shared<Fd>(create_shared_file("test"));
 };
 
-TEST_F(Payloads, TheSecondOfAMegabyteMapsAllOfIt) {
+TEST_F(Payloads, OneAmongManyMapsItsWholeMegabyte) {
   Region region(file->get());
-  ASSERT_TRUE(region.map_pages(kMiB + 5 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads));
+  region.map_pages(kMiB + 5 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads);
   if (used_bytes() == 0) GTEST_SKIP() << "this kernel cannot map pages ahead";
-  EXPECT_FALSE(region.map_pages(kMiB + 5 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads));
-  EXPECT_TRUE(region.map_pages(kMiB + 20 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads));
-  EXPECT_FALSE(region.map_pages(kMiB, kPieceBytes, Nearby::kMorePayloads));
   EXPECT_LE(faults_to_write(region.at(kMiB, kMiB)), 2);
 }
 
-TEST_F(Payloads, ThoseThatLieApartTakeOnlyTheirOwnPages) {
-  Region mapped(file->get());
-  for (uint64_t at = 0; at < 4 * kMiB; at += 8 * kPieceBytes)
-    mapped.map_pages(at, kPieceBytes, Nearby::kUnused);
-  const uint64_t bytes = used_bytes();
-  for (uint64_t at = 0; at < 4 * kMiB; at += 8 * kPieceBytes)
-    faults_to_write(mapped.at(at, kPieceBytes));
-  EXPECT_TRUE(bytes == 0 || bytes == used_bytes());
+TEST_F(Payloads, ALongRangeIsMappedWholeAndOnlyOnce) {
+  Region region(file->get());
+  const uint64_t offset = kMiB - kPageBytes;
+  region.map_pages(2 * kMiB, kPieceBytes, Nearby::kUnused);
+  region.map_pages(offset, 3 * kMiB, Nearby::kUnused);
+  if (used_bytes() == 0) GTEST_SKIP() << "this kernel cannot map pages ahead";
+  EXPECT_LE(faults_to_write(region.at(offset, 3 * kMiB)), 2);
+  region.discard(0, 8 * kMiB);
+  region.map_pages(offset, 3 * kMiB, Nearby::kUnused);
+  EXPECT_EQ(used_bytes(), 0U);
 }
 
 TEST_F(Payloads, ArriveWholeAndSealedOnNodesOfAnySize) {
@@ -76,7 +75,7 @@ TEST_F(Payloads, ArriveWholeAndSealedOnNodesOfAnySize) {
           EXPECT_EQ(writer.put_sealed(room.first(bytes), place.data()).digest,
                     digest_of(DigestKey(), std::span(expected).first(bytes)));
         } else {
-          PayloadWriter::put(room.first(bytes), place.data());
+          writer.put(room.first(bytes), place.data());
         }
         EXPECT_TRUE(std::ranges::equal(place, expected));
       }
