@@ -72,7 +72,7 @@ std::optional<Fold> OpView::claim_early(Time now, Duration fold_delay) {
   const std::optional<Fold> fold = board_.claim_early(ready_inputs_, early_scan_);
   if (fold) {
     mechanisms_.count(Mechanism::kEarlyFolds);
-  } else {
+  } else if (early_scan_ >= piece_count_) {
     ready_since_ = kNever;
   }
   return fold;

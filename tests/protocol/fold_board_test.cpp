@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <vector>
 
 namespace lc::protocol {
 namespace {
@@ -14,6 +15,45 @@ class EightRanks : public testing::Test {
   FoldBoard board_{counters_, cells_, 8};
   uint32_t scan_ = 0;
 };
+
+class ManyRanks : public testing::Test {
+ protected:
+  static constexpr uint32_t kPieces = FoldBoard::kMostAtOnce + 2;
+
+  FoldBoard::Counters counters_{};
+  std::array<FoldBoard::Cell, kPieces> cells_{};
+  FoldBoard board_{counters_, cells_, 128};
+  uint32_t scan_ = 0;
+};
+
+TEST_F(ManyRanks, AFinalFoldWaitsForAnEarlierOne) {
+  std::vector<Fold> running;
+  while (const auto fold = board_.claim_final(kPieces)) running.push_back(*fold);
+  ASSERT_EQ(running.size(), FoldBoard::kMostAtOnce);
+  board_.publish(running[1], 100);
+  EXPECT_FALSE(board_.claim_final(kPieces));
+  board_.publish(running[0], 100);
+  EXPECT_EQ(board_.claim_final(kPieces).value().position, kPieces - 2);
+  EXPECT_EQ(board_.claim_final(kPieces).value().position, kPieces - 1);
+}
+
+TEST_F(ManyRanks, AnEarlyFoldThatHasToWaitKeepsItsPlace) {
+  std::vector<Fold> running;
+  while (const auto fold = board_.claim_early(127, scan_)) running.push_back(*fold);
+  ASSERT_EQ(running.size(), FoldBoard::kMostAtOnce);
+  board_.publish(running[0], 100);
+  EXPECT_EQ(board_.claim_early(127, scan_).value().position, kPieces - 2);
+}
+
+TEST_F(ManyRanks, APieceThatNeedsNoFinalFoldHoldsNoneBack) {
+  for (uint32_t position = 0; position < 2; ++position) {
+    board_.publish(board_.claim_early(127, scan_).value(), 100);
+    ASSERT_TRUE(board_.take_ahead(position));
+  }
+  uint32_t folds = 0;
+  while (board_.claim_final(kPieces, /*skip_ahead=*/true)) ++folds;
+  EXPECT_EQ(folds, kPieces - 2);
+}
 
 TEST_F(EightRanks, FewEarlyRanksAreNotWorthAFold) { EXPECT_FALSE(board_.claim_early(3, scan_)); }
 

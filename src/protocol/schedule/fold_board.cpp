@@ -39,10 +39,18 @@ void FoldBoard::reset() {
   counters_->direct_end.store(0, std::memory_order_relaxed);
 }
 
+uint64_t FoldBoard::cell_that_holds_back(uint32_t position) const {
+  if (local_ranks_ <= kMostAtOnce || position < kMostAtOnce) return 0;
+  return cells_[position - kMostAtOnce].load();
+}
+
 std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces, bool skip_ahead) {
   const uint64_t not_ours = kEarlyRunning | kDirect | (skip_ahead ? kAhead : 0);
   uint32_t position = counters_->claimed.load();
   while (position < ready_pieces) {
+    const uint64_t earlier = cell_that_holds_back(position);
+    if ((earlier & kEarlyRunning) || (earlier & (kFinalDue | kFinished | kAhead)) == kFinalDue)
+      break;
     if (!counters_->claimed.compare_exchange_weak(position, position + 1)) continue;
     const uint64_t cell = cells_[position].fetch_or(kFinalDue);
     if (!(cell & not_ours)) return Fold{position, unpack(cell), local_ranks_, true};
@@ -52,14 +60,15 @@ std::optional<Fold> FoldBoard::claim_final(uint32_t ready_pieces, bool skip_ahea
 }
 
 std::optional<Fold> FoldBoard::claim_early(uint32_t ready_inputs, uint32_t& scan) {
-  if (!worth_folding(0, ready_inputs, local_ranks_)) return std::nullopt;
-  while (scan < cells_.size()) {
-    const uint32_t position = scan++;
+  if (!worth_folding(0, ready_inputs, local_ranks_)) scan = cells_.size();
+  for (; scan < cells_.size(); ++scan) {
+    const uint32_t position = scan;
     uint64_t cell = cells_[position].load();
     if (cell & (kEarlyRunning | kFinalDue)) continue;
     if (!worth_folding(unpack(cell).inputs, ready_inputs, local_ranks_)) continue;
+    if (cell_that_holds_back(position) & kEarlyRunning) break;
     if (cells_[position].compare_exchange_strong(cell, cell | kEarlyRunning)) {
-      return Fold{position, unpack(cell), ready_inputs, false};
+      return Fold{scan++, unpack(cell), ready_inputs, false};
     }
   }
   return std::nullopt;

@@ -52,6 +52,10 @@ class FoldBoard {
     std::atomic<uint32_t> finished;
     std::atomic<uint32_t> direct_end;  // Just past the furthest direct fold.
   };
+  // On a node of more ranks, a fold does not start while the one so many pieces before it runs. So
+  // many cores already take all that the memory gives. With more, every piece would be finished at
+  // the very end, and the link idle until then (journal/large-nodes.md).
+  static constexpr uint32_t kMostAtOnce = 64;
   using Cell = std::atomic<uint64_t>;
 
   // `cells` has one for each piece.
@@ -65,7 +69,8 @@ class FoldBoard {
   // are passed over.
   std::optional<Fold> claim_final(uint32_t ready_pieces, bool skip_ahead = false);
   // The first `ready_inputs` are there whole. `scan` is the caller's place among the pieces: it
-  // starts at zero, and again whenever `ready_inputs` grows.
+  // starts at zero, and again whenever `ready_inputs` grows. Unless it has reached the end, there
+  // may be more later.
   std::optional<Fold> claim_early(uint32_t ready_inputs, uint32_t& scan);
   // The final fold, for a rank that has not called this piece of its input ready, when all others
   // have it there. Nothing if an early fold has come first.
@@ -93,6 +98,8 @@ class FoldBoard {
   bool all_finished() const { return counters_->finished.load() == cells_.size(); }
 
  private:
+  uint64_t cell_that_holds_back(uint32_t position) const;
+
   Counters* counters_;
   std::span<Cell> cells_;
   uint32_t local_ranks_;

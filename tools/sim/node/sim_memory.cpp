@@ -182,6 +182,8 @@ void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<c
 }
 
 std::optional<Work> SimMemory::publish(Work work) {
+  // One may have had to wait for this fold.
+  if (std::holds_alternative<protocol::Fold>(work.what)) may_have_finals_ = true;
   if (const auto* take = std::get_if<Work::Take>(&work.what)) {
     takes(take->engine)[take->order].finish(take->number, kNoChecksum);
     node_.engines[take->engine]->wake();
