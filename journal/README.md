@@ -16,6 +16,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How to sum exactly, and fast?](exact-sums.md) | Blocks of 256 elements are added as integers on a guessed scale. Out of cache, that costs what a plain sum does. |
+| [Would one pass be quicker?](one-pass.md) | Out of cache, by a tenth to a half. In cache the separate passes were already lean. |
 | [Averages, and 16-bit floats?](averages.md) | They use the same exact sum. An average is divided before the only rounding. |
 | [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |
 | [What about data of a wide range?](wide-data.md) | Send the top 88 bits with a bound. If the rounding is then in doubt, sum the piece again in full. |
@@ -63,6 +64,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can several cores share a node's messages?](stripes.md) | Over RDMA, two more ranks run engines of their own, each for half of a vector's pieces. |
 | [What is left of the engine's cost?](what-is-left-of-the-cost.md) | 2,900 instructions an end, none of them dominant. Huge pages and prefetching were within the noise; a profile-guided build gained 15%. |
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
+| [Why do copies and sums cost more in a job?](streaming-stores.md) | Other cores hold their lines, and their pages are new. Payloads now go past the cache. One node of 32 is at the floor of its memory. |
+| [How should 128 ranks fold?](large-nodes.md) | At most 64 pieces at once, so that the link has work early. Modelled only. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [And programs with their own buffers, or a vector in parts?](ordinary-programs.md) | Pieces are copied out as they come, also in place. Blocking calls and parts miss their goals. One copy had been 28 times too slow. |
 | [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |

@@ -17,7 +17,7 @@ struct TimedWork {
     kFold,
     kSum,
     kHaloCopy,  // Between the program's buffers and shared memory.
-    kSeal,      // A payload is hashed, to be sent.
+    kSeal,      // A payload is hashed, to be sent, and perhaps streamed to its place.
     kTake,      // A payload is copied out of its slot, and verified.
   };
 
