@@ -57,8 +57,8 @@ All kernels do that now, the baselines' plain sums too. Zen 3 ignores the hint, 
 ## The simulator's model of the kernels stays
 
 On the quiet Zen 3 the new kernels fit `{0.462, 0.475, 0.034, 0.523, 0.336, 0.061, 0.388, 0.496}` for `forces`, within 12%. That is 4.6 copies for a fold, where the recorded costs give 6.1.
-But on the rig, with every core busy, folds take 0.91 to 0.97 of the recorded costs and sums 1.75. With the new fit those factors would be 1.25 and 1.85, so the modelled step would not move, and simulations without a table would be flattered.
-Sums cost so much more there because they are bound by instructions, on cores that share their units with others.
+But on the rig, with every core busy, folds take 0.87 to 0.97 of the recorded costs and sums 1.6 to 1.8. With the new fit those factors would be about 1.25 and 1.8, so the modelled step would not move, and simulations without a table would be flattered.
+We suppose that sums cost so much more there because they are bound by instructions, on cores that share their units with others.
 
 ## What went wrong
 
