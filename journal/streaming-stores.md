@@ -31,6 +31,7 @@ The first version mapped a megabyte when a process met it for the second time, a
 Every plan that the library tried had its partials in other pages, and among 32 ranks somebody still met a new megabyte after ten steps, and kept everybody waiting.
 Now a process maps whole blocks at its first fold, and partials of up to one and a half times their pieces lie side by side, in the same pages whatever the plan. Wider ones go where they went before.
 
+Nodes of fewer than eight ranks do neither: with wide data, the unused pages took nodes of two and three over the promised memory.
 Still apart are the outputs of sums of partials, whose blocks have room for the widest data. Each costs a process one system call.
 
 ## Each change by itself

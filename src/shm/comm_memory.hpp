@@ -122,6 +122,7 @@ inline bool fits_entry(const protocol::Operation& operation) {
 class CommMemory {
  public:
   static constexpr uint32_t kMaxLocalRanks = 1000;
+  static constexpr uint32_t kLeastMappingRanks = kSmallLimits ? 3 : 8;  // See map_pages().
 
   // A communicator made by shrinking takes the next `generation` of its parent's file, because the
   // survivors have no working collective with which to share a new one.
@@ -201,9 +202,9 @@ class CommMemory {
     if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
     return region_of(address).at(address.offset, bytes);
   }
-  // As Region's.
+  // As Region's. A few ranks soon meet every piece, and have no memory to spare for unused pages.
   void map_pages(Address address, uint64_t bytes, Nearby nearby = Nearby::kUnused) {
-    if (address.area != Address::kControl)
+    if (address.area != Address::kControl && local_ranks() >= kLeastMappingRanks)
       region_of(address).map_pages(address.offset, bytes, nearby);
   }
   void read_unmapped(Address block, std::span<std::byte> out) const {

@@ -47,6 +47,7 @@ uint64_t compact_stride_bytes(const CommFile& file, const CommInfo& info,
   if (operation.bytes() < scaled(kMiB) || operation.call.gathers() ||
       file.capacity_bytes() < kLargestFileBytes)
     return 0;
+  if (info.local_ranks().size() < CommMemory::kLeastMappingRanks) return 0;
   const uint64_t piece_bytes = operation.piece(0).count * operation.element_bytes();
   const uint64_t bytes = round_up(piece_bytes * 3 / 2, kCacheLineBytes);
   return partial_stride_bytes(info, operation) >= 3 * piece_bytes ? bytes : 0;
