@@ -85,10 +85,11 @@ std::string table(std::string_view title, const std::vector<Scored>& rows,
 }
 
 std::string describe_choice(const protocol::CommStats::Choice& choice) {
-  std::string text =
-      fmt::format("  Plan for allreduces of {}: pieces of {}, rows of {} nodes, after {}\n",
-                  show_bytes(choice.bytes), show_bytes(choice.piece_bytes), choice.row_nodes,
-                  count_of(choice.operations, "operation"));
+  const std::string route =
+      choice.row_nodes == 0 ? "a butterfly" : fmt::format("rows of {} nodes", choice.row_nodes);
+  std::string text = fmt::format("  Plan for allreduces of {}: pieces of {}, {}, after {}\n",
+                                 show_bytes(choice.bytes), show_bytes(choice.piece_bytes), route,
+                                 count_of(choice.operations, "operation"));
   if (choice.conditions.exposed > Duration::zero()) {
     text += fmt::format("    chosen for calls that end {} after the last arrival{}\n",
                         show(choice.conditions.exposed),

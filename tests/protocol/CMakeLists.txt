@@ -11,7 +11,7 @@ lc_test(protocol
     late_rank_test.cpp
     candidacy_test.cpp
     message_test.cpp
-    busy_cores_test.cpp pacer_test.cpp
+    busy_cores_test.cpp butterfly_test.cpp pacer_test.cpp
     participant_test.cpp
     planner_test.cpp
     refetch_test.cpp

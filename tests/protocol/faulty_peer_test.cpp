@@ -16,8 +16,8 @@ class FaultyPeer : public testing::Test, NodeIo {
   void enter(Algorithm algorithm, Kind kind, uint64_t count) {
     if (!participant)
       participant.emplace(layout, 0, ledger, host(), Participant::Options{.algorithm = algorithm});
-    operation =
-        plan_operation({count, 0, kind, LC_FLOAT64, LC_SUM}, 0, layout, {piece_bytes}, algorithm);
+    operation = plan_operation({count, 0, kind, LC_FLOAT64, LC_SUM}, 0, layout,
+                               {.piece_bytes = piece_bytes, .butterfly = butterfly}, algorithm);
     participant->handle_entry({}, ++seq, operation);
     participant->handle_arrival({}, seq, {});
   }
@@ -32,6 +32,7 @@ class FaultyPeer : public testing::Test, NodeIo {
   Ledger ledger{};
   std::optional<Participant> participant;
   uint32_t piece_bytes = 512;
+  bool butterfly = false;
   Seq seq = 0;
   Operation operation;
   std::vector<NodeId> destinations;
@@ -53,6 +54,20 @@ class FaultyPeer : public testing::Test, NodeIo {
   std::vector<Rank> absent_ranks(Seq /*seq*/) override { return {}; }
   void complain(Complaint /*complaint*/) override {}
 };
+
+TEST_F(FaultyPeer, AButterflySumsOnlyItsPartnersWholeGroupAndThatOnce) {
+  butterfly = true;
+  enter(Algorithm::kLatecomer, Kind::kAllreduce, 64);
+  participant->handle_local({}, seq, 0, addend());
+  receive(3, Contribution{0, 1, 0, 1}, piece());
+  receive(1, Contribution{0, 2, 0, 0}, piece());
+  receive(1, Result{0}, piece());
+  EXPECT_FALSE(participant->poll_task(Priority::kNeeded));
+
+  for (int times = 0; times < 2; ++times) receive(1, Contribution{0, 1, 0, 1}, piece());
+  EXPECT_EQ(participant->poll_task(Priority::kNeeded).value().ranks(), 2);
+  EXPECT_FALSE(participant->poll_task(Priority::kNeeded));
+}
 
 TEST_F(FaultyPeer, MayDeclineAnOperationWhoseEntryAnExceptionCutShort) {
   participant.emplace(layout, 0, ledger, host(), Participant::Options{.role = {.count = 3}});

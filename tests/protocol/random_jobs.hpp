@@ -66,6 +66,7 @@ struct RandomJob {
   uint32_t small_bytes = kSmallBytes;
   bool cancels = false;
   bool repeats = false;  // The agreement's messages come twice.
+  bool butterfly = false;
 };
 
 inline void run_random_job(uint64_t seed, RandomJob job) {
@@ -87,6 +88,7 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   Tuning tuning{512, between(2, 12), between(2, 5), between(2, 6)};
   tuning.small_bytes = job.small_bytes;
   if (job.claims) tuning.row_nodes = ranks_by_node.size();
+  tuning.butterfly = job.butterfly;
 
   std::deque<Inputs> inputs;
   std::vector<Time> clock(ranks_by_node.size());

@@ -81,6 +81,27 @@ TEST(Selector, NarrowsTheAgreementsTreesWhileASendIsMostOfAHop) {
   EXPECT_EQ(Job(kTunnelRoundTrip).run_scalars(100, 2), 16);
 }
 
+TEST(Selector, TakesAButterflyWhereMessagesCostMoreThanItsFurtherBytes) {
+  const auto takes_one = [](Duration round_trip, uint32_t nodes, uint64_t bytes, Duration exposed) {
+    Job job(round_trip, nodes);
+    job.run(10, exposed, 0us, bytes);
+    return job.operation_of(bytes).is_butterfly();
+  };
+  EXPECT_TRUE(takes_one(kSocketRoundTrip, 8, 16 * kKiB, 2ms));
+  EXPECT_TRUE(takes_one(kSocketRoundTrip, 8, 64 * kKiB, 300us));
+  EXPECT_FALSE(takes_one(kSocketRoundTrip, 8, 64 * kKiB, 1ms));
+  EXPECT_FALSE(takes_one(kSocketRoundTrip, 8, 256 * kKiB, 300us));
+  EXPECT_TRUE(takes_one(kSocketRoundTrip, 2, 256 * kKiB, 2ms));
+  EXPECT_FALSE(takes_one(kCardRoundTrip, 8, 16 * kKiB, 50us));
+  EXPECT_FALSE(takes_one(kTunnelRoundTrip, 8, 16 * kKiB, 5ms));
+}
+
+TEST(Selector, LeavesEachNodeTwoLongPiecesOnBusyCores) {
+  Job job(kSocketRoundTrip, 16);
+  job.run(20, 10ms);
+  EXPECT_EQ(job.piece_bytes(), 128 * kKiB);
+}
+
 TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {
   EXPECT_EQ(Job(kCardRoundTrip).piece_bytes(), 64 * kKiB);
   EXPECT_GE(Job(kTunnelRoundTrip).piece_bytes(), 128 * kKiB);

@@ -35,6 +35,11 @@ Scenario job_for(Mechanism mechanism) {
                                              {.late = 2ms});
       scenario.machine = read_machine(MACHINES "/tcp-100g.toml");
       break;
+    case Mechanism::kButterfly:
+      scenario = small_job("calm", 12, 2);
+      scenario.workload.vector_bytes = 16 * kKiB;
+      scenario.machine = read_machine(MACHINES "/tcp-10g.toml");
+      break;
     case Mechanism::kStripes:
       scenario.workload.vector_bytes = 4 * kMiB;
       break;

@@ -82,7 +82,8 @@ struct Plan {
 
   uint32_t piece_elements = 0;  // Zero if the result is small.
   uint16_t row_nodes = 2;       // The first dimension of the grid.
-  uint16_t upper_radix = 2;     // The most that any other dimension may be.
+  uint8_t upper_radix = 2;      // The most that any other dimension may be.
+  uint8_t butterfly = 0;        // If 1, there is no grid: see butterfly_schedule.hpp.
   uint16_t tree_radix = 2;      // Of the tree that carries reports and small values.
   // The node that is expected last, and finishes every sum: see grid_schedule.hpp.
   uint16_t straggler = kNoStraggler;
@@ -109,6 +110,7 @@ struct Operation {
   ElementRange elements() const { return {first, count}; }
   // A bulk operation's result travels in pieces. Any other result is carried by the commit.
   bool is_bulk() const { return plan.piece_elements > 0; }
+  bool is_butterfly() const { return plan.butterfly != 0; }
   uint32_t small_result_bytes() const { return is_bulk() ? 0 : bytes(); }
 
   uint32_t piece_count() const { return is_bulk() ? ceil_div(count, plan.piece_elements) : 1; }

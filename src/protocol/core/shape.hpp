@@ -14,6 +14,7 @@ struct Shape {
   uint8_t row_nodes = 0;  // These two are limits.
   uint8_t upper_radix = 0;
   uint8_t sends_in_hop = 0;  // Zero unless the network has been measured, and is no tunnel.
+  bool butterfly = false;    // For an allreduce, in place of the grid.
 
   auto operator<=>(const Shape&) const = default;
 };

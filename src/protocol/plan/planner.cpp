@@ -45,6 +45,21 @@ uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
   return 2 * pieces < row ? pieces : round_up(pieces, row);
 }
 
+// One core sends for a node in any case, but several can fold and sum.
+uint64_t butterfly_pieces(uint64_t bytes, const Layout& layout, const Tuning& tuning) {
+  constexpr uint64_t kLongerOnOneCore = 4;
+  return ceil_div(bytes, tuning.piece_bytes * (layout.fewest_ranks() == 1 ? kLongerOnOneCore : 1));
+}
+
+// A straggler and stripes are made for the grid.
+bool takes_butterfly(const Operation& operation, const Layout& layout, const Tuning& tuning,
+                     Algorithm algorithm) {
+  return tuning.butterfly && layout.node_count() > 1 && follows_arrivals(algorithm) &&
+         operation.call.kind == Kind::kAllreduce &&
+         operation.plan.straggler == Plan::kNoStraggler && engine_count(layout, tuning) == 1 &&
+         !includes(tuning.disabled, Mechanism::kButterfly);
+}
+
 uint64_t pieces_of(const Operation& operation, const Layout& layout, const Tuning& tuning,
                    const Routing* routing) {
   const uint64_t bytes = operation.bytes();
@@ -70,6 +85,8 @@ Tuning shaped(Tuning tuning, Shape shape) {
     tuning.row_nodes = std::min<uint16_t>(tuning.row_nodes, shape.row_nodes);
     tuning.upper_radix = std::min<uint16_t>(tuning.upper_radix, shape.upper_radix);
   }
+  if (shape.piece_kib != 0 && !tuning.piece_forced && !tuning.row_forced)
+    tuning.butterfly = shape.butterfly;
   return tuning;
 }
 
@@ -118,18 +135,22 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const Tuning tuning = bulk ? shaped(start, shape) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tree_radix(tuning, shape);
-  plan.upper_radix = tuning.upper_radix;
+  plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
   if (call.kind == Kind::kAllreduce && total > 0 && operation.bytes() <= kSmallBytes)
     plan.straggler = stragglers.of(Stragglers::kSmallValues).value_or(Plan::kNoStraggler);
   if (!bulk) return operation;
 
-  const uint64_t pieces = pieces_of(operation, layout, tuning, algorithm.routing_of(call));
+  plan.piece_elements = operation.count;  // For now, so that it counts as bulk.
+  plan.straggler = straggler_of(operation, layout, stragglers);
+  plan.butterfly = takes_butterfly(operation, layout, tuning, algorithm);
+  const uint64_t pieces = operation.is_butterfly()
+                              ? butterfly_pieces(operation.bytes(), layout, start)
+                              : pieces_of(operation, layout, tuning, algorithm.routing_of(call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements =
       round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements
                                                                 : kPieceUnitElements);
-  plan.straggler = straggler_of(operation, layout, stragglers);
   return operation;
 }
 

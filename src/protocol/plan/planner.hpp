@@ -18,6 +18,7 @@ struct Tuning {
   bool over_sockets = true;            // Rather than a card that carries messages by itself.
   uint32_t engines = 0;                // Engines on each node, or zero to leave it to engine_count.
   MechanismSet disabled = 0;
+  bool butterfly = false;  // For allreduces, in place of the grid.
 
   bool operator==(const Tuning&) const = default;
 };

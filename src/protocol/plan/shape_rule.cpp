@@ -133,6 +133,14 @@ uint32_t row_limit(uint64_t pieces, uint32_t node_count, uint32_t upper_radix) {
   return single_row || (pieces < kShortRowNodes && saves_a_level) ? kLongRowNodes : kShortRowNodes;
 }
 
+// Between two nodes a butterfly sends no more bytes than the grid. Among more it does, which a link
+// shows by the time that such calls take. The shortest have too few pieces to spread over a grid.
+bool suits_butterfly(uint64_t call_bytes, Duration exposed, uint32_t node_count) {
+  constexpr Duration kQuickCall = 500us;
+  const bool quick = exposed > Duration::zero() && exposed < kQuickCall;
+  return call_bytes <= (node_count == 2 ? 256 : quick ? 64 : 32) * kKiB;
+}
+
 }  // namespace
 
 Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape current,
@@ -150,6 +158,8 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
   const bool is_part = !tuning.over_sockets && conditions.train_bytes > call_bytes;
   shape.upper_radix = is_part ? kUpperRadixOfPart : UINT8_MAX;
   if (is_part && node_count > kLongRowNodes) shape.row_nodes = kShortRowNodes;
+  shape.butterfly = tuning.over_sockets && !tunnelled &&
+                    suits_butterfly(call_bytes, conditions.exposed, node_count);
   return shape;
 }
 

@@ -48,7 +48,7 @@ std::vector<Grid::Branch> Grid::branches(NodeId node, uint32_t piece) const {
 PieceOrder::PieceOrder(const Operation& operation, uint32_t node_count, NodeId node,
                        Algorithm algorithm)
     : piece_count_(operation.piece_count()) {
-  if (piece_count_ == 1 || node_count == 1) return;
+  if (piece_count_ == 1 || node_count == 1 || operation.is_butterfly()) return;
   if (const Routing* routing = algorithm.routing_of(operation.call)) {
     flip_ = routing->order_mask(node_count, piece_count_, node);
     return;

@@ -23,7 +23,8 @@ namespace lc::protocol {
 
 // Whether the partials of this operation may be truncated. It has been scheduled, on several nodes.
 inline bool can_refetch(Algorithm algorithm, const Operation& operation) {
-  return follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce;
+  return follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce &&
+         !operation.is_butterfly();
 }
 
 class Refetcher {

@@ -83,7 +83,8 @@ bool Relief::is_eligible(Algorithm algorithm, const OpContext& context) {
   const Operation& operation = context.operation();
   return context.mechanisms().allows(Mechanism::kSlowRelief) && follows_arrivals(algorithm) &&
          operation.call.kind == Kind::kAllreduce && operation.is_bulk() &&
-         operation.plan.row_nodes > 2 && 2 * operation.piece_count() > operation.plan.row_nodes;
+         !operation.is_butterfly() && operation.plan.row_nodes > 2 &&
+         2 * operation.piece_count() > operation.plan.row_nodes;
 }
 
 std::span<const NodeId> Relief::handle_entry(const OpContext& context, Entry& entry) {

@@ -1,5 +1,6 @@
 #include "protocol/schedule/schedule.hpp"
 
+#include "protocol/schedule/butterfly_schedule.hpp"
 #include "protocol/schedule/grid_schedule.hpp"
 
 namespace lc::protocol {
@@ -14,6 +15,7 @@ std::unique_ptr<Schedule> make_schedule(Algorithm algorithm, OpContext& context)
   const Operation& operation = context.operation();
   if (const Routing* routing = algorithm.routing_of(operation.call))
     return routing->make_schedule(context);
+  if (operation.is_butterfly()) return std::make_unique<ButterflySchedule>(context);
   // A commit must need every payload. In a reduce, a result that a sink passed to a substitute
   // would be needed by nobody, and could land in memory that a later operation has.
   const bool adaptive = follows_arrivals(algorithm) && operation.call.kind == Kind::kAllreduce;

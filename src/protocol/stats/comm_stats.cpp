@@ -59,7 +59,7 @@ void CommStats::note_choice(const Operation& operation, const Selector& selector
   ++choice.operations;
   choice.bytes = bytes;
   choice.piece_bytes = operation.plan.piece_elements * operation.element_bytes();
-  choice.row_nodes = operation.plan.row_nodes;
+  choice.row_nodes = operation.is_butterfly() ? 0 : operation.plan.row_nodes;
   choice.conditions = selector.conditions(operation);
 }
 

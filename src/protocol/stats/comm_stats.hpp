@@ -26,7 +26,7 @@ struct CommStats {
     uint64_t operations;
     uint64_t bytes;  // This and its plan are those of the latest.
     uint64_t piece_bytes;
-    uint32_t row_nodes;
+    uint32_t row_nodes;  // Zero for a butterfly.
     Conditions conditions;
     uint64_t with_straggler;  // So many of the operations named one,
     NodeId straggler;         // and the latest of those this node.

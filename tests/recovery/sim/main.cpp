@@ -47,6 +47,7 @@ struct Options {
   bool straggler = false;
   bool shares = false;
   bool claims = false;
+  bool butterfly = false;
   bool long_results = false;
   bool path_setup = false;
   bool scarce_memory = false;
@@ -164,6 +165,7 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   *fmt::format_to(seed_note, "FAILED seed {}: aborted\n", seed) = '\0';
   Scenario scenario = scenario_of(options, options.like.value_or(seed));
   if (options.like) scenario.seed = seed;
+  scenario.tuning.butterfly = options.butterfly;
   if (options.path_setup) scenario.path_setup = 15s;
   scenario.scarce_memory = options.scarce_memory;
   scenario.uneven_queues = options.uneven;
@@ -223,6 +225,7 @@ int main(int argc, char** argv) {
   app.add_flag("--straggler", options.straggler, "The same, and plan with a straggler");
   app.add_flag("--shares", options.shares, "Let nodes decline their shares at random");
   app.add_flag("--claims", options.claims, "Let late nodes claim to be the straggler");
+  app.add_flag("--butterfly", options.butterfly, "Sum vectors over a butterfly");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
