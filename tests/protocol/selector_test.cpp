@@ -96,10 +96,14 @@ TEST(Selector, TakesAButterflyWhereMessagesCostMoreThanItsFurtherBytes) {
   EXPECT_FALSE(takes_one(kTunnelRoundTrip, 8, 16 * kKiB, 5ms));
 }
 
-TEST(Selector, LeavesEachNodeTwoLongPiecesOnBusyCores) {
+TEST(Selector, LeavesEachNodeTwoLongPiecesOrOneIfSendsAreCostlyAndTheLinkIsFast) {
   Job job(kSocketRoundTrip, 16);
   job.run(20, 10ms);
   EXPECT_EQ(job.piece_bytes(), 128 * kKiB);
+  job.run_scalars(100, 1);
+  EXPECT_EQ(job.piece_bytes(), 256 * kKiB);
+  job.run(20, 50ms);
+  EXPECT_EQ(job.piece_bytes(), 64 * kKiB);
 }
 
 TEST(Selector, StartsWithLargerPiecesWhereTheRoundTripIsLong) {

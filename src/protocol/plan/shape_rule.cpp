@@ -21,6 +21,9 @@ constexpr uint64_t kAddedBytesOnSocket = 24 * kKiB;
 // sum, and cores gain much.
 constexpr Duration kPieceTimeWhenCalm = 160us;
 constexpr double kLeastPiecesOfNode = 2;
+// Where a send is most of a hop, the cores are the limit unless the link is slower than this. One
+// piece for each node is then best.
+constexpr double kLeastBytesPerNanosecondOfCores = 0.4;
 // In a tunnel the rest of a round trip is waiting, and no cost of the message.
 constexpr Duration kLongestPieceTime = 750us;
 // A guess for a whole operation, until a call has been timed.
@@ -75,6 +78,15 @@ uint64_t striped_piece_bytes(uint64_t call_bytes, uint32_t node_count) {
   return std::bit_floor(std::min(kLongestStripedPieceBytes, call_bytes / kLeastStripedPieces));
 }
 
+double piece_bytes_when_calm(double call_bytes, double bytes_per_ns, double added_bytes,
+                             bool costly_sends, uint32_t node_count) {
+  const bool cores_limit = costly_sends && bytes_per_ns >= kLeastBytesPerNanosecondOfCores;
+  const Duration time = cores_limit ? 2 * kPieceTimeWhenCalm : kPieceTimeWhenCalm;
+  const double least_pieces =
+      cores_limit ? std::min(node_count, kLongRowNodes) : kLeastPiecesOfNode * node_count;
+  return std::min(bytes_per_ns * time.count() + added_bytes, call_bytes / least_pieces);
+}
+
 double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool over_sockets,
                          uint32_t node_count) {
   if (conditions.striped && !over_sockets && call_bytes >= kLeastDividedBytes)
@@ -93,9 +105,11 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
   double bytes = bytes_per_ns * piece_time(conditions.round_trip, over_sockets).count();
   if (over_sockets && !in_tunnel(conditions.round_trip)) {
     const double added = kAddedBytesOnSocket * factor;
-    const double when_calm = std::min(bytes_per_ns * kPieceTimeWhenCalm.count() + added,
-                                      call_bytes / (kLeastPiecesOfNode * node_count));
-    bytes = std::max(bytes + added, conditions.one_node_late ? 0 : when_calm);
+    bytes += added;
+    if (!conditions.one_node_late) {
+      bytes = std::max(bytes, piece_bytes_when_calm(call_bytes, bytes_per_ns, added,
+                                                    conditions.costly_sends, node_count));
+    }
   }
   return std::clamp<double>(bytes, least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
 }
@@ -118,6 +132,8 @@ double bounded_in_tunnel(double piece_bytes, uint64_t call_bytes, const Conditio
 // logarithms, which differ between processors.
 uint16_t piece_kib_for(double ideal_bytes, uint16_t current_kib) {
   const double ideal_kib = std::max(1.0, ideal_bytes / kKiB);
+  // The size below the largest would otherwise be tolerated for ever.
+  if (ideal_bytes >= kLargestPieceBytes) return kLargestPieceBytes / kKiB;
   if (ideal_kib < current_kib * kToleratedRatio && ideal_kib * kToleratedRatio > current_kib)
     return current_kib;
   const uint32_t power = std::bit_floor(static_cast<uint32_t>(ideal_kib * 1.2));

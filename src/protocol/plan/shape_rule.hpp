@@ -31,6 +31,7 @@ struct Conditions {
   uint64_t train_bytes = 0;
   uint32_t ranks_per_node = 1;
   bool striped = false;  // Whether several engines of each node share a long vector.
+  bool costly_sends = false;  // Whether one is a large part of a hop: see hop_length.hpp.
 };
 
 // The piece size of `current` is kept unless it is well off, so that noise changes no plan.
