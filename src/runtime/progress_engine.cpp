@@ -123,9 +123,18 @@ void ProgressEngine::run() {
   }
 }
 
+// Ranks usually wait again just after they have staged. A turn that wrote all they have left would
+// keep them from the engine for milliseconds, so the thread then does one write at a time.
 bool ProgressEngine::take_threads_turn(bool may_sleep) {
   if (failure_) return run_commands(), false;
   is_driven_ = false;
+  if (lenders_have_left_.exchange(false)) {
+    transport_->defer_io(true);
+    const bool progressed = run_turn(monotonic_now(), /*may_sleep=*/false);
+    post_io();
+    if (run_io() || progressed) lenders_have_left_ = true;
+    return true;
+  }
   transport_->defer_io(false);
   while (run_io()) continue;
   if (may_sleep) deps_.self.set_engine_asleep(true);
@@ -195,6 +204,7 @@ bool ProgressEngine::start_io_threads(const Group& group) {
 
 // Their turns have kept the engine's thread away.
 void ProgressEngine::end_io() {
+  lenders_have_left_ = true;
   if (--io_threads_at_work_ > 0) return;
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
   const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
