@@ -136,7 +136,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   bool io_threads_refused_ = address_space_limit_bytes() != kUnlimited;
   std::atomic<uint32_t> io_threads_at_work_ = 0;
   std::atomic<bool> lenders_have_left_ = false;  // Since the thread last had nothing to do.
-  std::atomic<std::thread::id> driver_;  // Of the latest turn but the thread's.
+  std::atomic<std::thread::id> driver_;          // Of the latest turn but the thread's.
   net::IoBoard io_board_;
 
   std::mutex turn_mutex_;

@@ -9,11 +9,11 @@ StagingBreaks::StagingBreaks(Process& process, const Group& group, Seq seq, uint
                              uint64_t bytes)
     : group_(group), seq_(seq), ticket_(ticket) {
   if (!engine::hands_back_to_stage(bytes)) return;
-  const bool breaks = !process.core_budget().spare_cores && lends_cores(process, group, bytes);
+  const bool breaks = group.memory->local_ranks() > 1 && !process.core_budget().spare_cores &&
+                      lends_cores(process, group, bytes);
   if (!group.runs_engine()) {
     if (breaks) loan_ = loan_of_core(group);
-  } else if (breaks &&
-             (group.memory->local_ranks() == 1 || process.engine().start_io_threads(group))) {
+  } else if (breaks && process.engine().start_io_threads(group)) {
     driven_ = &process.engine();
   } else {
     process.engine().hand_back();
@@ -40,7 +40,7 @@ bool StagingBreaks::is_furthest_behind(uint32_t passed) const {
     if (ticket != ticket_ && (entry.seq.load() != seq_ || entry.passed_pieces.load() <= passed))
       return false;
   }
-  return memory.local_ranks() > 1;
+  return true;
 }
 
 bool lends_cores(const Process& process, const Group& group, uint64_t bytes_in_flight) {

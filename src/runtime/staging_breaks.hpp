@@ -4,7 +4,7 @@
 // ends, so usually the engine's thread does. But over a fast TCP link that is much work, and with a
 // rank on every core the thread would take it all from one rank, for whose input every fold waits.
 // There the ranks take a *break* after each piece instead, to drive the engine or lend their cores.
-// The one that is furthest behind takes none.
+// The one that is furthest behind takes none, and nor does a node's only rank.
 
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
