@@ -1,7 +1,6 @@
 #include "shm/comm_file.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <fmt/format.h>
 
 #include "base/error.hpp"
@@ -58,14 +57,6 @@ Address CommFile::take(uint64_t bytes) {
   do {
     if (taken + length > room_bytes) throw_full();
   } while (!index().taken_bytes.compare_exchange_weak(taken, taken + length));
-  if (getenv("X_HUGE") && bytes >= kMiB && own().control.load() != 0) {
-    const uint64_t first = (sizeof(Index) + taken) / (2 * kMiB) * (2 * kMiB);
-    Mapping m(fd_, first, std::max(4 * kMiB, round_up(sizeof(Index) + taken + length - first, 2 * kMiB)));
-    for (uint64_t at = 0; at < std::min(sizeof(Index) + taken + length - first, bytes > 8 * kMiB ? length / 2 + 2 * kMiB : UINT64_MAX); at += 2 * kMiB) {
-      ::madvise(m.data() + at, 4096, 23);
-      if (::madvise(m.data() + at, 2 * kMiB, 25) && getenv("X_V")) perror("collapse");
-    }
-  }
   return {Address::kBlocks, 0, sizeof(Index) + taken};
 }
 
