@@ -39,6 +39,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What does the schedule itself cost?](what-the-schedule-costs.md) | A burst and the pipeline bound `karsvik` at about 1,490 us. Only making folds before takes gained. |
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
+| [And a few dozen?](butterfly.md) | Over TCP, a butterfly on exact partial sums. It gains up to a third, and MPI is still well ahead. |
 | [And over loopback, where sending is the cost?](expensive-sends.md) | It had a mode of its own, which paid nowhere else and was deleted. |
 | [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
 | [How quick can a short sum be?](agreement-in-datagrams.md) | Frequent messages go as datagrams, and the radix follows the cost of a send. On a card no other tree is quicker. |
@@ -66,6 +67,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Why do copies and sums cost more in a job?](streaming-stores.md) | Other cores hold their lines, and their pages are new. Payloads now go past the cache. One node of 32 is at the floor of its memory. |
 | [How should 128 ranks fold?](large-nodes.md) | At most 64 pieces at once, so that the link has work early. Modelled only. |
+| [Why was the step slow over fast TCP?](fast-tcp.md) | The pacer took busy cores for congestion, pieces were too short, and the kernel copied. Huge pages and unstaged inputs lost. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [And programs with their own buffers, or a vector in parts?](ordinary-programs.md) | Pieces are copied out as they come, also in place. Blocking calls and parts miss their goals. One copy had been 28 times too slow. |
 | [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |
