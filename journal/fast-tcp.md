@@ -16,10 +16,10 @@ A node of *r* ranks among *n* sends and receives 2 (*n* - 1) / *n* vectors. With
 | 1 x 32 | 3.0 | 1.0 | | 4.0 | 5.5 | 9.4 |
 | 4 x 8 | 2.7 | 1.2 | 0.6 | 4.5 | 9.7 | 11.2 |
 | 16 x 2 | 1.6 | 2.2 | 2.8 | 6.6 | 20.2 | 16.1 |
-| 32 x 1 | 2.0 | 2.0 | 5.6 | 9.6 | 28.9 | 24.1 |
+| 32 x 1 | 2.0 | 2.4 | 5.4 | 9.8 | 28.9 | 24.1 |
 
 This is arithmetic, with no message costing anything and no core ever waiting. With a rank late, the others have staged and folded already, and half of their TCP is done. What is left is the late
-rank's staging, the way back and the copies out: about 1.7, 2.0 and 3.4 ms on 1, 4 and 16 nodes. The first row's measured figures are from another day.
+rank's staging, the way back and the copies out: about 1.7, 2.0 and 2.6 ms on 1, 4 and 16 nodes. The first row's measured figures are from another day.
 
 ## What was wrong
 
