@@ -69,6 +69,13 @@ On the new code, with one change undone. It also has the one-pass sums and the s
 Pacing now costs nothing. Breaks and a single driver gain 8% each on nodes of 8, which is barely beyond the noise, and nothing on nodes of 2. A lone rank is better off without breaks.
 Where a send is most of a hop and the link is fast, the rule now gives each node one piece. A modelled link of 10 Gb/s would lose 8% by that, and nothing by two.
 
+The final code has not been timed on that machine. On six cores of a busy Zen 4, before and after, with all else that changed meanwhile:
+
+| | 3 x 2 | 2 x 3 | 6 x 1 | 3 x 2 at 2 Gb/s | 6 x 1 at 2 Gb/s |
+|---|---|---|---|---|---|
+| before | 6.4, 6.6, 6.8 | 4.2, 4.3, 5.3 | 9.0, 9.0, 10.2 | 23.6, 23.7 | 28.3, 28.9 |
+| after | 5.4, 5.4, 5.7 | 3.8, 3.9, 3.9 | 7.8, 8.2, 8.5 | 22.8, 22.9 | 27.3, 27.7 |
+
 ## Splicing
 
 [An earlier try](several-cores-at-the-link.md) found that `sendfile` only moved the cost. It does move some: whoever next writes those lines must take them from the reader's cache. But a result is read by fifteen peers
