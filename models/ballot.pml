@@ -8,6 +8,9 @@
 
    A promise does not say what its seat has accepted. It travels with the highest proposal that its
    signer knew, and may pick up a higher one from whoever relays it.
+
+   Seat 1's rank may give up at any time, return errors of its own choice, and take the ballot up
+   again for a shrink. It goes on only from the last success that the verdict names.
    Each BUG_ switch breaks one rule, and must make the check fail. */
 
 #ifndef SEATS
@@ -80,11 +83,23 @@ inline maybe_sign() {
   fi
 }
 
+#define shrink_after(v) (v & 1)
+#ifdef BUG_SHRINK_WHATEVER_WAS_RETURNED
+#define goes_on(successes) true
+#else
+#define goes_on(successes) (successes == shrink_after(verdict))
+#endif
+
 proctype lone_rank(byte seat) {
   byte ballot, proposal;
+  bool gave_up;
 end:
   do
   :: atomic { hear_anything(); maybe_sign() }
+  :: d_step { seat == 1 && !gave_up -> gave_up = true }
+  /* What it had returned plays no part in the ballot, so it is chosen only here. */
+  :: gave_up && verdict != 0 && goes_on(0) -> assert(shrink_after(verdict) == 0); break
+  :: gave_up && verdict != 0 && goes_on(1) -> assert(shrink_after(verdict) == 1); break
   od
 }
 

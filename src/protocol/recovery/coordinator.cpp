@@ -9,7 +9,7 @@ namespace {
 
 bool needs_roll_call(const RecoveryState& known) {
   const lc_cause cause = known.complaint.cause;
-  return !known.abandoned() && (cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE);
+  return cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE;
 }
 
 // Whether all ranks that have not answered are suspects already, so that waiting longer would
@@ -52,7 +52,8 @@ bool open_ballot(RecoveryState& known, Rank owner) {
 
 }  // namespace
 
-bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline) {
+bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline,
+                       bool shares_doubt) {
   const Overlay overlay = member_.overlay();
   if (!roll_call_timed_from_ && known.urgent && overlay.is_majority(known.awake))
     roll_call_timed_from_ = now;
@@ -64,7 +65,8 @@ bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Ti
     return open_ballot(known, member_.self);
   }
   if (own_ballot && known.proposed < known.ballot && overlay.is_majority(known.promised)) {
-    known.propose(known.ballot, known.proposed != 0 ? known.proposal : make_verdict(known));
+    known.propose(known.ballot,
+                  known.proposed != 0 ? known.proposal : make_verdict(known, shares_doubt));
     return true;
   }
   return ballot_due(known, now) && may_start_ballot && open_ballot(known, member_.self);
@@ -104,8 +106,12 @@ bool Coordinator::roll_is_complete(const RecoveryState& known) const {
 bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
-  const Duration lasts =
-      deadline - now <= timing_.shortest_roll_call ? timing_.shortest_roll_call : timing_.roll_call;
+  // Once errors have been returned there is no hurry, and the network may be why.
+  const Duration slow =
+      known.abandoned() ? std::min(2 * first_round_trip_, timing_.longest_queue) : Duration(0);
+  const Duration lasts = deadline - now <= timing_.shortest_roll_call
+                             ? timing_.shortest_roll_call
+                             : std::max(timing_.roll_call, slow);
   return roll_is_complete(known) || now - roll_call_timed_from_.value_or(now) >= lasts;
 }
 
@@ -139,12 +145,16 @@ Duration Coordinator::ballot_timeout(Rank owner) const {
 
 // A verdict that blames nobody lets all ranks try again. Once that gets them no further than the
 // last time, they are stopped, or they would try for ever.
-Verdict Coordinator::make_verdict(const RecoveryState& known) const {
-  Verdict verdict{*known.safe_last_success(), !known.abandoned(), known.complaint};
+Verdict Coordinator::make_verdict(const RecoveryState& known, bool shares_doubt) const {
+  const Seq last = *known.safe_last_success();
+  Verdict verdict{last, !known.abandoned(), known.complaint,
+                  shares_doubt ? std::min(last, known.abandoned_after) : last};
   if (!needs_roll_call(known)) return verdict;
   verdict.complaint = assign_blame(known, member_);
-  if (verdict.complaint.blamed.empty() && member_.retried_after == verdict.last_success)
+  if (verdict.complaint.blamed.empty() && member_.retried_after == last) {
     verdict.binding = false;
+    verdict.shrink_after.reset();
+  }
   return verdict;
 }
 
