@@ -57,6 +57,10 @@ Each of these was right or refused before, and would have become silently wrong.
 `_dispatch.py` registers kernels for just those keys. A kernel for `PreDispatch` was never reached, because the Python dispatcher comes first. We left one change: a collective of meta or fake tensors does nothing,
 where we raised an error. PyTorch's own inference of shapes relies on that.
 
+That change gave wrong sums. If one rank's tensor was on `meta`, its next collective was summed with the others' present one, with no error: 101 for steps of 1 and 100. So it was after
+the dispatcher's error for a quantized, CSR, MKL-DNN or nested tensor. These now take a place, as a call that we refuse. Fake tensors take none, since one rank may compile alone.
+A `TypeError` or `ValueError` from PyTorch's Python, or an error under `vmap`, still shifts a rank that goes on.
+
 ## Timeouts
 The group's timeout was the job's deadline, so a group with another timeout needed a job of its own. `barrier(timeout=)` may also be *longer* than the group's. A deadline for each communicator, in the node's
 memory, lets a slow rank overwrite a fast one's. So the back end keeps the time itself, and calls `lc_declare_overdue`. The engine notices at its next query for `latecomer status`, which costs a steady step nothing,

@@ -13,6 +13,7 @@ from datetime import timedelta
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch._subclasses import FakeTensorMode
 from torch.distributed import ReduceOp
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 from torch.nn.parallel import DistributedDataParallel
@@ -286,6 +287,27 @@ class Groups(Test):
         ]:
             self.assertRaisesRegex(RuntimeError, text, call)
             dist.barrier()
+
+    def test_a_call_that_the_dispatcher_skips_or_refuses_keeps_its_place(self):
+        good = torch.ones(2, 2)
+        for odd in (good.to("meta"), torch.quantize_per_tensor(good, 1.0, 0, torch.quint8), good.to_sparse_csr(),
+                    good.to_mkldnn(), torch.nested.nested_tensor([good])):
+            group = dist.new_group()
+            with contextlib.nullcontext() if odd.is_meta else self.assertRaises(NotImplementedError):
+                dist.all_reduce(odd, group=group)
+            dist.barrier(group)  # All ranks had it, so the group goes on.
+            if RANK == 0:
+                with contextlib.suppress(NotImplementedError):
+                    dist.all_reduce(odd, group=group)
+            self.assertRaises(latecomer.Error, dist.all_reduce, good.clone(), group=group)
+
+    def test_one_rank_may_trace_with_fake_tensors(self):
+        if RANK == 0:
+            with FakeTensorMode():
+                dist.all_reduce(torch.ones(2))
+        total = torch.ones(2)
+        dist.all_reduce(total)
+        self.assertEqual(total.tolist(), [SIZE, SIZE])
 
     def test_an_error_keeps_no_frame_alive(self):
         def fail():

@@ -1,18 +1,23 @@
-"""Two cases in which PyTorch's dispatcher would lose the result of one of our collectives.
+"""Cases in which PyTorch's dispatcher would lose one of our collectives, or its result.
 
 It does not know that a collective writes its tensors. So for a conjugated or negated view, such as
 `z.conj().imag`, it would pass on a resolved copy. And `make_fx` records a call, but not the wait for it.
-Ordinary calls reach neither kernel, and other back ends' are left as they are.
+A call that it refuses, or skips for a meta tensor, would take no place in the order, so that this rank's
+next one would be summed with the others' present one.
+Ordinary calls reach none of these kernels, and other back ends' are left as they are.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch._C import DispatchKey
+from torch.distributed._meta_registrations import _META_FUNCTIONS
 
 from .._errors import ArgumentError
 
@@ -21,14 +26,29 @@ Rule = Callable[[Any, DispatchKey, Any, Any, tuple[Any, ...], dict[str, Any]], A
 
 _library = torch.library.Library("c10d", "IMPL")
 
+_UNORDERED = ("send", "recv_", "recv_any_source_", "monitored_barrier_")  # These go through Gloo.
+_UNUSUAL_TENSORS = ("QuantizedCPU", "SparseCPU", "SparseCsrCPU", "MkldnnCPU",
+                    "NestedTensorCPU", "AutogradNestedTensor")
+
 
 def _index_of(operator: Any, name: str) -> int | None:
     return next((index for index, each in enumerate(operator._schema.arguments) if each.name == name), None)
 
 
-def _is_ours(group: dist.ProcessGroup) -> bool:
-    cpu = torch.device("cpu")
-    return cpu in group._device_types and group._get_backend(cpu).name() == "latecomer"
+def _our_backend_of(argument: Any) -> Any:
+    """None unless it is a group of ours."""
+    if not isinstance(argument, torch.ScriptObject):
+        return None
+    group, cpu = dist.ProcessGroup.unbox(argument), torch.device("cpu")
+    backend = group._get_backend(cpu) if cpu in group._device_types else None
+    return backend if backend is not None and backend.name() == "latecomer" else None
+
+
+def _take_a_place(group: Any) -> None:
+    """By a call that the back end refuses: a mismatch, unless every rank's is refused."""
+    if (backend := _our_backend_of(group)) is not None:
+        with suppress(ArgumentError):
+            backend.allreduce([])
 
 
 def _keep_view(operator: Any, key: DispatchKey, _usual: Any, keys: Any, arguments: tuple[Any, ...],
@@ -51,12 +71,28 @@ def _add_rule(operator: Any, group_index: int, key: DispatchKey, rule: Rule) -> 
     usual = torch.library.get_kernel(operator, key)
 
     def kernel(keys: Any, *arguments: Any, **keywords: Any) -> Any:
-        group = arguments[group_index]
-        if isinstance(group, torch.ScriptObject) and _is_ours(dist.ProcessGroup.unbox(group)):
+        if _our_backend_of(arguments[group_index]) is not None:
             return rule(operator, key, usual, keys, arguments, keywords)
         return usual.call_boxed(keys, *arguments, **keywords)
 
     _library.impl(operator, kernel, key.name, with_keyset=True)
+
+
+def _keep_in_order(operator: Any, group_index: int) -> None:
+    def skip(*arguments: Any, **keywords: Any) -> Any:
+        if not torch._C._meta_in_tls_dispatch_include():  # Fake tensors run no program, and one rank may trace alone.
+            _take_a_place(arguments[group_index])
+        return _META_FUNCTIONS[operator._opname](*arguments, **keywords)
+
+    def refuse(key: str, *arguments: Any, **_keywords: Any) -> Any:
+        _take_a_place(arguments[group_index])
+        raise NotImplementedError(f"Could not run '{operator.name()}' with arguments from the '{key}' backend")
+
+    if operator._opname in _META_FUNCTIONS:
+        _library.impl(operator, skip, "Meta", allow_override=True)
+    for key in _UNUSUAL_TENSORS:
+        if not torch._C._dispatch_has_kernel_for_dispatch_key(operator.name(), key):
+            _library.impl(operator, partial(refuse, key), key)
 
 
 def add_dispatch_rules() -> None:
@@ -67,3 +103,5 @@ def add_dispatch_rules() -> None:
         if (group_index := _index_of(operator, "process_group")) is not None:
             for key, rule in rules.items():
                 _add_rule(operator, group_index, key, rule)
+            if operator._opname not in _UNORDERED:
+                _keep_in_order(operator, group_index)
