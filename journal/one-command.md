@@ -35,6 +35,8 @@ Of that, 1.35 s go to the verdict and 1.7 s to the wait that protects a machine 
   a daemon that has lost the head ends its launcher anyway.
 - A second spare was sent to a place that the first had just filled, on a report of node 0's that came after that news. It was then missing when node 0 was lost.
   Such reports are ignored for a moment, and a spare whose node is no longer in need is recalled for one that is.
+- If node 0 and another were lost together, only node 0 got a spare, and the rejoin ran out of time. A new node 0 starts its ranks only once every place has a launcher,
+  and so never reported the vacancy. Until it does report, the head now sends spares for the hosts that it does not hear. The rendezvous still decides.
 - MPICH 4.0.2 hung in `MPI_Finalize` under Slurm. That is its own doing over UCX's TCP: it hung in 10 of 12 runs under its `mpiexec`.
 - Installing `openssh-server` enables its service. `scripts/install-packages` now sets a systemd preset meanwhile.
 

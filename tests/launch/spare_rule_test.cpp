@@ -39,6 +39,15 @@ TEST_F(SpareRuleTest, ABlamedNodeIsNeedyAtOnceAndOneThatIsOnlyAwayLater) {
   EXPECT_THAT(play(100ms, {0}, report), ElementsAre(3));
 }
 
+TEST_F(SpareRuleTest, UntilANewNode0ReportsTheHeadGoesByWhatItHearsItself) {
+  signs_[2] = kFailed;
+  signs_[3] = kUnheard;
+  rule_.forget_all();
+  EXPECT_THAT(play(100ms, {1}, {}), ElementsAre(2));
+  EXPECT_THAT(play(2s, {1}, {}), ElementsAre(2, 3));
+  EXPECT_THAT(play(100ms, {0}, {}), IsEmpty());
+}
+
 TEST_F(SpareRuleTest, APlaceThatWasJustFilledIsNotVacantByALateReport) {
   rule_.handle_formed(3, now_);
   EXPECT_THAT(play(100ms, {0}, {.vacant = {3}, .blamed = {6, 7}}), IsEmpty());

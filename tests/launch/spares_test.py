@@ -74,6 +74,12 @@ class SparesTakePlaces(JobWithSpares):
         self.assertEqual(self.await_line("input"), ["whole"])
         self.assert_next_world_has_spares(0)
 
+    def test_of_node_0_and_another_that_are_lost_together(self):
+        self.begin("a,b,c,d,e,spare1,spare2", limit_s=8)
+        for name in "ca":
+            self.lose_power(name)
+        self.assert_next_world_has_spares(0, 2)
+
     def test_of_a_frozen_node_0_only_after_most_of_the_limit(self):
         self.begin(limit_s=6)
         frozen_at = time.monotonic()

@@ -31,15 +31,18 @@ SpareRule::SpareRule(const std::vector<uint32_t>& ranks, Duration timeout)
 void SpareRule::handle(uint32_t node, launch::Rejoining report, Time now) {
   nodes_[node].report = std::move(report);
   nodes_[node].reported_at = now;
+  if (node == 0) node_0_is_new_ = false;
 }
 
 void SpareRule::handle_formed(uint32_t node, Time now) {
   nodes_[node].reported_at = kLongAgo;
   nodes_[node].formed_at = now;
+  node_0_is_new_ = false;
 }
 
 void SpareRule::forget_all() {
   for (Node& node : nodes_) node.reported_at = kLongAgo;
+  node_0_is_new_ = true;
 }
 
 std::vector<uint32_t> SpareRule::poll_needy(std::span<const Sign> signs, Time now) {
@@ -48,7 +51,9 @@ std::vector<uint32_t> SpareRule::poll_needy(std::span<const Sign> signs, Time no
   std::vector<uint32_t> merely_away;
   for (uint32_t number = 1; number < nodes_.size(); ++number) {
     Node& node = nodes_[number];
-    const bool vacant = is_vacant(number, now);
+    // A new node 0 reports nothing until a launcher has come for every place.
+    const bool vacant = node_0_is_new_ ? signs[number] != Sign::kRuns && !is_fresh(node, now)
+                                       : is_vacant(number, now);
     // A launcher whose ranks are busy needs up to that long to look in.
     const bool stays_away = lasted(node.vacant_since, vacant, now) >= vacancy_;
     if (!vacant || signs[number] == Sign::kFinished) continue;

@@ -52,6 +52,7 @@ class SpareRule {
   Duration longest_;  // unless it is waiting for a frozen node 0 to greet it.
   Duration vacancy_;
   Time alone_away_since_ = kNever;  // Node 0 is silent, and all other nodes say so.
+  bool node_0_is_new_ = false;      // And has yet to report.
 };
 
 }  // namespace lc::hosts
