@@ -23,6 +23,10 @@ These were argued, and only the last was built. What it must not do is refuse a 
 - A connection that is made but stalls may be congested, so it gets 8 s, where silence gets 3 s. Its message is longer than a jumbo frame, so a wrong MTU shows too.
 - In a rejoin, the same error is only one try that has failed.
 
+At first a prober heard nothing of the others until its trial ended, so a kill was noticed up to 8 s late. Watching the tree meanwhile would not do: a launcher tells only ranks that are in a round, and
+a caller's allgather cannot be watched. So a prober joins a round after each half second, and says that it goes on. A whole second was too long: a rank that dies after it has
+spoken in a round is missed only in the next. Probes that pass within the half second cost no further round.
+
 Datagrams are sent from a second socket. From the one that answers, two neighbours' probes would open a stateful firewall for each other, which recovery's datagrams to any other machine cannot do.
 
 ## Rootless containers

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 // The results for so many, and three targets, fit into a record.
 constexpr size_t kMostAddresses = 7;
+// No result is packed as this.
+constexpr std::array kStillProbing{std::byte{0xff}};
 
 struct Offer {
   std::string host;
@@ -54,16 +56,32 @@ std::vector<Site> probe_sites(Discovery& discovery, std::span<const JobRank> lea
   if (leaders[own_site] == roster.self)
     prober.emplace(roster.self, ips, net::parse_port_range(settings.ports), roster.key);
   std::vector<Site> sites = share_offers(discovery, leaders, prober);
+  // Returns whether any site is still probing. Each tells its results once.
+  const auto share_results = [&](ByteView own) {
+    const std::vector<Bytes> records = discovery.allgather(own);
+    bool goes_on = false;
+    for (size_t site = 0; site < sites.size(); ++site) {
+      const Bytes& record = records[leaders[site]];
+      if (std::ranges::equal(record, kStillProbing)) {
+        goes_on = true;
+      } else {
+        std::ranges::transform(record, std::back_inserter(sites[site].results), unpack);
+      }
+    }
+    return goes_on;
+  };
   Bytes own;
   if (prober) {
     std::vector<Prober::Target> targets;
     for (const size_t site : targets_of(own_site, sites.size()))
       targets.push_back({leaders[site], sites[site].addresses});
-    std::ranges::transform(prober->probe(targets, patience), std::back_inserter(own), pack);
+    // A rank may end just after it has spoken in a round, and is then missed only in the next.
+    const Duration slice = std::min<Duration>(settings.timeout / 4, 500ms);
+    const std::vector<ProbeResult> results =
+        prober->probe(targets, patience, slice, [&] { share_results(kStillProbing); });
+    std::ranges::transform(results, std::back_inserter(own), pack);
   }
-  const std::vector<Bytes> records = discovery.allgather(own);
-  for (size_t site = 0; site < sites.size(); ++site)
-    std::ranges::transform(records[leaders[site]], std::back_inserter(sites[site].results), unpack);
+  while (share_results(own)) own.clear();
   return sites;
 }
 

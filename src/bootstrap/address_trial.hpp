@@ -2,7 +2,8 @@
 
 // Finds addresses by which the machines of a job really reach each other. First each tries only the
 // one that it prefers, which takes two rounds of allgather and a few round trips. If any of those
-// probes fails, they try every pair of their addresses, in two more rounds.
+// probes fails, they try every pair of their addresses, in two more rounds. Only a round can tell
+// of a rank that has ended, so there is one more for each half second that a trial goes on.
 
 #include "bootstrap/discovery.hpp"
 

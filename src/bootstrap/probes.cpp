@@ -190,8 +190,9 @@ void Prober::answer() const {
   }
 }
 
-std::vector<ProbeResult> Prober::probe(std::span<const Target> targets,
-                                       const Patience& patience) const {
+std::vector<ProbeResult> Prober::probe(std::span<const Target> targets, const Patience& patience,
+                                       Duration slice,
+                                       const std::function<void()>& interlude) const {
   std::vector<Probe> probes;
   for (const Target& target : targets) {
     for (size_t own = 0; own < addresses_.size(); ++own) {
@@ -199,8 +200,13 @@ std::vector<ProbeResult> Prober::probe(std::span<const Target> targets,
         probes.emplace_back(target.rank, addresses_[own].ip, sockets_[own].caller, to, key_);
     }
   }
+  Duration slice_end = slice;
   // Time is counted in retries, so that a pause of this process uses up none.
   for (Duration waited = 0s; waited < time_to_give(probes, patience); waited += kRetryPeriod) {
+    if (waited >= slice_end) {
+      interlude();
+      slice_end = waited + slice;
+    }
     for (Probe& probe : probes) probe.retry();
     const Time next = monotonic_now() + kRetryPeriod;
     while (monotonic_now() < next && waited < time_to_give(probes, patience)) {

@@ -3,6 +3,7 @@
 // Tries whether TCP and UDP pass between addresses of two machines, as the job will use them.
 
 #include <array>
+#include <functional>
 
 #include "base/thread.hpp"
 #include "net/auth.hpp"
@@ -53,8 +54,10 @@ class Prober {
   ~Prober();
 
   const std::vector<ProbeAddress>& addresses() const { return addresses_; }
-  // By target, then by our address, and then by the target's.
-  std::vector<ProbeResult> probe(std::span<const Target> targets, const Patience& patience) const;
+  // By target, then by our address, and then by the target's. After each `slice` that has not been
+  // enough it calls `interlude`, whose time does not count, and which may throw.
+  std::vector<ProbeResult> probe(std::span<const Target> targets, const Patience& patience,
+                                 Duration slice, const std::function<void()>& interlude) const;
 
  private:
   struct Sockets {

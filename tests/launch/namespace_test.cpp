@@ -1,5 +1,6 @@
 // Machines made of namespaces, inside a user namespace of the test's own.
 
+#include "base/clock.hpp"
 #include "launch/jobs.hpp"
 
 namespace lc::testing {
@@ -116,6 +117,27 @@ TEST_F(Namespaces, SoIsOneThatLetsNoConnectionsIn) {
 
 TEST_F(Namespaces, AndAPathThatLosesLongPackets) {
   expect_both_to_fail(dropping("meta length > 1000"), "long packets are lost.*MTU");
+}
+
+// Left alone, the trial of this path would end after 9 s. The probes see nothing of the kill.
+TEST_F(Namespaces, AKillDuringTheTrialOfAddressesIsReportedInTime) {
+  const std::string launcher = kRun + "-n 1 --nodes 2 --rendezvous 10.1.0.1:7000 --node ";
+  const std::string bare = "env WORLD_SIZE=2 MASTER_ADDR=10.1.0.1 MASTER_PORT=7000 RANK=";
+  for (const std::string& start : {bare, launcher}) {
+    const std::string script = fmt::format(R"(
+        $on1 nft "table inet wall {{ chain out {{ type filter hook output priority 0;
+                  tcp sport 7100-7103 tcp flags & (fin | rst) != 0 drop; }}; }}"
+        export LATECOMER_PORTS=7100-7103
+        $on1 {0}1 sh -c "timeout --foreground -s KILL 2.5 {1}; echo killed; exit 1" &
+        {0}0 {1} || true)",
+                                           start, kMeet);
+    Command job(two_machines(dropping("meta length > 1000") + script));
+    ASSERT_TRUE(eventually([&] { return !job.out().empty(); })) << job.err();
+    const Time killed_at = monotonic_now();
+    ASSERT_EQ(job.wait(), 0);
+    EXPECT_LT((monotonic_now() - killed_at) / std::chrono::milliseconds(1), 2000) << start;
+    EXPECT_THAT(job.err(), ContainsRegex("the job cannot form: (a process .* has ended|rank 1)"));
+  }
 }
 
 TEST_F(Namespaces, OneThatIsOpenForTheJobsPortsIsNoObstacle) {
