@@ -85,7 +85,8 @@ job_test(packing_by_engines 3 3 "Packing.*")
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)
 job_test(io_threads 6 2 "IoThreads.*")
 set_tests_properties(runtime.io_threads PROPERTIES SKIP_REGULAR_EXPRESSION "SKIPPED")
-job_test(straggler 6 3 "*/Straggler.MakesTheResults*" LATECOMER_PIECE_BYTES=16384
+job_test(straggler 6 3 "*/Straggler.NeedNotComplete*" LATECOMER_PIECE_BYTES=16384)
+job_test(straggler_by_forecast 6 3 "*/Straggler.MakesTheResults*" LATECOMER_PIECE_BYTES=16384
          LATECOMER_DISABLE=straggler-claims)
 job_test(straggler_claims 9 3 "*/Straggler.MayBeAnother*" LATECOMER_PIECE_BYTES=16384)
 job_test(straggler_alone_on_its_node 3 3 "*/Straggler.MakesTheResults*" LATECOMER_PIECE_BYTES=16384)

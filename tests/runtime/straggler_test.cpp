@@ -93,6 +93,24 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
     return folder;
   }
 
+  void check_the_last_node(bool is_root) {
+    const auto folder = play_and_record();
+    if (rank != 0) return;
+
+    auto events = read(folder, size - 1);
+    std::filesystem::remove_all(folder);
+    std::set<int> buffers_as_root;
+    bool small_sums_came_ahead = false;
+    for (int step = 0; step < kSteps; ++step) {
+      const int seq = kFirstVector + kOperationsInAStep * step;
+      if (made_the_results(events[seq])) buffers_as_root.insert(step % kKindsOfBuffers);
+      EXPECT_TRUE(step > 0 || buffers_as_root.empty()) << "it cannot have been known so soon";
+      small_sums_came_ahead |= events[seq - 1].contains("received_for_straggler");
+    }
+    EXPECT_EQ(buffers_as_root.size(), is_root ? kKindsOfBuffers : 0);
+    EXPECT_EQ(small_sums_came_ahead, GetParam());
+  }
+
   bool changes = false;
 
  private:
@@ -101,23 +119,9 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
   latecomer::Buffer<double> library_;
 };
 
-TEST_P(Straggler, MakesTheResultsItselfIfItCompletesLocally) {
-  const auto folder = play_and_record();
-  if (rank != 0) return;
+TEST_P(Straggler, MakesTheResultsItselfIfItCompletesLocally) { check_the_last_node(GetParam()); }
 
-  auto events = read(folder, size - 1);
-  std::filesystem::remove_all(folder);
-  std::set<int> buffers_as_root;
-  bool small_sums_came_ahead = false;
-  for (int step = 0; step < kSteps; ++step) {
-    const int seq = kFirstVector + kOperationsInAStep * step;
-    if (made_the_results(events[seq])) buffers_as_root.insert(step % kKindsOfBuffers);
-    EXPECT_TRUE(step > 0 || buffers_as_root.empty()) << "it cannot have been known so soon";
-    small_sums_came_ahead |= events[seq - 1].contains("received_for_straggler");
-  }
-  EXPECT_EQ(buffers_as_root.size(), GetParam() ? kKindsOfBuffers : 0);
-  EXPECT_EQ(small_sums_came_ahead, GetParam());
-}
+TEST_P(Straggler, NeedNotCompleteLocallyIfItsNodeCanClaim) { check_the_last_node(true); }
 
 TEST_P(Straggler, MayBeAnotherNodeInEachStep) {
   changes = true;
