@@ -24,7 +24,8 @@ ssize_t splice_piece(int socket, FilePlace place, size_t bytes) {
   if (was_blocked) sigpending(&pending);
 
   auto offset = static_cast<off_t>(place.offset);
-  const ssize_t result = ::sendfile(socket, place.fd, &offset, bytes);
+  // Unlike sendmsg, it can be interrupted although the socket does not block.
+  const ssize_t result = TEMP_FAILURE_RETRY(::sendfile(socket, place.fd, &offset, bytes));
   const int error = errno;
   // A write that fails after its first bytes raises the signal too.
   if (result != static_cast<ssize_t>(bytes) && sigismember(&pending, SIGPIPE) == 0) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 
 #include <csignal>
 
@@ -138,6 +139,31 @@ TEST(SocketWrite, RaisesNoSignalAndLeavesTheProgramsOwn) {
   int taken = 0;
   sigwait(&broken_pipe, &taken);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+// Unlike sendmsg, sendfile can be interrupted even if the socket does not block.
+TEST(SocketWrite, IsNotFailedByTheProgramsSignals) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  const Fd writer(ends[0]);
+  const Fd reader(ends[1]);
+  SharedFile file;
+  iovec piece{file.data, kHeldBytes};
+  const FilePlace place{file.fd.get(), 0};
+
+  struct sigaction without_restart {};
+  without_restart.sa_handler = [](int) {};
+  ASSERT_EQ(::sigaction(SIGALRM, &without_restart, nullptr), 0);
+  const itimerval often{{0, 100}, {0, 100}};
+  ASSERT_EQ(::setitimer(ITIMER_REAL, &often, nullptr), 0);
+  int failures = 0;
+  for (int i = 0; i < 20'000; ++i) {
+    failures += write_pieces(writer.get(), {&piece, 1}, {&place, 1}, 0) < 0;
+    ::recv(reader.get(), file.data + kMiB, kHeldBytes, 0);
+  }
+  const itimerval never{};
+  ::setitimer(ITIMER_REAL, &never, nullptr);
+  EXPECT_EQ(failures, 0);
 }
 
 }  // namespace
