@@ -33,6 +33,7 @@ add_library(latecomer SHARED
   local_files.cpp
   process.cpp
   progress_engine.cpp
+  progress_engine_flushing.cpp
   progress_engine_receiving.cpp
   progress_engine_sending.cpp
   rejoin.cpp

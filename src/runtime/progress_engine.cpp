@@ -62,9 +62,11 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
       deps_.self.doorbell_fd());
+  enlist_for_exit();
 }
 
 ProgressEngine::~ProgressEngine() {
+  delist_for_exit();
   if (!thread_.joinable()) return;
   io_threads_.clear();
   stopping_ = true;
@@ -269,6 +271,7 @@ bool ProgressEngine::run_turn(Time now, bool may_sleep) {
 bool ProgressEngine::poll_engines() {
   deps_.watchdog.await_reading(now_);
   if (commands_waiting_) run_commands();
+  if (flushes_done_ != flushes_wanted_) flush_in_turn();
   if (std::exchange(lost_a_completion_, false)) throw std::bad_alloc();
   bool progressed = !completed_sends_.empty();
   while (!completed_sends_.empty()) {

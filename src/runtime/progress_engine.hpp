@@ -48,9 +48,11 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   // First lets what has been sent reach its peers, for a short while at most.
   ~ProgressEngine() override;
 
-  // These two may be called from any thread.
+  // These three may be called from any thread.
   void attach(std::shared_ptr<const Group> group);
   void detach(CommId id);
+  // Waits briefly until the messages so far would outlive this process. An exit does that too.
+  void flush();
 
   // A rank of this process that is waiting anyway takes a turn instead of the thread, which saves
   // two switches between threads for every message. Returns whether anything happened.
@@ -122,6 +124,9 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   net::Lane bulk_lane_for(const protocol::Envelope& envelope, const CommDriver& driver);
   Duration time_to_sleep(Time now) const;
   void drain();
+  void enlist_for_exit();
+  void delist_for_exit();
+  void flush_in_turn();
 
   Dependencies deps_;
   const bool over_tcp_ = deps_.settings.over_tcp();
@@ -131,6 +136,9 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   std::vector<Command> commands_;
   std::atomic<bool> commands_waiting_ = false;
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> has_sent_quickly_ = false;  // On Lane::kQuick, ever.
+  std::atomic<uint64_t> flushes_wanted_ = 0;
+  std::atomic<uint64_t> flushes_done_ = 0;
   BackgroundThread thread_;
   std::map<JobRank, IoThread> io_threads_;  // By the rank that lends its core.
   bool io_threads_refused_ = address_space_limit_bytes() != kUnlimited;

@@ -125,6 +125,12 @@ if(NOT LATECOMER_SANITIZE)
   job_test(baselines_reconnect_a_stripe 4 2 "*/ReconnectAStripe.*" LATECOMER_ENGINES=2
            LATECOMER_PIECE_BYTES=32768 LATECOMER_DISABLE=io-threads)
 
+  set(program exit_after_free_test)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE latecomer)
+  job_test(exit_after_free 2 2 "*")
+  job_test(exit_without_free 2 2 "*" LC_TEST_WITHOUT_FREE=1)
+
   add_executable(exhaustion_test exhaustion_test.cpp)
   set_target_properties(exhaustion_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(exhaustion_test PRIVATE latecomer lc_test_support lc_watchdog GTest::gmock
