@@ -115,8 +115,8 @@ TEST_P(Digest, IsTheSameInParts) {
     for (ByteView rest = bytes; !rest.empty();) {
       const ByteView part = rest.first(std::min(rest.size(), random_() % 40 * kDigestUnitBytes));
       rest = rest.subspan(part.size());
-      random_() % 2 == 0 ? digester.add(part)
-                         : digester.copy(part, copy.data(), CachePath::kToMemory);
+      const CachePath path = random_() % 2 == 0 ? CachePath::kThroughCache : CachePath::kToMemory;
+      random_() % 2 == 0 ? digester.add(part) : digester.copy(part, copy.data(), path);
     }
     ASSERT_EQ(digester.finish(), digest_of(key_, bytes));
   }
