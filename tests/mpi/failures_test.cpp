@@ -117,12 +117,8 @@ TEST_F(Failures, ABlockThatMpiUnpacksOnlyInPartIsAnError) {
 }
 
 TEST_F(Failures, InvalidArgumentsAreMpisToReport) {
-  char version[MPI_MAX_LIBRARY_VERSION_STRING];
-  int length = 0;
-  MPI_Get_library_version(version, &length);
   // That one returns a success once it has called a handler of the program's.
-  if (testing::Value(std::string(version), testing::ContainsRegex("MPICH Version:\\s+5\\.")))
-    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  if (is_mpich_5()) MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
   int error_class = 0;
   MPI_Error_class(MPI_Bcast(values, 1, MPI_DOUBLE, size, comm), &error_class);
   EXPECT_EQ(error_class, MPI_ERR_ROOT);

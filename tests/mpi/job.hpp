@@ -20,6 +20,14 @@ inline int size_of(MPI_Comm comm) {
   return size;
 }
 
+// One program runs under several versions, so its headers do not tell.
+inline bool is_mpich_5() {
+  char version[MPI_MAX_LIBRARY_VERSION_STRING];
+  int length = 0;
+  MPI_Get_library_version(version, &length);
+  return testing::Value(std::string(version), testing::ContainsRegex("MPICH Version:\\s+5\\."));
+}
+
 // Three ranks hold these, and their sum is 1 + 2^-52 only if nothing is rounded on the way. So the
 // result tells who made it.
 inline double telltale(MPI_Comm comm) {

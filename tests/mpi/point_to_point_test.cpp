@@ -12,8 +12,8 @@ class PointToPoint : public MpiJob {
   PointToPoint() {
     MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-    // MPICH 5 raises the errors of a wait for several requests here.
-    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    // That one raises the errors of a wait for several requests here.
+    if (is_mpich_5()) MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   }
   ~PointToPoint() override {
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
