@@ -82,6 +82,27 @@ class Believes : protected HoldsFabric, public testing::TestWithParam<bool>, pro
     fabric.on_write = nullptr;
     fabric.on_landing = nullptr;
   }
+  // Its body and trailer, as they land.
+  Bytes write_to_a_third_rank(size_t body_bytes) {
+    const Process& third = add(2);
+    const auto deliver = [&](Bytes body) {
+      const size_t count = third.frames.size();
+      a->transport->send(2, Lane::kBulk, pattern(40, 77), body_of(std::move(body)));
+      EXPECT_TRUE(
+          run_until([&] { return third.frames.size() > count && a->transport->drained(); }));
+    };
+    Bytes write;
+    fabric.on_landing = [&](std::span<std::byte> landed) {
+      write.assign(landed.begin(), landed.end());
+    };
+    a->transport->allow_detours(false);
+    a->transport->expect_body(2);
+    deliver({});
+    deliver(pattern(body_bytes, 78));
+    a->transport->allow_detours(true);
+    fabric.on_landing = nullptr;
+    return write;
+  }
   Card::Client& receiver() { return *cards.back()->client; }
 
   std::vector<UnkindFabric::UnkindCard*> cards;
@@ -156,6 +177,29 @@ TEST_P(Believes, NothingThatWasMeantForAnotherRank) {
   };
   run_for(10ms);
   EXPECT_TRUE(third.frames.empty() && third.losses.empty());
+}
+
+// With the ticket of the slot where it lands, and a seal to match, only its password tells.
+TEST_P(Believes, NoWriteThatWasMeantForAnotherRank) {
+  for (const bool has_right_ticket : {false, true}) {
+    Bytes write;
+    bool was_replayed = false;
+    expect_it_to_arrive_intact(kBodyBytes[1], [&] {
+      write = write_to_a_third_rank(kBodyBytes[1]);
+      ASSERT_GT(write.size(), kBodyBytes[1]);
+      fabric.on_landing = [&](std::span<std::byte> landed) {
+        const auto trailer = std::span(write).subspan(kBodyBytes[1]);
+        if (has_right_ticket) {
+          copy_bytes(landed.subspan(kBodyBytes[1] + offsetof(Header, ticket), sizeof(Ticket)),
+                     &trailer[offsetof(Header, ticket)]);
+          Seals(key).seal(trailer);
+        }
+        copy_bytes(write, landed.data());  // A slot has room for the longest trailer.
+        was_replayed = true;
+      };
+    });
+    EXPECT_TRUE(was_replayed);
+  }
 }
 
 TEST_P(Believes, NothingThatChangesAfterItWasVerified) {
