@@ -10,13 +10,13 @@ from programs import ProgramTest, run, run_job
 
 STEP = "SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=2 SLURM_STEP_ID="
 SUM = """
-import os, torch, torch.distributed as dist, latecomer.torch
+import datetime, os, torch, torch.distributed as dist, latecomer.torch
+dist.init_process_group(os.environ.get("DEFAULT_BACK_END", "latecomer"))
 total, group = torch.ones(1), None
-if os.environ["WORLD_SIZE"] == "2":
-    dist.init_process_group("latecomer")
-else:  # Under another back end, each group meets afresh.
-    dist.init_process_group("gloo")
-    group, _ = dist.new_group(backend="latecomer"), dist.new_group([0, 2], backend="latecomer")
+if dist.get_backend() != "latecomer":  # Then each group meets afresh.
+    group = dist.new_group(backend="latecomer")
+if dist.get_world_size() > 2:
+    dist.new_group([0, 2], datetime.timedelta(minutes=5), backend="latecomer")
 dist.all_reduce(total, group=group)
 print(total.item())
 """
@@ -101,8 +101,9 @@ class Store(ProgramTest):
         self.assert_refused(self.meet(STEP + "0", STEP + "1"), "belongs to another job")
 
     def test_a_subgroup_may_span_steps_that_are_too_small_for_the_job(self):
-        ranks = self.meet(STEP + "0", STEP + "0", STEP + "1")
-        self.assertEqual([self.output_of(rank) for rank in ranks], ["3.0\n"] * 3)
+        for default in "latecomer", "gloo":
+            ranks = self.meet(*(f"DEFAULT_BACK_END={default} {STEP}{step}" for step in (0, 0, 1)))
+            self.assertEqual([self.output_of(rank) for rank in ranks], ["3.0\n"] * 3, default)
 
 
 if __name__ == "__main__":
