@@ -35,13 +35,17 @@ def setUpModule():
 
 
 def program(script):
-    needs_model = re.search(r"\b(model|step\(\))", script)  # DDP imports PyTorch's compiler, which takes seconds.
-    return *PYTHON, "-c", PRELUDE + (WITH_A_MODEL if needs_model else "") + textwrap.dedent(script)
+    return *PYTHON, "-c", PRELUDE + textwrap.dedent(script)
+
+
+def with_model(script):
+    """The model keeps the group alive past a destroy, and into the exit. It takes seconds to import DDP."""
+    return program(WITH_A_MODEL + textwrap.dedent(script))
 
 
 def delay_of_new_group(victim, function, arguments):
     """From the death of `victim`, in place of its call of `function`, to the other rank's error."""
-    output = run_job(2, 1, *program(f"""
+    output = run_job(2, 1, *with_model(f"""
         def die(*_, **__):
             print("killed at", time.monotonic(), flush=True)
             os.kill(os.getpid(), signal.SIGKILL)
@@ -101,7 +105,7 @@ class Collectives(ProgramTest):
 
 class Training(ProgramTest):
     def test_the_cpp_fp16_hook_can_be_given_to_the_reducer_itself(self):
-        self.output_of(run_job(2, 1, *program("""
+        self.output_of(run_job(2, 1, *with_model("""
             dist._register_builtin_comm_hook(model.reducer, dist.BuiltinCommHookType.FP16_COMPRESS)
             model.zero_grad()
             model(torch.full([500], 0.1)).sum().backward()
@@ -116,7 +120,7 @@ class Training(ProgramTest):
         self.assertEqual(weights, weights[:1] * 12)
 
     def test_status_names_the_straggler(self):
-        output = self.output_of(run_job(3, 2, *program(f"""
+        output = self.output_of(run_job(3, 2, *with_model(f"""
             import subprocess
             for _ in range(10):
                 time.sleep(0.2 if rank == 1 else 0)
@@ -130,7 +134,7 @@ class Training(ProgramTest):
         self.assertEqual(world["late_ranks"][0], straggler)
 
     def test_a_job_on_one_machine_listens_only_on_loopback_and_leaves_no_store(self):
-        output = self.output_of(run_job(2, 2, *program("""
+        output = self.output_of(run_job(2, 2, *with_model("""
             import subprocess
             for line in subprocess.check_output(["ss", "-ltnpH"], text=True).splitlines():
                 assert f"pid={os.getpid()}," not in line or line.split()[3].startswith("127."), line
@@ -142,7 +146,7 @@ class Training(ProgramTest):
         self.assertFalse(Path(output.strip()).exists())
 
     def test_a_group_can_be_made_again_and_under_another_back_end(self):
-        output = self.output_of(run_job(2, 2, "env", "GLOO_SOCKET_IFNAME=lo", *program("""
+        output = self.output_of(run_job(2, 2, "env", "GLOO_SOCKET_IFNAME=lo", *with_model("""
             for default in "latecomer", "gloo":
                 dist.destroy_process_group()
                 dist.init_process_group(default)
@@ -156,7 +160,7 @@ class Training(ProgramTest):
         self.assertEqual(self.output_of(run_job(2, 1, *twice, *program("print('done')"))).count("done"), 4)
 
     def test_destroyed_groups_give_back_their_threads_files_and_memory(self):
-        self.output_of(run_job(2, 2, *program("""
+        self.output_of(run_job(2, 2, *with_model("""
             def usage():
                 maps = open("/proc/self/maps").read().count("memfd:latecomer-")
                 return len(os.listdir("/proc/self/task")), len(os.listdir("/proc/self/fd")), maps
@@ -180,7 +184,7 @@ class Training(ProgramTest):
             settle([*first[:2], 0])""")))
 
     def test_ranks_may_destroy_different_groups_and_leave_the_rest_to_the_exit(self):
-        self.output_of(run_job(2, 2, *program("""
+        self.output_of(run_job(2, 2, *with_model("""
             groups = [dist.new_group(), dist.new_group()]
             work = dist.all_reduce(total := torch.ones(1 << 20), group=groups[rank], async_op=True)
             dist.all_reduce(torch.ones(1 << 20), group=groups[1 - rank])
@@ -191,7 +195,7 @@ class Training(ProgramTest):
 
 class Failures(ProgramTest):
     def test_a_killed_rank_does_not_let_callbacks_of_two_groups_swap_in_a_third(self):
-        output = run_job(4, 1, *program("""
+        output = run_job(4, 1, *with_model("""
             rows, columns = ([dist.new_group(each) for each in side] for side in [([0, 1], [2, 3]), ([0, 2], [1, 3])])
             diagonal = dist.new_group([0, 3])
             if rank < 2:  # So that the rows differ in their counts.
@@ -211,7 +215,7 @@ class Failures(ProgramTest):
 
     def test_a_killed_worker_is_named_by_the_backward_pass_within_two_seconds(self):
         for victim in 0, 2:  # One has the store and shares its node, and one is alone on its node.
-            finished = run_job(3, 2, *program(f"""
+            finished = run_job(3, 2, *with_model(f"""
                 dist.barrier()
                 if rank == {victim}:
                     time.sleep(0.2)
@@ -264,7 +268,7 @@ class Failures(ProgramTest):
         self.assertEqual(output.count("[2.0, 2.0]"), 2)
 
     def test_ctrl_c_a_timeout_and_an_early_exit_each_end_a_wait(self):
-        output = self.output_of(run_job(2, 2, *program("""
+        output = self.output_of(run_job(2, 2, *with_model("""
             idle, hasty = dist.new_group(), dist.new_group(timeout=datetime.timedelta(seconds=3))
             if rank == 1:
                 dist.barrier()
@@ -283,7 +287,7 @@ class Failures(ProgramTest):
 
 class Exits(ProgramTest):
     def test_a_job_that_uses_gloo_does_not_wait_in_new_group_for_a_rank_that_has_exited(self):
-        finished = run_job(2, 1, *program("""
+        finished = run_job(2, 1, *with_model("""
             dist.destroy_process_group()
             dist.init_process_group("gloo")
             dist.barrier(dist.new_group())
@@ -293,7 +297,7 @@ class Exits(ProgramTest):
         self.assertIn("rank 0 exited early", finished.stderr)
 
     def test_nor_for_one_that_is_killed(self):
-        finished = run_job(2, 1, *program("""
+        finished = run_job(2, 1, *with_model("""
             dist.destroy_process_group()
             dist.init_process_group("gloo")
             dist.barrier(dist.new_group())
@@ -305,7 +309,7 @@ class Exits(ProgramTest):
 
     def test_a_rank_that_comes_after_a_groups_timeout_fails_too_and_all_may_try_again(self):
         for default, backends in ("gloo", ["gloo"]), ("latecomer", ["gloo", "latecomer"]):
-            finished = run_job(2, 1, *program(f"""
+            finished = run_job(2, 1, *with_model(f"""
                 dist.destroy_process_group()
                 dist.init_process_group("{default}")
                 signal.alarm(20)
@@ -320,7 +324,7 @@ class Exits(ProgramTest):
             self.assertEqual(self.output_of(finished).count("only 1 of a group's 2 ranks came"), 2 * len(backends))
 
     def test_groups_are_made_on_a_store_that_is_written_in_python(self):
-        finished = run_job(2, 1, *program(f"""
+        finished = run_job(2, 1, *with_model(f"""
             class Store(dist.Store):
                 file = dist.FileStore("{self.scratch / 'store'}")
                 def set(self, key, value): self.file.set(key, value)
@@ -336,7 +340,7 @@ class Exits(ProgramTest):
         self.output_of(finished)
 
     def test_and_on_one_that_has_no_timeout(self):
-        self.output_of(run_job(2, 1, *program(f"""
+        self.output_of(run_job(2, 1, *with_model(f"""
             store = dist.FileStore("{self.scratch / 'store'}")
             dist.destroy_process_group()
             dist.init_process_group("latecomer", store=store, rank=rank, world_size=2)
@@ -345,7 +349,7 @@ class Exits(ProgramTest):
 
     def assert_waits_end(self, leave):
         """Each of the others waits in its own way, and stays until all have had their errors."""
-        finished = run_job(4, 2, *program(f"""
+        finished = run_job(4, 2, *with_model(f"""
             rest = dist.new_group([0, 2, 3])
             signal.alarm(20)
             if rank == 1:
@@ -367,7 +371,7 @@ class Exits(ProgramTest):
             self.assert_waits_end(leave)
 
     def test_an_exit_ends_the_wait_for_a_gloo_group_beside_ours(self):
-        finished = run_job(2, 1, *program("""
+        finished = run_job(2, 1, *with_model("""
             signal.alarm(20)
             dist.barrier()
             if rank == 0:
@@ -384,7 +388,7 @@ class Exits(ProgramTest):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
     def test_and_one_that_destroys_its_group_before_it_exits(self):
-        finished = run_job(2, 1, *program("""
+        finished = run_job(2, 1, *with_model("""
             signal.alarm(20)
             dist.barrier()
             if rank == 0:
@@ -397,7 +401,7 @@ class Exits(ProgramTest):
         self.assertIn("rank 0 exited early", self.output_of(finished))
 
     def assert_nothing_takes_its_place(self, chain):
-        output = run_job(2, 1, *program(f"""
+        output = run_job(2, 1, *with_model(f"""
             def start():
                 return dist.all_reduce(torch.ones(1), async_op=True).get_future()
             destroyed = threading.Event()
@@ -410,7 +414,7 @@ class Exits(ProgramTest):
             if rank == 0:
                 last = start()
                 dist.send(torch.ones(1), 1)
-                dist.destroy_process_group()
+                dist.destroy_process_group()  # The model still refers to it.
                 destroyed.set()
             try:
                 print("sum", last.wait())
@@ -427,7 +431,7 @@ class Exits(ProgramTest):
 
     def test_a_rank_that_ends_behind_a_callback_does_not_keep_another_group_waiting(self):
         for leave in "pass", "raise SystemExit(1)", "1 / 0":
-            finished = run_job(2, 1, *program(f"""
+            finished = run_job(2, 1, *with_model(f"""
                 signal.alarm(20)
                 other = dist.new_group()
                 if rank == 0:
@@ -442,7 +446,7 @@ class Exits(ProgramTest):
 
     def test_an_exit_reaches_the_others_while_the_rank_waits_for_its_child(self):
         told = self.scratch / "told"
-        finished = run_job(2, 1, *program(f"""
+        finished = run_job(2, 1, *with_model(f"""
             import multiprocessing
             def linger():
                 any(time.sleep(0.01) or os.path.exists("{told}") for _ in range(2000))
@@ -461,7 +465,7 @@ class Exits(ProgramTest):
 class OpenBugs(ProgramTest):
     @expected_to_fail
     def test_a_survivor_may_make_its_group_again_with_a_restarted_rank(self):
-        finished = run_job(2, 1, *program("""
+        finished = run_job(2, 1, *with_model("""
             signal.alarm(30)
             if os.environ["LATECOMER_RESTART_COUNT"] == "0":
                 rank == 1 and os.kill(os.getpid(), signal.SIGKILL)
@@ -482,7 +486,7 @@ class OpenBugs(ProgramTest):
 
     @expected_to_fail
     def test_a_collective_that_waits_behind_a_callback_is_still_made_at_exit(self):
-        finished = run_job(2, 1, *program("""
+        finished = run_job(2, 1, *with_model("""
             if rank == 1:
                 time.sleep(1)
             dist.barrier(async_op=True).get_future().then(lambda _: None)
@@ -494,7 +498,7 @@ class OpenBugs(ProgramTest):
 
     @expected_to_fail
     def test_a_collective_that_waits_behind_a_callback_is_still_made_after_a_destroy(self):
-        finished = run_job(2, 1, *program("""
+        finished = run_job(2, 1, *with_model("""
             if rank == 1:
                 time.sleep(1)
             dist.barrier(async_op=True).get_future().then(lambda _: None)
