@@ -1,5 +1,9 @@
 # A sanitized library cannot be loaded into a Python that is not.
 if(NOT LATECOMER_SANITIZE)
+  add_library(allreduce_spy MODULE allreduce_spy.c)
+  set_target_properties(allreduce_spy PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+                                                 C_VISIBILITY_PRESET default)
+  target_include_directories(allreduce_spy PRIVATE ${PROJECT_SOURCE_DIR}/include)
   lc_program_tests(torch jobs_test.py Collectives Training Failures Exits OpenBugs)
   lc_program_tests(torch store_test.py Store Restarts)
   lc_program_tests(torch open_callbacks_test.py MendedCallbacks OpenCallbacks)

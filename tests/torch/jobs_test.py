@@ -67,6 +67,18 @@ class Collectives(ProgramTest):
             self.output_of(finished)
             self.assertEqual(finished.stderr.count("OK"), ranks)
 
+    def test_the_library_is_given_the_tensors_own_address(self):
+        self.output_of(run_job(2, 1, *PYTHON, "-c", textwrap.dedent(f"""
+            import ctypes
+            spy = ctypes.CDLL("{BIN.parent / 'tests/liballreduce_spy.so'}", ctypes.RTLD_GLOBAL)
+            import torch, torch.distributed as dist, latecomer.torch
+            real = ctypes.cast(latecomer._native.lib.lc_iallreduce, ctypes.c_void_p)
+            ctypes.c_void_p.in_dll(spy, "real_iallreduce").value = real.value
+            dist.init_process_group("latecomer")
+            dist.all_reduce(own := torch.ones(1000, dtype=torch.bfloat16))
+            buffers = list((ctypes.c_void_p * 2).in_dll(spy, "spied_buffers"))
+            assert buffers == [own.data_ptr()] * 2, (buffers, own.data_ptr())""")))
+
     def test_order_overlaps_and_types(self):
         finished = run_job(3, 2, *PYTHON, HERE / "order_on_every_rank.py")
         self.output_of(finished)
