@@ -5,11 +5,13 @@ import time
 import unittest
 from datetime import timedelta
 
-import latecomer.torch  # noqa: F401
+import latecomer.torch
 import torch
 import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
+from torch._export.verifier import SpecViolationError
 from torch._subclasses import FakeTensorMode
+from torch._subclasses.fake_tensor import UnsupportedOperatorException
 from torch.fx.experimental.proxy_tensor import make_fx
 
 dist.init_process_group("latecomer", timeout=timedelta(seconds=120))
@@ -42,6 +44,14 @@ CALLS = {
 KEPT_BY_MAKE_FX = set(CALLS) - {"all_reduce_coalesced", "transfer"}
 KEPT_BY_EXPORT = {"all_reduce", "maximum_of_a_column", "all_gather", "all_gather_single", "reduce_scatter",
                   "reduce_scatter_single", "all_to_all_single"}
+# The class and text of each tracer's refusals. All but the first are PyTorch's own.
+REFUSALS_OF_MAKE_FX = {latecomer.ArgumentError: "outside the traced function",
+                       UnsupportedOperatorException: "c10d.allreduce_coalesced_"}
+REFUSALS_OF_JIT = {RuntimeError: "ProcessGroup .* not part of the active trace|unsupported input list type"}
+REFUSALS_OF_EXPORT = {**REFUSALS_OF_MAKE_FX, SpecViolationError: "invalid val field .*ScriptObject",
+                      AttributeError: "ProcessGroup .* '__obj_flatten__'"}
+REFUSALS_OF_ASYNC_EXPORT = {**REFUSALS_OF_EXPORT, AssertionError: "Can't remap async version",
+                            ValueError: "both 'src' and 'group_src'"}
 
 
 def data():
@@ -106,14 +116,15 @@ class WaitTensor(unittest.TestCase):
 
 
 class Tracing(unittest.TestCase):
-    def check(self, trace, kept, is_async=False):
+    def check(self, trace, kept, refusals, is_async=False):
         for name, call in CALLS.items():
             with self.subTest(name):
                 expected = Model(call)(data())
                 try:
                     traced = trace(Model(call, is_async), torch.ones(4))
-                except Exception as error:  # noqa: BLE001 (PyTorch's own refusals have no common class)
+                except tuple(refusals) as error:
                     self.assertNotIn(name, kept, error)
+                    self.assertRegex(str(error), refusals[type(error)])
                 else:
                     time.sleep(0.01 * RANK)  # So that a missing wait shows.
                     self.assertEqual(traced(data()).tolist(), expected.tolist())
@@ -127,14 +138,17 @@ class Tracing(unittest.TestCase):
                 return traced
 
             with self.subTest(**options):
-                self.check(trace, KEPT_BY_MAKE_FX, is_async=True)
+                self.check(trace, KEPT_BY_MAKE_FX, REFUSALS_OF_MAKE_FX)
+                self.check(trace, KEPT_BY_MAKE_FX, REFUSALS_OF_MAKE_FX, is_async=True)
 
     def test_jit_trace(self):
-        self.check(lambda model, x: torch.jit.trace(model, x, check_trace=False), set())
+        self.check(lambda model, x: torch.jit.trace(model, x, check_trace=False), set(), REFUSALS_OF_JIT)
 
     def test_export(self):
-        self.check(lambda model, x: torch.export.export(model, (x,)).run_decompositions({}).module(), KEPT_BY_EXPORT)
-        self.check(lambda model, x: torch.export.export(model, (x,)).module(), set(), is_async=True)
+        self.check(lambda model, x: torch.export.export(model, (x,)).run_decompositions({}).module(), KEPT_BY_EXPORT,
+                   REFUSALS_OF_EXPORT)
+        self.check(lambda model, x: torch.export.export(model, (x,)).module(), set(), REFUSALS_OF_ASYNC_EXPORT,
+                   is_async=True)
 
     def test_compile(self):
         def trace(model, x):
@@ -143,7 +157,7 @@ class Tracing(unittest.TestCase):
             compiled(x)
             return compiled
 
-        self.check(trace, CALLS)
+        self.check(trace, CALLS, {})
 
     def test_functional_collectives_are_kept(self):
         def total(x):
