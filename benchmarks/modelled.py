@@ -50,7 +50,8 @@ def grid(piece_kib, row):
 
 def rivals():
     """Tunes the fixed schedules, with and without exact sums and the commit, on a seed of their own."""
-    shapes = [plan(32, 8), plan(32, 4), plan(64, 4), plan(64, 8), f"{plan(32, 4)} --pacing off"]
+    shapes = [plan(32, 8), plan(32, 4), plan(64, 4), plan(64, 8), plan(44, 8),
+              f"{plan(32, 4)} --pacing off"]
     sides = [*(("fixed", f"--baseline grid {shape}") for shape in shapes),
              ("fixed", f"--baseline halving --piece-bytes {64 * KIB}"),
              *(("grid-agreed", f"--baseline grid-agreed {shape}") for shape in shapes[:3])]
@@ -73,11 +74,11 @@ def targets(tuned):
     """The cases that have a goal."""
     for case, seed in itertools.product(TARGETS, SEEDS):
         workload = f"{case} --steps {10 if case in STEPS else 4}"
-        yield case, "library", seed, workload, "-w 8"
+        yield case, "library", seed, workload, "-w 12"
         yield case, "fixed", seed, workload, tuned[case, "fixed"][0]["options"]
     for case, workload, machine in (("slow-link", "slow-link", ""), ("slow-links", "slow-links", ""),
                                     ("karsvik, 7 GB/s a core", "karsvik", "core_copy_gbyte=7")):
-        yield case, "library", SEEDS[0], f"{workload} --steps 10", f"-w 8 {machine}"
+        yield case, "library", SEEDS[0], f"{workload} --steps 10", f"-w 12 {machine}"
         yield case, "fixed", SEEDS[0], f"{workload} --steps 10", f"{tuned['karsvik', 'fixed'][0]['options']} {machine}"
 
 
@@ -94,7 +95,7 @@ def programs(tuned):
              "MPI_Alloc_mem": "--buffers in-place", "ported": "--buffers shared"}
     workload, seed = "karsvik --steps 10", SEEDS[0]
     for case, calls in kinds.items():
-        yield case, "library", seed, workload, f"-w 8 {calls}"
+        yield case, "library", seed, workload, f"-w 12 {calls}"
         yield case, "fixed", seed, workload, f"{tuned['karsvik', 'fixed'][0]['options']} {calls}"
         yield case, "binomial", seed, workload, f"-w 2 --baseline binomial --piece-bytes {64 * KIB} {calls}"
 
