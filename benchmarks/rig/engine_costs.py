@@ -99,7 +99,7 @@ def measure(options, algorithm, seed, folder):
     variables["LATECOMER_ENGINES"] = options.engines  # A peer runs them all in its one process.
     variables["LATECOMER_DISABLE"] = "slow-relief"  # It would take the measured node's share away.
     summary = job.last_json(job.run(options.build, ranks, command, variables))
-    costs, step_us, facts = analyse(turns, work, options.slowdown)
+    costs, step_us, facts = analyse(turns, work, 1 if options.every_turn else options.slowdown)
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]
     if options.slowdown > 1 and algorithm in ALGORITHMS[:3] and summary["mean_step_us"] > LONGEST_STEP_US:
         print("warning: the peers were too slow, so these costs are too high", file=sys.stderr)
@@ -139,6 +139,9 @@ def parse_options():
     parser.add_argument("--engines", type=int, default=3, help="as on a node of eight ranks")
     parser.add_argument("--workload", default="karsvik")
     parser.add_argument("--slowdown", type=float, default=400, help="of the clock that the library reads; 1 checks the method, among a few nodes")
+    # Off because it charges for caches that only the slow clock has emptied, which makes a message about half as dear
+    # again. Turn it on for the harsher bound. See journal/stale-turns.md.
+    parser.add_argument("--every-turn", action="store_true", help="keep the turns that slow motion has aged")
     parser.add_argument("--gather-us", type=float, default=20, help="of traffic, handled back to back")
     parser.add_argument("--prefix", default="", help="for the rank that drives, such as 'perf record -g'")
     parser.add_argument("--turns", type=Path, help="keep the last run's turns in this folder")
