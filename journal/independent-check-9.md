@@ -61,3 +61,10 @@ and every MPI lost its error handler for a bug of MPICH 5. These were still weak
 
 - **The fixes after a9eeab2f,** among them two on the data path: b194bab8 and 8745cda9.
 - The full check, verbs, several machines, the MPI shim, PyTorch, and `--hosts`.
+
+## Again, after the last fixes
+
+The quick check at 133e3a85, seed 11400000, beside other tests: none of 206 jobs broke a promise (402 faults, 1,715,592 results). It was not rerun.
+
+**The check failed one of its own controls.** In `faults/lie-swallow` the swallowed error left a poisoned buffer, so the client stopped. The judge reported a wrong result and a success beside an error, but not under the promise that this control expects.
+The other ranks had their error after 0.8 s. `lie-early` again printed "no start".
