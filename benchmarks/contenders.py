@@ -163,7 +163,7 @@ def gloo(interface):
 def over_tcp(interface):
     """The environment that keeps both MPIs to TCP on one interface."""
     return {"UCX_TLS": "tcp,self", "UCX_NET_DEVICES": interface,
-            "OMPI_MCA_btl_tcp_if_include": interface}
+            "OMPI_MCA_btl_tcp_if_include": interface, "FI_TCP_IFACE": interface}
 
 
 def step_arguments(completion, compute):

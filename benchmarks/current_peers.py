@@ -30,7 +30,7 @@ _FLAT = {"MPIR_CVAR_DEVICE_COLLECTIVES": "none",
          "MPIR_CVAR_IALLREDUCE_INTRA_ALGORITHM": "sched_reduce_scatter_allgather"}
 _NETWORK = {**contenders.over_tcp(netlab.INTERFACE), "UCX_TLS": "tcp,sm,self",
             "UCX_TCP_TX_SEG_SIZE": "256k", "UCX_TCP_RX_SEG_SIZE": "256k", "OMPI_MCA_pml": "ob1",
-            "MPIR_CVAR_CH4_NETMOD": "ofi", "FI_PROVIDER": "tcp", "FI_TCP_IFACE": netlab.INTERFACE}
+            "MPIR_CVAR_CH4_NETMOD": "ofi", "FI_PROVIDER": "tcp"}
 
 
 def _prefix(name: str) -> Path | None:
