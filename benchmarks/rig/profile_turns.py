@@ -41,7 +41,7 @@ def build_with_hooks(build: Path) -> Path:
         ["c++", "-std=c++20", "-O2", "-fPIC", "-fvisibility=hidden", f"-I{source}/src", f"-I{source}/include",
          "-c", HERE / "call_log.cpp", "-o", hooks],
         configure,  # Its trials would not link with these flags.
-        [*configure, "-DCMAKE_CXX_FLAGS=-p -mfentry -minstrument-return=call",
+        [*configure, "-DCMAKE_CXX_FLAGS=-fno-lto -p -mfentry -minstrument-return=call",
          f"-DCMAKE_SHARED_LINKER_FLAGS={hooks} -Wl,--wrap=lc_turn_begins,--wrap=lc_turn_ends"],
         ["ninja", "-C", folder, "latecomer"]]
     for command in commands:

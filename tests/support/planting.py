@@ -21,7 +21,7 @@ def compile_planted(build, file, old, new, folder):
         sys.exit(f"'{old}' matches {file} {count} times: bring the planted bug up to date")
     commands = json.loads((build / "compile_commands.json").read_text())
     words = next(shlex.split(each["command"]) for each in commands if Path(each["file"]).resolve() == source)
-    compiler = words[:words.index("-o")]
+    compiler = [*words[:words.index("-o")], "-fno-lto"]
     copy, compiled = Path(folder, "planted.cpp"), Path(folder, "planted.o")
     copy.write_text(text)
     subprocess.run([*compiler, "-w", "-g0", "-O1", "-c", copy, "-o", compiled], check=True)
