@@ -58,8 +58,7 @@ Each of these was right or refused before, and would have become silently wrong.
 where we raised an error. PyTorch's own inference of shapes relies on that.
 
 That change gave wrong sums. If one rank's tensor was on `meta`, its next collective was summed with the others' present one, with no error: 101 for steps of 1 and 100. So it was after
-the dispatcher's error for a quantized, CSR, MKL-DNN or nested tensor. These now take a place, as a call that we refuse. Fake tensors take none, since one rank may compile alone.
-A `TypeError` or `ValueError` from PyTorch's Python, or an error under `vmap`, still shifts a rank that goes on.
+the dispatcher's error for a quantized, CSR, MKL-DNN or nested tensor. These now take a place, as a call that we refuse. So do [fake tensors and PyTorch's own errors](bugs/torch-refusals-took-no-place.md).
 
 ## Timeouts
 The group's timeout was the job's deadline, so a group with another timeout needed a job of its own. `barrier(timeout=)` may also be *longer* than the group's. A deadline for each communicator, in the node's

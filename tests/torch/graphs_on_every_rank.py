@@ -13,6 +13,7 @@ from torch._export.verifier import SpecViolationError
 from torch._subclasses import FakeTensorMode
 from torch._subclasses.fake_tensor import UnsupportedOperatorException
 from torch.fx.experimental.proxy_tensor import make_fx
+from torch.fx.passes.fake_tensor_prop import FakeTensorProp
 
 dist.init_process_group("latecomer", timeout=timedelta(seconds=120))
 RANK = dist.get_rank()
@@ -167,11 +168,27 @@ class Tracing(unittest.TestCase):
         self.assertEqual(make_fx(total)(torch.ones(4))(data()).tolist(), [10, 12, 14, 16])
 
     def test_one_rank_alone_may_trace_with_fake_tensors(self):
+        def total_of(x):
+            return functional.all_reduce(x, "sum", dist.group.WORLD) + 1
+
         if RANK == 0:
-            with FakeTensorMode():
-                dist.all_reduce(fake := torch.ones(1 << 21)[1 << 20:])
-                dist.barrier()
-            dist.all_reduce(fake)  # Its address is a mere offset, which may be mapped.
+            model = Model(CALLS["all_reduce"])
+            FakeTensorProp(make_fx(total_of, tracing_mode="symbolic")(data())).propagate(data())
+            make_fx(model, tracing_mode="fake")(data())
+            for strict in False, True:
+                torch.export.export(model, (data(),), strict=strict).run_decompositions()
+        dist.all_reduce(total := data())
+        self.assertEqual(total.tolist(), [10, 12, 14, 16])
+        own = data().requires_grad_()
+        total = (total_of if RANK else torch.compile(total_of, fullgraph=True, backend="aot_eager"))(own)
+        total.sum().backward()
+        self.assertEqual((total.tolist(), own.grad.tolist()), ([11, 13, 15, 17], [2] * 4))
+
+    def test_all_ranks_may_run_with_fake_tensors(self):
+        with FakeTensorMode():
+            dist.all_reduce(fake := torch.ones(1 << 21)[1 << 20:])
+            dist.barrier()
+        dist.all_reduce(fake)  # Its address is a mere offset, which may be mapped.
         dist.all_reduce(total := data())
         self.assertEqual(total.tolist(), [10, 12, 14, 16])
 

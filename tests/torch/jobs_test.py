@@ -84,6 +84,11 @@ class Collectives(ProgramTest):
         self.output_of(finished)
         self.assertEqual(finished.stderr.count("OK"), 3)
 
+    def test_calls_that_never_reach_the_back_end_keep_their_places(self):
+        finished = run_job(2, 2, *PYTHON, HERE / "refusals_on_every_rank.py")
+        self.output_of(finished)
+        self.assertEqual(finished.stderr.count("OK"), 2)
+
     def test_places_of_callbacks(self):
         finished = run_job(3, 2, *PYTHON, HERE / "places_on_every_rank.py")
         self.output_of(finished)
@@ -475,6 +480,22 @@ class Exits(ProgramTest):
 
 
 class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_a_function_that_fails_to_compile_on_one_rank_keeps_its_collectives_places(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            @torch.compile(backend="eager")
+            def step(own, other):
+                dist.all_reduce(own)
+                return own @ other
+            for value, size in [(1.0, 2 - rank), (100.0, 1)]:
+                try:
+                    print("sum", step(torch.tensor([value]), torch.ones(size)).item())
+                    break
+                except RuntimeError:
+                    print("failed")""")))
+        self.assertIn("failed", output)
+        promise("sum 101" not in output, "different steps were summed with each other")
+
     @expected_to_fail
     def test_a_survivor_may_make_its_group_again_with_a_restarted_rank(self):
         finished = run_job(2, 1, *with_model("""

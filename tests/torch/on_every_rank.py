@@ -13,9 +13,9 @@ from datetime import timedelta
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch._subclasses import FakeTensorMode
 from torch.distributed import ReduceOp
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.nn.parallel import DistributedDataParallel
 
 import latecomer.torch
@@ -303,8 +303,7 @@ class Groups(Test):
 
     def test_one_rank_may_trace_with_fake_tensors(self):
         if RANK == 0:
-            with FakeTensorMode():
-                dist.all_reduce(torch.ones(2))
+            make_fx(lambda own: dist.all_reduce(own), tracing_mode="fake")(torch.ones(2))
         total = torch.ones(2)
         dist.all_reduce(total)
         self.assertEqual(total.tolist(), [SIZE, SIZE])

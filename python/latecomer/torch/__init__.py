@@ -16,6 +16,7 @@ from ._dispatch import add_dispatch_rules
 from ._futures import give_callbacks_turns
 from ._group import create
 from ._meeting import watch_gloo_groups
+from ._refusals import guard_collectives
 from ._startup import add_store_to_launcher
 
 
@@ -29,3 +30,4 @@ add_store_to_launcher()
 give_callbacks_turns()
 watch_gloo_groups()
 add_dispatch_rules()
+guard_collectives()

@@ -18,6 +18,7 @@ const Item& only(const std::vector<Item>& items) {
 }  // namespace
 
 WorkPointer Backend::issue(OpType type, const char* title, const auto& options, const auto& plan) {
+  ++calls_of_thread;
   const WithoutGil without_gil;
   const std::shared_ptr<Gate> gate = members()->gate;
   const Milliseconds timeout =

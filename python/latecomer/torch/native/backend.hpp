@@ -12,6 +12,8 @@ using StorePointer = c10::intrusive_ptr<c10d::Store>;
 
 // Set by the wrapper in which callbacks run. Only then is Python asked where a call comes from.
 inline thread_local bool is_in_callback = false;
+// The collectives that have reached any back end of ours from this thread.
+inline thread_local uint64_t calls_of_thread = 0;
 
 class Backend final : public c10d::Backend {
  public:

@@ -5,6 +5,7 @@
 #include <torch/csrc/utils/pybind.h>
 
 #include "backend.hpp"
+#include "guard.hpp"
 
 namespace lc::pytorch {
 
@@ -93,6 +94,8 @@ PYBIND11_MODULE(_backend, module) {
                                               share(std::move(store)));
       }))
       .def("close", &PointToPoint::close, kWithoutGil);
+  module.def("guard", guard);
+  module.def("calls_of_thread", [] { return calls_of_thread; });
   module.def("set_in_callback", [](bool is_in) { is_in_callback = is_in; });
   module.def("create", [](int rank, int size, const py::object& group, py::object reconfigurer) {
     return BackendPointer(c10::make_intrusive<Backend>(rank, size, group, std::move(reconfigurer)));
