@@ -55,7 +55,7 @@ class FoldBoard {
   // On a node of more ranks, a fold does not start while the one so many pieces before it runs. So
   // many cores already take all that the memory gives. With more, every piece would be finished at
   // the very end, and the link idle until then (journal/large-nodes.md).
-  static constexpr uint32_t kMostAtOnce = 64;
+  static constexpr uint32_t kMostAtOnce = 32;
   using Cell = std::atomic<uint64_t>;
 
   // `cells` has one for each piece.
