@@ -3,7 +3,7 @@
 // Places the halo blocks that a node's ranks send to one other node side by side, so that they can
 // leave as one message without another copy (protocol/schedule/halo_exchange.hpp).
 //
-// The node has one area for this, cut into *bundles*. Each belongs to one operation and one
+// Each team has one area for this, cut into *bundles*. Each belongs to one operation and one
 // destination, and is free again once that operation is over. A rank claims room for a block with
 // one compare-and-swap, so it never waits for another. If there is no room, it keeps the block in
 // memory of its own. May live in shared memory, and is zero at first.

@@ -51,11 +51,16 @@ uint32_t OpView::ready_in_all() const {
   return ready;
 }
 
+// Every waiting rank asks all the time. So it reads all entries only once the rank that it has last
+// had to wait for has moved.
 std::optional<Fold> OpView::claim_final() {
   if (ready_pieces_ < piece_count_) {
     if (!all_agree() || passes_through_) return std::nullopt;
     skips_ahead_ = last_passes_through();
-    ready_pieces_ = ready_in_all();
+    for (uint32_t asked = 0; asked < local_ranks_ && ready_pieces(laggard_) > ready_pieces_;
+         ++asked)
+      laggard_ = (laggard_ == 0 ? local_ranks_ : laggard_) - 1;
+    if (ready_pieces(laggard_) > ready_pieces_) ready_pieces_ = ready_in_all();
   }
   return board_.claim_final(ready_pieces_, skips_ahead_);
 }

@@ -119,6 +119,7 @@ class OpView {
 
   bool skips_ahead_ = false;
   uint32_t ready_pieces_ = 0;  // In every input.
+  uint32_t laggard_ = 0;       // A ticket that had no more than those.
   uint32_t ready_inputs_ = 0;  // Whole.
   Time ready_since_ = kNever;  // Never, once the early folds for these inputs are all claimed.
   uint32_t early_scan_ = 0;

@@ -40,8 +40,10 @@ constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t b
 
 // Whether the waiting rank that drives the engine leaves the sums to the other ranks. A sum would
 // keep it from the link, which costs more than losing one core among several. It still copies its
-// own result.
-constexpr bool spares_driver(uint32_t awake_ranks) { return awake_ranks >= 5; }
+// own result. Among many, so does the driver of an engine without pieces: it has many halos then.
+constexpr bool spares_driver(uint32_t awake_ranks, bool carries_pieces = true) {
+  return awake_ranks >= (carries_pieces ? 5 : 24);
+}
 
 // Whether the node's ranks can read the engine's slots. On shared cores, a hand-off would wait for
 // a time slice.

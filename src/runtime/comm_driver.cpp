@@ -134,9 +134,10 @@ Rank CommDriver::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
   const shm::Entry& entry = memory_.entry(seq, ticket);
   const shm::CommInfo& info = group_->info;
   const Rank rank = info.local_ranks()[entry.local_index];
-  // The lists for the six faces of a box, which that rank has just written.
-  constexpr uint64_t kUsualListBytes = 6 * kCacheLineBytes;
-  lc::prefetch(memory_.at(entry.input, 1).data(), kUsualListBytes);
+  // Their ranks have just written these lists. The next one's come while this one's are read.
+  const uint32_t end = std::min(ticket + 2, reducer_.op_state(seq)->count_entries());
+  for (uint32_t each = ticket; each < end; ++each)
+    lc::prefetch(memory_.at(memory_.entry(seq, each).input, 1).data(), HaloTable::kUsualBytes);
   const HaloTable table(memory_, entry.input);
   halo_receives_.resize(size_t{protocol::kWindow} * memory_.local_ranks());
   halo_receives(seq, entry.local_index) = table.receives();

@@ -85,7 +85,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
   protocol::Payload take_output(uint32_t place, const protocol::ReduceTask& task) override;
-  uint32_t awake_ranks() override { return memory_.header().awake.load(); }
+  uint32_t awake_ranks() override { return memory_.awake_ranks(); }
   bool any_rank_sleeps() override { return memory_.header().wait_queue.has_sleepers(); }
   void wake_ranks(uint32_t count) override;
   void wake_engine(uint32_t number) override { memory_.wake_engine(number); }

@@ -133,12 +133,18 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   bool work_may_be_left = false;
   uint64_t bytes_left = 0;
   Time hook_due = kNever;
+  const Duration look_period = engine::look_period(group_->local_index(), memory_.local_ranks());
+  Time next_look{};
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
-    const WorkScope scope = drives ? scope_of_driver() : WorkScope::kWholeNode;
+    const bool looks = now >= next_look;
+    const WorkScope scope = !looks   ? WorkScope::kOwnResults
+                            : drives ? scope_of_driver()
+                                     : WorkScope::kWholeNode;
     int tasks = 0;
     while (tasks < most_tasks && !done() && progress(now, scope)) ++tasks;
     const bool advanced = tasks > 0;
+    if (looks && !advanced) next_look = now + look_period;
     finished = done();
     bytes_left = bytes_in_flight_;
     if (advanced) spinner.note_progress();
@@ -160,6 +166,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (may_spin) call_idle_hook_if_due(now, spinner, hook_due);
     if (may_spin && (lent == Lent::kNo ? spinner.spin(now) : spinner.goes_on(now))) continue;
     if (loan) loan->end();
+    next_look = {};
     sleep_unless(step, drives, std::min(time_to_sleep(now), limit - now));
   }
   set_awake(false);
@@ -237,7 +244,7 @@ shm::CoreLoan* Communicator::loan_of_core() {
 }
 
 Communicator::WorkScope Communicator::scope_of_driver() {
-  const bool spared = engine_carries_pieces() && engine::spares_driver(memory_.header().awake);
+  const bool spared = engine::spares_driver(memory_.awake_ranks(), engine_carries_pieces());
   return spared ? WorkScope::kOwnResults : WorkScope::kWholeNode;
 }
 
@@ -275,7 +282,7 @@ void Communicator::poll_briefly(Done done) {
 }
 
 void Communicator::set_awake(bool awake) {
-  if (!group_->info.single_node()) memory_.header().awake += awake ? 1 : -1;
+  if (!group_->info.single_node()) memory_.team_of(group_->local_index()).awake += awake ? 1 : -1;
 }
 
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
@@ -285,7 +292,7 @@ void Communicator::leave_work_to_engine() {
     if (memory_.header().takes[number].has_unclaimed()) memory_.engine_host(number).wake_engine();
   }
   if (memory_.is_open(memory_.ledger().committed() + 1)) {
-    if (memory_.header().awake == 0) memory_.wake_engines(group_->info.engines);
+    if (memory_.awake_ranks() == 0) memory_.wake_engines(group_->info.engines);
   } else if (group_->runs_engine() && engine::sends_after_commit(memory_.ledger())) {
     process_->engine().hand_back();
   }

@@ -58,7 +58,7 @@ bool InputStager::slot_free(size_t queued_requests) {
   const auto is_free = [&] { return last_posted_ < completed_by_all_ + protocol::kWindow; };
   completed_by_all_ = std::max(completed_by_all_, exchange_.completed_by_all());
   if (is_free()) return true;
-  completed_by_all_ = memory_.completed_by_all();
+  completed_by_all_ = memory_.completed_by_all(last_posted_ - protocol::kWindow / 2);
   if (is_free()) return true;
   std::atomic<Seq>& held_back = memory_.rank_state(local_index_).held_back;
   const Seq last_queued = last_posted_ + queued_requests;  // Each is at least one operation.
@@ -88,7 +88,8 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (may_read_in_place(group_.info, operation)) in_heap = process_.heap().offset_of(source);
   const bool staged = !shm::fits_entry(operation) && !in_heap && !source.empty();
   Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
-  if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
+  uint64_t halo_balance = 0;
+  if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
   if (staged)
     input = made(staging_).lend(memory_.file(), source.size(), seq, over_for_engine()).address;
 
@@ -104,6 +105,8 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
     std::memcpy(entry.small_input.data(), source.data(), source.size());
     input = memory_.control_address(&entry.small_input);
   }
+  if (call.kind == Kind::kHalo)
+    std::memcpy(entry.small_input.data(), &halo_balance, sizeof halo_balance);
   entry.operation = operation;
   entry.local_index = local_index_;
   entry.input = input;
@@ -147,7 +150,9 @@ InputStager::Interval InputStager::since_last_entry(const protocol::Call& call, 
 
 Seq InputStager::over_for_engine() const { return memory_.reusable(memory_.ledger().committed()); }
 
-Seq InputStager::over_for_all() const { return memory_.reusable(memory_.completed_by_all()); }
+Seq InputStager::over_for_all(Seq enough) const {
+  return memory_.reusable(memory_.completed_by_all(enough));
+}
 
 void InputStager::open(Seq seq, const Operation& operation) {
   shm::Slot& slot = memory_.slot(seq);
@@ -211,15 +216,19 @@ void InputStager::await_opener(Seq seq) {
   }
 }
 
-Address InputStager::stage_halo(Seq seq, const Request& request) {
-  const uint64_t bytes = shm::HaloTable::bytes_needed(request.sends, request.receives.size());
-  const Address table =
-      made(halo_staging_).lend(memory_.file(), bytes, seq, over_for_all()).address;
-  Address parts{};
-  if (const uint64_t room = shm::HaloTable::bytes_for_parts(group_.info, request.sends); room > 0)
-    parts = made(halo_parts_).lend(memory_.file(), room, seq, over_for_engine()).address;
-  shm::HaloTable::write(memory_, group_.info, seq, table, parts, request.sends, request.receives);
-  return table;
+// If every rank read every other's progress, that would grow with the square of their number. So a
+// short table rather takes turns with a second.
+std::pair<Address, uint64_t> InputStager::stage_halo(Seq seq, const Request& request) {
+  const uint64_t bytes = shm::HaloTable::bytes_for_blocks(request.sends);
+  const bool takes_turns = bytes <= kMiB && memory_.local_ranks() > engine::kTeamRanks;
+  const Seq copied = over_for_all(latest_halos_[takes_turns ? 1 : 0]);
+  latest_halos_ = {seq, latest_halos_[0]};
+  const uint64_t table_bytes =
+      shm::HaloTable::bytes_needed(request.sends.size(), request.receives.size());
+  const Address table = made(halo_tables_).lend(memory_.file(), table_bytes, seq, copied).address;
+  const Address blocks = made(halo_staging_).lend(memory_.file(), bytes, seq, copied).address;
+  return {table, shm::HaloTable::write(memory_, group_.info, seq, table, blocks, request.sends,
+                                       request.receives)};
 }
 
 // Piece by piece, so that the others can fold the first while this rank copies the rest.

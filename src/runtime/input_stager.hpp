@@ -26,7 +26,7 @@ class InputStager {
  private:
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
   Seq over_for_engine() const;
-  Seq over_for_all() const;
+  Seq over_for_all(Seq enough = UINT64_MAX) const;
   Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
   // See protocol/core/arrivals.hpp.
   struct Interval {
@@ -38,7 +38,8 @@ class InputStager {
   void map_shared_result(Seq seq, uint32_t ticket, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   void await_opener(Seq seq);
-  shm::Address stage_halo(Seq seq, const Request& request);
+  // Returns its table, and that table's balance.
+  std::pair<shm::Address, uint64_t> stage_halo(Seq seq, const Request& request);
   void stage_pieces(uint32_t ticket, const std::byte* source, protocol::ElementRange given);
   void seal_if_sent(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes);
   void announce(const protocol::Operation& operation);
@@ -53,11 +54,12 @@ class InputStager {
   Seq direct_folds_resume_ = 0;
   Time last_entered_ = monotonic_now();
   Duration waited_elsewhere_ = process_.waited_elsewhere();  // As of then.
+  std::array<Seq, 2> latest_halos_{};                        // The newer first.
   Seq completed_by_all_ = 0;                                 // As last seen.
   std::bitset<protocol::kWindow> exchanged_;                 // By slot.
   std::unique_ptr<shm::BlockPool> staging_;                  // All are made when first needed.
   std::unique_ptr<shm::BlockPool> halo_staging_;
-  std::unique_ptr<shm::BlockPool> halo_parts_;
+  std::unique_ptr<shm::BlockPool> halo_tables_;
 };
 
 }  // namespace lc::runtime

@@ -8,11 +8,12 @@ bool Landings::find_taker(Time now, bool driven) {
   if (header_.ledger.frozen() ||
       !header_.ledger.mechanisms().allows(protocol::Mechanism::kRankTakes))
     return false;
-  if (header_.wait_queue.has_sleepers() && engine::wakes_takers(local_ranks_, now - woke_at_)) {
+  if (header_.wait_queue.has_sleepers() &&
+      engine::wakes_takers(memory_.local_ranks(), now - woke_at_)) {
     woke_at_ = now;
     header_.wait_queue.wake();
   }
-  return engine::ranks_take(header_.awake.load(), driven) && bodies_.has_room() &&
+  return engine::ranks_take(memory_.awake_ranks(), driven) && bodies_.has_room() &&
          !transport_.is_short_of_slots();
 }
 

@@ -12,8 +12,8 @@ class Landings final : engine::LandedBodies::Host {
   // All must outlive this. `number` is the engine's.
   Landings(shm::CommMemory& memory, uint32_t number, engine::NodeEngine& engine,
            net::Transport& transport, engine::Tally& tally)
-      : header_(memory.header()),
-        local_ranks_(memory.local_ranks()),
+      : memory_(memory),
+        header_(memory.header()),
         engine_(engine),
         transport_(transport),
         bodies_(*this, header_.takes[number], tally) {}
@@ -34,7 +34,7 @@ class Landings final : engine::LandedBodies::Host {
 
   bool poll(Time now);
   bool needs_engine(Time now) const {
-    return !bodies_.empty() && bodies_.needs_engine(now, header_.awake.load());
+    return !bodies_.empty() && bodies_.needs_engine(now, memory_.awake_ranks());
   }
 
  private:
@@ -44,8 +44,8 @@ class Landings final : engine::LandedBodies::Host {
   void discard(net::Landing landing) override { transport_.discard(landing); }
   void deliver(Time now, NodeId from, protocol::Message&& message, Checksum digest) override;
 
+  const shm::CommMemory& memory_;
   shm::SharedHeader& header_;
-  uint32_t local_ranks_;
   engine::NodeEngine& engine_;
   net::Transport& transport_;
   Time woke_at_{};

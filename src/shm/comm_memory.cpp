@@ -58,35 +58,41 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> l
       read_only_blocks_(place_.file->get(), Mapping::Access::kReadOnly),
       small_partial_bytes_(largest_small_partial(local_ranks())),
       posting_ranks_(local_ranks() <= protocol::kMostRanksDecidingAlone ? local_ranks() : 0),
-      long_input_bytes_(most_exchanged_bytes(local_ranks())) {
+      long_input_bytes_(most_exchanged_bytes(local_ranks())),
+      slot_bytes_(local_ranks() * sizeof(Entry) + sizeof(Slot)) {
   if (local_ranks() > kMaxLocalRanks) {
     throw Error(LC_ERR_RESOURCE,
                 fmt::format("a node may have {} ranks at most; split it with LATECOMER_NODE",
                             kMaxLocalRanks));
   }
 
-  const uint64_t slot_bytes = sizeof(Slot) + local_ranks() * sizeof(Entry) +
-                              2 * small_partial_bytes_ +
-                              posting_ranks_ * (sizeof(Post) + long_input_bytes_);
-  const uint64_t bytes = sizeof(SharedHeader) + local_ranks() * sizeof(RankState) + recovery_bytes +
-                         kWindow * slot_bytes + kPageBytes;
+  const uint32_t teams = engine::team_count(local_ranks());
+  const uint64_t operation_bytes =
+      slot_bytes_ + 2 * small_partial_bytes_ + posting_ranks_ * (sizeof(Post) + long_input_bytes_);
+  const uint64_t bytes = sizeof(SharedHeader) + teams * sizeof(Team) +
+                         local_ranks() * sizeof(RankState) + recovery_bytes +
+                         kWindow * operation_bytes + kPageBytes;
   control_offset_ = file_.control_offset(bytes);
   control_ = Mapping(place_.file->get(), control_offset_, bytes);
   BumpAllocator allocator({control_.data(), bytes});
   header_ = allocator.take<SharedHeader>(1).data();
+  teams_ = allocator.take<Team>(teams);
   rank_states_ = allocator.take<RankState>(local_ranks());
   recovery_ = allocator.take<std::byte>(recovery_bytes);
-  slots_ = allocator.take<Slot>(kWindow);
-  entries_ = allocator.take<Entry>(kWindow * local_ranks());
+  slots_ = allocator.take<std::byte>(kWindow * slot_bytes_);
   small_partials_ = allocator.take<std::byte>(kWindow * 2 * small_partial_bytes_);
   posts_ = allocator.take<Post>(kWindow * posting_ranks_);
   long_inputs_ = allocator.take<std::byte>(kWindow * posting_ranks_ * long_input_bytes_);
 }
 
-Seq CommMemory::completed_by_all() const {
+// A paused thread may put an older figure back, which is still true.
+Seq CommMemory::completed_by_all(Seq enough) const {
+  const Seq known = header_->completed_by_all.load();
+  if (known >= enough) return known;
   Seq least = UINT64_MAX;
   for (const RankState& rank_state : rank_states_)
     least = std::min(least, rank_state.completed.load());
+  if (least > known) header_->completed_by_all.store(least, std::memory_order_release);
   return least;
 }
 
@@ -128,6 +134,14 @@ void CommMemory::prefetch_for_folding(Seq seq, uint32_t small_bytes) {
   prefetch_for_writing(sides, small_bytes);
   prefetch_for_writing(sides + small_partial_bytes_, small_bytes);
   prefetch_for_writing(ledger().result_place(seq), sizeof(uint64_t) + small_bytes);
+}
+
+void CommMemory::read(Address block, std::span<std::byte> out) {
+  try {
+    copy_bytes(at(block, out.size()), out.data());
+  } catch (const Error&) {
+    read_unmapped(block, out);
+  }
 }
 
 Seal CommMemory::seal(ByteView bytes) const {

@@ -15,6 +15,7 @@
 #include "engine/rules.hpp"
 #include "engine/stripe_board.hpp"
 #include "engine/take_queue.hpp"
+#include "engine/teams.hpp"
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
@@ -25,27 +26,33 @@
 
 namespace lc::shm {
 
+// What every call touches comes last, and so shares a page with the teams and the ranks' states.
 struct SharedHeader {
   protocol::Ledger ledger;
+  std::array<TaskBoard, protocol::kMostEngines> tasks;          // By engine.
+  std::array<engine::TakeBoard, protocol::kMostEngines> takes;  // Likewise.
+  BlockPool results;  // Openers take turns with these two.
+  BlockPool partials;
+  protocol::CommStats stats;  // The engine's.
+  engine::StripeBoard stripes;
   WaitQueue wait_queue;
-  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;  // A rank waits for a free slot.
-  alignas(kCacheLineBytes) std::atomic<uint32_t> awake;    // Waiting ranks that look for work.
+  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;      // A rank waits for a free slot.
+  alignas(kCacheLineBytes) std::atomic<Seq> completed_by_all;  // As somebody has once found it.
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
+  std::atomic<Address> halo_area;  // Of all teams' bundles. Zero until a rank needs it.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
   // By engine: zero, or one more than the bell to ring while it does not look (bells.hpp).
   alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, protocol::kMostEngines> bells;
-  engine::StripeBoard stripes;
-  std::array<TaskBoard, protocol::kMostEngines> tasks;          // By engine.
-  std::array<engine::TakeBoard, protocol::kMostEngines> takes;  // Likewise.
-  BlockPool results;  // Openers take turns with these two.
-  BlockPool partials;
-  alignas(kCacheLineBytes) std::atomic<Address> halo_area;  // Zero until a rank needs it.
-  engine::HaloBundles halo_bundles;
-  protocol::CommStats stats;  // The engine's.
+};
+
+// See engine/teams.hpp.
+struct alignas(2 * kCacheLineBytes) Team {
+  std::atomic<uint32_t> awake;  // Waiting ranks that look for work.
+  alignas(2 * kCacheLineBytes) engine::HaloBundles halo_bundles;
 };
 
 // A single node has no engine to keep statistics, so each rank counts the times that it was last.
@@ -65,25 +72,33 @@ struct alignas(kCacheLineBytes) RankState {
   std::atomic<Seq> completed;  // This rank is done with everything up to here.
   LateCount late;
   std::atomic<Seq> held_back;  // The latest operation for which it has had to wait for a slot.
+
+  struct Halo {
+    std::atomic<Seq> seq;  // Stored last.
+    Address table;
+  };
+  alignas(kCacheLineBytes) std::array<Halo, protocol::kWindow> halos;  // By slot.
 };
 
-// All that a small operation changes lies in the first cache line.
-struct alignas(kCacheLineBytes) Slot {
-  std::atomic<uint64_t> tickets;
+// It follows its entries, and its long arrays come last, so that a call touches few pages.
+struct alignas(2 * kCacheLineBytes) Slot {
+  // Whoever has a fold fail may go off before that is reported, so it tells the others.
+  std::atomic<Seq> failed_fold;
+  std::atomic<Rank> failed_folder;
+
+  // For a scheduled operation.
+  alignas(kCacheLineBytes) Address result;
+  BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
+  Address partials;
+  Address compact_partials;                    // See op_state.hpp.
+  alignas(kCacheLineBytes) PieceFlags stored;  // Pieces of the result.
+
+  // All that a small operation changes lies in this cache line.
+  alignas(2 * kCacheLineBytes) std::atomic<uint64_t> tickets;
   std::atomic<Seq> committer;  // On a single node, whoever moves this commits the operation.
   protocol::FoldBoard::Counters counters;
   std::array<protocol::FoldBoard::Cell, protocol::kMaxPieces> cells;
 
-  // Whoever has a fold fail may go off before that is reported, so it tells the others.
-  alignas(kCacheLineBytes) std::atomic<Seq> failed_fold;
-  std::atomic<Rank> failed_folder;
-
-  // For a scheduled operation.
-  Address result;
-  BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
-  Address partials;
-  Address compact_partials;                            // See op_state.hpp.
-  alignas(kCacheLineBytes) PieceFlags stored;          // Pieces of the result.
   std::array<Seal, protocol::kMaxPieces> input_seals;  // Of the last input, by piece.
   // Of the folds that lack one input at most, by position and side.
   std::array<std::array<Seal, 2>, protocol::kMaxPieces> fold_seals;
@@ -100,7 +115,7 @@ struct alignas(2 * kCacheLineBytes) Entry {
   Time entered;
   Duration stride;  // For these two, see protocol/core/arrivals.hpp.
   Duration excused;
-  std::array<std::byte, protocol::kSmallBytes> small_input;
+  std::array<std::byte, protocol::kSmallBytes> small_input;  // For a halo, its table's balance.
 };
 
 // See small_exchange.hpp.
@@ -159,16 +174,23 @@ class CommMemory {
   std::span<std::byte> recovery() { return recovery_; }
   RankState& rank_state(uint32_t local_index) { return rank_states_[local_index]; }
   // Every local rank has completed the operations up to here.
-  Seq completed_by_all() const;
+  // It reads all their states, unless somebody has already found `enough`.
+  Seq completed_by_all(Seq enough = UINT64_MAX) const;
+
+  Team& team_of(uint32_t local_index) { return teams_[engine::team_of(local_index)]; }
+  // Waiting ranks that look for work.
+  uint32_t awake_ranks() const {
+    uint32_t awake = 0;
+    for (const Team& team : teams_) awake += team.awake.load();
+    return awake;
+  }
 
   // Of the operations up to `done`, which are committed: up to where their blocks may be lent
   // again.
   Seq reusable(Seq done) const;
 
-  Slot& slot(Seq seq) { return slots_[seq % protocol::kWindow]; }
-  Entry& entry(Seq seq, uint32_t ticket) {
-    return entries_[seq % protocol::kWindow * local_ranks() + ticket];
-  }
+  Slot& slot(Seq seq) { return *reinterpret_cast<Slot*>(entries(seq) + local_ranks()); }
+  Entry& entry(Seq seq, uint32_t ticket) { return entries(seq)[ticket]; }
   bool is_open(Seq seq) { return entry(seq, 0).seq.load() == seq; }
   // The local indices that have neither entered `seq`, which must not be over, nor wait for its
   // slot.
@@ -207,6 +229,8 @@ class CommMemory {
     if (address.area != Address::kControl && local_ranks() >= kLeastMappingRanks)
       region_of(address).map_pages(address.offset, bytes, nearby);
   }
+  // Of a block. It does not fail for lack of address space.
+  void read(Address block, std::span<std::byte> out);
   void read_unmapped(Address block, std::span<std::byte> out) const {
     blocks_.read(block.offset, out);
   }
@@ -222,6 +246,9 @@ class CommMemory {
   }
 
  private:
+  Entry* entries(Seq seq) {
+    return reinterpret_cast<Entry*>(&slots_[seq % protocol::kWindow * slot_bytes_]);
+  }
   Region& region_of(Address address) {
     return address.area == Address::kHeap ? local_processes_[address.owner]->heap() : blocks_;
   }
@@ -239,10 +266,11 @@ class CommMemory {
   uint64_t long_input_bytes_;
 
   SharedHeader* header_;
+  std::span<Team> teams_;
   std::span<RankState> rank_states_;
   std::span<std::byte> recovery_;
-  std::span<Slot> slots_;
-  std::span<Entry> entries_;
+  uint64_t slot_bytes_;  // With its entries.
+  std::span<std::byte> slots_;
   std::span<std::byte> small_partials_;
   std::span<Post> posts_;
   std::span<std::byte> long_inputs_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "base/cache.hpp"
 #include "base/error.hpp"
@@ -16,7 +17,6 @@ namespace {
 struct Counts {
   uint64_t sends;
   uint64_t receives;
-  Address parts;  // Zero if there are none.
 };
 
 uint64_t lists_bytes(Counts counts) {
@@ -41,25 +41,53 @@ void fill(std::span<HaloTable::Item> items, std::span<const Spec> specs) {
   }
 }
 
-const HaloTable::Item* find_item(std::span<const HaloTable::Item> items, Rank peer,
-                                 uint32_t ordinal) {
-  const auto key = [](const HaloTable::Item& item) { return std::pair(item.peer, item.ordinal); };
-  const auto found = std::ranges::lower_bound(items, std::pair(peer, ordinal), {}, key);
-  return found != items.end() && key(*found) == std::pair(peer, ordinal) ? &*found : nullptr;
+// An item, as it is copied out of a table that no longer changes.
+struct Listed {
+  Rank peer;
+  uint32_t ordinal;
+  uint64_t bytes;
+  Address data;
+};
+static_assert(sizeof(Listed) == sizeof(HaloTable::Item));
+
+enum class List : uint8_t { kSends, kReceives };
+
+// The address of a block to receive is left out, since it may yet be written.
+std::optional<Listed> look_up(CommMemory& memory, Address table, List list, Rank peer,
+                              uint32_t ordinal) {
+  Counts counts{};
+  memory.read(table, std::as_writable_bytes(std::span(&counts, 1)));
+  const bool sends = list == List::kSends;
+  Listed item{};
+  const auto key_at = [&](uint32_t index) {
+    memory.read(table + sizeof counts + index * sizeof item,
+                std::as_writable_bytes(std::span(&item, 1))
+                    .first(sends ? sizeof item : offsetof(Listed, data)));
+    return std::pair(item.peer, item.ordinal);
+  };
+  uint32_t low = sends ? 0 : counts.sends;
+  for (uint32_t end = counts.sends + (sends ? 0 : counts.receives); low < end;) {
+    const uint32_t middle = std::midpoint(low, end);
+    const auto order = key_at(middle) <=> std::pair(peer, ordinal);
+    if (std::is_eq(order)) return item;
+    std::is_lt(order) ? low = middle + 1 : end = middle;
+  }
+  return std::nullopt;
+}
+
+RankState::Halo& halo_of(CommMemory& memory, const CommInfo& info, Seq seq, Rank rank) {
+  return memory.rank_state(info.layout->local_index(rank)).halos[seq % protocol::kWindow];
 }
 
 // Keeps the first in order, so that everybody who looks names the same.
 class FirstMismatch {
  public:
-  void note(protocol::HaloBlock block, const HaloTable::Item* send,
-            const HaloTable::Item* receive) {
-    if (block_ && *block_ < block) return;
-    const auto size = [](const HaloTable::Item* item) {
-      return item ? std::optional(item->bytes) : std::nullopt;
-    };
+  void note(protocol::HaloBlock block, std::optional<uint64_t> sent,
+            std::optional<uint64_t> expected) {
+    if (sent == expected || (block_ && *block_ < block)) return;
     block_ = block;
-    sent_ = size(send);
-    expected_ = size(receive);
+    sent_ = sent;
+    expected_ = expected;
   }
 
   std::optional<protocol::Complaint> complaint() const {
@@ -73,19 +101,42 @@ class FirstMismatch {
   std::optional<uint64_t> expected_;
 };
 
-// A place beside the other local ranks' blocks for the same node, if there is one.
-std::optional<Address> place_in_bundle(CommMemory& memory, const CommInfo& info, Seq seq,
-                                       const lc_tagged_send& send) {
-  if (memory.local_ranks() == 1 || info.is_local(send.rank)) return std::nullopt;
-  SharedHeader& header = memory.header();
-  const std::optional<uint64_t> offset =
-      header.halo_bundles.claim(seq, memory.reusable(memory.ledger().committed()),
-                                info.layout->node_of(send.rank), send.bytes);
-  if (!offset) return std::nullopt;
-  if (Address none{}; header.halo_area.load() == none)
-    header.halo_area.compare_exchange_strong(none,
-                                             memory.file().take(engine::HaloBundles::kAreaBytes));
-  return header.halo_area.load() + *offset;
+Address halo_area(CommMemory& memory) {
+  std::atomic<Address>& area = memory.header().halo_area;
+  if (Address none{}; area.load() == none) {
+    area.compare_exchange_strong(none, memory.file().take(engine::team_count(memory.local_ranks()) *
+                                                          engine::HaloBundles::kAreaBytes));
+  }
+  return area.load();
+}
+
+// Gives blocks a place beside the team's others for the same node, where there is one. All are
+// claimed before any is copied, so that the bundles' cache line comes only once.
+void place_in_bundles(CommMemory& memory, const CommInfo& info, Seq seq,
+                      std::span<HaloTable::Item> sends) {
+  if (memory.local_ranks() == 1 || info.single_node()) return;
+  const uint32_t self = info.layout->local_index(info.rank);
+  engine::HaloBundles& bundles = memory.team_of(self).halo_bundles;
+  const Seq over = memory.reusable(memory.ledger().committed());
+  const uint64_t start = engine::team_of(self) * engine::HaloBundles::kAreaBytes;
+  for (HaloTable::Item& send : sends) {
+    if (info.is_local(send.peer)) continue;
+    if (const auto offset = bundles.claim(seq, over, info.layout->node_of(send.peer), send.bytes))
+      send.data.store(halo_area(memory) + start + *offset, std::memory_order_relaxed);
+  }
+}
+
+uint64_t local_balance(const CommInfo& info, const HaloTable& table) {
+  uint64_t balance = 0;
+  for (const HaloTable::Item& send : table.sends()) {
+    if (info.is_local(send.peer))
+      balance += protocol::hash_of({info.rank, send.peer, send.ordinal}, send.bytes);
+  }
+  for (const HaloTable::Item& receive : table.receives()) {
+    if (info.is_local(receive.peer))
+      balance -= protocol::hash_of({receive.peer, info.rank, receive.ordinal}, receive.bytes);
+  }
+  return balance;
 }
 
 uint64_t offset_in_bundle(CommMemory& memory, Address place) {
@@ -109,97 +160,100 @@ void copy_unless_failed(CommMemory& memory, Address place, const lc_tagged_send&
 
 }  // namespace
 
-uint64_t HaloTable::bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count) {
-  uint64_t bytes = lists_bytes({sends.size(), receive_count});
+uint64_t HaloTable::bytes_needed(size_t send_count, size_t receive_count) {
+  return lists_bytes({send_count, receive_count}) + send_count * sizeof(HaloDigests::Parts);
+}
+
+uint64_t HaloTable::bytes_for_blocks(std::span<const lc_tagged_send> sends) {
+  uint64_t bytes = 0;
   for (const lc_tagged_send& send : sends) bytes += round_up(send.bytes, kCacheLineBytes);
   return bytes;
 }
 
-uint64_t HaloTable::bytes_for_parts(const CommInfo& info, std::span<const lc_tagged_send> sends) {
-  const bool any = std::ranges::any_of(sends, [&](auto& send) { return has_parts(info, send); });
-  return any ? sends.size() * sizeof(HaloDigests::Parts) : 0;
-}
-
-void HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
-                      Address parts, std::span<const lc_tagged_send> sends,
-                      std::span<const lc_tagged_receive> receives) {
-  const Counts counts{sends.size(), receives.size(), parts};
-  std::memcpy(memory.at(address, sizeof counts).data(), &counts, sizeof counts);
+uint64_t HaloTable::write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
+                          Address blocks, std::span<const lc_tagged_send> sends,
+                          std::span<const lc_tagged_receive> receives) {
+  const Counts counts{sends.size(), receives.size()};
+  const std::span room = memory.at(address, bytes_needed(sends.size(), receives.size()));
+  prefetch_for_writing(room.data(), std::min(room.size(), kUsualBytes));
+  RankState::Halo& published = halo_of(memory, info, seq, info.rank);
+  prefetch_for_writing(&published, 1);
+  std::memcpy(room.data(), &counts, sizeof counts);
   const HaloTable table(memory, address);
   fill(table.sends(), sends);
   fill(table.receives(), receives);
+  place_in_bundles(memory, info, seq, table.sends());
+  const uint64_t balance = local_balance(info, table);
 
-  Address next = address + lists_bytes(counts);
   for (size_t i = 0; i < sends.size(); ++i) {
     const uint64_t bytes = sends[i].bytes;
-    const Address place = place_in_bundle(memory, info, seq, sends[i]).value_or(next);
-    table.sends()[i].data.store(place, std::memory_order_relaxed);
-    if (place != next) memory.map_pages(place, bytes, Nearby::kMorePayloads);
+    Address place = table.sends()[i].data.load(std::memory_order_relaxed);
+    const bool bundled = place != Address{};
+    if (bundled) {
+      memory.map_pages(place, bytes, Nearby::kMorePayloads);
+    } else {
+      place = std::exchange(blocks, blocks + round_up(bytes, kCacheLineBytes));
+      table.sends()[i].data.store(place, std::memory_order_relaxed);
+    }
     copy_unless_failed(memory, place, sends[i]);
     if (has_parts(info, sends[i])) {
       table.parts()[i] = HaloDigests::parts_of(
           memory.body_key(), {static_cast<const std::byte*>(sends[i].data), bytes},
-          place == next ? 0 : offset_in_bundle(memory, place));
+          bundled ? offset_in_bundle(memory, place) : 0);
     }
-    if (place == next) next = next + round_up(bytes, kCacheLineBytes);
   }
+  published.table = address;
+  published.seq.store(seq, std::memory_order_release);
+  return balance;
 }
 
 HaloTable::HaloTable(CommMemory& memory, Address address) {
   Counts counts{};
   std::memcpy(&counts, memory.at(address, sizeof counts).data(), sizeof counts);
-  auto* items =
-      reinterpret_cast<Item*>(memory.at(address, lists_bytes(counts)).data() + sizeof counts);
+  std::byte* start = memory.at(address, bytes_needed(counts.sends, counts.receives)).data();
+  auto* items = reinterpret_cast<Item*>(start + sizeof counts);
   sends_ = {items, counts.sends};
   receives_ = {items + counts.sends, counts.receives};
-  if (counts.parts == Address{}) return;
-  std::byte* parts = memory.at(counts.parts, counts.sends * sizeof(HaloDigests::Parts)).data();
-  parts_ = {reinterpret_cast<HaloDigests::Parts*>(parts), counts.sends};
+  parts_ = {reinterpret_cast<HaloDigests::Parts*>(start + lists_bytes(counts)), counts.sends};
 }
 
 std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info, Seq seq,
                                        const HaloTable::Item& receive) {
   if (const Address matched = receive.data; matched != Address{}) return matched;
   if (!info.is_local(receive.peer)) return std::nullopt;
-  for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
-    const Entry& entry = memory.entry(seq, ticket);
-    if (entry.seq.load() != seq || info.local_ranks()[entry.local_index] != receive.peer) continue;
-    if (entry.operation.call.kind != protocol::Kind::kHalo) break;
-    const HaloTable::Item* send =
-        find_item(HaloTable(memory, entry.input).sends(), info.rank, receive.ordinal);
-    if (send && send->bytes == receive.bytes) return send->data.load();
-  }
-  return std::nullopt;
+  const RankState::Halo& sender = halo_of(memory, info, seq, receive.peer);
+  if (sender.seq.load() != seq) return std::nullopt;
+  const auto send = look_up(memory, sender.table, List::kSends, info.rank, receive.ordinal);
+  return send && send->bytes == receive.bytes ? std::optional(send->data) : std::nullopt;
 }
 
 std::optional<protocol::Complaint> match_local_halo(CommMemory& memory, const CommInfo& info,
                                                     Seq seq) {
-  std::array<uint16_t, CommMemory::kMaxLocalRanks> tickets;  // By local index.
+  uint64_t total = 0;
   for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
-    const Entry& entry = memory.entry(seq, ticket);
-    tickets[entry.local_index] = ticket;
-    prefetch(memory.at(entry.input, 1).data(), HaloTable::kUsualListBytes);
+    uint64_t balance = 0;
+    std::memcpy(&balance, memory.entry(seq, ticket).small_input.data(), sizeof balance);
+    total += balance;
   }
-  const auto table_of = [&](Rank rank) {
-    return HaloTable(memory, memory.entry(seq, tickets[info.layout->local_index(rank)]).input);
-  };
+  if (total == 0) return std::nullopt;
+
   FirstMismatch mismatch;
   for (const Rank rank : info.local_ranks()) {
-    const HaloTable table = table_of(rank);
+    const auto bytes_at_peer = [&](const HaloTable::Item& item, List list) {
+      const Address table = halo_of(memory, info, seq, item.peer).table;
+      const auto other = look_up(memory, table, list, rank, item.ordinal);
+      return other ? std::optional(other->bytes) : std::nullopt;
+    };
+    const HaloTable table(memory, halo_of(memory, info, seq, rank).table);
     for (const HaloTable::Item& send : table.sends()) {
-      if (info.is_local(send.peer) &&
-          !find_item(table_of(send.peer).receives(), rank, send.ordinal))
-        mismatch.note({rank, send.peer, send.ordinal}, &send, nullptr);
+      if (!info.is_local(send.peer)) continue;
+      mismatch.note({rank, send.peer, send.ordinal}, send.bytes,
+                    bytes_at_peer(send, List::kReceives));
     }
-    for (HaloTable::Item& receive : table.receives()) {
+    for (const HaloTable::Item& receive : table.receives()) {
       if (!info.is_local(receive.peer)) continue;
-      const HaloTable::Item* send =
-          find_item(table_of(receive.peer).sends(), rank, receive.ordinal);
-      if (send && send->bytes == receive.bytes) {
-        receive.data.store(send->data, std::memory_order_release);
-      } else {
-        mismatch.note({receive.peer, rank, receive.ordinal}, send, &receive);
-      }
+      mismatch.note({receive.peer, rank, receive.ordinal}, bytes_at_peer(receive, List::kSends),
+                    receive.bytes);
     }
   }
   return mismatch.complaint();

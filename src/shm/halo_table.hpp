@@ -6,9 +6,10 @@
 
 namespace lc::shm {
 
-// A view of one rank's lists for a halo exchange, in shared memory with copies of what it sends.
-// Whoever matches a block, on this node or off the network, writes its address into the receiver's
-// table, and the receiver copies it from there.
+// A view of one rank's lists for a halo exchange, in shared memory.
+// The engine writes the address of a block from another node into the receiver's table. A block
+// from this node is looked up by its receiver, in the sender's table. Whether all of those match is
+// told by their balance, as between nodes (protocol/schedule/halo_exchange.hpp).
 class HaloTable {
  public:
   struct Item {
@@ -18,17 +19,18 @@ class HaloTable {
     std::atomic<Address> data;  // Zero for a block to receive that has not been matched yet.
   };
 
-  // The lists for the six faces of a box.
-  static constexpr uint64_t kUsualListBytes = 6 * kCacheLineBytes;
+  // For the six faces of a box.
+  static constexpr uint64_t kUsualBytes = 11 * kCacheLineBytes;
 
-  static uint64_t bytes_needed(std::span<const lc_tagged_send> sends, size_t receive_count);
-  // Parts tell of the key. So they have memory of their own, which is never sent, not even as the
-  // padding of a later table's blocks. Zero if no send has any.
-  static uint64_t bytes_for_parts(const CommInfo& info, std::span<const lc_tagged_send> sends);
-  // Both lists must be in order of rank and tag, so that a block can be found quickly.
-  static void write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
-                    Address parts, std::span<const lc_tagged_send> sends,
-                    std::span<const lc_tagged_receive> receives);
+  // A table has the parts, which tell of the key. So its memory is never sent, not even as the
+  // padding of later blocks. Those that find no bundle are copied to memory of their own.
+  static uint64_t bytes_needed(size_t send_count, size_t receive_count);
+  static uint64_t bytes_for_blocks(std::span<const lc_tagged_send> sends);
+  // Both lists must be in order of rank and tag, so that a block can be found quickly. Returns
+  // the balance of the blocks that stay on the node.
+  static uint64_t write(CommMemory& memory, const CommInfo& info, Seq seq, Address address,
+                        Address blocks, std::span<const lc_tagged_send> sends,
+                        std::span<const lc_tagged_receive> receives);
 
   HaloTable(CommMemory& memory, Address address);
 
@@ -44,11 +46,11 @@ class HaloTable {
 };
 
 // Where the block for this rank's `receive` lies, if it is there. A local sender's is there as soon
-// as that rank has entered `seq`.
+// as that rank has written its table. It does not fail for lack of address space.
 std::optional<Address> find_halo_block(CommMemory& memory, const CommInfo& info, Seq seq,
                                        const HaloTable::Item& receive);
 
-// Matches the blocks that stay on the node, once all its ranks have entered `seq`.
+// What is wrong with the blocks that stay on the node, once all its ranks have entered `seq`.
 std::optional<protocol::Complaint> match_local_halo(CommMemory& memory, const CommInfo& info,
                                                     Seq seq);
 

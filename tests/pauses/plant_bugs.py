@@ -35,7 +35,7 @@ BUGS = {
     "an entry is published before its input is named": (
         WRONG_VALUE, "runtime/input_stager.cpp", "entry.input = input;", "entry.seq.store(seq); entry.input = input;"),
     "a halo's table is reused before every rank has read it": (
-        WRONG_HALO, "runtime/input_stager.cpp", "bytes, seq, over_for_all()).address", "bytes, seq, over_for_engine()).address"),
+        WRONG_HALO, "runtime/input_stager.cpp", "over_for_all(latest_halos_[takes_turns ? 1 : 0])", "over_for_engine()"),
     "a halo's blocks are dropped at the commit": (
         WRONG_HALO, "runtime/comm_driver.cpp", "memory_.completed_by_all(); if (halo_blocks_", "seq - 1; if (halo_blocks_"),
     "a slot's earlier operation counts as copied": (

@@ -29,6 +29,7 @@ job_test(cpp_api 4 2 "CppApi.*")
 job_test(one_node 9 1 ${api})  # Enough to stage inputs past the cache.
 job_test(two_nodes 2 2 ${api})
 job_test(ragged_nodes 11 4 ${api})
+job_test(several_teams 37 2 "Collectives.*Halo*:Errors.*Halo*:LocalCompletion.*Halo*")
 job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LATECOMER_PIECE_BYTES=8192)
 get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)

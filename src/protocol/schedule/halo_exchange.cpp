@@ -4,18 +4,9 @@
 
 #include <utility>
 
-#include "base/hash.hpp"
 #include "base/wire.hpp"
 
 namespace lc::protocol {
-
-namespace {
-
-uint64_t hash_of(HaloBlock block, uint64_t bytes) {
-  return mix(block.from, block.to, block.ordinal, bytes);
-}
-
-}  // namespace
 
 Complaint halo_mismatch(HaloBlock block, std::optional<uint64_t> sent_bytes,
                         std::optional<uint64_t> expected_bytes) {

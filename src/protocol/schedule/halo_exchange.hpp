@@ -12,6 +12,7 @@
 //     reports a *balance*: the hashes of the blocks that it sent, less those that it expected.
 //     Witnesses vote only if the balances add up to zero.
 
+#include "base/hash.hpp"
 #include "protocol/core/op_context.hpp"
 
 namespace lc::protocol {
@@ -21,6 +22,11 @@ inline constexpr int kHaloTags = 1 << 15;
 inline constexpr uint32_t kHaloBlocksOfATag = 1 << 17;
 constexpr uint32_t halo_ordinal(int tag, uint32_t earlier_with_tag) {
   return tag * kHaloBlocksOfATag + earlier_with_tag;
+}
+
+// For a balance.
+constexpr uint64_t hash_of(HaloBlock block, uint64_t bytes) {
+  return mix(block.from, block.to, block.ordinal, bytes);
 }
 
 // Blocks are merged up to this length, which fits a card's slot.

@@ -1,6 +1,7 @@
 #include "sim/node/sim_memory.hpp"
 
 #include "base/wire.hpp"
+#include "engine/teams.hpp"
 #include "net/fabric/flow_rules.hpp"
 #include "sim/clock/recycler.hpp"
 #include "sim/node/halo_lists.hpp"
@@ -19,6 +20,7 @@ SimMemory::SimMemory(World& world, Node& node)
     : tasks_(world.engines),
       world_(world),
       node_(node),
+      halo_bundles_(engine::team_count(world.layout.ranks_on(node.id).size())),
       outputs_are_news_(world.scenario.play.buffers != workload::Buffers::kShared ||
                         world.scenario.play.completion == workload::Completion::kLocal),
       early_fold_delay_(world.scenario.choices.early_fold_delay.value_or(
@@ -230,13 +232,16 @@ void SimMemory::finish_alone(SimOp& open, uint32_t position) {
 
 Rank SimMemory::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
   const Rank rank = op_state(seq).entered[ticket];
+  const uint32_t team = engine::team_of(world_.layout.local_index(rank));
   lists = halo_lists(world_, rank);
   for (auto& [block, bytes, place] : lists.sends) {
     const uint64_t checksum = Values::halo_checksum(rank, op_state(seq).step, place);
     // Outside a bundle, it lies in the rank's own table.
     const uint64_t own = (ticket + uint64_t{1}) << 40 | place * round_up(bytes, kCacheLineBytes);
     const NodeId to = world_.layout.node_of(block.to);
-    place = halo_bundles_.claim(seq, node_.ledger.reusable(committed_), to, bytes).value_or(own);
+    const auto offset =
+        halo_bundles_[team].claim(seq, node_.ledger.reusable(committed_), to, bytes);
+    place = offset ? team * engine::HaloBundles::kAreaBytes + *offset : own;
     op_state(seq).halo_sent.push_back({place, checksum});
   }
   return rank;

@@ -130,7 +130,7 @@ class SimMemory final : public engine::NodeMemory {
   std::vector<Tasks> tasks_;  // By engine.
   World& world_;
   Node& node_;
-  engine::HaloBundles halo_bundles_{};
+  std::vector<engine::HaloBundles> halo_bundles_;  // By team.
   std::vector<std::unique_ptr<SimOp>> op_states_;  // Until every rank has finished with them.
   protocol::Shapes call_shapes_{};                 // Of the call that was opened last.
   Seq opened_ = 0;
