@@ -22,18 +22,18 @@ set(faults 100)
 if(LATECOMER_SANITIZE)
   set(faults 0)
 endif()
-# It fills the machine by itself, and judges deadlines.
+# It judges deadlines.
 add_test(NAME faults.real_processes
          COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                  --build ${PROJECT_BINARY_DIR} --faults ${faults})
-set_tests_properties(faults.real_processes PROPERTIES LABELS "faults;serial" TIMEOUT 1800
+set_tests_properties(faults.real_processes PROPERTIES LABELS "faults;serial;wide-lane" TIMEOUT 1800
                                                       RUN_SERIAL ON SKIP_RETURN_CODE 77)
 
 function(drive_test name)
   add_test(NAME faults.${name} COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/drive.py
                                        --build ${PROJECT_BINARY_DIR} ${ARGN})
-  set_tests_properties(faults.${name} PROPERTIES LABELS "faults;serial" TIMEOUT 600 RUN_SERIAL ON
-                                                 SKIP_RETURN_CODE 77)
+  set_tests_properties(faults.${name} PROPERTIES LABELS "faults;serial;wide-lane" TIMEOUT 600
+                                                 RUN_SERIAL ON SKIP_RETURN_CODE 77)
 endfunction()
 
 if(NOT LATECOMER_SANITIZE)

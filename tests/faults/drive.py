@@ -30,8 +30,9 @@ def parse_options():
                         help=f"from: {', '.join(SCENARIOS)}")
     parser.add_argument("--no-lab", action="store_true",
                         help="use no namespaces, and so only signals, as when not root")
-    parser.add_argument("--parallel", type=int, default=max(2, len(os.sched_getaffinity(0)) // 5),
-                        help="jobs at once")
+    # In one of CI's lanes, it plays as many as it would with two lanes to itself.
+    cores = int(os.environ.get("LC_MACHINE_CORES", len(os.sched_getaffinity(0))))
+    parser.add_argument("--parallel", type=int, default=max(2, cores // 5), help="jobs at once")
     parser.add_argument("--keep", action="store_true", help="also the histories that pass")
     parser.add_argument("--summary", type=Path, metavar="FILE", help="for figures by scenario")
     return parser.parse_args()
