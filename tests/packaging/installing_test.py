@@ -1,6 +1,7 @@
 """From the sources to an MD step in a prefix, by the commands of docs/installing.md."""
 
 import os
+import pwd
 import shutil
 import unittest
 from pathlib import Path
@@ -9,6 +10,10 @@ from prefixes import prefix as environment
 from programs import BIN, ProgramTest, run
 
 ROOT = Path(__file__).resolve().parents[2]
+JOB = "run", "-n", 4, "--emulate-nodes", 2, "--"
+# Root installs as `nobody`, whose downloads and compiler cache are kept here. Each test has a home of its own,
+# because two micromambas that fetch the same package at once spoil it.
+NOBODYS_HOMES = Path("/var/cache/latecomer-tests")
 
 
 class InstallingTest(ProgramTest):
@@ -25,13 +30,12 @@ class InstallingTest(ProgramTest):
         lib = next(prefix.glob("lib*/**/liblatecomer.so.0")).parent
         self.output_of(run("cc", ROOT / "examples/md_loop.c", f"-I{prefix}/include", f"-L{lib}",
                            f"-Wl,-rpath,{lib}", "-llatecomer", "-o", program))
-        job = "run", "-n", 4, "--emulate-nodes", 2, "--"
-        states = [self.output_of(run(command, *job, loop)).partition("final state")[2]
+        states = [self.output_of(run(command, *JOB, loop)).partition("final state")[2]
                   for command, loop in [(latecomer, program), (BIN / "latecomer", BIN / "example-md-loop")]]
         self.assertTrue(states[0])
         self.assertEqual(*states)
         workload = self.workload("calm", "--ranks", 4, "--ranks-per-node", 2, "--steps", 3)
-        self.assertEqual(self.summary_of(run(latecomer, *job, latecomer, "bench", workload, "--json"))["wrong"], 0)
+        self.assertEqual(self.summary_of(run(latecomer, *JOB, latecomer, "bench", workload, "--json"))["wrong"], 0)
 
 
 class Packages(InstallingTest):
@@ -40,15 +44,42 @@ class Packages(InstallingTest):
 
 
 @unittest.skipUnless(all(map(shutil.which, ["micromamba", "ccache", "git"])), "needs micromamba, ccache and git")
-class WithoutRoot(InstallingTest):
-    def install(self, source, prefix, mpi):
-        """Deletes the sources afterwards. Wherever they lie, ccache serves the second build."""
-        moved = source.rename(self.scratch / "source")
-        output = self.output_of(run("env", f"PATH={mpi}/bin:{os.environ['PATH']}", f"TMPDIR={self.scratch}",
-                                    f"CCACHE_BASEDIR={self.scratch}", "CCACHE_NOHASHDIR=1",
-                                    "CMAKE_BUILD_PARALLEL_LEVEL=8", moved / "scripts/install", prefix,
-                                    "-DLATECOMER_MPICC=mpicc", timeout_s=3000))
-        shutil.rmtree(moved)
+class FromTheSources(InstallingTest):
+    def setUp(self):
+        super().setUp()
+        self.change_of_user = []
+        if os.geteuid() == 0:
+            home = NOBODYS_HOMES / type(self).__name__
+            home.mkdir(parents=True, exist_ok=True)
+            shutil.chown(home, "nobody")
+            roots_own = [f"--unset={name}" for name in os.environ
+                         if name.startswith(("XDG_", "CCACHE_", "LC_PREFIXES", "MAMBA_ROOT_PREFIX"))]
+            self.change_of_user = ["setpriv", "--reuid=nobody", f"--regid={pwd.getpwnam('nobody').pw_gid}",
+                                   "--clear-groups", "env", *roots_own, f"HOME={home}"]
+
+    def as_the_user(self, *command):
+        return self.output_of(run(*self.change_of_user, "env", "-C", self.scratch, f"TMPDIR={self.scratch}",
+                                  *command, timeout_s=3000))
+
+    def assert_installs(self, source, kind, *options):
+        """With that kind of MPI. The sources are gone before anything runs."""
+        environment(kind)
+        if self.change_of_user:
+            self.output_of(run("chown", "-R", "nobody", self.scratch))
+        self.as_the_user(source / "scripts/prefix", "--install", kind)
+        mpi, prefix = Path(self.as_the_user(source / "scripts/prefix", kind).strip()), self.scratch / "prefix"
+        # ccache serves the next run, although its folder and its compiler's date will differ.
+        output = self.as_the_user(f"PATH={mpi}/bin:{os.environ['PATH']}", f"CCACHE_BASEDIR={self.scratch}",
+                                  "CCACHE_NOHASHDIR=1", "CCACHE_COMPILERCHECK=%compiler% -dumpversion",
+                                  "CMAKE_BUILD_PARALLEL_LEVEL=8", source / "scripts/install", *options, prefix,
+                                  "-DLATECOMER_MPICC=mpicc")
+        shutil.rmtree(source)
+        self.assertRegex(output.rpartition("Left out:")[2], "(?s)Tests: .*The shim for .*Benchmarks and examples: ")
+        self.assertNotEqual((prefix / "bin/latecomer").stat().st_uid, 0)
+        self.assert_runs_the_md_step(prefix)
+        self.assertIn("final state", self.as_the_user(prefix / "bin/latecomer", *JOB, self.scratch / "md_loop"))
+        self.assert_shim_is_exact(prefix, kind, mpi)
+        self.assert_loads_beside_the_systems_runtime(prefix / "lib/liblatecomer.so")
         return output
 
     def assert_shim_is_exact(self, prefix, kind, mpi):
@@ -65,19 +96,19 @@ class WithoutRoot(InstallingTest):
                    for name in ("libstdc++.so.6", "libgcc_s.so.1")]
         self.assertEqual(run("env", "LD_BIND_NOW=1", f"LD_PRELOAD={':'.join(runtime)}:{library}", "true").stderr, "")
 
-    def test_from_a_git_url_and_from_the_archive_of_the_sources(self):
-        mpis = {kind: environment(kind) for kind in ("openmpi", "mpich")}
-        archived = self.package("CPackSourceConfig.cmake")
-        origin, clone, prefix = shutil.copytree(archived, self.scratch / "origin"), self.scratch / "clone", self.scratch / "prefix"
+
+class WithoutRoot(FromTheSources):
+    def test_from_a_git_url_with_gcc(self):
+        origin, clone = self.package("CPackSourceConfig.cmake"), self.scratch / "clone"
         for command in ["init"], ["add", "."], ["commit", "-m", "all"], ["clone", origin.as_uri(), clone]:
             self.output_of(run("git", "-C", origin, "-c", "user.name=test", "-c", "user.email=test@example.com", *command))
-        for source, (kind, mpi) in zip([clone, archived], mpis.items(), strict=True):
-            output = self.install(source, prefix, mpi)
-            self.assertRegex(output.rpartition("Left out:")[2], "(?s)Tests: .*The shim for .*Benchmarks and examples: ")
-            self.assert_runs_the_md_step(prefix)
-            self.assert_shim_is_exact(prefix, kind, mpi)
-            self.assert_loads_beside_the_systems_runtime(prefix / "lib/liblatecomer.so")
-            shutil.rmtree(prefix)
+        self.assertIn("The CXX compiler identification is GNU", self.assert_installs(clone, "openmpi"))
+
+
+class WithoutRootByClang(FromTheSources):
+    def test_from_the_archive_of_the_sources(self):
+        output = self.assert_installs(self.package("CPackSourceConfig.cmake"), "mpich", "--clang")
+        self.assertIn("The CXX compiler identification is Clang", output)
 
 
 if __name__ == "__main__":
