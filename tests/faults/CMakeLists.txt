@@ -14,7 +14,7 @@ add_dependencies(fault_client latecomer_cli)
 
 add_test(NAME faults.checker
          COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/check_test.py)
-set_tests_properties(faults.checker PROPERTIES LABELS faults TIMEOUT 300 PROCESSORS 4
+set_tests_properties(faults.checker PROPERTIES LABELS faults TIMEOUT 300
                                                ENVIRONMENT BUILD_FOLDER=${PROJECT_BINARY_DIR})
 
 # Sanitized builds are slow, and play each scenario once.

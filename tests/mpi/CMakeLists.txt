@@ -101,6 +101,7 @@ function(current_tests mpi class)
   list(APPEND mpi_environment MPI_LIBRARY_PATH=${CMAKE_CURRENT_BINARY_DIR}:${prefix}/lib)
   shim_tests(current_${mpi} ${mpi})
   mpi_python_tests(whole_step_test.py Current${class}Errors)
+  set_tests_properties(mpi.Current${class}Errors PROPERTIES PROCESSORS 2)
 endfunction()
 
 include(sums.cmake)
@@ -114,6 +115,7 @@ foreach(mpi class IN ZIP_LISTS mpis classes)
   shim_programs(${mpi})
   shim_tests(${mpi} ${mpi})
   mpi_python_tests(whole_step_test.py ${class}Errors ${class}Guide)
+  set_tests_properties(mpi.${class}Errors PROPERTIES PROCESSORS 2)  # It mostly waits.
   mpi_python_tests(traffic_test.py ${class}Traffic)
   # A sanitized library cannot be preloaded into a program that is not.
   if(NOT LATECOMER_SANITIZE)
