@@ -23,7 +23,8 @@ std::string proc_folder(pid_t pid) {
     char first = 0;
     return ::readlink((folder + "/exe").c_str(), &first, 1) > 0;
   };
-  std::string usual = fmt::format("/proc/{}", pid);
+  // In a container, /proc may go by the ids of an outer process namespace.
+  std::string usual = pid == ::getpid() ? "/proc/self" : fmt::format("/proc/{}", pid);
   if (lives(usual)) return usual;
   for (const std::string& thread : names_in(usual + "/task")) {
     if (std::string folder = fmt::format("{}/task/{}", usual, thread); lives(folder)) return folder;

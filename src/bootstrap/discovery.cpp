@@ -54,7 +54,7 @@ struct CardRecord {
   auto fields() {
     return std::tie(card.control.ip, card.control.port, card.safe_datagram_bytes,
                     card.rejoins_at_ms, card.pid, card.heap_fd, card.world_fd, card.doorbell_fd,
-                    card.recordings, card.stage, transport, host);
+                    card.recordings, card.stage, card.cpus, transport, host);
   }
 };
 
@@ -178,8 +178,8 @@ void Discovery::form_nodes(const std::vector<Introduction>& all) {
   kept_apart_ = nodes.kept_apart;
   for (JobRank rank = 0; rank < all.size(); ++rank) {
     if (roster_.node_of[rank] == leaders_.size()) leaders_.push_back(rank);
-    node_spans_user_namespaces_ |= roster_.node_of[rank] == roster_.node_of[roster_.self] &&
-                                   identities[rank].users != identities[roster_.self].users;
+    node_spans_containers_ |= roster_.node_of[rank] == roster_.node_of[roster_.self] &&
+                              identities[rank].container != identities[roster_.self].container;
   }
 }
 

@@ -29,7 +29,7 @@ class Discovery {
   // The address on which this process should listen.
   uint32_t local_ip() const { return local_ip_; }
   uint32_t node_count() const { return leaders_.size(); }
-  bool node_spans_user_namespaces() const { return node_spans_user_namespaces_; }
+  bool node_spans_containers() const { return node_spans_containers_; }
   // As in Nodes.
   const std::optional<std::pair<JobRank, JobRank>>& kept_apart() const { return kept_apart_; }
   // It lacks the cards and the hosts.
@@ -53,7 +53,7 @@ class Discovery {
   uint32_t terms_ = 0;
   uint32_t signed_rounds_ = 0;
   uint32_t local_ip_ = 0;
-  bool node_spans_user_namespaces_ = false;
+  bool node_spans_containers_ = false;
   std::optional<std::pair<JobRank, JobRank>> kept_apart_;
   bool between_rounds_ = true;
 };

@@ -50,8 +50,8 @@ std::string outer_id(const std::string& kind, uint64_t id) {
 std::string access_group() {
   const bool open_to_peers =
       ::prctl(PR_GET_DUMPABLE) == 1 && ::access("/proc/thread-self/fd", R_OK) == 0;
-  return fmt::format("{} {} {} {}", namespace_id("pid"), outer_id("uid", ::geteuid()),
-                     outer_id("gid", ::getegid()), open_to_peers ? 0 : ::getpid());
+  if (!open_to_peers) return fmt::format("process {} in {}", ::getpid(), namespace_id("pid"));
+  return outer_id("uid", ::geteuid()) + " " + outer_id("gid", ::getegid());
 }
 
 }  // namespace
@@ -60,11 +60,11 @@ Identity own_identity(const Settings& settings) {
   const std::string network = fmt::format("{} {}", machine(), namespace_id("net"));
   return {.wish = digest(settings.node.empty() ? network : machine() + " named " + settings.node),
           .access = digest(access_group()),
-          .users = namespace_id("user"),
+          .container = mix(namespace_id("user"), namespace_id("pid")),
           .network = digest(network)};
 }
 
-// Between user namespaces, files go through sockets whose names belong to a network namespace.
+// Between containers, files go through sockets whose names belong to a network namespace.
 Nodes find_nodes(std::span<const Identity> ranks) {
   std::unordered_map<uint64_t, JobRank> first_with_wish;
   std::unordered_set<uint64_t> wishes_across_networks;
@@ -77,7 +77,7 @@ Nodes find_nodes(std::span<const Identity> ranks) {
   std::unordered_map<uint64_t, uint32_t> numbers;
   for (const Identity& own : ranks) {
     const uint64_t key =
-        mix(own.wish, own.access, wishes_across_networks.contains(own.wish) ? own.users : 0);
+        mix(own.wish, own.access, wishes_across_networks.contains(own.wish) ? own.container : 0);
     nodes.node_of.push_back(numbers.try_emplace(key, numbers.size()).first->second);
     const JobRank first = first_with_wish[own.wish];
     if (!nodes.kept_apart && nodes.node_of[first] != nodes.node_of.back())

@@ -11,9 +11,10 @@ namespace lc::bootstrap {
 // Where a process runs, as hashes that are equal for processes that have these things in common.
 struct Identity {
   uint64_t wish = 0;    // They are meant to share memory.
-  uint64_t access = 0;  // They are one user's, and know each other by their process ids.
-  uint64_t users =
-      0;  // They are in one user namespace, so they can open each other's /proc/PID/fd.
+  uint64_t access = 0;  // They are one user's.
+  // They are in one user namespace and one process namespace, so they can open each other's
+  // /proc/PID/fd.
+  uint64_t container = 0;
   uint64_t network = 0;  // They reach each other over loopback.
 };
 

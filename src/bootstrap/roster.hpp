@@ -30,6 +30,7 @@ struct BusinessCard {
   ExportedFd world_fd;      // The first communicator's memory, if it is its node's lowest rank.
   ExportedFd doorbell_fd;   // A pipe that wakes its engine.
   uint16_t recordings = 0;  // Of earlier worlds, in its folder for them.
+  Bytes cpus;  // Its cpu_set_t, if its node spans containers: `pid` may mean nothing there.
 };
 
 // The job's processes. Apart from `self`, the same on every rank.

@@ -1,6 +1,7 @@
 #include "runtime/core_budget.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 
 #include "base/cache.hpp"
@@ -18,6 +19,16 @@ constexpr Duration kSpinBeforeYielding = 20us;
 // Once that is spent, the thread sleeps instead. It then has the core as soon as it is woken.
 thread_local YieldBudget yield_budget;
 
+cpu_set_t cpus_of(const bootstrap::BusinessCard& card) {
+  cpu_set_t cpus{};
+  if (card.cpus.size() == sizeof cpus) {
+    std::memcpy(&cpus, card.cpus.data(), sizeof cpus);
+  } else {
+    ::sched_getaffinity(card.pid, sizeof cpus, &cpus);
+  }
+  return cpus;
+}
+
 }  // namespace
 
 CoreBudget CoreBudget::of(const bootstrap::Roster& roster) {
@@ -31,8 +42,7 @@ CoreBudget CoreBudget::of(const bootstrap::Roster& roster) {
     if (roster.hosts[node] != roster.hosts[own_node]) continue;
     ++ranks;
     nodes.insert(node);
-    cpu_set_t cpus{};
-    if (::sched_getaffinity(roster.cards[rank].pid, sizeof cpus, &cpus) != 0) continue;
+    const cpu_set_t cpus = cpus_of(roster.cards[rank]);
     CPU_OR(&machine_cpus, &machine_cpus, &cpus);
     if (node == own_node) CPU_OR(&core_budget.node_cpus, &core_budget.node_cpus, &cpus);
   }

@@ -1,5 +1,6 @@
 #include "runtime/local_files.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <fmt/std.h>
@@ -8,7 +9,6 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstring>
 
 #include "base/clock.hpp"
@@ -22,6 +22,8 @@ namespace lc::runtime {
 namespace {
 
 constexpr Duration kRetryPeriod = std::chrono::milliseconds(100);
+constexpr std::string_view kRequest = "file request";
+constexpr std::string_view kAnswer = "file answer";
 
 struct Address {
   sockaddr_un name{AF_UNIX};
@@ -49,19 +51,31 @@ Fd bound_socket(Address address) {
   return socket;
 }
 
+// A stranger may take the address of an owner that has ended. What it then hears is of no use.
+net::Mac password(std::string_view direction, JobRank owner, const net::JobKey& key) {
+  return net::compute_mac(key, direction, {net::bytes_of(owner)});
+}
+
+struct Text {
+  ExportedFd named;
+  net::Mac password{};
+};
+
 // A request names a file, and so does the answer. That carries it too, if the owner still has it.
 struct Datagram {
-  ExportedFd named;
+  Text text;
   Address sender;
   ucred credentials{};
   Fd file;
   bool has_lost_file = false;  // For want of a free descriptor.
 
-  bool is_from(pid_t pid) const { return credentials.pid == pid && credentials.uid == ::geteuid(); }
+  bool is_ours(const net::Mac& password) const {
+    return net::same_mac(text.password, password) && credentials.uid == ::geteuid();
+  }
 };
 
-void send(const Fd& socket, Address* to, ExportedFd named, bool with_file) {
-  iovec data{&named, sizeof named};
+void send(const Fd& socket, Address* to, Text text, bool with_file) {
+  iovec data{&text, sizeof text};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
   msghdr message{to ? to->get() : nullptr, to ? to->bytes : 0, &data, 1};
   if (with_file) {
@@ -69,7 +83,7 @@ void send(const Fd& socket, Address* to, ExportedFd named, bool with_file) {
     message.msg_controllen = control.size();
     cmsghdr* header = CMSG_FIRSTHDR(&message);
     *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(header), &named.number, sizeof(int));
+    std::memcpy(CMSG_DATA(header), &text.named.number, sizeof(int));
   }
   ::sendmsg(socket.get(), &message,
             MSG_DONTWAIT | MSG_NOSIGNAL);  // If it fails, it is asked again.
@@ -78,7 +92,7 @@ void send(const Fd& socket, Address* to, ExportedFd named, bool with_file) {
 // Returns nothing once the socket is shut down.
 std::optional<Datagram> receive(const Fd& socket) {
   Datagram got;
-  iovec data{&got.named, sizeof got.named};
+  iovec data{&got.text, sizeof got.text};
   // There is room for one descriptor, and the kernel closes any others.
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred)) + CMSG_LEN(sizeof(int))> control{};
   msghdr message{got.sender.get(), got.sender.bytes, &data, 1, control.data(), control.size()};
@@ -107,31 +121,31 @@ LocalFiles::~LocalFiles() {
 
 void LocalFiles::open_socket(JobRank self, const net::JobKey& key) {
   socket_ = bound_socket(address_of(self, key));
+  proc_folder_ = Fd(::open("/proc/self", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!proc_folder_) throw_errno(LC_ERR_RESOURCE, "open /proc/self");
 }
 
 void LocalFiles::start_serving() {
-  if (!socket_) return;
-  for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
-    if (roster_.node_of[rank] == roster_.node_of[roster_.self])
-      local_pids_.push_back(roster_.cards[rank].pid);
-  }
-  thread_.start("lc-files", [this] { serve(); });
+  if (socket_) thread_.start("lc-files", [this] { serve(); });
 }
 
 void LocalFiles::serve() const {
   while (std::optional<Datagram> request = receive(socket_)) {
-    if (std::ranges::none_of(local_pids_, [&](pid_t pid) { return request->is_from(pid); }))
-      continue;
     if_memory_allows([&] {
-      send(socket_, &request->sender, request->named, still_exports(::getpid(), request->named));
+      if (!request->is_ours(password(kRequest, roster_.self, roster_.key))) return;
+      ExportedFd file = request->text.named;
+      if (file.number == kProcFolder.number) file = export_fd(proc_folder_);
+      send(socket_, &request->sender, {file, password(kAnswer, roster_.self, roster_.key)},
+           still_exports(::getpid(), file));
     });
   }
 }
 
 Fd LocalFiles::open(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const {
   if (socket_) {
+    Fd given = ask(owner, file, keeps_waiting);
+    if (file.number == kProcFolder.number) return given;
     // Opened afresh, so that it shares no flags with the owner's, and is checked.
-    const Fd given = ask(owner, file, keeps_waiting);
     return import_fd(::getpid(), {given.get(), file.file_id});
   }
   const bootstrap::BusinessCard& card = roster_.cards[owner];
@@ -151,10 +165,10 @@ Fd LocalFiles::ask(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_wai
       throw OwnerGone(LC_ERR_RESOURCE, "another local rank's socket for shared files is closed");
     const Time limit = monotonic_now() + kRetryPeriod;
     if (!bootstrap::await_events({socket.get()}, POLLOUT, limit)) continue;
-    send(socket, nullptr, file, /*with_file=*/false);
+    send(socket, nullptr, {file, password(kRequest, owner, roster_.key)}, /*with_file=*/false);
     if (!bootstrap::await_events({socket.get()}, POLLIN, limit)) continue;
     std::optional<Datagram> answer = receive(socket);
-    if (!answer || !answer->is_from(roster_.cards[owner].pid)) continue;
+    if (!answer || !answer->is_ours(password(kAnswer, owner, roster_.key))) continue;
     if (answer->file) return std::move(answer->file);
     throw Error(LC_ERR_RESOURCE, answer->has_lost_file
                                      ? "cannot take another local rank's file: see ulimit -n"

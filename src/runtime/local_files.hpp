@@ -3,8 +3,8 @@
 // Opens the files that the other ranks of this node offer (base/exported_fd.hpp).
 //
 // Usually that goes through /proc, and needs nothing of the owner. But the kernel forbids it
-// between two user namespaces, as when each rank has a rootless container. Then each rank has a
-// thread that hands its files out over a Unix socket, to the node's own ranks alone.
+// between two user or process namespaces, as when each rank has a container. Then each rank has a
+// thread that hands its files out over a Unix socket, to those who know the job's key.
 
 #include <functional>
 
@@ -23,13 +23,17 @@ class LocalFiles {
   // Asked from time to time while the owner does not answer. It may be paused.
   using KeepsWaiting = std::function<bool(Duration waited)>;
 
+  // Stands for the owner's /proc/PID, on a node that spans containers.
+  static constexpr ExportedFd kProcFolder{.number = -2};
+
   explicit LocalFiles(const bootstrap::Roster& roster) : roster_(roster) {}
   ~LocalFiles();
 
-  // For a node that spans user namespaces. The first must come before this rank shows its card, and
+  // For a node that spans containers. The first must come before this rank shows its card, and
   // the second once the roster is there.
   void open_socket(JobRank self, const net::JobKey& key);
   void start_serving();
+  bool spans_containers() const { return static_cast<bool>(socket_); }
 
   Fd open(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const;
 
@@ -38,7 +42,7 @@ class LocalFiles {
   void serve() const;
 
   const bootstrap::Roster& roster_;
-  std::vector<pid_t> local_pids_;
+  Fd proc_folder_;
   Fd socket_;
   BackgroundThread thread_;
 };

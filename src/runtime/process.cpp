@@ -31,12 +31,19 @@ uint64_t wall_clock_ms() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
 }
 
+Bytes own_cpus() {
+  cpu_set_t cpus{};
+  ::sched_getaffinity(::getpid(), sizeof cpus, &cpus);
+  const ByteView bytes = std::as_bytes(std::span(&cpus, 1));
+  return {bytes.begin(), bytes.end()};
+}
+
 void tell_once_why_apart(std::pair<JobRank, JobRank> ranks) {
   static std::atomic<bool> told = false;  // A rejoin makes a new Process.
   if (told.exchange(true)) return;
   fmt::print(stderr,
              "latecomer: ranks {} and {} are on one machine, but must use the network and not "
-             "shared memory. Give their containers one process namespace, one network namespace "
+             "shared memory. Give their containers one network namespace "
              "and one user, or else different values of LATECOMER_NODE.\n",
              ranks.first, ranks.second);
 }
@@ -117,7 +124,7 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
   try {
     const uint32_t ip = discovery.local_ip();
     const bootstrap::Roster& so_far = discovery.roster_so_far();
-    if (discovery.node_spans_user_namespaces()) local_files_.open_socket(so_far.self, so_far.key);
+    if (discovery.node_spans_containers()) local_files_.open_socket(so_far.self, so_far.key);
     if (so_far.self == 0 && discovery.kept_apart()) tell_once_why_apart(*discovery.kept_apart());
     world_file_ = shm::create_shared_file("latecomer-comm");
     std::unique_ptr<net::Transport> transport = open_transport(discovery);
@@ -128,7 +135,8 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
                               control_socket_->safe_bytes(bootstrap::mtu_at(ip)),
                               rejoins ? wall_clock_ms() : 0, stage, ::getpid(),
                               export_fd(heap_file), export_fd(world_file_), export_fd(doorbell),
-                              recordings_in(settings_.trace_dir)});
+                              recordings_in(settings_.trace_dir),
+                              discovery.node_spans_containers() ? own_cpus() : Bytes()});
     return {std::move(transport), std::move(heap_file), std::move(doorbell)};
   } catch (const std::exception&) {
     discovery.withdraw();
@@ -166,6 +174,8 @@ void Process::open_local_processes() {
     local_processes_.emplace(
         rank, std::make_shared<shm::LocalProcess>(import_at_start(rank, card.heap_fd),
                                                   import_at_start(rank, card.doorbell_fd)));
+    if (local_files_.spans_containers())
+      watchdog_->look_through(rank, import_at_start(rank, LocalFiles::kProcFolder));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <charconv>
@@ -64,8 +65,8 @@ Activity read_activity(const Fd& file) {
 // Calls `visit` with each thread's open `file`, until that returns true.
 // Not std::filesystem::directory_iterator, which in GCC 12 ends the process if an allocation fails.
 template <typename Visit>
-void visit_threads(pid_t pid, const char* file, Visit visit) {
-  const std::string folder = fmt::format("/proc/{}/task", pid);
+void visit_threads(const std::string& process, const char* file, Visit visit) {
+  const std::string folder = process + "/task";
   const std::unique_ptr<DIR, int (*)(DIR*)> threads(::opendir(folder.c_str()), ::closedir);
   if (!threads) return;
   while (const dirent* entry = ::readdir(threads.get())) {
@@ -76,9 +77,9 @@ void visit_threads(pid_t pid, const char* file, Visit visit) {
 
 // Any thread may be the one that has taken a stop, which the others then show only once they get a
 // core. Any may also hold a lock that the others wait for.
-Activity read_activity_of_all(pid_t pid) {
+Activity read_activity_of_all(const std::string& process) {
   Activity all = Activity::kAsleep;
-  visit_threads(pid, "stat", [&](const Fd& file) {
+  visit_threads(process, "stat", [&](const Fd& file) {
     Page page;
     const std::string_view stat = read_file(file, page);
     const std::string_view after_name = stat.substr(std::min(stat.rfind(')'), stat.size()));
@@ -91,9 +92,20 @@ Activity read_activity_of_all(pid_t pid) {
 
 }  // namespace
 
-ProcessState::ProcessState(pid_t pid, std::string_view thread_name)
-    : pid_(pid), process_(open_file(fmt::format("/proc/{}/status", pid))) {
-  visit_threads(pid, "status", [&](Fd thread) {
+bool ProcessName::has_ended() const {
+  if (folder < 0) return ::kill(pid, 0) != 0 && errno == ESRCH;
+  // Not ENOENT, which a /proc with `hidepid` also says of the living.
+  struct stat facts {};
+  return ::fstatat(folder, "status", &facts, 0) != 0 && errno == ESRCH;
+}
+
+std::string ProcessName::path() const {
+  return folder < 0 ? fmt::format("/proc/{}", pid) : fmt::format("/proc/thread-self/fd/{}", folder);
+}
+
+ProcessState::ProcessState(ProcessName name, std::string_view thread_name)
+    : folder_(name.path()), process_(open_file(folder_ + "/status")) {
+  visit_threads(folder_, "status", [&](Fd thread) {
     Page page;
     if (field(read_file(thread, page), "Name:\t") == thread_name) thread_ = std::move(thread);
     return is_open();
@@ -107,7 +119,7 @@ ProcessState::Activity ProcessState::activity() const {
   const Activity named = read_activity(thread_);
   if (std::min(main, named) <= Activity::kStopped) return std::min(main, named);
   if (field(status, "\nThreads:\t") == "2") return std::max(main, named);
-  const Activity all = read_activity_of_all(pid_);
+  const Activity all = read_activity_of_all(folder_);
   return all == Activity::kStopped ? all : std::max({main, named, all});
 }
 

@@ -2,11 +2,21 @@
 
 #include <sys/types.h>
 
+#include <string>
 #include <string_view>
 
 #include "base/fd.hpp"
 
 namespace lc::runtime {
+
+// Between containers, a process is known by the /proc/PID that it has opened and handed over.
+struct ProcessName {
+  pid_t pid = 0;
+  int folder = -1;
+
+  bool has_ended() const;
+  std::string path() const;
+};
 
 // What the kernel says of another process of this machine. It is asked when cores are scarce, so it
 // keeps two files open, and a question takes one read of each unless there are further threads.
@@ -14,7 +24,7 @@ class ProcessState {
  public:
   enum class Activity { kDead, kStopped, kAsleep, kRunnable };
 
-  ProcessState(pid_t pid, std::string_view thread_name);
+  ProcessState(ProcessName name, std::string_view thread_name);
 
   // Whether the named thread was found. Without it, the process may have become another program.
   bool is_open() const { return process_ && thread_; }
@@ -27,7 +37,7 @@ class ProcessState {
  private:
   Activity activity() const;
 
-  pid_t pid_;
+  std::string folder_;
   Fd process_;
   Fd thread_;
 };

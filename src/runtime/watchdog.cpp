@@ -175,12 +175,19 @@ void Watchdog::begin_watch(Registration&& given) {
   }
 }
 
+void Watchdog::look_through(JobRank rank, Fd proc_folder) {
+  const std::scoped_lock lock(mutex_);
+  proc_folders_.emplace(rank, std::move(proc_folder));
+}
+
 bool Watchdog::ask_kernel(JobRank rank, bool (ProcessState::*question)() const) {
+  const auto folder = proc_folders_.find(rank);
+  const ProcessName name{roster_.cards[rank].pid,
+                         folder == proc_folders_.end() ? -1 : folder->second.get()};
   // Only a node's first rank has connections that would close.
-  if (::kill(roster_.cards[rank].pid, 0) != 0 && errno == ESRCH)
-    report_lost(rank, "its process has ended", Culprit::kPeer);
+  if (name.has_ended()) report_lost(rank, "its process has ended", Culprit::kPeer);
   if (local_processes_.size() > kMostLocalProcessesOpen) local_processes_.clear();
-  const auto at = local_processes_.try_emplace(rank, roster_.cards[rank].pid, kThreadName).first;
+  const auto at = local_processes_.try_emplace(rank, name, kThreadName).first;
   if (at->second.is_open()) return (at->second.*question)();
   local_processes_.erase(at);
   return false;

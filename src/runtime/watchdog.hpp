@@ -57,6 +57,9 @@ class Watchdog : protocol::recovery::DatagramSink {
   // Lingers, for a third of the timeout at most, until the peers no longer need this process.
   ~Watchdog() override;
 
+  // For a rank of this node that is in another container, where its process id may mean nothing:
+  // the kernel is asked about it through its /proc/PID. It must come before any watch.
+  void look_through(JobRank rank, Fd proc_folder);
   // Does nothing if a join request has done it.
   void watch(Registration registration);
   // Waits until the paths on which a loss would show have opened, for as long as paths may take.
@@ -121,6 +124,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   KernelProbes kernel_probes_{roster_};
   protocol::recovery::Supervisor supervisor_;
   std::unordered_map<JobRank, ProcessState> local_processes_;
+  std::unordered_map<JobRank, Fd> proc_folders_;
   bool exiting_ = false;
 
   // Held during a callback, so that none runs after `leave`. A callback may still `raise`.

@@ -1,5 +1,6 @@
-"""Ranks that each have a rootless container, which is a user namespace."""
+"""Ranks that each have a rootless container, which is a user namespace, and perhaps a process namespace."""
 
+import itertools
 import re
 import sys
 import unittest
@@ -7,6 +8,8 @@ import unittest
 from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 ROOTLESS = "unshare", "--map-root-user"
+# The shell stays, because the first process of a namespace cannot signal itself.
+OWN_PROCESSES = *ROOTLESS, "--pid", "--kill-child", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"
 MEET = BIN.parent / "tests/meet"
 PYTHON = "env", f"PYTHONPATH={BIN.parent / 'python'}", sys.executable, "-B", "-c"
 SUMS = """
@@ -40,8 +43,9 @@ class Containers(ProgramTest):
             self.skipTest("cannot make user namespaces here")
 
     def test_they_share_memory_also_in_parts_of_the_job(self):
-        for nodes in 1, 2:
-            finished = run_job(4, nodes, *ROOTLESS, *PYTHON, SUMS)
+        with_the_hosts_proc = *ROOTLESS, "--pid", "--kill-child"
+        for container, nodes in itertools.product([ROOTLESS, OWN_PROCESSES, with_the_hosts_proc], [1, 2]):
+            finished = run_job(4, nodes, *container, *PYTHON, SUMS)
             self.assertEqual(self.output_of(finished).count(f"nodes {nodes}"), 4)
             self.assertEqual(finished.stderr, "")
 
@@ -50,8 +54,8 @@ class Containers(ProgramTest):
         self.assertEqual(self.output_of(run_job(4, 1, *some, *PYTHON, SUMS)).count("nodes 1"), 4)
 
     def test_an_owner_that_dies_or_stops_in_a_split_is_blamed_in_time(self):
-        for name in "SIGKILL", "SIGSTOP":
-            finished = run(LATECOMER, "run", "-n", 3, "--", *ROOTLESS, *PYTHON, SPLIT.format(name))
+        for container, name in itertools.product([ROOTLESS, OWN_PROCESSES], ["SIGKILL", "SIGSTOP"]):
+            finished = run(LATECOMER, "run", "-n", 3, "--", *container, *PYTHON, SPLIT.format(name))
             delays_s = re.findall(r"blamed \[0\] after (\S+)", finished.stdout)
             self.assertEqual(len(delays_s), 2, finished)
             self.assertLess(max(map(float, delays_s)), 2)
@@ -59,8 +63,8 @@ class Containers(ProgramTest):
     def test_those_that_cannot_be_told_from_strangers_share_none(self):
         self.assertIn("node 1/2", self.output_of(run_job(2, 1, "unshare", "--user", MEET)))
 
-    def test_with_a_process_namespace_each_they_are_told_why_they_share_none(self):
-        finished = run_job(4, 1, *ROOTLESS, "--pid", "--fork", "--mount-proc", *PYTHON, SUMS)
+    def test_they_are_told_why_they_share_none(self):
+        finished = run_job(4, 1, "unshare", "--user", *PYTHON, SUMS)
         self.assertEqual(self.output_of(finished).count("nodes 4"), 4)
         self.assertEqual(finished.stderr.count("ranks 0 and 1 are on one machine"), 1)
 

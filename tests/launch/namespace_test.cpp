@@ -161,7 +161,7 @@ TEST_F(Namespaces, ARendezvousWhoseNameComesLateOrIsWrongAtFirstIsWaitedFor) {
   }
 }
 
-TEST_F(Namespaces, RanksThatCannotSeeEachOthersProcessesAreDifferentNodes) {
+TEST_F(Namespaces, RanksThatCannotSeeEachOthersProcessesAreOneNode) {
   Command job(kInside + fmt::format(R"('
       ip link set lo up
       export WORLD_SIZE=2 MASTER_ADDR=localhost MASTER_PORT=7000 LATECOMER_NODE=same
@@ -169,7 +169,7 @@ TEST_F(Namespaces, RanksThatCannotSeeEachOthersProcessesAreDifferentNodes) {
       RANK=0 {0} && wait')",
                                     kMeet));
   ASSERT_EQ(job.wait(), 0) << job.err();
-  EXPECT_THAT(Views().add(job).places, Contains("0/2 node 0/2"));
+  EXPECT_THAT(Views().add(job).places, Contains("0/2 node 0/1"));
 }
 
 }  // namespace

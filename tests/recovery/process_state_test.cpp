@@ -1,5 +1,6 @@
 #include "runtime/process_state.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -31,7 +32,7 @@ class Child {
   }
 
   pid_t pid() const { return pid_; }
-  bool is_running() const { return ProcessState(pid_, kName).is_running(); }
+  bool is_running() const { return ProcessState({pid_}, kName).is_running(); }
   void await(bool running) const {
     while (is_running() != running) std::this_thread::sleep_for(1ms);
   }
@@ -43,7 +44,7 @@ class Child {
 TEST(ProcessState, AStopOrAKillCountsFromTheInstantThatItIsSent) {
   const Child child(/*spins=*/true);
   child.await(true);
-  const ProcessState state(child.pid(), kName);
+  const ProcessState state({child.pid()}, kName);
   for (int i = 0; i < 100; ++i) {
     child.await(true);
     ::kill(child.pid(), SIGSTOP);
@@ -58,7 +59,7 @@ TEST(ProcessState, AStopOrAKillCountsFromTheInstantThatItIsSent) {
 TEST(ProcessState, IsStoppedOnlyUntilItIsResumedOrKilled) {
   const Child child(/*spins=*/true);
   child.await(true);
-  const ProcessState state(child.pid(), kName);
+  const ProcessState state({child.pid()}, kName);
   for (const int ending : {SIGCONT, SIGKILL}) {
     EXPECT_FALSE(state.is_stopped());
     ::kill(child.pid(), SIGSTOP);
@@ -69,10 +70,25 @@ TEST(ProcessState, IsStoppedOnlyUntilItIsResumedOrKilled) {
   }
 }
 
+TEST(ProcessState, AnOpenFolderStandsInForTheProcessId) {
+  std::optional<Child> child(std::in_place, /*spins=*/true);
+  child->await(true);
+  const Fd folder(::open(ProcessName{child->pid()}.path().c_str(), O_PATH | O_DIRECTORY));
+  const ProcessName name{::getpid(), folder.get()};
+  const ProcessState state(name, kName);
+  EXPECT_TRUE(state.is_running());
+  ::kill(child->pid(), SIGSTOP);
+  EXPECT_FALSE(state.is_running());
+  while (!state.is_stopped()) std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(name.has_ended());
+  child.reset();
+  EXPECT_TRUE(name.has_ended());
+}
+
 TEST(ProcessState, AnotherProgramDoesNotCount) {
   const Child child(/*spins=*/true);
   child.await(true);
-  EXPECT_FALSE(ProcessState(child.pid(), "another").is_running());
+  EXPECT_FALSE(ProcessState({child.pid()}, "another").is_running());
 }
 
 // Which is also how a process in a frozen control group looks.
@@ -108,7 +124,7 @@ class ThreeThreads {
     int in_a_row = 0;
     for (int i = 0; i < 2000 && in_a_row < 10; ++i) {
       std::this_thread::sleep_for(5ms);
-      in_a_row = (ProcessState(pid_, kName).*question)() ? in_a_row + 1 : 0;
+      in_a_row = (ProcessState({pid_}, kName).*question)() ? in_a_row + 1 : 0;
     }
     return in_a_row == 10;
   }

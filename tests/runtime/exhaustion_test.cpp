@@ -210,7 +210,7 @@ TEST_F(Exhaustion, WhileLookingAtAProcess) {
     starve(kCaller, after);
     famine = 0ms;
     try {
-      is_open = runtime::ProcessState(getpid(), "exhaustion_test").is_open();
+      is_open = runtime::ProcessState({getpid()}, "exhaustion_test").is_open();
     } catch (const std::bad_alloc&) {
       continue;
     }
