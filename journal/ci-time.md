@@ -1,7 +1,32 @@
 # Keeping CI short
 
-**Decision.** Stages run one after another, and each fills the machine. Compilations and clang-tidy's passes are cached, for any checkout. The small fault tests run in lanes of eight cores. The
-ordinary tests of all presets are one run of CTest, with the longest first.
+**Decision.** Stages run one after another, but for lint, which takes idle cores. Compilations and clang-tidy's passes are cached, for any checkout. The small fault tests run in lanes of eight cores, and the scenarios in lanes of sixteen. The
+ordinary tests of all presets are one run of CTest, with the widest and then the longest first.
+
+## The second attempt
+
+The goal of 20 minutes is still missed. A run with mostly cold caches took 2,140 s: build 260, lint 221, pool 794, pinned 120, lanes 109, alone 438 and pauses 195.
+The pool lasted exactly as long as its reservations, 25,600 core-seconds, and the scenarios used five cores of 32.
+
+The gains below are **modelled**, by replaying that run's times through CTest's rule. For the pool as it was, the replay gives 791 s.
+
+| Change | By itself |
+|---|--:|
+| Two groups of scenarios at a time, on 16 cores each, and still with six jobs each | -190 s |
+| Lint at idle priority, beside the pool and the pause test | up to -221 s; not replayed |
+| Tests that wait reserve one or two cores, and not four. They were measured to use 0.06 to 1.1 | -57 s |
+| A fresh list of long tests | -9 s |
+| The widest tests first | -10 s, and -1 s after the others |
+| The install with Clang, which is new | +89 s while ccache is cold |
+
+That should make about 29 minutes with cold caches. Build, lint, the two installs and the pause test are bound by the processor, so no order of tests gives 20: less would have to be compiled.
+
+- *What the wide lanes change.* The library spins only if it sees a core for each thread. Of the scenarios' 243 jobs, 45 have 17 to 32 ranks and engines, and so now run as on a crowded machine. The smaller ones still spin.
+- *At most eight cores for a job of many ranks* would save 46 s more. But its ranks do use the cores, at their neighbours' cost. Not built.
+- *The pause test in a lane.* We took it for asleep, but six seeds used 83 core-seconds on crowded cores, and it has 212. Not built.
+- A wrong guess: that the pool's tail of wide tests, one or two at a time, was worth a minute. They reserve the whole machine whenever they run.
+
+## The first attempt
 
 CI had grown to 30 to 35 minutes on 32 cores, and the goal is 20. **That is missed: the tests alone take 21 minutes.** Two whole runs, in seconds:
 
@@ -26,9 +51,9 @@ These parts were measured on two to six cores of a busy machine:
 ## What lost, and wrong guesses
 
 - *CTest's `PROCESSOR_AFFINITY` for the lanes* (23f24803). Debian's CTest accepts it and does nothing: `taskset -p` showed every test on all cores. Cores are CTest resources instead, and a wrapper keeps the test to them.
-- *Lanes for the 20 groups of `drive.py`.* It plays one job for five cores, so half the machine plays half as many at once, and only tails are saved. The library also chooses mechanisms by the cores that it sees. Not built.
+- *Lanes for the 20 groups of `drive.py`.* It plays one job for five cores, so half the machine plays half as many at once, and only tails are saved. The library also chooses mechanisms by the cores that it sees. Not built then.
 - *Lanes for tests that spin at real-time priority, or make 64 namespaces.* They can hold up the kernel for other lanes. That is reasoned, and not measured. They run alone.
-- *Builds or lint beside tests, on other cores.* Both keep all their cores busy, so that saves only tails. Lint at idle priority on the tests' own cores, as below, is given up: a cold run pays two to three minutes for that.
+- *Builds or lint beside tests, on other cores.* Both keep all their cores busy, so that saves only tails. Lint at idle priority on the tests' own cores, as below, was given up: a cold run pays two to three minutes for that.
 
 ## Tests that failed by chance
 

@@ -20,5 +20,5 @@ A wrong guess: that conda's `pkg-config` would read the system's files as the sy
 With the includes that fmt needs, GCC 16.2 and Clang 23.1 found no error in the sources.
 
 ## What the check costs
-`packaging.WithoutRoot` installs from a clone against Open MPI 5, and from the archive of the sources against MPICH 5. ccache serves the second build, but for its shim. The first run took 294 s with eight jobs on a
-crowded machine, and 34 minutes of processor time. CI does not build with the current Clang.
+`packaging.WithoutRoot` installs from a clone with GCC against Open MPI 5, and `WithoutRootByClang` from the archive of the sources against MPICH 5. Root plays both as `nobody`.
+With a cold ccache on a crowded machine, GCC took 34 minutes of processor time and Clang 52. At first both tests had one home, and their two micromambas spoilt each other's downloads, despite its locks.

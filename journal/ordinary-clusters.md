@@ -1,6 +1,6 @@
 # Start-up on ordinary clusters
 
-**Decision.** `lc_init` tries TCP and UDP between the machines before it chooses addresses. Ranks in different user namespaces pass their shared files over a Unix socket.
+**Decision.** `lc_init` tries TCP and UDP between the machines before it chooses addresses. Ranks in different containers pass their shared files over a Unix socket.
 
 Our tests had always made machines with one network, no firewall and no containers. Set up as sites really are, in namespaces, five things failed where plain Open MPI worked.
 
@@ -34,10 +34,18 @@ The kernel does not show `/proc/PID/fd` across user namespaces, so each rank sil
 
 - *Files in `/dev/shm`,* as Open MPI has. A crash leaves them behind, and containers often have a small one, or their own.
 - *Push each file into the others' sockets.* The owner need not run then. But in a split every rank offers a file before it knows who needs it, which is quadratic.
-- **A thread that hands them out** (kept). It exists only on nodes that span user namespaces. It answers the node's own process ids with the same user, as the kernel reports them. A paused owner cannot answer, so a split
+- **A thread that hands them out** (kept). It exists only on nodes that span containers. It answers the same user, as the kernel reports it, on proof of the job's key. A paused owner cannot answer, so a split
   waits only until the communicator has failed.
 
-Ranks must still share a process namespace, since the watchdog asks the kernel about its neighbours by their ids. Where they do not, rank 0 now says so.
+At first ranks still had to share a process namespace, which Podman's do not, because the watchdog asks the kernel whether a silent neighbour is starved, stopped or dead.
+
+- *Ask nothing there.* A starved rank would be evicted, and a stopped one not waited for. Not built.
+- *Pass a pidfd.* It tells only whether the process has ended. Not built.
+- **Pass the open folder `/proc/self`** (kept). Its `status` and `task` can be read from any namespace, so the watchdog asks what it always did. It costs a descriptor for each neighbour.
+
+Three more things had relied on process ids. The kernel reports a sender in another namespace as process 0, so the key took the id's place. `sched_getaffinity` of a neighbour's id
+gave the caller's own cores, since every container has the same ids, so those travel in the card. And a container with the host's `/proc` does not find itself there under `getpid()`.
+`latecomer status` shows each rank's id as its own container knows it. The tests use `unshare`: neither Podman nor Apptainer has been run.
 
 ## Smaller faults
 - glibc takes a thread's thread-local data out of its stack. With 16 MiB of it, our 8 MiB were refused, and the default that we fell back on left a few kilobytes. The size now includes every loaded object's. The threads that free
