@@ -92,9 +92,9 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [Why was a node's restart slow?](restarting-a-node.md) | The launcher read all of `/proc` three times for each rank. What is left is the wait for the verdict, and start-up itself. |
+| [What if the verdict is too late for the error?](overtime.md) | A shrink takes the ballot up again. Survivors go on if their successes are the same. |
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
 | [Why does a queue of 1 s evict a node?](an-eviction-traced.md) | In the job that was traced, TCP filled the queue a second time just as it had drained. Not yet fixed. |
-| [Can the ballot outlive the error?](overtime.md) | In simulation 98 of 100 slow jobs then go on, and 3 without. It is built, and not yet in the product. |
 | [How do survivors agree?](recovery.md) | A committee decides one verdict: the last success, and whom to blame. |
 | [How does a job get all its ranks back?](full-size-again.md) | It starts up again, through the launchers. A majority rule keeps a replaced machine from going on too. |
 | [Do all get the same error?](the-same-error.md) | Yes. An error without a verdict names nobody, and a resumed rank shares it. |

@@ -1,7 +1,5 @@
 # A ballot that outlives the error
 
-**Not in the product yet.** d354367e has it, and can be cherry-picked. `tests/faults/promises.py` and `history.py` still assume that the ballot ends with the error, the real fault scenarios have not been played on it, and its model is thin.
-
 **The problem.** The error is due in 2 s, and the ballot ended with it. In the fault simulation with 400 ms one way, only 3 of 100 jobs that lost a node had a verdict, so the rest could not shrink.
 
 **The design.** A rank that has given up only answers. If its program calls `lc_comm_shrink`, it goes into *overtime*: it gossips and coordinates again, until the verdict or 1.7 s without news.
@@ -9,17 +7,30 @@ Its withdrawal from the shrink is taken back, unless a peer has been told of it.
 
 - *Let every rank go on by itself.* Not built: ranks that never shrink would gossip for a minute, and fill the sockets of paused ones, which need room for the verdict.
 - *Never withdraw.* Not built: a program that neither shrinks nor frees after such an error is promised to keep nobody waiting.
+- *Change `lc_comm_failure` once the verdict is there.* Not built: an error is promised to be permanent. `lc_comm_job_rank` tells who is left instead.
 
-| `fault_sim --shrink --queued MS`, 100 seeds | a verdict with some error | all survivors go on |
-|---|--:|--:|
-| 200 | 99 | 100 |
-| 400 | 3 | 98 |
+| `fault_sim --shrink --queued MS`, 100 seeds | a verdict with some error | all survivors go on, at d354367e | and with growing timeouts |
+|---|--:|--:|--:|
+| 200 | 99 | 100 | 100 |
+| 400 | 3 | 98 | 98 |
+| 600 | 0 | 89; in 8 the shrink never returned | 97 |
+
+**What the first version got wrong.**
+
+- Rival ballots are news, so overtime could last for ever. A ballot was replaced after 0.75 s at most, which suits a deadline of 2 s, but not a proposal that takes longer to arrive.
+  Once a rank has given up, that timeout now grows with each round. So either a ballot succeeds, or the timeout outgrows overtime and the shrink is refused.
+- The MPI shim shrinks the world to hear of further losses, and took the new communicator's ranks to be those that it had told the program of. After a late verdict they are more, and it would have
+  written past a buffer. It now shrinks only after an agreed error, as it did in effect before. We found that by reading the callers, not by a test.
+- The mark on the node's board that says "withdrawn" stayed, so no neighbour would ever have answered a roll call for that rank again.
 
 **Survivors cannot always go on.** A program takes it that the same calls have succeeded on every rank of a shrunk communicator. A rank that has failed a call in doubt may be one behind.
 So the verdict names the last success from which one may go on, and other ranks are refused. Two cases are left:
 
 - A node behind a queue of 1 s had not heard of the last commit at its deadline, in 6 of 8 real jobs. The others shrink twice, and go on without it. Only a program that restores its state could keep it, as in a rejoin.
-- A proposal is made just before all ranks give up, and lets a call succeed that they then fail. All are refused, though they agree with each other: the two seeds above, 74 and 80.
+- A proposal is made just before all ranks give up, and lets a call succeed that they then fail. All are refused, though they agree with each other: seeds 74 and 80 at 400 ms.
   Comparing the ranks' successes in the new communicator's first collective would cure that. The count must then be carried through further shrinks until such a collective has succeeded.
 
-`models/ballot.pml` has the rule for going on. It has no time, so overtime adds nothing else to it.
+**The model.** `models/ballot.pml` first only restated the rule for going on, and so could not fail. Now three programs work out their successes as `Communicator::conclude` does, beside the ballot, and
+all that go on must agree: 771,863 states, and five planted bugs. One of those shows only with three programs. Two programs beside a node of two signers hold too, but take 17.6 million states, so CI leaves that out.
+
+**The outside checker** still demands an agreed error wherever a quorum could be reached. It has gained `survivors_are_alike` and `late_verdicts`.

@@ -36,8 +36,8 @@ LC_API lc_status lc_flush_paths(lc_comm* comm);
 LC_API lc_status lc_note_unseen_bytes(lc_comm* comm, uint64_t bytes);
 
 /* Sets a flag for each rank of a failed communicator: whether this one may still count on it.
- * Unlike other calls, it may be made in an lc_failure_fn. */
-LC_API void lc_find_survivors(lc_comm* comm, int* survives);
+ * Returns whether that is agreed. Unlike other calls, it may be made in an lc_failure_fn. */
+LC_API int lc_find_survivors(lc_comm* comm, int* survives);
 
 #ifdef __cplusplus
 }

@@ -33,7 +33,7 @@ typedef enum lc_status {
   LC_ERR_FAILED = 2,
   LC_ERR_STARTUP = 3,   /* The job could not be formed. */
   LC_ERR_RESOURCE = 4,  /* Out of memory, ports or file descriptors. */
-  LC_ERR_NO_QUORUM = 5, /* lc_comm_shrink: no agreed verdict lets this rank go on. */
+  LC_ERR_NO_QUORUM = 5, /* lc_comm_shrink: no verdict lets this rank go on. */
   /* Only from lc_wait_local and lc_test_local. Neither is success, and neither is an error. */
   LC_READY = 6,
   LC_PENDING = 7,
@@ -92,6 +92,8 @@ LC_API int lc_comm_rank(const lc_comm* comm);
 LC_API int lc_comm_size(const lc_comm* comm);
 /* The same on all its ranks, and different for every other communicator, even after a rejoin. */
 LC_API uint64_t lc_comm_id(const lc_comm* comm);
+/* The number that `rank` has in the communicator of lc_init; -1 if there is no such rank. */
+LC_API int lc_comm_job_rank(const lc_comm* comm, int rank);
 /* The node that `rank` is on, numbered from 0 within `comm`; -1 if there is no such rank. */
 LC_API int lc_comm_node(const lc_comm* comm, int rank);
 /* The host name of `rank`, or NULL. Valid as long as `comm`. */
@@ -153,9 +155,10 @@ LC_API lc_status lc_comm_on_failure(lc_comm* comm, lc_failure_fn notify, void* c
 /* Fails the communicator on every rank, blaming this one. Not collective. */
 LC_API lc_status lc_comm_abort(lc_comm* comm);
 /* After a failure, collective over the ranks not blamed: makes a communicator of them, in their
- * old order. Needs an agreed verdict, so two sides of a split never both go on. If more ranks are
- * lost meanwhile, the new communicator fails in its turn and can be shrunk again. A survivor that
- * has no verdict, or frees `comm` instead, counts as lost. */
+ * old order. Needs a quorum's verdict, so two sides of a split never both go on. After an error
+ * that is not `agreed`, call it at once: it waits for the verdict, and lc_comm_job_rank then tells
+ * who is left. If more ranks are lost meanwhile, the new communicator fails in its turn and can be
+ * shrunk again. A survivor that has no verdict, or frees `comm` instead, counts as lost. */
 LC_API lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors);
 /* After a failure, under `latecomer run`: collective over all ranks of the job, blamed or not, and
  * needs no verdict. Makes a new communicator of them all, as lc_init does; a process that has been

@@ -329,6 +329,7 @@ class Communicator {
   int rank() const { return lc_comm_rank(get()); }
   int size() const { return lc_comm_size(get()); }
   uint64_t id() const { return lc_comm_id(get()); }
+  int job_rank(int rank) const { return lc_comm_job_rank(get(), rank); }
   int node(int rank) const { return lc_comm_node(get(), rank); }
   const char* host(int rank) const { return lc_comm_host(get(), rank); }
   const char* transport() const { return lc_comm_transport(get()); }

@@ -102,6 +102,10 @@ class Communicator:
         """Collective. Completes what is in flight. Arrays from the library stay valid."""
         self._handle.close()
 
+    def job_rank(self, rank: int) -> int:
+        """The number that `rank` has in the communicator of `init`."""
+        return self._handle.use_if_open(lib.lc_comm_job_rank, self._existing(rank))
+
     def node(self, rank: int) -> int:
         """The node that `rank` is on, numbered from 0."""
         return self._handle.use_if_open(lib.lc_comm_node, self._existing(rank))
@@ -120,7 +124,7 @@ class Communicator:
         return cast(Communicator, self.split(0))
 
     def shrink(self) -> Communicator:
-        """After an agreed failure, collective over the ranks not blamed: a communicator of them."""
+        """After a failure, collective over the ranks not blamed: a communicator of them."""
         return cast(Communicator, self._derive(lib.lc_comm_shrink))
 
     def rejoin(self, timeout_s: float = 0) -> Communicator:

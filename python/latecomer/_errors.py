@@ -21,7 +21,7 @@ class Error(RuntimeError):
     cause: str | None = None  # "lost", "mismatch", "deadline" or "aborted".
     sequence: int | None = None  # The first collective that failed; a communicator's first is 1.
     in_doubt: bool = False  # That collective may have succeeded on other ranks.
-    agreed: bool = False  # A quorum decided this verdict, so those not blamed may shrink.
+    agreed: bool = False  # A quorum decided this verdict, the same for everyone.
     exited_rank: int | None = None  # In a mismatch: a rank that exited, or freed the communicator.
     _from_library = False  # Rather than from this package's own checks.
     _all_may_be_leaving = False  # A farewell has met the free of a rank in another language.

@@ -46,6 +46,7 @@ def _load() -> CDLL:
         "comm_rank": [pointer],
         "comm_size": [pointer],
         "comm_id": [pointer],
+        "comm_job_rank": [pointer, c_int],
         "comm_node": [pointer, c_int],
         "comm_host": [pointer, c_int],
         "comm_split": [pointer, c_int, c_int, pointer],

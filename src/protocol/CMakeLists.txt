@@ -77,5 +77,7 @@ lc_component(recovery
     recovery/recovery_state_codec.cpp
     recovery/withdrawals.cpp
     supervisor.cpp
-    supervisor_rounds.cpp supervisor_stalls.cpp
+    supervisor_rounds.cpp
+    supervisor_shrinks.cpp
+    supervisor_stalls.cpp
   LINKS lc_protocol)

@@ -87,14 +87,6 @@ bool Supervisor::leave(CommId comm, Time real_now) {
   return announced;
 }
 
-void Supervisor::withdraw(CommId comm) {
-  withdrawals_.add(comm);
-  for (auto at = watched_.upper_bound(comm); at != watched_.end() && withdrawals_.covers(at->first);
-       at = watched_.erase(at)) {
-    recoveries_due_at_.erase(at->first);
-  }
-}
-
 bool Supervisor::line_is_open(CommId comm) const {
   const auto found = watched_.find(comm);
   if (found == watched_.end() || found->second.recovery) return true;
@@ -301,6 +293,7 @@ bool Supervisor::tell_if_over(JobRank to, CommId comm) {
   if (watched_.contains(comm)) return false;
   const bool withdrawn = withdrawals_.covers(comm);
   if (withdrawn) {
+    withdrawals_.note_told(comm);
     courier_.send(to, comm, encode(Withdrawal{comm}));
   } else {
     unknown_.insert(comm);

@@ -72,6 +72,11 @@ uint64_t lc_comm_id(const lc_comm* comm) {
   return lc::WireReader(lc::net::compute_mac(key, "id", {lc::net::bytes_of(id)})).get<uint64_t>();
 }
 
+int lc_comm_job_rank(const lc_comm* comm, int rank) {
+  const Communicator* found = with_rank(comm, rank);
+  return found ? static_cast<int>(found->group().members[rank]) : -1;
+}
+
 int lc_comm_node(const lc_comm* comm, int rank) {
   const Communicator* found = with_rank(comm, rank);
   return found ? static_cast<int>(found->group().layout().node_of(rank)) : -1;
@@ -160,9 +165,9 @@ lc_status lc_comm_on_failure(lc_comm* comm, lc_failure_fn notify, void* context)
   return guarded(__func__, comm, [&] { unwrap(comm).monitor().listen({notify, context}); });
 }
 
-void lc_find_survivors(lc_comm* comm, int* survives) {
+int lc_find_survivors(lc_comm* comm, int* survives) {
   const lc::protocol::Outcome* outcome = unwrap(comm).monitor().outcome();
-  if (outcome == nullptr) return;
+  if (outcome == nullptr) return 0;
   const int self = lc_comm_rank(comm);
   const auto blamed = [&](int rank) {
     return std::ranges::count(outcome->complaint.blamed, static_cast<lc::Rank>(rank)) > 0;
@@ -172,6 +177,7 @@ void lc_find_survivors(lc_comm* comm, int* survives) {
     const bool known = outcome->agreed || lc_comm_node(comm, rank) == lc_comm_node(comm, self);
     survives[rank] = rank == self || (known && !blamed(self) && !blamed(rank)) ? 1 : 0;
   }
+  return outcome->agreed ? 1 : 0;
 }
 
 lc_status lc_comm_abort(lc_comm* comm) {

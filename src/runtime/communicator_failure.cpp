@@ -29,6 +29,7 @@ bool Communicator::conclude(const Request& request) {
 
 void Communicator::succeed_up_to(Seq last) {
   for (; completed_ > 0 && queue_.front()->last_seq <= last; --completed_, --unposted_) {
+    monitor_->note_success(queue_.front()->last_seq);
     queue_.pop()->state.store(Request::State::kSucceeded, std::memory_order_release);
   }
   if (queue_.empty()) monitor_->note_idle(monotonic_now());
@@ -60,6 +61,7 @@ void Communicator::fail_all(Time now) noexcept {
       if_memory_allows([&] { print_to_stderr(dump_locked(now)); });
     retry_on_bad_alloc(
         [&] { named_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
+    monitor_->note_failure(queue_.front()->last_seq);
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
     const bool doubt = in_doubt(*queue_.front());

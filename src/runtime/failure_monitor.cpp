@@ -57,9 +57,38 @@ void FailureMonitor::notify_if_failed() {
          text.empty() ? "the communicator has failed" : text.c_str(), context);
 }
 
+void FailureMonitor::await_late_verdict() {
+  const std::lock_guard lock(mutex_);
+  if (has_late_verdict_) return;
+  if (refusal_) throw Error(*refusal_);
+  board_of(*group_).mark_withdrawn(group_->local_index(), false);
+  std::optional<protocol::recovery::Verdict> verdict;
+  retry_on_bad_alloc([&] { verdict = process_.watchdog().await_verdict(group_->id()); });
+  // The system may have refused to read a result.
+  const bool lacks_a_result = verdict && failed_ != 0 && failed_.load() <= verdict->shrink_after;
+  if (verdict && verdict->continues_from(outcome_, succeeded_) && !lacks_a_result) {
+    blamed_late_ = std::move(verdict->complaint.blamed);
+    has_late_verdict_ = true;
+    if (has_successor()) return;
+  }
+  board_of(*group_).mark_withdrawn(group_->local_index());
+  retry_on_bad_alloc([&] {
+    process_.watchdog().withdraw(group_->id());
+    refusal_.emplace(LC_ERR_NO_QUORUM, verdict && verdict->shrink_after
+                                           ? "the others go on without this rank"
+                                           : "this rank reached no quorum, so it may not go on");
+  });
+  throw Error(*refusal_);
+}
+
+// Null without a verdict.
+const std::vector<Rank>* FailureMonitor::blamed() const {
+  if (has_late_verdict_) return &blamed_late_;
+  return outcome_known_ && outcome_.agreed ? &outcome_.complaint.blamed : nullptr;
+}
+
 bool FailureMonitor::has_successor() const {
-  return outcome_known_ && outcome_.agreed &&
-         !std::ranges::binary_search(outcome_.complaint.blamed, group_->info.rank);
+  return blamed() != nullptr && !std::ranges::binary_search(*blamed(), group_->info.rank);
 }
 
 std::shared_ptr<FailureMonitor> FailureMonitor::take_successor() {
@@ -77,8 +106,7 @@ bool FailureMonitor::successor_taken() {
 std::vector<JobRank> FailureMonitor::survivors() const {
   std::vector<JobRank> survivors;
   for (Rank rank = 0; rank < group_->members.size(); ++rank) {
-    if (!std::ranges::binary_search(outcome_.complaint.blamed, rank))
-      survivors.push_back(group_->members[rank]);
+    if (!std::ranges::binary_search(*blamed(), rank)) survivors.push_back(group_->members[rank]);
   }
   return survivors;
 }

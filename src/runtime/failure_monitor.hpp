@@ -8,6 +8,7 @@
 // shrink will make, starts as soon as anybody asks about it, without the program, and the shrink
 // takes it over.
 
+#include "base/error.hpp"
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 
@@ -38,7 +39,13 @@ class FailureMonitor {
     void* context = nullptr;
   };
   void listen(Listener listener);
-  // Whether an agreed verdict lets this rank go on.
+  // The last operations of the latest request to succeed, and of the first to fail.
+  void note_success(Seq last) { succeeded_.store(last, std::memory_order_relaxed); }
+  void note_failure(Seq last) { failed_ = last; }
+  // For a shrink, if the outcome was not agreed. Throws LC_ERR_NO_QUORUM unless a verdict comes
+  // that goes on from this rank's last success.
+  void await_late_verdict();
+  // Whether a verdict lets this rank go on.
   bool has_successor() const;
   // Returns null the second time.
   std::shared_ptr<FailureMonitor> take_successor();
@@ -51,14 +58,21 @@ class FailureMonitor {
   std::optional<Watchdog::Registration> join_successor();
   void make_successor();
   void notify_if_failed();
+  const std::vector<Rank>* blamed() const;
 
   Process& process_;
   std::shared_ptr<const Group> group_;
   protocol::recovery::LastUse last_use_;
+  std::atomic<Seq> succeeded_ = 0;
 
   // Written once, by the watchdog.
   protocol::Outcome outcome_;
   std::atomic<bool> outcome_known_ = false;
+
+  std::atomic<Seq> failed_ = 0;
+  std::vector<Rank> blamed_late_;
+  std::atomic<bool> has_late_verdict_ = false;
+  std::optional<Error> refusal_;  // It has withdrawn for good.
 
   std::atomic<bool> has_listener_ = false;  // Spares the watchdog a lock that may be held.
   std::mutex listener_mutex_;

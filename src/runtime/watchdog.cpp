@@ -102,6 +102,18 @@ void Watchdog::withdraw(CommId id) {
   } while (registrations_.erase(id) > 0);
 }
 
+std::optional<recovery::Verdict> Watchdog::await_verdict(CommId id) {
+  bool is_awaited = false;
+  notify([&](recovery::Supervisor& supervisor, Time now) {
+    is_awaited = supervisor.begin_overtime(id, now);
+  });
+  for (; is_awaited; std::this_thread::sleep_for(kLinePollPeriod)) {
+    const std::scoped_lock lock(mutex_);
+    if (!supervisor_.is_in_overtime(id)) return supervisor_.verdict(id);
+  }
+  return std::nullopt;
+}
+
 void Watchdog::await_line(CommId id) {
   const auto is_open = [&] {
     const std::scoped_lock lock(mutex_);

@@ -16,6 +16,8 @@ program module_test
   call expect(lc_status_name(LC_PENDING) == "LC_PENDING", "status_name")
   call expect(len(lc_version()) > 0, "version")
   call expect(len(lc_comm_transport(comm)) > 0, "transport")
+  call expect(lc_comm_job_rank(comm, 2) == 2, "job rank")
+  call expect(lc_comm_job_rank(comm, 3) == -1, "no job rank")
   call expect(len(lc_comm_host(comm, 2)) > 0, "host")
   call expect(len(lc_comm_host(comm, 3)) == 0, "no host")
 

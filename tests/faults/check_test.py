@@ -508,6 +508,44 @@ class AfterAQuorumWasPaused(Doctoring):
         self.assert_breaks("the_resumed_share_the_error")
 
 
+class AfterALateVerdict(Doctoring):
+    """As if every error had come without the verdict, and the shrinks had waited for it."""
+
+    plan = Plan("late", 1, [1, 1, 1, 1], False, ["--load", "small", "--order", "blocking", "--shrink"],
+                [Kill([3], after_s=0.3)])
+
+    def setUp(self):
+        super().setUp()
+        for rank in range(3):
+            failure = self.member(rank).failure
+            failure.update(agreed=False, blamed=[], suspected=failure["blamed"])
+
+    def test_the_errors_are_not_excused(self):
+        self.assertEqual(self.broken(), {"verdict_arrives"})
+
+    def test_survivors_that_differ_on_who_is_left(self):
+        self.member(1).left_out = {2, 3}
+        self.assert_breaks("survivors_are_alike")
+
+    def test_a_survivor_that_is_one_success_behind(self):
+        member = self.member(1)
+        member.calls[member.calls.index(member.first_error) - 1].status = ERR_FAILED
+        self.assert_breaks("survivors_are_alike")
+
+    def test_a_rank_is_left_out_that_was_not_hit(self):
+        self.faults = [replace(self.faults[0], ranks=frozenset([2]))]
+        self.assert_breaks("late_verdicts")
+
+    def test_survivors_without_a_quorum(self):
+        self.faults = [replace(self.faults[0], ranks=frozenset(range(4)))]
+        self.assert_breaks("late_verdicts")
+
+    def test_a_slow_refusal(self):
+        shrink = self.member(1).shrink
+        shrink.status, shrink.returned = ERR_NO_QUORUM, shrink.started + 4.01
+        self.assert_breaks("late_verdicts")
+
+
 class AfterTwoQuit(Doctoring):
     """Ranks 2 and 4 free the world and run on, well before the others shrink it."""
 

@@ -66,6 +66,7 @@ class Member:
     calls: list  # The latest ones, in order.
     failure: dict | None = None
     shrink: Call | None = None
+    left_out: set | None = None  # By that shrink, if it succeeded.
     leaving: Call | None = None  # Freeing the communicator after it has failed.
     left: float = NEVER
     aborted: float = NEVER
@@ -101,7 +102,7 @@ class Member:
 
     @property
     def blamed(self):
-        return {rank for first, last in self.failure["blamed"] for rank in range(first, last + 1)}
+        return _expand(self.failure["blamed"])
 
 
 @dataclass(eq=False)
@@ -114,6 +115,17 @@ class Communicator:
     def verdict(self):
         """A member whose failure a quorum decided, if there is one."""
         return next((member for member in self.members if member.agreed), None)
+
+    @cached_property
+    def went_on(self):
+        return [member for member in self.members if member.shrink and member.shrink.succeeded]
+
+    @cached_property
+    def left_out(self):
+        """Whom the verdict blames, though only a shrink may have learned it. None if there is none."""
+        if self.verdict:
+            return self.verdict.blamed
+        return self.went_on[0].left_out if self.went_on else None
 
     def last_joined(self, process):
         """The process's part in the latest communicator that this one was shrunk from."""
@@ -128,7 +140,7 @@ class Communicator:
             return range(self.members[0].size)
         ranks = self.parent.world_ranks
         if self.name.endswith("s"):
-            blamed = self.parent.verdict.blamed if self.parent.verdict else ()
+            blamed = self.parent.left_out or ()
             return [rank for index, rank in enumerate(ranks) if index not in blamed]
         if self.name.endswith("d"):
             return ranks
@@ -214,6 +226,10 @@ def _read_process(path):
     return process
 
 
+def _expand(ranges):
+    return {rank for first, last in ranges for rank in range(first, last + 1)}
+
+
 def _apply(member, event, time):
     match event["event"]:
         case "failure":
@@ -222,6 +238,8 @@ def _apply(member, event, time):
             member.shrink = Call(0, time)
         case "shrunk":
             member.shrink.returned, member.shrink.status = time, event["status"]
+            if member.shrink.succeeded:
+                member.left_out = _expand(event["left_out"])
         case "leaving":
             member.leaving = Call(0, time)
         case "left":

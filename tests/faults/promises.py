@@ -1,6 +1,7 @@
 """What the documents promise beyond the eight invariants. ../promises.md says where each is made."""
 
 import re
+from dataclasses import replace
 
 from history import CAUSE_LOST, ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call
 from invariants import overdue, reference_for
@@ -59,21 +60,62 @@ def verdict_arrives(situation):
 
 def shrink(situation):
     comm = situation.comm
-    blamed = comm.verdict.blamed if comm.verdict else set()
+    blamed = comm.left_out or set()
     survivors = {rank for index, rank in enumerate(comm.world_ranks) if index not in blamed}
     outnumbered = situation.limits.replaceable and (
         2 * len(survivors) + (0 in survivors) <= len(situation.history.node_of))
     for member in comm.members:
         if not member.shrink or member.shrink.status is None:
             continue
-        may_go_on = comm.verdict and member.rank not in blamed and not outnumbered
-        # A verdict may arrive between the error and the call.
+        may_go_on = member.rank not in blamed and not outnumbered
+        # The verdict may come after the error: see `late_verdicts`.
         allowed = ({OK} if member.agreed else {OK, ERR_NO_QUORUM}) if may_go_on else {ERR_NO_QUORUM}
         if member.shrink.status not in allowed:
             yield f"{member} got status {member.shrink.status} from lc_comm_shrink"
     for member in comm.members if comm.name.endswith("_s") else ():
-        call = member.process.members[comm.parent.name].shrink
+        call = _timed_shrink(situation, member.process.members[comm.parent.name])
         yield from overdue(situation, member, call, situation.lasting, "lc_comm_shrink")
+
+
+def _timed_shrink(situation, member):
+    """One that waits for its verdict is timed from the end of a fault that may have held that up."""
+    call = member.shrink
+    ends = [fault.end for fault in situation.logged_faults if fault.end < call.returned]
+    return call if member.agreed else replace(call, started=max([call.started, *ends]))
+
+
+def survivors_are_alike(situation):
+    """All who go on leave out the same ranks, and the same calls have succeeded on them."""
+    comm = situation.comm
+    for member in comm.went_on:
+        if member.left_out != comm.left_out:
+            yield f"{member} goes on without {sorted(member.left_out)}, others without {sorted(comm.left_out)}"
+    failed_at = {member.first_error.number for member in comm.went_on if member.first_error}
+    if len(failed_at) > 1:
+        yield f"ranks go on from {comm.name} that first failed at {sorted(failed_at)}"
+
+
+def late_verdicts(situation):
+    """One that only shrinks have waited for needs a quorum too, and blames only ranks that were hit
+    or had left. A shrink that gets none is refused within twice the timeout."""
+    comm, limits = situation.comm, situation.limits
+    for member in comm.members:
+        if member.shrink and member.shrink.failed:
+            call = _timed_shrink(situation, member)
+            if call.returned > due_time(member.process, call.started, 2 * limits.timeout_s,
+                                        situation.logged_faults):
+                yield f"{member} was refused only after {call.returned - call.started:.3f} s"
+    if comm.verdict or not comm.went_on:
+        return
+    told = min(member.shrink.returned for member in comm.went_on) + limits.allowance_s
+    allowed = {member.process.rank for member in comm.members
+               if member.leaving and member.leaving.started < told}
+    allowed = allowed.union(*(fault.ranks for fault in situation.faults))
+    if healthy := {comm.world_ranks[rank] for rank in comm.left_out} - allowed:
+        yield f"the late verdict on {comm.name} blames {sorted(healthy)}, who were not hit"
+    fault = situation.sole_fault
+    if fault and told + limits.harmless_s < fault.end and not any(map(situation.had_quorum, comm.went_on)):
+        yield f"{comm.went_on[0]} went on without a quorum"
 
 
 def nobody_waits(situation):
@@ -82,12 +124,18 @@ def nobody_waits(situation):
         if fault.kind != "kill" or not fault.ranks <= situation.withdrawn.keys():
             continue
         for member in situation.comm.members:
-            call = member.process.members[situation.comm.parent.name].shrink
+            call = _timed_shrink(situation, member.process.members[situation.comm.parent.name])
             if error := member.first_error:
                 computing_s = error.started - call.returned
                 both = Call(0, call.started, error.returned, error.status)
                 if both.returned > situation.due_after(fault, member.process, both) + computing_s:
                     yield f"{member} waited {error.returned - call.started:.3f} s for a quitter"
+
+
+def _gone_for_good(member):
+    if member.agreed:
+        return member.left
+    return member.shrink.returned if member.shrink else member.withdrew
 
 
 def the_withdrawn_are_blamed(situation):
@@ -97,7 +145,7 @@ def the_withdrawn_are_blamed(situation):
         return
     began = min(member.process.members[comm.parent.name].shrink.started for member in comm.members)
     due = {rank for rank, member in situation.withdrawn.items()
-           if (member.left if member.agreed else member.withdrew) + limits.allowance_s < began}
+           if _gone_for_good(member) + limits.allowance_s < began}
     allowed = set().union(*(fault.ranks for fault in situation.faults
                             if fault.end + limits.timeout_s > began))
     blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
@@ -225,7 +273,7 @@ def leaving(situation):
 FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, nobody_waits, the_withdrawn_are_blamed,
                      blame_is_exact, the_resumed_share_the_error, suspicion_is_apart,
                      only_the_interrupted_return_succeeds, one_error_after_a_pause, ready_value,
-                     ready_order, buffers, leaving, small_mtu_is_named]
+                     ready_order, buffers, leaving, small_mtu_is_named, survivors_are_alike, late_verdicts]
 
 # ---- For the job ----
 

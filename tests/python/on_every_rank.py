@@ -113,6 +113,7 @@ class Collectives(unittest.TestCase):
                 assert_array_equal(copy.allgather(comm.rank), RANKS[:0:-1])
             self.assertRaisesRegex(latecomer.Error, "freed", part.barrier)
         assert_array_equal(comm.allgather(comm.node(comm.rank)), [comm.node(rank) for rank in RANKS])
+        assert_array_equal([comm.job_rank(rank) for rank in RANKS], RANKS)
         self.assertEqual(comm.host(0), os.uname().nodename)
         self.assertRaises(ValueError, comm.host, comm.size)
 

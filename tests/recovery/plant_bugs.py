@@ -50,8 +50,8 @@ BUGS = {
     "a verdict carries half a window": (
         "recovery/recovery.cpp", "last + 1 - first < kWindow", "last + 1 - first < kWindow / 2"),
     "a new ballot ignores the last proposal": (
-        "recovery/coordinator.cpp", "known.proposed != 0 ? known.proposal : make_verdict(known)",
-        "make_verdict(known)"),
+        "recovery/coordinator.cpp", "known.proposed != 0 ? known.proposal : make_verdict(",
+        "make_verdict("),
     "any half is a majority": ("recovery/overlay.cpp", "(seats & 1) > seat_count_", "1 > seat_count_"),
     "the roll call closes at once": (
         "recovery/coordinator.cpp", "!needs_roll_call(known) || only", "true || only"),

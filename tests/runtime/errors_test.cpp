@@ -240,6 +240,8 @@ TEST_F(Errors, SurvivorsOfAnAbortShrinkAndGoOn) {
   dawdle();
   latecomer::Communicator rest = comm.shrink();
   EXPECT_EQ(rest.rank(), rank - 1);
+  EXPECT_EQ(rest.job_rank(rest.rank()), rank);
+  EXPECT_EQ(rest.job_rank(rest.size()), -1);
   std::vector<double> data = input_of(rest.rank(), 50'000);
   rest.allreduce(data, data);
   EXPECT_TRUE(data == total_of(size - 1, data.size()));

@@ -80,6 +80,11 @@ module latecomer_c
       import
       type(c_ptr), value :: comm
     end function
+    integer(c_int) function lc_comm_job_rank(comm, rank) bind(c)
+      import
+      type(c_ptr), value :: comm
+      integer(c_int), value :: rank
+    end function
     integer(c_int) function lc_comm_node(comm, rank) bind(c)
       import
       type(c_ptr), value :: comm

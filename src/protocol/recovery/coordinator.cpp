@@ -9,7 +9,7 @@ namespace {
 
 bool needs_roll_call(const RecoveryState& known) {
   const lc_cause cause = known.complaint.cause;
-  return !known.abandoned() && (cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE);
+  return cause == LC_CAUSE_LOST || cause == LC_CAUSE_NONE;
 }
 
 // Whether all ranks that have not answered are suspects already, so that waiting longer would
@@ -52,7 +52,8 @@ bool open_ballot(RecoveryState& known, Rank owner) {
 
 }  // namespace
 
-bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline) {
+bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline,
+                       bool shares_doubt) {
   const Overlay overlay = member_.overlay();
   if (!roll_call_timed_from_ && known.urgent && overlay.is_majority(known.awake))
     roll_call_timed_from_ = now;
@@ -64,7 +65,8 @@ bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Ti
     return open_ballot(known, member_.self);
   }
   if (own_ballot && known.proposed < known.ballot && overlay.is_majority(known.promised)) {
-    known.propose(known.ballot, known.proposed != 0 ? known.proposal : make_verdict(known));
+    known.propose(known.ballot,
+                  known.proposed != 0 ? known.proposal : make_verdict(known, shares_doubt));
     return true;
   }
   return ballot_due(known, now) && may_start_ballot && open_ballot(known, member_.self);
@@ -73,6 +75,11 @@ bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Ti
 void Coordinator::note_round_trip(NodeId node, Duration round_trip) {
   if (round_trips_.empty()) first_round_trip_ = round_trip;
   round_trips_.try_emplace(node, round_trip);
+}
+
+// The first round trip may have lasted as long as a cut or a pause, hence the limit.
+Duration Coordinator::time_for_answers() const {
+  return 2 * std::min(first_round_trip_, timing_.longest_queue);
 }
 
 void Coordinator::restart_timers() {
@@ -104,8 +111,11 @@ bool Coordinator::roll_is_complete(const RecoveryState& known) const {
 bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
-  const Duration lasts =
-      deadline - now <= timing_.shortest_roll_call ? timing_.shortest_roll_call : timing_.roll_call;
+  // Once errors have been returned there is no hurry, and the network may be why.
+  const Duration slow = known.abandoned() ? time_for_answers() : Duration(0);
+  const Duration lasts = deadline - now <= timing_.shortest_roll_call
+                             ? timing_.shortest_roll_call
+                             : std::max(timing_.roll_call, slow);
   return roll_is_complete(known) || now - roll_call_timed_from_.value_or(now) >= lasts;
 }
 
@@ -123,28 +133,34 @@ bool Coordinator::ballot_due(const RecoveryState& known, Time now) {
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
   const Rank owner = owner_of(known.ballot);
   if (stuck && (!in_first_round(known) || known.present.contains(owner))) {
-    wait += ballot_timeout(owner) + ballot_timeout(owner) * jitter_percent / 100;
+    wait += ballot_timeout(known) * (100 + jitter_percent) / 100;
   }
   return now - awaited_since_ >= wait;
 }
 
 // The promises may reach the owner a hop after they reach this rank, and its proposal takes
 // another. Queues differ, so it is the round trip to the owner that counts, where it is known, and
-// half as much again, because it was measured only once.
-Duration Coordinator::ballot_timeout(Rank owner) const {
-  const auto found = round_trips_.find(member_.layout->node_of(owner));
+// half as much again, because it was measured only once. In overtime it grows with each round, so
+// that rival ballots come to an end on a network of any speed.
+Duration Coordinator::ballot_timeout(const RecoveryState& known) const {
+  const auto found = round_trips_.find(member_.layout->node_of(owner_of(known.ballot)));
   const Duration round_trip = found == round_trips_.end() ? first_round_trip_ : found->second;
-  return std::clamp(round_trip * 3 / 2, timing_.stalled_ballot, timing_.longest_stalled_ballot);
+  return std::clamp(round_trip * 3 / 2, timing_.stalled_ballot, timing_.longest_stalled_ballot) *
+         (known.abandoned() ? round_of(known.ballot) + 1 : 1);
 }
 
 // A verdict that blames nobody lets all ranks try again. Once that gets them no further than the
 // last time, they are stopped, or they would try for ever.
-Verdict Coordinator::make_verdict(const RecoveryState& known) const {
-  Verdict verdict{*known.safe_last_success(), !known.abandoned(), known.complaint};
+Verdict Coordinator::make_verdict(const RecoveryState& known, bool shares_doubt) const {
+  const Seq last = *known.safe_last_success();
+  Verdict verdict{last, !known.abandoned(), known.complaint,
+                  shares_doubt ? std::min(last, known.abandoned_after) : last};
   if (!needs_roll_call(known)) return verdict;
   verdict.complaint = assign_blame(known, member_);
-  if (verdict.complaint.blamed.empty() && member_.retried_after == verdict.last_success)
+  if (verdict.complaint.blamed.empty() && member_.retried_after == last) {
     verdict.binding = false;
+    verdict.shrink_after.reset();
+  }
   return verdict;
 }
 

@@ -21,10 +21,13 @@ class Coordinator {
  public:
   Coordinator(const Membership& member, const Timing& timing) : member_(member), timing_(timing) {}
 
-  // Takes the next step that is due, if any, and returns whether that changed `known`.
-  bool step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline = kNever);
+  // Takes the next step that is due, if any, and returns whether that changed `known`. This rank
+  // `shares_doubt` as in RecoveryState::outcome.
+  bool step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline = kNever,
+            bool shares_doubt = false);
   // The round trip of this node's first gossip to `node`. Only the first call for each node counts.
   void note_round_trip(NodeId node, Duration round_trip);
+  Duration time_for_answers() const;
   // What this rank has timed so far means nothing, because it was paused.
   void restart_timers();
 
@@ -34,8 +37,8 @@ class Coordinator {
   bool roll_is_complete(const RecoveryState& known) const;
   bool ready(const RecoveryState& known, Time now, Time deadline) const;
   bool ballot_due(const RecoveryState& known, Time now);
-  Duration ballot_timeout(Rank owner) const;
-  Verdict make_verdict(const RecoveryState& known) const;
+  Duration ballot_timeout(const RecoveryState& known) const;
+  Verdict make_verdict(const RecoveryState& known, bool shares_doubt) const;
 
   const Membership& member_;
   const Timing& timing_;

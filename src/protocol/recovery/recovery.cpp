@@ -149,21 +149,23 @@ Time Recovery::take_steps(Time now) {
   for (const NodeId node : std::exchange(echoes_, {})) {
     coordinator_.note_round_trip(node, now - started_at_);
   }
-  if (!gave_up_) hold_or_watch_lease(now);
-  if (is_representative_ && !gave_up_) excuse_starved_ranks(now);
+  if (is_active()) hold_or_watch_lease(now);
+  if (is_representative_ && is_active()) excuse_starved_ranks(now);
   do {
     pool_with_node();
     if (known_.conclusive()) break;
     return_accusations();
-    learn(sign() || coordinator_.step(known_, is_representative_ && !gave_up_, now, give_up_at()));
+    learn(sign() || coordinator_.step(known_, is_representative_ && is_active(), now, give_up_at(),
+                                      shares_doubt()));
   } while (unposted_);
 
-  if (!known_.conclusive() && !gave_up_ && now >= give_up_at()) {
+  if (std::exchange(version_at_news_, version_) != version_) news_at_ = now;
+  if (!known_.conclusive() && is_active() && now >= give_up_at()) {
     give_up();
     if (is_representative_) send(ranks_to_wake(now), true);  // The alarm may have come just now.
   }
 
-  const bool active = !known_.conclusive() && !gave_up_;
+  const bool active = !known_.conclusive() && is_active();
   std::vector<Rank> askers = std::exchange(awaiting_reply_, {}).ascending();
   std::erase_if(askers, [&](Rank rank) {
     return active && is_representative_ && gossip_.is_linked(member_.layout->node_of(rank));
@@ -175,12 +177,18 @@ Time Recovery::take_steps(Time now) {
 }
 
 void Recovery::give_up() {
-  gave_up_ = true;
+  stage_ = Stage::kOnlyAnswers;
   // The representative may be lost with no time left to replace it, and a paused quorum must hear.
   first_to_know_ |= !known_.abandoned();
   learn(known_.committed < known_.abandoned_after);
   known_.abandoned_after = std::min(known_.abandoned_after, known_.committed);
   pool_with_node();
+}
+
+void Recovery::begin_overtime(Time now) {
+  stage_ = Stage::kOvertime;
+  news_at_ = now;
+  coordinator_.restart_timers();
 }
 
 // An orderly end goes only to partners, as no others wait for this process before they exit.
@@ -363,6 +371,8 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
 
 // An alarm gets time to be answered, as far as the deadline allows.
 Time Recovery::give_up_at() const {
+  if (in_overtime())
+    return news_at_ + std::max(timing_.overtime, coordinator_.time_for_answers() * 3 / 2);
   if (member_.overlay().is_majority(known_.awake)) return deadline_.ends_at();
   return std::clamp(started_at_ + timing_.overdue, deadline_.began_at() + timing_.give_up_alone,
                     deadline_.ends_at());

@@ -8,6 +8,9 @@
 // first makes sure that the ballot or proposal is on the board, then reads every other slot, and
 // signs only if nothing there is newer. So if one rank accepts while another promises a later
 // ballot, at least one of them sees the other.
+//
+// The rank's error cannot wait beyond the Deadline, but a shrink can. So a rank that has given up
+// takes the ballot up again if its program shrinks. That *overtime* lasts while news keeps coming.
 
 #include <set>
 
@@ -46,6 +49,7 @@ class Recovery {
   Time advance(Time now);
   // Stops waiting for the verdict. The rank still answers for its node when asked.
   void give_up();
+  void begin_overtime(Time now);
 
   const RecoveryState& known() const { return known_; }
   // When this rank stops waiting for the verdict, as the others do at about the same time.
@@ -53,13 +57,18 @@ class Recovery {
   // Until when a rank that leaves after its last commit should go on announcing that commit. The
   // time for which recovery has already been gossiping it counts.
   Time announce_commit_until() const;
-  bool gave_up() const { return gave_up_; }
+  bool gave_up() const { return stage_ != Stage::kBeforeTheError; }
+  bool in_overtime() const { return stage_ == Stage::kOvertime; }
   // A rank that was paused is promised the error of those who gave up meanwhile.
-  Outcome outcome() const { return known_.outcome(was_paused_ || gave_up_); }
+  Outcome outcome() const { return known_.outcome(shares_doubt()); }
   // To whom this rank should pass on how it ended: one rank on each of some nodes.
   std::vector<Rank> ranks_to_tell() const;
 
  private:
+  enum class Stage : uint8_t { kBeforeTheError, kOnlyAnswers, kOvertime };
+
+  bool is_active() const { return stage_ != Stage::kOnlyAnswers; }
+  bool shares_doubt() const { return was_paused_ || gave_up(); }
   Time take_steps(Time now);
   void learn(bool learned);
   void pool_with_node();
@@ -97,6 +106,8 @@ class Recovery {
   std::set<NodeId> informed_;  // Nodes that know how it ended.
 
   Time started_at_;
+  Time news_at_{};                // When `version_` last rose,
+  uint64_t version_at_news_ = 0;  // and to what.
   Seq gossiped_commit_ = 0;
   Time commit_gossiped_since_;
   uint64_t lease_seen_ = 0;
@@ -107,7 +118,7 @@ class Recovery {
   bool interrupted_ = false;  // By an exception, which may have left a change unnoted.
   bool is_representative_ = false;
   bool first_to_know_ = false;
-  bool gave_up_ = false;
+  Stage stage_ = Stage::kBeforeTheError;
 };
 
 }  // namespace lc::protocol::recovery

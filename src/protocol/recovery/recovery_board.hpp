@@ -31,7 +31,7 @@ class RecoveryBoard {
   Time pulse(uint32_t index) const { return slot(index).pulse.load(std::memory_order_relaxed); }
 
   // The rank takes no part in any shrink from here on. See withdrawals.hpp.
-  void mark_withdrawn(uint32_t index) { slot(index).withdrawn = true; }
+  void mark_withdrawn(uint32_t index, bool withdrawn = true) { slot(index).withdrawn = withdrawn; }
   bool has_withdrawn(uint32_t index) const { return slot(index).withdrawn; }
 
   // Posts and reads are sequentially consistent: of two ranks that each post and then read the

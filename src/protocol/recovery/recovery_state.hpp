@@ -35,10 +35,17 @@ constexpr Rank owner_of(Ballot ballot) { return static_cast<Rank>(ballot); }
 
 struct Verdict {
   Seq last_success = 0;
-  // False if some rank is known to have given up waiting, and so could not join the survivors.
+  // False if some rank is known to have given up waiting, and so has returned another error.
   bool binding = false;
   Complaint complaint{LC_CAUSE_NONE};
+  // A rank that is not blamed may shrink if exactly the operations up to here have succeeded on it.
+  // That is `last_success`, unless the verdict was made by ranks that had failed some of those.
+  std::optional<Seq> shrink_after;
 
+  // For a rank with that outcome, which had returned successes up to `returned` before it.
+  bool continues_from(const Outcome& own, Seq returned) const {
+    return shrink_after == std::max(returned, std::min(own.given_up_after, own.last_success));
+  }
   bool operator==(const Verdict&) const = default;
 };
 

@@ -69,7 +69,7 @@ void RecoveryState::encode(WireWriter& out, bool with_results) const {
     out.put_raw(result);
   }
   if (proposed != 0) {
-    out.put(accepted, proposal.last_success);
+    out.put(accepted, proposal.last_success, proposal.shrink_after.value_or(kUnbounded));
     put_complaint(out, proposal.complaint);
   } else {
     present.encode(out);
@@ -95,6 +95,7 @@ std::optional<RecoveryState> RecoveryState::decode(WireReader& in) {
   if (k.proposed != 0) {
     k.proposal.binding = (flags & kBinding) != 0;
     in.get_into(k.accepted, k.proposal.last_success);
+    if (const auto after = in.get<Seq>(); after != kUnbounded) k.proposal.shrink_after = after;
     if (!get_complaint(in, k.proposal.complaint)) return std::nullopt;
   } else {
     std::optional<RankSet> roll = RankSet::decode(in);

@@ -91,6 +91,8 @@ struct Timing {
   Duration give_up = 1850 * unit;
   // A rank that has heard from no majority by then has nothing to wait for.
   Duration give_up_alone = 1700 * unit;
+  // How long a shrink waits for a verdict that has not come in time, from the latest news.
+  Duration overtime = 1700 * unit;
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;
 

@@ -9,7 +9,7 @@
 // mark on the RecoveryBoard, which its node's other ranks copy to the shrunk communicator's.
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "base/types.hpp"
 
@@ -24,11 +24,14 @@ class Withdrawals {
  public:
   // Only the latest few thousand are kept.
   void add(CommId failed);
+  // Takes back an `add`, unless some peer has been told. Returns whether none stands now.
+  bool revoke(CommId failed);
+  void note_told(CommId comm);
   // Whether `comm` came of one of them, by any number of shrinks.
   bool covers(CommId comm) const;
 
  private:
-  std::set<CommId> failed_;
+  std::map<CommId, bool> failed_;  // And whether a peer has been told.
   std::deque<CommId> oldest_first_;
 };
 

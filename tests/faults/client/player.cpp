@@ -20,6 +20,16 @@ nlohmann::json ranges_of(std::span<const int> ranks) {
   return ranges;
 }
 
+// By their numbers in `failed`.
+std::vector<int> ranks_left_out(lc_comm* failed, lc_comm* survivors) {
+  std::vector<int> ranks;
+  for (int rank = 0; survivors != nullptr && rank < lc_comm_size(failed); ++rank) {
+    const int place = rank - static_cast<int>(ranks.size());
+    if (lc_comm_job_rank(survivors, place) != lc_comm_job_rank(failed, rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 off_t dump_bytes(lc_comm* comm) {
   const Fd file(memfd_create("dump", MFD_CLOEXEC));
   return lc_comm_dump(comm, file.get()) == LC_OK ? lseek(file.get(), 0, SEEK_END) : 0;
@@ -332,7 +342,9 @@ lc_comm* Player::shrink() {
   process_.enter_phase("shrink");
   lc_comm* survivors = nullptr;
   const lc_status status = lc_comm_shrink(comm_, &survivors);
-  process_.history().log("shrunk", {{"comm", name_}, {"status", status}});
+  process_.history().log("shrunk", {{"comm", name_},
+                                    {"status", status},
+                                    {"left_out", ranges_of(ranks_left_out(comm_, survivors))}});
   return status == LC_OK ? survivors : nullptr;
 }
 

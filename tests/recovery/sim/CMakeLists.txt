@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(fault_sim checker.cpp main.cpp network.cpp node.cpp node_ranks.cpp open_operation.cpp
-                         process.cpp scarce_memory.cpp scenario.cpp scheduler.cpp world.cpp)
+                         process.cpp scarce_memory.cpp scenario.cpp scheduler.cpp shrink_checker.cpp world.cpp)
 set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_test_data CLI11::CLI11)
 
@@ -37,6 +37,8 @@ add_test(NAME recovery.queued COMMAND fault_sim --queued 80 --seeds 200 --thread
 add_test(NAME recovery.queued_cut COMMAND fault_sim --queued 110 --cut --seeds 200 --threads 4)
 add_test(NAME recovery.queued_pair COMMAND fault_sim --queued 80 --pair --seeds 200 --threads 4)
 add_test(NAME recovery.queued_unevenly COMMAND fault_sim --queued 180 --uneven --seeds 200 --threads 4)
+add_test(NAME recovery.shrinks COMMAND fault_sim --shrink --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.queued_shrinks COMMAND fault_sim --shrink --queued 200 --seeds 200 --threads 4)
 # A seed that once failed, and its job in further interleavings, since those move with the code.
 # ../plant_bugs.py checks that the last two still reach their cases.
 function(pinned_seed name seed)
@@ -54,5 +56,6 @@ set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.la
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
                      recovery.straggler recovery.claims recovery.last_free_after_a_pause
                      recovery.long_results recovery.shares recovery.paused_again
-                     recovery.reset_during_a_pause recovery.butterfly
+                     recovery.reset_during_a_pause recovery.butterfly recovery.shrinks
+                     recovery.queued_shrinks
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -42,6 +42,10 @@ struct History {
     Time left_at = kNever;
     Time exited_at = kNever;
     std::vector<Call> calls;
+    // Whether it has begun a shrink, and has its answer. If it may go on, whom it leaves behind.
+    bool shrinks = false;
+    bool has_shrunk = false;
+    std::optional<std::vector<Rank>> goes_on_without;
   };
 
   std::vector<Strike> strikes;
@@ -65,5 +69,7 @@ History simulate(const Scenario& scenario, bool trace);
 
 // The first invariant of docs/guarantees.md that the history breaks.
 std::optional<std::string> check(const Scenario& scenario, const History& history);
+// The same for what docs/failures.md says of shrinking, on a network of any speed.
+std::optional<std::string> check_shrinks(const Scenario& scenario, const History& history);
 
 }  // namespace lc::faultsim

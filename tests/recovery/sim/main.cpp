@@ -51,6 +51,7 @@ struct Options {
   bool long_results = false;
   bool path_setup = false;
   bool scarce_memory = false;
+  bool shrink = false;
   bool trace = false;
 };
 
@@ -168,11 +169,13 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   scenario.tuning.butterfly = options.butterfly;
   if (options.path_setup) scenario.path_setup = 15s;
   scenario.scarce_memory = options.scarce_memory;
+  scenario.shrinks = options.shrink;
   scenario.uneven_queues = options.uneven;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   stats.add(scenario, history);
-  const std::optional<std::string> violation = check(scenario, history);
+  const std::optional<std::string> violation =
+      (options.shrink ? check_shrinks : check)(scenario, history);
   if (violation) fmt::print("FAILED seed {}: {}\n", seed, *violation);
   return !violation;
 }
@@ -218,6 +221,7 @@ int main(int argc, char** argv) {
   app.add_flag("--pair", options.pair, "Lose the next node too")->needs(queued);
   app.add_flag("--uneven", options.uneven, "Let only some nodes have so long a queue")
       ->needs(queued);
+  app.add_flag("--shrink", options.shrink, "Shrink after the error, and check only that");
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
   app.add_flag("--paused-again", options.paused_again, "Pause the job, and soon a quorum again");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");

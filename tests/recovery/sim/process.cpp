@@ -100,6 +100,12 @@ void Process::run_control_thread() {
     outcome_at_ = scheduler_.now();
     nudge();
   }
+  if (awaits_verdict_ && !supervisor_.is_in_overtime(kComm)) {
+    const recovery::Verdict verdict = supervisor_.verdict(kComm).value_or(recovery::Verdict{});
+    const auto successes = std::ranges::count_if(
+        program_.calls, [](const auto& call) { return call.result.has_value(); });
+    end_shrink(verdict.continues_from(*outcome_, successes), verdict.complaint);
+  }
   if (!exiting_ || !supervisor_.may_exit()) return;
   program_.exited_at = scheduler_.now();
   world_.on_exit(self_, false);
@@ -217,9 +223,31 @@ bool Process::may_return_success() const {
 
 void Process::finish(bool failed) {
   finished_ = true;
+  if (failed && world_.scenario.shrinks) return begin_shrink();
+  leave(failed ? world_.scenario.habits[self_].leaves_after : 0s);
+}
+
+// As runtime::shrink, up to the new communicator.
+void Process::begin_shrink() {
+  program_.shrinks = true;
+  if (outcome_->agreed) return end_shrink(true, outcome_->complaint);
+  notify([this](recovery::Supervisor& supervisor, Time now) {
+    awaits_verdict_ = supervisor.begin_overtime(kComm, now);
+  });
+}
+
+void Process::end_shrink(bool goes_on, const protocol::Complaint& complaint) {
+  awaits_verdict_ = false;
+  program_.has_shrunk = true;
+  if (goes_on && !std::ranges::binary_search(complaint.blamed, self_))
+    program_.goes_on_without = complaint.blamed;
+  world_.trace(self_, fmt::format("goes on: {}, without {}", goes_on, complaint.blamed));
+  leave(10s);
+}
+
+void Process::leave(Duration after) {
   const Scenario::Habits& habits = world_.scenario.habits[self_];
-  const Time leaves_at = scheduler_.now() + (failed ? habits.leaves_after : 0s);
-  scheduler_.at(leaves_at, self_, [this, &habits] {
+  scheduler_.at(scheduler_.now() + after, self_, [this, &habits] {
     world_.trace(self_, "leaves");
     program_.left_at = scheduler_.now();
     bool has_work = false;

@@ -89,6 +89,9 @@ struct Scenario {
   // pause is judged only if it is the only fault.
   std::optional<size_t> judged_pause;
 
+  // Whether every rank calls for a shrink at its error, and stays for long.
+  bool shrinks = false;
+
   // Whether allocations fail now and then in watchdog threads.
   bool scarce_memory = false;
 

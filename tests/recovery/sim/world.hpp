@@ -47,6 +47,9 @@ class Process : protocol::recovery::DatagramSink {
   bool settle(Seq seq, History::Call& call);
   bool may_return_success() const;
   void finish(bool failed);
+  void begin_shrink();
+  void end_shrink(bool goes_on, const protocol::Complaint& complaint);
+  void leave(Duration after);
 
   World& world_;
   Scheduler& scheduler_;
@@ -60,6 +63,7 @@ class Process : protocol::recovery::DatagramSink {
   Time starved_until_{0};
   Time read_at_{0};
   bool holds_success_ = false;
+  bool awaits_verdict_ = false;
   bool exiting_ = false;
 
   std::optional<protocol::Outcome> outcome_;
