@@ -44,7 +44,7 @@ At first ranks still had to share a process namespace, which Podman's do not, be
 - **Pass the open folder `/proc/self`** (kept). Its `status` and `task` can be read from any namespace, so the watchdog asks what it always did. It costs a descriptor for each neighbour.
 
 Three more things had relied on process ids. The kernel reports a sender in another namespace as process 0, so the key took the id's place. `sched_getaffinity` of a neighbour's id
-gave the caller's own cores, since every container has the same ids, so those travel in the card. And a container with the host's `/proc` does not find itself there under `getpid()`.
+gave the caller's own cores, since every container has the same ids, so those travel in a round of their own. In the card they overflowed the fixed records of a start through MPI. And a container with the host's `/proc` does not find itself there under `getpid()`.
 `latecomer status` shows each rank's id as its own container knows it. The tests use `unshare`: neither Podman nor Apptainer has been run.
 
 ## Smaller faults

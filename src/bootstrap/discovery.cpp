@@ -54,7 +54,7 @@ struct CardRecord {
   auto fields() {
     return std::tie(card.control.ip, card.control.port, card.safe_datagram_bytes,
                     card.rejoins_at_ms, card.pid, card.heap_fd, card.world_fd, card.doorbell_fd,
-                    card.recordings, card.stage, card.cpus, transport, host);
+                    card.recordings, card.stage, transport, host);
   }
 };
 
@@ -178,6 +178,8 @@ void Discovery::form_nodes(const std::vector<Introduction>& all) {
   kept_apart_ = nodes.kept_apart;
   for (JobRank rank = 0; rank < all.size(); ++rank) {
     if (roster_.node_of[rank] == leaders_.size()) leaders_.push_back(rank);
+    any_node_spans_containers_ |=
+        identities[rank].container != identities[leaders_[roster_.node_of[rank]]].container;
     node_spans_containers_ |= roster_.node_of[rank] == roster_.node_of[roster_.self] &&
                               identities[rank].container != identities[roster_.self].container;
   }
@@ -250,12 +252,16 @@ Roster Discovery::join(const BusinessCard& mine) {
   const bool leads_node = leaders_[roster_.node_of[roster_.self]] == roster_.self;
   const Bytes own = to_bytes(
       CardRecord{mine, {transport.begin(), transport.end()}, leads_node ? host_name() : ""});
+  // They do not fit into a record beside the rest of the card.
+  std::vector<Bytes> cpus;
+  if (any_node_spans_containers_) cpus = signed_round(mine.cpus, false);
   std::vector<CardRecord> all = decode<CardRecord>(signed_round(own, true));
   exchange_.reset();
   for (auto& [card, address, host] : all) {
     if (address.size() > card.transport.data.size()) throw_malformed(roster_.cards.size());
     card.transport.bytes = address.size();
     std::ranges::copy(address, card.transport.data.begin());
+    if (!cpus.empty()) card.cpus = std::move(cpus.at(roster_.cards.size()));
     roster_.cards.push_back(card);
   }
   for (const JobRank leader : leaders_) roster_.hosts.push_back(all[leader].host);

@@ -54,6 +54,7 @@ class Discovery {
   uint32_t signed_rounds_ = 0;
   uint32_t local_ip_ = 0;
   bool node_spans_containers_ = false;
+  bool any_node_spans_containers_ = false;
   std::optional<std::pair<JobRank, JobRank>> kept_apart_;
   bool between_rounds_ = true;
 };

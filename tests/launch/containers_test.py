@@ -20,6 +20,13 @@ with latecomer.init() as world, world.split(world.rank % 2) as half:
     assert (world.allreduce(own) == 6).all() and (half.allreduce(own) == 2 + world.rank % 2 * 2).all()
     print("nodes", world.node(3) + 1)
 """
+SUM_BY_MPI = """
+import numpy
+from mpi4py import MPI
+value = numpy.ones(1)
+MPI.COMM_WORLD.Allreduce(MPI.IN_PLACE, value)
+print(value)
+"""
 # Rank 0 has offered the new communicator's file, but can no longer hand it out.
 SPLIT = """
 import latecomer, os, signal, threading, time
@@ -52,6 +59,17 @@ class Containers(ProgramTest):
     def test_also_with_a_rank_that_has_none(self):
         some = "sh", "-c", f'[ $RANK = 0 ] || exec {" ".join(ROOTLESS)} "$@"; exec "$@"', "sh"
         self.assertEqual(self.output_of(run_job(4, 1, *some, *PYTHON, SUMS)).count("nodes 1"), 4)
+
+    def test_also_when_they_meet_through_mpi(self):
+        shim, python = BIN.parent / "lib/liblatecomer-openmpi.so", ("/usr/bin/python3", "-c")
+        if not shim.exists() or run(*python, "import mpi4py, numpy").returncode:
+            self.skipTest("needs Open MPI and mpi4py")
+        # Open MPI 4's own shared memory crashes between these containers.
+        finished = run("mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "-n", 2, "--mca", "pml", "ob1",
+                       "--mca", "btl", "self,tcp", "--mca", "btl_tcp_if_include", "lo",
+                       *OWN_PROCESSES, "env", f"LD_PRELOAD={shim}", *python, SUM_BY_MPI)
+        self.assertEqual(self.output_of(finished).count("[2.]"), 2)
+        self.assertNotIn("latecomer:", finished.stderr)
 
     def test_an_owner_that_dies_or_stops_in_a_split_is_blamed_in_time(self):
         for container, name in itertools.product([ROOTLESS, OWN_PROCESSES], ["SIGKILL", "SIGSTOP"]):
