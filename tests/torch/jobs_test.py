@@ -100,7 +100,7 @@ class Collectives(ProgramTest):
         self.assertEqual(finished.stderr.count("OK"), 4)
 
     def test_racing_callbacks_are_told_apart_though_one_rank_has_one_more_of_their_function(self):
-        output = self.output_of(run_job(2, 1, *program("""
+        output = self.output_of(run_job(2, 1, *with_model("""
             def add(value):
                 cause = torch.futures.Future()
                 return cause, cause.then(lambda _: (dist.all_reduce(own := torch.tensor(value)), own.item())[1])
@@ -174,7 +174,7 @@ class Training(ProgramTest):
 
     def test_a_script_may_repeat_a_command_with_each_ranks_own_argument(self):
         twice = ("sh", "-ec", 'for i in 1 2; do "$@" --local-rank=$LOCAL_RANK; done', "sh")
-        self.assertEqual(self.output_of(run_job(2, 1, *twice, *program("print('done')"))).count("done"), 4)
+        self.assertEqual(self.output_of(run_job(2, 1, *twice, *with_model("print('done')"))).count("done"), 4)
 
     def test_destroyed_groups_give_back_their_threads_files_and_memory(self):
         self.output_of(run_job(2, 2, *with_model("""
@@ -249,7 +249,7 @@ class Failures(ProgramTest):
             self.assertNotIn("SIGABRT", finished.stderr)
 
     def test_a_call_that_ctrl_c_stops_as_it_prepares_is_not_replaced_by_the_next(self):
-        output = self.output_of(run_job(2, 1, *program("""
+        output = self.output_of(run_job(2, 1, *with_model("""
             other = dist.new_group()
             signal.signal(signal.SIGINT, signal.default_int_handler)
             if rank == 0:
@@ -266,7 +266,7 @@ class Failures(ProgramTest):
         self.assertCountEqual(output.replace("[1]", "").split(), ["interrupted", "failed", "failed"])
 
     def test_a_call_whose_wait_ctrl_c_stops_goes_on_and_leaves_no_later_one_hanging(self):
-        output = self.output_of(run_job(2, 1, *program("""
+        output = self.output_of(run_job(2, 1, *with_model("""
             other, own = dist.new_group(), torch.ones(4)[::2]
             signal.signal(signal.SIGINT, signal.default_int_handler)
             signal.alarm(20)

@@ -2,7 +2,7 @@
 
 import unittest
 
-from jobs_test import program, setUpModule  # noqa: F401
+from jobs_test import setUpModule, with_model  # noqa: F401
 from open_bugs import expected_to_fail, promise
 from programs import ProgramTest, run_job
 
@@ -26,7 +26,7 @@ HELPERS = """
 
 class CallbacksTest(ProgramTest):
     def outcome(self, script):
-        output = self.output_of(run_job(2, 1, *program(HELPERS + script)))
+        output = self.output_of(run_job(2, 1, *with_model(HELPERS + script)))
         self.assertRegex(output, "sum|failed")
         return output
 
@@ -104,7 +104,7 @@ class MendedCallbacks(CallbacksTest):
             cause.set_result(None), finished.set_result(None), show(future.wait)""")
 
     def test_a_late_rank_in_another_back_ends_group_causes_no_mismatch(self):
-        output = self.output_of(run_job(3, 1, *program(HELPERS + """
+        output = self.output_of(run_job(3, 1, *with_model(HELPERS + """
             slow, quick = dist.new_group([0, 1, 2], backend="gloo"), dist.new_group([0, 1], backend="gloo")
             seconds = dist.new_group([0, 1]), dist.new_group([0, 1])
             def two_levels(first, second):
