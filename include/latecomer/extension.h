@@ -26,6 +26,11 @@ LC_API lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count);
  * fails, between nodes within a second. Say it again for as long as the request is pending. */
 LC_API lc_status lc_declare_overdue(lc_request* request);
 
+/* Reduces `rows` vectors of `count` elements, which follow each other at `in`, as an allreduce of
+ * as many ranks would. `out` overlaps none of them. */
+LC_API lc_status lc_reduce_rows(const void* in, uint32_t rows, void* out, uint64_t count,
+                                lc_type type, lc_op op);
+
 /* Makes the buffers from lc_alloc last until the process ends, whatever communicators are freed. */
 LC_API lc_status lc_keep_buffers(lc_comm* comm);
 

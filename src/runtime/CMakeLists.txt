@@ -8,6 +8,7 @@ add_library(latecomer SHARED
   api_communicators.cpp
   api_errors.cpp
   api_exit.cpp
+  api_local.cpp
   arena.cpp
   arguments.cpp
   comm_driver.cpp

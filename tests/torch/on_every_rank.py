@@ -41,6 +41,49 @@ class Test(unittest.TestCase):
         torch.testing.assert_close(actual, expected, rtol=0, atol=0)
 
 
+class SeveralTensorsOfARank(Test):
+    def test_they_are_reduced_as_if_each_were_a_ranks(self):
+        for dtype, op, function in [(torch.float32, ReduceOp.SUM, torch.add), (torch.cfloat, ReduceOp.SUM, torch.add),
+                                    (torch.int8, ReduceOp.MAX, torch.maximum), (torch.bool, ReduceOp.SUM, torch.add),
+                                    (torch.float64, ReduceOp.PRODUCT, torch.mul)]:
+            for length in LENGTHS:
+                inputs = [block(index, length=length).to(dtype) for index in range(2 * SIZE)]
+                own = [each.clone() for each in inputs[RANK::SIZE]]
+                dist.group.WORLD.allreduce(own, op).wait()
+                self.assert_same(own, [functools.reduce(function, inputs)] * 2)
+
+    def test_their_sum_and_average_are_rounded_once(self):
+        huge = {0: 1e300, 1: -1e300}.get(RANK, 0)
+        for op, expected in (ReduceOp.SUM, SIZE), (ReduceOp.AVG, 0.5):
+            own = torch.tensor([huge, 1], dtype=torch.float64)
+            dist.group.WORLD.allreduce(list(own), op).wait()
+            self.assertEqual(own.tolist(), [expected] * 2)
+
+    def test_sparse_ones(self):
+        inputs = [block(index).relu() for index in range(3 * SIZE)]
+        own = [each.to_sparse() for each in inputs[RANK::SIZE]]
+        dist.group.WORLD.allreduce(own).wait()
+        self.assert_same([each.to_dense() for each in own], [sum(inputs)] * 3)
+
+    def test_broadcast(self):
+        options, own = dist.BroadcastOptions(), [block(RANK, index) for index in range(3)]
+        options.rootRank, options.rootTensor = LAST, 1
+        dist.group.WORLD.broadcast(own, options).wait()
+        self.assert_same(own, [block(LAST, 1)] * 3)
+
+    def test_all_gather(self):
+        lists = [list(each) for each in torch.zeros(2, 2 * SIZE, 50)]
+        dist.group.WORLD.allgather(lists, [block(RANK, 0), block(RANK, 1)]).wait()
+        self.assert_same(lists, [[block(rank, index) for rank in RANKS for index in (0, 1)]] * 2)
+
+    def test_mistakes_are_errors(self):
+        group = dist.new_group()
+        self.assertRaisesRegex(RuntimeError, "same type", group.allreduce, [torch.ones(1), torch.ones(2)])
+        self.assertRaisesRegex(RuntimeError, "not defined", group.allreduce, list(torch.ones(2).int()), ReduceOp.AVG)
+        with self.assertRaises(latecomer.Error):
+            group.allreduce(list(torch.ones(2, 3) if RANK else torch.ones(3, 2))).wait()
+
+
 class Reductions(Test):
     def test_every_type_and_operation(self):
         arithmetic = {ReduceOp.SUM: torch.add, ReduceOp.PRODUCT: torch.mul,

@@ -11,7 +11,7 @@ using c10d::OpType;
 // PyTorch passes a list with an entry for each of this rank's devices.
 template <typename Item>
 const Item& only(const std::vector<Item>& items) {
-  require(items.size() == 1, "the latecomer back end takes one tensor for each rank");
+  require(items.size() == 1, "this call takes one tensor for each rank");
   return items[0];
 }
 
@@ -64,15 +64,15 @@ void Backend::run(const std::function<void(Collective&)>& plan, Milliseconds tim
   })->wait();
 }
 
-void Backend::plan_allreduce(Collective& call, const Tensor& tensor,
+void Backend::plan_allreduce(Collective& call, const Tensors& several,
                              const c10d::AllreduceOptions& options) {
-  tensor.is_sparse() ? plan_sparse_sum(call, tensor, options)
-                     : call.allreduce(tensor, options.reduceOp);
+  std::ranges::any_of(several, &Tensor::is_sparse) ? plan_sparse_sum(call, several, options)
+                                                   : call.allreduce(several, options.reduceOp);
 }
 
 WorkPointer Backend::allreduce(Tensors& tensors, const c10d::AllreduceOptions& options) {
   return issue(OpType::ALLREDUCE, "latecomer:all_reduce", options, [&](Collective& call) {
-    plan_allreduce(call, only(call.writes(tensors)), options);
+    plan_allreduce(call, call.writes(tensors), options);
     return tensors;
   });
 }
@@ -84,7 +84,7 @@ WorkPointer Backend::allreduce_sparse(Tensors& tensors, const c10d::AllreduceOpt
 WorkPointer Backend::allreduce_coalesced(Tensors& tensors,
                                          const c10d::AllreduceCoalescedOptions& options) {
   return issue(OpType::ALLREDUCE_COALESCED, "latecomer:all_reduce", options, [&](Collective& call) {
-    for (const Tensor& tensor : call.writes(tensors)) plan_allreduce(call, tensor, options);
+    for (const Tensor& tensor : call.writes(tensors)) plan_allreduce(call, {tensor}, options);
     return tensors;
   });
 }
@@ -100,7 +100,7 @@ WorkPointer Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options
 WorkPointer Backend::broadcast(Tensors& tensors, const c10d::BroadcastOptions& options) {
   return issue(OpType::BROADCAST, "latecomer:broadcast", options, [&](Collective& call) {
     if (root_of(options) != rank_) call.writes(tensors);
-    call.broadcast(only(tensors), root_of(options));
+    call.broadcast(tensors, root_of(options), options.rootTensor);
     return tensors;
   });
 }
@@ -115,8 +115,11 @@ WorkPointer Backend::barrier(const c10d::BarrierOptions& options) {
 WorkPointer Backend::allgather(std::vector<Tensors>& outputs, Tensors& inputs,
                                const c10d::AllgatherOptions& options) {
   return issue(OpType::ALLGATHER, "latecomer:all_gather", options, [&](Collective& call) {
-    call.allgather(only(inputs), call.writes(block_each(only(outputs))));
-    return outputs[0];
+    inputs.size() == 1 ? call.allgather(inputs[0], call.writes(block_each(only(outputs))))
+                       : call.allgather(inputs, outputs);
+    Tensors all;
+    for (const Tensors& list : outputs) all.insert(all.end(), list.begin(), list.end());
+    return all;
   });
 }
 

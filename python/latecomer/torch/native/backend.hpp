@@ -100,9 +100,9 @@ class Backend final : public c10d::Backend {
   Origin origin_of(Collective& collective) const;
   // Gives a step of a longer collective a turn of its own, and waits for it.
   void run(const std::function<void(Collective&)>& plan, Milliseconds timeout);
-  void plan_allreduce(Collective& call, const Tensor& tensor,
+  void plan_allreduce(Collective& call, const Tensors& several,
                       const c10d::AllreduceOptions& options);
-  void plan_sparse_sum(Collective& call, const Tensor& tensor,
+  void plan_sparse_sum(Collective& call, const Tensors& several,
                        const c10d::AllreduceOptions& options);
 
   int root_of(const auto& options) const;

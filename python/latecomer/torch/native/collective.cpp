@@ -184,9 +184,7 @@ void Collective::multiply(const Tensor& source, const Tensor* target, int64_t fi
   add_label("product");
   allgather(source, factors);
   if (!target) return;
-  afterwards([rows = factors.narrow(1, first, count)] {
-    for (int64_t row = 1; row < rows.size(0); ++row) rows[0].mul_(rows[row]);
-  });
+  afterwards([rows = factors.narrow(1, first, count)] { product_in_first_of(rows); });
   copy_afterwards(factors[0].narrow(0, first, count), checked(*target));
 }
 

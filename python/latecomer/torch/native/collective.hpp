@@ -23,12 +23,17 @@ class Collective {
   const Tensors& writes(const Tensors& outputs);
 
   void allreduce(const Tensor& tensor, const c10d::ReduceOp& op);
+  // Each gets the reduction of all of them, on all ranks.
+  void allreduce(const Tensors& several, const c10d::ReduceOp& op);
   void reduce(const Tensor& source, const Tensor& target, const c10d::ReduceOp& op, int root);
   void reduce_scatter(const Tensor& source, const Tensor& target, const c10d::ReduceOp& op);
   void reduce_scatter(const Tensors& blocks, const Tensor& target, const c10d::ReduceOp& op);
   void broadcast(const Tensor& tensor, int root);
+  void broadcast(const Tensors& several, int root, int64_t index_at_root);
   void allgather(const Tensor& source, const Tensor& target);
   void allgather(const Tensor& source, const Tensors& blocks);
+  // Each list gets all of them, rank after rank.
+  void allgather(const Tensors& several, const std::vector<Tensors>& lists);
   void exchange(const Blocks& sends, const Blocks& receives);
   void barrier() { calls_.emplace_back(lc_ibarrier); }
 
@@ -55,6 +60,8 @@ class Collective {
   std::optional<Reduction> reduction(const Tensor& source, const Tensor* target,
                                      const c10d::ReduceOp& op, int64_t first, int64_t count);
   void multiply(const Tensor& source, const Tensor* target, int64_t first, int64_t count);
+  // Will have a row for each of these on each rank.
+  Tensor gathered_rows(const Tensors& several, at::ScalarType type);
   void require_a_block_each(const Tensor& whole, const Tensor& block) const;
   void label_type(const Tensor& tensor);
   Call comparison_of_labels() const;

@@ -97,6 +97,11 @@ inline Elements to_reduce(at::ScalarType type, uint64_t count) {
   throw Error(Error::kArgument, c10::str("the latecomer back end cannot reduce ", type));
 }
 
+inline Tensor product_in_first_of(const Tensor& rows) {
+  for (int64_t row = 1; row < rows.size(0); ++row) rows[0].mul_(rows[row]);
+  return rows[0];
+}
+
 inline lc_op library_op(const c10d::ReduceOp& op, at::ScalarType type) {
   using c10d::ReduceOp;
   require(!c10::isComplexType(type) || op == ReduceOp::SUM || op == ReduceOp::AVG,
