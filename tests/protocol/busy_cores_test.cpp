@@ -20,7 +20,7 @@ class Peer {
     for (int piece = 0; piece < pieces; piece += at_once) {
       now += at_once * kPieceTime;
       for (int i = at_once; i > 0; --i) {
-        const Stamp stamp{.sent = now - 20us - i * kPieceTime, .least_lag = 20us, .delay = 80us};
+        const Stamp stamp{.sent = now - lag - i * kPieceTime, .least_lag = lag, .delay = 80us};
         pacer.handle_arrival(now, 1, stamp, kPiece);
       }
       pacer.handle_caught_up(now);
@@ -35,6 +35,7 @@ class Peer {
 
   Pacer pacer{{}};
   Time now{1s};
+  Duration lag = 20us;
 };
 
 bool leaves_gap_after_delay(Duration waited_here) {
@@ -61,6 +62,13 @@ TEST(BusyCores, AreNotAskedToPackForALinkThatWaitsForThem) {
     EXPECT_FALSE(engine::link_policy(peer.pacer.link()).one_core_is_enough);
     EXPECT_EQ(engine::link_policy(peer.pacer.link()).packs_everything, at_once == 1);
   }
+}
+
+TEST(BusyCores, StillPackForATunnel) {
+  Peer peer;
+  peer.lag = 300us;
+  peer.send(4000, 8);
+  EXPECT_TRUE(engine::link_policy(peer.pacer.link()).packs_everything);
 }
 
 }  // namespace

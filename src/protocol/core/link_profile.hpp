@@ -30,10 +30,12 @@ struct LinkProfile {
     return knows_rate() && 8 * bytes_per_ns < gbit_per_s;
   }
   // On a link that is the limit, a fifth of the payloads wait to be read at most. If more do, the
-  // rate is only that of the node's cores, and the link may be much faster.
+  // rate is only that of the node's cores, and the link may be much faster. A tunnel is slow
+  // either way, since its bytes cost those cores.
   bool surely_slower_than(double gbit_per_s) const {
     constexpr float kMostWaitedShare = 0.3F;
-    return slower_than(gbit_per_s / (waited_share > kMostWaitedShare ? 2.5 : 1));
+    const bool may_be_faster = waited_share > kMostWaitedShare && !runs_in_software();
+    return slower_than(gbit_per_s / (may_be_faster ? 2.5 : 1));
   }
   // Whether packets spend their time in software rather than in switches, as in a tunnel. Every
   // message is then expensive, and needs a core of the node. The kernel's TCP through a switch
