@@ -155,7 +155,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Where did we start?](baseline.md) | The first commit that did the whole step, and its times. |
 | [How to measure on many machines?](many-machines.md) | Each works out the same list of runs. 272 could be had, and 1,000 could not. |
 | [What does the finished round do on real machines?](capped-links-measured.md) | Every run on 32, 128 and 270 machines, against an Open MPI that sleeps while it waits. |
-| [Does the new path hold between machines?](the-new-path-on-machines.md) | The step, its prediction and the faults on 32 machines. |
+| [Does the new path hold between machines?](the-new-path-on-machines.md) | The promises do. On 32 machines it gains nothing, and had lost 15% by no longer packing. |
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
 | [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
 | [What does our own code cost?](engine-costs.md) | Each turn of the running engine is timed, and the model charges what is fitted to its counts. |

@@ -242,3 +242,37 @@ The whole step as four nodes over loopback, on 16 cores; exposed us:
 |---|---|---|
 | the baseline commit | 8,312, 8,610, 8,924 | 5,924, 5,973, 6,007 |
 | 950abc0 | 6,996, 7,045, 7,436 | 4,233, 4,897, 4,923 |
+
+## 32 and 128 machines, at a104a17
+
+Two-core virtual machines with two ranks each, over TCP at 1 to 2 Gb/s. Compute takes 5 ms, and a late rank is 64 ms late.
+The other libraries were tuned on 32 machines, where Open MPI did best with blocking calls when nobody was late.
+Communication in ms on 32 / 128 machines, with private buffers, as the median
+of three runs ([raw](../benchmarks/results/machines/two-core.jsonl)):
+
+| | nobody late | one rank late | always the same one |
+|---|--:|--:|--:|
+| **Latecomer, agreed** | **59 / 85** | **40 / 65** | **38 / 56** |
+| Open MPI | 201 / 283 | 117 / 170 | 130 / 175 |
+| MPICH | 191 / 253 | 137 / 176 | 127 / 168 |
+| Gloo | 127 / 180 | 107 / 151 | 114 / 140 |
+| Latecomer, agreed, library buffers | 57 / 85 | 36 / 67 | 37 / 56 |
+| Latecomer, local | 55 / 83 | 41 / 52 | 28 / 40 |
+| fixed | 55 / 66 | 39 / 49 | 44 / 51 |
+
+The cores carry the packets here, and an agreed step waits for the slowest machine
+([more](what-limits-the-real-step.md)). So we clearly beat fixed only with local completion, when the same rank is
+always late. The last two rows count background work against the step, and one run of fixed failed.
+Another cluster was 1.5 times quicker for every library.
+
+With one rank late on 128 machines, the worst run had:
+
+| | Latecomer | Open MPI | MPICH | Gloo |
+|---|--:|--:|--:|--:|
+| 99th percentile of the whole step, ms | 240 | 417 | 382 | 595 |
+| CPU time a machine and step, ms | 38 | 427 | 412 | 42 |
+| memory a machine, MiB | 68 | 51 | 45 | 59 |
+
+**Failures.** With 1,024 ranks on 128 machines, every survivor had its error within 0.1 s of a kill, 0.9 s of a pause and
+1.7 s of a cut. Getting all ranks back cost another 0.3 to 1.4 s, and no promise was broken
+([raw](../benchmarks/results/machines/two-core-faults-and-rejoins.jsonl)). Added delay, 1% loss and a capped link caused no error.

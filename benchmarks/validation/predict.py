@@ -5,8 +5,8 @@
     predict.py compare PREDICTED RUNS...
 
 The plans and the runs are those of benchmarks/machines.py. Only Latecomer and its fixed schedules
-can be simulated. A run belongs to a prediction if it has the same contender, machines, workload and
-settings, whatever its length.
+can be simulated. A run belongs to a prediction if it has the same case, contender, machines, workload
+and settings, whatever its length.
 """
 
 import argparse
@@ -72,8 +72,8 @@ def read_records(*paths):
 
 
 def identity(record):
-    return (record["machines"], record["contender"], record["command"], record["env"],
-            re.sub(r" --steps \d+", "", record["workload_options"]))
+    return (record["machines"], record["case"], record["contender"], record["command"],
+            record["env"], re.sub(r" --steps \d+", "", record["workload_options"]))
 
 
 def compare(options):
