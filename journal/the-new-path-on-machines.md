@@ -36,7 +36,7 @@ We did not trace them. Paths here [have stalled for that long before](bypass.md)
 
 ## Packing had stopped
 
-The new code sent 5% more bytes. [Busy cores](claiming-the-root.md) make a fast link seem slow, so a node whose payloads often wait to be read had been told to doubt its link's rate, and not to pack.
+The new code sent 5% more bytes. Busy cores make a fast link seem slow, so a node whose payloads often wait to be read had been told to doubt its link's rate, and not to pack.
 In a tunnel they always wait. There a piece of 64 KiB fits one packet of 60,000 bytes if it is packed, and needs two if not, at 78 us each end. We take that for why 5% of the bytes cost so much time.
 Now a node does not doubt a link whose round trip shows that it runs in software. Nothing else differs between the first two columns ([raw](../benchmarks/results/machines/new-path-packing.jsonl)):
 
@@ -58,13 +58,13 @@ We calibrated the very machines, and had [the predictions](../benchmarks/validat
 
 | | Latecomer | | `grid-agreed` | |
 |---|--:|--:|--:|--:|
-| no cap | 75 / 106 | +41% | 90 / 95 | +6% |
+| no cap | 75 / 106 | +42% | 90 / 95 | +6% |
 | no cap, one late | 61 / 68 | +10% | 64 / 56 | -13% |
 | all at 400 | 276 / 263 | -5% | 199 / 265 | +33% |
 | all at 400, one late | 129 / 151 | +17% | 171 / 188 | +10% |
 
 The -5% is luck: without its stalls that row takes 185. Under the cap, `calibrate` charged the tunnel 4.8 ns a byte where it had found 1.0, and saw some links at half their rate. We suspect that it takes waiting in the cap's queue for both.
-The one slow link was not predicted. `predict.py compare` had pooled the capped runs with the uncapped ones, as their commands are the same. It now goes by the case too.
+The capped grid warmed up for 6 steps, and for 20 in the model. The one slow link was not predicted. `predict.py compare` had pooled the capped runs with the uncapped ones, as their commands are the same. It now goes by the case too.
 
 ## The promises
 
