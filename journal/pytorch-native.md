@@ -31,6 +31,21 @@ Beside Gloo, by `benchmarks/torch_sums.py`: two ranks on two cores of a busy mac
 
 Later jobs, with more load, were up to twice as slow between nodes: see the comparison's figures below. A long sum is one call of the library on the tensor itself, so its differences are not the binding's.
 
+## On a quiet machine
+The three jobs behind the manual's table, in ms a DDP step. For single sums, its median and range are the three jobs.
+
+| Nodes, cores | Gloo | `gloo:4:2` | Latecomer | `latecomer:4` | none |
+|---|--:|--:|--:|--:|--:|
+| 1, 8 | 136.3, 124.1, 141.4 | 131.8, 139.3, 141.5 | 81.5, 75.5, 113.9 | 81.8, 73.2, 95.8 | 49.9, 49.9, 52.8 |
+| 1, 16 | 156.1, 133.4, 133.3 | 147.5, 117.0, 133.6 | 74.8, 77.2, 92.0 | 83.0, 85.4, 95.7 | 62.8, 55.6, 66.0 |
+| 8, 8 | 151.9, 128.1, 158.8 | 154.6, 152.8, 165.1 | 157.8, 146.1, 158.2 | 188.2, 145.2, 177.2 | 79.9, 64.0, 70.8 |
+| 8, 16 | 141.1, 137.9, 133.7 | 137.7, 122.2, 125.9 | 134.8, 135.5, 124.9 | 116.8, 124.4, 129.1 | 61.8, 51.7, 53.2 |
+
+The third row misses our aim, never to be slower than Gloo. A bucket is one call of the library on its own memory, so we suspect the library's processor time for each byte between nodes. We have not profiled it.
+
+## Several tensors a rank
+Gloo adds a rank's tensors first, which rounds twice. We gather them all, and every rank reduces them with the library's exact kernels (`lc_reduce_rows`). That moves far more bytes, for a form that only a group's methods offer.
+
 ## Why the wrappers of futures stay
 The plan was to delete them. The prototype's gate needs to know only that Python has taken a future: a later collective then waits in its call until that future's callbacks have returned. That fails in two ways.
 
