@@ -347,6 +347,13 @@ TEST(Footprint, ARunThatDoesNotFitIsRefusedWithAnEstimate) {
               testing::ThrowsMessage<Error>(testing::ContainsRegex("about [0-9.]+ GiB.*1.0 GiB")));
 }
 
+TEST(Footprint, AFaultInAJobTooLargeToRecoverIsRefusedBeforeItsWarmUp) {
+  Scenario scenario = small_job("calm", 1 << 21);
+  scenario.faults = {parse_fault("kill:0@1", scenario.workload)};
+  EXPECT_THAT([&] { refuse_if_too_large(scenario, UINT64_MAX); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("ranks at most")));
+}
+
 TEST(Simulation, TwoSmallValuesThatAreIssuedTogetherShareTheirMessages) {
   Scenario scenario = small_job("one-late", 1024);
   scenario.warmup_steps = 10;

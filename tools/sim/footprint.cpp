@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "baselines/baselines.hpp"
+#include "protocol/recovery/rank_set.hpp"
 
 namespace lc::sim {
 namespace {
@@ -21,6 +22,7 @@ constexpr double kNodeBytes = 22 * kKiB;
 constexpr double kRankBytes = 1 * kKiB;
 constexpr double kRankBytesForHalo = 6 * kKiB;
 constexpr double kRankBytesForFaults = 48 * kKiB;
+constexpr double kPairBytesForFaults = 1;  // Each rank has several bitmaps of all ranks.
 constexpr double kMessageBytes = 400;
 constexpr double kRecordedMessageBytes = 800;
 constexpr double kTrainBytes = 64;
@@ -30,6 +32,11 @@ constexpr double kGiB = 1024.0 * kMiB;
 double vectors_sent(const Scenario& scenario) {
   const bool doubling = scenario.algorithm() == baselines::kDoubling;
   return doubling ? std::log2(scenario.nodes()) + 1 : 2;
+}
+
+double rank_bytes_for_faults(const Scenario& scenario) {
+  if (scenario.faults.empty()) return 0;
+  return kRankBytesForFaults + scenario.workload.ranks * kPairBytesForFaults;
 }
 
 uint64_t machine_available_bytes() {
@@ -66,7 +73,7 @@ uint64_t footprint_bytes(const Scenario& scenario) {
       kNodeBytes + trains * kTrainBytes +
       messages * (kMessageBytes + (scenario.recorded_step ? kRecordedMessageBytes : 0));
   const double rank_bytes = kRankBytes + (workload.halo_bytes > 0 ? kRankBytesForHalo : 0) +
-                            (scenario.faults.empty() ? 0 : kRankBytesForFaults) +
+                            rank_bytes_for_faults(scenario) +
                             (scenario.recorded_step ? 8 * kRecordedMessageBytes : 0);
   const double total = kProcessBytes + (scenario.threads - 1) * kThreadBytes +
                        workload.nodes() * node_bytes + workload.ranks * rank_bytes;
@@ -94,6 +101,10 @@ void advise_huge_pages(uint64_t bytes) {
 }
 
 void refuse_if_too_large(const Scenario& scenario, uint64_t available_bytes) {
+  if (!scenario.faults.empty() && scenario.workload.ranks > protocol::recovery::kMaxRanks) {
+    throw Error(LC_ERR_ARGUMENT, fmt::format("--fault: recovery is built for {} ranks at most",
+                                             protocol::recovery::kMaxRanks));
+  }
   const uint64_t needed = footprint_bytes(scenario);
   if (needed <= available_bytes) return;
   throw Error(LC_ERR_RESOURCE,

@@ -1,10 +1,7 @@
 #include "sim/node/watchdogs.hpp"
 
-#include <fmt/format.h>
-
 #include <numeric>
 
-#include "base/error.hpp"
 #include "base/hash.hpp"
 
 namespace lc::sim {
@@ -16,10 +13,6 @@ Watchdogs::Watchdogs(World& world, std::span<const std::unique_ptr<Node>> nodes)
       nodes_(nodes),
       timing_(world.scenario.timeout, world.scenario.timeout),
       members_(world.layout.rank_count()) {
-  if (members_.size() > recovery::kMaxRanks) {
-    throw Error(LC_ERR_ARGUMENT, fmt::format("--fault: recovery is built for {} ranks at most",
-                                             recovery::kMaxRanks));
-  }
   std::iota(members_.begin(), members_.end(), 0);
   const auto layout = std::make_shared<protocol::Layout>(world.layout);
   for (const auto& node : nodes) {
