@@ -135,7 +135,7 @@ def parse_options():
     parser.add_argument("--steps", type=int, default=12)
     parser.add_argument("--nodes", type=int, default=256)
     parser.add_argument("--row-nodes", type=int, default=8, help="as the library chooses among 1,024")
-    parser.add_argument("--piece-bytes", type=int, default=45056, help="likewise")
+    parser.add_argument("--piece-bytes", type=int, default=65536, help="likewise")
     parser.add_argument("--engines", type=int, default=3, help="as on a node of eight ranks")
     parser.add_argument("--workload", default="karsvik")
     parser.add_argument("--slowdown", type=float, default=400, help="of the clock that the library reads; 1 checks the method, among a few nodes")

@@ -153,15 +153,15 @@ TEST(Selector, DoesNotTakeABusyCardForASocket) {
   EXPECT_EQ(job.piece_bytes(), 64 * kKiB);
 }
 
-TEST(Selector, ShortensACardsPiecesIfSeveralEnginesShareThem) {
-  Job job(kCardRoundTrip, 256, {.engines = 3});
-  EXPECT_EQ(job.piece_bytes(), 44 * kKiB);
-  job.run(8, 700us);
-  EXPECT_EQ(job.piece_bytes(), 44 * kKiB);
-  EXPECT_TRUE(is_divided(job.operation_of(4 * kMiB), 3));
-  job.run(8, 400us, 0us, 1200 * kKiB);
-  EXPECT_TRUE(is_divided(job.operation_of(1200 * kKiB), 3));
-  EXPECT_EQ(job.piece_bytes(64 * kKiB), 8 * kKiB);
+TEST(Selector, GivesSeveralEnginesTheSamePiecesAsOne) {
+  for (const uint64_t bytes : {4 * kMiB, 3 * kMiB, 1200 * kKiB, 512 * kKiB}) {
+    Job one(kCardRoundTrip, 256, {.engines = 1});
+    Job three(kCardRoundTrip, 256, {.engines = 3});
+    one.run(8, 400us, 0us, bytes);
+    three.run(8, 400us, 0us, bytes);
+    EXPECT_EQ(three.piece_bytes(bytes), one.piece_bytes(bytes));
+    EXPECT_TRUE(is_divided(three.operation_of(bytes), 3)) << bytes;
+  }
 }
 
 TEST(Selector, KeepsACardsPiecesWithinItsSlots) {

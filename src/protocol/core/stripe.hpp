@@ -15,11 +15,11 @@ inline constexpr uint32_t kMostEngines = 4;
 inline constexpr uint64_t kLeastDividedBytes = scaled(512 * kKiB);
 
 // Only an allreduce is divided: an engine that has all its results then knows that no node needs
-// more of its sums. Each stripe must have four rounds (grid.hpp), or lateness shows too late in it.
+// more of its sums. Each stripe must have a round (grid.hpp).
 inline bool is_divided(const Operation& operation, uint32_t engines) {
   return engines > 1 && operation.call.kind == Kind::kAllreduce &&
          operation.bytes() >= kLeastDividedBytes &&
-         operation.piece_count() >= 4 * (engines - 1) * operation.plan.row_nodes;
+         operation.piece_count() >= (engines - 1) * operation.plan.row_nodes;
 }
 
 // One of a node's engines for a communicator. Their `count` is the same on every node.

@@ -63,7 +63,6 @@ void Selector::choose(size_t size) {
   if (!round_trip_) return;
   History& history = histories_[size];
   history.conditions.round_trip = *round_trip_;
-  history.conditions.striped = engine_count(layout_, tuning_) > 1;
   history.conditions.costly_sends = hop_.sends() <= HopLength::kMostSends / 2;
   history.conditions.ranks_per_node = layout_.rank_count() / layout_.node_count();
   const uint64_t call_bytes = history.call_bytes > 0 ? history.call_bytes : uint64_t{1} << size;

@@ -4,7 +4,6 @@
 
 #include "protocol/core/hierarchy.hpp"
 #include "protocol/core/link_profile.hpp"
-#include "protocol/core/stripe.hpp"
 
 namespace lc::protocol {
 
@@ -36,14 +35,8 @@ constexpr double kPassesWhenLate = 0.75;
 
 // For a whole operation.
 constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
-// Smaller ones are more than the engine can keep up with, and the sum of a larger one fits no slot.
+// Smaller ones are more than engines can keep up with, and the sum of a larger one fits no slot.
 constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
-// Two engines keep up with shorter ones, which shorten every sum and hop: see
-// journal/cheap-messages.md. They share only a vector of eight rounds, which is worth much shorter
-// pieces still.
-constexpr uint64_t kLongestStripedPieceBytes = 44 * kKiB;
-constexpr uint64_t kLeastStripedRounds = 8;
-constexpr uint64_t kLeastStripedPieces = 64;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
 // Less than this is not worth a message in a tunnel, even to spread the load.
 constexpr double kLeastShareBytes = 4 * kKiB;
@@ -69,15 +62,6 @@ double short_vector_factor(uint64_t call_bytes) {
   return std::ldexp(1, -static_cast<int>(std::bit_width(kOperationBytes / call_bytes)) / 3);
 }
 
-uint64_t striped_piece_bytes(uint64_t call_bytes, uint32_t node_count) {
-  const uint32_t row = node_count <= kLongRowNodes ? node_count : kShortRowNodes;
-  const uint64_t pieces = std::max(kLeastStripedPieces, kLeastStripedRounds * row);
-  // A longer call is cut into equal operations.
-  const uint64_t operation_bytes = call_bytes / ceil_div(call_bytes, kOperationBytes);
-  if (operation_bytes >= pieces * kLongestStripedPieceBytes) return kLongestStripedPieceBytes;
-  return std::bit_floor(std::min(kLongestStripedPieceBytes, call_bytes / kLeastStripedPieces));
-}
-
 double piece_bytes_when_calm(double call_bytes, double bytes_per_ns, double added_bytes,
                              bool costly_sends, uint32_t node_count) {
   const bool cores_limit = costly_sends && bytes_per_ns >= kLeastBytesPerNanosecondOfCores;
@@ -89,8 +73,6 @@ double piece_bytes_when_calm(double call_bytes, double bytes_per_ns, double adde
 
 double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool over_sockets,
                          uint32_t node_count) {
-  if (conditions.striped && !over_sockets && call_bytes >= kLeastDividedBytes)
-    return striped_piece_bytes(call_bytes, node_count);
   const double factor =
       short_vector_factor(std::max(call_bytes, over_sockets ? 0 : conditions.train_bytes));
   const double passes = conditions.one_node_late ? kPassesWhenLate : kPasses;

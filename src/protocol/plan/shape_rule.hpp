@@ -30,7 +30,6 @@ struct Conditions {
   // Of the calls that are in flight with it, as the parts of one vector are, if that is more.
   uint64_t train_bytes = 0;
   uint32_t ranks_per_node = 1;
-  bool striped = false;       // Whether several engines of each node share a long vector.
   bool costly_sends = false;  // Whether one is a large part of a hop: see hop_length.hpp.
 };
 
