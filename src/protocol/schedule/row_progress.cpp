@@ -62,7 +62,10 @@ void RowProgress::judge_last_node(bool arriving) {
       nodes_, [](const Node& node) { return node.ranks > 0 && node.pieces == 0; });
   uint32_t rounds = pieces_owned_;  // That all others have sent.
   for (const Node& node : nodes_) {
-    if (node.pieces > 0) rounds = std::min(rounds, node.pieces);
+    if (node.pieces == 0) continue;
+    // Raw pieces come in quick succession, so a few of another late node's are no lead.
+    if (node.sends_ahead && node.pieces < pieces_owned_) return;
+    rounds = std::min(rounds, node.pieces);
   }
   // One round is no lead, unless the node has said by its sums ahead that it is late.
   const uint32_t least_rounds = last->sends_ahead ? std::min(2U, pieces_owned_) : 2;
