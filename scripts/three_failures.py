@@ -92,7 +92,7 @@ def pacing(lab):
     """Bursts of other traffic hit links at random. What do the step and a bystander take?"""
     folder = lab.workload("karsvik")
     runs = {window: lab.start(folder, "--pacing", window, "--victim-us", 100, "--warmup", 2,
-                              "--piece-bytes", "32K", "--row-nodes", 32)
+                              "--piece-bytes", "32K", "--row-nodes", 32, "--engines", 1)
             for window in ("off", "2M", "256K", "32K", "auto")}
     columns = "mean_step_us", "p99_victim_us"
     return {window: {column: run.result()[column] for column in columns}

@@ -19,7 +19,7 @@ Scenario job_with(const EngineCosts& costs) {
   Scenario scenario = small_job("calm", 8 * kNodes);
   scenario.warmup_steps = 3;  // Until every peer has been granted slots.
   scenario.play.baseline = "grid-agreed";
-  scenario.choices.tuning = {.piece_bytes = kMiB / kPieces, .row_nodes = kNodes};
+  scenario.choices.tuning = {.piece_bytes = kMiB / kPieces, .row_nodes = kNodes, .engines = 1};
   // Further halo blocks of a message would be charged as pieces.
   scenario.choices.tuning.disabled = protocol::parse_mechanisms("merged-messages");
   scenario.engine_costs = {{baselines::kGridAgreed, costs}};

@@ -81,6 +81,7 @@ TEST(Simulation, AnyBuffersAndPartsGiveRightSums) {
 
 TEST(Simulation, ASumInPlaceIsCopiedOutAsEarlyAsAnyOther) {
   Scenario scenario = small_job("one-late", 128);
+  scenario.workload.vector_bytes = 4 * kMiB;  // A shorter copy hides behind the slowest node.
   const auto step_with = [&](workload::Buffers buffers) {
     scenario.play.buffers = buffers;
     return figure(scenario, "mean_step_us");
