@@ -59,8 +59,6 @@ class NodeCores {
   // The rest is done on the engine's core. These two return whether there was any such work.
   virtual bool run_task() = 0;
   virtual bool fold_final(Seq last) = 0;
-  // Does a task that has been prepared and is not to be posted.
-  virtual void run_unposted_task(uint32_t place) = 0;
   // In the form of sum/packing.hpp. Nothing if that would save too little.
   virtual protocol::Payload pack(const protocol::Payload& doubles) = 0;
   virtual bool seem_mostly_zeros(const protocol::Payload& doubles) = 0;

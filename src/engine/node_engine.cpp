@@ -26,9 +26,8 @@ bool NodeEngine::poll(Time now) {
   for (Watch& watch : watches_) progressed |= poll_operation(now, watch);
   if (busy()) progressed |= collect_tasks(now);
   if (poll_timeout() <= now) participant().handle_timeout(now);
-  progressed |= post_tasks(now);
   send_held();
-  return progressed;
+  return post_tasks() || progressed;
 }
 
 Time NodeEngine::poll_timeout() const {
@@ -269,23 +268,18 @@ bool NodeEngine::collect_tasks(Time now) {
     const uint32_t place = std::countr_zero(rest);
     occupied_ &= ~TaskQueue::bit(place);
     node_.tally.add(Event::kCollectTask);
-    finish_task(now, place);
+    ReduceTask& task = posted_[place];
+    if (Payload output = node_.cores.take_output(place, task)) {
+      participant().handle_task_done(now, task, std::move(output));
+    } else {
+      abort("a malformed partial sum or packed piece was received");
+    }
+    task.addends.clear();
   }
   return finished != 0;
 }
 
-void NodeEngine::finish_task(Time now, uint32_t place) {
-  ReduceTask& task = posted_[place];
-  if (Payload output = node_.cores.take_output(place, task)) {
-    participant().handle_task_done(now, task, std::move(output));
-  } else {
-    abort("a malformed partial sum or packed piece was received");
-  }
-  task.addends.clear();
-}
-
-bool NodeEngine::post_tasks(Time now) {
-  bool summed = false;
+bool NodeEngine::post_tasks() {
   uint32_t posted = 0;
   while (may_have_tasks_ && busy() && occupied_ != TaskQueue::bit(TaskQueue::kPlaces) - 1) {
     std::optional<ReduceTask> task = participant_.poll_task(Priority::kNeeded);
@@ -298,19 +292,12 @@ bool NodeEngine::post_tasks(Time now) {
     const uint32_t place = std::countr_one(occupied_);
     if (place == posted_.size()) posted_.emplace_back();
     node_.cores.prepare_task(place, posted_[place] = std::move(*task));
-    if (posted_[place].on_engine) {
-      node_.tally.add(Event::kOwnWork);
-      node_.cores.run_unposted_task(place);
-      finish_task(now, place);
-      summed = true;
-      continue;
-    }
     occupied_ |= TaskQueue::bit(place);
     node_.tally.add(Event::kPostTask);
     node_.tasks.post(place);
     ++posted;
   }
-  if (posted == 0 || !node_.cores.any_rank_sleeps()) return posted > 0 || summed;
+  if (posted == 0 || !node_.cores.any_rank_sleeps()) return posted > 0;
   // The engine takes one itself, sooner than a sleeper could.
   const uint32_t workers = std::min(node_.tasks.waiting(), node_.core_count);
   if (workers > 1) node_.cores.wake_ranks(workers - 1);

@@ -158,8 +158,7 @@ class NodeEngine final : protocol::NodeIo {
   bool poll_folds(Time now, Watch& watch);
   bool report_if_folded(Time now, const Watch& watch, uint32_t position);
   bool collect_tasks(Time now);
-  void finish_task(Time now, uint32_t place);
-  bool post_tasks(Time now);
+  bool post_tasks();
   void hold(protocol::Envelope&& envelope);
   void send_held();
   void pack_if_worthwhile(protocol::Message& message);

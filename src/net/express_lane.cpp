@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/x.hpp"
 #include "net/auth.hpp"
 
 namespace lc::net {
@@ -33,7 +32,7 @@ void ExpressLane::queue(JobRank to, ByteView head) {
 }
 
 bool ExpressLane::send_and_keep_copy(Time now, JobRank to, ByteView head) {
-  if (sizeof kNumbered + sizeof(DatagramCopies::Header) + head.size() > X(DGRAM, 1300))
+  if (sizeof kNumbered + sizeof(DatagramCopies::Header) + head.size() > kSharedPacketBytes)
     return false;
   const std::optional<DatagramCopies::Header> header = copies_.keep(now, to, head);
   if (!header) return false;

@@ -6,7 +6,6 @@
 
 #include "base/cache.hpp"
 #include "base/clock.hpp"
-#include "base/x.hpp"
 #include "base/yield_budget.hpp"
 
 namespace lc::runtime {
@@ -67,7 +66,7 @@ bool Spinner::goes_on(Time now) {
 
 bool Spinner::spin(Time now) {
   if (!goes_on(now)) return false;
-  if (own_core_ && now - idle_since_ < 1us * long(yield_budget.allows(now) ? X(YIELD, 20) : X(SLEEP, 20))) {
+  if (own_core_ && !has_waited_long(now)) {
     relax();
     return true;
   }

@@ -7,7 +7,6 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
-#include "base/x.hpp"
 #include "engine/rules.hpp"
 #include "engine/turn.hpp"
 #include "runtime/turn_timer.hpp"
@@ -100,17 +99,23 @@ void ProgressEngine::run() {
   // send.
   prefer_short_time_slices();
   Spinner spinner(deps_.core_budget.spare_cores, engine::spin_time(deps_.core_budget.spare_cores));
-  for (bool naps = false; !stopping_;) {
-    const Time now = monotonic_now();
-    const bool leased = is_leased(now);
-    naps = leased ? naps && lease_.allows_nap(now) : work(spinner);
-    if (naps) {
-      lease_given_back_.sleep_unless([&] { return !lease_.allows_nap(now); },
-                                     engine::DriverLease::kNap);
-    } else if (leased) {
+  while (!stopping_) {
+    if (const Time now = monotonic_now(); is_leased(now)) {
       lease_given_back_.sleep_unless([&] { return !is_leased(now); },
                                      lease_.time_to_next_look(now));
+      continue;
     }
+    // Without the lock: a rank that is given the core may keep it for milliseconds, and meanwhile
+    // come to drive.
+    const bool may_sleep = !spinner.spin(monotonic_now());
+    if (is_leased(monotonic_now())) continue;
+    const std::lock_guard lock(turn_mutex_);
+    try {
+      if (take_threads_turn(may_sleep)) spinner.note_progress();
+    } catch (const std::exception& error) {
+      abort_all(error);
+    }
+    if (failure_) std::this_thread::sleep_for(kLongestSleep);
   }
   try {
     const std::lock_guard lock(turn_mutex_);
@@ -118,49 +123,6 @@ void ProgressEngine::run() {
   } catch (const std::exception&) {
     // The watchdog also tells the peers that this process has ended.
   }
-}
-
-// Returns whether the thread may nap.
-bool ProgressEngine::work(Spinner& spinner) {
-  // Without the lock: a rank that is given the core may keep it for milliseconds, and meanwhile
-  // come to drive.
-  const bool has_spun = !spinner.spin(monotonic_now());
-  const Time now = monotonic_now();
-  if (is_leased(now)) return false;
-  const std::lock_guard lock(turn_mutex_);
-  try {
-    // Between calls, it would spin on the core of a rank that computes.
-    const bool in_the_way = X(NOSPIN, 1) && deps_.core_budget.own_core && !deps_.core_budget.spare_cores;
-    const bool naps = lease_.allows_nap(now) && !has_work();
-    if (take_threads_turn(!naps && (has_spun || (in_the_way && !has_work()))))
-      spinner.note_progress();
-    if (naps && !has_work()) return true;
-  } catch (const std::exception& error) {
-    abort_all(error);
-  }
-  if (failure_) std::this_thread::sleep_for(kLongestSleep);
-  return false;
-}
-
-bool ProgressEngine::has_work() const {
-  const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
-  return failure_ || std::ranges::any_of(drivers_.awake(), is_busy) || has_unsent();
-}
-
-bool ProgressEngine::has_unsent() const {
-  return pacer_.has_envelopes() || transport_->backlog_bytes() > 0;
-}
-
-// Some providers of libfabric move nothing unless they are polled.
-void ProgressEngine::note_call(bool brief) {
-  if (lease_.note_call(brief && over_tcp_ && X(NAP, 1))) lease_given_back_.wake();
-}
-
-// Another node may wait for a commit that this one has yet to pass on.
-void ProgressEngine::note_return() {
-  if (!lease_.has_only_brief_calls()) return;
-  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
-  if (lock && has_unsent()) hand_back();
 }
 
 // Ranks usually wait again just after they have staged. A turn that wrote all they have left would
@@ -247,7 +209,10 @@ void ProgressEngine::end_io() {
   lenders_have_left_ = true;
   if (--io_threads_at_work_ > 0) return;
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
-  if (!lock || has_work()) hand_back();
+  const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
+  if (!lock || pacer_.has_envelopes() || transport_->backlog_bytes() > 0 ||
+      std::ranges::any_of(drivers_.awake(), is_busy))
+    hand_back();
 }
 
 // The transport and the pacer may be in the middle of a change, and a message may have been lost,

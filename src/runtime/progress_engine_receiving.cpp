@@ -20,16 +20,6 @@ Time ProgressEngine::time_of_arrival(bool has_payload) {
   return now_;
 }
 
-// A report tells how long ago its ranks arrived. If it has lain in the socket while this node's
-// rank was late, they would seem as late.
-void ProgressEngine::age_report(Time now) {
-  protocol::Message& message = incoming_.message;
-  if (!message.annex || !std::holds_alternative<protocol::Report>(message.topic)) return;
-  protocol::Observer seen;
-  seen.add(now - pacer_.time_unread(now, incoming_.stamp), message.seen());
-  message.annex = incoming_parts_.annex(message.value(), seen.at(now));
-}
-
 void ProgressEngine::prefetch(JobRank from) const {
   pacer_.prefetch(from);
   for (const CommDriver& driver : drivers_.awake() | std::views::take(2)) driver.prefetch(from);
@@ -58,7 +48,6 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   tally_.add(engine::receiving_of(message), message);
   pacer_.handle_arrival(now, from, incoming_.stamp, message.payload ? message.payload->bytes : 0);
   if (!incoming_.stamp.has_message()) return;
-  if (lease_.has_only_brief_calls() && deps_.core_budget.own_core) age_report(now);
   const CommId id = incoming_.comm;
   if (CommDriver* driver = find(id)) {
     driver->handle_message(now, from, std::move(message));

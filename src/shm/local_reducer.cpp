@@ -1,6 +1,5 @@
 #include "shm/local_reducer.hpp"
 
-#include "base/x.hpp"
 #include "sum/packing.hpp"
 #include "sum/work_timer.hpp"
 
@@ -39,7 +38,7 @@ bool LocalReducer::run_task_of(uint32_t engine) {
 void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   TaskBoard::ReduceTask& task = board.at(place);
   if (task.kind != TaskKind::kUnpack) {
-    run_sum(task, /*on_engine=*/false);
+    run_sum(task);
   } else if (!sum::unpack(memory_.at(task.inputs[0].address, task.inputs[0].bytes),
                           memory_.at(task.output.address, task.output.bytes))) {
     task.output.bytes = TaskBoard::kFailed;
@@ -47,14 +46,13 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   board.finish(place);
 }
 
-void LocalReducer::run_sum(TaskBoard::ReduceTask& task, bool on_engine) {
+void LocalReducer::run_sum(TaskBoard::ReduceTask& task) {
   auto& [operands, writer] = workspace_;
   operands.clear();
   for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count))
     operands.push_back({input.form, memory_.at(input.address, input.bytes)});
   const std::span<std::byte> out = memory_.at(task.output.address, task.output.bytes);
-  // No other core will read the engine's partials.
-  const std::span room = on_engine && (task.output.form == sum::Form::kPartial || X(CACHED, 0)) ? out : writer.room_for(out, task.count * sum::element_bytes(task.reduction.type));
+  const std::span room = writer.room_for(out, task.count * sum::element_bytes(task.reduction.type));
   sum::WorkTimer timer(sum::TimedWork::kSum);
   const auto bytes = sum::combine(task.reduction, task.count, operands, task.output.form, room);
   timer.note_sum(task.reduction, task.count, operands, task.output.form, bytes);

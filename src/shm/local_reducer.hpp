@@ -22,7 +22,6 @@ class LocalReducer {
   // A rank takes any engine's task, and an engine only its own.
   bool run_task();
   bool run_task_of(uint32_t engine);
-  void run_sum(TaskBoard::ReduceTask& task, bool on_engine);
   // Likewise for takes.
   bool run_take(engine::TakeOrder order);
   bool run_take_of(uint32_t engine);
@@ -39,6 +38,7 @@ class LocalReducer {
 
  private:
   void run_claimed_task(TaskBoard& board, uint32_t place);
+  void run_sum(TaskBoard::ReduceTask& task);
   // Returns the take that it has done, if any.
   std::optional<engine::Take> run_take_of(uint32_t engine, engine::TakeOrder order);
 

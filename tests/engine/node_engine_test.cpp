@@ -27,7 +27,6 @@ class IdleNode : public NodeMemory, public NodeCores, public NodeLink {
   void wake_ranks(uint32_t) override {}
   void wake_engine(uint32_t) override {}
   bool run_task() override { return false; }
-  void run_unposted_task(uint32_t) override {}
   bool fold_final(Seq) override { return false; }
   Payload pack(const Payload&) override { return {}; }
   bool seem_mostly_zeros(const Payload&) override { return false; }

@@ -57,7 +57,6 @@ struct ReduceTask {
   // A result that is in doubt (sum/reduction.hpp) has no bytes.
   bool final;
   Kind kind = Kind::kSum;
-  bool on_engine = false;  // It is too short to be worth passing to another core.
 
   uint32_t ranks() const {
     uint32_t total = 0;

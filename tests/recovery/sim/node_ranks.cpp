@@ -101,17 +101,13 @@ NodeRanks::Job NodeRanks::claim_job(Worker& worker) {
   return claim_fold(worker.posted, /*early=*/true);
 }
 
-void NodeRanks::run_unposted_task(uint32_t place) {
-  auto& [task, output] = places_.at(place);
-  output = operations_[task.seq - 1].run(task);
-  results_.note_finished(task, world_.operation(task.seq), output);
-}
-
 NodeRanks::Job NodeRanks::claim_task() {
   const std::optional<uint32_t> place = queue_.claim();
   if (!place) return nullptr;
   return [this, place = *place] {
-    run_unposted_task(place);
+    auto& [task, output] = places_.at(place);
+    output = operations_[task.seq - 1].run(task);
+    results_.note_finished(task, world_.operation(task.seq), output);
     queue_.finish(place);
     wake_engine_();
   };

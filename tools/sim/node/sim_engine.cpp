@@ -74,10 +74,6 @@ void SimEngine::wake_engine(uint32_t number) {
 
 bool SimEngine::run_task() { return start_work(node_.memory.claim_task_of(number_)); }
 
-void SimEngine::run_unposted_task(uint32_t place) {
-  packing_ = packing_ + node_.memory.effort_of({number_, place});
-}
-
 bool SimEngine::fold_final(Seq /*last*/) { return start_work(node_.memory.claim_final()); }
 
 Payload SimEngine::pack(const Payload& doubles) { return node_.memory.pack(doubles, packing_); }

@@ -70,7 +70,6 @@ class SimEngine final : engine::NodeCores, engine::NodeLink, engine::LandedBodie
   void wake_ranks(uint32_t count) override;
   void wake_engine(uint32_t number) override;
   bool run_task() override;
-  void run_unposted_task(uint32_t place) override;
   bool fold_final(Seq last) override;
   protocol::Payload pack(const protocol::Payload& doubles) override;
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;

@@ -63,7 +63,6 @@ class SimMemory final : public engine::NodeMemory {
   engine::StripeBoard& stripes() { return stripes_; }
   engine::TaskQueue& tasks(uint32_t number) { return tasks_[number].queue; }
   void prepare_task(Work::TaskPlace place, const protocol::ReduceTask& task);
-  Effort effort_of(Work::TaskPlace place) { return work_at(place).effort; }
   protocol::Payload take_output(Work::TaskPlace place) { return std::move(work_at(place).output); }
   engine::TakeBoard& takes(uint32_t number) { return tasks_[number].takes; }
   // What a rank pays to seal so many bytes that it has made.
