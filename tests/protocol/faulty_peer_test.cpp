@@ -69,6 +69,22 @@ TEST_F(FaultyPeer, AButterflySumsOnlyItsPartnersWholeGroupAndThatOnce) {
   EXPECT_FALSE(participant->poll_task(Priority::kNeeded));
 }
 
+TEST_F(FaultyPeer, AButterflyTakesAResultOnlyFromTheNodeThatItGaveThePiece) {
+  butterfly = true;
+  piece_bytes = kMiB;
+  enter(Algorithm::kLatecomer, Kind::kAllreduce, kMiB / 8);
+  ASSERT_EQ(operation.piece_count(), 2);
+  receive(1, Result{1}, piece());
+  for (const uint32_t index : {0, 1}) participant->handle_local({}, seq, index, addend());
+  receive(2, Result{1}, piece());
+  receive(1, Result{0}, piece());
+  EXPECT_FALSE(participant->poll_task(Priority::kNeeded));
+
+  for (int times = 0; times < 2; ++times) receive(1, Result{1}, piece());
+  EXPECT_EQ(participant->poll_task(Priority::kNeeded).value().kind, ReduceTask::Kind::kUnpack);
+  EXPECT_FALSE(participant->poll_task(Priority::kNeeded));
+}
+
 TEST_F(FaultyPeer, MayDeclineAnOperationWhoseEntryAnExceptionCutShort) {
   participant.emplace(layout, 0, ledger, host(), Participant::Options{.role = {.count = 3}});
   piece_bytes = kLeastDividedBytes / 32;

@@ -67,6 +67,7 @@ struct RandomJob {
   bool cancels = false;
   bool repeats = false;  // The agreement's messages come twice.
   bool butterfly = false;
+  uint32_t hop_bytes = Tuning{}.hop_bytes;
 };
 
 inline void run_random_job(uint64_t seed, RandomJob job) {
@@ -89,6 +90,7 @@ inline void run_random_job(uint64_t seed, RandomJob job) {
   tuning.small_bytes = job.small_bytes;
   if (job.claims) tuning.row_nodes = ranks_by_node.size();
   tuning.butterfly = job.butterfly;
+  tuning.hop_bytes = job.hop_bytes;
 
   std::deque<Inputs> inputs;
   std::vector<Time> clock(ranks_by_node.size());

@@ -96,6 +96,20 @@ TEST(Selector, TakesAButterflyWhereMessagesCostMoreThanItsFurtherBytes) {
   EXPECT_FALSE(takes_one(kTunnelRoundTrip, 8, 16 * kKiB, 5ms));
 }
 
+TEST(Selector, TakesItInSlicesWhereSendsAreCostlyAndNobodyIsLate) {
+  const auto slices = [](uint32_t nodes, uint64_t sends_in_hop, Duration exposed, Duration margin) {
+    Job job(kSocketRoundTrip, nodes);
+    job.run_scalars(100, sends_in_hop);
+    job.run(10, exposed, margin, 100'000);
+    return job.operation_of(100'000).plan.butterfly;
+  };
+  EXPECT_EQ(slices(8, 2, 500us, 0us), 4);
+  EXPECT_EQ(slices(7, 2, 500us, 0us), 0);
+  EXPECT_EQ(slices(8, 6, 500us, 0us), 0);
+  EXPECT_EQ(slices(8, 2, 2ms, 0us), 0);
+  EXPECT_EQ(slices(8, 2, 500us, 1ms), 0);
+}
+
 TEST(Selector, LeavesEachNodeTwoLongPiecesOrOneIfSendsAreCostlyAndTheLinkIsFast) {
   Job job(kSocketRoundTrip, 16);
   job.run(20, 10ms);

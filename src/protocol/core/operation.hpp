@@ -83,7 +83,7 @@ struct Plan {
   uint32_t piece_elements = 0;  // Zero if the result is small.
   uint16_t row_nodes = 2;       // The first dimension of the grid.
   uint8_t upper_radix = 2;      // The most that any other dimension may be.
-  uint8_t butterfly = 0;        // If 1, there is no grid: see butterfly_schedule.hpp.
+  uint8_t butterfly = 0;        // Its slices, or 0 for the grid: see butterfly_schedule.hpp.
   uint16_t tree_radix = 2;      // Of the tree that carries reports and small values.
   // The node that is expected last, and finishes every sum: see grid_schedule.hpp.
   uint16_t straggler = kNoStraggler;

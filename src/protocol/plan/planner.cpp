@@ -45,10 +45,16 @@ uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
   return 2 * pieces < row ? pieces : round_up(pieces, row);
 }
 
-// One core sends for a node in any case, but several can fold and sum.
-uint64_t butterfly_pieces(uint64_t bytes, const Layout& layout, const Tuning& tuning) {
+// One core sends for a node in any case, but all can fold and sum.
+uint64_t butterfly_pieces(const Operation& operation, const Layout& layout, const Tuning& tuning) {
   constexpr uint64_t kLongerOnOneCore = 4;
-  return ceil_div(bytes, tuning.piece_bytes * (layout.fewest_ranks() == 1 ? kLongerOnOneCore : 1));
+  constexpr uint64_t kLeastFoldedBytes = 32 * kKiB;
+  const uint64_t bytes = operation.bytes();
+  const uint64_t ranks = layout.fewest_ranks();
+  const uint64_t for_link =
+      ceil_div(bytes, tuning.piece_bytes * (ranks == 1 ? kLongerOnOneCore : 1));
+  const uint64_t for_folds = std::min(ranks, ranks * bytes / kLeastFoldedBytes);
+  return round_up(std::max(for_link, for_folds), operation.plan.butterfly);
 }
 
 // A straggler and stripes are made for the grid.
@@ -115,6 +121,17 @@ uint32_t engine_count(const Layout& layout, const Tuning& tuning) {
   return !tuning.over_sockets && layout.fewest_ranks() >= kLeastRanksForStripes ? 3 : 1;
 }
 
+// A stage that scatters sends the same bytes as any other, in two hops. All later ones send less.
+uint32_t butterfly_slices(uint64_t bytes, uint32_t node_count, const Tuning& tuning) {
+  for (uint32_t slices = 1;;) {
+    const uint32_t more = slices * (node_count / slices % 2 == 0 ? 2 : 3);
+    if (node_count % more != 0 || more > UINT8_MAX) return slices;
+    const uint64_t later_stages = std::bit_width(node_count / more - 1);
+    if (later_stages * (bytes / slices - bytes / more) <= tuning.hop_bytes) return slices;
+    slices = more;
+  }
+}
+
 uint32_t small_bytes_for(uint32_t datagram_bytes) {
   // A verdict's numbers and text, and the scalars that may share the window.
   constexpr uint32_t kRestOfVerdictBytes = 512;
@@ -143,9 +160,10 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
 
   plan.piece_elements = operation.count;  // For now, so that it counts as bulk.
   plan.straggler = straggler_of(operation, layout, stragglers);
-  plan.butterfly = takes_butterfly(operation, layout, tuning, algorithm);
+  if (takes_butterfly(operation, layout, tuning, algorithm))
+    plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
   const uint64_t pieces = operation.is_butterfly()
-                              ? butterfly_pieces(operation.bytes(), layout, start)
+                              ? butterfly_pieces(operation, layout, start)
                               : pieces_of(operation, layout, tuning, algorithm.routing_of(call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements =

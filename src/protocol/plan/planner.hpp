@@ -19,6 +19,8 @@ struct Tuning {
   uint32_t engines = 0;                // Engines on each node, or zero to leave it to engine_count.
   MechanismSet disabled = 0;
   bool butterfly = false;  // For allreduces, in place of the grid.
+  // A butterfly takes a further hop to save each node so many bytes.
+  uint32_t hop_bytes = 16 * kKiB;
 
   bool operator==(const Tuning&) const = default;
 };
@@ -40,5 +42,8 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
 
 // The size class of the whole vector, if the operation is of a kind that can have a straggler.
 std::optional<size_t> straggler_class(const Operation& operation);
+
+// As in schedule/butterfly_schedule.hpp.
+uint32_t butterfly_slices(uint64_t bytes, uint32_t node_count, const Tuning& tuning);
 
 }  // namespace lc::protocol

@@ -131,12 +131,22 @@ uint32_t row_limit(uint64_t pieces, uint32_t node_count, uint32_t upper_radix) {
   return single_row || (pieces < kShortRowNodes && saves_a_level) ? kLongRowNodes : kShortRowNodes;
 }
 
-// Between two nodes a butterfly sends no more bytes than the grid. Among more it does, which a link
-// shows by the time that such calls take. The shortest have too few pieces to spread over a grid.
-bool suits_butterfly(uint64_t call_bytes, Duration exposed, uint32_t node_count) {
+// The shortest vectors have too few pieces to spread over a grid, and between two nodes a butterfly
+// sends no more bytes than that. Otherwise it only saves messages, so the link must be quick. For
+// longer vectors it must also make up for more hops, and for ignoring who is late.
+bool suits_butterfly(uint64_t call_bytes, const Conditions& conditions, uint32_t node_count,
+                     const Tuning& tuning) {
   constexpr Duration kQuickCall = 500us;
-  const bool quick = exposed > Duration::zero() && exposed < kQuickCall;
-  return call_bytes <= (node_count == 2 ? 256 : quick ? 64 : 32) * kKiB;
+  constexpr Duration kQuickByte = 4ns;
+  constexpr uint64_t kMostBytesOfSlice = 64 * kKiB;
+  if (call_bytes <= (node_count == 2 ? 256 : 32) * kKiB) return true;
+  if (call_bytes > (node_count == 2 ? 512 : 192) * kKiB || conditions.exposed == Duration::zero() ||
+      conditions.exposed >= kQuickCall + kQuickByte * static_cast<int64_t>(call_bytes))
+    return false;
+  if (call_bytes <= kMostBytesOfSlice) return true;
+  const uint32_t slices = butterfly_slices(call_bytes, node_count, tuning);
+  return conditions.costly_sends && !conditions.one_node_late &&
+         (node_count == 2 * slices || call_bytes <= slices * kMostBytesOfSlice);
 }
 
 }  // namespace
@@ -157,7 +167,7 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
   shape.upper_radix = is_part ? kUpperRadixOfPart : UINT8_MAX;
   if (is_part && node_count > kLongRowNodes) shape.row_nodes = kShortRowNodes;
   shape.butterfly = tuning.over_sockets && !tunnelled &&
-                    suits_butterfly(call_bytes, conditions.exposed, node_count);
+                    suits_butterfly(call_bytes, conditions, node_count, tuning);
   return shape;
 }
 

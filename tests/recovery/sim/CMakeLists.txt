@@ -30,6 +30,7 @@ add_test(NAME recovery.straggler COMMAND fault_sim --straggler --seeds ${stall_s
 add_test(NAME recovery.shares COMMAND fault_sim --shares --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.claims COMMAND fault_sim --claims --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.butterfly COMMAND fault_sim --butterfly --local --seeds ${stall_seeds} --threads 4)
+add_test(NAME recovery.slices COMMAND fault_sim --butterfly --slices --local --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.long_results COMMAND fault_sim --long --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.path_setup COMMAND fault_sim --path-setup --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.scarce_memory COMMAND fault_sim --scarce-memory --seeds ${stall_seeds} --threads 4)
@@ -57,5 +58,5 @@ set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.la
                      recovery.straggler recovery.claims recovery.last_free_after_a_pause
                      recovery.long_results recovery.shares recovery.paused_again
                      recovery.reset_during_a_pause recovery.butterfly recovery.shrinks
-                     recovery.queued_shrinks
+                     recovery.queued_shrinks recovery.slices
                      PROPERTIES LABELS recovery PROCESSORS 4)

@@ -48,6 +48,7 @@ struct Options {
   bool shares = false;
   bool claims = false;
   bool butterfly = false;
+  bool slices = false;
   bool long_results = false;
   bool path_setup = false;
   bool scarce_memory = false;
@@ -167,6 +168,7 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   Scenario scenario = scenario_of(options, options.like.value_or(seed));
   if (options.like) scenario.seed = seed;
   scenario.tuning.butterfly = options.butterfly;
+  if (options.slices) scenario.tuning.hop_bytes = 0;
   if (options.path_setup) scenario.path_setup = 15s;
   scenario.scarce_memory = options.scarce_memory;
   scenario.shrinks = options.shrink;
@@ -230,6 +232,7 @@ int main(int argc, char** argv) {
   app.add_flag("--shares", options.shares, "Let nodes decline their shares at random");
   app.add_flag("--claims", options.claims, "Let late nodes claim to be the straggler");
   app.add_flag("--butterfly", options.butterfly, "Sum vectors over a butterfly");
+  app.add_flag("--slices", options.slices, "Let that scatter even the shortest");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
