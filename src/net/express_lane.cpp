@@ -31,9 +31,12 @@ void ExpressLane::queue(JobRank to, ByteView head) {
   if (bytes <= DatagramSocket::kMaxBytes) WireWriter(packet_for(to, bytes).bytes).put_sized(head);
 }
 
+bool ExpressLane::fits_packet(ByteView head, size_t packet_bytes) {
+  return sizeof kNumbered + sizeof(DatagramCopies::Header) + head.size() <=
+         std::max(kSharedPacketBytes, DatagramSocket::payload_bytes(packet_bytes));
+}
+
 bool ExpressLane::send_and_keep_copy(Time now, JobRank to, ByteView head) {
-  if (sizeof kNumbered + sizeof(DatagramCopies::Header) + head.size() > kSharedPacketBytes)
-    return false;
   const std::optional<DatagramCopies::Header> header = copies_.keep(now, to, head);
   if (!header) return false;
   numbered_packet_.clear();

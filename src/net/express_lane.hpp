@@ -29,6 +29,8 @@ class ExpressLane {
   void start(JobRank self, DatagramSocket::Directory directory, const JobKey& key);
 
   void queue(JobRank to, ByteView head);
+  // Whether the next would need no fragments, on a path known to carry IP packets of that length.
+  static bool fits_packet(ByteView head, size_t packet_bytes = 0);
   // Sends it at once, or returns false if it is to take the connection.
   bool send_and_keep_copy(Time now, JobRank to, ByteView head);
   DatagramCopies& copies() { return copies_; }

@@ -300,6 +300,14 @@ void TcpChannel::read_remains(Receiver& receiver, std::span<std::byte> scratch) 
   }
 }
 
+uint32_t TcpChannel::packet_bytes() const {
+  constexpr uint32_t kIpAndTcpHeaderBytes = 40;
+  int segment_bytes = 0;
+  socklen_t size = sizeof segment_bytes;
+  ::getsockopt(socket(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &size);
+  return segment_bytes + kIpAndTcpHeaderBytes;
+}
+
 // With nothing in the device, whatever TCP keeps back waits for the peer or the path.
 std::optional<uint64_t> TcpChannel::departing_bytes() const {
   if (!connected()) return 0;

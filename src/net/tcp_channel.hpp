@@ -103,6 +103,8 @@ class TcpChannel {
   };
   // To be called every kStallCheckPeriod while it needs checks.
   Health check(Time now, Duration longest_answer_time);
+  // Of the IP packets that the connection uses, or a little less.
+  uint32_t packet_bytes() const;
   // Whether the network has dropped packets of this connection, since the last call.
   bool has_lost_packets() { return connected() && connection_->losses.look(socket()); }
   bool needs_checks() const { return needs_checks_; }

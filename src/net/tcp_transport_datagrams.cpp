@@ -7,6 +7,8 @@ namespace lc::net {
 namespace {
 // Beyond this, a frame takes the connection to acknowledge the peer's, or those would pile up.
 constexpr uint64_t kMostUntoldBytes = 8 * kKiB;
+// To seal and open a longer datagram costs more than TCP does.
+constexpr size_t kMostDatagramBytes = 4 * kKiB;
 }  // namespace
 
 // Only beside a connection that is in good order. Otherwise the path is in doubt, and frames must
@@ -16,6 +18,9 @@ bool TcpTransport::send_as_datagram(JobRank to, ByteView head) {
   return control != nullptr && control->connected() && !control->relayed() &&
          !control->sends_short_packets() && !lost_.contains(to) &&
          control->untold_bytes() < kMostUntoldBytes &&
+         (ExpressLane::fits_packet(head) ||
+          (head.size() <= kMostDatagramBytes &&
+           ExpressLane::fits_packet(head, control->packet_bytes()))) &&
          express_.send_and_keep_copy(monotonic_now(), to, head);
 }
 

@@ -102,14 +102,16 @@ TEST_F(Copies, AFilterCostsLittleTimeAndIsForgottenOnceItHasGone) {
 class QuickLane : public testing::Test, protected Rig {
  protected:
   // Returns how many frames came twice.
-  size_t ping_pong(Process& a, Process& b, uint32_t rounds) {
+  size_t ping_pong(Process& a, Process& b, uint32_t rounds, size_t head_bytes = sizeof(uint32_t)) {
     std::set<Bytes> heads;
     size_t repeats = 0;
     a.handle = b.handle = [&](JobRank, ByteView head, const Body&) {
       repeats += !heads.emplace(head.begin(), head.end()).second;
     };
     for (uint32_t frame = 0; frame < 2 * rounds; ++frame) {
-      (frame % 2 ? b : a).transport->send(1 - frame % 2, Lane::kQuick, bytes_of(frame), {});
+      Bytes head(head_bytes);
+      std::ranges::copy(bytes_of(frame), head.begin());
+      (frame % 2 ? b : a).transport->send(1 - frame % 2, Lane::kQuick, head, {});
       EXPECT_TRUE(run_until([&] { return heads.size() > frame; }));
     }
     EXPECT_TRUE(run_until([&] { return a.transport->drained() && b.transport->drained(); }));
@@ -121,6 +123,13 @@ TEST_F(QuickLane, SendsDatagramsAndTheNewestAgain) {
   Process& a = add(0);
   Process& b = add(1);
   EXPECT_GT(ping_pong(a, b, 1000), 0);
+}
+
+TEST_F(QuickLane, TakesAFewKilobytesWherePacketsAreThatLong) {
+  Process& a = add(0);
+  Process& b = add(1);
+  EXPECT_EQ(ping_pong(a, b, 300, 5000), 0);
+  EXPECT_GT(ping_pong(a, b, 1000, 3000), 0);
 }
 
 TEST_F(QuickLane, DeliversAllThoughDatagramsReachNobody) {
