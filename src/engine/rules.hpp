@@ -114,6 +114,11 @@ inline constexpr Duration kLinkCheckPeriod = std::chrono::microseconds(100);
 constexpr Duration spin_time(bool has_own_core) {
   return has_own_core ? Duration(std::chrono::milliseconds(3)) : std::chrono::microseconds(50);
 }
+// Beside another busy program, a rank sleeps where it would yield. But a short call has several
+// waits, each hardly longer than waking up takes.
+constexpr Duration least_spin_time(uint64_t bytes_in_flight) {
+  return std::chrono::microseconds(bytes_in_flight < 256 * kKiB ? 300 : 0);
+}
 
 // Whether ranks that share the cores of a single node poll for as long as if each had its own,
 // yielding at every look. A few that wait for a short value would all sleep, and waking an idle

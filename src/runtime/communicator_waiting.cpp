@@ -184,8 +184,9 @@ Spinner Communicator::make_spinner() const {
   const CoreBudget& budget = process_->core_budget();
   const bool own_core = engine::rank_has_own_core(budget.own_core, budget.spare_cores,
                                                   memory_.header().link_policy.load().needs_cores);
-  if (own_core || !group_->info.single_node()) return {own_core, engine::spin_time(own_core)};
   const std::lock_guard lock(mutex_);
+  if (own_core || !group_->info.single_node())
+    return {own_core, engine::spin_time(own_core), engine::least_spin_time(bytes_in_flight_)};
   return {false, engine::spin_time(engine::takes_turns(budget.ranks_to_a_core, bytes_in_flight_))};
 }
 

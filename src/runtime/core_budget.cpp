@@ -70,7 +70,7 @@ bool Spinner::spin(Time now) {
     relax();
     return true;
   }
-  if (own_core_ && !yield_budget.allows(now)) return false;
+  if (own_core_ && !yield_budget.allows(now)) return now - idle_since_ < least_time_;
   const Time start = own_core_ ? monotonic_now() : now;
   ::sched_yield();
   if (own_core_) yield_budget.note(start, monotonic_now() - start);

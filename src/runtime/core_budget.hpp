@@ -23,8 +23,10 @@ struct CoreBudget {
 // Decides, for a thread that has found nothing to do, whether to look again or to sleep.
 class Spinner {
  public:
-  // `own_core` is whether the thread has a core to itself.
-  Spinner(bool own_core, Duration spin_time) : own_core_(own_core), spin_time_(spin_time) {}
+  // `own_core` is whether the thread has a core to itself. There it spins for `least_time` even if
+  // another program wants that core.
+  Spinner(bool own_core, Duration spin_time, Duration least_time = {})
+      : own_core_(own_core), spin_time_(spin_time), least_time_(least_time) {}
 
   void note_progress() { idle_since_ = kNever; }
   // Pauses briefly and returns true, or returns false once it is time to sleep.
@@ -37,6 +39,7 @@ class Spinner {
  private:
   bool own_core_;
   Duration spin_time_;
+  Duration least_time_;
   Time idle_since_ = kNever;
 };
 

@@ -11,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // Whether a thread that has been idle for a while at `now` goes on polling.
-bool polls_on(Time now) {
-  Spinner spinner(true, 3ms);
+bool polls_on(Time now, Duration least_time = {}) {
+  Spinner spinner(true, 3ms, least_time);
   spinner.spin(now - 100us);
   return spinner.spin(now);
 }
@@ -33,6 +33,8 @@ void compete_with_a_busy_thread() {
   }
   EXPECT_LT(slices_lost, 50);
   EXPECT_TRUE(polls_on(now + 1s));
+  EXPECT_TRUE(polls_on(now, 300us));
+  EXPECT_FALSE(polls_on(now, 50us));
 }
 
 TEST(Spinner, SleepsRatherThanYieldAgainToAThreadThatComputes) {
