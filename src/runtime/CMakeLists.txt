@@ -35,6 +35,7 @@ add_library(latecomer SHARED
   process.cpp
   progress_engine.cpp
   progress_engine_flushing.cpp
+  progress_engine_naps.cpp
   progress_engine_receiving.cpp
   progress_engine_sending.cpp
   rejoin.cpp

@@ -65,17 +65,20 @@ void Communicator::discard() noexcept {
 }
 
 void Communicator::start(Request& request) {
+  request.blocks = false;
   const std::lock_guard lock(mutex_);
   enqueue(request);
   leave_to_others();
 }
 
 void Communicator::run(Request& request) {
+  request.blocks = true;
   {
     const std::lock_guard lock(mutex_);
     enqueue(request);
   }
   wait(request);
+  if (group_->runs_engine()) process_->engine().note_return();
 }
 
 uint64_t Communicator::refuse() {
@@ -240,6 +243,10 @@ bool Communicator::post_next(Time now) {
                            most_bytes_in_flight_))
     return false;
 
+  if (group_->runs_engine()) {
+    process_->engine().note_call(request.blocks && request.call.kind != Kind::kHalo &&
+                                 (!operation.is_bulk() || operation.is_butterfly()));
+  }
   // Once it is posted the others may succeed, so there must be room to remember it.
   Posted& posted = in_flight_.emplace_back();
   try {

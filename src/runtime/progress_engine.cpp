@@ -18,8 +18,6 @@ namespace {
 using namespace std::chrono_literals;
 using engine::kLinkCheckPeriod;
 
-// In case a rank was paused just before it rang the doorbell.
-constexpr Duration kLongestSleep = 100ms;
 // Of a turn that only posts its long reads and writes, and of one of those or a sum.
 constexpr Duration kLongestTurn = 25us;
 constexpr Duration kLongestWork = 2ms;
@@ -99,23 +97,17 @@ void ProgressEngine::run() {
   // send.
   prefer_short_time_slices();
   Spinner spinner(deps_.core_budget.spare_cores, engine::spin_time(deps_.core_budget.spare_cores));
-  while (!stopping_) {
-    if (const Time now = monotonic_now(); is_leased(now)) {
+  for (bool naps = false; !stopping_;) {
+    const Time now = monotonic_now();
+    const bool leased = is_leased(now);
+    naps = leased ? naps && lease_.allows_nap(now) : work(spinner);
+    if (naps) {
+      lease_given_back_.sleep_unless([&] { return !lease_.allows_nap(now); },
+                                     engine::DriverLease::kNap);
+    } else if (leased) {
       lease_given_back_.sleep_unless([&] { return !is_leased(now); },
                                      lease_.time_to_next_look(now));
-      continue;
     }
-    // Without the lock: a rank that is given the core may keep it for milliseconds, and meanwhile
-    // come to drive.
-    const bool may_sleep = !spinner.spin(monotonic_now());
-    if (is_leased(monotonic_now())) continue;
-    const std::lock_guard lock(turn_mutex_);
-    try {
-      if (take_threads_turn(may_sleep)) spinner.note_progress();
-    } catch (const std::exception& error) {
-      abort_all(error);
-    }
-    if (failure_) std::this_thread::sleep_for(kLongestSleep);
   }
   try {
     const std::lock_guard lock(turn_mutex_);
@@ -209,10 +201,7 @@ void ProgressEngine::end_io() {
   lenders_have_left_ = true;
   if (--io_threads_at_work_ > 0) return;
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
-  const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
-  if (!lock || pacer_.has_envelopes() || transport_->backlog_bytes() > 0 ||
-      std::ranges::any_of(drivers_.awake(), is_busy))
-    hand_back();
+  if (!lock || has_work()) hand_back();
 }
 
 // The transport and the pacer may be in the middle of a change, and a message may have been lost,

@@ -61,11 +61,18 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   bool run_io() override { return io_board_.run_next(); }
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.
   void hand_back();
+  // Before a rank of this process posts an operation: see DriverLease.
+  void note_call(bool brief);
+  // After a call that has blocked.
+  void note_return();
   // Makes sure of an I/O thread for each of the group's ranks that may lend its core. Returns false
   // if there are none, or if the process's limits do not allow them.
   bool start_io_threads(const Group& group);
 
  private:
+  // In case a rank was paused just before it rang the doorbell.
+  static constexpr Duration kLongestSleep = std::chrono::milliseconds(100);
+
   struct Command {
     CommId id;
     std::shared_ptr<const Group> group;  // None to detach.
@@ -102,6 +109,9 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
 
   void submit(Command command);
   void run();
+  bool work(Spinner& spinner);
+  bool has_work() const;
+  bool has_unsent() const;
   bool take_threads_turn(bool may_sleep);
   bool run_turn(Time now, bool may_sleep);
   bool poll_engines();
@@ -116,6 +126,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   Landings& keeper_of(net::Landing landing);
   // The largest communicator with `peer` that has not failed, if any.
   const Group* group_in_use_with(JobRank peer) const;
+  void age_report(Time now);
   Time time_of_arrival(bool has_payload);
   uint64_t backlog_of_others() const;
   void publish_backlog();

@@ -48,6 +48,7 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   tally_.add(engine::receiving_of(message), message);
   pacer_.handle_arrival(now, from, incoming_.stamp, message.payload ? message.payload->bytes : 0);
   if (!incoming_.stamp.has_message()) return;
+  if (lease_.has_only_brief_calls() && deps_.core_budget.own_core) age_report(now);
   const CommId id = incoming_.comm;
   if (CommDriver* driver = find(id)) {
     driver->handle_message(now, from, std::move(message));

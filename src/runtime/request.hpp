@@ -28,6 +28,7 @@ struct Request {
 
   // The rest is filled in by the communicator, which is not touched once the request has ended.
   Communicator* comm = nullptr;
+  bool blocks = false;  // Its caller waits for it at once.
   uint64_t number = 0;
   uint64_t next_element = 0;  // The first that no posted operation covers.
   Seq last_seq = 0;           // Set once the last operation is posted.

@@ -1,4 +1,4 @@
-add_executable(runtime_test altered_create_test.cpp collectives_test.cpp cpp_api_test.cpp
+add_executable(runtime_test altered_create_test.cpp brief_calls_test.cpp collectives_test.cpp cpp_api_test.cpp
                             deadline_test.cpp errors_test.cpp fork_test.cpp job.cpp
                             float_traps_test.cpp io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
@@ -29,6 +29,8 @@ job_test(cpp_api 4 2 "CppApi.*")
 job_test(one_node 9 1 ${api})  # Enough to stage inputs past the cache.
 job_test(two_nodes 2 2 ${api})
 job_test(ragged_nodes 11 4 ${api})
+job_test(brief_calls 4 4 "BriefCalls.*")
+job_test(brief_calls_in_pairs 4 2 "BriefCalls.*")
 job_test(several_teams 37 2 "Collectives.*Halo*:Errors.*Halo*:LocalCompletion.*Halo*")
 job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LATECOMER_PIECE_BYTES=8192)
 get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)

@@ -27,6 +27,25 @@ TEST(DriverLease, TheThreadLooksLessOftenUntilThereIsABreak) {
   EXPECT_EQ(drive_for(1ms), 200us);
 }
 
+TEST(DriverLease, TheThreadNapsOnlyBetweenBriefCallsThatTheRankDrives) {
+  DriverLease lease;
+  const auto call_briefly = [&](uint32_t calls) {
+    while (calls-- > 0) EXPECT_FALSE(lease.note_call(true));
+    lease.renew(1s);
+    return lease.allows_nap(1s + 10ms);
+  };
+  EXPECT_FALSE(call_briefly(DriverLease::kBriefCallsBeforeNaps - 1));
+  EXPECT_TRUE(call_briefly(1));
+  EXPECT_FALSE(lease.allows_nap(1s + 50ms));
+  lease.give_back();
+  EXPECT_FALSE(lease.allows_nap(1s));
+  EXPECT_TRUE(call_briefly(1));
+  EXPECT_TRUE(lease.note_call(false));
+  EXPECT_FALSE(lease.allows_nap(1s));
+  EXPECT_FALSE(call_briefly(1));
+  EXPECT_FALSE(lease.note_call(false));
+}
+
 TEST(DriverLease, GivingItBackWakesTheThreadAtAnyInstant) {
   DriverLease lease;
   shm::WaitQueue given_back{};

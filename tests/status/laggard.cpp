@@ -20,6 +20,7 @@ struct Options {
   bool lose_last = false;
   bool free_failed = false;
   bool local = false;
+  bool brief = false;
 };
 
 void step(latecomer::Communicator& comm, bool local) {
@@ -39,7 +40,7 @@ void run(latecomer::Communicator& comm, const Options& options) {
   for (int i = 0; i < options.steps; ++i) {
     if (is_among(options.late))
       std::this_thread::sleep_for(std::chrono::milliseconds(options.late_ms));
-    step(comm, options.local);
+    options.brief ? comm.barrier() : step(comm, options.local);
   }
   fmt::print("ready {} {}\n", comm.rank(), ::getpid());
   std::fflush(stdout);
@@ -68,6 +69,7 @@ int main(int argc, char** argv) {
   app.add_flag("--lose-last", options.lose_last, "Work on a copy that is shrunk by the last rank");
   app.add_flag("--free-failed", options.free_failed, "And free the copy that has failed");
   app.add_flag("--local", options.local, "Wait for local completion first");
+  app.add_flag("--brief", options.brief, "Make each step one blocking barrier");
   CLI11_PARSE(app, argc, argv);
 
   latecomer::Communicator world = latecomer::Communicator::init();

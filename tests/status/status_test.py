@@ -80,6 +80,12 @@ class Lateness(StatusTest):
         self.assertIsNone(plan["straggler"])
         self.assertIn((1, "late"), [(row["node"], row["reason"]) for row in report["relieved"]])
 
+    def test_also_if_the_others_reports_wait_for_the_late_rank_to_read_them(self):
+        job = self.hold(2, 2, [0], "--brief", "--steps", 500, "--late-ms", 2, "--late", 0)
+        late = self.when_waiting_for(job, [0], 2)["late_ranks"][0]
+        self.assertEqual(late["rank"], 0)
+        self.assertGreater(late["total_s"], 0.5)
+
     def test_a_disabled_mechanism_is_not_used(self):
         with mock.patch.dict(os.environ, LATECOMER_DISABLE="early-folds"):
             self.assertEqual(self.late_rank_is_named(1)["mechanisms"]["early-folds"], 0)

@@ -39,6 +39,13 @@ Duration LinkMeter::observe(Time now, Path& path, const Stamp& stamp, uint64_t p
   return delays_[0] + on_wire;
 }
 
+// All of a peer's messages may wait, so the clocks are compared by the way back.
+Duration LinkMeter::time_unread(Time now, const Stamp& stamp) const {
+  if (stamp.sent == kNever || stamp.least_lag == Stamp::kUnknown) return Duration::zero();
+  const Duration round_trip = now - bounded(stamp.sent) + bounded(stamp.least_lag);
+  return std::max(Duration::zero(), std::min(round_trip - profile_.round_trip, now - caught_up_));
+}
+
 // This follows the median, since a send that loses its core takes a thousand times as long.
 void LinkMeter::observe_send(Duration took) {
   Duration& usual = profile_.send_time;

@@ -37,6 +37,8 @@ class LinkMeter {
   double recent_bytes_per_ns() const { return rate_.recent(); }
   // The least of the latest few payloads, so that one slow sender does not count.
   Duration queue_delay() const { return std::min({delays_[0], delays_[1], delays_[2]}); }
+  // How long a message that is read at `now` has lain in this node.
+  Duration time_unread(Time now, const Stamp& stamp) const;
 
  private:
   void observe_round_trip(Duration round_trip);

@@ -77,6 +77,9 @@ class Pacer {
   const LinkProfile& link() const { return meter_.profile(); }
   // In front of this node's link, for the latest payloads.
   Duration queue_delay() const { return meter_.queue_delay(); }
+  Duration time_unread(Time now, const Stamp& stamp) const {
+    return meter_.time_unread(now, stamp);
+  }
   // The backlog at which payloads wait. Zero if they never do.
   uint64_t window_bytes() const;
 

@@ -1,0 +1,61 @@
+// How the engine's thread keeps out of the ranks' way between calls: see engine/driver_lease.hpp.
+
+#include "base/clock.hpp"
+#include "runtime/progress_engine.hpp"
+
+namespace lc::runtime {
+
+// Returns whether the thread may nap.
+bool ProgressEngine::work(Spinner& spinner) {
+  // Without the lock: a rank that is given the core may keep it for milliseconds, and meanwhile
+  // come to drive.
+  const bool has_spun = !spinner.spin(monotonic_now());
+  const Time now = monotonic_now();
+  if (is_leased(now)) return false;
+  const std::lock_guard lock(turn_mutex_);
+  try {
+    // Between calls, it would spin on the core of a rank that computes.
+    const bool in_the_way = deps_.core_budget.own_core && !deps_.core_budget.spare_cores;
+    const bool naps = lease_.allows_nap(now) && !has_work();
+    if (take_threads_turn(!naps && (has_spun || (in_the_way && !has_work()))))
+      spinner.note_progress();
+    if (naps && !has_work()) return true;
+  } catch (const std::exception& error) {
+    abort_all(error);
+  }
+  if (failure_) std::this_thread::sleep_for(kLongestSleep);
+  return false;
+}
+
+bool ProgressEngine::has_work() const {
+  const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
+  return failure_ || std::ranges::any_of(drivers_.awake(), is_busy) || has_unsent();
+}
+
+bool ProgressEngine::has_unsent() const {
+  return pacer_.has_envelopes() || transport_->backlog_bytes() > 0;
+}
+
+// Some providers of libfabric move nothing unless they are polled.
+void ProgressEngine::note_call(bool brief) {
+  if (lease_.note_call(brief && over_tcp_)) lease_given_back_.wake();
+}
+
+// Another node may wait for a commit that this one has yet to pass on.
+void ProgressEngine::note_return() {
+  if (!lease_.has_only_brief_calls()) return;
+  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  if (lock && has_unsent()) hand_back();
+}
+
+// A report tells how long ago its ranks arrived. If it has lain in the socket while this node's
+// rank was late, they would seem as late.
+void ProgressEngine::age_report(Time now) {
+  protocol::Message& message = incoming_.message;
+  if (!message.annex || !std::holds_alternative<protocol::Report>(message.topic)) return;
+  protocol::Observer seen;
+  seen.add(now - pacer_.time_unread(now, incoming_.stamp), message.seen());
+  message.annex = incoming_parts_.annex(message.value(), seen.at(now));
+}
+
+}  // namespace lc::runtime
