@@ -31,7 +31,7 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       most_bytes_in_flight_(
           shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       exchange_(memory_, group_->info),
-      reducer_(memory_, group_->info, process_->paths()),
+      reducer_(memory_, group_->info, process_->paths(), group_->local_index()),
       stager_(*process_, *group_, exchange_, reducer_),
       copier_(*group_, exchange_) {
   keep_memory_reserve();
@@ -191,6 +191,7 @@ bool Communicator::complete_next(Time now) {
   } else {
     deliver(posted, *small_result);
   }
+  stager_.note_success(posted);
   copier_.complete(posted);
 
   Request& request = *posted.request;

@@ -26,6 +26,14 @@
 
 namespace lc::shm {
 
+// See runtime/direct_reads.hpp.
+struct alignas(kCacheLineBytes) DirectReadHints {
+  static constexpr size_t kLengthClasses = 2;
+
+  std::atomic<uint32_t> readers;  // Ranks that can read all the others.
+  std::array<std::atomic<bool>, kLengthClasses> wanted;
+};
+
 // What every call touches comes last, and so shares a page with the teams and the ranks' states.
 struct SharedHeader {
   protocol::Ledger ledger;
@@ -47,6 +55,8 @@ struct SharedHeader {
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
   // By engine: zero, or one more than the bell to ring while it does not look (bells.hpp).
   alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, protocol::kMostEngines> bells;
+  std::atomic<uint32_t> unreadable_input;  // Zero, or one more than the local index of its owner.
+  DirectReadHints direct_reads;
 };
 
 // See engine/teams.hpp.
@@ -91,6 +101,7 @@ struct alignas(2 * kCacheLineBytes) Slot {
   BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
   Address compact_partials;                    // See op_state.hpp.
+  bool is_timed;                               // For a trial of direct reads.
   alignas(kCacheLineBytes) PieceFlags stored;  // Pieces of the result.
 
   // All that a small operation changes lies in this cache line.
@@ -99,7 +110,8 @@ struct alignas(2 * kCacheLineBytes) Slot {
   protocol::FoldBoard::Counters counters;
   std::array<protocol::FoldBoard::Cell, protocol::kMaxPieces> cells;
 
-  std::array<Seal, protocol::kMaxPieces> input_seals;  // Of the last input, by piece.
+  alignas(kCacheLineBytes) std::atomic<uint64_t> work_ns;  // Of staging and folds, if timed.
+  std::array<Seal, protocol::kMaxPieces> input_seals;      // Of the last input, by piece.
   // Of the folds that lack one input at most, by position and side.
   std::array<std::array<Seal, 2>, protocol::kMaxPieces> fold_seals;
 };
@@ -220,13 +232,16 @@ class CommMemory {
   uint64_t small_partial_bytes() const { return small_partial_bytes_; }
 
   CommFile& file() { return file_; }
+  // For a private address it has only a length.
   std::span<std::byte> at(Address address, uint64_t bytes) {
     if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
+    if (address.area == Address::kPrivate) return {static_cast<std::byte*>(nullptr), bytes};
     return region_of(address).at(address.offset, bytes);
   }
   // As Region's. A few ranks soon meet every piece, and have no memory to spare for unused pages.
   void map_pages(Address address, uint64_t bytes, Nearby nearby = Nearby::kUnused) {
-    if (address.area != Address::kControl && local_ranks() >= kLeastMappingRanks)
+    if (address.area != Address::kControl && address.area != Address::kPrivate &&
+        local_ranks() >= kLeastMappingRanks)
       region_of(address).map_pages(address.offset, bytes, nearby);
   }
   // Of a block. It does not fail for lack of address space.

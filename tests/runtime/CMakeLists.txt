@@ -1,5 +1,5 @@
 add_executable(runtime_test altered_create_test.cpp brief_calls_test.cpp collectives_test.cpp cpp_api_test.cpp
-                            deadline_test.cpp errors_test.cpp fork_test.cpp job.cpp
+                            deadline_test.cpp direct_reads_test.cpp errors_test.cpp fork_test.cpp job.cpp
                             float_traps_test.cpp io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             reused_buffers_test.cpp shared_work_test.cpp straggler_test.cpp)
@@ -8,7 +8,7 @@ target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tool
                                            lc_workload GTest::gmock GTest::gtest_main)
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
-lc_test(shm SOURCES payloads_test.cpp LINKS lc_shm)
+lc_test(shm SOURCES payloads_test.cpp private_memory_test.cpp read_trial_test.cpp LINKS lc_shm)
 lc_test(served SOURCES served_test.cpp LINKS lc_shm)
 lc_test(driver_lease SOURCES driver_lease_test.cpp
         LINKS lc_shm)
@@ -86,6 +86,12 @@ job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
 job_test(packing_by_ranks 12 3 "Packing.*")
 job_test(packing_by_engines 3 3 "Packing.*")
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)
+set(direct LATECOMER_DISABLE=read-trials)
+job_test(direct_reads.one_node 4 1 "DirectReads.*:Collectives.*:LocalCompletion.*" ${direct})
+job_test(direct_reads.ragged_nodes 7 3 "DirectReads.*:Collectives.*:LocalCompletion.*" ${direct})
+job_test(direct_reads.long_pieces 6 2 "DirectReads.*" ${direct} LATECOMER_PIECE_BYTES=500000)
+job_test(direct_reads.owner_lost 4 2 "DirectReadsOwner.*" ${direct})
+job_test(direct_reads.trials 2 1 "ReadTrials.*")
 job_test(io_threads 6 2 "IoThreads.*")
 set_tests_properties(runtime.io_threads PROPERTIES SKIP_REGULAR_EXPRESSION "SKIPPED")
 job_test(straggler 6 3 "*/Straggler.NeedNotComplete*" LATECOMER_PIECE_BYTES=16384)
@@ -114,6 +120,7 @@ if(NOT LATECOMER_SANITIZE)
   job_test(fork 4 2 "Fork.*")
   # A fold whose result is thrown away may race with the reuse of its input.
   job_test(reused_buffers 4 3 "ReusedBuffers.*")
+  job_test(direct_reads.given_back 6 2 "DirectReadsGivenBack.*" ${direct})
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
     job_test(reused_buffers_over_libfabric 3 3 "ReusedBuffers.*" LATECOMER_TRANSPORT=libfabric:net)
   endif()

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "runtime/job.hpp"
-#include "status/finder.hpp"
+#include "runtime/mechanism_uses.hpp"
 #include "support/oracle.hpp"
 #include "support/scoped_environment.hpp"
 #include "workload/inputs.hpp"
@@ -29,17 +29,9 @@ class Packing : public Job {
     return inputs;
   }
 
-  // By any node, on any communicator that has not been freed.
   void expect_used(Mechanism mechanism) {
-    comm.barrier();
-    if (rank == 0) {
-      const std::vector<status::Job> jobs = status::find_jobs(getpid());
-      uint64_t uses = 0;
-      for (const status::CommReport& report : jobs.at(0))
-        uses += report.mechanism_uses[static_cast<size_t>(mechanism)];
-      EXPECT_GT(uses, 0) << protocol::kMechanismNames[static_cast<size_t>(mechanism)];
-    }
-    comm.barrier();
+    EXPECT_GT(uses_of(mechanism, comm), 0)
+        << protocol::kMechanismNames[static_cast<size_t>(mechanism)];
   }
 
   // The payloads that this process sent for one sum of `data`, in place.

@@ -1,0 +1,169 @@
+// Private inputs that the node's ranks read where they lie: runtime/direct_reads.hpp.
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/uio.h>
+
+#include <csignal>
+
+#include "runtime/job.hpp"
+#include "runtime/mechanism_uses.hpp"
+#include "support/oracle.hpp"
+#include "workload/inputs.hpp"
+
+namespace lc::test {
+namespace {
+
+using protocol::Mechanism;
+using ::testing::ElementsAre;
+using workload::DataKind;
+
+constexpr size_t kCount = 140'003;
+constexpr size_t kBytes = kCount * sizeof(double);
+
+class DirectReads : public Job {
+ protected:
+  void SetUp() override {
+    const auto first = comm.allreduce(rank == 0 ? getpid() : 0);
+    int copy = 0;
+    const iovec here{&copy, sizeof copy};
+    const bool refused = process_vm_readv(first, &here, 1, &here, 1, 0) < 0 && errno != EFAULT;
+    if (comm.allreduce(int{refused}) > 0) GTEST_SKIP() << "ranks may not read each other's memory";
+    sum_once(comm);  // In which the ranks find out the same.
+  }
+
+  void sum_once(latecomer::Communicator& on) const {
+    std::vector<double> data = input_of(rank, kCount);
+    on.allreduce(data, data);
+    EXPECT_EQ(data, total_of(size, kCount));
+  }
+
+  std::span<double> mapped_input() const {
+    void* pages = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    std::ranges::copy(input_of(rank, kCount), static_cast<double*>(pages));
+    return {static_cast<double*>(pages), kCount};
+  }
+
+  uint64_t reads() { return uses_of(Mechanism::kDirectReads, comm); }
+};
+
+// Lateness brings early folds and sums ahead, and the cancelling elements bring refetches.
+TEST_F(DirectReads, AreExactWhoeverIsLate) {
+  const uint64_t before = reads();
+  for (const DataKind kind : {DataKind::kForces, DataKind::kWide, DataKind::kSparse}) {
+    const workload::Inputs source(
+        {.ranks = static_cast<uint32_t>(size), .vector_bytes = kBytes, .data = kind});
+    Inputs<double> inputs;
+    for (int other = 0; other < size; ++other)
+      inputs.push_back(tabulate(kCount, [&](size_t i) { return source.element(other, 0, i); }));
+    for (size_t i = 0; kind == DataKind::kWide && i < kCount; i += kCount / 2) {
+      inputs.front()[i] = 0x1p90;
+      inputs.back()[i] = -0x1p90;
+    }
+    const std::vector<double> expected = exact_sum(inputs);
+    for (int late = size - 1; late >= -1; --late) {
+      std::vector<double> data = inputs[rank];
+      comm.barrier();
+      if (rank == late) std::this_thread::sleep_for(20ms);
+      comm.allreduce(data, data);
+      EXPECT_EQ(first_difference(data, expected), "");
+    }
+  }
+  EXPECT_GT(reads(), before);
+}
+
+TEST_F(DirectReads, NeedNothingOfAnOwnerThatComputes) {
+  latecomer::Communicator other = comm.dup();
+  std::vector<double> data = input_of(rank, kCount);
+  latecomer::Request request = comm.iallreduce(data, data);
+  if (rank == 1) other.barrier();
+  request.wait();
+  if (rank != 1) other.barrier();
+  EXPECT_EQ(data, total_of(size, kCount));
+}
+
+TEST_F(DirectReads, EndWhenTheProgramForbidsThem) {
+  const uint64_t before = reads();
+  prctl(PR_SET_DUMPABLE, 0);
+  sum_once(comm);
+  prctl(PR_SET_DUMPABLE, 1);
+  EXPECT_EQ(reads(), before);
+  sum_once(comm);
+  EXPECT_GT(reads(), before);
+}
+
+TEST_F(DirectReads, BlameARankThatUnmapsItsInputTooSoon) {
+  latecomer::Communicator other = comm.dup();
+  const std::span<double> in = mapped_input();
+  std::vector<double> out(kCount);
+  const latecomer::Failed failed = failure_of([&] {
+    if (rank != 1) other.barrier();
+    latecomer::Request request = comm.iallreduce(in, out);
+    if (rank == 1) {
+      mprotect(in.data(), kBytes, PROT_NONE);
+      other.barrier();
+      other.barrier();
+    }
+    request.wait();
+  });
+  if (rank != 1) other.barrier();
+  munmap(in.data(), kBytes);
+  EXPECT_EQ(failed.failure().cause, LC_CAUSE_ABORTED) << failed.what();
+  EXPECT_THAT(failed.failure().ranks, ElementsAre(1));
+}
+
+using DirectReadsGivenBack = DirectReads;
+
+TEST_F(DirectReadsGivenBack, MayBeOverwrittenAndUnmappedAtOnce) {
+  const std::vector<double> expected = total_of(size, kCount);
+  for (int round = 0; round < 32; ++round) {
+    latecomer::Communicator copy = comm.dup();
+    sum_once(copy);
+    const std::span<double> data = mapped_input();
+    comm.barrier();
+    lc_request* request = nullptr;
+    lc_iallreduce(copy.get(), data.data(), data.data(), kCount, LC_FLOAT64, LC_SUM, &request);
+    if (rank == round % (size + 1)) {
+      std::this_thread::sleep_for(round % 8 * 200us);
+      lc_comm_abort(copy.get());
+    }
+    if (request != nullptr && lc_wait_local(request) != LC_ERR_FAILED) {
+      EXPECT_TRUE(std::ranges::equal(data, expected));
+    }
+    std::ranges::fill(data, round + 0.5);
+    munmap(data.data(), kBytes);
+    lc_wait(&request);
+    comm.barrier();
+    lc_comm_abort(copy.get());
+  }
+  sum_once(comm);
+}
+
+using DirectReadsOwner = DirectReads;
+
+TEST_F(DirectReadsOwner, IsLostAndItsReadersAreNotBlamed) {
+  constexpr int kOwner = 1;
+  const pid_t owner = comm.allreduce(rank == kOwner ? getpid() : 0);
+  std::vector<double> data = input_of(rank, kCount);
+  while (rank != kOwner && kill(owner, 0) == 0) std::this_thread::sleep_for(100us);
+  const latecomer::Failed failed = failure_of([&] {
+    latecomer::Request request = comm.iallreduce(data, data);
+    if (rank == kOwner) _exit(0);
+    request.wait();
+  });
+  EXPECT_EQ(failed.failure().cause, LC_CAUSE_LOST) << failed.what();
+  EXPECT_THAT(failed.failure().ranks, ElementsAre(kOwner));
+  EXPECT_EQ(comm.shrink().allreduce(1), size - 1);
+}
+
+using ReadTrials = DirectReads;
+
+TEST_F(ReadTrials, TryBothWays) {
+  constexpr uint64_t kCalls = 12;
+  for (uint64_t call = 0; call < kCalls; ++call) sum_once(comm);
+  EXPECT_GT(reads(), 0);
+  EXPECT_LT(reads(), (kCalls - 1) * size);
+}
+
+}  // namespace
+}  // namespace lc::test
