@@ -47,6 +47,20 @@ inline void prefetch_for_writing(const void* first, size_t bytes) {
   }
 }
 
+// The same two without a loop, from the line of `first` on.
+template <size_t kLines>
+[[gnu::always_inline]] inline void prefetch_lines(const void* first) {
+#pragma GCC unroll 16
+  for (size_t line = 0; line < kLines; ++line)
+    __builtin_prefetch(static_cast<const char*>(first) + line * kCacheLineBytes);
+}
+template <size_t kLines>
+[[gnu::always_inline]] inline void prefetch_lines_for_writing(const void* first) {
+#pragma GCC unroll 16
+  for (size_t line = 0; line < kLines; ++line)
+    prefetch_for_writing(static_cast<const char*>(first) + line * kCacheLineBytes, 1);
+}
+
 enum class CachePath : uint8_t {
   kThroughCache,
   kToMemory,  // Neither reads the destination first nor evicts anything.

@@ -39,8 +39,13 @@ class Fifo {
 
   template <typename From = Item>
   void push(From&& item) {
+    push_made([&]() -> Item { return std::forward<From>(item); });
+  }
+  // What `make` returns is built in its place, and not moved.
+  template <typename Make>
+  void push_made(Make make) {
     if (size_ == capacity_) grow();
-    std::construct_at(&(*this)[size_], std::forward<From>(item));
+    ::new (static_cast<void*>(&(*this)[size_])) Item(make());
     ++size_;
   }
   // For a queue of large items that has grown into lines which it has not used lately.

@@ -31,14 +31,11 @@ class FlatMap {
     __builtin_prefetch(slot + sizeof(Slot) - 1);
   }
 
-  // Adds `initial` first, if the key is new.
-  Value& find_or_add(uint32_t key, Value initial = {}) {
-    if (4 * size_ >= 3 * slots_.size()) grow();
-    Slot& slot = slots_[index_of(key)];
-    if (slot.used) return slot.value;
-    ++size_;
-    slot = {key, true, std::move(initial)};
-    return slot.value;
+  // If the key is new, this first adds a value made of `initial`.
+  template <typename... Initial>
+  Value& find_or_add(uint32_t key, Initial&&... initial) {
+    Value* found = find(key);
+    return found != nullptr ? *found : add(key, Value(std::forward<Initial>(initial)...));
   }
 
   template <typename Visit>
@@ -56,26 +53,32 @@ class FlatMap {
   };
 
   // Fibonacci hashing spreads ranks that are a power of two apart.
-  std::size_t first_index_of(uint32_t key) const {
-    return key * 0x9e3779b97f4a7c15 >> (64 - std::countr_zero(slots_.size()));
-  }
+  std::size_t first_index_of(uint32_t key) const { return key * 0x9e3779b97f4a7c15 >> shift_; }
   // The key's slot, or the empty one where it belongs.
   std::size_t index_of(uint32_t key) const {
     std::size_t index = first_index_of(key);
     while (slots_[index].used && slots_[index].key != key)
-      index = (index + 1) & (slots_.size() - 1);
+      index = (index + 1) & (UINT64_MAX >> shift_);
     return index;
+  }
+
+  [[gnu::noinline]] Value& add(uint32_t key, Value value) {
+    if (2 * size_ >= slots_.size()) grow();
+    ++size_;
+    return (slots_[index_of(key)] = {key, true, std::move(value)}).value;
   }
 
   void grow() {
     std::vector<Slot> larger(slots_.empty() ? 8 : 2 * slots_.size());
+    shift_ = 64 - std::countr_zero(larger.size());
     for (Slot& slot : std::exchange(slots_, std::move(larger))) {
       if (slot.used) slots_[index_of(slot.key)] = std::move(slot);
     }
   }
 
-  std::vector<Slot> slots_;  // A power of two of them, at most three quarters used.
-  std::size_t size_ = 0;
+  std::vector<Slot> slots_;  // A power of two of them, at most half used.
+  uint32_t size_ = 0;
+  uint32_t shift_ = 0;
 };
 
 }  // namespace lc

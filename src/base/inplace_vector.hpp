@@ -45,6 +45,7 @@ class InplaceVector {
     std::construct_at(end(), std::move(item));
     ++size_;
   }
+  void pop_back() noexcept { std::destroy_at(items_ + --size_); }
   void clear() noexcept { std::destroy_n(begin(), std::exchange(size_, 0)); }
 
  private:

@@ -41,6 +41,32 @@ class WireWriter {
   Bytes& out_;
 };
 
+// The same for a buffer that is used again and again. It is written from its start and never made
+// shorter, since a vector clears whatever it grows by.
+class RoomWriter {
+ public:
+  explicit RoomWriter(Bytes& room) : room_(room) {}
+
+  template <WireField... T>
+  void put(const T&... fields) {
+    std::byte* at = extend((sizeof(T) + ...));
+    ((std::memcpy(at, &fields, sizeof(T)), at += sizeof(T)), ...);
+  }
+  void put_raw(ByteView bytes) { copy_bytes(bytes, extend(bytes.size())); }
+  ByteView written() const { return {room_.data(), size_}; }
+
+ private:
+  std::byte* extend(size_t bytes) {
+    size_ += bytes;
+    if (size_ > room_.size()) [[unlikely]]
+      room_.resize(size_);
+    return room_.data() + size_ - bytes;
+  }
+
+  Bytes& room_;
+  size_t size_ = 0;
+};
+
 // Reading past the end yields zeros and clears ok(), so that a decoder checks once, at its end.
 class WireReader {
  public:

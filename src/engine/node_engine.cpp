@@ -327,9 +327,10 @@ void NodeEngine::handle_sent(Time now, Seq seq) {
 void NodeEngine::send(NodeId to, protocol::Urgency urgency, Message&& message) {
   if (message.payload) pack_if_worthwhile(message);
   node_.link.note_sent(to, message);
-  protocol::Envelope envelope{node_.link.address_of(to), node_.comm, urgency, std::move(message)};
-  protocol::Agreement::handles(envelope.message) ? hold(std::move(envelope))
-                                                 : node_.pacer.push(std::move(envelope));
+  const JobRank receiver = node_.link.address_of(to);
+  if (protocol::Agreement::handles(message))
+    return hold({receiver, node_.comm, urgency, std::move(message)});
+  node_.pacer.push(receiver, node_.comm, urgency, std::move(message));
 }
 
 // Operations that are issued together are often agreed together, and then share their messages.
@@ -346,10 +347,11 @@ void NodeEngine::hold(protocol::Envelope&& envelope) {
 }
 
 void NodeEngine::send_held() {
+  received_ = nullptr;
+  if (packing_.of != nullptr) packing_ = {};
+  if (held_.empty()) return;
   for (protocol::Envelope& envelope : held_) node_.pacer.push(std::move(envelope));
   held_.clear();
-  received_ = nullptr;
-  packing_ = {};
 }
 
 // Doubles travel packed (sum/packing.hpp) on a slow link, and if they seem to be mostly zeros. Each

@@ -14,6 +14,7 @@
 #include "net/deferred_io.hpp"
 #include "net/endpoint.hpp"
 #include "net/landed.hpp"
+#include "net/release_token.hpp"
 
 namespace lc::net {
 
@@ -51,7 +52,7 @@ struct Body {
   // goes to many peers, or is passed on as it came, is then read only once for it.
   std::optional<Checksum>* checksum = nullptr;
   // Dropped as soon as a sender's bytes have been handed to the network for the first time.
-  Owner until_written;
+  ReleaseToken until_written;
   const Home* home = nullptr;  // Lasts as long as `owner`.
   // Unless zero, where the bytes lie in their home's file. A socket then need not copy them.
   uint64_t file_offset = 0;
@@ -122,9 +123,9 @@ class Transport {
   // May only queue. The next poll writes, so that frames for one peer share a system call. Throws
   // if the frame cannot be sent: see check_frame.
   virtual void send(JobRank to, Lane lane, ByteView head, Body body) = 0;
-  // A hint that a frame will soon go there. Most peers get only a few in a step, and find cold
+  // A hint that the next frame will go there. Most peers get only a few in a step, and find cold
   // caches.
-  virtual void prefetch_path(JobRank /*to*/, const std::byte* /*body*/) const {}
+  virtual void prefetch_path(JobRank /*to*/, bool /*with_body*/) const {}
   // Writes what it can at once, and reads nothing.
   virtual void flush() = 0;
   // Bytes given to send that have not been handed to the network yet.

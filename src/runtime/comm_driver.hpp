@@ -98,9 +98,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   JobRank address_of(NodeId node) const override { return engine_of_node_[node]; }
   void expect_payload(NodeId to) override { services_.transport.expect_body(address_of(to)); }
   void note_sent(NodeId to, const protocol::Message& message) override {
-    services_.pacer.prefetch(address_of(to));
-    services_.transport.prefetch_path(
-        address_of(to), message.payload ? SharedBlock::of(message.payload).data : nullptr);
     if (services_.paths.enabled()) record("sent_", to, message);
   }
   void complain(protocol::Complaint complaint) override {

@@ -31,7 +31,7 @@
 
 namespace lc::runtime {
 
-class ProgressEngine final : net::Receiver, IoThread::Engine {
+class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread::Engine {
  public:
   // All must outlive the engine.
   struct Dependencies {
@@ -83,7 +83,6 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
     JobRank from;
     protocol::Message message;
   };
-  struct SendCompletion;
   struct TurnHost;
 
   void prefetch(JobRank from) const override;
@@ -99,6 +98,7 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
     deps_.watchdog.report_lost(peer, reason);
   }
   void on_cut_off(JobRank peer, const std::string& reason, Culprit node) override;
+  void on_released(const net::ReleaseToken::Label& payload) noexcept override;
 
   void begin_io() override { ++io_threads_at_work_; }
   void end_io() override;
@@ -130,8 +130,10 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   Time time_of_arrival(bool has_payload);
   uint64_t backlog_of_others() const;
   void publish_backlog();
+  void prefetch_for_next_envelope();
   bool send_envelopes();
   void send(protocol::Envelope& envelope, net::Lane for_control);
+  net::Body take_body(protocol::Envelope& envelope, CommDriver* driver);
   net::Lane bulk_lane_for(const protocol::Envelope& envelope, const CommDriver& driver);
   Duration time_to_sleep(Time now) const;
   void drain();
@@ -163,15 +165,14 @@ class ProgressEngine final : net::Receiver, IoThread::Engine {
   shm::WaitQueue lease_given_back_{};
 
   // The rest belongs to whoever has the turn.
-  Time now_{};                      // When the clock was last read.
-  bool has_timed_arrival_ = false;  // In this poll of the transport.
-  bool is_driven_ = false;          // By a rank that waits.
-  SpareList completions_;
+  Time now_{};                                    // When the clock was last read.
+  bool has_timed_arrival_ = false;                // In this poll of the transport.
+  bool is_driven_ = false;                        // By a rank that waits.
   Fifo<std::pair<CommId, Seq>> completed_sends_;  // Payloads that have left the node.
   bool lost_a_completion_ = false;                // For lack of memory.
   std::optional<std::string> failure_;            // What a turn has thrown.
   protocol::Pacer pacer_;
-  std::unique_ptr<net::Transport> transport_;  // Drops completions, so it must go before those.
+  std::unique_ptr<net::Transport> transport_;  // Drops release tokens, so it must go before those.
   engine::Tally tally_;
   protocol::StallAges stall_ages_;
   LinkSurvey survey_{deps_.settings.timeout};

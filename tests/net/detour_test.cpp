@@ -7,6 +7,7 @@
 
 #include "net/fabric/inbox.hpp"
 #include "net/fabric/transport.hpp"
+#include "net/release_counter.hpp"
 #include "net/tcp_transport.hpp"
 #include "net/transport_fixture.hpp"
 #include "net/unkind_fabric.hpp"
@@ -79,14 +80,14 @@ class Detours : public testing::Test, protected UnkindFabric, protected Rig {
     }));
   }
   // Returns once the card has the write, which it holds back.
-  void send_held(const Body& body) {
+  void send_held(Body body) {
     a->transport->expect_body(1);
     send(0);
     settle();
     holds_writes = true;
     a->stalls.clear();
     const uint64_t before = writes;
-    a->transport->send(1, Lane::kBulk, {}, body);
+    a->transport->send(1, Lane::kBulk, {}, std::move(body));
     run_until([&] { return writes > before || !a->stalls.empty(); });
   }
 
@@ -210,11 +211,15 @@ TEST_F(Detours, FreeABodyThatTheCardNeverFinishesWith) {
   const auto mapped = std::make_shared<Bytes>(pattern(kForSlot, 7));
   const Home home{mapped};
   const auto lent = std::make_shared<int>();
-  send_held(
-      {.bytes = *mapped, .owner = owner_of(lent), .until_written = owner_of(lent), .home = &home});
+  ReleaseCounter releases;
+  send_held({.bytes = *mapped,
+             .owner = owner_of(lent),
+             .until_written = releases.issue(),
+             .home = &home});
   sent.push_back({0, {}, *mapped});
   settle();
   EXPECT_EQ(lent.use_count(), 1);
+  EXPECT_EQ(releases.count, 1);
 }
 
 TEST_F(Detours, TellOfDamage) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "net/release_counter.hpp"
 #include "net/rig.hpp"
 
 namespace lc::net {
@@ -165,15 +166,15 @@ TEST(FrameStream, SkipsABodyInParts) {
 
 TEST(FrameStream, KeepsABodyUntilItIsAcknowledged) {
   Body body = body_of(Bytes(600));
-  body.until_written = owner_of(0);
+  ReleaseCounter releases;
+  body.until_written = releases.issue();
   const std::weak_ptr<const void> owner = watched(body.owner);
-  const std::weak_ptr<const void> until_written = watched(body.until_written);
   FrameQueue queue(kKey);
   queue.push({}, std::move(body));
   queue.pop(queue.bytes() - 1);
-  EXPECT_FALSE(until_written.expired());
+  EXPECT_EQ(releases.count, 0);
   queue.pop(1);
-  EXPECT_TRUE(until_written.expired());
+  EXPECT_EQ(releases.count, 1);
   EXPECT_FALSE(owner.expired());
   queue.acknowledge(1);
   EXPECT_TRUE(owner.expired());

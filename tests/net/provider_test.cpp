@@ -34,7 +34,9 @@ class Stranger final : Card::Client {
     taken += card_->send(route_, bytes_of(data)) ? 1 : 0;
     card_->send(route_, ByteView(garbage_).first(1 + random_() % garbage_.size()));
     const Card::Source nothing{ByteView(garbage_).first(0), region_->descriptor};
-    if (with_writes) card_->write({.to = route_, .sources = {nothing}, .data = data});
+    if (with_writes)
+      card_->write(
+          {.to = route_, .scratch = &writes_.emplace_back(), .sources = {nothing}, .data = data});
     card_->progress();
   }
 
@@ -43,9 +45,10 @@ class Stranger final : Card::Client {
  private:
   void on_packet(ByteView /*packet*/) override {}
   void on_landed(uint64_t /*data*/) override {}
-  void on_written(uint32_t /*id*/) override {}
+  void on_written(Card::Scratch& /*write*/) override {}
   void on_failed(JobRank /*peer*/, const std::string& /*why*/) override {}
 
+  std::deque<Card::Scratch> writes_;
   std::unique_ptr<Card> card_;
   size_t name_bytes_ = card_->address().size();
   Route route_;

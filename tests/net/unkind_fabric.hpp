@@ -47,7 +47,7 @@ class UnkindFabric {
   struct Endpoint {
     bool closed = false;
     std::vector<Transfer> incoming;
-    std::vector<uint32_t> written;
+    std::vector<Card::Scratch*> written;
     std::vector<std::span<std::byte>> targets;  // By key.
   };
 
@@ -98,7 +98,7 @@ class UnkindFabric::UnkindCard final : public Card {
 
   bool progress() override {
     bool progressed = !own().written.empty();
-    for (const uint32_t id : std::exchange(own().written, {})) client->on_written(id);
+    for (Scratch* write : std::exchange(own().written, {})) client->on_written(*write);
     std::vector<Transfer> transfers = std::exchange(own().incoming, {});
     std::ranges::shuffle(transfers, fabric_.random_);
     for (Transfer& transfer : transfers) {
@@ -143,7 +143,7 @@ class UnkindFabric::UnkindCard final : public Card {
     }
     copy_bytes(first.first(half), start);
     if (fabric_.on_landing) fabric_.on_landing({start, first.size() + second.size()});
-    sender.written.push_back(write.id);
+    sender.written.push_back(write.scratch);
     client->prefetch_landed(write.data);
     client->on_landed(write.data);
     return true;

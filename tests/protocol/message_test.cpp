@@ -18,7 +18,8 @@ TEST(MergedMessages, KeepTheirOrderAndTheirValuesOnTheWire) {
   parts.add_merged(sent) = commit_of(2, 0);
   parts.add_merged(sent) = commit_of(3, 300);
   Bytes wire;
-  encode(sent, wire);
+  RoomWriter writer(wire);
+  encode(sent, writer);
   Message received;
   ASSERT_TRUE(decode(wire, received, parts));
   EXPECT_EQ(received.annex->value, sent.annex->value);

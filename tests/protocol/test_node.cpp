@@ -69,7 +69,8 @@ void TestNode::exchange_halo(Seq seq, Rank rank, HaloLists lists) {
 void TestNode::receive(NodeId from, const Message& message) {
   if (message.payload && dependencies_.withholds_work(self_)) return;
   Bytes wire;
-  encode(message, wire);
+  RoomWriter writer(wire);
+  encode(message, writer);
   Message received;
   LC_CHECK(decode(wire, received, parts()));
   received.payload = message.payload;

@@ -77,7 +77,8 @@ class Damage {
       return ByteView(static_cast<std::byte*>(part.iov_base), part.iov_len);
     };
     std::array parts{message->msg_iov[0], message->msg_iov[1]};
-    protocol::Envelope envelope{.message = {.payload = make_ref<protocol::Block>()}};
+    protocol::Envelope envelope;
+    envelope.message.payload = make_ref<protocol::Block>();
     protocol::MessageParts rest;
     if (!decode(net::fabric::Parsed::from(view(parts[1]))->head, envelope, rest) ||
         engine::sending_of(envelope.message) != kind_)

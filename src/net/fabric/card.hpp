@@ -45,6 +45,11 @@ enum class Access : uint8_t { kSource, kSourceAndTarget };
 
 class Card {
  public:
+  // The card's record of a write, which lies within the caller's.
+  struct Scratch {
+    alignas(uint64_t) std::array<std::byte, 104> bytes;
+  };
+
   // Its methods must neither throw nor call `progress`.
   class Client {
    public:
@@ -54,7 +59,7 @@ class Card {
     virtual void prefetch_landed(uint64_t /*data*/) {}
     virtual void on_landed(uint64_t data) = 0;
     // The sources of our write will not be read again.
-    virtual void on_written(uint32_t id) = 0;
+    virtual void on_written(Scratch& write) = 0;
     virtual void on_failed(JobRank peer, const std::string& why) = 0;
   };
 
@@ -64,7 +69,7 @@ class Card {
   };
   struct Write {
     Route to;
-    uint32_t id = 0;
+    Scratch* scratch = nullptr;     // The card's, until on_written.
     std::array<Source, 2> sources;  // They land back to back. The second may be empty.
     Target target;
     uint64_t data = 0;  // Within `data_mask`.

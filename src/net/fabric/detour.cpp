@@ -36,9 +36,9 @@ void Detour::send_oldest(JobRank to, Outbox& outbox, const Seals& seals) {
     Owner owner;
     std::optional<Checksum> checksum;
   };
-  const Outbox::Frame& frame = outbox.oldest();
-  const ByteView head = outbox.head_of(frame);
-  const ByteView short_body = outbox.copied_of(frame).subspan(head.size());
+  const Sending& frame = outbox.oldest();
+  const ByteView head = frame.head();
+  const ByteView short_body = frame.copied().subspan(head.size());
   const Ref<Kept> kept = make_ref<Kept>();
   kept->copied.assign(short_body.begin(), short_body.end());
   kept->owner = frame.owner;

@@ -18,7 +18,8 @@ inline constexpr uint32_t kSlotsInSlab = 32;
 // What follows a body in its slot: a header, the frame's head, and notes.
 inline constexpr uint64_t kMostTrailerBytes = 512;
 inline constexpr uint64_t kMostBytesInSlot = kSlotBytes - kMostTrailerBytes;
-inline constexpr uint64_t kUsualTrailerBytes = 4 * kCacheLineBytes;
+inline constexpr size_t kUsualTrailerLines = 4;
+inline constexpr uint64_t kUsualTrailerBytes = kUsualTrailerLines * kCacheLineBytes;
 inline constexpr uint64_t kMostHeadBytesInSlot = 256;
 inline constexpr uint64_t kMostHeaderAndNotesBytes = 1536;  // In a packet.
 // Of a node: 99 MiB. Beyond that, a peer gets one at a time, and only for what it has offered.
@@ -48,6 +49,8 @@ inline bool fits_slot(uint64_t head_bytes, uint64_t body_bytes) {
 // traffic is, whatever the schedule.
 class Allowance {
  public:
+  static constexpr uint32_t kMostForPeer = 64;
+
   void note_granted() { ++held_; }
   void note_used() {
     --held_;
@@ -68,8 +71,6 @@ class Allowance {
   bool is_short() const { return 2 * held_ < usual_; }
 
  private:
-  static constexpr uint32_t kMostForPeer = 64;
-
   uint32_t held_ = 0;
   uint32_t usual_ = 0;
   uint32_t requested_ = 0;

@@ -28,8 +28,7 @@ void Grants::add_slab() {
   // No slab is ever dropped, since its source finds bytes by their position.
   slabs_.reserve(slots / kSlotsInSlab);
   if (slabs_.size() == pins_.size()) slabs_.push_back(source_(kSlotsInSlab * kSlotBytes));
-  // With a home, its first and last pages would be opened whole.
-  pins_.push_back(registry_.pin(slabs_.back().bytes, nullptr, Access::kSourceAndTarget));
+  pins_.push_back(registry_.pin(slabs_.back().bytes, Access::kSourceAndTarget));
   const std::byte* start = slabs_.back().bytes.data();
   opened_.push_back({start, pins_.back()->target_of(start)});
   slots_ = slots;

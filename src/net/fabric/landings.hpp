@@ -108,21 +108,28 @@ class WithheldSerials {
   // Everything before this may be.
   uint64_t least() const { return least_; }
   void add(uint64_t serial) {
-    serials_.push_back(serial);
+    if (least_ != kNone) others_.push_back(std::max(least_, serial));
     least_ = std::min(least_, serial);
   }
   // If it is there.
   void remove(uint64_t serial) noexcept {
-    const auto found = std::ranges::find(serials_, serial);
-    if (found == serials_.end()) return;
-    *found = serials_.back();
-    serials_.pop_back();
-    if (serial == least_) least_ = serials_.empty() ? UINT64_MAX : std::ranges::min(serials_);
+    if (others_.empty()) {
+      least_ = serial == least_ ? kNone : least_;
+      return;
+    }
+    const auto found =
+        serial == least_ ? std::ranges::min_element(others_) : std::ranges::find(others_, serial);
+    if (found == others_.end()) return;
+    if (serial == least_) least_ = *found;
+    *found = others_.back();
+    others_.pop_back();
   }
 
  private:
-  uint64_t least_ = UINT64_MAX;
-  std::vector<uint64_t> serials_;
+  static constexpr uint64_t kNone = UINT64_MAX;
+
+  uint64_t least_ = kNone;
+  std::vector<uint64_t> others_;
 };
 
 }  // namespace lc::net::fabric

@@ -21,12 +21,13 @@
 
 #include <map>
 
+#include "base/fifo.hpp"
+#include "base/inplace_vector.hpp"
 #include "net/fabric/grants.hpp"
 #include "net/fabric/inbox.hpp"
 #include "net/fabric/landings.hpp"
 #include "net/fabric/outbox.hpp"
 #include "net/fabric/seals.hpp"
-#include "net/fabric/writes.hpp"
 
 namespace lc::net::fabric {
 
@@ -47,7 +48,7 @@ struct Station {
   std::vector<Link*> short_of_slots;
   Registry registry{card};
   Grants grants{registry};
-  Writes writes{registry};
+  Sendings sendings{registry};
   Landings landings;
   Seals seals;
   alignas(
@@ -64,20 +65,11 @@ class Link {
         route_(route),
         own_password_(station.seals.password({station.self, route.peer})),
         peers_password_(station.seals.password({route.peer, station.self})),
+        outbox_(station.sendings),
         inbox_(route.peer) {}
 
   JobRank peer() const { return route_.peer; }
-  void prefetch() const { prefetch_for_writing(this, kBusyBytes); }
-  // These two also wait for the link itself.
-  void prefetch_for_sending() const {
-    prefetch();
-    outbox_.prefetch_next();
-  }
-  void prefetch_for_receiving() const {
-    prefetch();
-    outbox_.prefetch_oldest();
-    __builtin_prefetch(slots_.data() + slots_.size());
-  }
+  void prefetch() const { prefetch_lines_for_writing<kBusyLines>(this); }
 
   // ---- Sending: link_sending.cpp ----
 
@@ -85,7 +77,7 @@ class Link {
   // These two are as in Transport.
   void expect_body();
   void request_acknowledgement();
-  void handle_written(uint32_t id);
+  void handle_written(Sending& write);
   // For a link that has been taken off the station's list of blocked ones. Returns whether the card
   // took anything.
   bool retry();
@@ -139,13 +131,22 @@ class Link {
   void withdraw(FrameId id, ByteView head, Receiver& receiver);
 
  private:
+  // The parts of a header that do not come from the link's state.
+  struct Subject {
+    Content content;
+    uint32_t number = 0;
+    FrameId frame = 0;
+    Ticket ticket = kNoTicket;
+    Checksum body_digest = 0;
+    uint32_t body_bytes = 0;
+  };
   struct WaitingFrame {
-    Outbox::Index frame;
+    Sending* frame;
     Body body;
   };
   struct OpenOffer {
     uint32_t number;
-    Outbox::Index frame;
+    Sending* frame;
     Body rest;
   };
   // For a body that the peer has offered.
@@ -159,15 +160,17 @@ class Link {
     uint64_t filled_bytes = 0;
     bool has_slot = false;
   };
-  static constexpr size_t kBusyBytes = 8 * kCacheLineBytes;
+  static constexpr size_t kBusyLines = 10;
 
-  bool start_body(Outbox::Index index, Body& body);
-  void start_waiting_bodies();
+  bool start_body(Sending& frame, Body& body);
+  [[gnu::noinline]] void start_waiting_bodies();
   void write_stretch(const StretchGrant& grant);
-  void write(const SlotGrant& slot, Header header, ByteView head, Body& body);
+  [[gnu::cold]] bool offer(Sending& frame, Body& body, bool for_slot);
+  void write(Sending& sending, const SlotGrant& slot, const Subject& subject, ByteView head,
+             ByteView body);
   void post_write(const Card::Write& write);
   void send_numbered(Content content, FrameId id, ByteView head, ByteView rest);
-  void send_packet(Header header, ByteView head, ByteView rest);
+  void send_packet(Subject subject, ByteView head, ByteView rest);
   template <typename Note>
   void send_note(const Note& note) {
     Composer packet(station_.packet.data());
@@ -177,23 +180,25 @@ class Link {
   void send_notes() { send_notes(Composer(station_.packet.data())); }
   void send_notes(Composer packet);
   void add_notes(Composer& out, size_t most_bytes);
-  void seal(Composer& out, Header header, ByteView head = {}, ByteView rest = {});
+  void seal(Composer& out, const Subject& subject, ByteView head = {}, ByteView rest = {});
   void post_packet(ByteView packet);
   void note_blocked();
   void add_backlog(int64_t bytes);
-  void release_packets();
+  [[gnu::noinline]] void release_packets();
   void return_slots();
 
   void take_serial(const Header& header);
   bool take_notes(const Parsed& parsed);
-  bool take_note(Tag tag, WireReader& in);
+  [[gnu::noinline]] bool take_rare_note(Tag tag, WireReader& in);
+  bool take_slot(WireReader& in);
   bool take_in_order(const Parsed& parsed, ByteView packet, Receiver& receiver);
   bool take_content(const Parsed& parsed, Receiver& receiver);
-  void take_offer(const Header& header, Offer offer, ByteView head, Receiver& receiver);
+  [[gnu::noinline]] void take_offer(const Header& header, Offer offer, ByteView head,
+                                    Receiver& receiver);
   void grant_stretches();
   void forget_place(FrameId id);
   bool take_frame(const Parsed& trailer, ByteView landed, Receiver& receiver);
-  bool take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver);
+  [[gnu::noinline]] bool take_stretch(const Parsed& trailer, ByteView landed, Receiver& receiver);
   bool keep_stretch(const Header& trailer, ByteView landed, Place& place, Receiver& receiver);
   std::optional<Checksum> copy_out(const Header& header, ByteView landed, std::byte* to);
   void end_grant(const Header& header);
@@ -239,7 +244,6 @@ class Link {
   WithheldSerials withheld_serials_;
   Serials serials_taken_;
   uint64_t backlog_bytes_ = 0;
-  std::vector<SlotGrant> slots_;  // At the peer.
   FrameIds ids_;
   Outbox outbox_;
   std::list<WaitingFrame> waiting_bodies_;
@@ -247,6 +251,7 @@ class Link {
   std::list<Bytes> blocked_packets_;
   Fifo<Card::Write> blocked_writes_;
   Inbox inbox_;
+  InplaceVector<SlotGrant, Allowance::kMostForPeer> slots_;  // At the peer.
 
   Bytes long_head_;                          // The parts so far.
   std::map<uint32_t, Bytes> early_packets_;  // By number.

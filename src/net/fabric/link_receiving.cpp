@@ -62,20 +62,23 @@ bool Link::take_notes(const Parsed& parsed) {
   serials_acknowledged_ = std::max(serials_acknowledged_, parsed.header.serials_taken);
   if (!packets_beyond_limit_.empty()) release_packets();
   for (WireReader in(parsed.notes); !in.finished();) {
-    if (!take_note(in.get<Tag>(), in)) return false;
+    const Tag tag = in.get<Tag>();
+    if (!(tag == Tag::kSlotGrant ? take_slot(in) : take_rare_note(tag, in))) return false;
   }
   if (!waiting_bodies_.empty()) start_waiting_bodies();
   if (outbox_.acknowledge(serials_acknowledged_)) stalled_ticks_ = 0;
   return true;
 }
 
-bool Link::take_note(Tag tag, WireReader& in) {
+bool Link::take_slot(WireReader& in) {
+  const auto grant = in.get<SlotGrant>();
+  if (!in.ok() || slots_.size() == Allowance::kMostForPeer) return false;
+  slots_.push_back(grant);
+  return true;
+}
+
+bool Link::take_rare_note(Tag tag, WireReader& in) {
   switch (tag) {
-    case Tag::kSlotGrant: {
-      const auto grant = in.get<SlotGrant>();
-      if (in.ok()) slots_.push_back(grant);
-      return in.ok();
-    }
     case Tag::kStretchGrant: {
       const auto grant = in.get<StretchGrant>();
       if (in.ok()) write_stretch(grant);
@@ -98,8 +101,9 @@ bool Link::take_note(Tag tag, WireReader& in) {
       if (tag == Tag::kSlotReturn) allowance_.note_returned();
       return true;
     }
+    default:
+      return false;
   }
-  return false;
 }
 
 bool Link::take_in_order(const Parsed& parsed, ByteView packet, Receiver& receiver) {
@@ -173,6 +177,7 @@ bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
     note_new_mark(*kept);
     return true;
   }
+  outbox_.prefetch_oldest();
   const std::byte* body_end = station_.grants.trailer_in(slot);
   alignas(kCacheLineBytes) std::array<std::byte, kMostTrailerBytes> room;
   const ByteView copy = copy_trailer(body_end, room);
@@ -181,6 +186,7 @@ bool Link::handle_landed(uint32_t slot, Receiver& receiver) {
   if (!trailer || trailer->header.ticket != station_.grants.of_slot(slot).ticket ||
       trailer->header.password != peers_password_ || !station_.seals.is_sealed(copy))
     return true;
+  outbox_.prefetch_beyond_oldest();
   if (trailer->header.body_bytes > kMostBytesInSlot) return false;
   const ByteView landed(body_end - trailer->header.body_bytes, body_end);
   return trailer->header.content == Content::kStretch ? take_stretch(*trailer, landed, receiver)

@@ -36,45 +36,50 @@ bool Station::grant_slots_to_one() {
 
 void Link::send(ByteView head, Body&& body) {
   const bool is_short = is_copied(body.bytes.size());
-  if (!is_short) station_.writes.prefetch_next_trailer();
-  Outbox::Frame& frame =
-      outbox_.add(ids_.next(!body.bytes.empty()), head, body,
-                  is_short ? 0 : digest_to_send(station_.seals.body_key(), body));
+  Sending& frame = outbox_.add(ids_.next(!body.bytes.empty()), head, body.bytes,
+                               is_short ? 0 : digest_to_send(station_.seals.body_key(), body));
   ids_.use(frame.id);
   if (is_short) {
     send_numbered(Content::kFrame, frame.id, head, body.bytes);
     frame.last_serial = serials_sent_;
     return;
   }
+  frame.owner = std::move(body.owner);
   add_backlog(std::ssize(body.bytes));
   bodies_expected_ -= bodies_expected_ > 0 ? 1 : 0;
-  if (!waiting_bodies_.empty() || !start_body(outbox_.newest_index(), body))
-    waiting_bodies_.push_back({outbox_.newest_index(), std::move(body)});
+  if (!waiting_bodies_.empty() || !start_body(frame, body))
+    waiting_bodies_.push_back({&frame, std::move(body)});
 }
 
 // Takes the body, unless that must wait.
-bool Link::start_body(Outbox::Index index, Body& body) {
-  Outbox::Frame& frame = outbox_[index];
-  const ByteView head = outbox_.head_of(frame);
-  const bool for_slot = fits_slot(head.size(), body.bytes.size());
+bool Link::start_body(Sending& frame, Body& body) {
+  const bool for_slot = fits_slot(frame.head_bytes, body.bytes.size());
   if (for_slot) ticks_without_body_ = 0;
-  if (for_slot && !slots_.empty()) [[likely]] {
-    const SlotGrant slot = slots_.back();
-    slots_.pop_back();
-    write(slot, {.body_digest = frame.checksum, .frame = frame.id, .content = Content::kFrame},
-          head, body);
-    frame.last_serial = serials_sent_;
-    return true;
-  }
+  if (!for_slot || slots_.empty()) return offer(frame, body, for_slot);
+  const SlotGrant slot = slots_.back();
+  slots_.pop_back();
+  write(station_.sendings.begin_write(*this, body, &frame), slot,
+        {.content = Content::kFrame,
+         .frame = frame.id,
+         .ticket = slot.ticket,
+         .body_digest = frame.checksum,
+         .body_bytes = static_cast<uint32_t>(body.bytes.size())},
+        frame.head(), body.bytes);
+  frame.last_serial = serials_sent_;
+  return true;
+}
+
+bool Link::offer(Sending& frame, Body& body, bool for_slot) {
   if (offers_.size() == kMostOffers) return false;
-  send_numbered(Content::kOffer, frame.id, head, bytes_of(Offer{body.bytes.size(), for_slot}));
-  offers_.push_back({packets_sent_ - 1, index, std::move(body)});
+  send_numbered(Content::kOffer, frame.id, frame.head(),
+                bytes_of(Offer{body.bytes.size(), for_slot}));
+  offers_.push_back({packets_sent_ - 1, &frame, std::move(body)});
   return true;
 }
 
 void Link::start_waiting_bodies() {
   while (!waiting_bodies_.empty() &&
-         start_body(waiting_bodies_.front().frame, waiting_bodies_.front().body)) {
+         start_body(*waiting_bodies_.front().frame, waiting_bodies_.front().body)) {
     waiting_bodies_.pop_front();
   }
 }
@@ -86,7 +91,7 @@ void Link::write_stretch(const StretchGrant& grant) {
     if (is_wanted) send_note(StretchReturn{slot_of(grant.slot.ticket)});
     return;
   }
-  Outbox::Frame& frame = outbox_[offer->frame];
+  Sending& frame = *offer->frame;
   if (&frame == &outbox_.oldest()) stalled_ticks_ = 0;
   Body& rest = offer->rest;
   const bool is_last = !is_wanted || rest.bytes.size() <= kMostBytesInSlot;
@@ -95,16 +100,19 @@ void Link::write_stretch(const StretchGrant& grant) {
     stretch = std::move(rest);
     offers_.erase(offer);
   } else {
-    stretch = {.bytes = rest.bytes.first(kMostBytesInSlot), .owner = rest.owner, .home = rest.home};
+    stretch = {.bytes = rest.bytes.first(kMostBytesInSlot), .home = rest.home};
     rest.bytes = rest.bytes.subspan(kMostBytesInSlot);
     rest.checksum = nullptr;
   }
   if (is_wanted) {
-    write(grant.slot,
-          {.body_digest = digest_to_send(station_.seals.body_key(), stretch),
-           .number = static_cast<uint32_t>(grant.offer),
-           .content = Content::kStretch},
-          {}, stretch);
+    stretch.owner = frame.owner;
+    const Subject subject{.content = Content::kStretch,
+                          .number = static_cast<uint32_t>(grant.offer),
+                          .ticket = grant.slot.ticket,
+                          .body_digest = digest_to_send(station_.seals.body_key(), stretch),
+                          .body_bytes = static_cast<uint32_t>(stretch.bytes.size())};
+    write(station_.sendings.begin_write(*this, stretch, nullptr), grant.slot, subject, {},
+          stretch.bytes);
   } else {
     add_backlog(-std::ssize(stretch.bytes));
   }
@@ -112,19 +120,16 @@ void Link::write_stretch(const StretchGrant& grant) {
 }
 
 // The trailer comes last, so that a card which writes in order has finished once that is there.
-void Link::write(const SlotGrant& slot, Header header, ByteView head, Body& body) {
-  const uint32_t id = station_.writes.add(*this, body);
-  const Writes::Pending& pending = station_.writes[id];
-  header.ticket = slot.ticket;
-  header.body_bytes = body.bytes.size();
-  Composer trailer(pending.trailer);
+void Link::write(Sending& sending, const SlotGrant& slot, const Subject& subject, ByteView head,
+                 ByteView body) {
+  const Sendings::Trailer room = station_.sendings.trailer_of(sending);
+  Composer trailer(room.bytes);
   add_notes(trailer, kMostTrailerBytes - head.size());
-  seal(trailer, header, head);
+  seal(trailer, subject, head);
   post_write({.to = route_,
-              .id = id,
-              .sources = {{{body.bytes, pending.pin->descriptor},
-                           {trailer.bytes(), pending.trailer_descriptor}}},
-              .target = {slot.trailer.address - body.bytes.size(), slot.trailer.key},
+              .scratch = &sending,
+              .sources = {{{body, sending.source->descriptor}, {trailer.bytes(), room.descriptor}}},
+              .target = {slot.trailer.address - body.size(), slot.trailer.key},
               .data = station_.mark(slot.ticket)});
 }
 
@@ -138,10 +143,10 @@ void Link::post_write(const Card::Write& write) {
   if (writes_at_card_ < kMostWritesAtCard) note_blocked();
 }
 
-void Link::handle_written(uint32_t id) {
+void Link::handle_written(Sending& write) {
   --writes_at_card_;
-  if (backlog_bytes_ > 0) add_backlog(-int64_t{station_.writes[id].body_bytes});
-  station_.writes.remove(id);
+  if (backlog_bytes_ > 0) add_backlog(-int64_t{write.write_bytes});
+  station_.sendings.end_write(write);
   if (!blocked_writes_.empty()) note_blocked();
 }
 
@@ -165,16 +170,16 @@ void Link::send_numbered(Content content, FrameId id, ByteView head, ByteView re
     send_packet({.content = Content::kPartOfHead}, part, {});
     head = head.subspan(part.size());
   }
-  send_packet({.frame = id, .content = content}, head, rest);
+  send_packet({.content = content, .frame = id}, head, rest);
 }
 
 // One that must wait for the peer carries no notes, because the peer may be waiting for those.
-void Link::send_packet(Header header, ByteView head, ByteView rest) {
+void Link::send_packet(Subject subject, ByteView head, ByteView rest) {
   const bool waits = packets_sent_ - packets_acknowledged_ >= kMostUnacknowledgedPackets;
   Composer packet(station_.packet.data());
   if (!waits) add_notes(packet, kMostHeaderAndNotesBytes);
-  header.number = packets_sent_;
-  seal(packet, header, head, rest);
+  subject.number = packets_sent_;
+  seal(packet, subject, head, rest);
   ++packets_sent_;
   if (!waits) return post_packet(packet.bytes());
   packets_beyond_limit_.emplace_back(packet.bytes().begin(), packet.bytes().end());
@@ -210,15 +215,21 @@ void Link::add_notes(Composer& out, size_t most_bytes) {
 }
 
 // Fills in the rest of the header, and adds what follows the notes.
-void Link::seal(Composer& out, Header header, ByteView head, ByteView rest) {
-  header.password = own_password_;
-  header.serial = ++serials_sent_;
-  header.serials_taken = serials_to_acknowledge();
-  header.from = station_.self;
-  header.packets_taken = packets_taken_;
-  header.head_bytes = head.size();
-  if (header.content != Content::kNotesOnly) last_serial_awaited_ = header.serial;
-  out.set_header(header);
+void Link::seal(Composer& out, const Subject& subject, ByteView head, ByteView rest) {
+  ++serials_sent_;
+  if (subject.content != Content::kNotesOnly) last_serial_awaited_ = serials_sent_;
+  out.set_header({.password = own_password_,
+                  .body_digest = subject.body_digest,
+                  .serial = serials_sent_,
+                  .serials_taken = serials_to_acknowledge(),
+                  .ticket = subject.ticket,
+                  .frame = subject.frame,
+                  .from = station_.self,
+                  .number = subject.number,
+                  .packets_taken = packets_taken_,
+                  .body_bytes = subject.body_bytes,
+                  .head_bytes = static_cast<uint16_t>(head.size()),
+                  .content = subject.content});
   out.add(head);
   out.add(rest);
   station_.seals.seal(out.bytes());
@@ -272,10 +283,7 @@ void Link::acknowledge() {
 void Link::tick() {
   const bool waits = !outbox_.empty() || (!is_set_aside_ && !blocked_packets_.empty());
   stalled_ticks_ = waits ? stalled_ticks_ + 1 : 0;
-  if (!has_spoken_) {
-    acknowledge();
-    outbox_.shrink();
-  }
+  if (!has_spoken_) acknowledge();
   has_spoken_ = false;
   if (!slots_.empty() && ++ticks_without_body_ >= kTicksUntilSlotsReturn) return_slots();
 }
@@ -297,12 +305,13 @@ void Link::set_aside() {
   waiting_bodies_.clear();
   offers_.clear();
   stalled_ticks_ = 0;
-  station_.writes.disown(*this);
+  station_.sendings.disown(*this);
 }
 
 void Link::close() {
   set_aside();
-  while (!blocked_writes_.empty()) station_.writes.remove(blocked_writes_.pop().id);
+  while (!blocked_writes_.empty())
+    station_.sendings.end_write(static_cast<Sending&>(*blocked_writes_.pop().scratch));
   blocked_packets_.clear();
   packets_beyond_limit_.clear();
   places_.clear();

@@ -11,6 +11,7 @@
 
 #include "base/cache.hpp"
 #include "net/fabric/domain.hpp"
+#include "net/fabric/operations.hpp"
 #include "net/poller.hpp"
 
 namespace lc::net::fabric {
@@ -59,29 +60,8 @@ class Port final : public Card {
   bool binds_regions() const override { return domain_.binds_memory_to_endpoint(); }
 
  private:
-  struct Receives {
-    bool is_short() const { return posted < wanted; }
-
-    size_t wanted = 0;
-    size_t posted = 0;
-  };
-  // Something that the provider is doing for us, or could be.
-  struct Operation {
-    enum class Kind : uint8_t { kSend, kReceive, kWrite };
-
-    fi_context2 context;  // First, so that a completion's context is the operation.
-    Kind kind;
-    Route to;
-    uint32_t write_id;
-    uint64_t write_data;
-    Operation* twin;  // The plain write of the other source, until that has ended.
-    bool has_failed;
-    std::byte* packet;  // Writes have none.
-    void* descriptor;
-    Receives* among;
-  };
   struct SecondWrite {
-    Operation* operation;
+    WriteOperation* operation;
     Source source;
     Target target;
   };
@@ -90,15 +70,13 @@ class Port final : public Card {
     std::unique_ptr<Region> region;
   };
 
-  Operation& begin(Operation::Kind kind, Route to);
-  void add_slab();
-  void end(Operation& operation) {
-    (operation.packet ? idle_with_packet_ : idle_).push_back(&operation);
-  }
-  Operation& begin_write(const Write& write);
-  ssize_t post_write(Operation& operation, std::span<const Source> sources, Target target);
+  PacketOperation& begin(Operation::Kind kind, Route to);
+  [[gnu::cold]] void add_slab();
+  void end(PacketOperation& operation) { idle_.push_back(&operation); }
+  ssize_t post_write(WriteOperation& operation, Source first, Source second, Target target);
+  [[gnu::noinline]] void write_second(WriteOperation& first, const Write& write);
   bool post_second(const SecondWrite& second);
-  void end_write(Operation& operation, ssize_t status);
+  void end_write(WriteOperation& part, ssize_t status);
   bool accepted(ssize_t status, Route to, const char* action) {
     if (status != 0 && status != -FI_EAGAIN) report_failure(status, to, action);
     return status == 0;
@@ -116,6 +94,7 @@ class Port final : public Card {
 
   Domain domain_;
   size_t most_injected_bytes_;
+  bool has_plain_writes_ = domain_.has_plain_writes();
   DataGoes data_goes_ = how_data_goes(domain_);
   std::vector<std::pair<Route, uint64_t>> unsent_data_;
   std::vector<SecondWrite> unposted_writes_;
@@ -124,9 +103,10 @@ class Port final : public Card {
   std::optional<uint64_t> tag_;
   Client* client_ = nullptr;
   std::vector<Slab> slabs_;
-  std::deque<Operation> operations_;
-  std::vector<Operation*> idle_;
-  std::vector<Operation*> idle_with_packet_;
+  std::deque<PacketOperation> operations_;
+  std::vector<PacketOperation*> idle_;
+  std::deque<WriteOperation> seconds_;
+  std::vector<WriteOperation*> idle_seconds_;
   Receives for_ranks_{kPostedReceives};
   Receives for_strangers_;  // Or the provider would hoard all that has no tag.
   int wakes_since_completion_ = 0;
@@ -170,12 +150,10 @@ std::optional<Route> Port::route_to(JobRank peer, ByteView address) {
 }
 
 // The pools grow to the most that was ever under way, which the links' limits bound.
-Port::Operation& Port::begin(Operation::Kind kind, Route to) {
-  const bool is_write = kind == Operation::Kind::kWrite;
-  std::vector<Operation*>& idle = is_write ? idle_ : idle_with_packet_;
-  if (idle.empty()) is_write ? end(operations_.emplace_back()) : add_slab();
-  Operation& operation = *idle.back();
-  idle.pop_back();
+PacketOperation& Port::begin(Operation::Kind kind, Route to) {
+  if (idle_.empty()) add_slab();
+  PacketOperation& operation = *idle_.back();
+  idle_.pop_back();
   operation.kind = kind;
   operation.to = to;
   return operation;
@@ -186,7 +164,7 @@ void Port::add_slab() {
   slab.region = domain_.register_memory(slab.bytes, Access::kSource);
   for (size_t i = 0; i < kPacketsInSlab; ++i) {
     end(operations_.emplace_back(
-        Operation{.packet = &slab.bytes[i * kPacketBytes], .descriptor = slab.region->descriptor}));
+        PacketOperation{{}, &slab.bytes[i * kPacketBytes], slab.region->descriptor}));
   }
 }
 
@@ -198,7 +176,7 @@ bool Port::send(Route to, ByteView packet) {
                          : fi_inject(from, packet.data(), packet.size(), to.address),
                     to, "send");
   }
-  Operation& send = begin(Operation::Kind::kSend, to);
+  PacketOperation& send = begin(Operation::Kind::kSend, to);
   copy_bytes(packet, send.packet);
   const ssize_t status =
       tag_ ? fi_tsend(from, send.packet, packet.size(), send.descriptor, to.address, *tag_, &send)
@@ -208,51 +186,52 @@ bool Port::send(Route to, ByteView packet) {
 }
 
 bool Port::write(const Write& write) {
-  const size_t sources = write.sources[1].bytes.empty() ? 1 : 2;
-  const size_t at_once = domain_.has_plain_writes() ? 1 : sources;
-  Operation& operation = begin_write(write);
+  auto& operation = *new (write.scratch->bytes.data()) WriteOperation;
+  operation.to = write.to;
+  operation.kind = Operation::Kind::kWrite;
+  operation.has_failed = false;
+  operation.parts_left = 1;
+  operation.data = write.data;
+  const bool in_two = has_plain_writes_ && !write.sources[1].bytes.empty();
+  if (in_two && idle_seconds_.empty()) idle_seconds_.push_back(&seconds_.emplace_back());
   const ssize_t status =
-      post_write(operation, std::span(write.sources).first(at_once), write.target);
-  if (status != 0) {
-    end(operation);
-  } else if (at_once < sources) {
-    operation.twin = &begin_write(write);
-    operation.twin->twin = &operation;
-    const Target behind{write.target.address + write.sources[0].bytes.size(), write.target.key};
-    const SecondWrite second{operation.twin, write.sources[1], behind};
-    if (!post_second(second)) unposted_writes_.push_back(second);
+      post_write(operation, write.sources[0], in_two ? Source{} : write.sources[1], write.target);
+  if (status != 0) return accepted(status, write.to, "write");
+  if (in_two) {
+    write_second(operation, write);
   } else if (data_goes_ == DataGoes::kRightBehind && !send(write.to, bytes_of(write.data))) {
     unsent_data_.emplace_back(write.to, write.data);
   }
-  return accepted(status, write.to, "write");
+  return true;
 }
 
-Port::Operation& Port::begin_write(const Write& write) {
-  Operation& operation = begin(Operation::Kind::kWrite, write.to);
-  operation.write_id = write.id;
-  operation.write_data = write.data;
-  operation.twin = nullptr;
-  operation.has_failed = false;
-  return operation;
+void Port::write_second(WriteOperation& first, const Write& write) {
+  WriteOperation& operation = *idle_seconds_.back();
+  idle_seconds_.pop_back();
+  operation.to = write.to;
+  operation.kind = Operation::Kind::kSecondWrite;
+  operation.first = &first;
+  ++first.parts_left;
+  const Target behind{write.target.address + write.sources[0].bytes.size(), write.target.key};
+  const SecondWrite second{&operation, write.sources[1], behind};
+  if (!post_second(second)) unposted_writes_.push_back(second);
 }
 
-ssize_t Port::post_write(Operation& operation, std::span<const Source> sources, Target target) {
-  std::array<iovec, 2> pieces{};
-  std::array<void*, 2> descriptors{};
-  fi_rma_iov whole{target.address, 0, target.key};
-  for (size_t i = 0; i < sources.size(); ++i) {
-    pieces[i] = {const_cast<std::byte*>(sources[i].bytes.data()), sources[i].bytes.size()};
-    descriptors[i] = sources[i].descriptor;
-    whole.len += sources[i].bytes.size();
-  }
+ssize_t Port::post_write(WriteOperation& operation, Source first, Source second, Target target) {
+  const auto piece_of = [](Source source) {
+    return iovec{const_cast<std::byte*>(source.bytes.data()), source.bytes.size()};
+  };
+  const std::array pieces{piece_of(first), piece_of(second)};
+  std::array descriptors{first.descriptor, second.descriptor};
+  const fi_rma_iov whole{target.address, first.bytes.size() + second.bytes.size(), target.key};
   const fi_msg_rma message{.msg_iov = pieces.data(),
                            .desc = descriptors.data(),
-                           .iov_count = sources.size(),
+                           .iov_count = second.bytes.empty() ? 1U : 2U,
                            .addr = operation.to.address,
                            .rma_iov = &whole,
                            .rma_iov_count = 1,
                            .context = &operation,
-                           .data = operation.write_data};
+                           .data = operation.data};
   const uint64_t flags = (data_goes_ == DataGoes::kWithIt ? FI_REMOTE_CQ_DATA : 0) |
                          (data_goes_ == DataGoes::kOnceDelivered ? FI_DELIVERY_COMPLETE : 0);
   return fi_writemsg(domain_.sender(), &message, flags | FI_COMPLETION);
@@ -260,27 +239,24 @@ ssize_t Port::post_write(Operation& operation, std::span<const Source> sources, 
 
 // False means: try again later.
 bool Port::post_second(const SecondWrite& second) {
-  const ssize_t status = post_write(*second.operation, {&second.source, 1}, second.target);
+  const ssize_t status = post_write(*second.operation, second.source, {}, second.target);
   if (status == -FI_EAGAIN) return false;
   if (status != 0) end_write(*second.operation, status);
   return true;
 }
 
-// Of twins, the one that ends last speaks for both.
-void Port::end_write(Operation& operation, ssize_t status) {
-  if (!accepted(status, operation.to, "write")) {
-    operation.has_failed = true;
-    std::erase_if(unsent_data_, [&](auto& each) { return each.first.peer == operation.to.peer; });
+void Port::end_write(WriteOperation& part, ssize_t status) {
+  const bool is_second = part.kind == Operation::Kind::kSecondWrite;
+  WriteOperation& whole = is_second ? *part.first : part;
+  if (is_second) idle_seconds_.push_back(&part);
+  if (!accepted(status, whole.to, "write")) [[unlikely]] {
+    whole.has_failed = true;
+    std::erase_if(unsent_data_, [&](auto& each) { return each.first.peer == whole.to.peer; });
   }
-  if (operation.twin != nullptr) {
-    operation.twin->twin = nullptr;
-    operation.twin->has_failed = operation.has_failed;
-  } else {
-    if (data_goes_ == DataGoes::kOnceDelivered && !operation.has_failed)
-      unsent_data_.emplace_back(operation.to, operation.write_data);
-    client_->on_written(operation.write_id);
-  }
-  end(operation);
+  if (--whole.parts_left > 0) return;
+  if (data_goes_ == DataGoes::kOnceDelivered && !whole.has_failed)
+    unsent_data_.emplace_back(whole.to, whole.data);
+  client_->on_written(*std::launder(reinterpret_cast<Scratch*>(&whole)));
 }
 
 void Port::report_failure(ssize_t status, Route to, const char* action) {
@@ -289,7 +265,7 @@ void Port::report_failure(ssize_t status, Route to, const char* action) {
 
 void Port::post_receives(Receives& receives, std::optional<uint64_t> tag) {
   for (; receives.posted < receives.wanted; ++receives.posted) {
-    Operation& receive = begin(Operation::Kind::kReceive, {});
+    PacketOperation& receive = begin(Operation::Kind::kReceive, {});
     receive.among = &receives;
     fid_ep* at = domain_.endpoint();
     const ssize_t status = tag ? fi_trecv(at, receive.packet, kPacketBytes, receive.descriptor,
@@ -330,15 +306,18 @@ bool Port::progress() {
 // What the card has written is in no cache of this core.
 void Port::prefetch_for(const fi_cq_data_entry& entry) {
   if ((entry.flags & FI_REMOTE_WRITE) != 0) return client_->prefetch_landed(entry.data);
-  if ((entry.flags & FI_RECV) != 0 && entry.op_context != nullptr)
-    prefetch(static_cast<Operation*>(entry.op_context)->packet, std::min(entry.len, kKiB));
+  if (entry.op_context == nullptr) return;
+  if ((entry.flags & FI_RECV) == 0)
+    return prefetch_lines_for_writing<2>(&static_cast<Operation*>(entry.op_context)->to);
+  prefetch(static_cast<PacketOperation*>(entry.op_context)->packet, std::min(entry.len, kKiB));
 }
 
 void Port::complete(const fi_cq_data_entry& entry) {
   if ((entry.flags & FI_REMOTE_WRITE) != 0) return client_->on_landed(entry.data);
   if (entry.op_context == nullptr) return;
-  Operation& operation = *static_cast<Operation*>(entry.op_context);
-  if (operation.kind == Operation::Kind::kWrite) return end_write(operation, 0);
+  Operation& any = *static_cast<Operation*>(entry.op_context);
+  if (any.is_write()) return end_write(static_cast<WriteOperation&>(any), 0);
+  auto& operation = static_cast<PacketOperation&>(any);
   if (operation.kind == Operation::Kind::kReceive) {
     --operation.among->posted;
     const ByteView packet(operation.packet, std::min(entry.len, kPacketBytes));
@@ -353,8 +332,9 @@ void Port::complete(const fi_cq_data_entry& entry) {
 void Port::complete_failed() {
   fi_cq_err_entry entry{};
   if (fi_cq_readerr(domain_.completions(), &entry, 0) != 1 || entry.op_context == nullptr) return;
-  Operation& operation = *static_cast<Operation*>(entry.op_context);
-  if (operation.kind == Operation::Kind::kWrite) return end_write(operation, -entry.err);
+  Operation& any = *static_cast<Operation*>(entry.op_context);
+  if (any.is_write()) return end_write(static_cast<WriteOperation&>(any), -entry.err);
+  auto& operation = static_cast<PacketOperation&>(any);
   if (operation.kind == Operation::Kind::kReceive) {
     --operation.among->posted;
   } else {

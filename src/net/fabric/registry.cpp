@@ -21,6 +21,7 @@ std::span<std::byte> whole_pages(std::span<std::byte> bytes) {
 
 template <typename Predicate>
 void Registry::forget_if(Predicate unwanted) {
+  before_forgetting_();
   const size_t forgotten = entries_.remove_if([&](const Entry& entry) {
     const bool goes = entry.pins == 0 && unwanted(entry);
     if (goes) bytes_ -= entry.bytes.size();
@@ -28,7 +29,7 @@ void Registry::forget_if(Predicate unwanted) {
   });
   if (forgotten == 0) return;
   by_page_ = {};
-  last_source_ = nullptr;
+  last_source_ = guess_ = nullptr;
   for (Entry& entry : entries_) entry.next = nullptr;
   for (Entry& entry : entries_) {
     if (entry.has_home) by_page_.find_or_add(entry.page, &entry);
@@ -46,11 +47,11 @@ void Registry::close() {
 
 // Bodies are longer than a page, so two that start in the same one have the same place. The longer
 // then serves both.
-Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home, Access access) {
+Registry::Entry& Registry::find(std::span<std::byte> bytes, const Home& home) {
   const uint32_t page = page_of(bytes.data());
   Entry* const* known = by_page_.find(page);
-  if (known != nullptr && (*known)->serves(bytes, access)) return **known;
-  Entry& entry = add(whole_pages(bytes), &home, access);
+  if (known != nullptr && (*known)->serves(bytes)) return **known;
+  Entry& entry = add(whole_pages(bytes), &home, Access::kSource);
   entry.page = page;
   by_page_.find_or_add(page) = &entry;
   return entry;
@@ -64,10 +65,8 @@ Registry::Entry& Registry::add(std::span<std::byte> bytes, const Home* home, Acc
   };
   if (home != nullptr && std::ranges::none_of(mappings_, is_its_mapping))
     mappings_.push_back(home->mapping);
-  Entry& entry = entries_.emplace_front(Entry{.bytes = bytes,
-                                              .access = access,
-                                              .has_home = home != nullptr,
-                                              .region = card_.register_memory(bytes, access)});
+  Entry& entry = entries_.emplace_front(Entry{
+      .bytes = bytes, .has_home = home != nullptr, .region = card_.register_memory(bytes, access)});
   entry.descriptor = entry.region->descriptor;
   if (home != nullptr) entry.mapping = home->mapping;
   entry.position = entries_.begin();

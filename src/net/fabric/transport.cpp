@@ -78,7 +78,6 @@ FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {
 void FabricTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
   check_frame(station_.self, to, lane, head, body);
   Peer& link = peer(to);
-  link.prefetch_for_sending();
   // The fabric is faster than UDP. Being droppable, express frames need not pile up.
   if (lane == Lane::kExpress) {
     const size_t queued =
@@ -189,7 +188,7 @@ void FabricTransport::on_packet(ByteView packet) {
   if (!in.ok() || header.ticket != kNoTicket) return;
   if (receiver_ != nullptr) receiver_->prefetch(header.from);
   Peer* from = find(header.from);
-  if (from != nullptr) from->prefetch_for_receiving();
+  if (from != nullptr) from->prefetch();
   if (header.password !=
       (from ? from->peers_password() : seals.password({header.from, station_.self})))
     return;
@@ -199,6 +198,7 @@ void FabricTransport::on_packet(ByteView packet) {
     thrown_ = std::current_exception();
   }
   if (from == nullptr || from->is_replay(header)) return;
+  from->outbox().prefetch_oldest();
   const std::optional<Parsed> parsed = Parsed::from(packet);
   if (!parsed || !seals.is_sealed(packet)) return from->inbox().note_damage();
   receive(*from, [&] { return from->handle_packet(*parsed, packet, *receiver_); });
@@ -207,10 +207,10 @@ void FabricTransport::on_packet(ByteView packet) {
 void FabricTransport::prefetch_landed(uint64_t data) {
   const uint32_t slot = slot_of(data);
   if (!station_.grants.has_slot(slot)) return;
-  prefetch(station_.grants.trailer_in(slot), kUsualTrailerBytes);
+  prefetch_lines<kUsualTrailerLines>(station_.grants.trailer_in(slot));
   const Link* holder = station_.grants.of_slot(slot).holder;
   if (holder == nullptr || receiver_ == nullptr) return;
-  holder->prefetch_for_receiving();
+  holder->prefetch();
   receiver_->prefetch(holder->peer());
 }
 

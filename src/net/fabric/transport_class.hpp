@@ -20,8 +20,8 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   TransportAddress address() const override;
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
-  void prefetch_path(JobRank to, const std::byte* body) const override {
-    if (body != nullptr) station_.registry.prefetch(body);
+  void prefetch_path(JobRank to, bool with_body) const override {
+    station_.sendings.prefetch_next(with_body);
     if (const Peer* known = find(to)) known->prefetch();
   }
   void flush() override {
@@ -86,11 +86,10 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   void on_packet(ByteView packet) override;
   void prefetch_landed(uint64_t data) override;
   void on_landed(uint64_t data) override;
-  void on_written(uint32_t id) override {
-    const Writes::Pending& write = station_.writes[id];
-    write.prefetch();
+  void on_written(Card::Scratch& scratch) override {
+    auto& write = static_cast<Sending&>(scratch);
     write.link->prefetch();
-    write.link->handle_written(id);
+    write.link->handle_written(write);
   }
   void on_failed(JobRank peer, const std::string& why) override;
 

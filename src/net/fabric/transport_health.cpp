@@ -38,6 +38,7 @@ void FabricTransport::tick(Time now) {
   for (const JobRank rank : stalled) receiver_->on_stalled(rank);
   detour_.tick();
   if (!detour_.is_in_use()) poll_detour();
+  station_.sendings.tick();
   station_.registry.forget_unmapped();
 }
 

@@ -1,21 +1,18 @@
 #include "protocol/core/message.hpp"
 
-#include "base/wire.hpp"
-
 namespace lc::protocol {
 
 namespace {
 
-// Returns whether there is a topic of that number.
-template <size_t Index = 0>
-bool read_topic(size_t index, WireReader& reader, Message::Topic& topic) {
+// Calls `use` with the type of the topic of that number, and returns whether there is one. Unlike
+// std::visit with so many kinds, it is inlined.
+template <size_t Index = 0, typename Use>
+[[gnu::always_inline]] inline bool with_topic(size_t index, Use use) {
   if constexpr (Index == std::variant_size_v<Message::Topic>) {
     return false;
   } else {
-    if (index != Index) return read_topic<Index + 1>(index, reader, topic);
-    auto& fields = topic.emplace<Index>();
-    if constexpr (!std::is_empty_v<std::remove_reference_t<decltype(fields)>>)
-      reader.get_into(fields);
+    if (index != Index) return with_topic<Index + 1>(index, use);
+    use(std::type_identity<std::variant_alternative_t<Index, Message::Topic>>());
     return true;
   }
 }
@@ -28,23 +25,15 @@ template <typename Topic>
 constexpr bool kHasObservation =
     std::is_same_v<Topic, Report> || std::is_same_v<Topic, Vote> || std::is_same_v<Topic, Commit>;
 
-bool has_observation(const Message::Topic& topic) {
-  return std::visit([]<typename Topic>(const Topic&) { return kHasObservation<Topic>; }, topic);
-}
-
-void write_message(const Message& message, bool more_follow, WireWriter& writer) {
+void write_message(const Message& message, bool more_follow, RoomWriter& writer) {
   const uint8_t number = message.topic.index() | (more_follow ? kMoreFollow : 0);
-  std::visit(
-      [&]<typename Topic>(const Topic& topic) {
-        if constexpr (std::is_empty_v<Topic>) {
-          writer.put(message.seq, message.operation, number);
-        } else {
-          writer.put(message.seq, message.operation, number, topic);
-        }
-        if constexpr (kHasObservation<Topic>) writer.put(message.seen());
-      },
-      message.topic);
-  more_follow ? writer.put_sized(message.value()) : writer.put_raw(message.value());
+  writer.put(message.seq, message.operation, number);
+  with_topic(message.topic.index(), [&]<typename Topic>(std::type_identity<Topic>) {
+    if constexpr (!std::is_empty_v<Topic>) writer.put(*std::get_if<Topic>(&message.topic));
+    if constexpr (kHasObservation<Topic>) writer.put(message.seen());
+  });
+  if (more_follow) writer.put(static_cast<uint32_t>(message.value().size()));
+  if (message.annex) writer.put_raw(message.value());
 }
 
 // Returns whether it is well formed.
@@ -52,8 +41,13 @@ bool read_message(WireReader& reader, Message& message, bool& more_follow, Messa
   uint8_t number = 0;
   reader.get_into(message.seq, message.operation, number);
   more_follow = (number & kMoreFollow) != 0;
-  if (!read_topic(number & ~kMoreFollow, reader, message.topic)) return false;
-  const ByteView seen = reader.get_raw(has_observation(message.topic) ? sizeof(Observation) : 0);
+  ByteView seen;
+  const auto read_topic = [&]<typename Topic>(std::type_identity<Topic>) {
+    Topic& topic = message.topic.emplace<Topic>();
+    if constexpr (!std::is_empty_v<Topic>) reader.get_into(topic);
+    if constexpr (kHasObservation<Topic>) seen = reader.get_raw(sizeof(Observation));
+  };
+  if (!with_topic(number & ~kMoreFollow, read_topic)) return false;
   const ByteView value = more_follow ? reader.get_sized() : reader.rest();
   if (!reader.ok() || !parts.is_well_formed(message.operation)) return false;
   if (seen.empty() && value.empty()) return true;
@@ -101,8 +95,7 @@ bool may_merge(const Message& first, const Message& next) {
   return !first.payload && !next.payload && value_bytes <= kMostMergedValueBytes;
 }
 
-void encode(const Message& message, Bytes& out) {
-  WireWriter writer(out);
+void encode(const Message& message, RoomWriter& writer) {
   const std::span<const Message> merged = message.merged();
   write_message(message, !merged.empty(), writer);
   for (const Message& next : merged) write_message(next, &next != &merged.back(), writer);

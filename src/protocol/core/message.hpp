@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/ref_pool.hpp"
+#include "base/wire.hpp"
 #include "protocol/core/observation.hpp"
 #include "protocol/core/operation.hpp"
 
@@ -204,7 +205,7 @@ class MessageParts {
 bool may_merge(const Message& first, const Message& next);
 
 // Appends everything but the payload.
-void encode(const Message& message, Bytes& out);
+void encode(const Message& message, RoomWriter& writer);
 // Overwrites everything but the payload. Returns whether the bytes are well formed.
 [[nodiscard]] bool decode(ByteView bytes, Message& message, MessageParts& parts);
 

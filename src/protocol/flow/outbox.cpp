@@ -1,13 +1,14 @@
 #include "protocol/flow/outbox.hpp"
 
-#include "base/cache.hpp"
 #include "base/wire.hpp"
 
 namespace lc::protocol {
 
-void encode(const Envelope& envelope, Bytes& out) {
-  WireWriter(out).put(envelope.stamp, envelope.comm);
-  if (envelope.stamp.has_message()) encode(envelope.message, out);
+ByteView encode(const Envelope& envelope, Bytes& room) {
+  RoomWriter writer(room);
+  writer.put(envelope.stamp, envelope.comm);
+  if (envelope.stamp.has_message()) encode(envelope.message, writer);
+  return writer.written();
 }
 
 bool decode(ByteView bytes, Envelope& envelope, MessageParts& parts) {
@@ -15,23 +16,6 @@ bool decode(ByteView bytes, Envelope& envelope, MessageParts& parts) {
   reader.get_into(envelope.stamp, envelope.comm);
   if (!reader.ok() || envelope.stamp.kind > Stamp::Kind::kNotice) return false;
   return !envelope.stamp.has_message() || decode(reader.rest(), envelope.message, parts);
-}
-
-std::optional<Envelope> Outbox::poll(bool link_has_room) {
-  if (link_has_room ? empty() : !has_control()) return std::nullopt;
-  return take_front(std::countr_zero(occupied_));
-}
-
-std::optional<Envelope> Outbox::take_front(size_t urgency) {
-  Fifo<Envelope>& queue = queues_[urgency];
-  std::optional<Envelope> envelope(std::move(queue.front()));
-  queue.drop_front();
-  if (queue.empty()) {
-    occupied_ &= ~(1U << urgency);
-  } else {
-    prefetch(&queue.front(), sizeof(Envelope));  // It may have waited long.
-  }
-  return envelope;
 }
 
 void Outbox::cancel(CommId comm) {

@@ -24,6 +24,13 @@ Stamp::ShortDuration for_stamp(Duration time) {
 }  // namespace
 
 std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes, uint64_t others_bytes) {
+  std::optional<Envelope> next;
+  release(now, backlog_bytes, others_bytes,
+          [&](Envelope& envelope) { next = std::move(envelope); });
+  return next;
+}
+
+Envelope* Pacer::stamp_next(Time now, uint64_t backlog_bytes, uint64_t others_bytes) {
   uint64_t all_bytes = backlog_bytes + others_bytes;
   // A round trip's worth has left already. If that counted, the link would never seem to run dry.
   if (backlog_ == Backlog::kUntilAcknowledged && is_auto()) {
@@ -31,26 +38,29 @@ std::optional<Envelope> Pacer::poll(Time now, uint64_t backlog_bytes, uint64_t o
     backlog_bytes -= std::min(backlog_bytes, left_bytes);
     all_bytes -= std::min(all_bytes, left_bytes);
   }
-  std::optional<Envelope> envelope = take_next(now, backlog_bytes);
-  if (envelope) stamp(now, all_bytes, peers_.find_or_add(envelope->to), *envelope);
+  Peer* peer = nullptr;
+  Envelope* envelope = choose_next(now, backlog_bytes, peer);
+  if (envelope) stamp(now, all_bytes, peer ? *peer : peers_.find_or_add(envelope->to), *envelope);
   return envelope;
 }
 
-// An envelope is large, so each is moved only once.
-std::optional<Envelope> Pacer::take_next(Time now, uint64_t backlog_bytes) {
-  if (outbox_.has_control()) return outbox_.poll(/*link_has_room=*/false);
+// Gives its `peer` too, if that has been looked up.
+Envelope* Pacer::choose_next(Time now, uint64_t backlog_bytes, Peer*& peer) {
+  if (outbox_.has_control()) return &outbox_.front();
   while (!outbox_.empty() || held_.due() <= now) {
-    if (!link_has_room(now, backlog_bytes)) return std::nullopt;
-    if (held_.due() <= now) return held_.pop();
-    const JobRank to = outbox_.next_receiver();
-    const Time due = earliest_for(to);
-    if (now >= due && !held_.has(to)) return outbox_.poll(/*link_has_room=*/true);
-    held_.push(*outbox_.poll(/*link_has_room=*/true), due);
+    if (!link_has_room(now, backlog_bytes)) return nullptr;
+    if (held_.due() <= now) return &no_longer_held_.emplace(held_.pop());
+    Envelope& next = outbox_.front();
+    Peer& receiver = peers_.find_or_add(next.to);
+    const Time due = earliest_for(receiver);
+    if (now >= due && !held_.has(next.to)) return peer = &receiver, &next;
+    held_.push(std::move(next), due);
+    outbox_.drop_front();
   }
   backlog_limit_.handle_idle();
   awaits_backlog_ = false;
   poll_timeout_ = held_.due();
-  return std::nullopt;
+  return nullptr;
 }
 
 bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
@@ -79,8 +89,7 @@ bool Pacer::link_has_room(Time now, uint64_t backlog_bytes) {
   return !awaits_backlog_;
 }
 
-Time Pacer::earliest_for(JobRank to) {
-  Peer& peer = peers_.find_or_add(to);
+Time Pacer::earliest_for(Peer& peer) {
   if (usual_delay_.known() && delays_show_queue(meter_.caught_up(), peer))
     peer.spacing.check_overdue(meter_.caught_up() - usual_delay_.upper_quartile());
   return peer.spacing.next();
@@ -110,8 +119,7 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
   if (backlog_ == Backlog::kUntilAcknowledged) return;
   if (payload_bytes > 0) peer.unreported_delay = for_stamp(delay);
   if (stamp.tolerance.count() > 0 && delay > stamp.tolerance)
-    outbox_.push(
-        {.to = from, .urgency = Urgency::kControl, .stamp = {.kind = Stamp::Kind::kNotice}});
+    outbox_.push(from, 0, Urgency::kControl, {}, Stamp::Kind::kNotice);
   if (stamp.delay.count() == 0 || !is_auto()) return;
   // With the round trip, so that it is never so short as to be all noise.
   const Duration reported = link().round_trip + stamp.delay;

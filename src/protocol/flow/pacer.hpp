@@ -43,11 +43,26 @@ class Pacer {
         driver_(driver),
         usual_delay_(backlog == Backlog::kUntilAcknowledged ? kFenceOnCard : kFenceOnSocket) {}
 
-  void push(Envelope&& envelope) { outbox_.push(std::move(envelope)); }
+  void push(JobRank to, CommId comm, Urgency urgency, Message&& message) {
+    outbox_.push(to, comm, urgency, std::move(message));
+  }
+  void push(Envelope&& some) { push(some.to, some.comm, some.urgency, std::move(some.message)); }
   // The next envelope to send, stamped. `backlog_bytes` are as the link counts them. The node's
   // other engines have `others_bytes` in the same card. Those add to a payload's wait there, but
   // each engine has a limit of its own, or one could keep another's urgent payloads out.
   std::optional<Envelope> poll(Time now, uint64_t backlog_bytes, uint64_t others_bytes = 0);
+  // The same, but `use` gets it where it lies, and must push nothing. Returns whether there was
+  // one.
+  template <typename Use>
+  bool release(Time now, uint64_t backlog_bytes, uint64_t others_bytes, Use use) {
+    Envelope* envelope = stamp_next(now, backlog_bytes, others_bytes);
+    if (envelope == nullptr) return false;
+    use(*envelope);
+    no_longer_held_ ? no_longer_held_.reset() : outbox_.drop_front();
+    return true;
+  }
+  // The one that will probably be next, if any.
+  const Envelope* peek() { return outbox_.empty() ? nullptr : &outbox_.front(); }
   // When the payload that has just been given this stamp should leave the node.
   Time departure_of(const Stamp& stamp) const {
     return stamp.sent + link().time_for(stamp.backlog_bytes);
@@ -97,10 +112,11 @@ class Pacer {
   };
 
   bool is_auto() const { return pacing_.mode == Pacing::Mode::kAuto; }
-  std::optional<Envelope> take_next(Time now, uint64_t backlog_bytes);
+  Envelope* stamp_next(Time now, uint64_t backlog_bytes, uint64_t others_bytes);
+  Envelope* choose_next(Time now, uint64_t backlog_bytes, Peer*& peer);
   bool link_has_room(Time now, uint64_t backlog_bytes);
   void stamp(Time now, uint64_t backlog_bytes, Peer& peer, Envelope& envelope);
-  Time earliest_for(JobRank to);
+  Time earliest_for(Peer& peer);
   void learn_usual(Duration delay);
   bool delays_show_queue(Time now, const Peer& peer) const;
   void adjust_spacing(JobRank to, Peer& peer, Duration delay);
@@ -117,6 +133,7 @@ class Pacer {
   RateLimit rate_limit_;
   LinkMeter meter_;
   Outbox outbox_;
+  std::optional<Envelope> no_longer_held_;  // While it is being released.
 };
 
 }  // namespace lc::protocol

@@ -30,7 +30,7 @@ class UsualDelay {
   // How far the delay is beyond the fence. Not positive, if it is usual.
   Duration judge(JobRank to, Duration delay) {
     if (std::exchange(latest_to_, to) != to)
-      std::shift_right(latest_ns_.begin(), latest_ns_.end(), 1);
+      latest_ns_ = {0, latest_ns_[0], latest_ns_[1], latest_ns_[2]};
     latest_ns_[0] = delay.count();
     return known() ? delay - fence() : Duration::zero();
   }
@@ -40,7 +40,8 @@ class UsualDelay {
   Duration fence() const {
     const float scatter_ns = std::max(upper_ns_ - lower_ns_, kLeastScatter * upper_ns_);
     // What the latest receivers all have in common is on this node's own link.
-    const float common_ns = std::max(0.0F, std::ranges::min(latest_ns_) - lower_ns_);
+    const auto [a, b, c, d] = latest_ns_;
+    const float common_ns = std::max(0.0F, std::min(std::min(a, b), std::min(c, d)) - lower_ns_);
     return Duration(static_cast<int64_t>(upper_ns_ + width_ * scatter_ns + common_ns));
   }
 

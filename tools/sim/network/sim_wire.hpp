@@ -90,7 +90,7 @@ class SimWire {
     uint64_t bytes_left;
   };
 
-  Peer& peer(NodeId node) { return peers_.find_or_add(node, {node}); }
+  Peer& peer(NodeId node) { return peers_.find_or_add(node, Peer{node}); }
   bool start(Peer& to, Parcel& parcel);
   void start_waiting(Peer& to);
   void write_stretch(Peer& to, uint32_t offer);

@@ -16,10 +16,8 @@ uint64_t payload_bytes(const protocol::Envelope& envelope) {
 }
 
 uint32_t head_bytes(const protocol::Envelope& envelope) {
-  thread_local Bytes head;
-  head.clear();
-  encode(envelope, head);
-  return head.size();
+  thread_local Bytes room;
+  return encode(envelope, room).size();
 }
 
 // The engine itself adds a small value that comes on a report, and a witness may have to round it.
