@@ -26,6 +26,7 @@ inline void relax() {
 inline void prefetch(const void* first, size_t bytes) {
   for (size_t at = 0; at < bytes; at += kCacheLineBytes)
     __builtin_prefetch(static_cast<const char*>(first) + at);
+  asm volatile("");  // Or GCC would drop the calls of any function that does nothing else.
 }
 
 // For a line of a long stream. The second-level cache can wait for more lines at once than the
@@ -52,7 +53,7 @@ template <size_t kLines>
 [[gnu::always_inline]] inline void prefetch_lines(const void* first) {
 #pragma GCC unroll 16
   for (size_t line = 0; line < kLines; ++line)
-    __builtin_prefetch(static_cast<const char*>(first) + line * kCacheLineBytes);
+    prefetch(static_cast<const char*>(first) + line * kCacheLineBytes, 1);
 }
 template <size_t kLines>
 [[gnu::always_inline]] inline void prefetch_lines_for_writing(const void* first) {

@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/cache.hpp"
+
 namespace lc {
 
 template <typename Value>
@@ -26,9 +28,7 @@ class FlatMap {
   // Starts to fetch what a lookup of that key will read first.
   void prefetch(uint32_t key) const {
     if (size_ == 0) return;
-    const auto* slot = reinterpret_cast<const char*>(&slots_[first_index_of(key)]);
-    __builtin_prefetch(slot);
-    __builtin_prefetch(slot + sizeof(Slot) - 1);
+    prefetch_lines<ceil_div(2 * sizeof(Slot), kCacheLineBytes)>(&slots_[first_index_of(key)]);
   }
 
   // If the key is new, this first adds a value made of `initial`.
