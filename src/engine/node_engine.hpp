@@ -57,8 +57,10 @@ class NodeEngine final : protocol::NodeIo {
   // The memory of those up to here is no longer this engine's to read.
   Seq over() const { return role_.is_main() ? node_.ledger.committed() : finished_; }
   bool busy() const { return entered_ > over(); }
-  bool is_open(Seq seq) const {
-    return seq > over() && std::ranges::count(watches_, seq, &Watch::seq) > 0;
+  // Whether that operation is open, and the piece is none of another engine's.
+  bool may_store(Seq seq, uint32_t piece) const {
+    const auto watch = std::ranges::find(watches_, seq, &Watch::seq);
+    return seq > over() && watch != watches_.end() && watch->pieces.contains(piece);
   }
 
   // For the pacer: see StripeBoard.

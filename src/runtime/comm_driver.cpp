@@ -53,13 +53,13 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
 
 Ref<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
   const auto* result = std::get_if<protocol::Result>(&message.topic);
-  if (result && engine_.is_open(message.seq)) {
+  if (result && engine_.may_store(message.seq, result->piece)) {
     const shm::OpState& op_state = *reducer_.op_state(message.seq);
     const bool fits = op_state.scheduled() && op_state.operation() == message.operation &&
                       result->piece < op_state.piece_count() &&
                       op_state.piece_bytes(result->piece) == bytes;
     // Incoming bytes are not verified yet, so they must not overwrite a piece that is.
-    if (fits && !memory_.slot(message.seq).stored.is_set(result->piece))
+    if (fits && !memory_.slot(message.seq).stored.is_set_by(role_.index, result->piece))
       return arena_->view(op_state.result(result->piece), bytes);
   }
   return arena_->allocate(bytes);
@@ -191,8 +191,7 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   const SharedBlock& block = SharedBlock::of(payload);
   if (block.address != home)
     std::memcpy(memory_.at(home, block.bytes).data(), block.data, block.bytes);
-  shm::PieceFlags& stored = memory_.slot(seq).stored;
-  role_.count == 1 ? stored.set_alone(piece) : stored.set(piece);
+  memory_.slot(seq).stored.set_by(role_.index, piece);
 }
 
 Payload CommDriver::halo_payload(Seq seq, uint64_t place, uint64_t bytes) {
