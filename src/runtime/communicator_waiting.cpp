@@ -134,14 +134,15 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   bool work_may_be_left = false;
   uint64_t bytes_left = 0;
   Time hook_due = kNever;
+  WorkScope scope = WorkScope::kWholeNode;
   const Duration look_period = engine::look_period(group_->local_index(), memory_.local_ranks());
   Time next_look{};
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
     const bool looks = now >= next_look;
-    const WorkScope scope = !looks   ? WorkScope::kOwnResults
-                            : drives ? scope_of_driver(engine_idle)
-                                     : WorkScope::kWholeNode;
+    scope = !looks   ? WorkScope::kOwnResults
+            : drives ? scope_of_driver(engine_idle)
+                     : WorkScope::kWholeNode;
     int tasks = 0;
     while (tasks < most_tasks && !done() && progress(now, scope)) ++tasks;
     const bool advanced = tasks > 0;
@@ -155,7 +156,9 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
     const Time now = monotonic_now();
-    engine_idle = !drives || !(process_->engine().take_turn(now) || process_->engine().run_io());
+    const bool is_spared = scope != WorkScope::kWholeNode;
+    engine_idle =
+        !drives || !(process_->engine().take_turns(now, is_spared) || process_->engine().run_io());
     if (!engine_idle) spinner.note_progress();
     work_may_be_left = step(now);
     const Lent lent = loan && !finished

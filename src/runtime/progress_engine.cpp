@@ -21,6 +21,7 @@ using engine::kLinkCheckPeriod;
 // Of a turn that only posts its long reads and writes, and of one of those or a sum.
 constexpr Duration kLongestTurn = 25us;
 constexpr Duration kLongestWork = 2ms;
+constexpr int kMostTurnsInARow = 16;
 // Long enough that faulting the pages in again is never a noticeable share of the time.
 constexpr Duration kTrimEvery = 10s;
 
@@ -137,7 +138,7 @@ bool ProgressEngine::take_threads_turn(bool may_sleep) {
   return progressed;
 }
 
-bool ProgressEngine::take_turn(Time now) {
+bool ProgressEngine::take_turns(Time now, bool is_spared) {
   lease_.renew(now);
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {
@@ -150,6 +151,8 @@ bool ProgressEngine::take_turn(Time now) {
     if (!is_driver()) driver_ = std::this_thread::get_id();
     transport_->defer_io(io_threads_at_work_ > 0);
     const bool progressed = run_turn(now, /*may_sleep=*/false);
+    int more = progressed && is_spared && !over_tcp_ ? kMostTurnsInARow : 1;
+    while (--more > 0 && run_turn(monotonic_now(), /*may_sleep=*/false)) lease_.extend(now_);
     return post_io() || progressed;
   } catch (const std::exception& error) {
     abort_all(error);
