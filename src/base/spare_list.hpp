@@ -5,6 +5,8 @@
 
 #include <sanitizer/asan_interface.h>
 
+#include <array>
+#include <forward_list>
 #include <new>
 #include <utility>
 
@@ -16,16 +18,13 @@ class SpareList {
  public:
   SpareList() = default;
   SpareList(const SpareList&) = delete;
-  ~SpareList() {
-    while (first_) ::operator delete(std::exchange(first_, first_->next));
-  }
 
   template <typename Item>
   void* take() {
-    if (!first_) return ::operator new(sizeof(Item));
+    if (!first_) add_slab(round_up(sizeof(Item), kCacheLineBytes));
     ASAN_UNPOISON_MEMORY_REGION(first_, sizeof(Item));
     void* taken = std::exchange(first_, first_->next);
-    if (first_) prefetch_for_writing(first_, sizeof(Item) + kCacheLineBytes - 1);
+    if (first_) prefetch_lines_for_writing<ceil_div(sizeof(Item), kCacheLineBytes)>(first_);
     return taken;
   }
   template <typename Item>
@@ -39,8 +38,19 @@ class SpareList {
   struct Spare {
     Spare* next;
   };
+  // Side by side, they take fewer lines and pages.
+  struct alignas(2 * kCacheLineBytes) Slab {
+    std::array<std::byte, 8 * kKiB> bytes;
+  };
+
+  [[gnu::cold]] void add_slab(size_t item_bytes) {
+    auto& bytes = slabs_.emplace_front().bytes;
+    for (size_t index = bytes.size() / item_bytes; index-- > 0;)
+      first_ = new (&bytes[index * item_bytes]) Spare{first_};
+  }
 
   Spare* first_ = nullptr;
+  std::forward_list<Slab> slabs_;
 };
 
 }  // namespace lc

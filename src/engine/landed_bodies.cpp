@@ -63,12 +63,17 @@ void LandedBodies::post(Time now, Landing landing, State from) {
   Lane& own = lane(body.order);
   const uint32_t place = own.posted % TakeQueue::kPlaces;
   own.open |= uint64_t{1} << place;
-  own.landings[place] = landing;
+  landing_in(body.order, place) = landing;
   tally_.add(Event::kPostTask, from != State::kFree);  // Otherwise it is a part of receiving.
   board_[body.order].post(own.posted++, body.take);
 }
 
 bool LandedBodies::poll(Time now) {
+  // Each that has finished is a line of another core's.
+  for (const TakeOrder order : kTakeOrders) {
+    for (uint64_t rest = lane(order).open; rest != 0; rest &= rest - 1)
+      board_[order].prefetch(std::countr_zero(rest));
+  }
   bool progressed = false;
   for (const TakeOrder order : kTakeOrders) progressed |= collect(now, order);
   if (progressed) waiting_since_ = now;
@@ -78,6 +83,7 @@ bool LandedBodies::poll(Time now) {
 bool LandedBodies::collect(Time now, TakeOrder order) {
   Lane& own = lane(order);
   const uint64_t open = own.open;
+  if (open == 0) return false;
   const int oldest = static_cast<int>(own.posted % TakeQueue::kPlaces);
   for (uint64_t rest = std::rotr(open, oldest); rest != 0; rest &= rest - 1) {
     const uint32_t place = (oldest + std::countr_zero(rest)) % TakeQueue::kPlaces;
@@ -85,7 +91,7 @@ bool LandedBodies::collect(Time now, TakeOrder order) {
     if (!digest) continue;
     own.open &= ~(uint64_t{1} << place);
     tally_.add(Event::kCollectTask);
-    handle_taken(now, own.landings[place], *digest);
+    handle_taken(now, landing_in(order, place), *digest);
   }
   if (own.open == open) return false;
   while (!own.queued.empty() && own.has_place()) post(now, own.queued.pop(), State::kQueued);

@@ -45,6 +45,9 @@ class LandedBodies {
   bool keeps(net::Landing landing) const {
     return landing < bodies_.size() && bodies_[landing].state != State::kFree;
   }
+  void prefetch(net::Landing landing) const {
+    if (landing < bodies_.size()) prefetch_lines_for_writing<3>(&bodies_[landing]);
+  }
   // The payload of a body that is kept.
   const protocol::Payload& place_of(net::Landing landing) const;
 
@@ -65,7 +68,7 @@ class LandedBodies {
  private:
   enum class State : uint8_t { kFree, kQueued, kTaking, kAwaited };
 
-  struct Body {
+  struct alignas(kCacheLineBytes) Body {
     State state = State::kFree;
     TakeOrder order{};
     NodeId from = 0;
@@ -78,13 +81,15 @@ class LandedBodies {
     uint64_t posted = 0;
     uint64_t open = 0;  // A bit for each place.
     Fifo<net::Landing> queued;
-    std::array<net::Landing, TakeQueue::kPlaces> landings{};  // By place.
 
     bool has_place() const { return (open >> posted % TakeQueue::kPlaces & 1) == 0; }
   };
 
   Body& move(net::Landing landing, State from, State to);
   Lane& lane(TakeOrder order) { return lanes_[static_cast<size_t>(order)]; }
+  net::Landing& landing_in(TakeOrder order, uint32_t place) {
+    return landings_[static_cast<size_t>(order)][place];
+  }
   void request_take(Time now, net::Landing landing, State from);
   void post(Time now, net::Landing landing, State from);
   bool collect(Time now, TakeOrder order);
@@ -99,6 +104,7 @@ class LandedBodies {
   Time waiting_since_{};      // For the next take to finish.
   std::vector<Body> bodies_;  // By landing.
   std::array<Lane, kTakeOrders.size()> lanes_;
+  std::array<std::array<net::Landing, TakeQueue::kPlaces>, kTakeOrders.size()> landings_{};
 };
 
 }  // namespace lc::engine

@@ -11,6 +11,7 @@
 #include <atomic>
 #include <optional>
 
+#include "base/cache.hpp"
 #include "base/checksum.hpp"
 
 namespace lc::engine {
@@ -34,6 +35,7 @@ class TakeQueue {
     place.take = take;
     place.posted.store(number + 1, std::memory_order_release);
   }
+  void prefetch(uint32_t index) const { prefetch_lines<1>(&places_[index]); }
   // Of the latest take in that place, once it is finished.
   std::optional<Checksum> digest_in(uint32_t index) const {
     const Place& place = places_[index];

@@ -23,6 +23,7 @@ class Landings final : engine::LandedBodies::Host {
   // Whether a rank is to take the body that has just landed. If ranks sleep, this wakes them for
   // the next ones. The turn is `driven` if a waiting rank has it.
   bool find_taker(Time now, bool driven);
+  void prefetch(net::Landing landing) const { bodies_.prefetch(landing); }
   bool empty() const { return bodies_.empty(); }
   bool keeps(net::Landing landing) const { return bodies_.keeps(landing); }
   // The message's payload is the body's place.

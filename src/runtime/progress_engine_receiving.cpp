@@ -65,13 +65,16 @@ bool ProgressEngine::on_landed(JobRank from, ByteView head, const net::Landed& l
   if (landed.offset > 0) return keeper_of(landed.landing).keep_next_stretch(now, landed), true;
   if (!decode(head, incoming_, incoming_parts_) || !incoming_.stamp.has_message()) return false;
   CommDriver* driver = find(incoming_.comm);
+  if (driver != nullptr) driver->landings().prefetch(landed.landing);
   if (driver == nullptr || !driver->landings().find_taker(now, is_driven_)) return false;
 
-  protocol::Message message = std::move(incoming_.message);
+  protocol::Message& message = incoming_.message;
   message.payload = driver->place(message, landed.body_bytes);
   tally_.add(engine::receiving_of(message), message);
   pacer_.handle_arrival(now, from, incoming_.stamp, landed.body_bytes);
-  return driver->keep(now, from, landed, std::move(message));
+  const bool is_kept = driver->keep(now, from, landed, std::move(message));
+  incoming_.message.payload = nullptr;
+  return is_kept;
 }
 
 void ProgressEngine::on_sent_again(net::Landing landing, ByteView body) {

@@ -23,10 +23,11 @@ class Link;
 
 class Grants {
  public:
-  struct Grant {
+  struct alignas(kCacheLineBytes / 2) Grant {
     Link* holder = nullptr;
     Ticket ticket = kNoTicket;
     std::optional<Landing> landing;  // If the receiver keeps what has been written there.
+    JobRank peer = 0;  // The holder's, so that its other records can be fetched along with it.
   };
 
   explicit Grants(Registry& registry) : registry_(registry) {}
@@ -44,13 +45,13 @@ class Grants {
   // time, so lacking the memory for them is no error.
   bool make_room() { return !is_exhausted() && (!free_.empty() || try_to_add_slab()); }
   // Goes beyond that share if it must, and throws if it cannot.
-  SlotGrant grant(Link& to) {
+  SlotGrant grant(Link& to, JobRank peer) {
     if (free_.empty()) add_slab();
     const uint32_t slot = free_.back();
     free_.pop_back();
     ++count_;
     const Ticket ticket = ++grants_made_ << kSlotBits | slot;
-    grants_[slot] = {&to, ticket};
+    grants_[slot] = {&to, ticket, std::nullopt, peer};
     const Target& slab = opened_[slot / kSlotsInSlab].target;
     return {{slab.address + position_of_trailer(slot % kSlotsInSlab), slab.key}, ticket};
   }

@@ -56,6 +56,9 @@ class Landings {
     entry.has_new_mark = false;
     return landing;
   }
+  void prefetch_next() const {
+    if (!free_.empty()) prefetch_lines_for_writing<1>(&entries_[free_.back()]);
+  }
   // Valid until the next is opened.
   Entry& operator[](Landing landing) { return entries_[landing]; }
   const Entry& operator[](Landing landing) const { return entries_[landing]; }

@@ -166,7 +166,7 @@ void Link::grant_stretches() {
     if (place.has_slot) continue;
     if (!station_.grants.make_room() && std::ranges::any_of(places_, &Place::has_slot)) return;
     place.has_slot = true;
-    send_note(StretchGrant{station_.grants.grant(*this), place.offer});
+    send_note(StretchGrant{station_.grants.grant(*this, peer()), place.offer});
   }
 }
 

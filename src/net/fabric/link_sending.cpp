@@ -206,7 +206,7 @@ void Link::send_notes(Composer packet) {
 void Link::add_notes(Composer& out, size_t most_bytes) {
   while (allowance_.is_owed() && has_room_for<SlotGrant>(out, most_bytes) &&
          station_.grants.make_room()) {
-    out.add_note(station_.grants.grant(*this));
+    out.add_note(station_.grants.grant(*this, peer()));
     allowance_.note_granted();
   }
   packets_taken_told_ = packets_taken_;

@@ -208,10 +208,11 @@ void FabricTransport::prefetch_landed(uint64_t data) {
   const uint32_t slot = slot_of(data);
   if (!station_.grants.has_slot(slot)) return;
   prefetch_lines<kUsualTrailerLines>(station_.grants.trailer_in(slot));
-  const Link* holder = station_.grants.of_slot(slot).holder;
-  if (holder == nullptr || receiver_ == nullptr) return;
-  holder->prefetch();
-  receiver_->prefetch(holder->peer());
+  const Grants::Grant grant = station_.grants.of_slot(slot);
+  if (grant.holder == nullptr || receiver_ == nullptr) return;
+  grant.holder->prefetch();
+  station_.landings.prefetch_next();
+  receiver_->prefetch(grant.peer);
 }
 
 void FabricTransport::on_landed(uint64_t data) {
