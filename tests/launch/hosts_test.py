@@ -55,7 +55,12 @@ class HostsOnOneMachine(ProgramTest):
         (self.scratch / "hosts").write_text("# ours\na slots=2 max_slots=4\n\nb:3 # big\r\nc\nc\n")
         self.assertEqual(self.hosts_of_ranks("--hostfile", self.scratch / "hosts"), list("aabbbcc"))
 
+    def test_a_file_may_begin_with_a_byte_order_mark(self):
+        (self.scratch / "hosts").write_text("a\r\nb:2\r\n", encoding="utf-8-sig")
+        self.assertEqual(self.hosts_of_ranks("--hostfile", self.scratch / "hosts"), list("abb"))
+
     def test_mistakes_are_named(self):
+        (self.scratch / "wide").write_text("a\n", encoding="utf-16")
         (self.scratch / "hosts").write_text("a\nb cpus=2\n")
         for options, text in [
             (("--hosts", "a,,b"), "'' is not a host's name"), (("--hosts", "a;b"), "not a host's name"),
@@ -66,6 +71,7 @@ class HostsOnOneMachine(ProgramTest):
             (("--hosts", "a,b", "--spares", 1), "at least two"), (("-n", 1, "--spares", 1), "need --hosts"),
             (("--hosts", "a,b,c", "--spares", 1, "--max-restarts", 0), "needs --max-restarts"),
             (("--hosts", "a", "--nodes", 2, "--node", 0), "excludes"), ((), "--ranks is required"),
+            (("--hostfile", self.scratch / "wide"), "save it as UTF-8"),
         ]:
             with self.subTest(options):
                 shell = HERE if any("host" in str(word) for word in options) else ()
@@ -86,6 +92,21 @@ class HostsOnOneMachine(ProgramTest):
         for script, code in [("[ $RANK = 2 ] && exit 7; sleep 0.5; [ $RANK = 3 ] && sleep 0.5; exit 1", 7),
                              ("[ $RANK = 0 ] && exit 7; sleep 0.3; [ $RANK = 3 ] && kill -SEGV $$; true", 139)]:
             self.assertEqual(self.job("-n", 2, "--hosts", "a,b", *HERE, "--", "sh", "-c", script).returncode, code)
+
+    def test_a_ranks_own_code_above_128_is_no_death(self):
+        finished = self.job("--hosts", "a,b", *HERE, "--", "sh", "-c", "[ $RANK = 1 ] && exit 7; sleep 1; exit 200")
+        self.assertEqual(finished.returncode, 7)
+
+    def test_a_daemon_that_is_told_to_end_is_named(self):
+        script = "trap 'exit 0' TERM; [ $RANK = 0 ] || { kill $(ps -o ppid= $PPID); sleep 600 & wait; }"
+        finished = self.job("--hosts", "a,b", "--grace", 1, *HERE, "--", "sh", "-c", script)
+        self.assertEqual(finished.returncode, 128 + signal.SIGTERM)
+        self.assertIn("the daemon on b was killed by SIGTERM", finished.stderr)
+
+    def test_a_usr1_that_comes_before_the_ranks_is_kept_for_them(self):
+        finished = self.job("--hosts", "a,b", "--remote-shell", "sh -c 'kill -USR1 $PPID; exec sh' {}", "--", "sleep", 20)
+        self.assertEqual(finished.returncode, 128 + signal.SIGUSR1)
+        self.assertEqual(finished.stderr.count("killed by SIGUSR1"), 2, finished.stderr)
 
     def test_a_program_that_one_host_lacks_ends_the_job_at_once(self):
         (self.scratch / "a").mkdir()

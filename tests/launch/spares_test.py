@@ -80,6 +80,14 @@ class SparesTakePlaces(JobWithSpares):
             self.lose_power(name)
         self.assert_next_world_has_spares(0, 2)
 
+    def test_and_one_that_is_too_few_does_not_keep_the_command(self):
+        self.begin(limit_s=4)
+        lost_at = time.monotonic()
+        for name in "ca":
+            self.lose_power(name)
+        self.assertEqual(self.head.wait(HANG_S), 255)
+        self.assertLess(time.monotonic() - lost_at, 60)  # A launcher waits for 120 s.
+
     def test_of_a_frozen_node_0_only_after_most_of_the_limit(self):
         self.begin(limit_s=6)
         frozen_at = time.monotonic()

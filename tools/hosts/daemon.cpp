@@ -106,6 +106,7 @@ class Daemon {
       std::visit([this](const auto& each) { handle(each); }, *message);
     while (const auto signal = signals_.take()) {
       if (!launch::ends_the_job(signal->number)) continue;
+      head_.send(Signal{signal->number});
       if (launcher_ == 0 && !status_) return false;
       signal_launcher(signal->number);
     }

@@ -102,6 +102,11 @@ class Head {
   }
   void handle(Machine& machine, const launch::Report& report) { places_.handle(machine, report); }
   void handle(Machine& machine, const Ended& ended) { places_.handle(machine, ended); }
+  void handle(Machine& machine, const Signal& signal) {
+    if (!is_ending())
+      say(fmt::format("the daemon on {} was {}", machine.name,
+                      launch::describe_status(signal.number)));
+  }
   static void handle(Machine&, const auto& /*from a head*/) {}
 
   void handle(launch::Signals::Signal signal, Time now) {
@@ -112,10 +117,12 @@ class Head {
         ends && is_ending() && (signal.from_terminal || now - ending_since_ > job_.options.grace);
     if (ends) ending_since_ = std::min(ending_since_, now);
     if (is_last) hangs_up_at_ = std::min(hangs_up_at_, now + kTimeToHangUp);
-    for (const Machine& machine : machines_) {
-      // A launcher that has no ranks yet would die of any signal.
-      if (machine.runs() && (ends || machine.has_started_ranks))
+    for (Machine& machine : machines_) {
+      if (machine.runs() && (ends || machine.has_started_ranks)) {
         machine.remote->send(Signal{is_last ? SIGKILL : signal.number});
+      } else if (!ends) {
+        machine.held_signals.insert(signal.number);
+      }
     }
   }
 
@@ -146,9 +153,7 @@ class Head {
   // If all are silent, the fault may be in our own link.
   void watch_silence(Duration listened, Time now) {
     const auto is_heard = [&](const Machine& each) { return each.is_heard(now); };
-    const auto works = [&](const Machine& each) {
-      return each.state == kHolding && is_heard(each);
-    };
+    const auto works = [&](const Machine& each) { return each.carries_job() && is_heard(each); };
     const bool can_hear = is_ending() || std::ranges::any_of(machines_, is_heard);
     const bool is_done = std::ranges::none_of(machines_, works);
     for (Machine& machine : machines_) {

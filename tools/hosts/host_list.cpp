@@ -15,6 +15,7 @@ namespace lc::hosts {
 namespace {
 
 constexpr size_t kMostHosts = 100'000;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // Of some editors on Windows.
 
 [[noreturn]] void refuse(std::string_view text, std::string_view flaw) {
   throw Error(LC_ERR_ARGUMENT, fmt::format("'{}' {}", text, flaw));
@@ -142,7 +143,10 @@ std::vector<Host> read_host_file(const std::string& path, uint32_t ranks_each) {
   std::vector<Host> mentions;
   size_t number = 1;
   for (std::string line; std::getline(file, line); ++number) {
+    if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
     try {
+      if (line.find('\0') != std::string::npos)
+        throw Error(LC_ERR_ARGUMENT, "this is not plain text; save it as UTF-8");
       append_line(line, ranks_each, mentions);
     } catch (const Error& error) {
       throw Error(LC_ERR_ARGUMENT, fmt::format("{}:{}: {}", path, number, error.what()));

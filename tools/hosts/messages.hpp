@@ -72,19 +72,19 @@ struct Rendezvous {
   auto fields() { return std::tie(address.ip, address.port); }
 };
 
-// For the launcher.
-struct Signal {
-  int32_t number = 0;
-
-  auto fields() { return std::tie(number); }
-};
-
 // End the launcher, unless it has been in a world: it is a replacement that is not needed.
 struct Recall {
   auto fields() { return std::tie(); }
 };
 
 // ---- Both ways ----
+
+// For the launcher. From a daemon, it is one that somebody on that host has sent to end it.
+struct Signal {
+  int32_t number = 0;
+
+  auto fields() { return std::tie(number); }
+};
 
 // A part of a standard stream, or its end if empty. The next part must wait for a Taken, so that a
 // reader that stalls holds up no other message.

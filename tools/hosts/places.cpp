@@ -9,6 +9,7 @@ namespace lc::hosts {
 namespace {
 
 using enum Machine::State;
+using launch::FailureKind;
 
 constexpr int kHostLost = 255;  // The exit code, as from ssh.
 
@@ -50,9 +51,13 @@ Places::Places(const Job& job, const Settings& settings, std::deque<Machine>& ma
       rule_(ranks_by_node(job), settings.timeout) {}
 
 void Places::handle(Machine& machine, const launch::Report& report) {
-  machine.has_started_ranks |= std::holds_alternative<launch::Started>(report);
-  if (std::holds_alternative<launch::RankFailed>(report))
-    machine.failed_at = std::min(machine.failed_at, monotonic_now());
+  if (std::holds_alternative<launch::Started>(report)) {
+    machine.has_started_ranks = true;
+    for (const int number : std::exchange(machine.held_signals, {}))
+      machine.remote->send(Signal{number});
+  }
+  if (const auto* failed = std::get_if<launch::Failed>(&report))
+    machine.failure = std::min(machine.failure, {failed->kind, monotonic_now()});
   if (const auto* formed = std::get_if<launch::Formed>(&report))
     handle_formed(machine, formed->generation);
   const auto* rejoining = std::get_if<launch::Rejoining>(&report);
@@ -62,6 +67,7 @@ void Places::handle(Machine& machine, const launch::Report& report) {
 
 void Places::handle_formed(Machine& machine, uint64_t generation) {
   Place& place = places_[machine.node];
+  machine.awaits_world = false;
   if (generation <= place.generation) return;
   place.generation = generation;
   rule_.handle_formed(machine.node, machine.heard_at);
@@ -73,7 +79,9 @@ void Places::handle(Machine& machine, const Ended& ended) {
     say_(fmt::format("the launcher of node {} ({}) was {}", machine.node, machine.name,
                      launch::describe_status(ended.status)));
   }
-  note_end(machine, launch::exit_code_of(ended.status), monotonic_now());
+  note_end(
+      machine, launch::exit_code_of(ended.status),
+      {WIFSIGNALED(ended.status) ? FailureKind::kDeath : FailureKind::kForced, monotonic_now()});
   // A replacement tires of waiting for ranks that compute for long, and must then come again.
   const bool has_tired = machine.state == kClaiming &&
                          monotonic_now() - machine.started_at >= settings_.startup_timeout;
@@ -82,28 +90,37 @@ void Places::handle(Machine& machine, const Ended& ended) {
 
 void Places::lose(Machine& machine, const std::string& what) {
   if (machine.state != kEnded) say_(what + " " + machine.name);
-  if (machine.runs()) note_end(machine, kHostLost, machine.heard_at);
+  if (machine.runs()) note_end(machine, kHostLost, {FailureKind::kDeath, machine.heard_at});
   dismiss(machine);
 }
 
-void Places::note_end(Machine& machine, int exit_code, Time at) {
+void Places::note_end(Machine& machine, int exit_code, Machine::Failure failure) {
   if (machine.state != kHolding) {
     places_[machine.node].claimant = nullptr;
     return;
   }
   machine.exit_code = exit_code;
-  machine.failed_at = std::min(machine.failed_at, at);
+  machine.failure = std::min(machine.failure, failure);
   if (!machine.has_started_ranks && !machine.is_replacement && !failed_start_)
     failed_start_ = exit_code;
 }
 
 void Places::advance(Time now) {
   if (node_0() == nullptr) return begin_if_ready();
-  if (std::ranges::any_of(places_, [](const Place& place) { return place.holder->runs(); })) {
+  if (std::ranges::any_of(places_,
+                          [](const Place& place) { return place.holder->carries_job(); })) {
     if (job_.spares > 0) send_spares(now);
   } else {
-    for (const Place& place : places_) recall(place.claimant);
+    recall_replacements();
   }
+}
+
+// A new node 0 has its place before its first world. Without one, the old one's loss stands.
+void Places::recall_replacements() {
+  for (const Place& place : places_) recall(place.claimant);
+  if (node_0()->state != kHolding) return;
+  note_end(*node_0(), kHostLost, {FailureKind::kDeath, node_0()->started_at});
+  recall(node_0());
 }
 
 // Spares stand in for hosts that cannot be started, and nobody waits for the other spares.
@@ -138,7 +155,9 @@ void Places::start(Machine& machine, uint32_t node, bool is_replacement) {
   machine.started_at = monotonic_now();
   machine.is_replacement = is_replacement;
   machine.has_started_ranks = false;
-  machine.failed_at = kNever;
+  machine.awaits_world = is_replacement;
+  if (is_replacement) machine.held_signals.clear();
+  machine.failure = Machine::kNoFailure;
   machine.remote->send(Rendezvous{node_0()->rendezvous});
   machine.remote->send(Start{std::move(options)});
   if (node == 0) {
@@ -188,12 +207,11 @@ void Places::give_place_to(Machine& machine) {
   machine.state = kHolding;
 }
 
-// As on one machine: survivors report a death, so that comes before any other failure.
+// As on one machine.
 int Places::exit_code() const {
   if (failed_start_) return *failed_start_;
   const auto order = [](const Place& place) {
-    const int code = place.holder->exit_code;
-    return std::tuple(code == 0, code <= 128, place.holder->failed_at);
+    return std::pair(place.holder->exit_code == 0, place.holder->failure);
   };
   return std::ranges::min(places_, {}, order).holder->exit_code;
 }

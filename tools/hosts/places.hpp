@@ -3,6 +3,7 @@
 // Which host is which node, from the start of a job to its exit code.
 
 #include <deque>
+#include <set>
 
 #include "base/clock.hpp"
 #include "hosts/head.hpp"
@@ -27,6 +28,9 @@ struct Machine {
     kGone,      // It is lost, or has been replaced.
   };
 
+  using Failure = std::pair<launch::FailureKind, Time>;
+  static constexpr Failure kNoFailure{launch::FailureKind::kForced, kNever};
+
   std::string name;
   std::unique_ptr<RemoteHost> remote;
   State state = State::kConnecting;
@@ -39,11 +43,15 @@ struct Machine {
   Time started_at{0};
   bool is_replacement = false;
   bool has_started_ranks = false;
+  bool awaits_world = false;  // It is a replacement, and has been in none.
   bool is_stopped = false;
+  std::set<int> held_signals;  // Until it has ranks, since it would die of them.
   int exit_code = 0;
-  Time failed_at = kNever;
+  Failure failure = kNoFailure;  // The one that gives that code.
 
   bool runs() const { return state >= State::kClaiming && state <= State::kHolding; }
+  // Replacements make no job by themselves.
+  bool carries_job() const { return state == State::kHolding && !awaits_world; }
   bool is_heard(Time now) const { return state != State::kGone && now - heard_at < kUnheard; }
 };
 
@@ -74,7 +82,8 @@ class Places {
   };
 
   void handle_formed(Machine& machine, uint64_t generation);
-  void note_end(Machine& machine, int exit_code, Time at);
+  void note_end(Machine& machine, int exit_code, Machine::Failure failure);
+  void recall_replacements();
   void begin_if_ready();
   void start(Machine& machine, uint32_t node, bool is_replacement);
   void send_spares(Time now);

@@ -10,8 +10,13 @@
 
 namespace lc::launch {
 
-void ExitStatuses::record(JobRank rank, int status, bool forced) {
-  if (status != 0) failures_.push_back({rank, status, forced});
+FailureKind kind_of_failure(int status, bool forced) {
+  if (forced) return FailureKind::kForced;
+  return WIFSIGNALED(status) ? FailureKind::kDeath : FailureKind::kOwn;
+}
+
+void ExitStatuses::record(JobRank rank, int status, FailureKind kind) {
+  if (status != 0) failures_.push_back({rank, status, kind});
 }
 
 std::string ExitStatuses::summary() const {
@@ -31,12 +36,10 @@ std::string ExitStatuses::summary() const {
 }
 
 int ExitStatuses::exit_code(std::optional<int> aborted) const {
-  const auto cause = std::ranges::min_element(failures_, {}, [](const Failure& failure) {
-    return failure.forced ? 2 : WIFSIGNALED(failure.status) ? 0 : 1;
-  });
+  const auto cause = std::ranges::min_element(failures_, {}, &Failure::kind);
   if (cause == failures_.end()) return aborted.value_or(0);
   const int code = exit_code_of(cause->status);
-  return cause->forced ? aborted.value_or(code) : code;
+  return cause->kind == FailureKind::kForced ? aborted.value_or(code) : code;
 }
 
 }  // namespace lc::launch

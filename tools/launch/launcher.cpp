@@ -16,7 +16,6 @@
 #include "bootstrap/lone_rank.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/stage.hpp"
-#include "launch/exit_statuses.hpp"
 #include "launch/mpi_variables.hpp"
 #include "launch/output_relay.hpp"
 #include "launch/pmi_server.hpp"
@@ -216,6 +215,7 @@ class Launcher {
     // One at a time: passing a signal on is slow, and a stream of them must not hold up the rest.
     const auto signal = signals_.take();
     if (signal && signal->number != SIGCHLD) shutdown_.handle_signal(*signal, now);
+    if (signal && ends_the_job(signal->number)) overseer_.tell(Failed{FailureKind::kDeath});
     if (signal) reap();
     pmi_.service();
     if (allgather_.failure() && options_.max_restarts == 0)
@@ -278,8 +278,9 @@ class Launcher {
       say(report);
       ++failures_told_;
     }
-    if (status != 0) overseer_.tell(RankFailed{});
-    exit_statuses_.record(rank, status, shutdown_.begun());
+    const FailureKind kind = kind_of_failure(status, shutdown_.begun());
+    if (status != 0) overseer_.tell(Failed{kind});
+    exit_statuses_.record(rank, status, kind);
     allgather_.fail(report);
     if (pmi_.in_session(rank)) end_mpi_job(std::max(exit_code_of(status), EXIT_FAILURE), report);
   }

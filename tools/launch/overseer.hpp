@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "bootstrap/rejoin_rendezvous.hpp"
+#include "launch/exit_statuses.hpp"
 
 namespace lc::launch {
 
@@ -14,9 +15,11 @@ struct Started {
   auto fields() { return std::tie(); }
 };
 
-// One of them has failed, and will not be restarted.
-struct RankFailed {
-  auto fields() { return std::tie(); }
+// One of them has failed and will not be restarted, or a signal ends the launcher.
+struct Failed {
+  FailureKind kind = FailureKind::kDeath;
+
+  auto fields() { return std::tie(kind); }
 };
 
 // They have all that they need for a new world.
@@ -37,7 +40,7 @@ struct Rejoining {
   auto fields() { return std::tie(host, vacant, blamed, in_a_hurry); }
 };
 
-using Report = std::variant<Started, RankFailed, Formed, Rejoining>;
+using Report = std::variant<Started, Failed, Formed, Rejoining>;
 
 struct Overseer {
   // Called from any thread. It must not wait.
