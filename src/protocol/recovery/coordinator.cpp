@@ -77,11 +77,6 @@ void Coordinator::note_round_trip(NodeId node, Duration round_trip) {
   round_trips_.try_emplace(node, round_trip);
 }
 
-// The first round trip may have lasted as long as a cut or a pause, hence the limit.
-Duration Coordinator::time_for_answers() const {
-  return 2 * std::min(first_round_trip_, timing_.longest_queue);
-}
-
 void Coordinator::restart_timers() {
   roll_call_timed_from_.reset();
   awaited_ballot_.reset();
@@ -112,7 +107,8 @@ bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) con
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
   // Once errors have been returned there is no hurry, and the network may be why.
-  const Duration slow = known.abandoned() ? time_for_answers() : Duration(0);
+  const Duration slow =
+      known.abandoned() ? std::min(2 * first_round_trip_, timing_.longest_queue) : Duration(0);
   const Duration lasts = deadline - now <= timing_.shortest_roll_call
                              ? timing_.shortest_roll_call
                              : std::max(timing_.roll_call, slow);

@@ -27,7 +27,6 @@ class Coordinator {
             bool shares_doubt = false);
   // The round trip of this node's first gossip to `node`. Only the first call for each node counts.
   void note_round_trip(NodeId node, Duration round_trip);
-  Duration time_for_answers() const;
   // What this rank has timed so far means nothing, because it was paused.
   void restart_timers();
 

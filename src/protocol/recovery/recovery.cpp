@@ -371,8 +371,7 @@ void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
 
 // An alarm gets time to be answered, as far as the deadline allows.
 Time Recovery::give_up_at() const {
-  if (in_overtime())
-    return news_at_ + std::max(timing_.overtime, coordinator_.time_for_answers() * 3 / 2);
+  if (in_overtime()) return news_at_ + timing_.overtime;
   if (member_.overlay().is_majority(known_.awake)) return deadline_.ends_at();
   return std::clamp(started_at_ + timing_.overdue, deadline_.began_at() + timing_.give_up_alone,
                     deadline_.ends_at());
