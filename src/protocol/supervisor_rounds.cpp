@@ -229,16 +229,18 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Duration paused = clock_.to_real(heard_at) - clock_.real_time_of(heard_at);
   const Duration patience =
       std::max(watched.patience - paused, std::min(watched.patience, timing_.silence));
-  const Duration left = allowance + patience - since_heard;
+  const Duration left = patience - since_heard;
   if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
-    return left;
+    return allowance + left;
   const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
                                ? timing_.silence_on_busy_link
                                : timing_.longest_silence;
-  const Duration until_deadline =
-      timing_.give_up - last_lag(member, peer, silence.total) - since_heard;
   const Duration while_queued = longest - std::min(silence.since_sent(), unvouched);
-  return std::max(left, allowance + std::min(while_queued, until_deadline));
+  // The patience may date from before the queue, and so outlast the deadline.
+  const Duration until_deadline = std::max(timing_.give_up - last_lag(member, peer, silence.total),
+                                           std::min(patience, timing_.silence)) -
+                                  since_heard;
+  return allowance + std::min(std::max(left, while_queued), until_deadline);
 }
 
 // The first heartbeat ring links neighbouring nodes, through each node's first rank.

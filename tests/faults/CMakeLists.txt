@@ -38,8 +38,6 @@ endfunction()
 
 if(NOT LATECOMER_SANITIZE)
   add_subdirectory(detection)
-  lc_program_tests(faults open_scenarios_test.py OpenScenarios)
-  set_property(TEST faults.OpenScenarios APPEND PROPERTY LABELS open-bugs)
 
   set(on_request during_create bypassed_link)
   get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
@@ -58,6 +56,7 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(small_results --faults 16 --only long_results pairwise_agreement)
   drive_test(frozen_quorum --faults 20 --only frozen_quorum)
   drive_test(narrowed_link --faults 6 --only narrowed_link narrowed_link_as_the_rest_stop)
+  drive_test(last_heartbeat_in_a_queue --seed 9300088 --faults 6 --only narrowed_link_as_the_rest_stop)
   drive_test(local_completion --faults 8 --only local_loss local_loss_when_just_ready
              local_straggler_lost_when_just_ready local_straggler_lost_with_the_only_result
              local_straggler_cut_off_with_the_only_result local_inputs_overwritten_after_an_error)

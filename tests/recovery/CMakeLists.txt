@@ -1,6 +1,6 @@
 lc_test(recovery
   SOURCES recovery_board_test.cpp crowded_test.cpp recent_use_test.cpp recovery_state_test.cpp overlay_test.cpp roll_call_test.cpp
-          blame_test.cpp courier_test.cpp stop_and_go_test.cpp stopped_peers_test.cpp supervisor_test.cpp
+          blame_test.cpp courier_test.cpp narrow_link_test.cpp stop_and_go_test.cpp stopped_peers_test.cpp supervisor_test.cpp
   LINKS lc_recovery)
 lc_test(watchdog SOURCES process_state_test.cpp watchdog_test.cpp LINKS lc_watchdog)
 add_subdirectory(sim)

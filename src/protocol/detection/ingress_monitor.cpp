@@ -18,7 +18,8 @@ void share(Time& own, std::atomic<Time>& shared) {
 
 void IngressMonitor::note_heartbeat(Time sent_at, Time now) {
   sent_at_ = std::max(sent_at_, sent_at);
-  if (received_bytes_ && now - sent_at >= timing_.indirect && now - read_at_ >= timing_.probe)
+  if (received_bytes_ && now - sent_at >= timing_.queue_shows_after &&
+      now - read_at_ >= timing_.probe)
     read_interface(now);
 }
 
@@ -36,9 +37,8 @@ void IngressMonitor::pool(const Membership& member) {
   share(sent_at_, link.sent_at);
 }
 
-// Early enough to reach the node's other ranks before they suspect anybody.
 void IngressMonitor::judge() {
-  if (data_at_ - sent_at_ >= timing_.silence * 3 / 5) queued_at_ = data_at_;
+  if (data_at_ - sent_at_ >= timing_.queue_shows_after) queued_at_ = data_at_;
 }
 
 }  // namespace lc::protocol::recovery

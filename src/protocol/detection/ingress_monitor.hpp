@@ -32,7 +32,7 @@ class IngressMonitor {
   void judge();
 
   bool saw_queue_since(Time time) const { return queued_at_ > time; }
-  bool is_behind_queue(Time now) const { return saw_queue_since(now - timing_.indirect); }
+  bool is_behind_queue(Time now) const { return saw_queue_since(now - timing_.queue_memory); }
 
  private:
   void read_interface(Time now);

@@ -56,6 +56,10 @@ struct Timing {
   // While bytes still arrive (see IngressMonitor), this node is not the one cut off, and need leave
   // no time for a roll call. This counts from when the peer's last heartbeat was sent.
   Duration silence_on_busy_link = 1700 * unit;
+  // Bytes that arrive this long after any heartbeat was sent show a queue. A narrow link may pass
+  // only one long packet in 300 ms, and one must come before the shortest silence is over...
+  Duration queue_shows_after = 250 * unit;
+  Duration queue_memory = shortest_silence - queue_shows_after;  // ...and the next within this.
   Duration keep_warm = 5000 * unit;
   // A longer gap between two calls means that this process was itself paused, or starved.
   Duration longest_gap = 200 * unit;
