@@ -17,6 +17,7 @@ import os
 import re
 import shutil
 import subprocess
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 INTERFACE = "eth0"
@@ -81,9 +82,13 @@ class Node(Namespace):
         self.address = str(SUBNET[index + 1])
         self.port = f"port{index}"
 
+    def port_on(self, rail: int) -> str:
+        return f"{self.port}r{rail}" if rail else self.port
+
 
 class Lab:
     DATA_PACKETS = "ip protocol tcp"
+    rails = 1
 
     def __init__(self, node_count, mtu=1500):
         self.switch = Namespace()
@@ -110,6 +115,23 @@ class Lab:
         for namespace in [*self.nodes, self.switch]:
             namespace.close()
 
+    def add_rail(self, mtu: int = 1500) -> None:
+        """Gives each node another interface, `eth1` at first, on a bridge and a subnet of their own.
+
+        A cut, and dropped datagrams, strike all rails.
+        """
+        rail, self.rails = self.rails, self.rails + 1
+        self.switch.run("ip", "-batch", "-", script=f"link add br{rail} up type bridge\n" + "".join(
+            f"link add {node.port_on(rail)} mtu {mtu} type veth peer name eth{rail} mtu {mtu} netns {node.path}\n"
+            f"link set {node.port_on(rail)} master br{rail} up\n" for node in self.nodes))
+        for node in self.nodes:
+            address = ipaddress.ip_address(node.address) + rail * SUBNET.num_addresses
+            node.run("ip", "-batch", "-", script=(
+                f"address add {address}/{SUBNET.prefixlen} dev eth{rail}\nlink set eth{rail} up\n"))
+
+    def _ports(self, indices: Iterable[int]) -> str:
+        return ", ".join(self.nodes[index].port_on(rail) for index in indices for rail in range(self.rails))
+
     def cut(self, senders, receivers, both_ways=True, only_tcp=False, mtu=None):
         """Silently drops what the senders send to the receivers. Returns a handle for heal().
 
@@ -134,7 +156,7 @@ class Lab:
         Returns a handle for heal().
         """
         table = f"drop{next(self._cut_numbers)}"
-        ports = ", ".join(self.nodes[index].port for index in nodes)
+        ports = self._ports(nodes)
         kind = "type inet_proto; flags dynamic"
         rules = [f"numgen random mod 100 < {percent} drop"] if percent else [
             "ip protocol != @period add @period { ip protocol } add @gap { ip protocol }",
@@ -209,10 +231,7 @@ class Lab:
         self.switch.run("nft", "delete", "table", "bridge", cut)
 
     def _drop_rule(self, senders, receivers):
-        def ports(indices):
-            return ", ".join(self.nodes[index].port for index in indices)
-
-        return f"  iifname {{ {ports(senders)} }} oifname {{ {ports(receivers)} }} drop\n"
+        return f"  iifname {{ {self._ports(senders)} }} oifname {{ {self._ports(receivers)} }} drop\n"
 
 
 def why_unavailable():

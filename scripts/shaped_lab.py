@@ -42,7 +42,7 @@ _SO_SNDBUFFORCE = 32
 class ShapedLab(netlab.Lab):
     """`workers` run jobs. One more node, on a link without limit, is the far end of all bursts."""
 
-    def __init__(self, node_count, mbit, queue_kib=8192, mtu=9000, hidden=False):
+    def __init__(self, node_count, mbit, queue_kib=8192, mtu=9000, hidden=False, rails=1):
         super().__init__(node_count + 1, mtu=mtu)
         *self.workers, self.outsider = self.nodes
         self.mtu = mtu
@@ -57,6 +57,11 @@ class ShapedLab(netlab.Lab):
         for node, sender in zip(self.workers, self._hosts or self.workers):
             sender.run("tc", "qdisc", "add", "dev", netlab.INTERFACE, *shape)
             self.switch.run("tc", "qdisc", "add", "dev", node.port, *shape)
+        for rail in range(1, rails):
+            self.add_rail(mtu)
+            for node in self.workers:
+                node.run("tc", "qdisc", "add", "dev", f"eth{rail}", *shape)
+                self.switch.run("tc", "qdisc", "add", "dev", node.port_on(rail), *shape)
 
     def __exit__(self, *error):
         for host in self._hosts:
@@ -90,6 +95,8 @@ class ShapedLab(netlab.Lab):
         """Starts the launcher on every node. Returns the first exit code that is not 0, or 0."""
         env = {**os.environ, "LATECOMER_JOB": "shaped-lab", "LATECOMER_SECRET": secrets.token_hex(32),
                **(env or {})}
+        if self.rails > 1:
+            env["LATECOMER_RAILS"] = str(self.rails)
         count = len(self.workers)
         commands = [
             self.command_on(node, "taskset", "-c", ",".join(map(str, cores)), launcher, "run",
@@ -212,17 +219,18 @@ def add_link_options(parser):
     parser.add_argument("--hidden", action="store_true", help="no queue holds a sender back")
 
 
-def build_lab(options):
+def build_lab(options, rails=1):
     """From the options above. Ends the program if this machine cannot."""
     if reason := netlab.why_unavailable():
         sys.exit(reason)
-    return ShapedLab(options.nodes, options.mbit, options.queue_kib, options.mtu, options.hidden)
+    return ShapedLab(options.nodes, options.mbit, options.queue_kib, options.mtu, options.hidden, rails)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     add_link_options(parser)
+    parser.add_argument("--rails", type=int, default=1, help="links a node; only the first is hidden or has bursts [1]")
     parser.add_argument("--bursts", metavar="WORKLOAD", help="play this folder's bursts.csv")
     parser.add_argument("--launcher", default=DEFAULT_LAUNCHER, help="[build/bin/latecomer]")
     parser.add_argument("program", nargs="+")
@@ -230,7 +238,7 @@ def main():
     for ending in (signal.SIGINT, signal.SIGTERM):
         signal.signal(ending, lambda number, _: sys.exit(128 + number))
     try:
-        with build_lab(options) as lab:
+        with build_lab(options, options.rails) as lab:
             with lab.bursts(options.bursts) if options.bursts else contextlib.nullcontext():
                 return lab.run_job(options.ranks_per_node, options.program, options.launcher)
     except (OSError, ValueError) as error:

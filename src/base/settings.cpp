@@ -38,6 +38,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_STAGE", &Settings::stage},
     {"LATECOMER_SECRET", &Settings::secret},
     {"LATECOMER_TRANSPORT", &Settings::transport},
+    {"LATECOMER_RAILS", &Settings::rails},
     {"LATECOMER_PACING", &Settings::pacing},
     {"LATECOMER_TIMEOUT", &Settings::timeout},
     {"LATECOMER_WAIT_FOR_STOPPED", &Settings::wait_for_stopped},

@@ -21,6 +21,11 @@ struct Settings {
   // Soft-RoCE, never on RDMA hardware. Try `auto` where every node has a card: it falls back on TCP
   // if its trial fails. See journal/soft-roce-and-auto.md.
   std::string transport = "tcp";
+  // LATECOMER_RAILS: above 1, a node uses so many cards at once, and outlives all but one. Measured
+  // on two shaped links, a step that they bound took half the time. Off because a machine's second
+  // interface is often a slow or an outside network, and short calls pay for sending their
+  // datagrams twice. Set it where nodes have several like cards. See journal/several-cards.md.
+  uint64_t rails = 1;
   std::string pacing = "auto";  // LATECOMER_PACING
   // LATECOMER_TIMEOUT: a lost rank is reported within this long.
   Duration timeout = std::chrono::seconds(2);

@@ -85,11 +85,26 @@ std::vector<Site> probe_sites(Discovery& discovery, std::span<const JobRank> lea
   return sites;
 }
 
+Duration unit_of_patience(const Settings& settings) {
+  return std::clamp<Duration>(settings.timeout / 2, 1s, 3s) + settings.path_setup;
+}
+
 }  // namespace
+
+TrialOutcome try_addresses_briefly(Discovery& discovery, std::span<const JobRank> leaders,
+                                   size_t own_site, std::span<const uint32_t> ips,
+                                   const Settings& settings) {
+  const Duration unit = unit_of_patience(settings);
+  const std::vector<Site> sites =
+      probe_sites(discovery, leaders, own_site, ips.first(std::min(ips.size(), kMostAddresses)),
+                  settings, {unit, unit, unit});
+  const AddressChoice choice = choose_addresses(sites);
+  return {sites[own_site].addresses[choice.addresses[own_site]].ip, choice.obstacle};
+}
 
 TrialOutcome try_addresses(Discovery& discovery, std::span<const JobRank> leaders, size_t own_site,
                            std::span<const uint32_t> ips, const Settings& settings) {
-  const Duration unit = std::clamp<Duration>(settings.timeout / 2, 1s, 3s) + settings.path_setup;
+  const Duration unit = unit_of_patience(settings);
   std::vector<Site> sites =
       probe_sites(discovery, leaders, own_site, ips.first(1), settings, {unit, unit, unit});
   AddressChoice choice = choose_addresses(sites);

@@ -17,5 +17,9 @@ struct TrialOutcome {
 // `leaders` has each site's lowest rank (reachability.hpp). `ips` is in order of preference.
 TrialOutcome try_addresses(Discovery& discovery, std::span<const JobRank> leaders, size_t own_site,
                            std::span<const uint32_t> ips, const Settings& settings);
+// Every pair at once, and with less patience: for addresses that the job can do without.
+TrialOutcome try_addresses_briefly(Discovery& discovery, std::span<const JobRank> leaders,
+                                   size_t own_site, std::span<const uint32_t> ips,
+                                   const Settings& settings);
 
 }  // namespace lc::bootstrap

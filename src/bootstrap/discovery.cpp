@@ -12,6 +12,7 @@
 #include "bootstrap/address_trial.hpp"
 #include "bootstrap/identity.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/rail_choice.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/secret.hpp"
 #include "net/auth.hpp"
@@ -24,11 +25,12 @@ struct Introduction {
   uint64_t site = 0;  // See reachability.hpp.
   Bytes key_seed;     // A whole key from rank 0. From the others, enough to tell a replay.
   uint8_t chooses_transport = 0;  // That takes further rounds, so it must be compared first.
+  uint8_t rails = 0;              // Likewise.
   uint8_t rejoins = 0;
   std::vector<JobName> name;  // One if the exchange is public, and otherwise none.
 
   auto fields() {
-    return std::tie(rank, identity, site, key_seed, chooses_transport, rejoins, name);
+    return std::tie(rank, identity, site, key_seed, chooses_transport, rails, rejoins, name);
   }
 };
 
@@ -110,9 +112,9 @@ std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings
   const Identity identity = own_identity(settings);
   const uint64_t site = mix(identity.network, exchange.place().route_ip,
                             std::hash<std::string>()(settings.interface));
-  const Bytes mine =
-      to_bytes(Introduction{self, identity, site, std::move(seed), settings.chooses_transport(),
-                            rejoins, name_to_show(exchange.place(), settings)});
+  const Bytes mine = to_bytes(Introduction{
+      self, identity, site, std::move(seed), settings.chooses_transport(),
+      static_cast<uint8_t>(settings.rails), rejoins, name_to_show(exchange.place(), settings)});
   const std::vector<Bytes> records = exchange.allgather(mine);
   std::vector<Introduction> all = decode<Introduction>(records);
   for (JobRank rank = 0; rank < all.size(); ++rank) {
@@ -145,6 +147,13 @@ void require_same(const std::vector<Record>& all, Field Record::*terms,
                                           name_those("rank", all.size(), differs), advice));
 }
 
+void require_same_rails(const std::vector<Introduction>& all) {
+  const auto differs = [&](JobRank rank) { return all[rank].rails != all.front().rails; };
+  if (std::ranges::count(all, all.front().rails, &Introduction::rails) == std::ssize(all)) return;
+  throw Error(LC_ERR_STARTUP, "LATECOMER_RAILS differs between rank 0 and " +
+                                  name_those("rank", all.size(), differs));
+}
+
 }  // namespace
 
 Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins)
@@ -153,6 +162,7 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   const std::vector<Introduction> all = introduce(*exchange_, settings, rejoins);
   require_one_job(all);
   require_same(all, &Introduction::chooses_transport);
+  require_same_rails(all);
   form_nodes(all);
   const std::string secret =
       exchange_->place().is_public ? shared_secret(settings) : settings.secret;
@@ -163,7 +173,7 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   terms_ = WireReader(terms).get<uint32_t>();
 
   try {
-    local_ip_ = find_address(all, settings);
+    roster_.rails = find_addresses(all, settings);
   } catch (const std::exception&) {
     withdraw();
     throw;
@@ -185,7 +195,12 @@ void Discovery::form_nodes(const std::vector<Introduction>& all) {
   }
 }
 
-uint32_t Discovery::find_address(const std::vector<Introduction>& all, const Settings& settings) {
+net::Rails Discovery::find_addresses(const std::vector<Introduction>& all,
+                                     const Settings& settings) {
+  if (settings.rails < 1 || settings.rails > net::kMaxRails) {
+    throw Error(LC_ERR_ARGUMENT, fmt::format("LATECOMER_RAILS is {}, but must be from 1 to {}",
+                                             settings.rails, net::kMaxRails));
+  }
   const auto beside_first = [&](const Introduction& other) {
     return other.identity.network == all.front().identity.network;
   };
@@ -199,9 +214,9 @@ uint32_t Discovery::find_address(const std::vector<Introduction>& all, const Set
   for (const Introduction& process : all) {
     if (sites.try_emplace(process.site, sites.size()).second) leaders.push_back(process.rank);
   }
-  const auto [ip, obstacle] =
-      try_addresses(*this, leaders, sites[all[roster_.self].site], ips, settings);
-  if (obstacle.empty()) return ip;
+  const size_t own_site = sites[all[roster_.self].site];
+  const auto [ip, obstacle] = try_addresses(*this, leaders, own_site, ips, settings);
+  if (obstacle.empty()) return choose_rails(*this, leaders, own_site, ips, ip, settings);
   const std::string text = "the job cannot form: " + obstacle;
   if (std::ranges::any_of(all, &Introduction::rejoins)) throw Interrupted(text);
   throw Error(LC_ERR_STARTUP, text);

@@ -26,8 +26,9 @@ class Discovery {
   // The first rounds. If any rank `rejoins`, a machine that cannot be reached is an Interrupted.
   Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins = false);
 
-  // The address on which this process should listen.
-  uint32_t local_ip() const { return local_ip_; }
+  // Where this process should listen.
+  const net::Rails& rails() const { return roster_.rails; }
+  uint32_t local_ip() const { return rails().ip(); }
   uint32_t node_count() const { return leaders_.size(); }
   bool node_spans_containers() const { return node_spans_containers_; }
   // As in Nodes.
@@ -44,7 +45,7 @@ class Discovery {
 
  private:
   void form_nodes(const std::vector<Introduction>& all);
-  uint32_t find_address(const std::vector<Introduction>& all, const Settings& settings);
+  net::Rails find_addresses(const std::vector<Introduction>& all, const Settings& settings);
   std::vector<Bytes> signed_round(ByteView mine, bool is_last);
 
   std::unique_ptr<Exchange> exchange_;
@@ -52,7 +53,6 @@ class Discovery {
   std::vector<JobRank> leaders_;  // Each node's lowest rank.
   uint32_t terms_ = 0;
   uint32_t signed_rounds_ = 0;
-  uint32_t local_ip_ = 0;
   bool node_spans_containers_ = false;
   bool any_node_spans_containers_ = false;
   std::optional<std::pair<JobRank, JobRank>> kept_apart_;

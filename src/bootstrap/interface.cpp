@@ -106,6 +106,12 @@ uint32_t mtu_at(uint32_t ip) {
   return ::ioctl(socket.get(), SIOCGIFMTU, &request) == 0 ? request.ifr_mtu : 0;
 }
 
+uint32_t least_mtu(const net::Rails& rails) {
+  uint32_t least = UINT32_MAX;
+  for (const net::Rail rail : rails.own()) least = std::min(least, mtu_at(rails.ip(rail)));
+  return least;
+}
+
 uint32_t default_route_ip() {
   // Connecting a UDP socket only looks up the route. RFC 5737 keeps this address off real networks.
   return net::local_endpoint(net::connect_udp({*parse_ip("203.0.113.1"), 9}).get()).ip;

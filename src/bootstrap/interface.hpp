@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/types.hpp"
+#include "net/rails.hpp"
 
 namespace lc::bootstrap {
 
@@ -28,6 +29,7 @@ std::vector<Interface> list_interfaces();
 
 // The MTU of the interface that has this address, or 0.
 uint32_t mtu_at(uint32_t ip);
+uint32_t least_mtu(const net::Rails& rails);
 
 // Our address on the default route, or 0. Sends nothing.
 uint32_t default_route_ip();

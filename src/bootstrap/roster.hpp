@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/exported_fd.hpp"
-#include "net/endpoint.hpp"
+#include "net/rails.hpp"
 
 namespace lc::bootstrap {
 
@@ -33,13 +33,15 @@ struct BusinessCard {
   Bytes cpus;  // Its cpu_set_t, if its node spans containers: `pid` may mean nothing there.
 };
 
-// The job's processes. Apart from `self`, the same on every rank.
+// The job's processes. Apart from `self`, and which of the `rails`' addresses are its own, the same
+// on every rank.
 struct Roster {
   JobRank self = 0;
   std::vector<BusinessCard> cards;  // By job rank.
   std::vector<uint32_t> node_of;   // By job rank. Nodes are numbered in order of their lowest rank.
   std::vector<std::string> hosts;  // By node.
   net::JobKey key{};
+  net::Rails rails;
 };
 
 }  // namespace lc::bootstrap

@@ -21,17 +21,18 @@ struct Report {
   auto fields() { return std::tie(transport, failure, trial_address); }
 };
 
-std::unique_ptr<net::Transport> open_as(const std::string& name, Settings settings, uint32_t ip) {
+std::unique_ptr<net::Transport> open_as(const std::string& name, Settings settings,
+                                        const net::Rails& rails) {
   settings.transport = name;
-  return net::open_transport(settings, ip);
+  return net::open_transport(settings, rails);
 }
 
-TransportChoice fall_back(const Settings& settings, uint32_t ip, std::string reason) {
-  return {open_as("tcp", settings, ip), "tcp", std::move(reason)};
+TransportChoice fall_back(const Settings& settings, const net::Rails& rails, std::string reason) {
+  return {open_as("tcp", settings, rails), "tcp", std::move(reason)};
 }
 
-TransportChoice as_set(const Settings& settings, uint32_t ip) {
-  return {net::open_transport(settings, ip), settings.transport,
+TransportChoice as_set(const Settings& settings, const net::Rails& rails) {
+  return {net::open_transport(settings, rails), settings.transport,
           settings.transport == Settings().transport ? "LATECOMER_TRANSPORT asks for no other"
                                                      : "LATECOMER_TRANSPORT asks for it"};
 }
@@ -57,16 +58,13 @@ Report failed(const std::string& reason) {
 class Negotiation {
  public:
   Negotiation(Discovery& discovery, const Settings& settings)
-      : discovery_(discovery),
-        settings_(settings),
-        roster_(discovery.roster_so_far()),
-        ip_(discovery.local_ip()) {}
+      : discovery_(discovery), settings_(settings), roster_(discovery.roster_so_far()) {}
 
   TransportChoice run() {
     std::string obstacle = share(open());
     if (obstacle.empty()) obstacle = share(try_with_neighbours(), " in a trial exchange");
     trial_.reset();
-    if (!obstacle.empty()) return fall_back(settings_, ip_, obstacle);
+    if (!obstacle.empty()) return fall_back(settings_, roster_.rails, obstacle);
     return {std::move(transport_), name_, "every node has it, and a trial exchange succeeded"};
   }
 
@@ -80,9 +78,9 @@ class Negotiation {
   Report open() {
     try {
       name_ = rdma_transport(settings_);
-      transport_ = open_as(name_, settings_, ip_);
+      transport_ = open_as(name_, settings_, roster_.rails);
       if (leader_after(0) != roster_.self) return {name_};
-      trial_transport_ = open_as(name_, settings_, ip_);
+      trial_transport_ = open_as(name_, settings_, roster_.rails);
       const net::TransportAddress address = trial_transport_->address();
       return {name_, "", {address.data.begin(), address.data.begin() + address.bytes}};
     } catch (const std::exception& error) {
@@ -130,7 +128,6 @@ class Negotiation {
   Discovery& discovery_;
   const Settings& settings_;
   const Roster& roster_;
-  uint32_t ip_;
   std::string name_;
   std::unique_ptr<net::Transport> transport_;
   std::unique_ptr<net::Transport> trial_transport_;
@@ -153,9 +150,9 @@ std::string try_alone(const std::string& name, const Settings& settings, uint32_
 }  // namespace
 
 TransportChoice choose_transport(Discovery& discovery, const Settings& settings) {
-  if (!settings.chooses_transport()) return as_set(settings, discovery.local_ip());
+  if (!settings.chooses_transport()) return as_set(settings, discovery.rails());
   if (discovery.node_count() == 1)
-    return fall_back(settings, discovery.local_ip(), "a job on one node needs no other");
+    return fall_back(settings, discovery.rails(), "a job on one node needs no other");
   return Negotiation(discovery, settings).run();
 }
 

@@ -1,9 +1,9 @@
 lc_component(net
   SOURCES auth.cpp datagram_copies.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
           endpoint.cpp express_lane.cpp frames.cpp handshake.cpp loss_counter.cpp path_test.cpp
-          packet_limit.cpp poller.cpp send_throttle.cpp
+          packet_limit.cpp poller.cpp rail_shares.cpp rails.cpp send_throttle.cpp
           socket.cpp socket_write.cpp tcp_address.cpp tcp_channel.cpp tcp_channel_health.cpp tcp_connector.cpp
-          tcp_dialer.cpp tcp_relay.cpp tcp_transport.cpp
+          tcp_dialer.cpp tcp_rails.cpp tcp_relay.cpp tcp_transport.cpp
           tcp_transport_datagrams.cpp tcp_transport_health.cpp transport.cpp rdma_cards.cpp transport_trial.cpp
   LINKS lc_checksum ${LATECOMER_SODIUM})
 target_include_directories(lc_net PRIVATE ${SODIUM_INCLUDE_DIRS})

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "net/datagram_seal.hpp"
+#include "net/poller.hpp"
 #include "net/socket.hpp"
 
 namespace lc::net {
@@ -23,25 +24,45 @@ constexpr size_t kBufferBytesPerSafeByte = 256;
 }  // namespace
 
 struct DatagramSocket::State {
-  Fd socket;
+  // It alone is asked about its buffer and about closed peers.
+  int first() const { return sockets.front().get(); }
+  // Like recv(2). The sockets take turns.
+  ssize_t receive() {
+    ssize_t count = -1;
+    for (size_t tries = 0; tries < sockets.size() && count < 0; ++tries) {
+      if (++turn == sockets.size()) turn = 0;
+      count = ::recv(sockets[turn].get(), packet.data(), packet.size(), 0);
+    }
+    return count;
+  }
+
+  Rails rails;
+  std::vector<Fd> sockets;      // As `rails.own()`.
+  std::unique_ptr<Poller> all;  // Of those, if there are several.
+  size_t turn = 0;
   Directory directory;
   std::optional<DatagramSeal> seal;
   bool keeps_returned = false;
   std::array<std::byte, DatagramSeal::kOverheadBytes + kMaxBytes> packet;
 };
 
-DatagramSocket::DatagramSocket(const Settings& settings, uint32_t ip)
+DatagramSocket::DatagramSocket(const Settings& settings, const Rails& rails)
     : state_(std::make_unique<State>()) {
-  state_->socket = bind_udp(ip, parse_port_range(settings.ports));
-  try_socket_option(fd(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  try_socket_option(fd(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  state_->rails = rails;
+  state_->sockets = rails.open_on_each(bind_udp, parse_port_range(settings.ports));
+  if (rails.are_several()) state_->all = std::make_unique<Poller>();
+  for (const Fd& socket : state_->sockets) {
+    try_socket_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+    try_socket_option(socket.get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+    if (state_->all) state_->all->add(socket.get(), EPOLLIN, 0);
+  }
 }
 
 DatagramSocket::~DatagramSocket() = default;
 
-Endpoint DatagramSocket::endpoint() const { return local_endpoint(fd()); }
+Endpoint DatagramSocket::endpoint() const { return local_endpoint(state_->first()); }
 
-int DatagramSocket::fd() const { return state_->socket.get(); }
+int DatagramSocket::fd() const { return state_->all ? state_->all->fd() : state_->first(); }
 
 size_t DatagramSocket::payload_bytes(size_t packet_bytes) {
   return packet_bytes - std::min(packet_bytes, kIpAndUdpHeaderBytes + DatagramSeal::kOverheadBytes);
@@ -50,7 +71,7 @@ size_t DatagramSocket::payload_bytes(size_t packet_bytes) {
 uint32_t DatagramSocket::safe_bytes(uint32_t mtu_bytes) const {
   int buffer_bytes = 0;
   socklen_t size = sizeof buffer_bytes;
-  ::getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
+  ::getsockopt(state_->first(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
   return payload_bytes(std::min<size_t>(mtu_bytes, buffer_bytes / kBufferBytesPerSafeByte));
 }
 
@@ -59,20 +80,26 @@ void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key)
   state_->seal.emplace(self, key);
 }
 
-void DatagramSocket::send(JobRank to, ByteView bytes) {
+void DatagramSocket::send(JobRank to, ByteView bytes, std::optional<Rail> only_on) {
   LC_CHECK(state_->seal);
   LC_CHECK(bytes.size() <= kMaxBytes);
   const ByteView packet = state_->seal->seal(to, bytes);
-  const sockaddr_in address = to_sockaddr(state_->directory(to));
-  // An error here is one more way of losing a datagram.
-  ::sendto(fd(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-           sizeof address);
+  const Rails& rails = state_->rails;
+  const Endpoint first = state_->directory(to);
+  for (size_t i = 0; i < state_->sockets.size(); ++i) {
+    const Rail rail = rails.own()[i];
+    if (rail != only_on.value_or(rail) || !rails.reaches(to, rail)) continue;
+    const sockaddr_in address = to_sockaddr(rails.locate(to, rail, first));
+    // An error here is one more way of losing a datagram.
+    ::sendto(state_->sockets[i].get(), packet.data(), packet.size(), 0,
+             reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  }
 }
 
 std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {
   LC_CHECK(state_->seal);
   for (int refusals = 0; refusals < kMaxRefusalsPerReceive; ++refusals) {
-    const ssize_t count = ::recv(fd(), state_->packet.data(), state_->packet.size(), 0);
+    const ssize_t count = state_->receive();
     if (count < 0) break;
     if (auto datagram = state_->seal->open(ByteView(state_->packet).first(count))) return datagram;
   }
@@ -81,7 +108,7 @@ std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {
 
 void DatagramSocket::keep_returned(bool on) {
   if (std::exchange(state_->keeps_returned, on) != on)
-    try_socket_option(fd(), IPPROTO_IP, IP_RECVERR, on ? 1 : 0);
+    try_socket_option(state_->first(), IPPROTO_IP, IP_RECVERR, on ? 1 : 0);
 }
 
 // Anybody can send ICMP, but only one who has seen our packet can quote it.
@@ -93,7 +120,7 @@ std::optional<JobRank> DatagramSocket::take_closed_peer() {
                    .msg_iovlen = 1,
                    .msg_control = control,
                    .msg_controllen = sizeof control};
-    const ssize_t count = ::recvmsg(fd(), &message, MSG_ERRQUEUE);
+    const ssize_t count = ::recvmsg(state_->first(), &message, MSG_ERRQUEUE);
     if (count < 0) break;
     const cmsghdr* header = CMSG_FIRSTHDR(&message);
     if (header == nullptr || header->cmsg_type != IP_RECVERR) continue;

@@ -5,12 +5,15 @@
 #include <optional>
 
 #include "base/settings.hpp"
-#include "net/endpoint.hpp"
+#include "net/rails.hpp"
 
 namespace lc::net {
 
 // Authenticated datagrams between the processes of a job. They may be lost or reordered; strangers'
 // packets and replays are dropped. Never blocks. Used by one thread at a time.
+//
+// Each goes on every rail. The first to arrive counts, and the others are dropped as replays. So a
+// rail that dies costs no datagram, and nobody has to notice it first.
 class DatagramSocket {
  public:
   using Directory = std::function<Endpoint(JobRank)>;
@@ -23,8 +26,8 @@ class DatagramSocket {
     ByteView bytes;  // Valid until the next receive.
   };
 
-  // Binds to `ip`, at a port that the settings allow.
-  DatagramSocket(const Settings& settings, uint32_t ip);
+  // Binds to each rail, at a port that the settings allow.
+  DatagramSocket(const Settings& settings, const Rails& rails);
   ~DatagramSocket();
 
   Endpoint endpoint() const;
@@ -39,7 +42,7 @@ class DatagramSocket {
 
   // Must precede send and receive.
   void start(JobRank self, Directory directory, const JobKey& key);
-  void send(JobRank to, ByteView bytes);
+  void send(JobRank to, ByteView bytes, std::optional<Rail> only_on = std::nullopt);
   std::optional<Datagram> receive();
 
   // While this is on, the kernel keeps the datagrams that ICMP returns, and each of them fails one

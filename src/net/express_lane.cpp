@@ -18,6 +18,9 @@ constexpr uint32_t kReceiptRequest = UINT32_MAX - 2;
 constexpr uint32_t kReceipt = UINT32_MAX - 3;
 // A DatagramCopies::Header follows this, and then one head.
 constexpr uint32_t kNumbered = UINT32_MAX - 4;
+// A time and a rail follow these.
+constexpr uint32_t kRailTrial = UINT32_MAX - 8;
+constexpr uint32_t kReturned = UINT32_MAX - 9;
 
 }  // namespace
 
@@ -92,6 +95,9 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
     send_probe(packet.from, kPong, pinged_at);
     return prober.on_ping(packet.from);
   }
+  if (kind == kReturned) return prober.on_returned(packet.from, probe.get<Rail>(), pinged_at);
+  if (kind == kRailTrial)
+    return send_on_rail(packet.from, probe.get<Rail>(), kReturned, pinged_at, packet.bytes.size());
   if (kind == kReceipt || kind == kReceiptRequest) {
     const ChannelId channel{packet.from,
                             kReliableLanes[probe.get<uint8_t>() % kReliableLanes.size()]};
@@ -107,6 +113,17 @@ void ExpressLane::handle_packet(const DatagramSocket::Datagram& packet, Receiver
 
 void ExpressLane::ping(JobRank to, Time now, uint32_t packet_bytes) {
   send_probe(to, kPing, now, DatagramSocket::payload_bytes(packet_bytes));
+}
+
+void ExpressLane::try_rail(JobRank to, Rail rail, Time now, size_t bytes) {
+  send_on_rail(to, rail, kRailTrial, now, bytes);
+}
+
+void ExpressLane::send_on_rail(JobRank to, Rail rail, uint32_t kind, Time sent_at, size_t size) {
+  Bytes bytes;
+  WireWriter(bytes).put(kind, sent_at, rail);
+  bytes.resize(size);
+  socket_.send(to, bytes, rail);
 }
 
 void ExpressLane::ask_for_receipt(ChannelId channel, Time now) {

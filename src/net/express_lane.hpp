@@ -20,9 +20,10 @@ class ExpressLane {
     virtual void on_pong(JobRank from, Time pinged_at) = 0;
     virtual std::optional<Receipt> receipt_for(ChannelId /*channel*/) { return std::nullopt; }
     virtual void on_receipt(ChannelId /*channel*/, Time /*asked_at*/, Receipt /*receipt*/) {}
+    virtual void on_returned(JobRank /*from*/, Rail /*rail*/, Time /*sent_at*/) {}
   };
 
-  ExpressLane(const Settings& settings, uint32_t ip) : socket_(settings, ip) {}
+  ExpressLane(const Settings& settings, const Rails& rails) : socket_(settings, rails) {}
 
   Endpoint endpoint() const { return socket_.endpoint(); }
   int fd() const { return socket_.fd(); }
@@ -41,6 +42,8 @@ class ExpressLane {
   // Goes at once, in an IP packet of at least `packet_bytes`. The pong is always small.
   void ping(JobRank to, Time now, uint32_t packet_bytes = 0);
   void ask_for_receipt(ChannelId channel, Time now);
+  // Sends a datagram on that rail alone, and the peer returns one as long by the same way.
+  void try_rail(JobRank to, Rail rail, Time now, size_t bytes);
 
  private:
   struct Packet {
@@ -50,6 +53,7 @@ class ExpressLane {
 
   Packet& packet_for(JobRank to, size_t bytes);
   void send_probe(JobRank to, uint32_t kind, Time pinged_at, size_t least_bytes = 0);
+  void send_on_rail(JobRank to, Rail rail, uint32_t kind, Time sent_at, size_t size);
   void send_receipt(ChannelId channel, uint32_t kind, Time asked_at, Receipt receipt);
   void handle_packet(const DatagramSocket::Datagram& packet, Receiver& receiver, Prober& prober);
 

@@ -40,6 +40,8 @@ class TcpChannel {
   // To be called about once a second. Acknowledges what was waiting for that at the last call too.
   void queue_overdue_acknowledgement();
   uint64_t queued_bytes() const { return queue_.bytes(); }
+  uint64_t frames_queued() const { return queue_.pushed(); }
+  uint64_t frames_acknowledged() const { return queue_.acknowledged(); }
   // Whether to write without waiting for the poller to say that there is room.
   bool can_write() const;
   bool blocked() const { return connected() && connection_->blocked; }

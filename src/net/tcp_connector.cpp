@@ -14,7 +14,6 @@
 namespace lc::net {
 namespace {
 
-constexpr uint64_t kListenerTag = 0;
 // A caller is not evicted before it has been connected for this long. Its time in the kernel's
 // backlog counts, or thousands that were parked there would each keep a rank waiting behind them. A
 // rank that is evicted from among those dials again, and is then the youngest.
@@ -58,14 +57,16 @@ bool out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; 
 
 }  // namespace
 
-TcpConnector::TcpConnector(const Settings& settings, uint32_t ip,
+TcpConnector::TcpConnector(const Settings& settings, const Rails& rails,
                            const std::string& congestion_control, Client& client)
     : client_(client),
       dead_path_timeout_(dead_path_timeout(settings)),
-      listener_(listen_tcp(ip, parse_port_range(settings.ports))),
-      endpoint_(local_endpoint(listener_.get())),
-      congestion_control_(choose_congestion_control(listener_.get(), congestion_control)) {
-  poller_.add(listener_.get(), EPOLLIN, kListenerTag);
+      rails_(rails),
+      listeners_(rails.open_on_each(listen_tcp, parse_port_range(settings.ports))),
+      endpoint_(local_endpoint(listeners_[0].get())),
+      congestion_control_(choose_congestion_control(listeners_[0].get(), congestion_control)) {
+  for (size_t tag = 0; tag < listeners_.size(); ++tag)
+    poller_.add(listeners_[tag].get(), EPOLLIN, tag);
 }
 
 void TcpConnector::start(JobRank self, DatagramSocket::Directory directory, const JobKey& key) {
@@ -74,11 +75,12 @@ void TcpConnector::start(JobRank self, DatagramSocket::Directory directory, cons
   handshake_.emplace(self, key);
 }
 
-Connecting TcpConnector::connect(JobRank peer) {
-  Connecting connecting = connect_tcp(directory_(peer), congestion_control_, endpoint_.ip);
+Connecting TcpConnector::connect(JobRank peer, Rail rail) {
+  const Endpoint to = rails_.locate(peer, rail, directory_(peer));
+  Connecting connecting = connect_tcp(to, congestion_control_, rails_.ip(rail));
   if (!out_of_descriptors(connecting.error) || callers_.empty()) return connecting;
   callers_.erase(callers_.begin());
-  return connect_tcp(directory_(peer), congestion_control_, endpoint_.ip);
+  return connect_tcp(to, congestion_control_, rails_.ip(rail));
 }
 
 // The peer may have taken the connection already, and must not think that this process has exited.
@@ -88,22 +90,38 @@ TcpConnector::Dial::~Dial() {
 
 void TcpConnector::dial(Route route) {
   drop_superseded_dials(route);
-  Connecting connecting = connect(route.via);
-  if (connecting.error != 0) {
-    return client_.on_dial_failed(route, connecting.error,
-                                  std::generic_category().message(connecting.error));
+  const Rail best = client_.rail_for({route.via, route.channel.lane});
+  const int error = dial_on(route, best);
+  for (const Rail rail : rails_.own()) {
+    if (rail != best && rails_.reaches(route.via, rail)) dial_on(route, rail);
   }
+  if (error != 0) report_failure(route, best, error, std::generic_category().message(error));
+}
+
+void TcpConnector::move(ChannelId channel) {
+  const Route route{channel, channel.peer};
+  if (stage(route) == Stage::kShakingHands) return;
+  drop_superseded_dials(route);
+  dial_on(route, client_.rail_for(channel));
+}
+
+// Returns an errno if it has failed at once.
+int TcpConnector::dial_on(Route route, Rail rail) {
+  Connecting connecting = connect(route.via, rail);
+  if (connecting.error != 0) return connecting.error;
   limit_silence(connecting.socket.get(), dead_path_timeout_);
   const uint64_t tag = ++last_tag_;
   Dial& dial = dials_[tag];
   dial.route = route;
+  dial.rail = rail;
   dial.awaits_relay = route.relayed();
   // The acceptor speaks first, so input signals success as well as failure.
   dial.socket.emplace(poller_, std::move(connecting.socket), tag);
+  return 0;
 }
 
 void TcpConnector::drop_superseded_dials(Route route) {
-  size_t syns_kept = kEarlierSynsKept;
+  size_t syns_kept = kEarlierSynsKept * rails_.own().size();
   for (auto at = dials_.end(); at != dials_.begin();) {
     if ((--at)->second.route != route) continue;
     if (syns_kept > 0 && !is_established(at->second.socket->get())) {
@@ -147,8 +165,8 @@ std::vector<uint64_t> TcpConnector::dials_with_hello(ChannelId channel) const {
 void TcpConnector::advance(Time now) {
   for (const epoll_event& event : poller_.wait(Duration::zero())) {
     const uint64_t tag = event.data.u64;
-    if (tag == kListenerTag) {
-      accept_callers(now);
+    if (tag < listeners_.size()) {
+      accept_callers(listeners_[tag].get(), now);
     } else if (dials_.contains(tag)) {
       advance_dial(tag);
     } else {
@@ -207,14 +225,23 @@ void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
 
 void TcpConnector::fail_dial(uint64_t tag, int error, const std::string& why) {
   const Route route = dials_.at(tag).route;
+  const Rail rail = dials_.at(tag).rail;
   dials_.erase(tag);
-  client_.on_dial_failed(route, error, why);
+  report_failure(route, rail, error, why);
 }
 
-void TcpConnector::accept_callers(Time now) {
+// A dial has failed only when it has on every rail.
+void TcpConnector::report_failure(Route route, Rail rail, int error, const std::string& why) {
+  const auto goes_on = [&](const auto& entry) {
+    return entry.second.route == route && entry.second.rail != rail;
+  };
+  if (std::ranges::none_of(dials_, goes_on)) client_.on_dial_failed(route, error, why);
+}
+
+void TcpConnector::accept_callers(int listener, Time now) {
   for (int i = 0; i < kMaxAcceptsPerAdvance; ++i) {
     if (callers_.size() >= kMaxCallers && !evict_caller(now)) return;
-    Fd socket = accept_tcp(listener_.get());
+    Fd socket = accept_tcp(listener);
     if (!socket) {
       // The kernel reports a lack of descriptors even when nobody is calling, which is certain
       // not to be so only on the first turn.
@@ -284,7 +311,8 @@ void TcpConnector::settle(Route route, Fd socket) {
 
 void TcpConnector::set_accepting(bool accepting) {
   if (std::exchange(accepting_, accepting) == accepting) return;
-  poller_.change(listener_.get(), accepting ? uint32_t{EPOLLIN} : 0, kListenerTag);
+  for (size_t tag = 0; tag < listeners_.size(); ++tag)
+    poller_.change(listeners_[tag].get(), accepting ? uint32_t{EPOLLIN} : 0, tag);
 }
 
 }  // namespace lc::net

@@ -47,19 +47,23 @@ class TcpConnector {
     virtual void on_relay_reached(ChannelId channel) = 0;
     // A rank of the job wants `caller` joined to a new connection to `target`.
     virtual void on_relay_request(JobRank target, Fd caller) = 0;
+    // Where its connection would best be.
+    virtual Rail rail_for(ChannelId channel) = 0;
   };
 
-  TcpConnector(const Settings& settings, uint32_t ip, const std::string& congestion_control,
+  TcpConnector(const Settings& settings, const Rails& rails, const std::string& congestion_control,
                Client& client);
 
   Endpoint endpoint() const { return endpoint_; }
   void start(JobRank self, DatagramSocket::Directory directory, const JobKey& key);
   // Without a handshake.
-  Connecting connect(JobRank peer);
+  Connecting connect(JobRank peer, Rail rail);
 
   // Takes the place of an unfinished handshake on the same route. A few earlier SYNs may still be
-  // answered.
+  // answered. It goes on every rail, and the first to bring a challenge is kept.
   void dial(Route route);
+  // Dials directly, and only on the best rail. Does nothing while a handshake is under way.
+  void move(ChannelId channel);
   enum class Stage { kIdle, kConnecting, kShakingHands };
   Stage stage(Route route) const;
   void cancel(ChannelId channel);
@@ -78,6 +82,7 @@ class TcpConnector {
   // A connection that we are making.
   struct Dial {
     Route route;
+    Rail rail = 0;
     std::optional<PolledSocket> socket;
     Bytes received;
     bool awaits_relay = false;   // The handshake is still the one with the relay.
@@ -94,12 +99,14 @@ class TcpConnector {
   };
 
   std::vector<uint64_t> dials_with_hello(ChannelId channel) const;
+  int dial_on(Route route, Rail rail);
+  void report_failure(Route route, Rail rail, int error, const std::string& why);
   void drop_superseded_dials(Route route);
   void advance_dial(uint64_t tag);
   void answer_challenge(uint64_t tag, Dial& dial);
   void take_welcome(uint64_t tag, Dial& dial);
   void fail_dial(uint64_t tag, int error, const std::string& why);
-  void accept_callers(Time now);
+  void accept_callers(int listener, Time now);
   bool evict_caller(Time now);
   void advance_caller(uint64_t tag);
   bool answer_hello(uint64_t tag, Caller& caller);
@@ -109,7 +116,8 @@ class TcpConnector {
   Client& client_;
   Duration dead_path_timeout_;
   Poller poller_;
-  Fd listener_;
+  Rails rails_;
+  std::vector<Fd> listeners_;  // Their tags are their places here.
   Endpoint endpoint_;
   std::string congestion_control_;
   bool accepting_ = true;
@@ -120,7 +128,7 @@ class TcpConnector {
 
   std::map<uint64_t, Dial> dials_;      // By tag.
   std::map<uint64_t, Caller> callers_;  // By tag, and so oldest first.
-  uint64_t last_tag_ = 0;
+  uint64_t last_tag_ = kMaxRails;
   std::unordered_map<uint64_t, uint64_t> settled_;  // By packed channel: `last_tag_` at the time.
   std::unordered_set<JobRank> given_up_;
 };

@@ -51,13 +51,13 @@ Duration doubled(Duration first, uint32_t times, Duration most) {
 
 }  // namespace
 
-TcpDialer::TcpDialer(const Settings& settings, uint32_t ip, const std::string& congestion_control,
-                     ExpressLane& express, Client& client)
+TcpDialer::TcpDialer(const Settings& settings, const Rails& rails,
+                     const std::string& congestion_control, ExpressLane& express, Client& client)
     : client_(client),
       express_(express),
       timeout_(settings.timeout),
       path_setup_(settings.path_setup),
-      connector_(settings, ip, congestion_control, *this),
+      connector_(settings, rails, congestion_control, *this),
       relay_(dead_path_timeout(settings)) {
   poller_.add(connector_.fd(), EPOLLIN, kConnectorTag);
   poller_.add(relay_.fd(), EPOLLIN, kRelayTag);
@@ -327,7 +327,7 @@ void TcpDialer::on_relay_reached(ChannelId channel) {
 // An untried path can be slow to open, and where that is so, opening many more does harm.
 void TcpDialer::on_relay_request(JobRank target, Fd caller) {
   if (!std::ranges::binary_search(healthy_peers(), target)) return;
-  if (Fd onward = connector_.connect(target).socket)
+  if (Fd onward = connector_.connect(target, rail_for({target, Lane::kControl})).socket)
     relay_.open(std::move(caller), std::move(onward));
 }
 

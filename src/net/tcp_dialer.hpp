@@ -37,9 +37,10 @@ class TcpDialer final : TcpConnector::Client {
     virtual void on_unreachable(JobRank peer, Loss loss) = 0;
     // Those that have a connection, and not through a relay.
     virtual std::vector<ChannelId> direct_channels() const = 0;
+    virtual Rail rail_for(ChannelId channel) = 0;
   };
 
-  TcpDialer(const Settings& settings, uint32_t ip, const std::string& congestion_control,
+  TcpDialer(const Settings& settings, const Rails& rails, const std::string& congestion_control,
             ExpressLane& express, Client& client);
 
   Endpoint endpoint() const { return connector_.endpoint(); }
@@ -59,6 +60,10 @@ class TcpDialer final : TcpConnector::Client {
   void handle_down(ChannelId channel, Time now, Cause cause);
   // Its connection works.
   void handle_up(ChannelId channel, Time now, bool relayed);
+  // Asks for a connection on the rail that the client wants. If none comes, the old one stays.
+  void move(ChannelId channel) {
+    if (find(channel) == nullptr) connector_.move(channel);
+  }
   void handle_pong(JobRank peer, Time pinged_at, Time now);
   // Stops dialing, and `for_good` also does as TcpConnector::give_up.
   void give_up(JobRank peer, bool for_good);
@@ -101,6 +106,7 @@ class TcpDialer final : TcpConnector::Client {
   void on_dial_failed(Route route, int error, std::string why) override;
   void on_relay_reached(ChannelId channel) override;
   void on_relay_request(JobRank target, Fd caller) override;
+  Rail rail_for(ChannelId channel) override { return client_.rail_for(channel); }
 
   Duration scaled(Duration time) const;
   Outage* find(ChannelId channel);

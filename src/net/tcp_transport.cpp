@@ -23,13 +23,15 @@ constexpr int kAnswerTimeDivisor = 4;
 
 }  // namespace
 
-TcpTransport::TcpTransport(const Settings& settings, uint32_t ip,
+TcpTransport::TcpTransport(const Settings& settings, const Rails& rails,
                            const std::string& congestion_control, bool is_detour)
     : is_detour_(is_detour),
       dead_path_timeout_(dead_path_timeout(settings)),
       longest_answer_time_(settings.timeout / kAnswerTimeDivisor),
-      express_(settings, ip),
-      dialer_(settings, ip, congestion_control, express_, *this) {}
+      express_(settings, rails),
+      dialer_(settings, rails, congestion_control, express_, *this),
+      rails_(rails.are_several() ? std::make_unique<TcpRails>(rails, express_, dialer_) : nullptr) {
+}
 
 void TcpTransport::start(JobRank self, Directory directory, const JobKey& key, int wake_fd) {
   self_ = self;
@@ -53,8 +55,11 @@ void TcpTransport::send(JobRank to, Lane lane, ByteView head, Body body) {
     losses_to_report_.insert(to);
     return;
   }
+  const bool takes_any_rail = rails_ && lane != Lane::kControl && !body.bytes.empty();
+  if (takes_any_rail) lane = rails_->lane_for(to, lane, body.bytes.size());
   Channel& out = channel({to, lane});
   out.queue(head, std::move(body));
+  if (takes_any_rail) rails_->handle_queued(out);
   schedule(out);
   if (out.id().is_bulk() && std::ranges::find(departing_, &out) == departing_.end())
     departing_.push_back(&out);
@@ -193,6 +198,7 @@ bool TcpTransport::note_reading(Channel& channel, Read read) {
   const auto before = position();
   const TcpChannel::Moved read_now = read();
   left_unread_ |= read_now.more;
+  if (rails_) rails_->handle_read(channel);
   const bool moved = note(channel, read_now);
   if (position() == before) return moved;
   received_ = true;
@@ -239,13 +245,13 @@ bool TcpTransport::take_outcomes(Receiver& receiver, Time now) {
   return progressed;
 }
 
-std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, uint32_t ip,
+std::unique_ptr<Transport> open_tcp_transport(const Settings& settings, const Rails& rails,
                                               const std::string& congestion_control) {
-  return std::make_unique<TcpTransport>(settings, ip, congestion_control, /*is_detour=*/false);
+  return std::make_unique<TcpTransport>(settings, rails, congestion_control, /*is_detour=*/false);
 }
 
-std::unique_ptr<Transport> open_tcp_detour(const Settings& settings, uint32_t ip) {
-  return std::make_unique<TcpTransport>(settings, ip, "", /*is_detour=*/true);
+std::unique_ptr<Transport> open_tcp_detour(const Settings& settings, const Rails& rails) {
+  return std::make_unique<TcpTransport>(settings, rails, "", /*is_detour=*/true);
 }
 
 }  // namespace lc::net

@@ -8,13 +8,14 @@
 #include "base/clock.hpp"
 #include "net/tcp_channel.hpp"
 #include "net/tcp_dialer.hpp"
+#include "net/tcp_rails.hpp"
 #include "net/tcp_transport.hpp"
 
 namespace lc::net {
 
 class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Prober {
  public:
-  TcpTransport(const Settings& settings, uint32_t ip, const std::string& congestion_control,
+  TcpTransport(const Settings& settings, const Rails& rails, const std::string& congestion_control,
                bool is_detour);
 
   TransportAddress address() const override {
@@ -49,6 +50,10 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void on_connected(Route route, Fd socket) override;
   void on_unreachable(JobRank peer, TcpDialer::Loss loss) override;
   std::vector<ChannelId> direct_channels() const override;
+  Rail rail_for(ChannelId id) override { return rails_ ? rails_->rail_for(id) : 0; }
+  void on_returned(JobRank from, Rail rail, Time sent_at) override {
+    if (rails_) rails_->handle_returned(from, rail, sent_at);
+  }
   void on_ping(JobRank from) override;
   void on_pong(JobRank from, Time pinged_at) override;
   std::optional<Receipt> receipt_for(ChannelId id) override;
@@ -81,6 +86,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   Poller poller_;
   ExpressLane express_;
   TcpDialer dialer_;
+  std::unique_ptr<TcpRails> rails_;  // Only if there are several.
   JobRank self_ = 0;
   Directory directory_;
   DigestKey body_key_;

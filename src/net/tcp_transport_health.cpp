@@ -31,6 +31,7 @@ constexpr uint32_t kRecurringFailures = 4;
 
 void TcpTransport::on_connected(Route route, Fd socket) {
   Channel& connected = channel(route.channel);
+  if (rails_) rails_->handle_connected(route, socket.get());
   connected.attach(poller_, std::move(socket), route.relayed(), monotonic_now());
   connected.ended = {};
   needs_ticks_ = true;
@@ -64,6 +65,7 @@ void TcpTransport::on_pong(JobRank from, Time pinged_at) {
   const Time now = monotonic_now();
   if (pinged_at > now || pinged_at <= now - 1min) return;
   dialer_.handle_pong(from, pinged_at, now);
+  if (rails_) rails_->handle_pong(from, pinged_at, now);
   for (const Lane lane : kReliableLanes) {
     if (Channel* each = find({from, lane})) {
       each->handle_pong(pinged_at, now);
@@ -122,10 +124,12 @@ void TcpTransport::tick(Receiver& receiver, Time now) {
     if (watched) try_longer_packets(each);
     if (each.begin_asking(now)) express_.ask_for_receipt(each.id(), now);
     if (each.relayed()) each.queue_keepalive();
+    if (rails_) rails_->check(each, now);
     if (acknowledging) each.queue_overdue_acknowledgement();
     schedule(each);
     needs_ticks_ |= each.needs_checks() || each.awaits_receipt();
   }
+  if (rails_) rails_->tick(now);
   for (const JobRank peer : stalled) receiver.on_stalled(peer);
 }
 

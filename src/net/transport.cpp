@@ -14,19 +14,19 @@ void check_frame(JobRank self, JobRank to, Lane lane, ByteView head, const Body&
     throw Error(LC_ERR_FAILED, "a message was too large for its lane");
 }
 
-std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip) {
+std::unique_ptr<Transport> open_transport(const Settings& settings, const Rails& rails) {
   const std::string& choice = settings.transport;
   const size_t colon = choice.find(':');
   const std::string kind = choice.substr(0, colon);
   const std::string variant = colon == std::string::npos ? "" : choice.substr(colon + 1);
-  if (kind == "tcp") return open_tcp_transport(settings, ip, variant);
+  if (kind == "tcp") return open_tcp_transport(settings, rails, variant);
   if (kind != "libfabric") {
     throw Error(LC_ERR_ARGUMENT,
                 "LATECOMER_TRANSPORT is '" + choice +
                     "': write tcp[:CONGESTION_CONTROL], libfabric[:PROVIDER] or auto[:PROVIDER]");
   }
 #ifdef LATECOMER_HAS_LIBFABRIC
-  return fabric::open_transport(settings, ip, fabric::open_port(variant, ip));
+  return fabric::open_transport(settings, rails, fabric::open_port(variant, rails.ip()));
 #else
   throw Error(LC_ERR_STARTUP, "this Latecomer was built without libfabric's headers");
 #endif

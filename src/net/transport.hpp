@@ -14,6 +14,7 @@
 #include "net/deferred_io.hpp"
 #include "net/endpoint.hpp"
 #include "net/landed.hpp"
+#include "net/rails.hpp"
 #include "net/release_token.hpp"
 
 namespace lc::net {
@@ -186,7 +187,7 @@ class Transport {
 // a rank sends follows from what it has received, so this is an error and not a broken invariant.
 void check_frame(JobRank self, JobRank to, Lane lane, ByteView head, const Body& body);
 
-// Listens on `ip`, at a port that the settings allow.
-std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip);
+// Listens on each rail, at a port that the settings allow.
+std::unique_ptr<Transport> open_transport(const Settings& settings, const Rails& rails);
 
 }  // namespace lc::net

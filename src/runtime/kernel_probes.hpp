@@ -24,11 +24,12 @@ class KernelProbes {
 
  private:
   struct Node {
-    std::vector<Fd> sockets;
+    std::array<std::vector<Fd>, net::kMaxRails> sockets;  // By rail. Answers on any one will do.
     Time polled_at{0};
   };
 
-  std::vector<Fd> connect_to(uint32_t node) const;
+  bool probe(uint32_t node, net::Rail rail, std::vector<Fd>& sockets) const;
+  std::vector<Fd> connect_to(uint32_t node, net::Rail rail) const;
 
   const bootstrap::Roster& roster_;
   std::map<uint32_t, Node> nodes_;

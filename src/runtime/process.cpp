@@ -124,17 +124,17 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
 Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
                                bootstrap::Stage stage) {
   try {
-    const uint32_t ip = discovery.local_ip();
+    const net::Rails& rails = discovery.rails();
     const bootstrap::Roster& so_far = discovery.roster_so_far();
     if (discovery.node_spans_containers()) local_files_.open_socket(so_far.self, so_far.key);
     if (so_far.self == 0 && discovery.kept_apart()) tell_once_why_apart(*discovery.kept_apart());
     world_file_ = shm::create_shared_file("latecomer-comm");
     std::unique_ptr<net::Transport> transport = open_transport(discovery);
-    control_socket_ = std::make_unique<net::DatagramSocket>(settings_, ip);
+    control_socket_ = std::make_unique<net::DatagramSocket>(settings_, rails);
     Fd heap_file = shm::create_shared_file("latecomer-heap");
     Fd doorbell = create_doorbell();
     roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
-                              control_socket_->safe_bytes(bootstrap::mtu_at(ip)),
+                              control_socket_->safe_bytes(bootstrap::least_mtu(rails)),
                               rejoins ? wall_clock_ms() : 0, stage, ::getpid(),
                               export_fd(heap_file), export_fd(world_file_), export_fd(doorbell),
                               recordings_in(settings_.trace_dir),

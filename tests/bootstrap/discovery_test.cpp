@@ -120,6 +120,19 @@ TEST_F(CallersAllgather, AllRanksLearnOfOneThatAloneWouldChooseATransport) {
   }
 }
 
+TEST_F(CallersAllgather, RailsMustBeTheSameAndInRange) {
+  const auto expect_refusal = [&](uint64_t of_rank_1, uint64_t of_others, const char* text) {
+    for (Settings& settings : settings_) settings.rails = of_others;
+    settings_[1].rails = of_rank_1;
+    for (auto& roster : meet())
+      EXPECT_THAT([shared = roster.share()] { shared.get(); },
+                  ThrowsMessage<Error>(HasSubstr(text)));
+  };
+  expect_refusal(2, 1, "LATECOMER_RAILS differs between rank 0 and rank 1");
+  expect_refusal(0, 0, "LATECOMER_RAILS is 0, but must be from 1 to 4");
+  expect_refusal(5, 5, "LATECOMER_RAILS is 5");
+}
+
 TEST_F(CallersAllgather, AllRanksLearnOfOneThatFailsBetweenTheRounds) {
   settings_[2].interface = "pigeon0";
   auto rosters = meet();

@@ -45,6 +45,7 @@ if(NOT LATECOMER_SANITIZE)
     list(APPEND on_request over_libfabric)
     drive_test(stripes --only striped_loss striped_loss_of_the_main_engine striped_brief_pauses
                striped_rejoin striped_until_a_shrink)
+    drive_test(rails_under_libfabric --only rail_fails_under_libfabric)
   endif()
   drive_test(on_request --faults 9 --only ${on_request})
   drive_test(tcp_alone --only tcp_damaged_bytes tcp_one_reset tcp_all_reset tcp_silent_connections
@@ -75,6 +76,8 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(links --parallel 7 --only link_with_small_mtu link_with_small_mtu_between_two
              link_without_tcp_and_half_its_datagrams link_without_tcp_and_with_gaps
              link_full_of_own_packets link_full_of_other_packets link_full_and_a_kill)
+  drive_test(rails --parallel 5 --only rail_fails_for_good rail_after_rail_fails
+             rail_and_all_others_are_cut rail_fails_and_a_node_is_lost rail_is_dead_in_a_rejoin)
 
   # It judges no deadline, so it need not have the machine to itself.
   add_test(NAME faults.md_at_full_size

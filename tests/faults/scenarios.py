@@ -12,6 +12,7 @@ from mixed_scenarios import MixedScenarios
 from network_scenarios import NetworkScenarios
 from path_scenarios import PathScenarios
 from process_scenarios import ProcessScenarios
+from rail_scenarios import RailScenarios
 from rejoin_scenarios import RejoinScenarios
 from situation import COMMITTEE_LIMIT, Limits
 from soft_roce import SoftRoceScenarios
@@ -31,6 +32,7 @@ class Plan:
     stop_after_s: float | None = None
     intruder: bool = False
     over_verbs: bool = False
+    rails: int = 1
     link_mbit_s: int | None = None
     cross_traffic: bool = True  # On links that are narrowed.
     crawls: bool = False
@@ -47,7 +49,7 @@ class Plan:
 
 
 class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios, RejoinScenarios,
-              FastScenarios, StoppedScenarios, LinkScenarios, SoftRoceScenarios, PathScenarios):
+              FastScenarios, StoppedScenarios, LinkScenarios, SoftRoceScenarios, PathScenarios, RailScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -86,7 +88,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
               *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "stopped_"))),
-              *(name for name in SCENARIOS if name.startswith(("link_", "verbs_"))),
+              *(name for name in SCENARIOS if name.startswith(("link_", "verbs_", "rail_"))),
               *(name for name in SCENARIOS if name.startswith(("striped_", "relayed_", "claimed_", "bundled_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])

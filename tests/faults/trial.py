@@ -29,6 +29,8 @@ def run_trial(plan, build, folder):
     with contextlib.ExitStack() as stack:
         lab = plan.in_lab and stack.enter_context(
             (SoftRoceLab if plan.over_verbs else netlab.Lab)(len(plan.sizes) + plan.intruder + plan.spares))
+        for _ in range(1, plan.rails):
+            lab.add_rail()
         if plan.path_setup_ms:
             lab.open_paths_slowly(plan.path_setup_ms)
             if plan.slower_path:

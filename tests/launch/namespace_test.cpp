@@ -98,6 +98,15 @@ TEST_F(Namespaces, AnAddressThatPeersCannotReachIsPassedOver) {
   EXPECT_THAT(Views().add(job).ips, ElementsAre("10.1.0.1", "10.1.0.2")) << job.err();
 }
 
+TEST_F(Namespaces, ARailThatLeadsNowhereOrIsMissingCostsOnlyAWarning) {
+  Command job(meet_after("export LATECOMER_INTERFACE=wire,docker0 LATECOMER_RAILS=3"));
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_THAT(Views().add(job).ips, ElementsAre("10.1.0.1", "10.1.0.2")) << job.err();
+  EXPECT_THAT(
+      job.err(),
+      MatchesRegex(".*warning: rail 2 .*172.17.0.1.*warning: rail 3 .*rank 0 has no interface.*"));
+}
+
 TEST_F(Namespaces, IfThereIsNoOtherTheErrorNamesItAndTheSetting) {
   expect_both_to_fail("LATECOMER_INTERFACE=docker0",
                       "From 172.17.0.1 to 172.17.0.1, TCP to port 710. .*LATECOMER_INTERFACE");

@@ -12,8 +12,8 @@ Lane lane_of(FrameId id) { return has_body(id) ? Lane::kBulk : Lane::kControl; }
 
 }  // namespace
 
-Detour::Detour(const Settings& settings, uint32_t ip, Client& client)
-    : tcp_(open_tcp_detour(settings, ip)), client_(client) {}
+Detour::Detour(const Settings& settings, const Rails& rails, Client& client)
+    : tcp_(open_tcp_detour(settings, rails)), client_(client) {}
 
 // TCP may have queued a frame though it throws, so no id is given twice. Later heads wait for this
 // one, so that is kept until TCP is sure to have it.

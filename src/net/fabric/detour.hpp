@@ -23,7 +23,7 @@ class Detour final : Receiver {
     virtual void on_cut_off(JobRank peer) = 0;
   };
 
-  Detour(const Settings& settings, uint32_t ip, Client& client);
+  Detour(const Settings& settings, const Rails& rails, Client& client);
 
   Transport& tcp() const { return *tcp_; }
 

@@ -230,9 +230,9 @@ Link* FabricTransport::link_from(JobRank rank) {
   return from.is_heard ? &from : nullptr;
 }
 
-std::unique_ptr<Transport> open_transport(const Settings& settings, uint32_t ip,
+std::unique_ptr<Transport> open_transport(const Settings& settings, const Rails& rails,
                                           std::unique_ptr<Card> card) {
-  return std::make_unique<FabricTransport>(settings, ip, std::move(card));
+  return std::make_unique<FabricTransport>(settings, rails, std::move(card));
 }
 
 }  // namespace lc::net::fabric

@@ -13,8 +13,8 @@ namespace lc::net::fabric {
 
 class FabricTransport final : public Transport, Card::Client, Detour::Client {
  public:
-  FabricTransport(const Settings& settings, uint32_t ip, std::unique_ptr<Card> card)
-      : detour_(settings, ip, *this), card_(std::move(card)), station_(*card_) {}
+  FabricTransport(const Settings& settings, const Rails& rails, std::unique_ptr<Card> card)
+      : detour_(settings, rails, *this), card_(std::move(card)), station_(*card_) {}
   ~FabricTransport() override;
 
   TransportAddress address() const override;

@@ -1,0 +1,119 @@
+// Two transports with two rails between them: 127.0.0.* and 127.0.1.*.
+
+#include <fmt/format.h>
+
+#include "base/error.hpp"
+#include "net/firewall_fixture.hpp"
+
+namespace lc::net {
+namespace {
+
+constexpr uint32_t kSecond = kLoopback + 256;
+constexpr size_t kPieceBytes = 32 * kKiB;
+constexpr size_t kPieces = 16;
+
+class OnTwoRails : public FirewallFixture {
+ protected:
+  void start(uint32_t second_of_b = kSecond + 1) {
+    open = [=, this](uint32_t ip) {
+      return open_transport(settings,
+                            {ip - kLoopback, {{kLoopback, kSecond}, {kLoopback + 1, second_of_b}}});
+    };
+    FirewallFixture::start();
+  }
+  static std::string on(Rail rail) { return fmt::format("input ip daddr 127.0.{}.0/24", rail); }
+
+  // Pieces and short frames go both ways. `meanwhile` comes when some have arrived.
+  void exchange(const std::function<void()>& meanwhile = [] {}) {
+    std::array<std::vector<Frame>, 2> sent;
+    for (size_t i = 0; i < 4 * kPieces; ++i) {
+      const JobRank from = i % 2;
+      const Frame frame{from, pattern(8, ++seed_), pattern(i % 4 < 2 ? kPieceBytes : 0, seed_)};
+      processes()[from].transport->send(1 - from, Lane::kBulk, frame.head, body_of(frame.body));
+      sent[from].push_back(frame);
+    }
+    ASSERT_TRUE(run_until([&] { return !b->frames.empty(); }));
+    meanwhile();
+    ASSERT_TRUE(run_until([&] { return a->transport->drained() && b->transport->drained(); }));
+    EXPECT_TRUE(bodies_last(std::exchange(b->frames, {})) == bodies_last(sent[0]));
+    EXPECT_TRUE(bodies_last(std::exchange(a->frames, {})) == bodies_last(sent[1]));
+    EXPECT_TRUE(a->losses.empty() && b->losses.empty());
+  }
+
+  // Whether, sooner or later, TCP carries a third of an exchange on each rail.
+  bool both_come_into_use() {
+    for (int tries = 0; tries < 200 && !HasFailure(); ++tries) {
+      shell("nft 'add set cut busy { type ipv4_addr; flags dynamic; }; flush set cut busy'");
+      for (const Rail rail : {0, 1}) {
+        shell(fmt::format(
+            "nft 'add rule cut {} ip protocol tcp quota over {} bytes add @busy {{ ip daddr }}'",
+            on(rail), 2 * kPieces * kPieceBytes / 3));
+      }
+      exchange();
+      heal();
+      if (shell("nft list set cut busy | xargs | grep 127.0.0 | grep -q 127.0.1")) return true;
+      run_for(100ms);
+    }
+    return false;
+  }
+
+ private:
+  uint64_t seed_ = 0;
+};
+
+TEST_P(OnTwoRails, FramesComeOnceAndInOrderWhileEachDiesAndReturns) {
+  start();
+  ASSERT_TRUE(both_come_into_use());
+  for (const Rail rail : {0, 1}) {
+    exchange([&] { drop(on(rail)); });
+    exchange();
+    heal();
+    ASSERT_TRUE(both_come_into_use());
+  }
+}
+
+TEST_P(OnTwoRails, OneThatIsDeadAtFirstIsUsedLater) {
+  start();
+  drop(on(0));
+  exchange();
+  heal();
+  EXPECT_TRUE(both_come_into_use());
+}
+
+TEST_P(OnTwoRails, APeerMayLackTheSecond) {
+  start(0);
+  exchange();
+}
+
+TEST(Rails, AnAddressThatTwoMachinesShareLeadsToNeither) {
+  const Rails rails(0, {{1, 9}, {1, 9}, {2, 9}});
+  EXPECT_TRUE(rails.reaches(1, 1));
+  EXPECT_FALSE(rails.reaches(2, 1));
+}
+
+TEST_P(OnTwoRails, ADatagramComesOnceOverEitherOrBoth) {
+  start();
+  for (const Rail dead : {0, 1, 2}) {
+    drop(on(dead));
+    a->transport->send(1, Lane::kExpress, pattern(8, dead), {});
+    ASSERT_TRUE(run_until([&] { return !b->frames.empty(); }));
+    run_for(20ms);
+    EXPECT_TRUE(std::exchange(b->frames, {}) == std::vector({Frame{0, pattern(8, dead)}}));
+    heal();
+  }
+}
+
+TEST_P(OnTwoRails, APortMustBeFreeOnBoth) {
+  const Rails rails(0, {{kLoopback, kSecond}});
+  std::vector<Fd> taken;
+  for (const uint16_t port : {7000, 7001, 7003}) taken.push_back(bind_udp(kSecond, {port, port}));
+  const std::vector<Fd> sockets = rails.open_on_each(bind_udp, {7000, 7003});
+  EXPECT_EQ(local_endpoint(sockets.at(0).get()), (Endpoint{kLoopback, 7002}));
+  EXPECT_EQ(local_endpoint(sockets.at(1).get()), (Endpoint{kSecond, 7002}));
+  EXPECT_THROW(rails.open_on_each(bind_udp, {7000, 7003}), Error);
+}
+
+INSTANTIATE_TEST_SUITE_P(Tcp, OnTwoRails, testing::Values("tcp"), transport_test_name);
+
+}  // namespace
+}  // namespace lc::net
