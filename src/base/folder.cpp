@@ -18,13 +18,17 @@ std::set<std::string> names_in(const std::string& folder) {
   return names;
 }
 
+// In a container, /proc may go by the ids of an outer process namespace.
 std::string proc_folder(pid_t pid) {
+  return proc_folder_named(pid == ::getpid() ? "self" : std::to_string(pid));
+}
+
+std::string proc_folder_named(const std::string& name) {
+  std::string usual = "/proc/" + name;
   const auto lives = [](const std::string& folder) {
     char first = 0;
     return ::readlink((folder + "/exe").c_str(), &first, 1) > 0;
   };
-  // In a container, /proc may go by the ids of an outer process namespace.
-  std::string usual = pid == ::getpid() ? "/proc/self" : fmt::format("/proc/{}", pid);
   if (lives(usual)) return usual;
   for (const std::string& thread : names_in(usual + "/task")) {
     if (std::string folder = fmt::format("{}/task/{}", usual, thread); lives(folder)) return folder;

@@ -132,7 +132,7 @@ std::string path_of(const Fd& file) {
   std::error_code error;
   const std::filesystem::path process = std::filesystem::read_symlink("/proc/self", error);
   if (error) give_up("/proc is not mounted");
-  return fmt::format("{}/fd/././{}", proc_folder(std::stoi(process)), file.get());
+  return fmt::format("{}/fd/././{}", proc_folder_named(process), file.get());
 }
 
 // Returns its path. The file stays open for debuggers.
