@@ -40,6 +40,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
 | [And a few dozen?](butterfly.md) | Over TCP, a butterfly on exact partial sums. It gains up to a third, and MPI is still well ahead. |
+| [What do short sums cost a real program?](short-sums-in-programs.md) | Up to an eighth on four nodes. Slices gain a quarter at some sizes, and sums on the engine's core nothing. |
 | [And over loopback, where sending is the cost?](expensive-sends.md) | It had a mode of its own, which paid nowhere else and was deleted. |
 | [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
 | [How quick can a short sum be?](agreement-in-datagrams.md) | Frequent messages go as datagrams, and the radix follows the cost of a send. On a card no other tree is quicker. |

@@ -24,7 +24,8 @@ We set ourselves goals before we measured. These are the ones that we missed.
 | From 32 KiB, about MPI's time | up to 1.9 times, on 4 and 8 nodes | those hops, and fewer cores sending |
 | 4 MiB in 77% of MPI's time, or 56% with one rank late | up to 100%, or 75 to 94% | the cores are the limit |
 | 8 bytes on one node in 1.2 times MPI's time | 1.24 times, with 4 ranks | not looked into |
-| No program over 5% slower, and large LAMMPS 5% quicker | up to 10% slower, and 4% quicker, on 4 nodes | short sums |
+| No program over 2% slower, and LAMMPS with a 2 MB sum 15% quicker | up to 13% slower, and 3% quicker, on 4 nodes | [short sums](short-sums-in-programs.md) |
+| 8 bytes and 256 KiB within 1.2 times MPI's time | 1.3 to 2.0 times on 4 and 8 nodes | [the agreement's sends](short-sums-in-programs.md#what-is-left), and the cost of each byte |
 | PyTorch on 4 nodes in 80% of Gloo's time | 91 to 99% | [TCP takes the computing cores](pytorch.md) |
 | **Modelled** | | |
 | `karsvik` in 1,500 us, with a 99th percentile of 1,600, and `one-late` in 1,400 | over twice that | [the cost of our messages](costs-of-bytes-and-ranks.md) |
