@@ -165,6 +165,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And its bytes, and the ranks?](costs-of-bytes-and-ranks.md) | Timers in the running job measure them against memcpy, and whoever does the work pays. |
 | [What does slow motion add to that?](stale-turns.md) | A third, since idle cores lose their caches. Such turns are left out. |
 | [How cheap can a message be made?](cheap-messages.md) | A third fewer instructions gained little time. Ranks do not receive, and stripes stay. |
+| [Where does a message's time go?](one-record-a-write.md) | Into cache misses on data, one after another. A write now has one record, and GCC had dropped our prefetches. |
 | [What did the cheaper data path gain, all told?](the-step-measured-again.md) | 9% of the modelled step, or 17% by the harsher fit. Over TCP, nothing on one node and up to half on 16. |
 | [Who hashes what is sent?](makers-seal.md) | The rank that has just written it. An engine joins the parts of a halo message, and still packs. |
 | [How may ranks verify what lands in a slot?](a-slots-life.md) | Acknowledge only what a whole task found sound. A Spin model has the rules. |

@@ -11,7 +11,7 @@ add_subdirectory(runtime)
 add_subdirectory(mpi)
 
 # A message passes through dozens of small functions in these folders, so the library is optimised
-# as a whole: see journal/cheap-messages.md. Their objects also have ordinary code, which
+# as a whole: see journal/one-record-a-write.md. Their objects also have ordinary code, which
 # the tools and tests use, so those link as quickly as ever. Only GCC makes such objects for any
 # linker. A build that has chosen its own link-time optimisation, or hooks into calls, is left alone.
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT CMAKE_BUILD_TYPE STREQUAL Debug
