@@ -292,11 +292,10 @@ bool Supervisor::tell_if_over(JobRank to, CommId comm) {
   if (archive_.tell(to, comm)) return true;
   if (watched_.contains(comm)) return false;
   const bool withdrawn = withdrawals_.covers(comm);
-  if (withdrawn) {
-    withdrawals_.note_told(comm);
-    courier_.send(to, comm, encode(Withdrawal{comm}));
-  } else {
+  if (!withdrawn) {
     unknown_.insert(comm);
+  } else if (withdrawals_.tell(comm, clock_.now())) {
+    courier_.send(to, comm, encode(Withdrawal{comm}));
   }
   return withdrawn;
 }
@@ -356,7 +355,7 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   if (first_report || known.conclusive()) archive_recovery(watched);
   if (first_report) {
     Outcome outcome = watched.recovery->outcome();
-    if (!outcome.agreed && !known.ended) withdrawals_.add(comm);
+    if (!outcome.agreed && !known.ended) withdrawals_.add(comm, now + timing_.time_to_shrink);
     outcomes_.emplace_back(comm, std::move(outcome));
   }
   watched.reported |= first_report;

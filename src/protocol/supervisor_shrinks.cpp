@@ -5,7 +5,7 @@
 namespace lc::protocol::recovery {
 
 void Supervisor::withdraw(CommId comm) {
-  withdrawals_.add(comm);
+  withdrawals_.add(comm, clock_.now());
   for (auto at = watched_.upper_bound(comm); at != watched_.end() && withdrawals_.covers(at->first);
        at = watched_.erase(at)) {
     recoveries_due_at_.erase(at->first);

@@ -248,6 +248,27 @@ TEST(Supervisor, ASurvivorWithoutAVerdictDoesNotKeepTheShrinkWaiting) {
   }
 }
 
+TEST(Supervisor, ItsOwnShrinkMayBeginAMomentAfterTheOthersHaveAskedForIt) {
+  for (const Duration delay : {300ms, 700ms}) {
+    Job job(5);
+    job.watch(1, {0, 1, 2, 3, 4});
+    job.stopped = {4};
+    job.at(3).raise(1, {LC_CAUSE_ABORTED, {4}, ""}, job.now);
+    job.cut = {{0, 3}, {1, 3}, {2, 3}};
+    while (!job.outcomes(3).contains(1) && job.now < 3s) job.run(10ms);
+
+    job.cut = {};
+    job.staying_out = {3};
+    job.watch(id_after_shrink(1), {0, 1, 2, 3});
+    job.run(delay);
+    const bool is_in_time = delay < 400ms;
+    EXPECT_EQ(job.frozen(id_after_shrink(1), 0), !is_in_time);
+    EXPECT_EQ(job.at(3).begin_overtime(1, job.now), is_in_time);
+    job.run(200ms);
+    EXPECT_TRUE(!is_in_time || job.at(3).verdict(1));
+  }
+}
+
 TEST(Supervisor, AWithdrawalHoldsForLaterShrinksButForNoOtherCommunicator) {
   const CommId grandchild = id_after_shrink(id_after_shrink(1));
   const CommId stranger = mix(1);

@@ -11,8 +11,10 @@ constexpr CommId kMostShrinks = 1 << 16;
 
 }  // namespace
 
-void Withdrawals::add(CommId failed) {
-  if (!failed_.try_emplace(failed, false).second) return;
+void Withdrawals::add(CommId failed, Time due_at) {
+  const auto [entry, is_new] = failed_.try_emplace(failed);
+  entry->second.due_at = std::min(entry->second.due_at, due_at);
+  if (!is_new) return;
   oldest_first_.push_back(failed);
   if (oldest_first_.size() <= kKept) return;
   failed_.erase(oldest_first_.front());
@@ -22,14 +24,16 @@ void Withdrawals::add(CommId failed) {
 bool Withdrawals::revoke(CommId failed) {
   const auto found = failed_.find(failed);
   if (found == failed_.end()) return true;
-  if (found->second) return false;
+  if (found->second.is_told) return false;
   failed_.erase(found);
   std::erase(oldest_first_, failed);
   return true;
 }
 
-void Withdrawals::note_told(CommId comm) {
-  if (covers(comm)) std::prev(failed_.lower_bound(comm))->second = true;
+bool Withdrawals::tell(CommId comm, Time now) {
+  Entry& entry = std::prev(failed_.lower_bound(comm))->second;
+  entry.is_told = now >= entry.due_at;
+  return entry.is_told;
 }
 
 bool Withdrawals::covers(CommId comm) const {

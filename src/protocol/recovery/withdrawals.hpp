@@ -22,16 +22,22 @@ constexpr CommId id_before_shrink(CommId child) { return child - 1; }
 
 class Withdrawals {
  public:
-  // Only the latest few thousand are kept.
-  void add(CommId failed);
+  // No peer is told before `due_at`. Only the latest few thousand are kept.
+  void add(CommId failed, Time due_at);
   // Takes back an `add`, unless some peer has been told. Returns whether none stands now.
   bool revoke(CommId failed);
-  void note_told(CommId comm);
   // Whether `comm` came of one of them, by any number of shrinks.
   bool covers(CommId comm) const;
+  // For a `comm` that is covered. Returns whether the peer is to be told, which cannot be undone.
+  bool tell(CommId comm, Time now);
 
  private:
-  std::map<CommId, bool> failed_;  // And whether a peer has been told.
+  struct Entry {
+    Time due_at = kNever;
+    bool is_told = false;
+  };
+
+  std::map<CommId, Entry> failed_;
   std::deque<CommId> oldest_first_;
 };
 
