@@ -204,14 +204,19 @@ Recovery& Supervisor::recover(Watched& watched) {
   return *watched.recovery;
 }
 
+void Supervisor::with_sender(CommId comm, JobRank from, const auto& handler) {
+  const auto found = watched_.find(comm);
+  if (found == watched_.end()) return;
+  if (const auto rank = found->second.member.rank_of(from)) handler(found->second, *rank);
+}
+
 void Supervisor::handle(JobRank from, const Heartbeat& heartbeat) {
   const bool is_news = detector_.handle_heartbeat(from, heartbeat, clock_.now());
   for (const CommId comm : heartbeat.comms) {
     if (tell_if_over(from, comm) || !is_news || !heartbeat.all_is_well) continue;
-    const auto found = watched_.find(comm);
-    if (found == watched_.end() || !found->second.recovery) continue;
-    if (const std::optional<Rank> rank = found->second.member.rank_of(from))
-      recover(found->second).handle_all_is_well(*rank, clock_.now());
+    with_sender(comm, from, [&](Watched& watched, Rank rank) {
+      if (watched.recovery) recover(watched).handle_all_is_well(rank, clock_.now());
+    });
   }
 }
 
@@ -229,20 +234,15 @@ void Supervisor::handle(JobRank from, const StateGossip& gossip) {
 
 void Supervisor::handle(JobRank from, const UnknownComm& unknown) {
   if (unknown.kept) archive_.declined(from, unknown.comm);
-  const auto found = watched_.find(unknown.comm);
-  if (found == watched_.end() || !found->second.recovery) return;
-  if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
-    recover(found->second).handle_unknown_comm(*rank);
-  }
+  with_sender(unknown.comm, from, [&](Watched& watched, Rank rank) {
+    if (watched.recovery) recover(watched).handle_unknown_comm(rank);
+  });
 }
 
 void Supervisor::handle(JobRank from, const Withdrawal& withdrawal) {
   archive_.declined(from, withdrawal.comm);
-  const auto found = watched_.find(withdrawal.comm);
-  if (found == watched_.end()) return;
-  if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
-    recover(found->second).handle_withdrawal(*rank);
-  }
+  with_sender(withdrawal.comm, from,
+              [&](Watched& watched, Rank rank) { recover(watched).handle_withdrawal(rank); });
 }
 
 // A process relays or answers an indirect probe only while the communicator is healthy here, or not
@@ -281,11 +281,10 @@ void Supervisor::handle(JobRank from, const Inquiry& inquiry) {
 }
 
 void Supervisor::handle(JobRank from, const Step& step) {
-  const auto found = watched_.find(step.comm);
-  if (found == watched_.end()) return;
-  if (const std::optional<Rank> rank = found->second.member.rank_of(from))
-    found->second.lockstep.handle(found->second.member, *rank, step);
-  steps_due_at_ = clock_.now();
+  with_sender(step.comm, from, [&](Watched& watched, Rank rank) {
+    watched.lockstep.handle(watched.member, rank, step);
+    steps_due_at_ = clock_.now();
+  });
 }
 
 bool Supervisor::tell_if_over(JobRank to, CommId comm) {

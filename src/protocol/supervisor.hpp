@@ -105,14 +105,22 @@ class Supervisor {
   bool may_exit() const { return archive_due_at_ == kNever; }
 
  private:
+  // Of a communicator, in this order. Recovery has the stages of the last.
+  enum class Phase : uint8_t {
+    kHealthy,
+    kFrozen,    // A recovery has begun, and peers are still watched.
+    kUrgent,    // More suspicion adds nothing, and probes would fill a paused peer's buffer.
+    kReported,  // It has an outcome, but no verdict yet.
+  };
+
   struct Watched {
     Membership member;
     bool some_node_lags = false;  // So it joins this shrunk communicator late.
     Time joined_at{};
-    Time lagged_at = -kNever / 2;  // When that node was last still to come.
-    Time silent_since = kNever;    // The peer that has been overdue for longest.
-    Duration patience{0};          // With a silent peer on another node.
-    std::vector<Time> pulses;      // Of the ranks that follow this one on its node.
+    Time lagged_at = kLongAgo;   // When that node was last still to come.
+    Time silent_since = kNever;  // The peer that has been overdue for longest.
+    Duration patience{0};        // With a silent peer on another node.
+    std::vector<Time> pulses;    // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
     std::unique_ptr<Recovery> recovery;    // Once frozen.
@@ -122,15 +130,18 @@ class Supervisor {
     bool reported = false;
     bool deputy = false;
     NodeId told_of_queue = 0;  // Counts through the nodes.
-  };
 
-  struct Stall {
-    Time began_at;
-    Time reported_at;
+    Phase phase() const {
+      if (!recovery) return Phase::kHealthy;
+      if (reported) return Phase::kReported;
+      return recovery->known().urgent ? Phase::kUrgent : Phase::kFrozen;
+    }
   };
 
   Time set_time(Time real_now);
   Recovery& recover(Watched& watched);
+  // Calls `handler` with the communicator and the sender's rank, if both are known.
+  void with_sender(CommId comm, JobRank from, const auto& handler);
   void handle(JobRank from, const Heartbeat& heartbeat);
   void handle(JobRank from, const StateGossip& gossip);
   void handle(JobRank /*from*/, const Parcel& /*opened already*/) {}
@@ -195,13 +206,13 @@ class Supervisor {
   // Final states on communicators that this process has not joined yet; their senders may soon be
   // gone.
   std::deque<std::pair<JobRank, StateGossip>> early_gossip_;
-  std::map<JobRank, Stall> stalls_;
+  std::map<JobRank, Spell> stalls_;  // Of the transport's reports.
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   std::set<CommId> unknown_;
   Time round_due_at_{0};
   bool round_unfinished_ = false;
-  Time resumed_at_ = -kNever / 2;  // From this process's last pause.
-  Duration paused_for_{0};         // In that one, and in those shortly before it.
+  Time resumed_at_ = kLongAgo;  // From this process's last pause.
+  Duration paused_for_{0};      // In that one, and in those shortly before it.
   uint32_t probes_beside_ = 0;
   RecentUse recent_use_;
   size_t most_members_ = 0;  // Of a communicator, in the last round.

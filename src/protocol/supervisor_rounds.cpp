@@ -11,9 +11,8 @@ namespace lc::protocol::recovery {
 void Supervisor::run_round(Time now) {
   round_unfinished_ = true;
   round_due_at_ = now + timing_.heartbeat;
-  std::erase_if(stalls_, [&](const auto& stall) {
-    return now - stall.second.reported_at > timing_.stall_memory;
-  });
+  std::erase_if(
+      stalls_, [&](const auto& stall) { return now - stall.second.latest > Timing::kStallMemory; });
   recent_use_.update(watched_);
   most_members_ = 0;
   for (const auto& [comm, watched] : watched_) {
@@ -26,13 +25,12 @@ void Supervisor::run_round(Time now) {
     member.board().beat(member.layout->local_index(member.self), clock_.to_real(now));
     if (const Seq last = member.ledger->committed(); std::exchange(watched.committed, last) != last)
       watched.committed_at = now;
-    if (!watched.recovery && member.ledger->frozen()) recover(watched);
-    // Once it is urgent, more suspicion adds nothing, and probes would fill a paused peer's buffer.
-    if (!watched.reported && !(watched.recovery && watched.recovery->known().urgent)) {
+    if (watched.phase() == Phase::kHealthy && member.ledger->frozen()) recover(watched);
+    if (watched.phase() < Phase::kUrgent) {
       proxies_.cover(member, clock_.to_real(now));
       check_peers(watched, now);
     }
-    if (!watched.reported) advance_node_probes(watched, now);
+    if (watched.phase() < Phase::kReported) advance_node_probes(watched, now);
     ingress_.pool(member);
   }
   if (proxies_.finish_round(sink_, clock_.to_real(now)))

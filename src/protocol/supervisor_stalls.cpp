@@ -9,10 +9,7 @@ bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
   const Time now = set_time(real_now);
   quiet_.note(peer, now);
   const auto [entry, fresh] = stalls_.try_emplace(peer);
-  Stall& stall = entry->second;
-  if (fresh || now - stall.reported_at >= timing_.stall_noticed_after)
-    stall.began_at = now - timing_.stall_noticed_after;
-  stall.reported_at = now;
+  entry->second.note(now, Timing::kStallNoticedAfter);
   if (fresh) round_due_at_ = now;
   return fresh;
 }
@@ -20,9 +17,9 @@ bool Supervisor::handle_stalled(JobRank peer, Time real_now) {
 // A stall that has outlasted the deadline without an alarm was congestion, and began no trouble.
 Time Supervisor::stalled_since(JobRank peer) const {
   const auto found = stalls_.find(peer);
-  const bool counts =
-      found != stalls_.end() && clock_.now() - found->second.began_at < timing_.give_up;
-  return counts ? found->second.began_at : clock_.now();
+  if (found == stalls_.end()) return clock_.now();
+  const Time began_at = found->second.first - Timing::kStallNoticedAfter;
+  return clock_.now() - began_at < timing_.give_up ? began_at : clock_.now();
 }
 
 // Only the path is in question, so any rank at its far end may answer.
@@ -55,7 +52,7 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
     watched.silent_since = std::min(watched.silent_since, answered_at);
   if (unanswered < timing_.overdue || left > timing_.stalled_link) return;
   // A link that comes back at the last moment must be able to lose a few probes.
-  const Duration gap = unanswered > timing_.silence ? timing_.probe / 2 : timing_.probe;
+  const Duration gap = unanswered > timing_.silence ? timing_.quick_probe : timing_.probe;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
   if (unanswered < timing_.indirect || watched.recovery) return;
   const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));

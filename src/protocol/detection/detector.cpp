@@ -34,7 +34,7 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   const bool was_known = peer.path.is_known();
   // What has lain in the socket during a pause says nothing of the path.
   if (now - clock_.resumed_at() >= timing_.probe) peer.path.note(heartbeat, clock_.real_now());
-  const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : -kNever / 2;
+  const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : kLongAgo;
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask),
                 std::max(clock_.to_real(now) - asked_at, Duration(0)), now);
   peer.heard_at = now;
@@ -76,7 +76,7 @@ void Detector::probe_beside(JobRank peer, JobRank neighbour) {
 
 bool Detector::is_new(JobRank peer) const {
   const auto found = peers_.find(peer);
-  return found == peers_.end() || found->second.sent_at == -kNever / 2;
+  return found == peers_.end() || found->second.sent_at == kLongAgo;
 }
 
 bool Detector::ever_heard(JobRank peer) const {
@@ -96,7 +96,7 @@ bool Detector::heard_since(JobRank peer, Time since) const {
 
 void Detector::probe_if_due(JobRank peer, Time now) {
   Time& probed_at = peers_[peer].probed_at;
-  if (now - probed_at < timing_.heartbeat * 3 / 4) return;
+  if (now - probed_at < timing_.early_heartbeat) return;
   probed_at = now;
   send_heartbeat(peer, {}, true);
 }
@@ -127,7 +127,7 @@ void Detector::finish_round(Time now, bool node_is_well) {
     const bool overdue = state.silence(now, probed).since_sent() >= timing_.overdue;
     // A round comes early when any peer is overdue, but the other peers keep their usual pace.
     const bool due =
-        now - state.sent_at >= (overdue ? timing_.probe / 2 : timing_.heartbeat * 3 / 4);
+        now - state.sent_at >= (overdue ? timing_.quick_probe : timing_.early_heartbeat);
     std::vector<CommId> comms = std::exchange(state.comms, {});
     if (due && (overdue || state.contact != Contact::kSharedMemory)) {
       const bool one_sided = probed || now - state.watched_back_at >= timing_.overdue;

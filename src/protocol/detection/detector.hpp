@@ -72,9 +72,9 @@ class Detector {
     Duration queued{0};
     PathDelay path;
     Time seen_at{};  // In the newest ProxyHeartbeat for it.
-    Time sent_at = -kNever / 2;
-    Time probed_at = -kNever / 2;        // By `probe_if_due`.
-    Time watched_back_at = -kNever / 2;  // When it last sent a heartbeat unasked.
+    Time sent_at = kLongAgo;
+    Time probed_at = kLongAgo;        // By `probe_if_due`.
+    Time watched_back_at = kLongAgo;  // When it last sent a heartbeat unasked.
     Time expected_since{};
     uint64_t expected_in_round = 0;
     Time answered_at{};  // Or when the probes began.

@@ -8,7 +8,7 @@ void IndirectProbes::probe(const Membership& member, Rank peer, const Timing& ti
   if (now < state.probe_due_at) return;
   // After so many in vain the peer may be paused, and its socket must keep room for the verdict.
   const bool in_vain = now - state.vouched_at >= timing.silence;
-  state.probe_due_at = now + (in_vain ? timing.heartbeat : timing.probe / 2);
+  state.probe_due_at = now + (in_vain ? timing.heartbeat : timing.quick_probe);
   const std::vector<NodeId> relays = member.relays_to(member.layout->node_of(peer));
   if (relays.empty()) return;
   const NodeId node = relays[(member.self + state.turn++) % relays.size()];

@@ -41,8 +41,8 @@ class IngressMonitor {
   const ReceivedBytes received_bytes_;
   Time data_at_{0};
   Time sent_at_{0};
-  Time queued_at_ = -kNever / 2;  // When bytes last came while partners were not heard.
-  Time read_at_ = -kNever / 2;
+  Time queued_at_ = kLongAgo;  // When bytes last came while partners were not heard.
+  Time read_at_ = kLongAgo;
   uint64_t bytes_then_ = 0;
 };
 

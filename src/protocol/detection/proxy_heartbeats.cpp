@@ -23,7 +23,7 @@ void ProxyHeartbeats::cover(const Membership& member, uint32_t index, Time real_
   for (const Rank partner : partners) owed_.emplace(process, member.members[partner]);
   // Its partners are probing it by now, so heartbeats stand in for its replies, and keep their
   // pace. Otherwise a few lost ones would be a silence.
-  const Duration lasts = partners.empty() ? timing_.proxy : timing_.probe * 3 / 4;
+  const Duration lasts = partners.empty() ? timing_.proxy : timing_.proxy_heartbeat;
   board.beat(index, real_now + lasts - timing_.proxy);
 }
 

@@ -6,9 +6,6 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-// The transport repeats its report every 100 ms while a stall lasts, whatever the timeout.
-constexpr Duration kMemory = std::chrono::milliseconds(300);
-
 // A node cannot tell that a link works, only that it has not stalled. But once a link is stuck, its
 // survey has had the time to stall.
 BrokenLink::Standing standing_of(Seats missed, bool survey_is_over, const Overlay& overlay) {
@@ -19,15 +16,10 @@ BrokenLink::Standing standing_of(Seats missed, bool survey_is_over, const Overla
 
 }  // namespace
 
-void QuietPeers::note(JobRank peer, Time now) {
-  Spell& spell = spells_.try_emplace(peer, Spell{now, now}).first->second;
-  if (now - spell.latest > kMemory) spell.first = now;
-  spell.latest = now;
-}
-
 std::vector<BrokenLink> QuietPeers::links(const Membership& member, const Timing& timing,
                                           bool behind_queue, bool is_surveyed, Time now) {
-  std::erase_if(spells_, [&](const auto& entry) { return now - entry.second.latest > kMemory; });
+  std::erase_if(
+      spells_, [&](const auto& entry) { return now - entry.second.latest > Timing::kStallMemory; });
   std::map<NodeId, bool> is_stuck;
   for (const auto& [peer, spell] : spells_) {
     const std::optional<Rank> rank = member.rank_of(peer);

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "protocol/detection/spell.hpp"
 #include "protocol/recovery/membership.hpp"
 #include "protocol/recovery/timing.hpp"
 
@@ -13,18 +14,13 @@ namespace lc::protocol::recovery {
 class QuietPeers {
  public:
   // To be repeated for as long as data is held up, or heartbeats are missing.
-  void note(JobRank peer, Time now);
+  void note(JobRank peer, Time now) { spells_[peer].note(now, Timing::kStallMemory); }
   // One for each node. Behind a queue, no link counts as stuck. Only the largest communicator
   // `is_surveyed`.
   std::vector<BrokenLink> links(const Membership& member, const Timing& timing, bool behind_queue,
                                 bool is_surveyed, Time now);
 
  private:
-  struct Spell {
-    Time first;
-    Time latest;
-  };
-
   std::map<JobRank, Spell> spells_;
 };
 

@@ -5,7 +5,7 @@
 
 #include <unordered_map>
 
-#include "base/types.hpp"
+#include "protocol/detection/spell.hpp"
 
 namespace lc::protocol {
 
@@ -13,22 +13,16 @@ class StallAges {
  public:
   // To be called for each of the transport's reports. Returns the time since the stall's first.
   Duration note_report(Time now, JobRank peer) {
-    Stall& stall = stalls_.try_emplace(peer, Stall{now, now}).first->second;
-    if (now - stall.latest > kLongestGap) stall.first = now;
-    stall.latest = now;
-    return now - stall.first;
+    Spell& stall = stalls_[peer];
+    stall.note(now, kLongestGap);
+    return stall.length();
   }
 
  private:
   // Ten of the transport's periods, since an engine may have to wait for its core.
   static constexpr Duration kLongestGap = std::chrono::seconds(1);
 
-  struct Stall {
-    Time first;
-    Time latest;
-  };
-
-  std::unordered_map<JobRank, Stall> stalls_;
+  std::unordered_map<JobRank, Spell> stalls_;
 };
 
 }  // namespace lc::protocol

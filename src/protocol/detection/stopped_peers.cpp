@@ -13,7 +13,7 @@ constexpr size_t kAskedAtOnce = 16;
 std::optional<Time> StoppedPeers::check(JobRank peer, Duration silence, Time now) {
   if (!around_.wait || (silence < timing_.overdue && !contains(peer, now))) return std::nullopt;
   Peer& state = peers_[peer];
-  if (now - state.asked_at >= timing_.probe / 2) {
+  if (now - state.asked_at >= timing_.quick_probe) {
     state.asked_at = now;
     if (!is_local(peer)) {
       ask_neighbours(peer, state, silence, now);
@@ -23,25 +23,19 @@ std::optional<Time> StoppedPeers::check(JobRank peer, Duration silence, Time now
       note_stop(state, now);
     }
   }
-  return contains(peer, now) ? std::optional(state.stopped_at) : std::nullopt;
+  return contains(peer, now) ? std::optional(state.stopped.latest) : std::nullopt;
 }
 
 bool StoppedPeers::contains(JobRank peer, Time now) const {
   const auto found = peers_.find(peer);
-  return found != peers_.end() && now - found->second.stopped_at < timing_.silence;
+  return found != peers_.end() && now - found->second.stopped.latest < timing_.silence;
 }
 
 bool StoppedPeers::stays_stopped(JobRank peer, Time now) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return false;
-  const Peer& state = found->second;
-  return now - state.stopped_at < timing_.indirect &&
-         state.stopped_at - state.stopped_since >= timing_.longest_unread;
-}
-
-void StoppedPeers::note_stop(Peer& state, Time at) const {
-  if (at - state.stopped_at >= timing_.indirect) state.stopped_since = at;
-  state.stopped_at = std::max(state.stopped_at, at);
+  const Spell& stopped = found->second.stopped;
+  return now - stopped.latest < timing_.indirect && stopped.length() >= timing_.longest_unread;
 }
 
 void StoppedPeers::handle_query(JobRank from, const StopQuery& query, Time now) {
@@ -85,7 +79,7 @@ bool StoppedPeers::may_be_suspended(JobRank peer, Time now) const {
 // Returns when it last answered.
 Time StoppedPeers::probe_kernel(uint32_t node, Time now) {
   Probed& state = probed_[node];
-  if (now - state.polled_at >= timing_.probe / 2) {
+  if (now - state.polled_at >= timing_.quick_probe) {
     state.polled_at = now;
     state.answered_at = around_.probe_kernel(node, now).value_or(state.answered_at);
   }
@@ -101,7 +95,7 @@ bool StoppedPeers::is_local(JobRank process) const {
 void StoppedPeers::ask_neighbours(JobRank peer, Peer& state, Duration silence, Time now) {
   const Bytes query = encode(StopQuery{peer, now});
   if (state.informant) sink_.send(*state.informant, query);
-  if (std::min(silence, now - state.stopped_at) < timing_.indirect) return;
+  if (std::min(silence, now - state.stopped.latest) < timing_.indirect) return;
   if (state.neighbours.empty()) {
     std::vector<JobRank> neighbours;
     for (JobRank other = 0; other < around_.node_of.size(); ++other) {

@@ -22,6 +22,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "protocol/detection/spell.hpp"
 #include "protocol/recovery/message.hpp"
 #include "protocol/recovery/timing.hpp"
 
@@ -58,11 +59,8 @@ class StoppedPeers {
   bool is_suspended(JobRank peer, Time now) const;
 
  private:
-  static constexpr Time kLongAgo = -kNever / 2;
-
   struct Peer {
-    Time stopped_at = kLongAgo;
-    Time stopped_since = kLongAgo;
+    Spell stopped;
     Time asked_at = kLongAgo;
     std::vector<JobRank> neighbours;  // The other processes of its node.
     size_t turn = 0;                  // Among those.
@@ -78,7 +76,7 @@ class StoppedPeers {
   bool is_local(JobRank process) const;
   bool may_be_suspended(JobRank peer, Time now) const;
   Time probe_kernel(uint32_t node, Time now);
-  void note_stop(Peer& state, Time at) const;
+  void note_stop(Peer& state, Time at) const { state.stopped.note(at, timing_.indirect); }
   void ask_neighbours(JobRank peer, Peer& state, Duration silence, Time now);
 
   const Timing& timing_;

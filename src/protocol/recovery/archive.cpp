@@ -91,7 +91,7 @@ Duration Archive::retry_gap(CommId comm, const Announcement& announcement, Time 
   // Three tries, all that the shortest linger would hold, can all be lost. Where few nodes are
   // told, no other makes up for that.
   const bool brief = announcement.ends_at - announcement.started_at <= timing_.shortest_linger;
-  if (brief && announcements_.count(comm) <= kFewNodes) return timing_.first_retry / 2;
+  if (brief && announcements_.count(comm) <= kFewNodes) return timing_.quick_retry;
   // The longest harmless cut leaves time for the last few tries only, so they are close.
   const Duration age = now - announcement.started_at;
   if (age >= timing_.longest_linger - timing_.heartbeat) return timing_.first_retry;

@@ -125,7 +125,7 @@ bool Coordinator::ballot_due(const RecoveryState& known, Time now) {
   if (known.ballot != 0 && !stuck) return false;
   if (std::exchange(awaited_ballot_, known.ballot) != known.ballot) awaited_since_ = now;
 
-  Duration wait = goes_first() ? Duration(0) : 2 * timing_.stalled_ballot;
+  Duration wait = goes_first() ? Duration(0) : timing_.head_start;
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
   const Rank owner = owner_of(known.ballot);
   if (stuck && (!in_first_round(known) || known.present.contains(owner))) {

@@ -44,11 +44,11 @@ class Courier {
   };
 
   struct Peer {
-    Time heard_at = -kNever / 2;
+    Time heard_at = kLongAgo;
     size_t unanswered = 0;  // Datagrams, since then.
     size_t long_unanswered = 0;
     CommId speaker = 0;
-    Time spoke_at = -kNever / 2;
+    Time spoke_at = kLongAgo;
 
     Time needs_parts_until{0};
     Time receipt_due_at{0};

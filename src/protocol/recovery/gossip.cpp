@@ -15,7 +15,7 @@ constexpr size_t kStrandedAtOnce = 4;
 
 Gossip::Gossip(const Membership& member, const Timing& timing)
     : member_(member),
-      far_slow_gap_(300 * timing.unit),
+      timing_(timing),
       committee_turn_(member.node()),
       stranded_turn_(member.node()) {
   const Overlay overlay = member.overlay();
@@ -27,10 +27,6 @@ Gossip::Gossip(const Membership& member, const Timing& timing)
     const NodeId node = overlay.node_at(seat);
     if (node != member.node() && !is_linked(node)) far_seats_.push_back(link_to(node));
   }
-  const auto count = static_cast<int>(links_.size());
-  gossip_gap_ = timing.unit * count / 2;
-  repeat_gap_ = timing.unit * std::clamp(2 * count, 20, 50);
-  slow_gap_ = timing.unit * std::max(8 * count, 20);
 }
 
 bool Gossip::is_linked(NodeId node) const {
@@ -79,14 +75,14 @@ Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<
   }
   if (committee_due_at_ <= now) {
     address_committee(isolated, now, due);
-    committee_due_at_ = now + repeat_gap_;
+    committee_due_at_ = now + timing_.repeat_gap(link_count());
   }
   return next;
 }
 
 void Gossip::collect_stranded(const RankSet& present, Time now, std::vector<Rank>& due) {
   if (now < stranded_due_at_) return;
-  stranded_due_at_ = now + far_slow_gap_ / 4;
+  stranded_due_at_ = now + timing_.far_slow_gap / 4;
   const Layout& layout = *member_.layout;
   const auto is_absent = [&](NodeId node) {
     return std::ranges::none_of(layout.ranks_on(node),
@@ -104,8 +100,9 @@ void Gossip::collect_stranded(const RankSet& present, Time now, std::vector<Rank
 
 Time Gossip::due_at(const Link& link, uint64_t version) const {
   if (!link.sent_at) return Time::min();
-  if (link.unanswered >= kMaxUnanswered) return *link.sent_at + slow_gap_;
-  return *link.sent_at + (link.sent_version != version ? gossip_gap_ : repeat_gap_);
+  if (link.unanswered >= kMaxUnanswered) return *link.sent_at + timing_.slow_gap(link_count());
+  return *link.sent_at + (link.sent_version != version ? timing_.gossip_gap(link_count())
+                                                       : timing_.repeat_gap(link_count()));
 }
 
 void Gossip::address(Link& link, Time now, std::vector<Rank>& due) const {
@@ -130,7 +127,7 @@ void Gossip::address_committee(bool isolated, Time now, std::vector<Rank>& due) 
   for (size_t i = 0; i < far_seats_.size() && allowance > 0; ++i) {
     Link& seat = far_seats_[committee_turn_++ % far_seats_.size()];
     if (!isolated && !seat.contact) continue;
-    if (seat.unanswered >= kMaxUnanswered && now - *seat.sent_at < far_slow_gap_) continue;
+    if (seat.unanswered >= kMaxUnanswered && now - *seat.sent_at < timing_.far_slow_gap) continue;
     address(seat, now, due);
     --allowance;
   }

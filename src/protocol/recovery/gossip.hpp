@@ -42,18 +42,16 @@ class Gossip {
     bool declined = false;
   };
 
+  int link_count() const { return static_cast<int>(links_.size()); }
   Time due_at(const Link& link, uint64_t version) const;
   void address(Link& link, Time now, std::vector<Rank>& due) const;
   Link* find(NodeId node);
   void address_committee(bool isolated, Time now, std::vector<Rank>& due);
 
   const Membership& member_;
+  const Timing& timing_;
   std::vector<Link> links_;
   std::vector<Link> far_seats_;  // The committee nodes that are not linked to this one.
-  Duration gossip_gap_;
-  Duration repeat_gap_;
-  Duration slow_gap_;
-  Duration far_slow_gap_;
   Time committee_due_at_{0};
   uint32_t committee_turn_;
   Time stranded_due_at_{0};

@@ -39,7 +39,7 @@ class Lockstep {
 
   std::vector<NodeId> nodes_;  // Of the neighbours.
   bool acting_ = false;
-  Time began_at_ = -kNever / 2;  // A real time.
+  Time began_at_ = kLongAgo;  // A real time.
   std::optional<uint64_t> clear_at_step_;
 };
 

@@ -48,7 +48,7 @@ class Quarantine {
     std::optional<JobRank> informant;  // It last answered first. The others may be starved.
     uint32_t unanswered = 0;           // Rounds of questions, since the node was last heard from.
     Time asked_at{0};
-    Time answered_at = -kNever / 2;  // When the latest inquiry began that it has answered.
+    Time answered_at = kLongAgo;  // When the latest inquiry began that it has answered.
     uint64_t asked_in_round = 0;
     bool runs = false;  // As far as was known at the start of that round.
   };
@@ -60,7 +60,7 @@ class Quarantine {
   const Timing& timing_;
   const RunningClock& clock_;
   Courier& courier_;
-  Time ends_at_ = -kNever / 2;
+  Time ends_at_ = kLongAgo;
   Time resumed_at_{0};  // A real time.
   Time round_due_at_ = kNever;
   uint64_t round_ = 0;

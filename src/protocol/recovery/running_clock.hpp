@@ -7,6 +7,9 @@
 
 namespace lc::protocol::recovery {
 
+// Before anything, yet safe to subtract.
+inline constexpr Time kLongAgo = -kNever / 2;
+
 // A clock that stops while this process is paused. A paused rank must not mistake its own absence
 // for the silence of others, so a gap longer than `longest_gap` counts as one round.
 class RunningClock {
@@ -46,7 +49,7 @@ class RunningClock {
 
  private:
   struct Pause {
-    Time at = -kNever / 2;
+    Time at = kLongAgo;
     Time real_end{0};
     Duration length{0};
   };

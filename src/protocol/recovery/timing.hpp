@@ -29,10 +29,12 @@ struct Timing {
   Duration path_setup;  // How long the network may take to open or restore a path.
 
   Duration heartbeat = 100 * unit;
-  Duration overdue = 150 * unit;  // A peer that is silent for longer is probed...
-  Duration probe = 50 * unit;     // ...this often...
-  Duration silence = 750 * unit;  // ...and suspected after this long.
-  Duration startup_silence;       // The same, for a process that may not have started yet.
+  Duration overdue = 150 * unit;         // A peer that is silent for longer is probed...
+  Duration probe = 50 * unit;            // ...this often...
+  Duration silence = 750 * unit;         // ...and suspected after this long.
+  Duration startup_silence;              // The same, for a process that may not have started yet.
+  Duration early_heartbeat = 75 * unit;  // The least gap, if a round comes early.
+  Duration quick_probe = probe / 2;      // The same for probes, and their pace when time is short.
   // Between nodes a queue may appear at once, so once the round trip is known, a peer gets all the
   // time that the verdict does not need...
   Duration longest_silence = 1350 * unit;
@@ -44,12 +46,13 @@ struct Timing {
   Duration spare_for_work = 200 * unit;
   Duration indirect = 250 * unit;  // By then, it is probed through other nodes as well.
   Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
+  Duration proxy_heartbeat = probe * 3 / 4;  // Its partners then hear of it this often.
   // The least time for a NodeProbe, which starts with the indirect probes.
   Duration shortest_node_probe = 450 * unit;
   // The transport reports a stall after 200 ms, and every 100 ms while it lasts, whatever the
   // timeout.
-  Duration stall_noticed_after = std::chrono::milliseconds(200);
-  Duration stall_memory = std::chrono::milliseconds(300);
+  static constexpr Duration kStallNoticedAfter = std::chrono::milliseconds(200);
+  static constexpr Duration kStallMemory = std::chrono::milliseconds(300);
   // How long data may stay stalled to a node that answers no probe. The transport notices a
   // stall late, so this ends about 1.5 s after the fault, and leaves the rest for the ballot.
   Duration stalled_link = 1450 * unit;
@@ -75,6 +78,11 @@ struct Timing {
 
   Duration poll = 10 * unit;                  // Of the node's shared memory, during recovery.
   Duration representative_lease = 60 * unit;  // Before another rank becomes the representative.
+  // Gossip to a link follows a change, is repeated, or goes to one that has stopped answering.
+  Duration gossip_gap(int links) const { return unit * links / 2; }
+  Duration repeat_gap(int links) const { return unit * std::clamp(2 * links, 20, 50); }
+  Duration slow_gap(int links) const { return unit * std::max(8 * links, 20); }
+  Duration far_slow_gap = 300 * unit;  // The last, for a node that is no link.
   // How long a node may hear from no majority before it gossips straight to the committee. Where
   // those paths must be opened first they help little, and a thousand openings at once would delay
   // the ballot.
@@ -85,6 +93,7 @@ struct Timing {
   // between these two.
   Duration stalled_ballot = 80 * unit;
   Duration longest_stalled_ballot = 500 * unit;
+  Duration head_start = 2 * stalled_ballot;  // Of acceptors, in opening a ballot.
   // A node whose news is this old could not finish a ballot of its own in time.
   Duration lagging = 250 * unit;
   // A recovery is *urgent* once the trouble is `silence` old. The roll call counts from there.
@@ -104,6 +113,7 @@ struct Timing {
 
   Duration settled = 2000 * unit;    // A commit this old has reached every node that is not lost.
   Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.
+  Duration quick_retry = 10 * unit;  // In place of that, if there is little time.
   // How long a final state is repeated, which may keep the process from exiting.
   Duration shortest_linger = 60 * unit;
   Duration linger_after_failure = 200 * unit;
