@@ -1,7 +1,7 @@
 # An eviction by a queue of 1 s, packet by packet
 
 **The problem.** Four nodes of 1, 2, 1 and 4 ranks sum 4 MiB, and the link into node 1 falls to 2 Mbit/s behind a queue of 250 kB, which is 1 s. The guarantees allow that, yet about one job in a hundred ends.
-Timers have been tuned often, so this time every packet was recorded where it entered and left the queue. **Nothing has been changed yet.**
+Timers have been tuned often, so this time every packet was recorded where it entered and left the queue.
 
 One of 143 jobs failed, on crowded cores: "rank 1 heard nothing for 650 ms". The link narrows at about 0.1 s.
 
@@ -19,6 +19,33 @@ So it takes **two queues in a row,** and the second is ours: TCP's windows were 
 **Why 0.9 s was too long** is inferred from the code, since the rank's state was not recorded. Its heartbeats had 1.2 s. But its data to rank 0 had been stalled since the first queue, and `check_stalled` then takes a new
 silence for a second fault, and gives it 650 ms. Only the `IngressMonitor` could have excused that. It needs bytes that arrive 450 ms after the last heartbeat was sent: the packet at 1.62 was too early, and the one at 1.89 was not seen in time.
 
-**What to try.**
-- Keep the second burst out: after a stall, a node should not let all its connections to one peer send a whole window at once.
-- Start a stall's time afresh while this node is behind a queue. That may delay the error for a loss behind one.
+## A model of that link
+
+One job in a hundred is too rare to compare fixes by, and a later series of 300 on the unchanged code had no eviction at all. So `tests/recovery/narrow_link_test.cpp` puts real supervisors behind a queue of bytes
+with the traced numbers. Seeded bursts of long packets fill it, and data stalls on any path through it. That evicted a node in 9% of jobs, and printed the rule that did it: `check_stalled` in 566 of 568.
+So the inference was right, but half of the story. In 91 it was a *sender* that raised the alarm, because the narrowed node had not yet begun to answer probes unasked.
+
+| Modelled: evictions in 6,000 jobs of 2, 4 and 9 nodes | |
+|---|--:|
+| Before | 568 |
+| A. An answer that has come through a queue takes the stall's clock away | 213 |
+| B. Bytes show a queue 250 ms after the last heartbeat's sending, and not 450 | 395 |
+| C. That is remembered for 400 ms, and not 250 | 222 |
+| **B and C** (kept) | **0** |
+| B and C, with a queue of 1.2 s | 0 |
+| Before, and B and C, at 1 Mbit/s | 969, 480 |
+
+A was our plan, and would have been one more special case. It misses a stall that begins while the queue is empty. The fault was simpler: **the monitor assumed that bytes arrive all the time, and here they arrive every 0.26 s.**
+Its first evidence could take 450 + 260 ms, when an alarm may come after 650. And it forgot the queue 10 ms before each next packet. The two times now add up to the shortest silence. With 300 ms for B, 2 jobs still failed.
+At 1 Mbit/s such a packet takes 0.52 s, and no choice of the two is enough. A real wire passes short packets, so that takes a shaper in software.
+
+## Real jobs
+
+| The same four nodes, on four cores of a machine with a load of 40 to 350 | Before | B and C |
+|---|--:|--:|
+| A queue of 1 s | 0 of 300; earlier 1 of 208 and 1 of 143 | **1 of 2,100** |
+| A queue of 1.18 s | 1 of 200, after 763 ms | 1 of 300 |
+
+**The goal of none in 2,000 is missed.** Both evictions that are left are of another kind: the node heard nothing for 1,700 ms, which is all that the deadline allows. So either the queue had no room for a datagram for
+0.5 to 0.7 s, or the senders had no core for as long, as happened in other tests at that load. Neither job was traced. If it is the former, the remedy is at the sender: each acknowledgement lets TCP fill the room
+that has just come free, and only a connection with 32 KiB in flight is made deaf to them. Nothing yet keeps the second burst out either.

@@ -22,6 +22,10 @@ Its withdrawal from the shrink is taken back, unless a peer has been told of it.
 - The MPI shim shrinks the world to hear of further losses, and took the new communicator's ranks to be those that it had told the program of. After a late verdict they are more, and it would have
   written past a buffer. It now shrinks only after an agreed error, as it did in effect before. We found that by reading the callers, not by a test.
 - The mark on the node's board that says "withdrawn" stayed, so no neighbour would ever have answered a roll call for that rank again.
+- Ranks that got the same error at the same moment raced. On a busy machine the first three to shrink asked for the other four, whose watchdogs answered that they had withdrawn, and no quorum was left
+  (`narrowed_link_as_the_rest_stop`, 9300094). A program now has 0.4 s before that is said.
+
+**A wrong guess.** We let overtime last three round trips, up to 3.6 s. But a rank that does not speak for its node measures its first round trip far too long, and was refused only after 5.3 s. It has one length again.
 
 **Survivors cannot always go on.** A program takes it that the same calls have succeeded on every rank of a shrunk communicator. A rank that has failed a call in doubt may be one behind.
 So the verdict names the last success from which one may go on, and other ranks are refused. Two cases are left:
