@@ -254,7 +254,12 @@ std::optional<Time> Watchdog::work() {
   look_for_closed_peers();
   receive();
   take_reports();
-  const Time due_at = supervisor_.advance(monotonic_now());
+  if (monotonic_now() >= next_tick_) {
+    supervisor_.start_round_early();
+    const Duration wait = time_to_common_tick(timing_.heartbeat);
+    next_tick_ = monotonic_now() + wait;  // Read second, so that it is never before the tick.
+  }
+  const Time due_at = std::min(supervisor_.advance(monotonic_now()), next_tick_);
   const bool was_paused = supervisor_.was_paused();
   if (was_paused) was_paused_ = true;
   in_quarantine_ = supervisor_.in_quarantine();

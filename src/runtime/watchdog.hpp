@@ -122,6 +122,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;
 
   std::vector<JobRank> peers_;  // The thread's copy of Supervisor::watched_peers.
+  Time next_tick_{};            // A round begins then, in all the job's processes.
 
   std::timed_mutex mutex_;
   KernelProbes kernel_probes_{roster_};

@@ -108,7 +108,7 @@ void WatchdogPriority::lift(int priority) {
 void WatchdogPriority::run_lifter() {
   if (!take_highest_priority()) return;
   std::unique_lock lock(mutex_);
-  while (!stop_.wait_for(lock, kFollowPeriod, [this] { return stopping_; })) {
+  while (!stop_.wait_for(lock, time_to_common_tick(kFollowPeriod), [this] { return stopping_; })) {
     lift(priority_of(rank_thread_));
     if (monotonic_now() - due_at_.load() > kStarvedAfter)
       lift(highest_priority_below_own(watchdog_thread_));

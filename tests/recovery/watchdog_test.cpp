@@ -177,5 +177,23 @@ TEST(Watchdog, ARankThatLeavesAndExitsPassesOnTheLastCommit) {
   }
 }
 
+TEST(Watchdog, RoundsFallIntoStepThoughTheyBeganApart) {
+  Job job({0, 1});
+  Job other({0, 1});
+  const auto pulse_of = [](Job::Comm& comm) {
+    return protocol::recovery::RecoveryBoard(comm.nodes[0].board(), 1, 2, 0).pulse(0);
+  };
+  Job::Comm& first = job.watch_new_comm();
+  std::this_thread::sleep_for(50ms);
+  Job::Comm& second = other.watch_new_comm();
+  const auto apart = [&] { return std::chrono::abs(pulse_of(first) - pulse_of(second)); };
+  Duration closest = kNever;
+  for (int look = 0; look < 50 && closest > 5ms; ++look) {
+    std::this_thread::sleep_for(130ms);
+    closest = apart();
+  }
+  EXPECT_LE(closest, 5ms);
+}
+
 }  // namespace
 }  // namespace lc::runtime
