@@ -21,7 +21,7 @@ add_executable(rig_calibrate calibrate.cpp folding_load.cpp)
 target_link_libraries(rig_calibrate PRIVATE lc_calibrate lc_rig)
 
 add_executable(rig_contention contention.cpp)
-target_link_libraries(rig_contention PRIVATE lc_engine)
+target_link_libraries(rig_contention PRIVATE lc_calibrate lc_engine)
 
 # In a folder of their own, so that no search path finds the stand-in by accident.
 set_target_properties(rig_fabric rig_calibrate rig_contention PROPERTIES

@@ -1,5 +1,6 @@
 // What it costs when many cores go for one word of a node's memory, for tools/sim/host/contention.
 // Each thread takes a core of those that the process may use, which should be idle.
+// The last columns are the other figures that a model of a node of those cores needs.
 
 #include <fmt/format.h>
 #include <sched.h>
@@ -8,6 +9,7 @@
 
 #include "base/cache.hpp"
 #include "base/clock.hpp"
+#include "calibrate/host_probes.hpp"
 #include "engine/take_queue.hpp"
 #include "engine/teams.hpp"
 
@@ -107,11 +109,17 @@ double takes_us(std::span<const int> cores, bool paced) {
 }  // namespace lc::rig
 
 int main() {
-  const std::vector<int> all = lc::rig::usable_cores();
-  fmt::print("cores,tickets_us,takes_us,paced_takes_us\n");
+  using namespace lc::rig;
+  using namespace lc::calibrate;
+  constexpr auto kLength = std::chrono::milliseconds(200);
+  const std::vector<int> all = usable_cores();
+  fmt::print(
+      "cores,tickets_us,takes_us,paced_takes_us,core_copy_gbyte,node_memory_gbyte,shared_memory_"
+      "latency_us\n");
   for (size_t count = 4; count <= all.size(); count += std::min<size_t>(count, 8)) {
     const auto cores = std::span(all).first(count);
-    fmt::print("{},{:.2f},{:.2f},{:.2f}\n", count, lc::rig::tickets_us(cores),
-               lc::rig::takes_us(cores, false), lc::rig::takes_us(cores, true));
+    fmt::print("{},{:.2f},{:.2f},{:.2f},{:.1f},{:.0f},{:.2f}\n", count, tickets_us(cores),
+               takes_us(cores, false), takes_us(cores, true), time_copying(cores.first(1), kLength),
+               2 * time_copying(cores, kLength), time_handoff(cores, kLength) / 1e3);
   }
 }
