@@ -26,7 +26,7 @@ class Latecomer(CMakePackage):
     depends_on("nlohmann-json@3.11:", type="build", when="+tools")
     depends_on("tomlplusplus@3.3:", type="build", when="+tools")
     depends_on("highway@1.0.3:")
-    depends_on("hwloc@2:", when="+tools")
+    depends_on("hwloc@2.5:")
     depends_on("libsodium")
     depends_on("xxhash", type="build")
     depends_on("mpfr", when="+tools")

@@ -21,6 +21,8 @@ uint64_t file_size_limit_bytes() { return soft_limit(RLIMIT_FSIZE); }
 
 uint64_t address_space_limit_bytes() { return soft_limit(RLIMIT_AS); }
 
+uint64_t open_files_limit() { return soft_limit(RLIMIT_NOFILE); }
+
 uint64_t locked_memory_limit_bytes() { return soft_limit(RLIMIT_MEMLOCK); }
 
 std::string mention_address_space_limit() {

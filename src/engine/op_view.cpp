@@ -1,5 +1,8 @@
 #include "engine/op_view.hpp"
 
+#include <bit>
+
+#include "engine/rules.hpp"
 #include "protocol/schedule/refetch.hpp"
 #include "protocol/schedule/schedule.hpp"
 
@@ -18,6 +21,14 @@ bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algor
                     const protocol::Operation& operation) {
   return layout.ranks_on(node).size() == 1 && layout.node_count() > 1 &&
          is_scheduled(layout, algorithm, operation) && !operation.call.gathers();
+}
+
+// Enough for a truncated sum.
+uint64_t domain_sum_bytes(const protocol::Operation& operation, uint32_t local_ranks) {
+  if (!may_have_domains(local_ranks) || operation.bytes() < scaled(kMiB) ||
+      operation.call.gathers())
+    return 0;
+  return round_up(operation.piece(0).count * (operation.element_bytes() + 4), kCacheLineBytes);
 }
 
 OpView::OpView(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
@@ -66,6 +77,10 @@ std::optional<Fold> OpView::claim_final() {
 }
 
 std::optional<Fold> OpView::claim_early(Time now, Duration fold_delay) {
+  if (domain_board_) {
+    if (const auto sum = domain_board_->claim_neglected(now, domain_patience(fold_delay)))
+      return sum;
+  }
   if (!folds_early_) return std::nullopt;
   while (ready_inputs_ < local_ranks_ && ready_inputs_ < count_entries() &&
          ready_pieces(ready_inputs_) == piece_count_) {
@@ -81,6 +96,29 @@ std::optional<Fold> OpView::claim_early(Time now, Duration fold_delay) {
     ready_since_ = kNever;
   }
   return fold;
+}
+
+Time OpView::neglect_due(Duration fold_delay) const {
+  return domain_board_ ? domain_board_->neglected_at(domain_patience(fold_delay)) : kNever;
+}
+
+bool OpView::divide(const Fold& fold) {
+  if (!domain_board_ || too_wide_to_divide_ || fold.divided || fold.direct ||
+      !is_source(order_.piece_at(fold.position)))
+    return false;
+  uint32_t domains = 0;
+  for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket)
+    domains |= 1U << domain_of(ticket);
+  const uint32_t count = std::popcount(domains);
+  if (count < 2 || fold.inputs - fold.before.inputs < count * kLeastDomainRanks / 2) return false;
+  return mechanisms_.try_use(Mechanism::kDomainFolds) && domain_board_->open(fold, domains);
+}
+
+std::optional<Fold> OpView::publish(const Fold& fold, uint32_t bytes) {
+  too_wide_to_divide_ |= fold.is_domain_sum() && bytes == 0;
+  if (fold.is_domain_sum()) return domain_board_->finish(fold, bytes);
+  if (fold.divided) domain_board_->close(fold);
+  return board_.publish(fold, bytes);
 }
 
 void OpView::reconsider(const Fold& fold, Time now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/domain_board.hpp"
 #include "protocol/core/arrivals.hpp"
 #include "protocol/core/ledger.hpp"
 #include "protocol/core/node_io.hpp"
@@ -16,6 +17,9 @@ bool is_scheduled(const protocol::Layout& layout, protocol::Algorithm algorithm,
 // nothing can call back the frames that wait for a link.
 bool passes_through(const protocol::Layout& layout, NodeId node, protocol::Algorithm algorithm,
                     const protocol::Operation& operation);
+
+// The room for one domain's sum of one piece. Zero if this operation's folds are never divided.
+uint64_t domain_sum_bytes(const protocol::Operation& operation, uint32_t local_ranks);
 
 // From every local rank's `entered`, `stride` and `excused`. The rank in it is an index of
 // `entries`.
@@ -54,6 +58,7 @@ class OpView {
   // Whether that rank's input is a copy. Otherwise it is the program's own buffer, which a rank
   // that has had an error may overwrite while a link is still reading it.
   virtual bool is_staged(uint32_t ticket) const = 0;
+  virtual uint32_t domain_of(uint32_t /*ticket*/) const { return 0; }
 
   Seq seq() const { return seq_; }
   const protocol::Operation& operation() const { return operation_; }
@@ -84,18 +89,34 @@ class OpView {
   bool all_agree() { return count_entries() == local_ranks_; }
 
   std::optional<protocol::Fold> claim_final();
-  // Only once no input has become ready for `fold_delay`.
+  // Only once no input has become ready for `fold_delay`. Or a sum that its domain neglects.
   std::optional<protocol::Fold> claim_early(Time now, Duration fold_delay);
   // When claim_early may next have something, unless more ranks come.
   Time early_due(Duration fold_delay) const {
     return ready_since_ == kNever ? kNever : ready_since_ + fold_delay;
   }
+  Time neglect_due(Duration fold_delay) const;
+
+  // Null unless folds may be divided.
+  DomainBoard* domain_board() const { return domain_board_; }
+  // For whoever has a fold to make. Returns true if it is now the domains' to make instead.
+  bool divide(const protocol::Fold& fold);
+  // Of an input that is new in the fold: whether it is read itself, and not in a domain's sum.
+  bool reads_input(const protocol::Fold& fold, uint32_t ticket) const {
+    return !fold.divided ||
+           (fold.is_domain_sum() ? domain_of(ticket) == fold.domain
+                                 : domain_board_->bytes_of(fold, domain_of(ticket)) == 0);
+  }
+  // Ends a fold or a domain's sum. The caller must also make the fold that this may return.
+  std::optional<protocol::Fold> publish(const protocol::Fold& fold, uint32_t bytes);
+
   // Whether the engine can use what this fold has left, and so must be woken.
   bool concerns_engine(const protocol::Fold& fold) const {
-    return fold.final || (scheduled_ && fold.inputs + 1 == local_ranks_);
+    return !fold.is_domain_sum() && (fold.final || (scheduled_ && fold.inputs + 1 == local_ranks_));
   }
 
  protected:
+  void use(DomainBoard& board) { domain_board_ = &board; }
   // For threads that share a view. If more inputs came while one made this early fold, the others'
   // scan has passed its piece by.
   void reconsider(const protocol::Fold& fold, Time now);
@@ -116,8 +137,10 @@ class OpView {
   bool can_refetch_;
   protocol::PieceOrder order_;
   protocol::FoldBoard board_;
+  DomainBoard* domain_board_ = nullptr;
 
   bool skips_ahead_ = false;
+  bool too_wide_to_divide_ = false;
   uint32_t ready_pieces_ = 0;  // In every input.
   uint32_t laggard_ = 0;       // A ticket that had no more than those.
   uint32_t ready_inputs_ = 0;  // Whole.

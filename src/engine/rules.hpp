@@ -140,6 +140,12 @@ constexpr Duration early_fold_delay(uint32_t local_ranks, uint32_t cores) {
                              : std::chrono::microseconds(10);
 }
 
+// How long a domain's sums are left to its own ranks (domain_board.hpp). One of those takes about
+// as long as this, and they may all be at one.
+constexpr Duration domain_patience(Duration early_fold_delay) { return 10 * early_fold_delay; }
+// Whether dividing a fold wakes all sleepers, so that each domain has some at work, or only one.
+constexpr bool wakes_all_domains(uint32_t position) { return position % 8 == 0; }
+
 // Whether a rank with `bytes_in_flight` may post an operation of `bytes` of a call's vector. Two
 // operations keep a pipeline full. A longer vector may have more, so that the early ranks can get
 // further ahead, as long as all its copies stay within three times its own size. The small values

@@ -1,4 +1,6 @@
 lc_component(core_budget SOURCES core_budget.cpp)
+pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET GLOBAL hwloc)
+lc_component(domains SOURCES domains.cpp LINKS lc_engine PkgConfig::HWLOC)
 lc_component(watchdog SOURCES interface_counter.cpp kernel_probes.cpp process_state.cpp watchdog.cpp
                               watchdog_priority.cpp
                       LINKS lc_bootstrap lc_recovery lc_net)
@@ -48,7 +50,7 @@ add_library(latecomer SHARED
   failure_text.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")
-target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_shm lc_status lc_watchdog
+target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_domains lc_shm lc_status lc_watchdog
                                         ${CMAKE_DL_LIBS})
 target_link_options(latecomer PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # Threads and exit handlers of ours may outlast a dlclose.

@@ -314,6 +314,7 @@ Duration Communicator::time_to_sleep(Time now) {
           posted.operation.is_bulk() && !posted.exchanged ? reducer_.op_state(posted.seq) : nullptr;
       if (op_state && op_state->count_entries() == posted.ticket + 1)
         wake_at = std::min(wake_at, op_state->early_due(fold_delay()));
+      if (op_state) wake_at = std::min(wake_at, op_state->neglect_due(fold_delay()));
     }
   });
   return std::max<Duration>(wake_at - now, 1us);

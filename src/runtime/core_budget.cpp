@@ -19,6 +19,8 @@ constexpr Duration kSpinBeforeYielding = 20us;
 // Once that is spent, the thread sleeps instead. It then has the core as soon as it is woken.
 thread_local YieldBudget yield_budget;
 
+}  // namespace
+
 cpu_set_t cpus_of(const bootstrap::BusinessCard& card) {
   cpu_set_t cpus{};
   if (card.cpus.size() == sizeof cpus) {
@@ -28,8 +30,6 @@ cpu_set_t cpus_of(const bootstrap::BusinessCard& card) {
   }
   return cpus;
 }
-
-}  // namespace
 
 CoreBudget CoreBudget::of(const bootstrap::Roster& roster) {
   const uint32_t own_node = roster.node_of[roster.self];

@@ -6,6 +6,9 @@
 
 namespace lc::runtime {
 
+// Those that a rank of this machine may run on.
+cpu_set_t cpus_of(const bootstrap::BusinessCard& card);
+
 // Whether this machine is oversubscribed: how the job's threads compare with the cores that they
 // may use.
 struct CoreBudget {

@@ -5,6 +5,7 @@
 
 #include "base/cache.hpp"
 #include "base/error.hpp"
+#include "base/limits.hpp"
 #include "engine/cache_paths.hpp"
 #include "engine/rules.hpp"
 #include "engine/staging_order.hpp"
@@ -108,6 +109,8 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
     std::memcpy(entry.small_input.data(), &halo_balance, sizeof halo_balance);
   entry.operation = operation;
   entry.local_index = local_index_;
+  if (engine::may_have_domains(memory_.local_ranks()))
+    entry.domain = memory_.local_process(local_index_)->domain();
   entry.input = input;
   entry.given = given;
   entry.entered = now;
@@ -184,6 +187,7 @@ void InputStager::open(Seq seq, const Operation& operation, Address own_input) {
       bytes > 0)
     slot.compact_partials =
         header.partials.lend(memory_.file(), bytes, seq, over_for_engine()).address;
+  slot.domain_sums = lend_domain_sums(seq, operation);
 
   const bool shared = operation.call.shared_result;
   const size_t size = operation.element_bytes();
@@ -198,6 +202,16 @@ void InputStager::open(Seq seq, const Operation& operation, Address own_input) {
         header.results.lend(memory_.file(), bytes, seq, over_for_all(), shared ? ranks : 0);
   }
   slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);
+}
+
+// Zero if folds are not to be divided, as where memory is scarce.
+Address InputStager::lend_domain_sums(Seq seq, const Operation& operation) {
+  constexpr uint64_t kLeastAddressSpaceBytes = 8192 * kMiB;
+  const uint64_t bytes = domain_sums_bytes(group_.info, operation);
+  if (bytes == 0 || memory_.file().capacity_bytes() < shm::kLargestFileBytes ||
+      address_space_limit_bytes() < kLeastAddressSpaceBytes)
+    return {};
+  return memory_.header().partials.lend(memory_.file(), bytes, seq, over_for_engine()).address;
 }
 
 // Once this rank's entry is published the others may succeed, and then this must not fail any more.

@@ -8,11 +8,14 @@
 #include <mutex>
 
 #include "base/error.hpp"
+#include "base/limits.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
 #include "bootstrap/stage.hpp"
 #include "bootstrap/transport_choice.hpp"
 #include "net/auth.hpp"
+#include "net/socket.hpp"
+#include "runtime/domains.hpp"
 #include "shm/memory_budget.hpp"
 
 namespace lc::runtime {
@@ -26,6 +29,17 @@ Fd create_doorbell() {
   const Fd reading(ends[0]);
   const Fd writing(ends[1]);
   return import_fd(::getpid(), export_fd(reading));
+}
+
+// The program should keep a quarter of those that it was allowed.
+void require_descriptors(uint32_t local_ranks, uint64_t for_each) {
+  const uint64_t needed = local_ranks * for_each;
+  if (needed > open_files_limit() / 4 * 3) net::raise_open_file_limit();
+  if (needed < open_files_limit()) return;
+  throw Error(LC_ERR_RESOURCE,
+              fmt::format("with {} ranks on its node, a process needs over {} descriptors, but the "
+                          "limit on open files (ulimit -n) is {}",
+                          local_ranks, needed, open_files_limit()));
 }
 
 uint64_t wall_clock_ms() {
@@ -101,6 +115,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];
   const uint32_t local_ranks = std::ranges::max(ranks_on);
   shm::require_room_for_an_operation(local_ranks, ranks_on.size() == 1);
+  require_descriptors(local_ranks, 1 + (ranks_on.size() > 1) + local_files_.spans_containers());
   tuning_.small_bytes = protocol::small_bytes_for(
       std::ranges::min(roster_.cards, {}, &bootstrap::BusinessCard::safe_datagram_bytes)
           .safe_datagram_bytes);
@@ -109,6 +124,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   self->private_memory().offer(watchdog_->thread_id(), checksum_of(net::random_nonce()));
   local_processes_.emplace(roster_.self, self);
   open_local_processes();
+  assign_domains();
   core_budget_ = CoreBudget::of(roster_);
   heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks));
   heap_at_fork_ = std::make_shared<ForkFollower>(*heap_);
@@ -173,12 +189,26 @@ void Process::open_local_processes() {
   for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
     if (roster_.node_of[rank] != roster_.node_of[roster_.self] || rank == roster_.self) continue;
     const bootstrap::BusinessCard& card = roster_.cards[rank];
+    Fd heap = import_at_start(rank, card.heap_fd);
+    // A single node has no engine to wake.
+    Fd doorbell = roster_.hosts.size() > 1 ? import_at_start(rank, card.doorbell_fd) : Fd();
     local_processes_.emplace(
-        rank, std::make_shared<shm::LocalProcess>(import_at_start(rank, card.heap_fd),
-                                                  import_at_start(rank, card.doorbell_fd)));
+        rank, std::make_shared<shm::LocalProcess>(std::move(heap), std::move(doorbell)));
     if (local_files_.spans_containers())
       watchdog_->look_through(rank, import_at_start(rank, LocalFiles::kProcFolder));
   }
+}
+
+// One rank does it for all, since reading a large machine's topology takes long.
+void Process::assign_domains() {
+  if (local_processes_.begin()->first != roster_.self ||
+      !engine::may_have_domains(local_processes_.size()))
+    return;
+  std::vector<cpu_set_t> cpus;
+  for (const auto& [rank, process] : local_processes_) cpus.push_back(cpus_of(roster_.cards[rank]));
+  const std::vector<uint32_t> domains = find_domains(cpus);
+  auto domain = domains.begin();
+  for (const auto& [rank, process] : local_processes_) process->domain() = *domain++;
 }
 
 // Steps are matched between ranks by counting, so each world has files of its own. Only the first

@@ -76,6 +76,7 @@ class Process {
   std::unique_ptr<net::Transport> open_transport(bootstrap::Discovery& discovery);
   Fd import_at_start(JobRank owner, ExportedFd file) const;
   void open_local_processes();
+  void assign_domains();
   void open_recordings();
   uint16_t earlier_recordings() const;
 

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/digest.hpp"
+#include "engine/domain_board.hpp"
 #include "engine/halo_bundles.hpp"
 #include "engine/link_rules.hpp"
 #include "engine/rules.hpp"
@@ -100,6 +101,7 @@ struct alignas(2 * kCacheLineBytes) Slot {
   alignas(kCacheLineBytes) Address result;
   BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
+  Address domain_sums;
   Address compact_partials;                    // See op_state.hpp.
   bool is_timed;                               // For a trial of direct reads.
   alignas(kCacheLineBytes) PieceFlags stored;  // Pieces of the result.
@@ -114,12 +116,14 @@ struct alignas(2 * kCacheLineBytes) Slot {
   std::array<Seal, protocol::kMaxPieces> input_seals;      // Of the last input, by piece.
   // Of the folds that lack one input at most, by position and side.
   std::array<std::array<Seal, 2>, protocol::kMaxPieces> fold_seals;
+  engine::DomainBoard domain_board;
 };
 
 struct alignas(2 * kCacheLineBytes) Entry {
   std::atomic<Seq> seq;  // Stored last.
   protocol::Operation operation;
   uint32_t local_index;
+  uint32_t domain;
   std::atomic<uint32_t> ready_pieces;   // Of `input`, in the node's PieceOrder.
   std::atomic<uint32_t> passed_pieces;  // See engine/op_view.hpp.
   Address input;                 // The rank's part of the operation's elements, or its HaloTable.

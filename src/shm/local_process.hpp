@@ -31,10 +31,13 @@ class LocalProcess {
   Bells& bells() { return flags_->bells; }
 
   CoreLoan& core_loan() { return flags_->core_loan; }
+  // Zero until the node's lowest rank has set it. Only speed depends on it.
+  std::atomic<uint32_t>& domain() { return flags_->domain; }
 
  private:
   struct Flags {
     std::atomic<bool> engine_asleep;
+    std::atomic<uint32_t> domain;
     CoreLoan core_loan;
     Bells bells;
     alignas(kCacheLineBytes) PrivateMemory::Offer offer;

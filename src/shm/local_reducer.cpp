@@ -101,10 +101,20 @@ std::optional<engine::Take> LocalReducer::run_take_of(uint32_t engine, engine::T
   return take;
 }
 
+// An engine has no patience with other domains, since it folds only when no rank is there.
+std::optional<Fold> LocalReducer::claim_final(OpState& op_state) {
+  engine::DomainBoard* domains = op_state.domain_board();
+  if (!domains) return op_state.claim_final();
+  std::optional<Fold> fold = domains->claim_own(op_state.own_domain());
+  if (!fold) fold = op_state.claim_final();
+  if (fold || info_.single_node() || memory_.awake_ranks() > 0) return fold;
+  return domains->claim_any();
+}
+
 bool LocalReducer::fold_final(Seq last) {
   for (Seq seq = memory_.ledger().committed() + 1; seq <= last; ++seq) {
     OpState* open = op_state(seq);
-    if (const auto fold = open ? open->claim_final() : std::nullopt) {
+    if (const auto fold = open ? claim_final(*open) : std::nullopt) {
       run(*open, *fold);
       return true;
     }
@@ -124,18 +134,23 @@ bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
 }
 
 uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) {
+  if (op_state.divide(fold)) {
+    memory_.header().wait_queue.wake(engine::wakes_all_domains(fold.position) ? INT_MAX : 1);
+    return 0;
+  }
   Slot& slot = memory_.slot(op_state.seq());
   const bool is_timed = op_state.scheduled() && slot.is_timed;
   const Time start = is_timed ? monotonic_now() : Time();
   const std::optional<uint32_t> bytes = op_state.run(fold, own, workspace_);
   if (!bytes) return 0;
   if (is_timed) slot.work_ns += (monotonic_now() - start).count();
-  paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
-                 op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
-                 *bytes});
+  if (!fold.is_domain_sum()) {
+    paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
+                   op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
+                   *bytes});
+  }
   const uint32_t engines = info_.engines_for(op_state.operation());
-  if (const std::optional<Fold> next = op_state.board().publish(fold, *bytes))
-    return run(op_state, *next);
+  if (const std::optional<Fold> next = op_state.publish(fold, *bytes)) return run(op_state, *next);
   if (op_state.concerns_engine(fold) && !info_.single_node()) memory_.wake_engines(engines);
   return *bytes;
 }

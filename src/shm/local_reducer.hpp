@@ -42,6 +42,7 @@ class LocalReducer {
   const protocol::Complaint* complaint(Seq last);
 
  private:
+  std::optional<protocol::Fold> claim_final(OpState& op_state);
   void run_claimed_task(TaskBoard& board, uint32_t place);
   void run_sum(TaskBoard::ReduceTask& task);
   // Returns the take that it has done, if any.

@@ -53,6 +53,11 @@ uint64_t compact_stride_bytes(const CommFile& file, const CommInfo& info,
   return partial_stride_bytes(info, operation) >= 3 * piece_bytes ? bytes : 0;
 }
 
+uint64_t domain_sums_bytes(const CommInfo& info, const Operation& operation) {
+  return engine::domain_sum_bytes(operation, info.local_ranks().size()) * engine::kMostDomains *
+         std::min(engine::DomainBoard::kPlaces, operation.piece_count());
+}
+
 OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
     : OpView(*info.layout, info.node(), info.algorithm, memory.ledger().mechanisms(), seq,
              memory.entry(seq, 0).operation, fold_board(memory, seq)),
@@ -67,6 +72,7 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
       compact_stride_bytes_(scheduled() ? compact_stride_bytes(memory.file(), info, operation())
                                         : 0),
       compact_partials_(compact_stride_bytes_ > 0 ? memory.slot(seq).compact_partials : Address{}) {
+  if (scheduled() && memory.slot(seq).domain_sums != Address{}) use(memory.slot(seq).domain_board);
 }
 
 uint32_t OpState::count_entries() {
@@ -130,7 +136,7 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& 
 }
 
 bool OpState::makes_result(const Fold& fold) const {
-  return fold.final && scheduled() && info_.single_node();
+  return fold.final && !fold.is_domain_sum() && scheduled() && info_.single_node();
 }
 
 Seal* OpState::seal_of(const Fold& fold) {
@@ -139,14 +145,20 @@ Seal* OpState::seal_of(const Fold& fold) {
 }
 
 // Blocks are lent again and again, but a vast library buffer may be summed only once.
-void OpState::map_pages(const Fold& fold) {
+void OpState::map_inputs(const Fold& fold) {
   constexpr uint64_t kMostMappedBytes = 1024 * kMiB;
-  if (!scheduled() || piece_count() == 1 || operation().call.gathers()) return;
   const bool vast = operation().call.count * element_bytes_ > kMostMappedBytes / local_ranks();
   for (; mapped_inputs_ < fold.inputs; ++mapped_inputs_) {
+    if (domain_board() && domain_of(mapped_inputs_) != own_domain()) continue;
     if (!vast || is_staged(mapped_inputs_))
       memory_.map_pages(input(mapped_inputs_, 0), operation().bytes());
   }
+}
+
+void OpState::map_pages(const Fold& fold) {
+  if (!scheduled() || piece_count() == 1 || operation().call.gathers()) return;
+  map_inputs(fold);
+  if (fold.is_domain_sum()) return;
   if (makes_result(fold)) return memory_.map_pages(result(0), operation().bytes());
   if (const uint64_t stride = compact_stride_bytes_; stride > 0)
     memory_.map_pages(partial(0, fold.output_side(), stride), piece_count() * stride);
@@ -172,32 +184,48 @@ std::optional<uint32_t> OpState::copy_last_input(const Fold& fold, OperandList& 
   return last.size();
 }
 
-std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspace& workspace) {
+void OpState::list_operands(const Fold& fold, OwnInput own, OperandList& operands) {
   const uint32_t piece = order().piece_at(fold.position);
-  auto& [operands, writer] = workspace;
   operands.clear();
-  if (fold.before.inputs > 0) {
+  if (fold.before.inputs > 0 && !fold.is_domain_sum()) {
     operands.add(sum::Form::kPartial, partial(fold.position, fold.before.side, fold.before.bytes),
                  fold.before.bytes);
   }
+  const bool merges = fold.divided && !fold.is_domain_sum();
+  for (uint32_t domain = 0; merges && domain < engine::kMostDomains; ++domain) {
+    const uint32_t bytes = domain_board()->bytes_of(fold, domain);
+    if (bytes == 0) continue;
+    memory_.map_pages(domain_sum(fold, domain), bytes, Nearby::kMorePayloads);
+    operands.add(sum::Form::kPartial, domain_sum(fold, domain), bytes);
+  }
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
+    if (!reads_input(fold, ticket)) continue;
     if (fold.direct && ticket == own.ticket) {
       operands.add(sum::Form::kRaw, {own.elements + offset_of(piece), piece_bytes(piece)});
     } else {
       operands.add(sum::Form::kRaw, input(ticket, piece), piece_bytes(piece));
     }
   }
-  const sum::Form form = fold.final && info_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
+}
+
+std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspace& workspace) {
+  const uint32_t piece = order().piece_at(fold.position);
+  auto& [operands, writer] = workspace;
+  list_operands(fold, own, operands);
+  const bool rounds = fold.final && !fold.is_domain_sum() && info_.single_node();
+  const sum::Form form = rounds ? sum::Form::kRaw : sum::Form::kPartial;
   sum::Reduction reduction = info_.reduction(operation().call);
   reduction.truncation = truncation(memory_.ledger(), fold);
   const uint64_t most_bytes = makes_result(fold) ? piece_bytes(piece) : stride_bytes_;
-  const bool place_is_known = makes_result(fold) || compact_stride_bytes_ == 0;
+  const bool place_is_known =
+      makes_result(fold) || (compact_stride_bytes_ == 0 && !fold.is_domain_sum());
   const std::span room = place_is_known
                              ? writer.room_for(output_of(fold, most_bytes), piece_bytes(piece))
                              : writer.scratch(most_bytes);
   const auto bytes = operands.combine(sum::TimedWork::kFold, reduction,
                                       operation().piece(piece).count, form, room);
   if (!bytes) return operands.lacks_input() ? std::nullopt : fail_fold();
+  if (fold.is_domain_sum()) return put_domain_sum(fold, room.first(*bytes), writer);
   const std::span out = output_of(fold, *bytes);
   if (Seal* seal = seal_of(fold)) {
     *seal = writer.put_sealed(room.first(*bytes), out.data());
@@ -205,6 +233,14 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspac
     writer.put(room.first(*bytes), out.data());
   }
   return bytes;
+}
+
+uint32_t OpState::put_domain_sum(const Fold& fold, ByteView made, const PayloadWriter& writer) {
+  if (made.size() > engine::domain_sum_bytes(operation(), local_ranks())) return 0;
+  const Address place = domain_sum(fold, fold.domain);
+  memory_.map_pages(place, made.size(), Nearby::kMorePayloads);
+  writer.put(made, memory_.at(place, made.size()).data());
+  return made.size();
 }
 
 uint32_t OpState::gather(uint32_t piece, std::span<std::byte> out) {
@@ -235,6 +271,12 @@ Address OpState::partial(uint32_t position, uint32_t side, uint64_t bytes) const
   return bytes <= compact_stride_bytes_ && bytes > 0
              ? compact_partials_ + index * compact_stride_bytes_
              : partials_ + index * stride_bytes_;
+}
+
+Address OpState::domain_sum(const Fold& fold, uint32_t domain) const {
+  return memory_.slot(seq()).domain_sums +
+         domain_sums_bytes(info_, operation()) / engine::kMostDomains * domain +
+         engine::domain_sum_bytes(operation(), local_ranks()) * engine::DomainBoard::place_of(fold);
 }
 
 Address OpState::result(uint32_t piece) const {

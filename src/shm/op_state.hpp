@@ -15,6 +15,9 @@ uint64_t partial_stride_bytes(const CommInfo& info, const protocol::Operation& o
 uint64_t compact_stride_bytes(const CommFile& file, const CommInfo& info,
                               const protocol::Operation& operation);
 
+// For all that a DomainBoard can hold.
+uint64_t domain_sums_bytes(const CommInfo& info, const protocol::Operation& operation);
+
 // An open operation in shared memory: where each piece lies, and how to fold it.
 class OpState final : public engine::OpView {
  public:
@@ -29,6 +32,10 @@ class OpState final : public engine::OpView {
   }
   bool is_staged(uint32_t ticket) const override {
     return memory_.entry(seq(), ticket).input.area == Address::kBlocks;
+  }
+  uint32_t domain_of(uint32_t ticket) const override { return memory_.entry(seq(), ticket).domain; }
+  uint32_t own_domain() const {
+    return memory_.local_process(info_.layout->local_index(info_.rank))->domain();
   }
   // Why this operation can never complete, if any of the node's threads has found out.
   const std::optional<protocol::Complaint>& complaint();
@@ -57,10 +64,14 @@ class OpState final : public engine::OpView {
   uint64_t offset_of(uint32_t piece) const {
     return (operation().piece(piece).first - operation().first) * element_bytes_;
   }
+  Address domain_sum(const protocol::Fold& fold, uint32_t domain) const;
+  uint32_t put_domain_sum(const protocol::Fold& fold, ByteView made, const PayloadWriter& writer);
   bool makes_result(const protocol::Fold& fold) const;
   // Null unless the fold's output may be sent.
   Seal* seal_of(const protocol::Fold& fold);
+  void map_inputs(const protocol::Fold& fold);
   void map_pages(const protocol::Fold& fold);
+  void list_operands(const protocol::Fold& fold, OwnInput own, OperandList& operands);
   std::span<std::byte> output_of(const protocol::Fold& fold, uint64_t bytes);
   std::optional<uint32_t> copy_last_input(const protocol::Fold& fold, OperandList& operands);
   std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, Workspace& workspace);

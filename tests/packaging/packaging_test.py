@@ -152,10 +152,10 @@ class LibraryAlone(PackageTest):
         for name in "CHANGELOG.md CMakeLists.txt LICENSE cmake docs include packaging python src".split():
             (source / name).symlink_to(ROOT / name)
         known.mkdir()
-        for name in "libhwy", "libsodium", "libxxhash":
+        for name in "hwloc", "libhwy", "libsodium", "libxxhash":
             shutil.copy(self.output_of(run("pkg-config", "--path", name)).strip(), known)
         # Installed headers cannot be hidden, but broken ones can stand in front of them.
-        for name in "CLI/CLI.hpp", "hwloc.h", "mpfr.h", "nlohmann/json.hpp", "toml++/toml.h":
+        for name in "CLI/CLI.hpp", "mpfr.h", "nlohmann/json.hpp", "toml++/toml.h":
             (known / name).parent.mkdir(exist_ok=True)
             (known / name).write_text("#error only the tools may need this\n")
 

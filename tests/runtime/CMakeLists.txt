@@ -9,6 +9,7 @@ target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tool
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
 lc_test(shm SOURCES payloads_test.cpp private_memory_test.cpp read_trial_test.cpp LINKS lc_shm)
+lc_test(domains SOURCES domains_test.cpp LINKS lc_domains lc_test_support)
 lc_test(served SOURCES served_test.cpp LINKS lc_shm)
 lc_test(driver_lease SOURCES driver_lease_test.cpp
         LINKS lc_shm)
@@ -92,6 +93,13 @@ job_test(direct_reads.ragged_nodes 7 3 "DirectReads.*:Collectives.*:LocalComplet
 job_test(direct_reads.long_pieces 6 2 "DirectReads.*" ${direct} LATECOMER_PIECE_BYTES=500000)
 job_test(direct_reads.owner_lost 4 2 "DirectReadsOwner.*" ${direct})
 job_test(direct_reads.trials 2 1 "ReadTrials.*")
+foreach(nodes 1 2)
+  math(EXPR ranks "33 * ${nodes}")
+  add_test(NAME runtime.domain_folds_${nodes}
+           COMMAND latecomer_cli run -n ${ranks} --emulate-nodes ${nodes} --bind none --
+                   $<TARGET_FILE:${program}> --gtest_brief=1 --gtest_filter=DomainFolds.*)
+  set_tests_properties(runtime.domain_folds_${nodes} PROPERTIES LABELS runtime TIMEOUT 600 PROCESSORS 4)
+endforeach()
 job_test(io_threads 6 2 "IoThreads.*")
 set_tests_properties(runtime.io_threads PROPERTIES SKIP_REGULAR_EXPRESSION "SKIPPED")
 job_test(straggler 6 3 "*/Straggler.NeedNotComplete*" LATECOMER_PIECE_BYTES=16384)

@@ -129,6 +129,61 @@ TEST_F(DirectFolds, TheirPiecesCanBeRefetched) {
   expect_used(Mechanism::kTruncation);
 }
 
+// The ranks take two processors in turn, and hwloc is told that each has a memory of its own.
+class DomainFolds : public Packing {
+ protected:
+  static constexpr size_t kLongCount = 140'001;
+
+  static void SetUpTestSuite() {
+    cpu_set_t allowed{};
+    ::sched_getaffinity(0, sizeof allowed, &allowed);
+    int cpu = 0;
+    for (int skipped = std::stoi(std::getenv("RANK")) % 2;
+         !CPU_ISSET(cpu, &allowed) || skipped-- > 0;)
+      cpu = (cpu + 1) % CPU_SETSIZE;
+    cpu_set_t own{};
+    CPU_SET(cpu, &own);
+    ::sched_setaffinity(0, sizeof own, &own);
+    const testing::ScopedEnvironment environment{{"HWLOC_SYNTHETIC", "package:1024 [numa] pu:1"}};
+    world().barrier();
+    ::sched_setaffinity(0, sizeof allowed, &allowed);
+  }
+};
+
+TEST_F(DomainFolds, AddUpWhoeverIsLateOrAway) {
+  const std::vector<double> in = input_of(rank, kLongCount);
+  for (int call = 0; call < 3; ++call) {
+    std::vector<double> out(kLongCount);
+    if (call == 1 && rank == 3) std::this_thread::sleep_for(300ms);
+    lc_request* request = nullptr;
+    lc_iallreduce(comm.get(), in.data(), out.data(), kLongCount, LC_FLOAT64, LC_SUM, &request);
+    // One domain does not wait until the other has its result.
+    latecomer::Communicator other = world().dup();
+    if (call == 2 && rank % 2 == 1) other.barrier();
+    EXPECT_EQ(lc_wait(&request), LC_OK);
+    if (call == 2 && rank % 2 == 0) other.barrier();
+    EXPECT_EQ(first_difference(out, total_of(size, kLongCount)), "");
+  }
+  expect_used(Mechanism::kDomainFolds);
+}
+
+// A domain's sum is then truncated between nodes, and too long for its room on one.
+TEST_F(DomainFolds, KeepWhatCancelsBetweenDomains) {
+  std::vector<double> data = input_of(rank - 2, kLongCount);
+  if (rank < 2) std::ranges::fill(data, rank == 0 ? 0x1.23456789p150 : -0x1.23456789p150);
+  comm.allreduce(data, data);
+  EXPECT_EQ(first_difference(data, total_of(size - 2, kLongCount)), "");
+}
+
+TEST_F(DomainFolds, ServeOtherTypesAndOperations) {
+  std::vector<float> mean(2 * kLongCount, static_cast<float>(rank));
+  comm.allreduce(mean, mean, LC_AVG);
+  EXPECT_EQ(std::ranges::count(mean, (size - 1) / 2.0F), mean.size());
+  std::vector<int32_t> most(2 * kLongCount, rank);
+  comm.allreduce(most, most, LC_MAX);
+  EXPECT_EQ(std::ranges::count(most, size - 1), most.size());
+}
+
 TEST_F(Packing, ZerosCostLittleMoreThanHeaders) {
   std::vector<double> data(kCount);
   data[rank] = -0.0;

@@ -1,5 +1,3 @@
-pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc)
-
 lc_component(launch
   SOURCES binding.cpp exit_statuses.cpp reaper.cpp launcher.cpp mpi_variables.cpp output_relay.cpp
           pmi_server.cpp child_process.cpp process_table.cpp rank_environment.cpp

@@ -27,6 +27,7 @@ enum class Mechanism : uint8_t {
   kZeroPacking,
   kStraightReports,
   kMergedMessages,
+  kDomainFolds,
   kIoThreads,
   kStripes,
   kRankTakes,
@@ -38,8 +39,8 @@ enum class Mechanism : uint8_t {
 inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
     "early-folds",       "direct-folds", "late-relief",       "slow-relief",      "sums-ahead",
     "joining-at-root",   "butterfly",    "straggler-as-root", "straggler-claims", "truncation",
-    "slow-link-packing", "zero-packing", "straight-reports",  "merged-messages",  "io-threads",
-    "stripes",           "rank-takes",   "direct-reads",      "read-trials",
+    "slow-link-packing", "zero-packing", "straight-reports",  "merged-messages",  "domain-folds",
+    "io-threads",        "stripes",      "rank-takes",        "direct-reads",     "read-trials",
 });
 
 // A bit for each Mechanism.

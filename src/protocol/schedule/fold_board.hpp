@@ -35,12 +35,18 @@ struct FoldedPiece {
 };
 
 struct Fold {
+  static constexpr uint8_t kAllDomains = UINT8_MAX;
+
   uint32_t position;
   FoldedPiece before;
   uint32_t inputs;  // To be held afterwards.
   bool final;
   bool direct = false;  // By a rank whose input is not in the node's memory for this piece.
+  // See engine/domain_board.hpp. With a `domain`, this is only the sum of that one's new inputs.
+  bool divided = false;
+  uint8_t domain = kAllDomains;
 
+  bool is_domain_sum() const { return domain != kAllDomains; }
   uint32_t output_side() const { return 1 - before.side; }
 };
 

@@ -1,0 +1,58 @@
+#include "runtime/domains.hpp"
+
+#include <hwloc.h>
+#include <hwloc/glibc-sched.h>
+
+#include <memory>
+#include <set>
+
+#include "base/error.hpp"
+#include "engine/domain_board.hpp"
+
+namespace lc::runtime {
+namespace {
+
+using Topology = std::unique_ptr<hwloc_topology, void (*)(hwloc_topology_t)>;
+
+Topology load_topology() {
+  hwloc_topology_t raw = nullptr;
+  if (hwloc_topology_init(&raw) != 0) throw_errno(LC_ERR_RESOURCE, "start hwloc");
+  Topology topology(raw, hwloc_topology_destroy);
+  // The other ranks may be in control groups of their own.
+  hwloc_topology_set_flags(
+      raw, HWLOC_TOPOLOGY_FLAG_INCLUDE_DISALLOWED | HWLOC_TOPOLOGY_FLAG_DONT_CHANGE_BINDING);
+  if (hwloc_topology_load(raw) != 0) throw_errno(LC_ERR_RESOURCE, "read this machine's topology");
+  return topology;
+}
+
+hwloc_obj_t smallest_part_with(hwloc_topology_t topology, const cpu_set_t& cpus) {
+  const std::unique_ptr<hwloc_bitmap_s, void (*)(hwloc_bitmap_t)> set(hwloc_bitmap_alloc(),
+                                                                      hwloc_bitmap_free);
+  if (!set) throw std::bad_alloc();
+  hwloc_cpuset_from_glibc_sched_affinity(topology, set.get(), &cpus, sizeof cpus);
+  hwloc_obj_t part = hwloc_get_obj_covering_cpuset(topology, set.get());
+  return part ? part : hwloc_get_root_obj(topology);
+}
+
+}  // namespace
+
+std::vector<uint32_t> find_domains(std::span<const cpu_set_t> cpus_of_ranks) {
+  const Topology topology = load_topology();
+  std::vector<hwloc_obj_t> parts;
+  for (const cpu_set_t& cpus : cpus_of_ranks) {
+    hwloc_obj_t part = smallest_part_with(topology.get(), cpus);
+    while (part->parent && part->type != HWLOC_OBJ_L3CACHE && part->memory_arity == 0)
+      part = part->parent;
+    parts.push_back(part);
+  }
+  const size_t most = std::max<size_t>(parts.size() / engine::kLeastDomainRanks, 1);
+  for (int depth = hwloc_topology_get_depth(topology.get());
+       std::set(parts.begin(), parts.end()).size() > most; --depth) {
+    for (hwloc_obj_t& part : parts) part = part->depth == depth ? part->parent : part;
+  }
+  std::vector<uint64_t> labels(parts.size());
+  std::ranges::transform(parts, labels.begin(), &hwloc_obj::gp_index);
+  return engine::number_domains(labels);
+}
+
+}  // namespace lc::runtime
