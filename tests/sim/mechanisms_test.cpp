@@ -18,6 +18,12 @@ Scenario job_for(Mechanism mechanism) {
       scenario = small_job("calm", 32);
       scenario.play.buffers = workload::Buffers::kPrivate;
       break;
+    case Mechanism::kDomainFolds:
+      scenario = small_job("one-late", 128, 32);
+      scenario.machine.host.cores = 32;
+      scenario.machine.host.memory_domains = 2;
+      scenario.machine.host.remote_memory = {100};
+      break;
     case Mechanism::kSlowRelief:
       scenario = small_job("slow-link", 256);
       break;

@@ -26,6 +26,7 @@ lc_component(sim
     node/sim_memory.cpp
     node/sim_op.cpp
     node/sim_ranks.cpp
+    node/sim_ranks_claiming.cpp
     node/sim_ranks_computing.cpp
     node/sim_ranks_waiting.cpp
     node/victim.cpp

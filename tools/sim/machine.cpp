@@ -29,10 +29,13 @@ constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
                                                         "host.core_copy_gbyte",
                                                         "host.node_memory_gbyte",
                                                         "host.common_memory_gbyte",
+                                                        "host.memory_domains",
+                                                        "host.remote_memory_gbyte",
                                                         "host.message_cpu_us",
                                                         "host.byte_cpu_ns",
                                                         "host.checksum_gbyte",
                                                         "host.shared_memory_latency_us",
+                                                        "host.contended_update_us",
                                                         "host.wake_us",
                                                         "host.jitter_us",
                                                         "fabric.path_gbit",
@@ -143,9 +146,15 @@ HostFigures read_host(const KeyFile& keys, Rate link) {
   }
   if (keys.has("host.common_memory_gbyte"))
     host.common_memory = {keys.number("host.common_memory_gbyte", kSlowest, kFastest)};
+  if (keys.has("host.memory_domains") || keys.has("host.remote_memory_gbyte")) {
+    host.memory_domains = keys.integer("host.memory_domains", 1, host.cores);
+    host.remote_memory = {keys.number("host.remote_memory_gbyte", kSlowest, kFastest)};
+  }
   host.message_cpu = keys.time("host.message_cpu_us");
   if (keys.has("host.byte_cpu_ns")) host.byte_cpu_ns = keys.number("host.byte_cpu_ns", 0, 1e3);
   host.shared_memory_latency = keys.time("host.shared_memory_latency_us");
+  if (keys.has("host.contended_update_us"))
+    host.contended_update = keys.time("host.contended_update_us");
   host.wake = time_or_zero(keys, "host.wake_us");
   host.wake_cpu = time_or_zero(keys, "host.wake_cpu_us");
   host.stalls = read_stalls(keys, "machine");

@@ -90,13 +90,17 @@ struct HostFigures {
   // and 23 while all three did; with the 23 alone the model overstated a gain. Off because real
   // nodes each have a memory. Set it for emulated ones. See journal/rig.md.
   std::optional<Rate> common_memory;
+  // Equal parts of the node, with consecutive ranks, and all that can cross between them.
+  uint32_t memory_domains = 1;
+  Rate remote_memory;
   Duration message_cpu{0};
   double byte_cpu_ns = 0;  // Like message_cpu, for each byte of a message.
   double checksum_ns = 0;  // For each byte of a payload.
   Duration shared_memory_latency{0};
-  Duration wake{0};      // Of a thread that has gone to sleep.
-  Duration jitter{0};    // The mean of an exponential delay added to each rank's compute.
-  Duration wake_cpu{0};  // The core time that it takes to sleep and be woken.
+  Duration contended_update{40};  // See host/contention.hpp. As measured on a virtual EPYC.
+  Duration wake{0};               // Of a thread that has gone to sleep.
+  Duration jitter{0};             // The mean of an exponential delay added to each rank's compute.
+  Duration wake_cpu{0};           // The core time that it takes to sleep and be woken.
   std::vector<StallRate> stalls;
   // Charges the packets to the cores. Without it, the model had the fixed grid with a late rank
   // 152% slower than measured on 32 virtual machines. Off because a card with offloads does that

@@ -40,20 +40,27 @@ class Cores {
   // A thread has been woken, which takes time from others only if the cores are time-shared.
   void note_wake_up();
 
-  // The memory serves cores and card in turn. Returns when it is done with these bytes.
-  Time use_memory(uint64_t bytes) {
-    const auto use = [&](Time& free_at, Rate rate) {
-      return free_at = std::max(free_at, world_.now()) + rate.time_for(bytes);
+  // The memory serves cores and card in turn. Returns when it is done with these bytes. Those that
+  // are not `nearby` lie in any domain.
+  Time use_memory(uint64_t bytes, uint64_t nearby_bytes = 0) {
+    const auto use = [&](Time& free_at, Rate rate, double some_bytes) {
+      return free_at = std::max(free_at, world_.now()) + rate.time_for(some_bytes);
     };
-    const Time own = use(memory_free_at_, world_.host.memory);
-    const std::optional<Rate>& common = world_.host.common_memory;
-    return common ? std::max(own, use(world_.common_memory_free_at, *common)) : own;
+    const HostFigures& host = world_.host;
+    Time end = use(memory_free_at_, host.memory, bytes);
+    if (host.memory_domains > 1 && nearby_bytes < bytes) {
+      const double remote_bytes = (bytes - nearby_bytes) * (1 - 1.0 / host.memory_domains);
+      end = std::max(end, use(remote_memory_free_at_, host.remote_memory, remote_bytes));
+    }
+    if (!host.common_memory) return end;
+    return std::max(end, use(world_.common_memory_free_at, *host.common_memory, bytes));
   }
 
   // These two are for cores that are not time-shared, and return when the work ends.
   Time spend(Time start, Stage stage, Effort effort) {
     Time end = stalls_.finish(start, effort.core);
-    if (effort.memory_bytes > 0) end = std::max(end, use_memory(effort.memory_bytes));
+    if (effort.memory_bytes > 0)
+      end = std::max(end, use_memory(effort.memory_bytes, effort.nearby_bytes));
     count(stage, end - start);
     return end;
   }
@@ -89,6 +96,7 @@ class Cores {
   bool shared_;
   Duration spin_;
   Time memory_free_at_{0};
+  Time remote_memory_free_at_{0};
   Stalls stalls_;
   std::unique_ptr<SharedCores> shared_cores_;
   Pool<Running> running_;

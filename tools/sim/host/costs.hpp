@@ -10,9 +10,10 @@ namespace lc::sim {
 struct Effort {
   Duration core{0};
   uint64_t memory_bytes = 0;  // Read and written.
+  uint64_t nearby_bytes = 0;  // Of those, the ones that are known to lie in the core's own domain.
 
   Effort operator+(Effort more) const {
-    return {core + more.core, memory_bytes + more.memory_bytes};
+    return {core + more.core, memory_bytes + more.memory_bytes, nearby_bytes + more.nearby_bytes};
   }
 };
 

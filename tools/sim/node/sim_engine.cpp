@@ -74,7 +74,7 @@ void SimEngine::wake_engine(uint32_t number) {
 
 bool SimEngine::run_task() { return start_work(node_.memory.claim_task_of(number_)); }
 
-bool SimEngine::fold_final(Seq /*last*/) { return start_work(node_.memory.claim_final()); }
+bool SimEngine::fold_final(Seq /*last*/) { return start_work(node_.memory.claim_for_engine()); }
 
 Payload SimEngine::pack(const Payload& doubles) { return node_.memory.pack(doubles, packing_); }
 

@@ -16,11 +16,27 @@ using protocol::Payload;
 using sum::Form;
 using TaskKind = protocol::ReduceTask::Kind;
 
+namespace {
+
+// As runtime/domains.hpp finds them on such a machine.
+std::vector<uint32_t> domains_of(const HostFigures& host, uint32_t local_ranks) {
+  if (!engine::may_have_domains(local_ranks)) return {};
+  const uint32_t parts = std::min(host.memory_domains, local_ranks / engine::kLeastDomainRanks);
+  std::vector<uint64_t> labels(local_ranks);
+  for (uint32_t index = 0; index < local_ranks; ++index)
+    labels[index] = index * parts / local_ranks;
+  const std::vector<uint32_t> domains = engine::number_domains(labels);
+  return domains.back() > 0 ? domains : std::vector<uint32_t>();
+}
+
+}  // namespace
+
 SimMemory::SimMemory(World& world, Node& node)
     : tasks_(world.engines),
       world_(world),
       node_(node),
       halo_bundles_(engine::team_count(world.layout.ranks_on(node.id).size())),
+      domains_(domains_of(world.host, world.layout.ranks_on(node.id).size())),
       outputs_are_news_(world.scenario.play.buffers != workload::Buffers::kShared ||
                         world.scenario.play.completion == workload::Completion::kLocal),
       early_fold_delay_(world.scenario.choices.early_fold_delay.value_or(
@@ -39,7 +55,8 @@ uint32_t SimMemory::enter(Seq seq, Rank rank, Duration stride) {
     opened_ = seq;
     if (node_.id == 0 && operation.is_bulk()) world_.outcome.plan = operation.plan;
   }
-  return op_state(seq).enter(rank, stride);
+  return op_state(seq).enter(rank, has_domains() ? domains_[world_.layout.local_index(rank)] : 0,
+                             stride);
 }
 
 void SimMemory::set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed) {
@@ -131,12 +148,34 @@ std::optional<Work> SimMemory::claim_final() {
   return std::nullopt;
 }
 
+std::optional<Work> SimMemory::claim_domain_sum(uint32_t local_index) {
+  for (const auto& open : uncommitted()) {
+    engine::DomainBoard* board = open->domain_board();
+    const auto sum = board ? board->claim_own(domains_[local_index]) : std::nullopt;
+    if (!sum) continue;
+    Work work = prepare(*open, *sum);
+    // Unless the machine's domains have too few ranks, and several are taken together.
+    if (domains_.back() + 1 >= world_.host.memory_domains)
+      work.effort.nearby_bytes = work.effort.memory_bytes;
+    return work;
+  }
+  return std::nullopt;
+}
+
+std::optional<Work> SimMemory::claim_for_engine() {
+  for (const auto& open : uncommitted()) {
+    engine::DomainBoard* board = open->domain_board();
+    if (const auto sum = board ? board->claim_any() : std::nullopt) return prepare(*open, *sum);
+  }
+  return claim_final();
+}
+
 std::optional<Work> SimMemory::claim_early() {
   Time due = kNever;
   for (const auto& open : uncommitted()) {
     if (const auto fold = open->claim_early(world_.now(), early_fold_delay_))
       return prepare(*open, *fold);
-    due = std::min(due, open->early_due(early_fold_delay_));
+    due = std::min({due, open->early_due(early_fold_delay_), open->neglect_due(early_fold_delay_)});
   }
   early_due_ = due;
   return std::nullopt;
@@ -146,6 +185,11 @@ Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
   Work work{op_state.seq(), op_state.order().piece_at(fold.position), fold};
   work.start = world_.now();
   if (op_state.role == Role::kHalo) return work;
+  if (op_state.divide(fold)) {
+    work.only_divides = true;
+    early_due_ = {};
+    return work;
+  }
   if (fold.before.ahead) {
     const Payload last = world_.values.input(op_state.piece(work.piece), op_state.entered.back());
     work.output = last;
@@ -154,13 +198,36 @@ Work SimMemory::prepare(SimOp& op_state, const Fold& fold) {
     return work;
   }
   const Addend before{op_state.partials[fold.position], Form::kPartial, fold.before.inputs};
-  combine(work, {&before, before.ranks > 0 ? 1U : 0U},
-          std::span(op_state.entered).subspan(before.ranks, fold.inputs - before.ranks),
-          fold.final && node_.engines.empty() ? Form::kRaw : Form::kPartial,
-          op_state.truncation(node_.ledger, fold));
+  const Form form = fold.final && node_.engines.empty() ? Form::kRaw : Form::kPartial;
+  if (fold.divided) {
+    prepare_divided(work, op_state, fold, form);
+  } else {
+    combine(work, {&before, before.ranks > 0 ? 1U : 0U},
+            std::span(op_state.entered).subspan(before.ranks, fold.inputs - before.ranks), form,
+            op_state.truncation(node_.ledger, fold));
+  }
   if (op_state.scheduled() && op_state.concerns_engine(fold))
     work.effort = work.effort + sealing(work.output->bytes);
   return work;
+}
+
+void SimMemory::prepare_divided(Work& work, SimOp& op_state, const Fold& fold, Form form) {
+  std::vector<Rank> ranks;
+  std::array<uint32_t, engine::kMostDomains> summed{};
+  for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
+    op_state.reads_input(fold, ticket) ? ranks.push_back(op_state.entered[ticket])
+                                       : void(++summed[op_state.domain_of(ticket)]);
+  }
+  const sum::Truncation truncation = op_state.truncation(node_.ledger, fold);
+  if (fold.is_domain_sum()) return combine(work, {}, ranks, Form::kPartial, truncation);
+  std::vector<Addend> addends;
+  if (fold.before.inputs > 0)
+    addends.push_back({op_state.partials[fold.position], Form::kPartial, fold.before.inputs});
+  for (uint32_t domain = 0; domain < summed.size(); ++domain) {
+    if (summed[domain] > 0)
+      addends.push_back({op_state.domain_sum(fold, domain), Form::kPartial, summed[domain]});
+  }
+  combine(work, addends, ranks, form, truncation);
 }
 
 void SimMemory::combine(Work& work, std::span<const Addend> addends, std::span<const Rank> ranks,
@@ -198,11 +265,16 @@ std::optional<Work> SimMemory::publish(Work work) {
     return std::nullopt;
   }
   const Fold& fold = std::get<Fold>(work.what);
+  if (work.only_divides) {
+    node_.ranks.wake(engine::wakes_all_domains(fold.position) ? SimRanks::kAll : 1);
+    return std::nullopt;
+  }
   SimOp& open = op_state(work.seq);
   if (!fold.final) early_due_ = {};
   if (const auto next = open.publish(fold, std::move(work.output))) return prepare(open, *next);
   if (open.concerns_engine(fold)) node_.wake_engines();
-  if (fold.final && node_.engines.empty()) finish_alone(open, fold.position);
+  if (fold.final && !fold.is_domain_sum() && node_.engines.empty())
+    finish_alone(open, fold.position);
   return std::nullopt;
 }
 

@@ -35,6 +35,7 @@ struct Work {
   protocol::Payload output;
   Effort effort;
   Time start;
+  bool only_divides = false;  // The fold has been left to the domains.
 
   Stage stage() const {
     return std::array{Stage::kFold, Stage::kSum, Stage::kMessageCpu}[what.index()];
@@ -84,6 +85,9 @@ class SimMemory final : public engine::NodeMemory {
   std::optional<Work> claim_staying_take() { return claim_take(engine::TakeOrder::kStaying); }
   std::optional<Work> claim_take_of(uint32_t engine, engine::TakeOrder order);
   std::optional<Work> claim_final();
+  bool has_domains() const { return !domains_.empty(); }
+  std::optional<Work> claim_domain_sum(uint32_t local_index);
+  std::optional<Work> claim_for_engine();
   std::optional<Work> claim_early();
   Work prepare(SimOp& op_state, const protocol::Fold& fold);
   // When an early fold may turn up without anything else happening.
@@ -123,6 +127,7 @@ class SimMemory final : public engine::NodeMemory {
   std::span<const std::unique_ptr<SimOp>> uncommitted() const {
     return std::span(op_states_).subspan(committed_ - completed_);
   }
+  void prepare_divided(Work& work, SimOp& op_state, const protocol::Fold& fold, sum::Form form);
   void combine(Work& work, std::span<const protocol::Addend> addends, std::span<const Rank> ranks,
                sum::Form form, sum::Truncation truncation);
   void finish_alone(SimOp& op_state, uint32_t position);
@@ -131,6 +136,7 @@ class SimMemory final : public engine::NodeMemory {
   World& world_;
   Node& node_;
   std::vector<engine::HaloBundles> halo_bundles_;  // By team.
+  std::vector<uint32_t> domains_;                  // By local index, if there are several.
   std::vector<std::unique_ptr<SimOp>> op_states_;  // Until every rank has finished with them.
   protocol::Shapes call_shapes_{};                 // Of the call that was opened last.
   Seq opened_ = 0;

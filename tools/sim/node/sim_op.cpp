@@ -30,17 +30,26 @@ SimOp::SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
   entries_.reserve(local_ranks());
 }
 
-uint32_t SimOp::enter(Rank rank, Duration stride) {
+uint32_t SimOp::enter(Rank rank, uint32_t domain, Duration stride) {
+  if (domain > 0 && !domains_ && engine::domain_sum_bytes(operation(), local_ranks()) > 0) {
+    domains_ = std::make_unique<Domains>();
+    use(domains_->board);
+  }
   entered.push_back(rank);
-  entries_.push_back({world_.now(), stride});
+  entries_.push_back({world_.now(), stride, domain});
   return entered.size() - 1;
 }
 
 std::optional<Fold> SimOp::publish(const Fold& fold, Payload output) {
   const uint32_t bytes = output ? output->bytes : 0;
+  if (fold.is_domain_sum()) {
+    domain_sum(fold, fold.domain) = std::move(output);
+    const bool fits = bytes <= engine::domain_sum_bytes(operation(), local_ranks());
+    return OpView::publish(fold, fits ? bytes : 0);
+  }
   partials[fold.position] = std::move(output);
   reconsider(fold, world_.now());
-  return board().publish(fold, bytes);
+  return OpView::publish(fold, bytes);
 }
 
 void SimOp::store_piece(uint32_t index, const Payload& payload) {

@@ -27,10 +27,11 @@ class SimOp final : FoldCells, public engine::OpView {
   uint32_t ready_pieces(uint32_t ticket) const override { return entries_[ticket].ready_pieces; }
   uint32_t passed_pieces(uint32_t ticket) const override { return entries_[ticket].passed_pieces; }
   bool is_staged(uint32_t /*ticket*/) const override { return copies_in; }
+  uint32_t domain_of(uint32_t ticket) const override { return entries_[ticket].domain; }
 
   PieceId piece(uint32_t index) const { return {step, world_.program[seq()], operation(), index}; }
 
-  uint32_t enter(Rank rank, Duration stride);
+  uint32_t enter(Rank rank, uint32_t domain, Duration stride);
   void set_ready(uint32_t ticket, uint32_t ready, uint32_t passed) {
     entries_[ticket].ready_pieces = ready;
     entries_[ticket].passed_pieces = passed;
@@ -41,6 +42,9 @@ class SimOp final : FoldCells, public engine::OpView {
     return arrivals;
   }
   std::optional<protocol::Fold> publish(const protocol::Fold& fold, protocol::Payload output);
+  protocol::Payload& domain_sum(const protocol::Fold& fold, uint32_t domain) {
+    return domains_->sums[engine::DomainBoard::place_of(fold)][domain];
+  }
 
   void store_piece(uint32_t index, const protocol::Payload& payload);
   void store_small(ByteView result);
@@ -65,9 +69,16 @@ class SimOp final : FoldCells, public engine::OpView {
   struct Entry {
     Time entered;
     Duration stride;
+    uint32_t domain;
     Duration excused{0};
     uint32_t ready_pieces = 0;
     uint32_t passed_pieces = 0;
+  };
+
+  struct Domains {
+    engine::DomainBoard board{};
+    std::array<std::array<protocol::Payload, engine::kMostDomains>, engine::DomainBoard::kPlaces>
+        sums;
   };
 
   void note_result(uint32_t index, ByteView values, Exactness exactness);
@@ -75,6 +86,7 @@ class SimOp final : FoldCells, public engine::OpView {
   World& world_;
   NodeId node_;
   std::vector<Entry> entries_;  // By ticket.
+  std::unique_ptr<Domains> domains_;
 
   std::vector<bool> stored_;
   uint32_t pieces_stored_ = 0;

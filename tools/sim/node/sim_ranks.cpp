@@ -7,7 +7,8 @@
 
 namespace lc::sim {
 
-SimRanks::SimRanks(World& world, Node& node) : world_(world), node_(node) {
+SimRanks::SimRanks(World& world, Node& node)
+    : world_(world), node_(node), contention_(world.host, world.layout.ranks_on(node.id).size()) {
   members_.reserve(world.layout.ranks_on(node.id).size());
   for (const Rank rank : world.layout.ranks_on(node.id)) members_.push_back({rank});
   idle_ = members_.size();
@@ -48,48 +49,6 @@ bool SimRanks::offer(void (SimRanks::*starter)(Member&)) {
     (this->*starter)(member);
   }
   return std::ranges::none_of(hosts(), [&](const Member& member) { return is_held(member); });
-}
-
-void SimRanks::offer(engine::WorkKind work_kind) {
-  const SimMemory& memory = node_.memory;
-  switch (work_kind) {
-    case engine::WorkKind::kOnwardTake:
-      if (memory.has_takes()) offer_work(work_kind, &SimMemory::claim_onward_take);
-      return;
-    case engine::WorkKind::kStayingTake:
-      if (memory.has_takes()) offer_work(work_kind, &SimMemory::claim_staying_take);
-      return;
-    case engine::WorkKind::kTask:
-      if (memory.has_tasks()) offer_work(work_kind, &SimMemory::claim_task);
-      return;
-    case engine::WorkKind::kFinalFold:
-      if (memory.may_have_finals()) offer_work(work_kind, &SimMemory::claim_final);
-      return;
-    case engine::WorkKind::kEarlyFold:
-      if (memory.early_due() <= world_.now()) offer_work(work_kind, &SimMemory::claim_early);
-      return;
-    case engine::WorkKind::kCopyResult:
-      if (copies_due_) copies_due_ = !offer(&SimRanks::start_copy_out);
-  }
-}
-
-void SimRanks::offer_work(engine::WorkKind work_kind, std::optional<Work> (SimMemory::*claim)()) {
-  while (Member* worker = find_worker(work_kind)) {
-    std::optional<Work> work = (node_.memory.*claim)();
-    if (!work) return;
-    start_work(*worker, std::move(*work));
-  }
-}
-
-// Those that drive come last, since any other sees new work while they are still in their turns.
-SimRanks::Member* SimRanks::find_worker(engine::WorkKind work_kind) {
-  if (idle_ == asleep_ || !node_.cores.any_free()) return nullptr;
-  for (Member& member : members_ | std::views::reverse) {
-    if (member.activity != Activity::kNone || member.asleep) continue;
-    const bool fills_in = &member != between_turns_ && engine::suits_idle_driver(work_kind);
-    if (!is_held(member) && (fills_in || !is_spared(member))) return &member;
-  }
-  return nullptr;
 }
 
 void SimRanks::set_alarm() {
@@ -146,10 +105,12 @@ void SimRanks::start_own(Member& member) {
   } else if (has_part_work(member)) {
     start_part_work(member);
   } else if (member.finished < std::min(member.posted, node_.memory.committed())) {
+    queue_to_return(member);
     if (member.finished == member.delivered) return start_delivery(member, Activity::kReturn);
     start(member, Activity::kReturn, Stage::kCopy, {}, 1);
   } else if (may_post(member)) {
     const bool halo = world_.program[member.posted + 1].role == Role::kHalo;
+    queue_to_post(member, halo);
     // Claiming room in a bundle may move a cache line for each block.
     start(member, Activity::kPost, Stage::kCopy, halo ? halo_copy() + halo_sealing() : Effort{},
           halo ? 1 + workload::NeighbourGrid::kDirections : 1);
@@ -197,8 +158,8 @@ void SimRanks::start_work(Member& member, Work work) {
 
 void SimRanks::start(Member& member, Activity activity, Stage stage, Effort effort, int handoffs) {
   const Duration handing_off = handoffs * world_.host.shared_memory_latency;
-  const Time begin =
-      std::max(world_.now(), member.until) + std::max(handing_off, bookkeeping(activity));
+  const Time begin = std::max(world_.now(), member.until) +
+                     std::max(handing_off, bookkeeping(activity)) + std::exchange(member.delay, {});
   if (member.may_drive) set_driving(member, false);
   --idle_;
   node_.cores.take();
@@ -265,8 +226,9 @@ void SimRanks::start_staging(Member& member) {
     const bool is_sent = member.ticket + 1 == members_.size() &&
                          (op_state.passes_through() || op_state.board().went_ahead(position));
     const uint64_t sent_bytes = is_sent ? op_state.operation().bytes() / op_state.piece_count() : 0;
-    return start(member, Activity::kCopyIn, Stage::kCopy,
-                 copy_of(op_state, 1) + node_.memory.sealing(sent_bytes), 0);
+    Effort effort = copy_of(op_state, 1) + node_.memory.sealing(sent_bytes);
+    effort.nearby_bytes = effort.memory_bytes;
+    return start(member, Activity::kCopyIn, Stage::kCopy, effort, 0);
   }
   start_work(member, node_.memory.prepare(op_state, *fold));
   member.direct_folds_resume =

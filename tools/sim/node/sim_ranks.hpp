@@ -9,6 +9,7 @@
 
 #include "engine/rules.hpp"
 #include "engine/staging_order.hpp"
+#include "sim/host/contention.hpp"
 #include "sim/node/sim_memory.hpp"
 
 namespace lc::sim {
@@ -80,7 +81,8 @@ class SimRanks {
     bool may_drive = false;  // Its engine, in its latest wait.
     bool driving = false;    // It is renewing the lease.
     Time since{0};
-    Time until{0};  // The end of its activity, of the last one, or of its waking.
+    Time until{0};      // The end of its activity, of the last one, or of its waking.
+    Duration delay{0};  // Before its next activity, by contention.
     Time woken{0};
     Time last_entered{0};
     Seq posted = 0;
@@ -130,6 +132,12 @@ class SimRanks {
   void offer(engine::WorkKind work_kind);
   Member* find_worker(engine::WorkKind work_kind);
   void offer_work(engine::WorkKind work_kind, std::optional<Work> (SimMemory::*claim)());
+  void offer_domain_sums();
+  void start_domain_sum(Member& member);
+  void queue_for(Member& member, Contention::Word word, uint32_t number, uint32_t updates);
+  void queue_for_claim(Member& member, const Work& work);
+  void queue_to_post(Member& member, bool halo);
+  void queue_to_return(Member& member);
   void set_alarm();
 
   void leave_core(Member& member);
@@ -146,6 +154,7 @@ class SimRanks {
 
   World& world_;
   Node& node_;
+  Contention contention_;
   std::vector<Member> members_;
   uint32_t idle_ = 0;
   uint32_t waiting_ = 0;

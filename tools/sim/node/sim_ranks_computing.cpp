@@ -1,8 +1,25 @@
 // When a node's ranks are away from the library, at their own work.
 
+#include "base/hash.hpp"
+#include "protocol/recovery/membership.hpp"
 #include "sim/node/node.hpp"
 
 namespace lc::sim {
+
+namespace {
+
+// What a rank's watchdog takes of its computing from `start` for `time`. All nodes' rounds come
+// together, as far as their clocks agree. A rank that has partners also wakes for two heartbeats.
+Duration watchdog_time(NodeId node, uint32_t local_index, Time start, Duration time) {
+  constexpr Duration kRound = std::chrono::milliseconds(100);
+  constexpr Duration kWakeUp = std::chrono::microseconds(77);    // Measured, on a virtual Xeon.
+  constexpr Duration kClockSkew = std::chrono::milliseconds(2);  // Assumed, for NTP.
+  start += Duration(mix(node) % kClockSkew.count());
+  const int wake_ups = local_index < protocol::recovery::kHeartbeatRings ? 3 : 1;
+  return ((start + time) / kRound - start / kRound) * wake_ups * kWakeUp;
+}
+
+}  // namespace
 
 void SimRanks::start_compute(Member& member) {
   const uint32_t step = world_.program.step_of(member.delivered + 1);
@@ -49,6 +66,8 @@ void SimRanks::compute_for(Member& member, Duration time) {
   world_.note_activity(world_.now() + time);
   if (node_.cores.time_shared())
     return node_.cores.run_compute(time, [this, index] { on_done(index); });
+  if (world_.engine_costs.ranks.call > Duration::zero())
+    time += watchdog_time(node_.id, index, world_.now(), time);
   member.until = node_.cores.spend_on_compute(time);
   world_.events.schedule<&SimRanks::on_done>(node_.id, this, index,
                                              Leg{member.until, Stage::kCompute, node_.id});
