@@ -138,7 +138,7 @@ void CommMemory::prefetch_for_folding(Seq seq, uint32_t small_bytes) {
 
 void CommMemory::read(Address block, std::span<std::byte> out) {
   try {
-    copy_bytes(at(block, out.size()), out.data());
+    copy_lines(out.data(), at(block, out.size()), CachePath::kThroughCache);
   } catch (const Error&) {
     read_unmapped(block, out);
   }
