@@ -85,7 +85,10 @@ void TcpRails::handle_returned(JobRank from, Rail rail, Time sent_at) {
 
 void TcpRails::check(const TcpChannel& channel, Time now) {
   if (!channel.connected() || channel.relayed()) return;
-  LaneState& lane = peer(channel.id().peer).state_of(channel.id().lane);
+  Peer& other = peer(channel.id().peer);
+  LaneState& lane = other.state_of(channel.id().lane);
+  if (lane.timed_frames > 0 && other.shares.is_any_overdue(now))
+    express_.ping(channel.id().peer, now);
   if (lane.rail == rail_for(channel.id()) || now < lane.next_move) return;
   lane.next_move = now + kMovePeriod;
   dialer_.move(channel.id());
@@ -93,9 +96,6 @@ void TcpRails::check(const TcpChannel& channel, Time now) {
 
 // One train at most, so that a node whose card has died spends little on its many peers.
 void TcpRails::tick(Time now) {
-  for (const auto& [rank, each] : peers_) {
-    if (each.shares.is_any_overdue(now)) express_.ping(rank, now);
-  }
   const auto due = [](const auto& entry) {
     return entry.second.heard ? entry.second.shares.next_train() : kNever;
   };
