@@ -43,7 +43,9 @@ net::Rails choose_rails(Discovery& discovery, std::span<const JobRank> leaders, 
   const JobRank self = discovery.roster_so_far().self;
   for (size_t rail = 1; rail < settings.rails && self == 0; ++rail)
     warn_if_flawed(rail, all, obstacles[rail]);
-  return {self, std::move(all)};
+  const std::span<const uint32_t> node_of = discovery.roster_so_far().node_of;
+  return {self, std::move(all),
+          static_cast<uint32_t>(std::ranges::count(node_of.first(self), node_of[self]))};
 }
 
 }  // namespace lc::bootstrap

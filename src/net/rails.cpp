@@ -6,8 +6,10 @@
 
 namespace lc::net {
 
-Rails::Rails(JobRank self, std::vector<Ips> all)
-    : own_(all.at(self)), all_(std::make_shared<const std::vector<Ips>>(std::move(all))) {
+Rails::Rails(JobRank self, std::vector<Ips> all, uint32_t place)
+    : own_(all.at(self)),
+      place_(place),
+      all_(std::make_shared<const std::vector<Ips>>(std::move(all))) {
   for (Rail rail = 1; rail < kMaxRails; ++rail) {
     if (own_[rail] != 0) numbers_[count_++] = rail;
   }

@@ -22,10 +22,12 @@ class Rails {
 
   // Just one. Implicit, so that an address will do wherever rails are asked for.
   Rails(uint32_t ip = 0) : own_{ip} {}
-  // `all` is by job rank.
-  Rails(JobRank self, std::vector<Ips> all);
+  // `all` is by job rank. `place` is that of this process among its node's.
+  Rails(JobRank self, std::vector<Ips> all, uint32_t place = 0);
 
   uint32_t ip(Rail rail = 0) const { return own_[rail]; }
+  // For what can use only one card. A node's processes take turns, and so its engines do.
+  uint32_t ip_in_turn() const { return ip(numbers_[place_ % count_]); }
   // Those on which this process has a card.
   std::span<const Rail> own() const { return std::span(numbers_).first(count_); }
   bool are_several() const { return count_ > 1; }
@@ -44,6 +46,7 @@ class Rails {
   Ips own_;
   std::array<Rail, kMaxRails> numbers_{};
   Rail count_ = 1;
+  uint32_t place_ = 0;
   std::shared_ptr<const std::vector<Ips>> all_;
 };
 

@@ -26,7 +26,7 @@ std::unique_ptr<Transport> open_transport(const Settings& settings, const Rails&
                     "': write tcp[:CONGESTION_CONTROL], libfabric[:PROVIDER] or auto[:PROVIDER]");
   }
 #ifdef LATECOMER_HAS_LIBFABRIC
-  return fabric::open_transport(settings, rails, fabric::open_port(variant, rails.ip()));
+  return fabric::open_transport(settings, rails, fabric::open_port(variant, rails.ip_in_turn()));
 #else
   throw Error(LC_ERR_STARTUP, "this Latecomer was built without libfabric's headers");
 #endif
