@@ -12,8 +12,8 @@ namespace lc::net {
 // Authenticated datagrams between the processes of a job. They may be lost or reordered; strangers'
 // packets and replays are dropped. Never blocks. Used by one thread at a time.
 //
-// Each goes on every rail. The first to arrive counts, and the others are dropped as replays. So a
-// rail that dies costs no datagram, and nobody has to notice it first.
+// Each goes on every rail, unless one is named. The first to arrive counts, and the others are
+// dropped as replays. So a rail that dies costs no datagram, and nobody has to notice it first.
 class DatagramSocket {
  public:
   using Directory = std::function<Endpoint(JobRank)>;

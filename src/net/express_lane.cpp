@@ -39,14 +39,14 @@ bool ExpressLane::fits_packet(ByteView head, size_t packet_bytes) {
          std::max(kSharedPacketBytes, DatagramSocket::payload_bytes(packet_bytes));
 }
 
-bool ExpressLane::send_and_keep_copy(Time now, JobRank to, ByteView head) {
+bool ExpressLane::send_and_keep_copy(Time now, JobRank to, Rail rail, ByteView head) {
   const std::optional<DatagramCopies::Header> header = copies_.keep(now, to, head);
   if (!header) return false;
   numbered_packet_.clear();
   WireWriter out(numbered_packet_);
   out.put(kNumbered, *header);
   out.put_raw(head);
-  socket_.send(to, numbered_packet_);
+  socket_.send(to, numbered_packet_, rail);
   return true;
 }
 

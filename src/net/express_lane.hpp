@@ -32,8 +32,8 @@ class ExpressLane {
   void queue(JobRank to, ByteView head);
   // Whether the next would need no fragments, on a path known to carry IP packets of that length.
   static bool fits_packet(ByteView head, size_t packet_bytes = 0);
-  // Sends it at once, or returns false if it is to take the connection.
-  bool send_and_keep_copy(Time now, JobRank to, ByteView head);
+  // Sends it at once, on that rail alone, or returns false if it is to take the connection.
+  bool send_and_keep_copy(Time now, JobRank to, Rail rail, ByteView head);
   DatagramCopies& copies() { return copies_; }
   bool empty() const { return packets_used_ == 0; }
   // These two return whether any packet moved.

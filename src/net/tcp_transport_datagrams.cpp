@@ -21,7 +21,7 @@ bool TcpTransport::send_as_datagram(JobRank to, ByteView head) {
          (ExpressLane::fits_packet(head) ||
           (head.size() <= kMostDatagramBytes &&
            ExpressLane::fits_packet(head, control->packet_bytes()))) &&
-         express_.send_and_keep_copy(monotonic_now(), to, head);
+         express_.send_and_keep_copy(monotonic_now(), to, rail_for(control->id()), head);
 }
 
 void TcpTransport::send_copies(Time now) {
