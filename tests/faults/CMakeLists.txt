@@ -45,7 +45,7 @@ if(NOT LATECOMER_SANITIZE)
     list(APPEND on_request over_libfabric)
     drive_test(stripes --only striped_loss striped_loss_of_the_main_engine striped_brief_pauses
                striped_rejoin striped_until_a_shrink)
-    drive_test(rails_under_libfabric --only rail_fails_under_libfabric)
+    drive_test(rails_under_libfabric --only rail_fails_under_libfabric rail_of_a_striping_engine_fails)
   endif()
   drive_test(on_request --faults 9 --only ${on_request})
   drive_test(tcp_alone --only tcp_damaged_bytes tcp_one_reset tcp_all_reset tcp_silent_connections

@@ -91,3 +91,24 @@ class RailScenarios(Choices):
         self._with_rails(2)
         strike = self._add(StrikeRail(self._some_nodes(1), 1, self._random.choice(["dead", "switched_off"]), math.inf))
         self._add(Kill(self._rank_or_node()), strike.after_s + 1)
+
+    def rail_of_a_striping_engine_fails(self):
+        rail = self._with_rails(2)
+        self._set_sizes([3] * self._random.choice([2, 3]))
+        self._set_load(*self._random.choice(LOADS[:5] + LOADS[11:]))
+        self.plan.settings |= {"LATECOMER_TRANSPORT": "libfabric:net", "LATECOMER_ENGINES": "3"}
+        self._add(StrikeRail(self._some_nodes(1), rail, self._random.choice(["dead", "unplugged"]), math.inf))
+        self.plan.settle_s = 2.5
+
+    def rail_and_another_fail_on_two_nodes(self):
+        """Only a third node still reaches both."""
+        self._with_rails(2)
+        self._set_sizes([2] * self._random.choice([3, 4, 5]))
+        self._set_load(*self._random.choice(LOADS[:5] + LOADS[6:9]))
+        for rail, node in enumerate(self._random.sample(self._nodes, 2)):
+            self._add(StrikeRail([node], rail, "dead", 1.0), 1.0)
+
+    def rail_fails_among_resets_or_damage(self):
+        self._random.choice([self.tcp_all_reset, self.tcp_damaged_bytes])()
+        rail = self._with_rails(2)
+        self._add(StrikeRail(self._some_nodes(1), rail, self._random.choice(KINDS), 1.5))
