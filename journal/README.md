@@ -106,7 +106,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Is TCP's checksum enough?](checksums.md) | No: one changed byte gave a wrong sum. Every frame now has a 64-bit checksum, which costs 2 to 3%. |
 | [What if a path stalls?](bypass.md) | At first, copies went through a third node. The next page replaced that. |
 | [What if a connection breaks?](reconnecting.md) | It is made again, through a third node if need be. Dropping the copies saved a fifth of a step. |
-| [How does a node use several cards?](several-cards.md) | Streams move between them by dialling again, and datagrams go on all. Two links take about half the time of one. |
+| [How does a node use several cards?](several-cards.md) | Streams move between them by dialling again, and heartbeats go on all. Two slow links take about half the time of one. |
 | [What if a link slows behind a long queue?](own-queues.md) | Arriving data counts as a sign of life, and senders drain the queue. Evictions fell from 7 jobs in 8 to none. |
 | [How are faults told from congestion?](telling-faults-from-congestion.md) | Each dial is compared with a ping like it, and a node behind a queue speaks for itself. |
 | [What if paths take seconds to open?](cold-paths.md) | All paths get more time, except a line of neighbours that still notices a loss in 2 s. |

@@ -1,6 +1,7 @@
 # Several cards a node
 
-**Decision.** With `LATECOMER_RAILS`, each TCP lane has a home card, and a stream changes cards by dialling again. A dial goes on all cards at once, and so does every datagram.
+**Decision.** With `LATECOMER_RAILS`, each TCP lane has a home card, and a stream changes cards by dialling again. A dial goes on all cards at once, and so does every heartbeat.
+Over libfabric, a node's [engines](stripes.md) take its cards in turn.
 
 ## The problem
 
@@ -16,11 +17,12 @@ Only the last was built. The others were argued.
 | Leave it to bonding | It needs the administrator. A hash of the ports picks the card, and a node has only a few large connections. |
 | Multipath TCP | Its paths are set up by the administrator too, and it does nothing for datagrams. |
 | One `Transport` for each card, behind another | It would serve libfabric alike, and was our first plan. But a frame that is stuck in a dead card's transport cannot be taken back. Its copy would need a second set of numbers, and the original might still land in a place that is in use again. That is the [bypass](bypass.md), whose two copies of each payload [cost a fifth of a step](reconnecting.md#results). |
-| **Move streams between cards inside the TCP transport** | A stream already outlives its connections and has one at a time, so order and delivery once need no new code. libfabric gains only a way out, through its detour. |
+| **Move streams between cards inside the TCP transport** | A stream already outlives its connections and has one at a time, so order and delivery once need no new code. From this libfabric gains only a way out, through its detour. |
 
 ## How it works
 
 - **Datagrams.** One sealed packet is sent on every card, and the window against replays drops the later copies. So the detector needs no change, and nobody has to decide in time that a card is dead.
+  Those of the agreement take one card, since TCP has their copies.
 - **Dials** race on all cards, and the first challenge wins. We first meant to try the cards in turn. But [the test for a cut of TCP](telling-faults-from-congestion.md) compares each ping with a SYN like it, and a ping
   that went on all cards beside a SYN on the dead one would have looked like a firewall. With both on all, it means what it did.
 - **Shares.** A sender cannot see a slow link at the receiver's end in its own queues. So at most once a millisecond for each peer and card, a piece asks to be acknowledged at once. The card on which that takes over
@@ -29,15 +31,41 @@ Only the last was built. The others were argued.
 
 ## Results
 
-Four namespaces of one rank, links of 500 Mbit/s, `calm`, on four cores of a busy machine. The median step took 93.5 and 94.0 ms on one link, and 49.7 and 48.4 ms on two.
+Real jobs in network namespaces (`scripts/shaped_lab.py --rails`), playing `calm` with its vector of 4 MiB. No answer was wrong. **They had four cores of a heavily loaded machine, at idle priority.** Nothing was
+measured on a quiet one. One link and two, in turn:
+
+| Case | One link | Two | Ratio |
+|---|---|---|---|
+| TCP, 4 nodes of 1, 500 Mbit/s: exposed ms | 106.6, 107.8, 108.2 | 48.4, 50.4, 52.5 | 0.45 to 0.49 |
+| The same: median step, ms | 99.2, 94.0, 103.4 | 48.6, 49.9, 51.1 | 0.49 to 0.53 |
+| TCP, 2 Gbit/s: exposed ms | 26.3, 33.1, 33.1 | 22.4, 22.3, 17.4 | 0.53 to 0.85 |
+| `libfabric:net`, 3 nodes of 3 with three engines, 300 Mbit/s: exposed ms | 175.6, 176.8, 179.3 | 94.6, 94.1, 99.0 | 0.53 to 0.55 |
+| TCP, an 8-byte sum: median tail, us | 83, 91, 89 | 107, 114, 103 | 1.16 to 1.28 |
+
+A ratio under 0.5 is the machine's noise. Two earlier pairs at 500 Mbit/s, at normal priority, exposed 93.1 against 51.5 ms (0.553) and 101.0 against 48.0. At 2 Gbit/s we think that the cores were the limit, but did not show it.
+A short sum pays for looking into two sockets. At first it also sent each datagram twice. What ending that gained was not measured.
+
+One card of one node was then struck for 4 s at a time, in the first case above, without `slow-relief`. One run, steps in ms:
+
+| The card | Median, in the second half | Longest | Median in the second half of the 4 s after |
+|---|--:|--:|--:|
+| is healthy | 50 | 69 | |
+| has half its rate | 77 | 96 | 48 |
+| a tenth | 97 | 279 | 50 |
+| 2 Mbit/s | 99 | 226 | 50 |
+| is dead | 102 | 181 | 48 |
+
+With `slow-relief` the node also hands over its share, so the last three took 81 to 85 ms in two runs, and the steps after them mostly 54 to 57. Half the rate is the least steady case: three other runs had medians of 65, 79 and 123 ms, and one a step of 539.
+
+The fault tests' `rail_*` scenarios found no violation in over 50 jobs. A cut of all cards was an error after 1.3 to 1.7 s. A job went on for 45 s without the card that led to its rendezvous,
+and six went on through 5 s in which two nodes had no rail in common.
 
 ## What went wrong
 
-- Further cards were at first tried with all the patience of the first. A rejoin beside a dead card then took 8.5 to 9.0 s. They now get one short trial.
+- Further cards were at first tried with all the patience of the first. A rejoin beside a dead card then took 8.5 to 9.0 s. They now get one short trial, and one such rejoin took 1.5 s.
 - Every machine has `docker0` at one address. Taken as a rail, a dial there can reach a rank of the dialler's own machine, whose challenge would win every race. We found that by reading, and such an address now leads nowhere.
 
 ## Left alone
 
-- Twice the rate over libfabric. The likely way is a card for each of a node's [engines](stripes.md), which would also keep cards near their cores. It needs the engines of a communicator to agree on their rails.
-- The agreement's datagrams could go on one card only, since TCP has their copies.
+- Over libfabric a process has one card, chosen by its place in the node and not by which is near. So pieces do not leave a card that is only slow, and a node with one engine uses one card.
 - `latecomer status` does not show a card that is out of use.

@@ -23,8 +23,8 @@ struct Settings {
   std::string transport = "tcp";
   // LATECOMER_RAILS: above 1, a node uses so many cards at once, and outlives all but one. Measured
   // on two shaped links, a step that they bound took half the time. Off because a machine's second
-  // interface is often a slow or an outside network, and short calls pay for sending their
-  // datagrams twice. Set it where nodes have several like cards. See journal/several-cards.md.
+  // interface is often a slow or an outside network, and short calls took about a fifth longer. Set
+  // it where nodes have several like cards. See journal/several-cards.md.
   uint64_t rails = 1;
   std::string pacing = "auto";  // LATECOMER_PACING
   // LATECOMER_TIMEOUT: a lost rank is reported within this long.
