@@ -72,6 +72,18 @@ TEST_P(OnTwoRails, FramesComeOnceAndInOrderWhileEachDiesAndReturns) {
   }
 }
 
+TEST_P(OnTwoRails, AlsoIfReadsAndWritesAreDeferred) {
+  start();
+  after_each_poll = [](Transport& transport) {
+    transport.defer_io(true);
+    while (DeferredIo* io = transport.claim_io()) io->run();
+  };
+  ASSERT_TRUE(both_come_into_use());
+  exchange([&] { drop(on(1)); });
+  heal();
+  EXPECT_TRUE(both_come_into_use());
+}
+
 TEST_P(OnTwoRails, OneThatIsDeadAtFirstIsUsedLater) {
   start();
   drop(on(0));
