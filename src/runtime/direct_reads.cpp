@@ -42,7 +42,7 @@ void DirectReads::note_entry(const Operation& operation) {
     ++memory_.header().direct_reads.readers;
 }
 
-std::optional<Address> DirectReads::offer(const Operation& operation, ByteView input) {
+std::optional<Address> DirectReads::offer(Seq seq, const Operation& operation, ByteView input) {
   const std::optional<size_t> length = length_class(operation);
   const shm::DirectReadHints& hints = memory_.header().direct_reads;
   protocol::Mechanisms& mechanisms = memory_.ledger().mechanisms();
@@ -50,9 +50,10 @@ std::optional<Address> DirectReads::offer(const Operation& operation, ByteView i
   if (mechanisms.allows(Mechanism::kReadTrials) && !hints.wanted[*length].load())
     return std::nullopt;
   const auto first = reinterpret_cast<uintptr_t>(input.data());
-  if (first + input.size() > Address::kMostOffset ||
-      !memory_.local_process(group_.local_index())->private_memory().lets_others_read(input))
-    return std::nullopt;
+  if (first + input.size() > Address::kMostOffset) return std::nullopt;
+  shm::PrivateMemory::Loan& loan = loans_[seq % protocol::kWindow];
+  loan = memory_.local_process(group_.local_index())->private_memory().lend(input);
+  if (!loan) return std::nullopt;
   mechanisms.count(Mechanism::kDirectReads);
   return Address{Address::kPrivate, group_.local_index(), first};
 }
@@ -66,7 +67,9 @@ bool DirectReads::wants_timing(const Operation& operation) const {
 }
 
 void DirectReads::note_success(const Posted& posted) {
-  if (group_.local_index() > 0 || posted.exchanged) return;
+  if (posted.exchanged) return;
+  loans_[posted.seq % protocol::kWindow].reset();
+  if (group_.local_index() > 0) return;
   const std::optional<size_t> length = length_class(posted.operation);
   const shm::Slot& slot = memory_.slot(posted.seq);
   if (!length || !slot.is_timed) return;

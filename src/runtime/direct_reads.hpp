@@ -20,7 +20,7 @@ class DirectReads {
   // For every long allreduce that this rank posts, before the two below.
   void note_entry(const protocol::Operation& operation);
   // The address of a private `input`, unless it is to be staged.
-  std::optional<shm::Address> offer(const protocol::Operation& operation, ByteView input);
+  std::optional<shm::Address> offer(Seq seq, const protocol::Operation& operation, ByteView input);
   // For the opener: whether the ranks are to time their work on the inputs.
   bool wants_timing(const protocol::Operation& operation) const;
   // Before this rank lets go of the slot of an operation that has succeeded.
@@ -35,6 +35,7 @@ class DirectReads {
   bool possible_;
   bool has_probed_ = false;
   std::array<engine::ReadTrial, shm::DirectReadHints::kLengthClasses> trials_;
+  std::array<shm::PrivateMemory::Loan, protocol::kWindow> loans_;  // By slot.
 };
 
 }  // namespace lc::runtime

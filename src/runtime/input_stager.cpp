@@ -136,7 +136,8 @@ std::optional<Address> InputStager::in_place(const Request& request, const Opera
   direct_reads_.note_entry(operation);
   if (const std::optional<uint64_t> offset = process_.heap().offset_of(input))
     return Address{Address::kHeap, local_index_, *offset};
-  return request.input_may_go ? std::nullopt : direct_reads_.offer(operation, input);
+  return request.input_may_go ? std::nullopt
+                              : direct_reads_.offer(last_posted_ + 1, operation, input);
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,

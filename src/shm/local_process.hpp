@@ -42,6 +42,7 @@ class LocalProcess {
     Bells bells;
     alignas(kCacheLineBytes) PrivateMemory::Offer offer;
   };
+  static_assert(sizeof(Flags) <= kPageBytes);
 
   Fd heap_file_;
   Fd doorbell_;

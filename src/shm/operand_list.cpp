@@ -101,7 +101,7 @@ bool OperandList::fetch(std::span<sum::Operand> operands, uint64_t offset, uint6
             ? ESRCH
             : memory_.local_process(address.owner)->private_memory().read(from, copy, is_last);
     if (error == EFAULT) {
-      memory_.header().unreadable_input = address.owner + 1;
+      if (!memory_.ledger().frozen()) memory_.header().unreadable_input = address.owner + 1;
       memory_.header().wait_queue.wake();
     } else if (error != 0 && error != ESRCH) {
       errno = error;

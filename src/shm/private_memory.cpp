@@ -1,8 +1,10 @@
 #include "shm/private_memory.hpp"
 
+#include <cxxabi.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
@@ -11,23 +13,83 @@
 namespace lc::shm {
 
 namespace {
+
+thread_local bool removing_exit_handler = false;
+
 iovec in_owner(uint64_t address, size_t bytes) {
   return {reinterpret_cast<void*>(address), bytes};  // NOLINT(performance-no-int-to-ptr)
 }
+
 }  // namespace
+
+PrivateMemory::~PrivateMemory() {
+  if (process_ != 0) remove_exit_handler();
+}
 
 void PrivateMemory::offer(pid_t thread, uint64_t random_word) {
   page_of_word_ = Mapping::anonymous(kPageBytes);
   if (page_of_word_.size() == 0 ||
       ::madvise(page_of_word_.data(), kPageBytes, MADV_WIPEONFORK) != 0)
     return;
+  process_ = ::getpid();
   offer_.word = random_word | 1;
   offer_.address_of_word = reinterpret_cast<uintptr_t>(page_of_word_.data());
   std::memcpy(page_of_word_.data(), &offer_.word, sizeof offer_.word);
   offer_.thread = thread;
 }
 
+PrivateMemory::Loan PrivateMemory::lend(ByteView input) {
+  if (exiting_ || !lets_others_read(input) || !renew_exit_handler()) return nullptr;
+  for (Input& place : offer_.inputs) {
+    if (uint64_t none = 0; !place.bytes.compare_exchange_strong(none, input.size())) continue;
+    place.address = reinterpret_cast<uintptr_t>(input.data());
+    Loan loan(&place);
+    return exiting_ ? nullptr : std::move(loan);
+  }
+  return nullptr;
+}
+
+// Handlers run newest first, and whatever owns an input has registered its destructor by now.
+bool PrivateMemory::renew_exit_handler() {
+  remove_exit_handler();
+  const auto handler = [](void* self) {
+    if (!removing_exit_handler) static_cast<PrivateMemory*>(self)->rescue_inputs();
+  };
+  return abi::__cxa_atexit(handler, this, this) == 0;
+}
+
+// The only way to remove one is to have it called.
+void PrivateMemory::remove_exit_handler() {
+  removing_exit_handler = true;
+  abi::__cxa_finalize(this);
+  removing_exit_handler = false;
+}
+
+// Through the kernel, since the input of a failed call may be gone.
+void PrivateMemory::rescue_inputs() {
+  if (::getpid() != process_ || exiting_.exchange(true)) return;
+  for (size_t i = 0; i < copies_.size(); ++i) {
+    Input& input = offer_.inputs[i];
+    const uint64_t address = input.address.load();
+    if (address == 0) continue;
+    const Mapping& copy = copies_[i] = Mapping::anonymous(input.bytes.load());
+    if (read_at(address, {copy.data(), copy.size()}, /*checked=*/false) == 0)
+      offer_.rescues[i] = {address, copy.size(), reinterpret_cast<uintptr_t>(copy.data())};
+  }
+  offer_.rescued = true;
+}
+
 int PrivateMemory::read(uint64_t address, std::span<std::byte> out, bool checked) const {
+  const int error = read_at(address, out, checked);
+  if (out.empty() || !offer_.rescued.load()) return error;
+  for (const Rescue& rescue : offer_.rescues) {
+    if (address >= rescue.address && address + out.size() <= rescue.address + rescue.bytes)
+      return read_at(rescue.address_of_copy + (address - rescue.address), out, checked);
+  }
+  return EFAULT;
+}
+
+int PrivateMemory::read_at(uint64_t address, std::span<std::byte> out, bool checked) const {
   const pid_t thread = offer_.thread.load();
   if (thread == 0) return EPERM;
   uint64_t word = 0;
@@ -44,7 +106,7 @@ int PrivateMemory::read(uint64_t address, std::span<std::byte> out, bool checked
 bool PrivateMemory::lets_others_read(ByteView bytes) const {
   const auto is_readable = [this](const std::byte& byte) {
     std::byte copy{};
-    return read(reinterpret_cast<uintptr_t>(&byte), {&copy, 1}, /*checked=*/false) == 0;
+    return read_at(reinterpret_cast<uintptr_t>(&byte), {&copy, 1}, /*checked=*/false) == 0;
   };
   return ::prctl(PR_GET_DUMPABLE) == 1 && is_readable(bytes.front()) && is_readable(bytes.back());
 }

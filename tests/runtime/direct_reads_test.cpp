@@ -156,6 +156,32 @@ TEST_F(DirectReadsOwner, IsLostAndItsReadersAreNotBlamed) {
   EXPECT_EQ(comm.shrink().allreduce(1), size - 1);
 }
 
+// The owner's handler stands for the destructor of a global vector. The others sum after it.
+TEST_F(DirectReadsOwner, MayExitAndFreeItsInput) {
+  constexpr int kOwner = 1;
+  static latecomer::Communicator* other = nullptr;
+  static double* input = nullptr;
+  latecomer::Communicator copy = comm.dup();
+  std::vector<double> data = input_of(rank, kCount);
+  other = &copy;
+  input = data.data();
+  if (rank == kOwner) {
+    std::atexit([] {
+      std::fill_n(input, kCount, 0.5);
+      other->barrier();
+      other->barrier();
+      _exit(0);
+    });
+  } else {
+    other->barrier();
+  }
+  latecomer::Request request = comm.iallreduce(data, data);
+  if (rank == kOwner) std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  request.wait();
+  EXPECT_TRUE(data == total_of(size, kCount));
+  lc_barrier(other->get());
+}
+
 using ReadTrials = DirectReads;
 
 TEST_F(ReadTrials, TryBothWays) {
