@@ -12,8 +12,9 @@ using shm::Address;
 namespace {
 // A shorter input stays in the caches when it is staged.
 constexpr uint64_t kLeastBytes = scaled(kMiB);
-// Staging also keeps the link waiting for the slowest rank's copy (journal/direct-reads.md).
-constexpr double kStagingWeightBetweenNodes = 1.25;
+// Staging also keeps the link waiting for the slowest rank's copy, and with it every other node.
+// journal/direct-reads.md has the cases that this was fitted to.
+constexpr double kStagingWeightBetweenNodes = 1.6;
 }  // namespace
 
 // On shared cores, a trial would time the turns of others.
