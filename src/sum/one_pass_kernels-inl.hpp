@@ -131,8 +131,10 @@ HWY_INLINE void add_limbs(Tile& tile, const Limb* limbs, size_t row, Words to_lo
   }
 }
 
+enum class Sections : uint8_t { kNone, kAllWithTops, kAny };
+
 // Calls finish(digit, top, element) with each vector of the sums. Returns the range of the raws.
-template <bool kHasSections, typename Finish>
+template <Sections kSections, typename Finish>
 HWY_INLINE BitRange sum_tiles(const OnePass pass, const Limbs limbs, Finish finish) {
   const Words low_pivot = bits_of(pivot_for(limbs.unit(0)));
   const Words high_pivot = bits_of(pivot_for(limbs.unit(1)));
@@ -140,13 +142,14 @@ HWY_INLINE BitRange sum_tiles(const OnePass pass, const Limbs limbs, Finish fini
   const uint64_t bias = pass.adds_to_limbs ? kSignBit : hn::GetLane(low_pivot);
   uint64_t excess = hn::GetLane(high_pivot) + (bias >> kDigitBits);
   TwoPlanes storage[kStreams];
-  const std::span sections(storage, kHasSections ? pass.sections.size() : 0);
+  const std::span sections(storage, kSections != Sections::kNone ? pass.sections.size() : 0);
   size_t with_tops = 0;  // These come first.
   for (size_t i = 0, end = sections.size(); i < sections.size(); ++i) {
     TwoPlanes& planes = sections[TwoPlanes::has_tops(*pass.sections[i]) ? with_tops++ : --end];
     planes = TwoPlanes(*pass.sections[i], limbs);
     excess += planes.excess();
   }
+  if (kSections != Sections::kAny) with_tops = sections.size();  // For the compiler.
   const size_t ahead_bytes = std::min(limbs.ahead_bytes, prefetch_bytes(pass.raws.size()));
   RangeFinder<double> finder;
   for (size_t row = 0; row < rows_of(kBlockElements); row += kTileRows) {
@@ -166,10 +169,10 @@ HWY_INLINE BitRange sum_tiles(const OnePass pass, const Limbs limbs, Finish fini
   return finder.range();
 }
 
-template <bool kHasSections>
+template <Sections kSections>
 OnePass::Outcome sum_and_round(const OnePass& pass, const Limbs& limbs) {
   auto zeros = hn::FirstN(kDoubles, 0);
-  const BitRange raws = sum_tiles<kHasSections>(
+  const BitRange raws = sum_tiles<kSections>(
       pass, limbs, [&zeros, limbs, out = pass.rounded](Words digit, Words top, size_t i) HWY_ATTR {
         const Doubles totals =
             hn::Add(value_of(top, limbs.unit(1)), value_of(digit, limbs.unit(0)));
@@ -179,10 +182,10 @@ OnePass::Outcome sum_and_round(const OnePass& pass, const Limbs& limbs) {
   return {raws, {.has_zeros = !hn::AllFalse(kDoubles, zeros)}};
 }
 
-template <bool kHasSections>
+template <Sections kSections>
 OnePass::Outcome sum_and_measure(const OnePass& pass, const Limbs& limbs) {
   ExtentFinder finder;
-  const BitRange raws = sum_tiles<kHasSections>(
+  const BitRange raws = sum_tiles<kSections>(
       pass, limbs, [&finder, at = limbs.at](Words digit, Words top, size_t i) HWY_ATTR {
         put(digit, at[0], i);
         put(top, at[1], i);
@@ -191,10 +194,18 @@ OnePass::Outcome sum_and_measure(const OnePass& pass, const Limbs& limbs) {
   return {raws, finder.extent(limbs)};
 }
 
+template <Sections kSections>
+HWY_INLINE OnePass::Outcome sum_and_finish(const OnePass& pass, const Limbs& limbs) {
+  return pass.rounded ? sum_and_round<kSections>(pass, limbs)
+                      : sum_and_measure<kSections>(pass, limbs);
+}
+
 inline OnePass::Outcome sum_in_one_pass(const OnePass& pass, const Limbs& limbs) {
-  if (pass.sections.empty())
-    return pass.rounded ? sum_and_round<false>(pass, limbs) : sum_and_measure<false>(pass, limbs);
-  return pass.rounded ? sum_and_round<true>(pass, limbs) : sum_and_measure<true>(pass, limbs);
+  if (pass.sections.empty()) return sum_and_finish<Sections::kNone>(pass, limbs);
+  for (const Section* section : pass.sections) {
+    if (!TwoPlanes::has_tops(*section)) return sum_and_finish<Sections::kAny>(pass, limbs);
+  }
+  return sum_and_finish<Sections::kAllWithTops>(pass, limbs);
 }
 
 }  // namespace lc::sum::HWY_NAMESPACE
