@@ -207,6 +207,8 @@ That last number was not measured. The simulator still models a single node's sm
 
 ## Private buffers, read directly: dropped
 
+[A later try](direct-reads.md) found where it pays.
+
 Private inputs are copied into shared memory first. `process_vm_readv` lets the waiting ranks fetch a late rank's pieces side by side instead, into scratch that
 stays in cache. By arithmetic that should have taken 3,300 us to 2,200. We built it ("node: let waiting ranks read a late rank's private input directly"),
 and it gains nothing.
