@@ -179,7 +179,7 @@ TEST_F(DirectReadsOwner, MayExitAndFreeItsInput) {
   if (rank == kOwner) std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   request.wait();
   EXPECT_TRUE(data == total_of(size, kCount));
-  lc_barrier(other->get());
+  lc_barrier(std::exchange(other, nullptr)->get());
 }
 
 using ReadTrials = DirectReads;
