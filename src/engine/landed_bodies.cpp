@@ -76,7 +76,8 @@ bool LandedBodies::poll(Time now) {
   }
   bool progressed = false;
   for (const TakeOrder order : kTakeOrders) progressed |= collect(now, order);
-  if (progressed) waiting_since_ = now;
+  // Once the ranks have not come, the engine takes all that is left without waiting again.
+  if (progressed && now - waiting_since_ < kPatienceForLateRanks) waiting_since_ = now;
   return progressed;
 }
 
@@ -119,8 +120,13 @@ void LandedBodies::deliver(Time now, Landing landing, State from, Checksum diges
   body.message.payload = nullptr;
 }
 
-bool LandedBodies::needs_engine(Time now, uint32_t awake_ranks) const {
+bool LandedBodies::needs_engine(Time now, uint32_t awake_ranks, bool has_operation) const {
+  if (!has_operation) return now >= poll_timeout();
   return !empty() && (awake_ranks == 0 || now - waiting_since_ > kPatience);
+}
+
+Time LandedBodies::poll_timeout() const {
+  return !empty() && board_.has_unclaimed() ? waiting_since_ + kPatienceForLateRanks : kNever;
 }
 
 void LandedBodies::discard_all() {

@@ -34,6 +34,8 @@ class LandedBodies {
   // A rank that counts as awake may be paused, or busy with its own input. If no take has finished
   // for so long, the engine does them.
   static constexpr Duration kPatience = std::chrono::microseconds(200);
+  // The same while the engine has no operation. The senders wait for their acknowledgements.
+  static constexpr Duration kPatienceForLateRanks = std::chrono::milliseconds(2);
 
   // All must outlive this.
   LandedBodies(Host& node, TakeBoard& board, Tally& tally)
@@ -60,7 +62,9 @@ class LandedBodies {
 
   // Acts on the takes that have finished. Returns whether there were any.
   bool poll(Time now);
-  bool needs_engine(Time now, uint32_t awake_ranks) const;
+  bool needs_engine(Time now, uint32_t awake_ranks, bool has_operation = true) const;
+  // When that will hold, unless a rank comes.
+  Time poll_timeout() const;
   // For a communicator that has failed or goes. Nothing may be kept afterwards. The places stay
   // reserved for as long as this object lives, because a rank may yet write them.
   void discard_all();

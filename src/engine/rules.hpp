@@ -57,9 +57,11 @@ constexpr bool shares_slots(bool core_for_each_rank, uint32_t local_ranks) {
   return core_for_each_rank && local_ranks > 1;
 }
 // Whether the engine then leaves a body that has landed to the waiting ranks. The one that drives
-// it would gain nothing by a hand-off to itself.
-constexpr bool ranks_take(uint32_t awake_ranks, bool driven) {
-  return awake_ranks > (driven ? 1 : 0);
+// it would gain nothing by a hand-off to itself. An engine that has no operation yet cannot use the
+// body, and would copy it on the core of a rank that computes, so it leaves it to those that will
+// come.
+constexpr bool ranks_take(uint32_t awake_ranks, bool driven, bool has_operation) {
+  return driven ? awake_ranks > 1 : awake_ranks > 0 || !has_operation;
 }
 // Whether it wakes those that sleep, for the bodies that will follow. They count as asleep until
 // they run, so it does not do that again at once.

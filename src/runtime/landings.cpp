@@ -13,7 +13,7 @@ bool Landings::find_taker(Time now, bool driven) {
     woke_at_ = now;
     header_.wait_queue.wake();
   }
-  return engine::ranks_take(memory_.awake_ranks(), driven) && bodies_.has_room() &&
+  return engine::ranks_take(memory_.awake_ranks(), driven, engine_.busy()) && bodies_.has_room() &&
          !transport_.is_short_of_slots();
 }
 

@@ -35,8 +35,9 @@ class Landings final : engine::LandedBodies::Host {
 
   bool poll(Time now);
   bool needs_engine(Time now) const {
-    return !bodies_.empty() && bodies_.needs_engine(now, memory_.awake_ranks());
+    return !bodies_.empty() && bodies_.needs_engine(now, memory_.awake_ranks(), engine_.busy());
   }
+  Time poll_timeout() const { return bodies_.poll_timeout(); }
 
  private:
   net::Verdict settle(net::Landing landing, Checksum of_copy) override {

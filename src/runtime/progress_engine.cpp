@@ -292,7 +292,8 @@ bool ProgressEngine::receive(Duration timeout) {
 Duration ProgressEngine::time_to_sleep(Time now) const {
   Time wake = now + (pacer_.awaits_backlog() ? kLinkCheckPeriod : kLongestSleep);
   wake = std::min(wake, pacer_.poll_timeout());
-  for (CommDriver& driver : drivers_.awake()) wake = std::min(wake, driver.engine().poll_timeout());
+  for (CommDriver& driver : drivers_.awake())
+    wake = std::min({wake, driver.engine().poll_timeout(), driver.landings().poll_timeout()});
   return std::max(wake - now, 0ns);
 }
 

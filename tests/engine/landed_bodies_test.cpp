@@ -131,6 +131,20 @@ TEST_F(Landed, TheEngineTakesIfRanksSleepOrGetNowhere) {
   EXPECT_FALSE(bodies.needs_engine(now, 1));
 }
 
+TEST_F(Landed, AnEngineWithoutAnOperationWaitsOnceForItsRanks) {
+  EXPECT_EQ(bodies.poll_timeout(), kNever);
+  land(0);
+  land(1);
+  const Time due = now + LandedBodies::kPatienceForLateRanks;
+  EXPECT_EQ(bodies.poll_timeout(), due);
+  EXPECT_FALSE(bodies.needs_engine(due - 1ns, 0, /*has_operation=*/false));
+  EXPECT_TRUE(bodies.needs_engine(now = due, 0, /*has_operation=*/false));
+  take(kSealed);
+  EXPECT_TRUE(bodies.needs_engine(now, 0, /*has_operation=*/false));
+  take(kSealed);
+  EXPECT_EQ(bodies.poll_timeout(), kNever);
+}
+
 TEST_F(Landed, AFailureFreesTheSlotsButNotAPlaceThatARankMayYetWrite) {
   const auto place = land(0);
   land(5);

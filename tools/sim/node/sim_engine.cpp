@@ -131,8 +131,8 @@ bool SimEngine::is_asleep() const {
 }
 
 Time SimEngine::timeout() const {
-  return std::min({engine_.poll_timeout(), pacer_.poll_timeout(), link_check_,
-                   victim_ ? victim_->poll_timeout() : kNever});
+  return std::min({engine_.poll_timeout(), pacer_.poll_timeout(), landed_.poll_timeout(),
+                   link_check_, victim_ ? victim_->poll_timeout() : kNever});
 }
 
 bool SimEngine::has_reason_for_turn() const {
@@ -219,7 +219,7 @@ bool SimEngine::help() {
   const auto run_take = [&](engine::TakeOrder order) {
     return start_work(node_.memory.claim_take_of(number_, order));
   };
-  return (landed_.needs_engine(world_.now(), awake_ranks()) &&
+  return (landed_.needs_engine(world_.now(), awake_ranks(), engine_.busy()) &&
           std::ranges::any_of(engine::kTakeOrders, run_take)) ||
          engine_.help();
 }

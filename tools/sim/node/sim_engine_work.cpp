@@ -93,7 +93,7 @@ bool SimEngine::find_taker() {
     woke_takers_at_ = world_.now();
     wake_ranks(local_ranks);
   }
-  return engine::ranks_take(awake_ranks(), driven_) && landed_.has_room();
+  return engine::ranks_take(awake_ranks(), driven_, engine_.busy()) && landed_.has_room();
 }
 
 Effort SimEngine::effort_of_body(const Parcel& parcel, bool receiving) const {
