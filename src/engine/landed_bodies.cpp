@@ -76,6 +76,7 @@ bool LandedBodies::poll(Time now) {
   }
   bool progressed = false;
   for (const TakeOrder order : kTakeOrders) progressed |= collect(now, order);
+  awaits_late_ranks_ &= !progressed;
   // Once the ranks have not come, the engine takes all that is left without waiting again.
   if (progressed && now - waiting_since_ < kPatienceForLateRanks) waiting_since_ = now;
   return progressed;
@@ -120,9 +121,11 @@ void LandedBodies::deliver(Time now, Landing landing, State from, Checksum diges
   body.message.payload = nullptr;
 }
 
-bool LandedBodies::needs_engine(Time now, uint32_t awake_ranks, bool has_operation) const {
-  if (!has_operation) return now >= poll_timeout();
-  return !empty() && (awake_ranks == 0 || now - waiting_since_ > kPatience);
+bool LandedBodies::needs_engine(Time now, uint32_t awake_ranks, bool has_operation) {
+  if (empty()) return false;
+  awaits_late_ranks_ |= !has_operation;
+  if (awaits_late_ranks_) return now >= poll_timeout();
+  return awake_ranks == 0 || now - waiting_since_ > kPatience;
 }
 
 Time LandedBodies::poll_timeout() const {

@@ -34,7 +34,8 @@ class LandedBodies {
   // A rank that counts as awake may be paused, or busy with its own input. If no take has finished
   // for so long, the engine does them.
   static constexpr Duration kPatience = std::chrono::microseconds(200);
-  // The same while the engine has no operation. The senders wait for their acknowledgements.
+  // The same for bodies that came before the engine had an operation. Their senders wait for their
+  // acknowledgements.
   static constexpr Duration kPatienceForLateRanks = std::chrono::milliseconds(2);
 
   // All must outlive this.
@@ -62,7 +63,7 @@ class LandedBodies {
 
   // Acts on the takes that have finished. Returns whether there were any.
   bool poll(Time now);
-  bool needs_engine(Time now, uint32_t awake_ranks, bool has_operation = true) const;
+  bool needs_engine(Time now, uint32_t awake_ranks, bool has_operation = true);
   // When that will hold, unless a rank comes.
   Time poll_timeout() const;
   // For a communicator that has failed or goes. Nothing may be kept afterwards. The places stay
@@ -105,6 +106,7 @@ class LandedBodies {
   Tally& tally_;
   uint32_t count_ = 0;
   bool closed_ = false;
+  bool awaits_late_ranks_ = false;
   Time waiting_since_{};      // For the next take to finish.
   std::vector<Body> bodies_;  // By landing.
   std::array<Lane, kTakeOrders.size()> lanes_;

@@ -34,7 +34,7 @@ class Landings final : engine::LandedBodies::Host {
   void handle_sent_again(Time now, net::Landing landing, ByteView rest);
 
   bool poll(Time now);
-  bool needs_engine(Time now) const {
+  bool needs_engine(Time now) {
     return !bodies_.empty() && bodies_.needs_engine(now, memory_.awake_ranks(), engine_.busy());
   }
   Time poll_timeout() const { return bodies_.poll_timeout(); }
