@@ -31,10 +31,14 @@ That rule came from a made-up table, cheaper than any that was ever measured. It
 | Each level is summed once it is complete | likely, 2,048 | `one-late`; `calm` | 1,621; 1,616 | 1,619; 1,605 |
 | the same, where owners leave out the whole late node | likely, 8,192 | `one-late` | 1,736 | 1,709 |
 | the same, over TCP at 100 Gb/s | 512 | `one-late`; `calm` | 4,005; 3,942 | 3,997; 3,966 |
-@NL@
+| Bodies wait for late ranks | likely, 1,024 | `node-late` | 2,198 | 1,901 |
+| | with private buffers | | 2,208 | 2,224 |
 
 The first two removed the stripes' own rule for pieces. They matter most to small jobs, whose rows were too long to be divided at all. With the first four changes and measured costs, `one-late` on 16 nodes
 fell from 1,962 to 1,622, and from 2,004 to 1,460 with 1 MiB. One slow link now costs 5% over `calm` at 1,024 ranks, and 18% without relief.
+
+The model charges all that the engines do on a computing node to one rank, where a kernel would probably use two cores. So expect about half that gain for `node-late`, which we did not time for real.
+At first the engine took the waiting bodies while the ranks copied their private inputs, which read 2,296.
 
 A piece's route is also worked out once for the plan. We did not time that alone: in an earlier profile the schedule had only 0.1 to 0.3 us of an end's 4.
 
