@@ -50,6 +50,16 @@ TEST(Watchdogs, DelayOnlyTheStepsInWhichARoundFalls) {
   EXPECT_GT(figure(scenario, "max_step_us") - figure(scenario, "p50_step_us"), 77);
 }
 
+TEST(LargeNodes, HaveShorterPieces) {
+  const auto piece_bytes_for = [](uint32_t ranks) {
+    Scenario scenario = nodes_of(ranks, 2);
+    scenario.choices.tuning.piece_bytes = 64 * kKiB;
+    return figure(scenario, "plan_piece_bytes");
+  };
+  EXPECT_EQ(piece_bytes_for(64), 64 * kKiB);
+  EXPECT_LE(piece_bytes_for(128), 44 * kKiB);
+}
+
 // Each rank has two blocks or more for other nodes, and four fit a message.
 TEST(LargeNodes, HaveBundlesForAllTheirBlocks) {
   Scenario scenario = nodes_of(128, 16);

@@ -96,6 +96,17 @@ Tuning shaped(Tuning tuning, Shape shape) {
   return tuning;
 }
 
+// A fold reads a piece of every local rank, and a card idles until the first has ended. See
+// journal/large-nodes.md.
+Tuning fitted_to_nodes(Tuning tuning, const Layout& layout) {
+  constexpr uint64_t kMostFoldedBytes = 128 * 44 * kKiB;
+  constexpr uint64_t kLeastPieceBytes = 32 * kKiB;
+  if (tuning.over_sockets || tuning.piece_forced) return tuning;
+  tuning.piece_bytes = std::min<uint64_t>(
+      tuning.piece_bytes, std::max(kMostFoldedBytes / layout.fewest_ranks(), kLeastPieceBytes));
+  return tuning;
+}
+
 // About as many sends as a hop takes: see journal/one-tree.md. Until the network is known it may be
 // a tunnel, where the connections of another tree would cost most.
 uint16_t tree_radix(const Tuning& tuning, Shape shape) {
@@ -149,7 +160,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const bool bulk = operation.bytes() > small_limit_bytes(layout, start, algorithm);
   const size_t size = size_class(total * operation.element_bytes());
   const Shape shape = shapes[size];
-  const Tuning tuning = bulk ? shaped(start, shape) : start;
+  const Tuning tuning = bulk ? fitted_to_nodes(shaped(start, shape), layout) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tree_radix(tuning, shape);
   plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
