@@ -14,8 +14,8 @@ std::vector<uint32_t> number_domains(std::span<const uint64_t> labels) {
   std::vector<uint32_t> domains;
   for (const uint64_t label : labels) {
     const uint32_t ranks = std::ranges::count(labels, label);
-    const uint32_t parts = ranks > kMostUncutRanks ? ceil_div(ranks, kMostUncutRanks / 2) : 1;
-    const uint32_t part = seen[label]++ * parts / ranks;
+    const uint32_t parts = ceil_div(ranks, kMostUncutRanks / 2);
+    const uint32_t part = ranks > kMostUncutRanks ? seen[label]++ * parts / ranks : 0;
     domains.push_back(numbers.try_emplace({label, part}, numbers.size()).first->second);
   }
   const uint32_t merged = ceil_div(numbers.size(), kMostDomains);

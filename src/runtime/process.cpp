@@ -205,6 +205,7 @@ void Process::assign_domains() {
       !engine::may_have_domains(local_processes_.size()))
     return;
   std::vector<cpu_set_t> cpus;
+  cpus.reserve(local_processes_.size());
   for (const auto& [rank, process] : local_processes_) cpus.push_back(cpus_of(roster_.cards[rank]));
   const std::vector<uint32_t> domains = find_domains(cpus);
   auto domain = domains.begin();

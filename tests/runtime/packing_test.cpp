@@ -137,8 +137,9 @@ class DomainFolds : public Packing {
   static void SetUpTestSuite() {
     cpu_set_t allowed{};
     ::sched_getaffinity(0, sizeof allowed, &allowed);
+    const char* own_rank = std::getenv("RANK");
     int cpu = 0;
-    for (int skipped = std::stoi(std::getenv("RANK")) % 2;
+    for (int skipped = std::stoi(own_rank ? own_rank : "0") % 2;
          !CPU_ISSET(cpu, &allowed) || skipped-- > 0;)
       cpu = (cpu + 1) % CPU_SETSIZE;
     cpu_set_t own{};
