@@ -68,7 +68,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What is left of the engine's cost?](what-is-left-of-the-cost.md) | 2,900 instructions an end, none of them dominant. Huge pages and prefetching were within the noise; a profile-guided build gained 15%. |
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Why do copies and sums cost more in a job?](streaming-stores.md) | Other cores hold their lines, and their pages are new. Payloads now go past the cache. One node of 32 is at the floor of its memory. |
-| [How should 128 ranks fold?](large-nodes.md) | At most 64 pieces at once, so that the link has work early. Modelled only. |
+| [What does a node of 128 ranks need?](large-nodes.md) | Bundles for each team, 32 folds at once, and sums within each memory first. Contention is smaller than feared. Modelled beyond 32 ranks. |
 | [Why was the step slow over fast TCP?](fast-tcp.md) | The pacer took busy cores for congestion, pieces were too short, and the kernel copied. Huge pages and unstaged inputs lost. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [Must private inputs be staged at all?](direct-reads.md) | Not where memory is the limit. Folds then read them through the kernel, and each node chooses by timing. |
