@@ -37,7 +37,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And if the same rank is always late?](straggler-as-root.md) | With local completion, it is sent the others' sum beforehand and finishes the sum itself. |
 | [And if another is late in each step?](claiming-the-root.md) | On a few nodes over TCP, it claims that part while it waits. The real gain is small, as the late node was not the limit. Waking sleepers gained more. |
 | [What does the schedule itself cost?](what-the-schedule-costs.md) | A burst and the pipeline bound `karsvik` at about 1,490 us. Only making folds before takes gained. |
-| [And with what our code really costs?](a-plan-for-real-costs.md) | Longer pieces and drivers that take put us ahead of the fixed grid. A dozen other changes, and ranks that do the engines' work, gain little. |
+| [And with what our code really costs?](a-plan-for-real-costs.md) | Longer pieces and drivers that take gain a tenth or more, and the fixed grid may still be ahead. A dozen other changes, and ranks that do the engines' work, gain little. |
 | [How are 8 bytes summed?](small-values.md) | On the agreement's own messages. |
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
 | [And a few dozen?](butterfly.md) | Over TCP, a butterfly on exact partial sums. It gains up to a third, and MPI is still well ahead. |

@@ -1,7 +1,7 @@
 # A plan and a schedule for real costs
 
 **Decision.** Stripes get the same pieces as one engine, 64 KiB for a long vector, and need only one round each. A driver whose engine is idle takes bodies, an owner sums each level as soon as it is complete,
-and bodies wait in their slots while all of a node's ranks compute. **`karsvik` is now ahead of the fixed grid, and still far from 1,500 us.** A dozen other changes to the schedule gained 2% at most, also together.
+and bodies wait in their slots while all of a node's ranks compute. **`karsvik` is still far from 1,500 us.** It is ahead of the fixed grid with the costs that we expected, and [behind it with the one table measured since](#measured-afterwards). A dozen other changes to the schedule gained 2% at most, also together.
 
 Figures are modelled mean steps in us on `karsvik.toml`, with library buffers, one seed, and 2 to 10 steps, so differences under 15 mean little. Only those of one row compare.
 *Measured* costs are those of 23a3fc86. *Likely* costs are made up from them, for the cheaper engine that was being written: 0.65 of the engines' and of a claim, 0.75 of a call, and 0.95 of the kernels'.
@@ -90,3 +90,28 @@ These are bounds: the model was told that the work is gone or moved, and nothing
 | the same, at 7 GB/s a core | 1,024 | 2,041 | 2,071 |
 
 So spreading the engines over all ranks gains under 3% if sharing the protocol's state between processes is free, and loses on slow cores. Stripes stay.
+
+## Measured afterwards
+
+One call on 32 cores of a virtual EPYC (family 25), with all that was kept and the cheaper engine. **The table is of one run, in which the host took cores away and the script warned that its costs were too high.**
+An end read 4.8 us and a claim 4.2, against the likely 2.8 and 1.5. The engines had 2,051 us in a step, and the grid's 1,235. With every turn, in another run, an end read 6.0.
+Modelled with it at 8,192 ranks, seed 4712, three steps:
+
+| | `karsvik` | with every turn | `one-late` | `calm` | `node-late` | `slow-link` | `karsvik` at 7 GB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The library's own plan | 2,021 | 2,003 | 2,020 | 1,974 | 2,248 | 2,031 | 2,516 |
+| The fixed grid | 1,945 | | 1,948 | 1,744 | 2,343 | | 2,395 |
+| An ideal rival: that grid with no checks and none of our costs | 1,508 | | 1,509 | 1,167 | | | |
+
+On [the rig](rig.md) at 50 Gb/s, exposed us of three real runs of 60 steps / the prediction from that table. Nodes of seven ranks have stripes, and their cards were late with 27% of the payloads.
+
+| 3 nodes of | | library | `grid` | `grid-agreed` |
+|--:|---|--:|--:|--:|
+| 4 | `calm` | 2,060; 2,025; 2,060 / 2,307 | 1,913; 1,965; 1,903 / 2,461 | 2,064; 2,105; 2,066 / 2,348 |
+| | `one-late` | 1,325; 1,122; 1,311 / 1,507 | 1,211; 1,142; 1,170 / 1,972 | 1,431; 1,519; 1,465 / 1,922 |
+| | `karsvik` | 1,045; 1,331; 1,109 / 1,512 | 1,186; 1,170; 1,221 / 1,974 | 1,448; 1,482; 1,449 / 1,924 |
+| 7 | `calm` | 2,379; 2,390; 2,214 / 3,003 | 2,300; 2,393; 2,210 / 2,774 | 2,494; 2,500; 2,429 / 2,837 |
+| | `one-late` | 1,330; 1,178; 1,154 / 2,177 | 1,230; 1,270; 1,322 / 2,388 | 1,548; 1,507; 1,566 / 2,471 |
+| | `karsvik` | 1,292; 1,327; 1,282 / 2,179 | 1,332; 1,378; 1,293 / 2,393 | 1,634; 1,461; 1,535 / 2,472 |
+
+**Both aims are missed.** With a late rank we are still level with the plain grid, and only four of 18 predictions are within 15%. This time all were too slow.
