@@ -1,6 +1,6 @@
 # Private inputs, read directly
 
-**Decision.** Folds fetch long private inputs with `process_vm_readv`, where a node finds that cheaper than staging them (ebdcf2e9). With every core at work, that takes a fifth off the calm step on 4 nodes of 8,
+**Decision.** With `LATECOMER_DIRECT_READS=1`, and [not by default](#why-it-is-off), folds fetch long private inputs with `process_vm_readv`, where a node finds that cheaper than staging them (ebdcf2e9). With every core at work, that takes a fifth off the calm step on 4 nodes of 8,
 and a tenth on 16 nodes of 2. On one node it gains nothing that we could measure. **The leads that we aimed at stay missed on 1 and 4 nodes.**
 
 Figures are real exposed ms: 32 ranks on a virtual 32-core Zen 3, network namespaces, private buffers, agreed, every answer checked. A cell has all three runs, taken in turn with its neighbours.
@@ -94,6 +94,12 @@ A private input is treated as a library buffer is. No link reads it, and a rank 
 | Its first thread ends | It is named by the watchdog's thread. |
 | Fortran, whose requests read their input at the start | Those are staged. |
 | The owner calls `exit` with the request in flight | **The first version gave the others a wrong sum,** if a destructor wrote to the input. We found that by reading. Our exit handler is now registered anew with each input, so that it runs first, and copies the inputs. |
+
+## Why it is off
+
+It was the default for forty minutes. In that time, testing found two ways to a wrong sum when a rank exits with a request in flight, a forked child that hung in `exit`, and jobs that failed after `setuid`, under a late seccomp filter, or on a protected page.
+Staging has none of those. Each can be mended, but that rate of finds says that there are more, and the mending rests on the order of exit handlers. A paused rank's late read also bends the rule that a buffer which was given back is left alone.
+Against that stands a gain only with nobody late, of which the one rule that we timed kept half. It may become the default once it has had a full check of the promises, and its rule has been timed.
 
 ## What else was tried
 

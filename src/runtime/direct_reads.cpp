@@ -18,11 +18,11 @@ constexpr double kStagingWeightBetweenNodes = 1.6;
 }  // namespace
 
 // On shared cores, a trial would time the turns of others.
-DirectReads::DirectReads(const Group& group, bool core_for_each_rank)
+DirectReads::DirectReads(const Group& group, bool allowed, bool core_for_each_rank)
     : group_(group),
       memory_(*group.memory),
       possible_(
-          memory_.local_ranks() > 1 &&
+          allowed && memory_.local_ranks() > 1 &&
           (core_for_each_rank || !memory_.ledger().mechanisms().allows(Mechanism::kReadTrials))) {}
 
 std::optional<size_t> DirectReads::length_class(const Operation& operation) const {

@@ -15,7 +15,7 @@ namespace lc::runtime {
 
 class DirectReads {
  public:
-  DirectReads(const Group& group, bool core_for_each_rank);
+  DirectReads(const Group& group, bool allowed, bool core_for_each_rank);
 
   // For every long allreduce that this rank posts, before the two below.
   void note_entry(const protocol::Operation& operation);

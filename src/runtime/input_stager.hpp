@@ -55,7 +55,8 @@ class InputStager {
   shm::SmallExchange& exchange_;
   shm::LocalReducer& reducer_;
   uint32_t local_index_;
-  DirectReads direct_reads_{group_, process_.core_budget().own_core};
+  DirectReads direct_reads_{group_, process_.settings().direct_reads,
+                            process_.core_budget().own_core};
   Seq last_posted_ = 0;
   Seq direct_folds_resume_ = 0;
   Time last_entered_ = monotonic_now();
