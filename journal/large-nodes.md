@@ -71,7 +71,17 @@ The lists are compared only to name a mismatch. Each receiver looks its blocks u
 
 **That change brought a loss that we nearly missed.** Blocks got memory apart from their table, and so began on a page. On the Zen 4 where we worked, a halo and a scalar were level. On the quiet machine, among eight ranks of one node, they took
 101, 95 and 89 us where they had taken 38, 53 and 46. We blame `memcpy`'s string instruction, which is known to crawl on some of AMD's processors when the destination lies 16 bytes further into its page.
-Blocks are now copied out by `copy_lines`. That has not been timed on the quiet machine.
+Blocks are now copied out by `copy_lines`. That line alone, in turn on the quiet Zen 3, gave these mean exposed times in us:
+
+| ranks | `memcpy` | `copy_lines` |
+|---|--:|--:|
+| 2 | 84; 74; 88 | 22; 18; 15 |
+| 8 | 83; 83; 96 | 42; 41; 40 |
+| 16 | 117; 103; 110 | 78; 73; 74 |
+| 32, disturbed by the host | 2,540; 506; 439 | 2,265; 353; 764 |
+| 16 on two nodes | 368; 327; 331 | 298; 267; 284 |
+
+So eight ranks are level with the old code again.
 
 ## What did not gain on nodes of 8
 
@@ -129,11 +139,12 @@ A single node has no engines, so its ranks no longer open each other's doorbells
 
 `calm` on one node, with library buffers: the median step less its compute, in us. The model has that machine's 8.3 GB/s for a core, and 71, 95 and 79 GB/s for all of them.
 
-| ranks | a halo and a scalar: real, before these changes | modelled | with 4 MiB too: real, after | modelled |
+| ranks | a halo and a scalar: real | modelled | with 4 MiB too: real | modelled |
 |--:|--:|--:|--:|--:|
-| 8 | 34; 39; 42 | 52 | 789; 723; 812 | 590 |
-| 16 | 78; 74; 67 | 74 | 1,011; 1,048; 1,041 | 833 |
-| 32 | 3,240; 142; 943 | 167 | 15,615; 9,728; 5,680 | 1,947 |
+| 8 | 39; 36; 37 | 52 | 873; 655; 697 | 590 |
+| 16 | 59; 68; 59 | 74 | 1,152; 1,005; 1,064 | 833 |
+| 32 | 2,159; 112; 179 | 167 | 6,877; 1,755; 2,729 | 1,947 |
 
-With a vector the model is a fifth to a quarter too quick on 8 and 16 ranks. About 40 us of that are the slow copy above, which those runs still had.
-**The runs on 32 ranks confirm nothing:** the host kept our cores waiting for 130 to 680 s in each round, and the old code was as slow.
+On 8 and 16 ranks the model is 15 to 22% too quick with a vector, and 25 to 40% too slow without. The machine's figures were measured on another of its kind, 45 minutes earlier.
+**The runs on 32 ranks confirm little.** The host kept our cores waiting for 17, 1.3 and 5 s in the three rounds. In the quietest the model was 11% too slow with a vector. An earlier set was worse: 5,680 to 15,615 us, and 10,520 to 19,778 with the old code.
+With two domains made up for hwloc, those 32 ranks took 5,968, 1,951 and 6,011 us, with every answer right. In the quiet round that is a loss of 11%, on a machine where dividing can gain nothing.
