@@ -68,7 +68,7 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(commits_in_hand --faults 8 --only frozen_quorum_with_commits_in_hand)
   drive_test(shared_results_in_hand --faults 8 --only frozen_quorum_with_shared_results_in_hand)
   drive_test(quitters --only quitter_without_a_verdict quitter quitters_of_several_communicators
-             quitter_and_a_loss_in_the_shrink)
+             quitter_and_a_loss_in_the_shrink quitter_that_shrinks_after_all)
   drive_test(full_size --parallel 8 --only rejoin_and_the_replaced_machine_returns rejoin_on_both_sides
              rejoin_beside_a_shrink rejoin_struck_again rejoin_in_vain rejoin_after_kills
              rejoin_without_restarts rejoin_refuses_a_stranger)

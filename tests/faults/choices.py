@@ -130,10 +130,12 @@ class Choices:
         first, second = self._random.sample(self._nodes, 2)
         return self._add(Cut([first], [second], seconds, self._random.random() < 0.4), ready_s)
 
-    def _loss_among_stayers(self, spare=(), loads=LOADS[:5] + LOADS[6:11]):
+    def _loss_among_stayers(self, spare=(), loads=LOADS[:5] + LOADS[6:11], stay_with=None):
         """Ranks that do not go on outlive every deadline. Returns the loss and the survivors."""
-        self._set_load(*self._random.choice(loads), "--shrink", "--stay-us", STAY_US, "--stay-with",
-                       self._random.choice(["nothing", "own", "own", "failed", "failed"]))
+        load = self._random.choice(loads)
+        # Drawn in any case, so that a seed's other choices do not depend on `stay_with`.
+        drawn = self._random.choice(["nothing", "own", "own", "failed", "failed"])
+        self._set_load(*load, "--shrink", "--stay-us", STAY_US, "--stay-with", stay_with or drawn)
         lost = self._rank_or_node(self._random.choice(self._rest(spare)))
         loss = self._add(self._random.choice([Kill(lost), Kill(lost), Pause(lost, 3.0)]))
         return loss, [rank for rank in self._ranks_on(self._nodes) if rank not in lost]

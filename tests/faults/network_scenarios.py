@@ -126,19 +126,23 @@ class NetworkScenarios(Choices):
         """The same with vectors that cannot be packed."""
         self.bypassed_link(binades=41)
 
-    def quitter_without_a_verdict(self):
+    def quitter_without_a_verdict(self, stay_with="failed"):
         """A node answers the roll call, which a brief pause holds open, and is then cut off.
 
         The others shrink when the cut has long healed, so that only its own word can free them.
         """
         self._set_sizes([self._random.randint(1, 2) for _ in range(self._random.choice([5, 7, 9]))])
         unlucky, slow = self._random.sample(self._nodes, 2)
-        loss, survivors = self._loss_among_stayers(spare=[unlucky, slow])
+        loss, survivors = self._loss_among_stayers(spare=[unlucky, slow], stay_with=stay_with)
         self.plan.actions = [Kill(loss.ranks, loss.after_s + 0.02)]
         self._add(Pause(self._one_rank([slow]), 0.33), loss.after_s)
         self._add(Cut(self._rest([unlucky]), [unlucky], 1.9, self._random.random() < 0.5),
                   loss.after_s + self._random.uniform(0.08, 0.2))
         self._dawdle(survivors, 4.2)
+
+    def quitter_that_shrinks_after_all(self):
+        """The same, but the node shrinks at once, and the cut heals while it waits for the verdict."""
+        self.quitter_without_a_verdict(stay_with=("nothing", "own")[self.plan.seed % 2])
 
     def false_accusers(self):
         """A minority is deaf or cut off for long, and so suspects its healthy neighbours."""
