@@ -37,4 +37,10 @@ So the verdict names the last success from which one may go on, and other ranks 
 **The model.** `models/ballot.pml` first only restated the rule for going on, and so could not fail. Now three programs work out their successes as `Communicator::conclude` does, beside the ballot, and
 all that go on must agree: 771,863 states, and five planted bugs. One of those shows only with three programs. Two programs beside a node of two signers hold too, but take 17.6 million states, so CI leaves that out.
 
-**The outside checker** still demands an agreed error wherever a quorum could be reached. It has gained `survivors_are_alike` and `late_verdicts`.
+**The outside checker** still demands an agreed error wherever a quorum could be reached. It has gained `survivors_are_alike`, `late_verdicts` and `refusals_are_prompt`.
+A review found that our first change had weakened it, in ways that no failing test could show:
+
+- A late verdict escaped three checks of blame, and its quorum was checked only after a sole fault. Both kinds of verdict now pass through the same checks of blame.
+- The end of any fault restarted a shrink's clock. Now only one does that brings ranks back to a rank without a quorum.
+- A refusal had 4 s. It has the 2 s of an error, which the library also aims to give at 1.7 s.
+- In `quitter_without_a_verdict` the cut healed during overtime, so nobody quit. That node now never shrinks, and `quitter_that_shrinks_after_all` keeps the other case.

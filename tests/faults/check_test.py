@@ -534,7 +534,41 @@ class AfterALateVerdict(Doctoring):
 
     def test_a_rank_is_left_out_that_was_not_hit(self):
         self.faults = [replace(self.faults[0], ranks=frozenset([2]))]
+        self.assert_breaks("identity")
+
+    def test_nobody_is_left_out(self):
+        for rank in range(3):
+            self.member(rank).left_out = set()
+        self.assert_breaks("identity")
+
+    def test_a_paused_rank_is_not_left_out(self):
+        self.faults = [replace(self.faults[0], kind="pause")]
+        self.assertNotIn("blame_is_exact", self.broken())
+        self.faults = [replace(self.faults[0], ranks=frozenset([2, 3]))]
+        self.assert_breaks("blame_is_exact")
+
+    def second_fault(self, kind, nodes, **fields):
+        entry = {"kind": kind, "nodes": nodes, "start": self.faults[0].start} | fields
+        self.faults[1:] = [parse_fault(entry, self.history.node_of)]
+
+    def test_two_faults_that_leave_no_quorum_between_them(self):
+        self.second_fault("cut", [0])
         self.assert_breaks("late_verdicts")
+        self.second_fault("cut", [0], end=self.member(0).shrink.started)
+        self.assertNotIn("late_verdicts", self.broken())
+
+    def test_only_a_fault_that_kept_the_quorum_away_excuses_a_slow_refusal(self):
+        shrink = self.member(1).shrink
+        began = max(self.member(rank).shrink.started for rank in range(3))
+        shrink.status, shrink.returned = ERR_NO_QUORUM, began + 3
+        self.second_fault("cut", [1], end=began + 1.5)
+        self.assertNotIn("refusals_are_prompt", self.broken())
+        self.second_fault("cut", [1], start=began + 1.4, end=began + 1.5)
+        self.assert_breaks("refusals_are_prompt")
+        self.second_fault("pause", [2], end=began + 1.5)
+        for rank in range(3):
+            self.member(rank).leaving = None
+        self.assert_breaks("refusals_are_prompt")
 
     def test_survivors_without_a_quorum(self):
         self.faults = [replace(self.faults[0], ranks=frozenset(range(4)))]
@@ -542,8 +576,11 @@ class AfterALateVerdict(Doctoring):
 
     def test_a_slow_refusal(self):
         shrink = self.member(1).shrink
-        shrink.status, shrink.returned = ERR_NO_QUORUM, shrink.started + 4.01
-        self.assert_breaks("late_verdicts")
+        began = max(self.member(rank).shrink.started for rank in range(3))
+        shrink.status, shrink.returned = ERR_NO_QUORUM, began + 1.99
+        self.assertNotIn("refusals_are_prompt", self.broken())
+        shrink.returned += 0.02
+        self.assert_breaks("refusals_are_prompt")
 
 
 class AfterTwoQuit(Doctoring):
@@ -574,6 +611,21 @@ class AfterTwoQuit(Doctoring):
     def test_one_escapes_blame(self):
         self.blame([2, 2])
         self.assert_breaks("the_withdrawn_are_blamed")
+
+    def test_one_escapes_a_late_verdict(self):
+        for member in self.history.communicators["w_s"].members:
+            member.failure.update(agreed=False, blamed=[])
+            member.left_out = {2}
+        self.assert_breaks("the_withdrawn_are_blamed")
+
+    def test_a_harmless_fault_gives_a_shrink_without_a_verdict_no_more_time(self):
+        self.member(0).failure.update(agreed=False, blamed=[])
+        shrink = self.member(0).shrink
+        shrink.returned = self.member(0, "w_s").first_error.started = shrink.started + 2.01
+        self.member(0, "w_s").first_error.returned = shrink.returned
+        pause = {"kind": "pause", "ranks": [5], "start": shrink.started + 1, "end": shrink.started + 1.1}
+        self.faults.append(parse_fault(pause, self.history.node_of))
+        self.assertLessEqual({"shrink", "nobody_waits"}, self.broken())
 
     def test_a_survivor_that_shrank_is_blamed_with_them(self):
         self.blame([1, 3])

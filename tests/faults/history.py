@@ -120,7 +120,7 @@ class Communicator:
     def went_on(self):
         return [member for member in self.members if member.shrink and member.shrink.succeeded]
 
-    @cached_property
+    @property
     def left_out(self):
         """Whom the verdict blames, though only a shrink may have learned it. None if there is none."""
         if self.verdict:

@@ -71,10 +71,9 @@ def identity(situation):
         details = ("cause", "sequence", "blamed")
         if member.agreed and any(member.failure[d] != comm.verdict.failure[d] for d in details):
             yield f"{member} and {comm.verdict} have different verdicts"
-    if comm.verdict:
+    if (blamed := situation.blamed) is not None:
         touched = set().union(*(fault.ranks for fault in situation.faults))
-        blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
-        if not blamed or blamed - touched:
+        if not blamed or blamed - touched - situation.gone_before_a_late_verdict:
             yield f"the verdict on {comm.name} blames {sorted(blamed)}; hit were {sorted(touched)}"
 
 

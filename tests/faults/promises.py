@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import replace
+from math import nextafter
 
 from history import CAUSE_LOST, ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call
 from invariants import overdue, reference_for
@@ -73,15 +74,23 @@ def shrink(situation):
         if member.shrink.status not in allowed:
             yield f"{member} got status {member.shrink.status} from lc_comm_shrink"
     for member in comm.members if comm.name.endswith("_s") else ():
-        call = _timed_shrink(situation, member.process.members[comm.parent.name])
+        call = _timed_shrink(situation.parent, member.process.members[comm.parent.name])
         yield from overdue(situation, member, call, situation.lasting, "lc_comm_shrink")
 
 
 def _timed_shrink(situation, member):
-    """One that waits for its verdict is timed from the end of a fault that may have held that up."""
+    """One that waits for its verdict with no quorum in reach is timed from when more ranks come back."""
     call = member.shrink
-    ends = [fault.end for fault in situation.logged_faults if fault.end < call.returned]
-    return call if member.agreed else replace(call, started=max([call.started, *ends]))
+
+    def held_it_up(fault):
+        faults = situation.silencing_at(situation.surely_lasts_until(fault))
+        before = situation.in_reach(member, faults)
+        return (not situation.hold_a_quorum(before - situation.gone_by(fault.end))
+                and situation.in_reach(member, faults - {fault}) - before - {member.process.rank})
+
+    ends = [fault.end for fault in situation.serious
+            if not member.agreed and fault.end < call.returned and held_it_up(fault)]
+    return replace(call, started=max([call.started, *ends]))
 
 
 def survivors_are_alike(situation):
@@ -95,26 +104,33 @@ def survivors_are_alike(situation):
         yield f"ranks go on from {comm.name} that first failed at {sorted(failed_at)}"
 
 
+def refusals_are_prompt(situation):
+    """Within the timeout of the last news. A peer in reach that takes the ballot up is news too."""
+    shrinking = [member for member in situation.comm.members if member.shrink]
+    for member in shrinking:
+        if not member.shrink.failed:
+            continue
+        call = _timed_shrink(situation, member)
+        news = [peer.shrink.started + situation.limits.allowance_s for peer in shrinking
+                if not (member.agreed or peer.agreed) and call.started < peer.shrink.started < call.returned
+                and peer.process.rank in situation.in_reach(member, situation.silencing_at(peer.shrink.started))]
+        since = max([call.started, *news])
+        if call.returned > due_time(member.process, since, situation.limits.timeout_s, situation.logged_faults):
+            yield f"{member} was refused only {call.returned - since:.3f} s after the last news"
+
+
 def late_verdicts(situation):
-    """One that only shrinks have waited for needs a quorum too, and blames only ranks that were hit
-    or had left. A shrink that gets none is refused within twice the timeout."""
+    """One that a shrink was the first to show needs a quorum too, at some time since the first error."""
     comm, limits = situation.comm, situation.limits
-    for member in comm.members:
-        if member.shrink and member.shrink.failed:
-            call = _timed_shrink(situation, member)
-            if call.returned > due_time(member.process, call.started, 2 * limits.timeout_s,
-                                        situation.logged_faults):
-                yield f"{member} was refused only after {call.returned - call.started:.3f} s"
-    if comm.verdict or not comm.went_on:
+    if situation.verdict_known_at == situation.first_verdict_at:
         return
-    told = min(member.shrink.returned for member in comm.went_on) + limits.allowance_s
-    allowed = {member.process.rank for member in comm.members
-               if member.leaving and member.leaving.started < told}
-    allowed = allowed.union(*(fault.ranks for fault in situation.faults))
-    if healthy := {comm.world_ranks[rank] for rank in comm.left_out} - allowed:
-        yield f"the late verdict on {comm.name} blames {sorted(healthy)}, who were not hit"
-    fault = situation.sole_fault
-    if fault and told + limits.harmless_s < fault.end and not any(map(situation.had_quorum, comm.went_on)):
+    failed_at = max(min(member.first_error.returned for member in comm.members if member.first_error),
+                    min((fault.in_effect for fault in situation.faults), default=-NEVER))
+    ends = (nextafter(situation.surely_lasts_until(fault), NEVER) for fault in situation.faults)
+    chances = [failed_at, *(end for end in ends
+                            if failed_at < end <= situation.verdict_known_at + limits.allowance_s)]
+    if not any(situation.hold_a_quorum(situation.in_reach(member, situation.silencing_at(time)))
+               for time in chances for member in comm.went_on):
         yield f"{comm.went_on[0]} went on without a quorum"
 
 
@@ -124,7 +140,7 @@ def nobody_waits(situation):
         if fault.kind != "kill" or not fault.ranks <= situation.withdrawn.keys():
             continue
         for member in situation.comm.members:
-            call = _timed_shrink(situation, member.process.members[situation.comm.parent.name])
+            call = _timed_shrink(situation.parent, member.process.members[situation.comm.parent.name])
             if error := member.first_error:
                 computing_s = error.started - call.returned
                 both = Call(0, call.started, error.returned, error.status)
@@ -141,22 +157,22 @@ def _gone_for_good(member):
 def the_withdrawn_are_blamed(situation):
     """All who had withdrawn before the shrink began; and nobody for a fault that was long over."""
     comm, limits = situation.comm, situation.limits
-    if not (situation.withdrawn and comm.verdict):
+    if not situation.withdrawn or situation.blamed is None:
         return
     began = min(member.process.members[comm.parent.name].shrink.started for member in comm.members)
     due = {rank for rank, member in situation.withdrawn.items()
            if _gone_for_good(member) + limits.allowance_s < began}
     allowed = set().union(*(fault.ranks for fault in situation.faults
                             if fault.end + limits.timeout_s > began))
-    blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
-    if not due <= blamed <= allowed:
+    blamed = situation.blamed
+    if not due <= blamed <= allowed | situation.gone_before_a_late_verdict:
         yield (f"the verdict on {comm.name} blames {sorted(blamed)}; {sorted(due)} had withdrawn,"
                f" and {sorted(allowed - due)} were hit")
 
 
 def blame_is_exact(situation):
     """While one pause or clean split lasts, a verdict blames all who are missing, and no others."""
-    fault, comm, told = situation.sole_fault, situation.comm, situation.first_verdict_at
+    fault, comm, told = situation.sole_fault, situation.comm, situation.verdict_known_at
     # A fault is undone a little before its logged end, and then everyone may answer.
     if not fault or told + situation.limits.harmless_s + situation.limits.allowance_s >= fault.end:
         return
@@ -168,7 +184,7 @@ def blame_is_exact(situation):
                    if situation.history.node_of[rank] in side and not situation.are_a_quorum(side)}
     else:
         return
-    blamed = {comm.world_ranks[rank] for rank in comm.verdict.blamed}
+    blamed = situation.blamed
     if blamed != missing:
         yield f"the verdict on {comm.name} blames {sorted(blamed)}; missing were {sorted(missing)}"
 
@@ -273,7 +289,8 @@ def leaving(situation):
 FOR_COMMUNICATORS = [explanation, verdict_arrives, shrink, nobody_waits, the_withdrawn_are_blamed,
                      blame_is_exact, the_resumed_share_the_error, suspicion_is_apart,
                      only_the_interrupted_return_succeeds, one_error_after_a_pause, ready_value,
-                     ready_order, buffers, leaving, small_mtu_is_named, survivors_are_alike, late_verdicts]
+                     ready_order, buffers, leaving, small_mtu_is_named, survivors_are_alike,
+                     refusals_are_prompt, late_verdicts]
 
 # ---- For the job ----
 

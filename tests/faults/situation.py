@@ -205,6 +205,49 @@ class Situation:
         return min((member.first_error.returned for member in self.comm.members
                     if member.agreed and member.first_error), default=NEVER)
 
+    @cached_property
+    def verdict_known_at(self):
+        """When an error or a shrink first showed it."""
+        return min([self.first_verdict_at, *(member.shrink.returned for member in self.comm.went_on)])
+
+    @cached_property
+    def blamed(self):
+        """In the world, by a verdict that came with an error or later. None if there is none."""
+        left_out = self.comm.left_out
+        return None if left_out is None else {self.comm.world_ranks[rank] for rank in left_out}
+
+    @cached_property
+    def gone_before_a_late_verdict(self):
+        """They answer no roll call, and so may be blamed though no fault hit them."""
+        return set() if self.comm.verdict else self.gone_by(self.verdict_known_at)
+
+    def gone_by(self, time):
+        return {member.process.rank for member in self.comm.members
+                if member.leaving and member.leaving.started < time + self.limits.allowance_s}
+
+    @cached_property
+    def parent(self):
+        return Situation(self.history, self.comm.parent, self.logged_faults, self.limits)
+
+    def surely_lasts_until(self, fault):
+        """A fault is undone a little before its logged end."""
+        return fault.end - self.limits.harmless_s
+
+    def silencing_at(self, time):
+        """The faults that surely kept datagrams from some rank then."""
+        return {fault for fault in self.faults
+                if fault.in_effect <= time <= self.surely_lasts_until(fault)
+                and not (fault.only_tcp or fault.only_rdma or fault.mtu)}
+
+    def in_reach(self, member, faults):
+        """The ranks with which the faults leave it in two-way contact."""
+        stopped = set().union(*(fault.ranks for fault in faults if fault.stops_ranks))
+        return {rank for rank in self.ranks - stopped if not any(
+            fault.separates(member.process.node, self.history.node_of[rank]) for fault in faults)}
+
+    def hold_a_quorum(self, ranks):
+        return self.are_a_quorum({self.history.node_of[rank] for rank in ranks})
+
     def _pauses_of(self, member):
         return [fault for fault in self.serious
                 if fault.kind == "pause" and member.process.rank in fault.ranks]
