@@ -74,8 +74,10 @@ lc_component(recovery
     recovery/rank_set.cpp
     recovery/recovery.cpp
     recovery/recovery_board.cpp
+    recovery/recovery_sending.cpp
     recovery/recovery_state.cpp
     recovery/recovery_state_codec.cpp
+    recovery/roll.cpp
     recovery/withdrawals.cpp
     supervisor.cpp
     supervisor_rounds.cpp

@@ -9,6 +9,9 @@ namespace {
 using faultsim::Dice;
 using testing::ElementsAre;
 
+// roll_test.cpp has the larger jobs.
+constexpr Rank kMostRanksOfAnySet = 229'376;
+
 std::vector<Rank> some_ranks(Dice& dice, Rank bound, uint32_t percent) {
   std::vector<Rank> ranks;
   for (Rank rank = 0; rank < bound; ++rank) {
@@ -84,7 +87,7 @@ TEST(RecoveryState, SurvivesTheWireAndRefusesEveryTruncation) {
 
 TEST(RecoveryState, TheLargestKeepsWithinItsBound) {
   Dice dice(3);
-  for (const Rank ranks : {1U, 65U, 8192U, kMaxRanks}) {
+  for (const Rank ranks : {1U, 65U, 8192U, kMostRanksOfAnySet}) {
     RecoveryState k{.results_end = kWindow,
                     .results = std::vector(kWindow, Bytes(kWindowResultBytes / kWindow))};
     k.present = RankSet(some_ranks(dice, ranks, 50));
@@ -100,10 +103,10 @@ TEST(RecoveryState, CarriesOneLongResultAndNoMore) {
   Dice dice(3);
   RecoveryState k{.results_end = kWindow, .results = std::vector(kWindow - 1, Bytes(4))};
   k.results.emplace_back(kLongestSmallBytes);
-  k.present = RankSet(some_ranks(dice, kMaxRanks, 50));
-  k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, kMaxRanks, 50),
+  k.present = RankSet(some_ranks(dice, kMostRanksOfAnySet, 50));
+  k.complaint = {LC_CAUSE_DEADLINE, some_ranks(dice, kMostRanksOfAnySet, 50),
                  std::string(Complaint::kMaxDetailBytes, 'x')};
-  EXPECT_LE(encode(k).size(), max_state_bytes(kMaxRanks));
+  EXPECT_LE(encode(k).size(), max_state_bytes(kMostRanksOfAnySet));
   EXPECT_EQ(from_bytes<RecoveryState>(encode(k)), k);
   k.results.front().resize(kLargestWindowShare);
   EXPECT_FALSE(from_bytes<RecoveryState>(encode(k)));

@@ -348,6 +348,14 @@ TEST(Footprint, ARunThatDoesNotFitIsRefusedWithAnEstimate) {
               testing::ThrowsMessage<Error>(testing::ContainsRegex("about [0-9.]+ GiB.*1.0 GiB")));
 }
 
+TEST(Footprint, EveryRankHoldsTheListOfTheLost) {
+  Scenario scenario = small_job("calm", 1 << 17);
+  scenario.faults = {parse_fault("kill:0-7@1", scenario.workload)};
+  refuse_if_too_large(scenario, 16 * kKiB * kMiB);
+  scenario.faults = {parse_fault("cut:0-4999@1", scenario.workload)};
+  EXPECT_THROW(refuse_if_too_large(scenario, 16 * kKiB * kMiB), Error);
+}
+
 TEST(Footprint, AFaultInAJobTooLargeToRecoverIsRefusedBeforeItsWarmUp) {
   Scenario scenario = small_job("calm", 1 << 21);
   scenario.faults = {parse_fault("kill:0@1", scenario.workload)};

@@ -22,7 +22,7 @@ constexpr double kNodeBytes = 22 * kKiB;
 constexpr double kRankBytes = 1 * kKiB;
 constexpr double kRankBytesForHalo = 6 * kKiB;
 constexpr double kRankBytesForFaults = 48 * kKiB;
-constexpr double kPairBytesForFaults = 1;  // Each rank has several bitmaps of all ranks.
+constexpr double kRankBytesForEachLost = 24;  // Every rank has several copies of the verdict.
 constexpr double kMessageBytes = 400;
 constexpr double kRecordedMessageBytes = 800;
 constexpr double kTrainBytes = 64;
@@ -36,7 +36,14 @@ double vectors_sent(const Scenario& scenario) {
 
 double rank_bytes_for_faults(const Scenario& scenario) {
   if (scenario.faults.empty()) return 0;
-  return kRankBytesForFaults + scenario.workload.ranks * kPairBytesForFaults;
+  double lost = 0;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.end - fault.start <= scenario.timeout / 4) continue;
+    const uint32_t each = fault.kind == Fault::Kind::kCut ? scenario.workload.ranks_per_node : 1;
+    lost += (fault.last - fault.first + 1.0) * each;
+  }
+  return kRankBytesForFaults +
+         std::min<double>(lost, scenario.workload.ranks) * kRankBytesForEachLost;
 }
 
 uint64_t machine_available_bytes() {

@@ -1,5 +1,7 @@
 #include "protocol/recovery/blame.hpp"
 
+#include "protocol/recovery/roll.hpp"
+
 namespace lc::protocol::recovery {
 
 namespace {
@@ -72,7 +74,7 @@ Complaint blame_for_links(const RecoveryState& known, const Membership& member) 
 Complaint assign_blame(const RecoveryState& known, const Membership& member) {
   std::vector<Rank> absent;
   for (Rank rank = 0; rank < member.layout->rank_count(); ++rank) {
-    if (!known.present.contains(rank)) absent.push_back(rank);
+    if (!known.present.contains(place_of(rank, *member.layout))) absent.push_back(rank);
   }
   if (absent.empty()) return blame_for_links(known, member);
   if (std::ranges::includes(known.complaint.blamed, absent)) return known.complaint;

@@ -2,6 +2,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/recovery/blame.hpp"
+#include "protocol/recovery/roll.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -16,8 +17,8 @@ bool needs_roll_call(const RecoveryState& known) {
 // change nothing.
 bool only_suspects_absent(const RecoveryState& known, const Membership& member) {
   const std::vector<Rank>& suspects = known.complaint.blamed;
-  const auto absent_suspects =
-      std::ranges::count_if(suspects, [&](Rank rank) { return !known.present.contains(rank); });
+  const auto absent_suspects = std::ranges::count_if(
+      suspects, [&](Rank rank) { return !known.present.contains(place_of(rank, *member.layout)); });
   return !suspects.empty() &&
          known.present.size() + absent_suspects == member.layout->rank_count() &&
          (absent_suspects == 0 || !links_contradict_complaint(known, member));
@@ -25,10 +26,7 @@ bool only_suspects_absent(const RecoveryState& known, const Membership& member) 
 
 // The same for whole nodes. An accuser that is absent may itself be the one that is cut off.
 bool only_singled_out_absent(const RecoveryState& known, const Layout& layout) {
-  const auto is_absent = [&](NodeId node) {
-    return std::ranges::none_of(layout.ranks_on(node),
-                                [&](Rank rank) { return known.present.contains(rank); });
-  };
+  const auto is_absent = [&](NodeId node) { return lacks_node(known.present, node, layout); };
   uint32_t absent_ranks = 0;
   for (const NodeId node : known.accusations.singled_out()) {
     if (node >= layout.node_count() || !is_absent(node)) continue;
@@ -106,6 +104,7 @@ bool Coordinator::roll_is_complete(const RecoveryState& known) const {
 bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
+  if (needs_roll_call(known) && may_be_cut(known.present, *member_.layout)) return false;
   // Once errors have been returned there is no hurry, and the network may be why.
   const Duration slow =
       known.abandoned() ? std::min(2 * first_round_trip_, timing_.longest_queue) : Duration(0);
@@ -128,7 +127,8 @@ bool Coordinator::ballot_due(const RecoveryState& known, Time now) {
   Duration wait = goes_first() ? Duration(0) : timing_.head_start;
   const int jitter_percent = mix(member_.self, known.ballot) % 50;
   const Rank owner = owner_of(known.ballot);
-  if (stuck && (!in_first_round(known) || known.present.contains(owner))) {
+  if (stuck &&
+      (!in_first_round(known) || known.present.contains(place_of(owner, *member_.layout)))) {
     wait += ballot_timeout(known) * (100 + jitter_percent) / 100;
   }
   return now - awaited_since_ >= wait;

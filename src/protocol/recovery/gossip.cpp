@@ -1,6 +1,7 @@
 #include "protocol/recovery/gossip.hpp"
 
 #include "base/hash.hpp"
+#include "protocol/recovery/roll.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -84,10 +85,7 @@ void Gossip::collect_stranded(const RankSet& present, Time now, std::vector<Rank
   if (now < stranded_due_at_) return;
   stranded_due_at_ = now + timing_.far_slow_gap / 4;
   const Layout& layout = *member_.layout;
-  const auto is_absent = [&](NodeId node) {
-    return std::ranges::none_of(layout.ranks_on(node),
-                                [&](Rank rank) { return present.contains(rank); });
-  };
+  const auto is_absent = [&](NodeId node) { return lacks_node(present, node, layout); };
   const size_t full = due.size() + kStrandedAtOnce;
   for (uint32_t i = 0; i < layout.node_count() && due.size() < full; ++i) {
     const NodeId node = ++stranded_turn_ % layout.node_count();

@@ -17,6 +17,8 @@ class Gossip {
  public:
   Gossip(const Membership& member, const Timing& timing);
 
+  // Between two changes that go to one link.
+  Duration gap() const { return timing_.gossip_gap(link_count()); }
   bool is_linked(NodeId node) const;
   // Gossip came from `rank`. If it was unasked, that rank is its node's representative.
   void heard(Rank rank, bool unasked);

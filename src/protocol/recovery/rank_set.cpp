@@ -27,22 +27,10 @@ uint32_t get_length(WireReader& in) {
   return length;
 }
 
-// The lengths of the gaps and of the runs of members, in turn.
-Bytes runs_of(std::span<const uint64_t> words) {
-  Bytes runs;
-  WireWriter out(runs);
-  Rank previous_edge = 0;
-  uint64_t carry = 0;
-  for (size_t i = 0; i <= words.size(); ++i) {
-    const uint64_t word = i < words.size() ? words[i] : 0;
-    for (uint64_t flips = word ^ (word << 1 | carry); flips != 0; flips &= flips - 1) {
-      const Rank edge = i * 64 + std::countr_zero(flips);
-      put_length(out, edge - std::exchange(previous_edge, edge));
-    }
-    carry = word >> 63;
-  }
-  return runs;
-}
+// A length takes a second byte from 2^7, and a third from 2^14, and all add up to kMaxRanks at
+// most.
+static_assert(2 * RankSet::kMostRuns + (kMaxRanks >> 7) + (kMaxRanks >> 14) <= RankSet::kMostBytes);
+static_assert(RankSet::kMostBytes <= UINT16_MAX);
 
 }  // namespace
 
@@ -50,50 +38,102 @@ RankSet::RankSet(std::span<const Rank> ranks) {
   for (const Rank rank : ranks) insert(rank);
 }
 
-Rank RankSet::bound() const {
-  return words_.empty() ? 0 : words_.size() * 64 - std::countl_zero(words_.back());
+bool RankSet::contains_any(Rank first, Rank end) const {
+  const auto run = std::ranges::upper_bound(runs_, first, {}, &Run::end);
+  return run != runs_.end() && run->first < end;
 }
 
 uint32_t RankSet::size() const {
   uint32_t count = 0;
-  for (const uint64_t word : words_) count += std::popcount(word);
+  for (const Run run : runs_) count += run.end - run.first;
   return count;
 }
 
 std::vector<Rank> RankSet::ascending() const {
   std::vector<Rank> ranks;
-  for (size_t i = 0; i < words_.size(); ++i) {
-    for (uint64_t word = words_[i]; word != 0; word &= word - 1) {
-      ranks.push_back(i * 64 + std::countr_zero(word));
-    }
+  for (const Run run : runs_) {
+    for (Rank rank = run.first; rank < run.end; ++rank) ranks.push_back(rank);
   }
   return ranks;
 }
 
+RankSet RankSet::around(Rank rank, size_t count) const {
+  if (runs_.size() <= count) return *this;
+  const size_t middle = std::ranges::upper_bound(runs_, rank, {}, &Run::end) - runs_.begin();
+  const size_t first = (middle + runs_.size() - count / 2) % runs_.size();
+  const size_t unwrapped = std::min(count, runs_.size() - first);
+  RankSet some;
+  some.runs_.reserve(count);
+  std::copy_n(runs_.begin(), count - unwrapped, std::back_inserter(some.runs_));
+  std::copy_n(runs_.begin() + first, unwrapped, std::back_inserter(some.runs_));
+  return some;
+}
+
+void RankSet::append(Run run) {
+  if (run.first == run.end) return;
+  if (runs_.empty() || run.first > bound()) {
+    runs_.push_back(run);
+  } else {
+    runs_.back().end = std::max(bound(), run.end);
+  }
+}
+
 bool RankSet::insert(Rank rank) {
   LC_CHECK(rank < kMaxRanks);
+  if (rank >= bound()) {
+    append({rank, rank + 1});
+    return true;
+  }
   if (contains(rank)) return false;
-  if (rank / 64 >= words_.size()) words_.resize(rank / 64 + 1);
-  words_[rank / 64] |= uint64_t{1} << rank % 64;
-  return true;
+  RankSet one;
+  one.append({rank, rank + 1});
+  return insert(one);
 }
 
 bool RankSet::insert(const RankSet& others) {
-  words_.resize(std::max(words_.size(), others.words_.size()));
-  uint64_t fresh = 0;
-  for (size_t i = 0; i < others.words_.size(); ++i) {
-    fresh |= others.words_[i] & ~words_[i];
-    words_[i] |= others.words_[i];
+  if (others.runs_.empty()) return false;
+  RankSet both;
+  both.runs_.reserve(runs_.size() + others.runs_.size());
+  auto own = runs_.begin();
+  for (const Run other : others.runs_) {
+    for (; own != runs_.end() && own->first < other.first; ++own) both.append(*own);
+    both.append(other);
   }
-  return fresh != 0;
+  for (; own != runs_.end(); ++own) both.append(*own);
+  if (both == *this) return false;
+  *this = std::move(both);
+  return true;
+}
+
+// Of the gaps and of the runs, in turn.
+Bytes RankSet::as_lengths() const {
+  Bytes lengths;
+  WireWriter out(lengths);
+  Rank previous_end = 0;
+  for (const Run run : runs_) {
+    put_length(out, run.first - std::exchange(previous_end, run.end));
+    put_length(out, run.end - run.first);
+  }
+  return lengths;
+}
+
+Bytes RankSet::as_bitmap() const {
+  Bytes bitmap(ceil_div(bound(), 8));
+  for (const Rank rank : ascending()) bitmap[rank / 8] |= std::byte{1} << rank % 8;
+  return bitmap;
+}
+
+void RankSet::append_bitmap(ByteView bitmap) {
+  for (Rank rank = 0; rank < 8 * bitmap.size(); ++rank) {
+    if (std::to_integer<int>(bitmap[rank / 8] >> rank % 8) % 2 != 0) append({rank, rank + 1});
+  }
 }
 
 void RankSet::encode(WireWriter& out) const {
-  const Bytes runs = runs_of(words_);
-  const ByteView bitmap = std::as_bytes(std::span(words_));
-  const bool as_runs = runs.size() <= bitmap.size();
-  const ByteView body = as_runs ? runs : bitmap;
-  static_assert(kMaxRanks / 8 <= UINT16_MAX);
+  LC_CHECK(can_be_encoded());
+  Bytes body = as_lengths();
+  const bool as_runs = body.size() <= round_up(bound(), 64) / 8;
+  if (!as_runs) body = as_bitmap();
   out.put(as_runs ? Form::kRuns : Form::kBitmap, static_cast<uint16_t>(body.size()));
   out.put_raw(body);
 }
@@ -102,18 +142,14 @@ std::optional<RankSet> RankSet::decode(WireReader& in) {
   const auto form = in.get<Form>();
   WireReader body(in.get_raw(in.get<uint16_t>()));
   RankSet set;
-  while (form == Form::kBitmap && body.ok() && !body.finished()) {
-    set.words_.push_back(body.get<uint64_t>());
-  }
+  if (form == Form::kBitmap) set.append_bitmap(body.get_raw(body.rest().size()));
   for (Rank end = 0; form == Form::kRuns && body.ok() && !body.finished();) {
     const Rank first = end + get_length(body);
     end = first + get_length(body);
     if (end > kMaxRanks) return std::nullopt;
-    set.words_.resize(ceil_div(end, 64));
-    for (Rank rank = first; rank < end; ++rank) set.words_[rank / 64] |= uint64_t{1} << rank % 64;
+    set.append({first, end});
   }
-  while (!set.words_.empty() && set.words_.back() == 0) set.words_.pop_back();
-  if (!body.finished() || set.bound() > kMaxRanks) return std::nullopt;
+  if (!body.finished() || !set.can_be_encoded()) return std::nullopt;
   return set;
 }
 

@@ -39,6 +39,7 @@ Recovery::Recovery(const Membership& member, const Timing& timing, Courier& cour
       is_running_(is_running),
       board_(member.board()),
       gossip_(member, timing),
+      excerpt_(member.self, *member.layout, gossip_.gap()),
       coordinator_(member, timing),
       deadline_(deadline),
       versions_read_(member.local_ranks().size()),
@@ -62,6 +63,7 @@ Recovery::Recovery(const Membership& member, const Timing& timing, Courier& cour
 
 void Recovery::complain(Complaint complaint, bool urgent) {
   complaint.detail.resize(std::min(complaint.detail.size(), Complaint::kMaxDetailBytes));
+  if (!RankSet(complaint.blamed).can_be_encoded()) complaint.blamed.resize(RankSet::kMostRuns);
   learn(known_.complain(complaint));
   learn(urgent && !std::exchange(known_.urgent, true));
 }
@@ -81,7 +83,7 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   // Of a state whose results are needed but were left out, only the alarm counts.
   const bool usable =
       !gossip.state.results.empty() || gossip.state.results_end <= known_.results_end;
-  if (usable) learn(known_.merge(gossip.state));
+  if (usable) learn(known_.merge(gossip.state, place(member_.self)));
   results_held_[from] = gossip.state.results_end;
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
@@ -160,6 +162,7 @@ Time Recovery::take_steps(Time now) {
   } while (unposted_);
 
   if (std::exchange(version_at_news_, version_) != version_) news_at_ = now;
+  if (excerpt_.follow(known_.present, now)) version_at_news_ = ++version_;
   if (!known_.conclusive() && is_active() && now >= give_up_at()) {
     give_up();
     if (is_representative_) send(ranks_to_wake(now), true);  // The alarm may have come just now.
@@ -225,7 +228,7 @@ void Recovery::pool_with_node() {
       if (board_.version(index) == versions_read_[index]) continue;
       const uint64_t version = board_.read(index, posted);
       const std::optional<RecoveryState> theirs = from_bytes<RecoveryState>(posted);
-      const bool learned = theirs && known_.merge(*theirs);
+      const bool learned = theirs && known_.merge(*theirs, place(member_.self));
       versions_read_[index] = version;
       if (!learned) continue;
       ++version_;
@@ -260,10 +263,11 @@ bool Recovery::sign() {
     };
     if (was_paused_) note_away(member_.self);
     for (const Rank rank : excused_.ascending()) {
-      if (!known_.present.contains(rank)) note_away(rank);
+      if (known_.present.contains(place(rank))) continue;
+      note_away(rank);
+      changed |= known_.answer(place(rank), place(member_.self));
     }
-    changed |= known_.present.insert(member_.self);
-    changed |= known_.present.insert(excused_);
+    changed |= known_.answer(place(member_.self), place(member_.self));
   }
   if (known_.ballot != 0) {
     changed |= add_seat(known_.proposed == known_.ballot ? known_.accepted : known_.promised, seat);
@@ -301,71 +305,9 @@ void Recovery::excuse_starved_ranks(Time now) {
   if (!member_.overlay().is_majority(known_.awake)) return;
   excuses_due_at_ = now + timing_.probe;
   for (const Rank rank : member_.local_ranks()) {
-    if (known_.present.contains(rank) || withdrawn_.contains(rank)) continue;
+    if (known_.present.contains(place(rank)) || withdrawn_.contains(rank)) continue;
     if (board_.has_withdrawn(member_.layout->local_index(rank))) continue;
     if (is_running_(member_.members[rank])) excused_.insert(rank);
-  }
-}
-
-// The node's other ranks would otherwise notice the freeze only at their next beat.
-std::vector<Rank> Recovery::ranks_to_wake(Time now) {
-  std::vector<Rank> due;
-  if (now < local_call_at_) return due;
-  const std::span<const Rank> ranks = member_.local_ranks();
-  for (uint32_t index = 0; index < ranks.size(); ++index) {
-    if (versions_read_[index] == 0) due.push_back(ranks[index]);
-  }
-  local_call_at_ = now + timing_.probe;
-  return due;
-}
-
-Time Recovery::gossip_for_node(Time now) {
-  std::vector<Rank> due = ranks_to_wake(now);
-  const Duration age = now - started_at_;
-  const bool isolated = member_.overlay().is_majority(known_.awake)
-                            ? give_up_at() - now < timing_.roll_call
-                            : age >= timing_.isolation;
-  const Time next = gossip_.collect_due(version_, isolated, now, due);
-  const bool has_seat = member_.overlay().seat_of(member_.node()) != 0;
-  if (has_seat && known_.present.contains(member_.self) && age >= timing_.isolation)
-    gossip_.collect_stranded(known_.present, now, due);
-  send(due, true);
-  if (age >= timing_.unanswered_alarm && !member_.overlay().is_majority(known_.awake))
-    send_alarms(due);
-  return next;
-}
-
-// The Courier may be waiting for an answer that this node cannot hear. Paused ranks have little
-// room, so each is told only once, and again for each of this node's two accusations.
-void Recovery::send_alarms(std::span<const Rank> ranks) {
-  const auto accused = static_cast<int>(std::ranges::count_if(kSides, [&](Side side) {
-    return known_.accusations.contains(member_.neighbour(side), opposite(side));
-  }));
-  for (const Rank rank : ranks) {
-    const auto [entry, is_first] = alarmed_.try_emplace(rank, accused);
-    if (!is_first && std::exchange(entry->second, accused) == accused) continue;
-    courier_.send(member_.members[rank], member_.id,
-                  encode_gossip(/*wants_reply=*/true, /*archived=*/false, member_.id,
-                                encode(known_, false), deadline_.age()),
-                  Courier::Try::kAlarm);
-  }
-}
-
-// Results are most of a state, and are left out for a rank that seems to have them. If it has
-// not, its own gossip shows that.
-void Recovery::send(std::span<const Rank> ranks, bool wants_reply) {
-  if (ranks.empty()) return;
-  std::array<Bytes, 2> datagrams;
-  for (const Rank rank : ranks) {
-    const auto held = results_held_.find(rank);
-    const bool may_lack =
-        (held == results_held_.end() ? settled_ : held->second) < known_.results_end;
-    Bytes& datagram = datagrams[may_lack ? 1 : 0];
-    if (datagram.empty()) {
-      datagram = encode_gossip(wants_reply, /*archived=*/false, member_.id,
-                               encode(known_, may_lack), deadline_.age());
-    }
-    courier_.send(member_.members[rank], member_.id, datagram);
   }
 }
 

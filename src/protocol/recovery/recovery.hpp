@@ -18,6 +18,7 @@
 #include "protocol/recovery/courier.hpp"
 #include "protocol/recovery/deadline.hpp"
 #include "protocol/recovery/gossip.hpp"
+#include "protocol/recovery/roll.hpp"
 
 namespace lc::protocol::recovery {
 
@@ -69,6 +70,7 @@ class Recovery {
 
   bool is_active() const { return stage_ != Stage::kOnlyAnswers; }
   bool shares_doubt() const { return was_paused_ || gave_up(); }
+  uint32_t place(Rank rank) const { return place_of(rank, *member_.layout); }
   Time take_steps(Time now);
   void learn(bool learned);
   void pool_with_node();
@@ -79,6 +81,7 @@ class Recovery {
   void excuse_starved_ranks(Time now);
   std::vector<Rank> ranks_to_wake(Time now);
   Time gossip_for_node(Time now);
+  Bytes encode_for_gossip(bool with_results) const;
   void send(std::span<const Rank> ranks, bool wants_reply);
   void send_alarms(std::span<const Rank> ranks);
 
@@ -88,6 +91,7 @@ class Recovery {
   const IsRunning& is_running_;
   RecoveryBoard board_;
   Gossip gossip_;
+  Excerpt excerpt_;
   Coordinator coordinator_;
   Deadline deadline_;
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/recovery/roll.hpp"
+
 namespace lc::protocol::recovery {
 
 namespace {
@@ -61,13 +63,14 @@ bool merge_ballot(RecoveryState& into, const RecoveryState& from) {
 
 }  // namespace
 
-bool RecoveryState::merge(const RecoveryState& other) {
+bool RecoveryState::merge(const RecoveryState& other, uint32_t own_place) {
   // On a copy, since half a merge could pair a commit with the wrong results.
   RecoveryState next = *this;
   bool learned = merge_facts(next, other);
   learned |= merge_ballot(next, other);
   learned |= assign(next.awake, awake | other.awake);
   learned |= next.proposed == 0 && next.present.insert(other.present);
+  cut_to_fit(next.present, own_place);
   learned |= next.proposed == 0 && next.accusations.insert(other.accusations);
   learned |= next.proposed == 0 && next.links.insert(other.links);
   learned |= next.proposed == 0 && assign(next.beset, beset | other.beset);
@@ -75,6 +78,15 @@ bool RecoveryState::merge(const RecoveryState& other) {
   learned |= next.complain(other.complaint);
   *this = std::move(next);
   return learned;
+}
+
+bool RecoveryState::answer(uint32_t place, uint32_t own_place) {
+  if (present.contains(place)) return false;
+  RankSet next = present;
+  next.insert(place);
+  cut_to_fit(next, own_place);
+  present = std::move(next);
+  return true;
 }
 
 bool RecoveryState::complain(const Complaint& other) {

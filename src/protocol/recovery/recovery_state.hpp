@@ -67,7 +67,7 @@ struct RecoveryState {
 
   Seats awake = 0;  // Frozen, and so taking part.
   // These six are dropped once there is a proposal, as no new one will be made up.
-  RankSet present;  // Ranks that have heard from a majority of the seats.
+  RankSet present;  // The roll (roll.hpp): ranks that have heard from a majority of the seats.
   Accusations accusations;
   BrokenLinks links;
   Seats beset = 0;                  // They miss a majority of the seats.
@@ -82,7 +82,9 @@ struct RecoveryState {
   bool decided = false;  // A majority has accepted `proposal`.
 
   // Each returns whether anything was learned, and changes nothing if it throws.
-  bool merge(const RecoveryState& other);
+  // A roll that outgrows a datagram keeps what is nearest to `own_place`.
+  bool merge(const RecoveryState& other, uint32_t own_place = 0);
+  bool answer(uint32_t place, uint32_t own_place);
   bool complain(const Complaint& other);
   bool report(const BrokenLink& link, Seats reporters_seat);
 
@@ -109,7 +111,8 @@ struct RecoveryState {
 // results, a detail and two sets.
 constexpr size_t max_state_bytes(uint32_t rank_count) {
   return 256 + BrokenLinks::kMostBytes + most_carried_bytes(kLongestSmallBytes) +
-         Complaint::kMaxDetailBytes + 2 * round_up(rank_count, 64) / 8;
+         Complaint::kMaxDetailBytes +
+         2 * std::min<size_t>(round_up(rank_count, 64) / 8, RankSet::kMostBytes);
 }
 
 }  // namespace lc::protocol::recovery

@@ -8,21 +8,31 @@ namespace lc::sim {
 
 namespace recovery = protocol::recovery;
 
+namespace {
+
+size_t most_ranks(const protocol::Layout& layout) {
+  size_t most = 0;
+  for (NodeId node = 0; node < layout.node_count(); ++node)
+    most = std::max(most, layout.ranks_on(node).size());
+  return most;
+}
+
+}  // namespace
+
 Watchdogs::Watchdogs(World& world, std::span<const std::unique_ptr<Node>> nodes)
     : world_(world),
       nodes_(nodes),
       timing_(world.scenario.timeout, world.scenario.timeout),
-      members_(world.layout.rank_count()) {
+      members_(world.layout.rank_count()),
+      board_bytes_(recovery::RecoveryBoard::bytes_for(most_ranks(world.layout), members_.size())),
+      boards_(nodes.size() * board_bytes_) {
   std::iota(members_.begin(), members_.end(), 0);
   const auto layout = std::make_shared<protocol::Layout>(world.layout);
   for (const auto& node : nodes) {
-    const std::span<const Rank> ranks = layout->ranks_on(node->id);
-    const std::span board = boards_.emplace_back(
-        recovery::RecoveryBoard::bytes_for(ranks.size(), layout->rank_count()) / sizeof(Line));
-    for (const Rank rank : ranks) {
+    const std::span board(boards_.as<std::byte>() + node->id * board_bytes_, board_bytes_);
+    for (const Rank rank : layout->ranks_on(node->id)) {
       Watchdog& watchdog = watchdogs_.emplace_back(*this, rank);
-      watchdog.supervisor.watch(
-          {kComm, rank, layout, members_, &node->ledger, std::as_writable_bytes(board)});
+      watchdog.supervisor.watch({kComm, rank, layout, members_, &node->ledger, board});
       // Real processes do not send their heartbeats at the same moment.
       const Duration phase(mix(world.scenario.workload.seed, rank) >> 1);
       wake_at(watchdog, world.now() + phase % timing_.heartbeat);

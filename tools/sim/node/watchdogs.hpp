@@ -37,9 +37,6 @@ class Watchdogs {
     Time alarm = kNever;
     Time suspended_until{0};
   };
-  struct alignas(kCacheLineBytes) Line {
-    std::array<std::byte, kCacheLineBytes> bytes;
-  };
 
   void send(Rank from, Rank to, ByteView datagram);
   void on_datagram(std::unique_ptr<Datagram> datagram) { receive(std::move(*datagram)); }
@@ -51,8 +48,9 @@ class Watchdogs {
   std::span<const std::unique_ptr<Node>> nodes_;
   protocol::recovery::Timing timing_;
   std::vector<JobRank> members_;
-  std::vector<std::vector<Line>> boards_;  // By node.
-  std::deque<Watchdog> watchdogs_;         // By rank.
+  size_t board_bytes_;
+  LazyPages boards_;                // By node.
+  std::deque<Watchdog> watchdogs_;  // By rank.
 };
 
 }  // namespace lc::sim
