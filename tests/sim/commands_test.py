@@ -67,6 +67,9 @@ class Sim(ProgramTest):
             ("link_gbit = 200", "link_gbit = 0", "fabric.link_gbit must be"),
             ("= 524288", "= 100", "fabric.port_buffer_bytes must be"),
             ("= 2.5", "= 1", "fabric.cross_leaf_latency_us must be"),
+            ("= 2.5", "= 2.5\nuplink_load = 1", "fabric.uplink_load must be"),
+            ("= 2.5", "= 2.5\nleaves_per_pod = 4", "fabric.cross_pod_latency_us"),
+            ("[host]", '[placement]\norder = "any"\n[host]', "placement.order must be"),
             ("= 400", "= 4", "host.node_memory_gbyte must be"),
             ("= 0.25", '= "fast"', "host.message_cpu_us must be"),
         ]:

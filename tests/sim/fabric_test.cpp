@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "sim/network/placement.hpp"
+
 namespace lc::sim {
 namespace {
 
@@ -107,6 +109,56 @@ TEST_F(FabricTest, OversubscriptionDividesTheBandwidthBetweenLeaves) {
   for (NodeId from = 0; from < 32; ++from) send(from, from + 32, kMiB);
   run();
   EXPECT_NEAR(last_delivery() / (4 * kMibUs + 2.5), 1, 0.01);
+}
+
+TEST_F(FabricTest, OtherTrafficTakesItsShareOfTheUplinks) {
+  figures.oversubscription = 2;
+  figures.uplink_load = 0.75;
+  for (NodeId from = 0; from < 32; ++from) send(from, from + 32, kMiB);
+  run();
+  EXPECT_NEAR(last_delivery() / (8 * kMibUs + 2.5), 1, 0.01);
+}
+
+class PodsTest : public FabricTest {
+ protected:
+  PodsTest() {
+    figures.nodes_per_leaf = 8;
+    figures.leaves_per_pod = 2;
+    figures.cross_pod_latency = 4us;
+  }
+};
+
+TEST_F(PodsTest, EachLevelHasItsLatency) {
+  const std::array sent{send(0, 1, kMiB), send(2, 10, kMiB), send(3, 63, kMiB)};
+  run();
+  EXPECT_NEAR(delivered[sent[0]], kMibUs + 1.5, 0.05);
+  EXPECT_NEAR(delivered[sent[1]], kMibUs + 2.5, 0.2);
+  EXPECT_NEAR(delivered[sent[2]], kMibUs + 4, 0.2);
+}
+
+TEST_F(PodsTest, OnlyWhatLeavesAPodMeetsBothOversubscriptions) {
+  figures.oversubscription = 2;
+  figures.pod_oversubscription = 3;
+  for (NodeId from = 0; from < 16; ++from) send(from, from + 16, kMiB);
+  uint32_t within = 0;
+  for (NodeId from = 32; from < 40; ++from) within = send(from, from + 8, kMiB);
+  run();
+  EXPECT_NEAR(delivered[within] / (2 * kMibUs + 2.5), 1, 0.01);
+  EXPECT_NEAR(last_delivery() / (6 * kMibUs + 4), 1, 0.01);
+}
+
+TEST(Placement, ScattersAndShufflesWithoutOverfillingALeaf) {
+  FabricFigures figures{.nodes_per_leaf = 4};
+  const std::vector<uint32_t> ordered = place_on_leaves(figures, 64, 1);
+  for (NodeId node = 0; node < 64; ++node) EXPECT_EQ(ordered[node], node / 4);
+  figures.job_share = 0.5;
+  const std::vector<uint32_t> scattered = place_on_leaves(figures, 64, 1);
+  EXPECT_TRUE(std::ranges::is_sorted(scattered));
+  EXPECT_GT(scattered.back(), ordered.back());
+  for (const uint32_t leaf : scattered) EXPECT_LE(std::ranges::count(scattered, leaf), 4);
+  figures.shuffled = true;
+  EXPECT_NE(place_on_leaves(figures, 64, 1), scattered);
+  EXPECT_TRUE(std::ranges::is_permutation(place_on_leaves(figures, 64, 1), scattered));
 }
 
 TEST_F(FabricTest, ABurstTakesItsShareOfBothDirections) {

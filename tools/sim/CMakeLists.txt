@@ -16,6 +16,7 @@ lc_component(sim
     host/stalls.cpp
     machine.cpp
     network/fabric.cpp
+    network/placement.cpp
     network/sim_wire.cpp
     network/spare_capacity.cpp
     network/stack.cpp

@@ -16,6 +16,12 @@ constexpr auto kKeys = std::to_array<std::string_view>({"cluster.nodes",
                                                         "cluster.ranks_per_node",
                                                         "fabric.nodes_per_leaf",
                                                         "fabric.oversubscription",
+                                                        "fabric.leaves_per_pod",
+                                                        "fabric.pod_oversubscription",
+                                                        "fabric.cross_pod_latency_us",
+                                                        "fabric.uplink_load",
+                                                        "placement.order",
+                                                        "placement.share",
                                                         "fabric.link_gbit",
                                                         "fabric.same_leaf_latency_us",
                                                         "fabric.cross_leaf_latency_us",
@@ -87,6 +93,41 @@ void read_losses(const KeyFile& keys, FabricFigures& fabric) {
   if (keys.has(kHidden)) fabric.hidden_buffer_bytes = keys.integer(kHidden, 1, workload::kMaxBytes);
 }
 
+void read_pods(const KeyFile& keys, FabricFigures& fabric) {
+  constexpr std::string_view kLeaves = "fabric.leaves_per_pod";
+  constexpr std::string_view kLatency = "fabric.cross_pod_latency_us";
+  constexpr std::string_view kRatio = "fabric.pod_oversubscription";
+  if (!keys.has(kLeaves) && !keys.has(kLatency) && !keys.has(kRatio)) return;
+  fabric.leaves_per_pod = keys.integer(kLeaves, 1, workload::kMaxRanks);
+  fabric.cross_pod_latency = keys.time(kLatency);
+  if (fabric.cross_pod_latency < fabric.cross_leaf_latency)
+    keys.fail(kLatency, "at least fabric.cross_leaf_latency_us");
+  const double links = fabric.nodes_per_leaf / fabric.oversubscription * fabric.leaves_per_pod;
+  if (keys.has(kRatio)) fabric.pod_oversubscription = keys.number(kRatio, 1, links);
+}
+
+void read_placement(const KeyFile& keys, FabricFigures& fabric) {
+  if (keys.has("placement.share")) fabric.job_share = keys.number("placement.share", 0.01, 1);
+  if (!keys.has("placement.order")) return;
+  const std::string order = keys.text("placement.order");
+  fabric.shuffled = order == "shuffled";
+  if (!fabric.shuffled && order != "ordered")
+    keys.fail("placement.order", R"("ordered" or "shuffled")");
+}
+
+// What means nothing with one switch.
+void read_beyond_leaves(const KeyFile& keys, FabricFigures& fabric) {
+  for (const char* key :
+       {"fabric.leaves_per_pod", "fabric.uplink_load", "placement.order", "placement.share"}) {
+    if (keys.has(key) && !keys.has("fabric.nodes_per_leaf"))
+      keys.fail(key, "used with fabric.nodes_per_leaf");
+  }
+  read_pods(keys, fabric);
+  if (keys.has("fabric.uplink_load"))
+    fabric.uplink_load = keys.number("fabric.uplink_load", 0, 0.99);
+  read_placement(keys, fabric);
+}
+
 FabricFigures read_fabric(const KeyFile& keys) {
   FabricFigures fabric;
   fabric.link = {keys.number("fabric.link_gbit", kSlowest, kFastest) / 8};
@@ -112,6 +153,7 @@ FabricFigures read_fabric(const KeyFile& keys) {
   if (keys.has("fabric.oversubscription")) {
     fabric.oversubscription = keys.number("fabric.oversubscription", 1, fabric.nodes_per_leaf);
   }
+  read_beyond_leaves(keys, fabric);
   fabric.path_stalls = read_stalls(keys, "path");
   fabric.jitter = time_or_zero(keys, "fabric.jitter_us");
   if (keys.has("fabric.packet_bytes")) {

@@ -41,6 +41,11 @@ struct StallRate {
 struct FabricFigures {
   uint32_t nodes_per_leaf = UINT32_MAX;  // By default, one switch.
   double oversubscription = 1;           // A leaf's links to nodes, over its links to spines.
+  uint32_t leaves_per_pod = UINT32_MAX;  // By default, two levels.
+  double pod_oversubscription = 1;       // A pod's links from leaves, over its links to the core.
+  double uplink_load = 0;  // The share of every link between switches that other jobs take.
+  double job_share = 1;    // Of the nodes among which the job's are scattered.
+  bool shuffled = false;   // Otherwise ranks follow the order of the leaves.
   Rate link;
   // If there are any, a node draws from these, now and then, how much longer its sending takes.
   std::vector<double> link_slowdowns;
@@ -48,6 +53,7 @@ struct FabricFigures {
   std::vector<StallRate> path_stalls;
   Duration same_leaf_latency{0};
   Duration cross_leaf_latency{0};
+  Duration cross_pod_latency{0};
   Duration jitter{0};  // The mean of an exponential delay added to each message.
   uint64_t port_buffer_bytes = 0;
   // If set, a receiver's full port loses packets, which are sent again after this long. With this
@@ -60,6 +66,7 @@ struct FabricFigures {
   uint32_t packet_bytes = 4096;
   uint32_t header_bytes = 0;
 
+  uint32_t pod_of(uint32_t leaf) const { return leaf / leaves_per_pod; }
   uint64_t wire_bytes(uint64_t bytes) const {
     return bytes + header_bytes * ceil_div(bytes, packet_bytes);
   }

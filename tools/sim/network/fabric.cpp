@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "sim/clock/noise.hpp"
 #include "sim/host/stalls.hpp"
+#include "sim/network/placement.hpp"
 
 namespace lc::sim {
 namespace {
@@ -27,17 +28,26 @@ Fabric::Fabric(const FabricFigures& figures, std::vector<SpareCapacity> spare, O
       events_(events),
       listener_(listener),
       nodes_(spare_.size()),
-      leaves_(ceil_div(nodes_, figures.nodes_per_leaf)),
+      leaf_of_(options.leaves.empty() ? place_on_leaves(figures, nodes_, options.seed)
+                                      : std::move(options.leaves)),
+      leaves_(std::ranges::max(leaf_of_) + 1),
       train_bytes_(figures.wire_bytes(figures.packet_bytes) * options.train_packets),
       packet_time_(
           std::max(Duration(1), figures.link.time_for(figures.wire_bytes(figures.packet_bytes)))),
       drop_depth_(figures.link.time_for(figures.port_buffer_bytes)),
-      ports_(2 * (nodes_ + leaves_)),
+      ports_(down_to(pod_above(leaves_ - 1)) + 1),
       seed_(options.seed),
       jitter_state_(mix(options.seed)) {
+  if (leaves_ == 1) return;
   const double spine_links = figures.nodes_per_leaf / figures.oversubscription;
-  trunk_rate_ = {figures.link.bytes_per_ns * spine_links};
-  trunk_buffer_bytes_ = leaves_ > 1 ? figures.port_buffer_bytes * spine_links : 0;
+  leaf_trunks_ = trunks_of(spine_links);
+  if (leaves_ > figures.leaves_per_pod)
+    pod_trunks_ = trunks_of(spine_links * figures.leaves_per_pod / figures.pod_oversubscription);
+}
+
+Fabric::Trunks Fabric::trunks_of(double links) const {
+  return {{figures_.link.bytes_per_ns * links * (1 - figures_.uplink_load)},
+          static_cast<uint64_t>(std::min(figures_.port_buffer_bytes * links, 0x1p63))};
 }
 
 Fabric::~Fabric() {
@@ -101,10 +111,19 @@ Duration Fabric::queue_delay(NodeId node) const {
 }
 
 Fabric::PortId Fabric::next_port(PortId id, NodeId to) const {
-  const PortId first_up = 2 * nodes_;
-  const PortId first_down = first_up + leaves_;
-  if (is_card(id)) return leaf_of(id) == leaf_of(to) ? nodes_ + to : first_up + leaf_of(id);
-  return id < first_down ? first_down + leaf_of(to) : nodes_ + to;
+  const uint32_t leaf = leaf_of_[to];
+  if (is_card(id)) return leaf_of_[id] == leaf ? nodes_ + to : up_from(leaf_of_[id]);
+  if (id == down_to(leaf)) return nodes_ + to;
+  const uint32_t pod = pod_above(leaf);
+  const uint32_t here = id / 2 - nodes_;
+  if (here >= leaves_) return down_to(here == pod ? leaf : pod);
+  return pod_above(here) == pod ? down_to(leaf) : up_from(pod_above(here));
+}
+
+Duration Fabric::latency_between(NodeId from, NodeId to) const {
+  if (leaf_of_[from] == leaf_of_[to]) return figures_.same_leaf_latency;
+  return pod_above(leaf_of_[from]) == pod_above(leaf_of_[to]) ? figures_.cross_leaf_latency
+                                                              : figures_.cross_pod_latency;
 }
 
 // ---- Cards and trunks ----
@@ -194,7 +213,7 @@ bool Fabric::start_on_trunk(PortId id) {
   if (!may_enter(next, id)) return false;
   Train train = port.queue.pop();
   port.queued_bytes -= train.bytes;
-  port.free_at = events_.now() + trunk_rate_.time_for(train.bytes);
+  port.free_at = events_.now() + trunks_like(id).rate.time_for(train.bytes);
   train.tail = std::max(train.tail, port.free_at);
   resume_when_room(id);
   enter(next, train);
@@ -204,7 +223,7 @@ bool Fabric::start_on_trunk(PortId id) {
 // ---- Backpressure ----
 
 bool Fabric::is_full(PortId id) const {
-  if (!is_drop(id)) return ports_[id].queued_bytes >= trunk_buffer_bytes_;
+  if (!is_drop(id)) return ports_[id].queued_bytes >= trunks_like(id).buffer_bytes;
   return ports_[id].free_at > events_.now() + drop_depth_ && queue_delay(id - nodes_) > drop_depth_;
 }
 
@@ -270,9 +289,7 @@ void Fabric::enter_drop(const Train& train) {
   if (!train.first && !train.last) return;
 
   Transfer& transfer = *train.transfer;
-  const Duration latency = leaf_of(transfer.from) == leaf_of(transfer.to)
-                               ? figures_.same_leaf_latency
-                               : figures_.cross_leaf_latency;
+  const Duration latency = latency_between(transfer.from, transfer.to);
   if (train.first) transfer.head_arrived = start + latency;
   if (!train.last) return;
   if (lossy && transfer.lost_bytes > 0) return resend_later(&transfer);

@@ -1,12 +1,14 @@
 #pragma once
 
-// The network: a two-level fat tree of lossless, cut-through switches.
+// The network: a fat tree of lossless, cut-through switches, in two levels or three.
 //
 // A message leaves its node's *card* as *trains* of a few packets. Between leaves it crosses two
 // *trunks*, each of which stands for all of a leaf's links to the spines in one direction, as
-// traffic is spread evenly over them. Last comes the *drop*, the leaf's port to the receiver. Every
-// port is first in, first out. A full one pauses each feeder whose next train is for it, and all
-// that waits behind that train, so congestion spreads back to nodes that did not cause it.
+// traffic is spread evenly over them. Between *pods* of leaves it crosses two more. Last comes
+// the *drop*, the leaf's port to the receiver.
+//
+// Every port is first in, first out. A full one pauses each feeder whose next train is for it, and
+// all that waits behind that train, so congestion spreads back to nodes that did not cause it.
 //
 // A card sends its bulk messages in order, and lets any other out between two packets.
 //
@@ -75,8 +77,9 @@ class Fabric {
   };
 
   struct Options {
-    uint32_t train_packets = 4;  // Fewer are slower to simulate, and interleave more finely.
-    uint64_t seed = 0;           // Of the jitter, and the paths' rates and stalls.
+    uint32_t train_packets = 4;    // Fewer are slower to simulate, and interleave more finely.
+    uint64_t seed = 0;             // Of the jitter, and the paths' rates and stalls.
+    std::vector<uint32_t> leaves;  // By node. Without any, as placement.hpp has them.
   };
 
   // For the events. A sender also learns this much later that a message has left.
@@ -100,7 +103,7 @@ class Fabric {
   uint64_t losses() const { return losses_; }
 
  private:
-  using PortId = uint32_t;  // Cards, then drops, then trunks up, then trunks down.
+  using PortId = uint32_t;  // Cards, then drops, then the trunks of leaves and then of pods.
 
   struct Train {
     Transfer* transfer;  // Its last train owns it.
@@ -122,10 +125,22 @@ class Fabric {
     Fifo<Train> urgent;  // A card's messages that are not bulk.
     Time urgent_free_at{0};
   };
+  struct Trunks {
+    Rate rate;
+    uint64_t buffer_bytes = 0;
+  };
 
+  Trunks trunks_of(double links) const;
+  // Leaves, and after them pods, are counted as one series of `switches`.
+  PortId up_from(uint32_t switches) const { return 2 * (nodes_ + switches); }
+  PortId down_to(uint32_t switches) const { return up_from(switches) + 1; }
+  const Trunks& trunks_like(PortId id) const {
+    return id < up_from(leaves_) ? leaf_trunks_ : pod_trunks_;
+  }
   bool is_card(PortId id) const { return id < nodes_; }
   bool is_drop(PortId id) const { return id >= nodes_ && id < 2 * nodes_; }
-  uint32_t leaf_of(NodeId node) const { return node / figures_.nodes_per_leaf; }
+  uint32_t pod_above(uint32_t leaf) const { return leaves_ + figures_.pod_of(leaf); }
+  Duration latency_between(NodeId from, NodeId to) const;
   PortId next_port(PortId id, NodeId to) const;
 
   void on_posted(std::unique_ptr<Transfer> posted);
@@ -159,12 +174,13 @@ class Fabric {
   Events& events_;
   Listener& listener_;
   uint32_t nodes_;
+  std::vector<uint32_t> leaf_of_;
   uint32_t leaves_;
   uint64_t train_bytes_;
   Duration packet_time_;
   Duration drop_depth_;
-  Rate trunk_rate_;
-  uint64_t trunk_buffer_bytes_;
+  Trunks leaf_trunks_;
+  Trunks pod_trunks_;
 
   std::vector<Port> ports_;
   PortId resumed_ = UINT32_MAX;  // The feeder whose turn it is.
