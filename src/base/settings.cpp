@@ -34,6 +34,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_INTERFACE", &Settings::interface},
     {"LATECOMER_PORTS", &Settings::ports},
     {"LATECOMER_NODE", &Settings::node},
+    {"LATECOMER_SWITCH", &Settings::switches},
     {"LATECOMER_JOB", &Settings::job},
     {"LATECOMER_STAGE", &Settings::stage},
     {"LATECOMER_SECRET", &Settings::secret},

@@ -13,6 +13,7 @@ struct Settings {
   std::string interface;  // LATECOMER_INTERFACE: names or CIDR blocks; ^ excludes.
   std::string ports;      // LATECOMER_PORTS: FIRST-LAST, for every socket that listens.
   std::string node;       // LATECOMER_NODE: ranks with the same value share a node.
+  std::string switches;   // LATECOMER_SWITCH: overrides what Slurm says.
   std::string job;        // LATECOMER_JOB: only what has one name meets at a rendezvous.
   std::string stage;      // LATECOMER_STAGE: ranks with the same value may run different commands.
   std::string secret;     // LATECOMER_SECRET

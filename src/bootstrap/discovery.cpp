@@ -193,6 +193,7 @@ void Discovery::form_nodes(const std::vector<Introduction>& all) {
     node_spans_containers_ |= roster_.node_of[rank] == roster_.node_of[roster_.self] &&
                               identities[rank].container != identities[roster_.self].container;
   }
+  for (const JobRank leader : leaders_) roster_.switches.push_back(identities[leader].switches);
 }
 
 net::Rails Discovery::find_addresses(const std::vector<Introduction>& all,

@@ -11,6 +11,7 @@
 #include <unordered_set>
 
 #include "base/hash.hpp"
+#include "bootstrap/topology.hpp"
 #include "net/auth.hpp"
 
 namespace lc::bootstrap {
@@ -61,7 +62,8 @@ Identity own_identity(const Settings& settings) {
   return {.wish = digest(settings.node.empty() ? network : machine() + " named " + settings.node),
           .access = digest(access_group()),
           .container = mix(namespace_id("user"), namespace_id("pid")),
-          .network = digest(network)};
+          .network = digest(network),
+          .switches = own_switches(settings, host_name())};
 }
 
 // Between containers, files go through sockets whose names belong to a network namespace.

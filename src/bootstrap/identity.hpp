@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/settings.hpp"
+#include "base/switches.hpp"
 
 namespace lc::bootstrap {
 
@@ -16,6 +17,7 @@ struct Identity {
   // /proc/PID/fd.
   uint64_t container = 0;
   uint64_t network = 0;  // They reach each other over loopback.
+  Switches switches;
 };
 
 Identity own_identity(const Settings& settings);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/exported_fd.hpp"
+#include "base/switches.hpp"
 #include "net/rails.hpp"
 
 namespace lc::bootstrap {
@@ -42,6 +43,7 @@ struct Roster {
   std::vector<std::string> hosts;  // By node.
   net::JobKey key{};
   net::Rails rails;
+  std::vector<Switches> switches;  // By node, as its lowest rank has them.
 };
 
 }  // namespace lc::bootstrap

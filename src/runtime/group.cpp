@@ -13,7 +13,7 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
   nodes.reserve(members.size());
   for (const JobRank member : members) nodes.push_back(roster.node_of[member]);
   const Rank rank = std::ranges::find(members, roster.self) - members.begin();
-  const auto layout = std::make_shared<protocol::Layout>(nodes);
+  const auto layout = std::make_shared<protocol::Layout>(nodes, roster.switches);
   const shm::CommInfo info{id, layout, rank, algorithm,
                            protocol::engine_count(*layout, process.tuning())};
 

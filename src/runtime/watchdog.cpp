@@ -37,10 +37,11 @@ static_assert(kGossipHeaderBytes + recovery::max_state_bytes(recovery::kMaxRanks
 
 std::vector<uint32_t> job_nodes_of(const Watchdog::Registration& registration,
                                    const bootstrap::Roster& roster) {
+  const protocol::Layout job(roster.node_of, roster.switches);
   std::vector<uint32_t> job_nodes;
   for (NodeId node = 0; node < registration.layout->node_count(); ++node)
     job_nodes.push_back(
-        roster.node_of[registration.members[registration.layout->ranks_on(node).front()]]);
+        job.node_of(registration.members[registration.layout->ranks_on(node).front()]));
   return job_nodes;
 }
 

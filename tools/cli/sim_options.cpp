@@ -105,7 +105,10 @@ void add_model_options(CLI::App& command, sim::Scenario& scenario) {
   scenario.warmup_steps = 10;
   command.add_option("-w,--warmup", scenario.warmup_steps, "Steps before the clock starts [10]")
       ->check(CLI::Range(0U, workload::kMaxSteps).description(""));
-  command.add_option("--noise-seed", scenario.noise_seed, "For other stalls and jitter [0]");
+  command.add_option("--noise-seed", scenario.noise_seed,
+                     "For other stalls, jitter and placement [0]");
+  command.add_flag("--ignore-switches", scenario.choices.ignores_switches,
+                   "As if the library were not told which switch each node is on");
   command.add_flag("--plain-sums", scenario.plain_sums,
                    "Keep the library's schedule, but round after every addition");
   command.add_option("--train-packets", scenario.train_packets, "Packets that move as one [4]")

@@ -18,6 +18,8 @@ struct Choices {
   protocol::Tuning tuning;
   // The participant's, which it otherwise measures.
   std::optional<Duration> late_threshold;
+  // As if nobody had told the library of the switches, to show what that is worth.
+  bool ignores_switches = false;
   // How long no input must have come before an early fold.
   std::optional<Duration> early_fold_delay;
 };
@@ -54,6 +56,10 @@ struct Scenario {
     const Rank first_on_fuller = (nodes() - fuller_nodes) * workload.ranks_per_node;
     if (rank < first_on_fuller) return rank / workload.ranks_per_node;
     return nodes() - fuller_nodes + (rank - first_on_fuller) / (workload.ranks_per_node + 1);
+  }
+  // The workload and faults count nodes in the order of their ranks. A layout need not.
+  NodeId node_of(NodeId node, const protocol::Layout& layout) const {
+    return node_of(layout.ranks_on(node).front());
   }
   protocol::Algorithm algorithm() const { return baselines::named(play.baseline); }
   uint64_t machine_seed() const { return workload.seed + (noise_seed << 32); }

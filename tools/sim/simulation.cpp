@@ -29,7 +29,7 @@ class Simulation final : Fabric::Listener {
   void start_clock() {
     const Scenario& scenario = world_.scenario;
     if (scenario.warmup_steps > 0) origin_ = world_.outcome.steps.back().end;
-    world_.fabric.set_spare(spare_capacities(scenario.workload, origin_));
+    world_.start_bursts(origin_);
     world_.forget_load();
     pauses_in_warmup_ = world_.fabric.pauses();
     losses_in_warmup_ = world_.fabric.losses();
@@ -169,8 +169,11 @@ class Simulation final : Fabric::Listener {
   Time cut_until(const Transfer& transfer) const {
     Time until{0};
     for (const Fault& fault : faults_) {
-      const bool parted = fault.covers(transfer.from) != fault.covers(transfer.to);
-      if (fault.kind == Fault::Kind::kCut && parted && fault.start <= world_.now()) {
+      const auto covers = [&](NodeId node) {
+        return fault.covers(world_.scenario.node_of(node, world_.layout));
+      };
+      if (fault.kind == Fault::Kind::kCut && covers(transfer.from) != covers(transfer.to) &&
+          fault.start <= world_.now()) {
         until = std::max(until, fault.end);
       }
     }

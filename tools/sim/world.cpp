@@ -3,15 +3,34 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "sim/clock/noise.hpp"
+#include "sim/network/placement.hpp"
 #include "sim/results/floor.hpp"
 
 namespace lc::sim {
 namespace {
 
+std::vector<uint32_t> placement_of(const Scenario& scenario) {
+  return place_on_leaves(scenario.machine.fabric, scenario.nodes(), scenario.machine_seed());
+}
+
 protocol::Layout layout_of(const Scenario& scenario) {
   std::vector<uint32_t> nodes(scenario.workload.ranks);
   for (Rank rank = 0; rank < nodes.size(); ++rank) nodes[rank] = scenario.node_of(rank);
-  return protocol::Layout(nodes);
+  if (scenario.choices.ignores_switches) return protocol::Layout(nodes);
+  std::vector<Switches> switches;
+  for (const uint32_t leaf : placement_of(scenario))
+    switches.push_back({scenario.machine.fabric.pod_of(leaf), leaf});
+  return protocol::Layout(nodes, switches);
+}
+
+// From the workload's order of the nodes to the layout's.
+template <typename T>
+std::vector<T> reordered(std::vector<T> by_node, const Scenario& scenario,
+                         const protocol::Layout& layout) {
+  std::vector<T> all;
+  for (NodeId node = 0; node < layout.node_count(); ++node)
+    all.push_back(std::move(by_node[scenario.node_of(node, layout)]));
+  return all;
 }
 
 protocol::Tuning tuning_of(const Scenario& scenario) {
@@ -45,15 +64,16 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       values(run.workload),
       events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric),
              host.common_memory ? 1 : run.threads),
-      fabric(run.machine.fabric, spare_capacities(run.workload),
-             {run.train_packets, run.machine_seed()}, events, listener),
+      fabric(run.machine.fabric, reordered(spare_capacities(run.workload), run, layout),
+             {run.train_packets, run.machine_seed(), reordered(placement_of(run), run, layout)},
+             events, listener),
       totals_(events.partition_count()) {
   for (NodeId node = 0; node < layout.node_count(); ++node) {
     ledgers.of(node).mechanisms().disable(tuning.disabled);
     if (layout.ranks_on(node).size() < engines)
       throw Error(LC_ERR_ARGUMENT, "the model needs a rank for each engine, on every node");
   }
-  if (run.recorded_step) recorder.emplace(run, program, *run.recorded_step);
+  if (run.recorded_step) recorder.emplace(run, layout, program, *run.recorded_step);
 }
 
 Duration World::compute_time(uint32_t step, Rank rank) const {
@@ -105,6 +125,10 @@ void World::note_activity(Time until) {
 
 Time World::last_activity() const {
   return std::ranges::max_element(totals_, {}, &Totals::last_activity)->last_activity;
+}
+
+void World::start_bursts(Time origin) {
+  fabric.set_spare(reordered(spare_capacities(scenario.workload, origin), scenario, layout));
 }
 
 void World::forget_load() {

@@ -52,6 +52,7 @@ class World {
   // outcome, if there is one.
   bool close_step();
   Time last_activity() const;
+  void start_bursts(Time origin);
   void forget_load();
   void gather_totals();
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/switches.hpp"
 #include "base/types.hpp"
 
 namespace lc::protocol {
@@ -21,13 +22,15 @@ struct NodeRange {
   }
 };
 
-// Which ranks of a communicator share a node. Nodes are numbered in order of their lowest rank.
+// Which ranks of a communicator share a node. Schedules group consecutive nodes, so the nodes
+// of a leaf switch are numbered together, and the leaves of a pod. Pods, leaves and nodes each come
+// in order of their lowest rank, so rank 0 is on node 0. See journal/scattered-nodes.md.
 class Layout {
  public:
   static constexpr uint32_t kMostWitnesses = 3;
 
-  // Ranks with equal labels share a node.
-  explicit Layout(std::span<const uint32_t> label_of_rank);
+  // Ranks with equal labels share a node. `switches` are by label, if there are any.
+  explicit Layout(std::span<const uint32_t> label_of_rank, std::span<const Switches> switches = {});
 
   uint32_t rank_count() const { return node_of_.size(); }
   uint32_t node_count() const { return first_member_.size() - 1; }

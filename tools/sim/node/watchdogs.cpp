@@ -28,15 +28,14 @@ Watchdogs::Watchdogs(World& world, std::span<const std::unique_ptr<Node>> nodes)
       boards_(nodes.size() * board_bytes_) {
   std::iota(members_.begin(), members_.end(), 0);
   const auto layout = std::make_shared<protocol::Layout>(world.layout);
-  for (const auto& node : nodes) {
+  for (const Rank rank : members_) {
+    const auto& node = nodes[layout->node_of(rank)];
     const std::span board(boards_.as<std::byte>() + node->id * board_bytes_, board_bytes_);
-    for (const Rank rank : layout->ranks_on(node->id)) {
-      Watchdog& watchdog = watchdogs_.emplace_back(*this, rank);
-      watchdog.supervisor.watch({kComm, rank, layout, members_, &node->ledger, board});
-      // Real processes do not send their heartbeats at the same moment.
-      const Duration phase(mix(world.scenario.workload.seed, rank) >> 1);
-      wake_at(watchdog, world.now() + phase % timing_.heartbeat);
-    }
+    Watchdog& watchdog = watchdogs_.emplace_back(*this, rank);
+    watchdog.supervisor.watch({kComm, rank, layout, members_, &node->ledger, board});
+    // Real processes do not send their heartbeats at the same moment.
+    const Duration phase(mix(world.scenario.workload.seed, rank) >> 1);
+    wake_at(watchdog, world.now() + phase % timing_.heartbeat);
   }
 }
 

@@ -14,14 +14,15 @@ constexpr size_t kMostSamples = 1024;
 constexpr size_t kLinksKept = 8;
 }  // namespace
 
-Recorder::Recorder(const Scenario& scenario, const Program& program, uint32_t chosen_step)
+Recorder::Recorder(const Scenario& scenario, const protocol::Layout& layout, const Program& program,
+                   uint32_t chosen_step)
     : program_(program),
       warmup_steps_(scenario.warmup_steps),
       chosen_turn_(warmup_steps_ + chosen_step),
       record_{.chosen_step = chosen_step},
       sample_interval_(floor_of(scenario, chosen_step) / kSamplesInFloor + Duration(1)) {
   for (Rank rank = 0; rank < scenario.workload.ranks; ++rank) {
-    record_.ranks.push_back({scenario.node_of(rank)});
+    record_.ranks.push_back({layout.node_of(rank)});
   }
 }
 

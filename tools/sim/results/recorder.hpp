@@ -16,7 +16,8 @@ namespace lc::sim {
 
 class Recorder {
  public:
-  Recorder(const Scenario& scenario, const Program& program, uint32_t chosen_step);
+  Recorder(const Scenario& scenario, const protocol::Layout& layout, const Program& program,
+           uint32_t chosen_step);
 
   void note_arrival(uint32_t step, Rank rank, Time now) { open_step(step).arrivals[rank] = now; }
   void note_finish(uint32_t step, Rank rank, Time now) { open_step(step).ends[rank] = now; }
