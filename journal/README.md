@@ -60,6 +60,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How do a node's ranks share the work?](within-a-node.md) | Whoever waits sums what has arrived. Small values take one cache-line transfer. |
+| [What if ranks do not follow the switches?](scattered-nodes.md) | Nodes are numbered switch by switch. Halos still follow the ranks. |
 | [What if another program wants the core?](busy-neighbour.md) | After one long yield, a waiting rank sleeps instead. |
 | [Who drives the network?](who-drives-the-network.md) | The node's lowest rank while it waits, and a thread otherwise. |
 | [How cheap can the engine be?](cheap-engine.md) | Its time is cache misses. It costs half as much as it did, and the step still misses 1.5 ms. |
@@ -94,6 +95,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 
 | Question | Outcome |
 |---|---|
+| [Can recovery serve a million ranks?](a-million-ranks.md) | Sets are runs, and gossip starts with the nearest. Simulated up to 262,144 ranks. |
 | [Why was a node's restart slow?](restarting-a-node.md) | The launcher read all of `/proc` three times for each rank. What is left is the wait for the verdict, and start-up itself. |
 | [What if the verdict is too late for the error?](overtime.md) | A shrink takes the ballot up again. Survivors go on if their successes are the same. |
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
