@@ -91,6 +91,7 @@ A private input is treated as a library buffer is. No link reads it, and a rank 
 | The owner has had an error, and unmaps the buffer | Its node is frozen by then, and readers look at that first. One that was paused in between gets an error code or garbage, which a frozen node never uses. The engine's thread reads even its own process through the kernel. |
 | The owner dies | The fold stays unfinished, and the watchdogs name the owner. |
 | Its number is given to another process | The last read of each fold includes a random word, from a page that a fork wipes. |
+| The kernel refuses a read, as when one reader has dropped privileges | At first that failed the job. Now the reader waits while a thread of each owner stages what it has lent, and the node stages from then on. |
 | Its first thread ends | It is named by the watchdog's thread. |
 | Fortran, whose requests read their input at the start | Those are staged. |
 | The owner calls `exit` with the request in flight | **The first version gave the others a wrong sum,** if a destructor wrote to the input. We found that by reading. Our exit handler is now registered anew with each input, so that it runs first, and copies the inputs. |

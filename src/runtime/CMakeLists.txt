@@ -32,6 +32,7 @@ add_library(latecomer SHARED
   input_stager.cpp
   io_thread.cpp
   landings.cpp
+  lent_inputs.cpp
   lifecycle.cpp
   link_survey.cpp
   local_files.cpp

@@ -214,6 +214,7 @@ void Communicator::deliver(const Posted& posted, ByteView small_result) {
   if (group_->runs_engine() &&
       engine::hands_back_to_copy(copier_.bytes_to_copy(posted), memory_.ledger(), posted.seq))
     process_->engine().hand_back();
+  stager_.take_back(posted.seq);
   copier_.deliver(posted, small_result);
 }
 

@@ -43,7 +43,8 @@ void DirectReads::note_entry(const Operation& operation) {
     ++memory_.header().direct_reads.readers;
 }
 
-std::optional<Address> DirectReads::offer(Seq seq, const Operation& operation, ByteView input) {
+std::optional<Address> DirectReads::offer(Seq seq, const Operation& operation, ByteView input,
+                                          Address spare) {
   const std::optional<size_t> length = length_class(operation);
   const shm::DirectReadHints& hints = memory_.header().direct_reads;
   protocol::Mechanisms& mechanisms = memory_.ledger().mechanisms();
@@ -52,9 +53,7 @@ std::optional<Address> DirectReads::offer(Seq seq, const Operation& operation, B
     return std::nullopt;
   const auto first = reinterpret_cast<uintptr_t>(input.data());
   if (first + input.size() > Address::kMostOffset) return std::nullopt;
-  shm::PrivateMemory::Loan& loan = loans_[seq % protocol::kWindow];
-  loan = memory_.local_process(group_.local_index())->private_memory().lend(input);
-  if (!loan) return std::nullopt;
+  if (!lent_.lend(seq, input, spare)) return std::nullopt;
   mechanisms.count(Mechanism::kDirectReads);
   return Address{Address::kPrivate, group_.local_index(), first};
 }
@@ -63,14 +62,11 @@ bool DirectReads::wants_timing(const Operation& operation) const {
   const std::optional<size_t> length = length_class(operation);
   const shm::DirectReadHints& hints = memory_.header().direct_reads;
   return length && hints.readers.load() == memory_.local_ranks() &&
-
          memory_.ledger().mechanisms().try_use(Mechanism::kReadTrials);
 }
 
 void DirectReads::note_success(const Posted& posted) {
-  if (posted.exchanged) return;
-  loans_[posted.seq % protocol::kWindow].reset();
-  if (group_.local_index() > 0) return;
+  if (posted.exchanged || group_.local_index() > 0) return;
   const std::optional<size_t> length = length_class(posted.operation);
   const shm::Slot& slot = memory_.slot(posted.seq);
   if (!length || !slot.is_timed) return;

@@ -9,6 +9,7 @@
 
 #include "engine/read_trial.hpp"
 #include "runtime/group.hpp"
+#include "runtime/lent_inputs.hpp"
 #include "runtime/request.hpp"
 
 namespace lc::runtime {
@@ -19,8 +20,10 @@ class DirectReads {
 
   // For every long allreduce that this rank posts, before the two below.
   void note_entry(const protocol::Operation& operation);
-  // The address of a private `input`, unless it is to be staged.
-  std::optional<shm::Address> offer(Seq seq, const protocol::Operation& operation, ByteView input);
+  // The address of a private `input`, unless it is to be staged at `spare` now.
+  std::optional<shm::Address> offer(Seq seq, const protocol::Operation& operation, ByteView input,
+                                    shm::Address spare);
+  void take_back(Seq last) noexcept { lent_.take_back(last); }
   // For the opener: whether the ranks are to time their work on the inputs.
   bool wants_timing(const protocol::Operation& operation) const;
   // Before this rank lets go of the slot of an operation that has succeeded.
@@ -35,7 +38,7 @@ class DirectReads {
   bool possible_;
   bool has_probed_ = false;
   std::array<engine::ReadTrial, shm::DirectReadHints::kLengthClasses> trials_;
-  std::array<shm::PrivateMemory::Loan, protocol::kWindow> loans_;  // By slot.
+  LentInputs lent_{memory_, group_.local_index()};
 };
 
 }  // namespace lc::runtime

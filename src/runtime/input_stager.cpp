@@ -85,13 +85,12 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (exchanged_[seq % protocol::kWindow]) return exchange(request, operation, source, now);
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
-  const std::optional<Address> unstaged = in_place(request, operation, source);
-  const bool staged = !shm::fits_entry(operation) && !unstaged && !source.empty();
-  Address input = unstaged.value_or(Address{Address::kHeap, local_index_, 0});
+  Address input{Address::kHeap, local_index_, 0};
+  if (!shm::fits_entry(operation) && !source.empty())
+    input = place_input(seq, request, operation, source);
+  const bool staged = input.area == Address::kBlocks;
   uint64_t halo_balance = 0;
   if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
-  if (staged)
-    input = made(staging_).lend(memory_.file(), source.size(), seq, over_for_engine()).address;
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
   if (ticket == 0) open(seq, operation, input);
@@ -130,14 +129,19 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   return {seq, operation, &request, ticket};
 }
 
-std::optional<Address> InputStager::in_place(const Request& request, const Operation& operation,
-                                             ByteView input) {
-  if (!may_read_in_place(group_.info, operation)) return std::nullopt;
-  direct_reads_.note_entry(operation);
-  if (const std::optional<uint64_t> offset = process_.heap().offset_of(input))
-    return Address{Address::kHeap, local_index_, *offset};
-  return request.input_may_go ? std::nullopt
-                              : direct_reads_.offer(last_posted_ + 1, operation, input);
+Address InputStager::place_input(Seq seq, const Request& request, const Operation& operation,
+                                 ByteView input) {
+  const bool may_stay = may_read_in_place(group_.info, operation);
+  if (may_stay) {
+    direct_reads_.note_entry(operation);
+    if (const std::optional<uint64_t> offset = process_.heap().offset_of(input))
+      return {Address::kHeap, local_index_, *offset};
+  }
+  const Seq over = over_for_engine();
+  direct_reads_.take_back(over);
+  const Address block = made(staging_).lend(memory_.file(), input.size(), seq, over).address;
+  if (!may_stay || request.input_may_go) return block;
+  return direct_reads_.offer(seq, operation, input, block).value_or(block);
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,

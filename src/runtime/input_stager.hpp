@@ -23,14 +23,18 @@ class InputStager {
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
   bool slot_free(size_t queued_requests);
   Posted post(Request& request, const protocol::Operation& operation, Time now);
+  // Before the inputs of the operations up to `last` go back to the program.
+  void take_back(Seq last) noexcept { direct_reads_.take_back(last); }
   void note_success(const Posted& posted) { direct_reads_.note_success(posted); }
 
  private:
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
   Seq over_for_engine() const;
   Seq over_for_all(Seq enough = UINT64_MAX) const;
-  std::optional<shm::Address> in_place(const Request& request, const protocol::Operation& operation,
-                                       ByteView input);
+  // Where the others will find an input that does not fit its entry. It is yet to be staged if that
+  // is a block.
+  shm::Address place_input(Seq seq, const Request& request, const protocol::Operation& operation,
+                           ByteView input);
   Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
   // See protocol/core/arrivals.hpp.
   struct Interval {

@@ -20,6 +20,7 @@
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
+#include "shm/late_copies.hpp"
 #include "shm/local_process.hpp"
 #include "shm/piece_flags.hpp"
 #include "shm/task_board.hpp"
@@ -33,6 +34,8 @@ struct alignas(kCacheLineBytes) DirectReadHints {
 
   std::atomic<uint32_t> readers;  // Ranks that can read all the others.
   std::array<std::atomic<bool>, kLengthClasses> wanted;
+  std::atomic<bool> refused;  // For these two, see runtime/lent_inputs.hpp.
+  WaitQueue lenders;
 };
 
 // What every call touches comes last, and so shares a page with the teams and the ranks' states.
@@ -56,7 +59,6 @@ struct SharedHeader {
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
   // By engine: zero, or one more than the bell to ring while it does not look (bells.hpp).
   alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, protocol::kMostEngines> bells;
-  std::atomic<uint32_t> unreadable_input;  // Zero, or one more than the local index of its owner.
   DirectReadHints direct_reads;
 };
 
@@ -188,6 +190,7 @@ class CommMemory {
   SharedHeader& header() { return *header_; }
   protocol::Ledger& ledger() { return header_->ledger; }
   std::span<std::byte> recovery() { return recovery_; }
+  LateCopies& late_copies(uint32_t local_index) { return late_copies_[local_index]; }
   RankState& rank_state(uint32_t local_index) { return rank_states_[local_index]; }
   // Every local rank has completed the operations up to here.
   // It reads all their states, unless somebody has already found `enough`.
@@ -293,6 +296,7 @@ class CommMemory {
   std::span<std::byte> small_partials_;
   std::span<Post> posts_;
   std::span<std::byte> long_inputs_;
+  std::span<LateCopies> late_copies_;
 };
 
 }  // namespace lc::shm

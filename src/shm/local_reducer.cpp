@@ -178,10 +178,6 @@ bool LocalReducer::commit(Seq last) {
 const protocol::Complaint* LocalReducer::complaint(Seq last) {
   const Seq seq = memory_.ledger().committed() + 1;
   OpState* oldest = seq <= last ? op_state(seq) : nullptr;
-  if (const uint32_t owner = oldest ? memory_.header().unreadable_input.load() : 0; owner > 0) {
-    return &unreadable_.emplace(protocol::Complaint{
-        LC_CAUSE_ABORTED, {info_.local_ranks()[owner - 1]}, "an input was unmapped while in use"});
-  }
   return oldest && oldest->complaint() ? &*oldest->complaint() : nullptr;
 }
 

@@ -53,7 +53,6 @@ class LocalReducer {
   PathLog& paths_;
   std::array<std::optional<OpState>, protocol::kWindow> op_states_;
   OpState::Workspace workspace_;
-  std::optional<protocol::Complaint> unreadable_;
 };
 
 }  // namespace lc::shm

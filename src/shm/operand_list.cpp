@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cerrno>
+#include <thread>
 
 #include "base/error.hpp"
 
@@ -49,14 +50,18 @@ std::optional<size_t> OperandList::combine(sum::TimedWork::Kind work, sum::Reduc
   if (privates_.empty()) return timed_combine(work, reduction, count, operands_, out_form, out);
   const size_t size = sum::element_bytes(reduction.type);
   const size_t most = slice_elements(reduction, count);
+  const bool was_refused_before = was_refused_;
+  unread_ = operands_;
   size_t written = 0;
   for (size_t first = 0; first < count; first += most) {
     const bool is_last = first + most >= count;
     const size_t elements = is_last ? count - first : most;
     slices_.clear();
-    for (sum::Operand& rest : operands_)
+    for (sum::Operand& rest : unread_)
       slices_.push_back(is_last ? rest : sum::take_front(reduction, elements, rest));
     if (!fetch(slices_, first * size, elements * size, is_last)) return std::nullopt;
+    // No check will vouch for the earlier reads any more.
+    if (was_refused_ != was_refused_before) return combine(work, reduction, count, out_form, out);
     const std::optional<size_t> bytes =
         timed_combine(work, reduction, elements, slices_, out_form, out.subspan(written));
     if (bytes.value_or(0) == 0) {
@@ -96,22 +101,34 @@ bool OperandList::fetch(std::span<sum::Operand> operands, uint64_t offset, uint6
     const uint64_t lead = (from - reinterpret_cast<uintptr_t>(copies_.data())) % kCacheLineBytes;
     const std::span copy = std::span(copies_).subspan(lead + i * stride, bytes);
     // From the freeze on, the owner may have had its error, and with it its buffer.
-    const int error =
-        memory_.ledger().frozen()
-            ? ESRCH
-            : memory_.local_process(address.owner)->private_memory().read(from, copy, is_last);
-    if (error == EFAULT) {
-      if (!memory_.ledger().frozen()) memory_.header().unreadable_input = address.owner + 1;
-      memory_.header().wait_queue.wake();
-    } else if (error != 0 && error != ESRCH) {
-      errno = error;
-      throw_errno(LC_ERR_RESOURCE, "read another local rank's input");
-    }
-    lacks_input_ = error != 0;
+    int error = memory_.ledger().frozen() ? ESRCH : was_refused_ ? EPERM : 0;
+    if (error == 0)
+      error = memory_.local_process(address.owner)->private_memory().read(from, copy, is_last);
+    std::optional<ByteView> read = copy;
+    if (error != 0) read = error == ESRCH ? std::nullopt : await_late_copy(address + offset, bytes);
+    lacks_input_ = !read;
     if (lacks_input_) return false;
-    operands[operand].bytes = copy;
+    operands[operand].bytes = *read;
   }
   return true;
+}
+
+// The owner needs a millisecond, unless it has been paused or lost.
+std::optional<ByteView> OperandList::await_late_copy(Address address, uint64_t bytes) {
+  was_refused_ = true;
+  DirectReadHints& hints = memory_.header().direct_reads;
+  const LateCopies& copies = memory_.late_copies(address.owner);
+  while (!copies.made.load()) {
+    if (memory_.ledger().frozen()) return std::nullopt;
+    hints.refused = true;
+    hints.lenders.wake();
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
+  if (const std::optional<Address> copy = copies.find(address.offset, bytes))
+    return memory_.at(*copy, bytes);
+  if (memory_.ledger().frozen()) return std::nullopt;
+  throw Error(LC_ERR_RESOURCE,
+              "another local rank is exiting, and had no memory to keep its input");
 }
 
 }  // namespace lc::shm

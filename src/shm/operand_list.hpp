@@ -42,6 +42,8 @@ class OperandList {
 
   // Points `operands` at copies of so many `bytes` of each private one, from `offset` on.
   bool fetch(std::span<sum::Operand> operands, uint64_t offset, uint64_t bytes, bool is_last);
+  // See runtime/lent_inputs.hpp. Nothing if the communicator fails first.
+  std::optional<ByteView> await_late_copy(Address address, uint64_t bytes);
   size_t slice_elements(sum::Reduction reduction, size_t count) const;
 
   CommMemory& memory_;
@@ -49,9 +51,11 @@ class OperandList {
   std::vector<sum::Operand> operands_;  // The private ones are empty.
   std::vector<Private> privates_;
   uint64_t private_bytes_ = 0;  // Of each.
+  std::vector<sum::Operand> unread_;
   std::vector<sum::Operand> slices_;
   Bytes copies_;
   bool lacks_input_ = false;
+  bool was_refused_ = false;  // Ever. Only late copies are read from then on.
 };
 
 }  // namespace lc::shm

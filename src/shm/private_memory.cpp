@@ -65,7 +65,7 @@ void PrivateMemory::remove_exit_handler() {
   removing_exit_handler = false;
 }
 
-// Through the kernel, since the input of a failed call may be gone.
+// Through the kernel if it will, since another thread may be getting its input back.
 void PrivateMemory::rescue_inputs() {
   if (::getpid() != process_ || exiting_.exchange(true)) return;
   for (size_t i = 0; i < copies_.size(); ++i) {
@@ -73,8 +73,12 @@ void PrivateMemory::rescue_inputs() {
     const uint64_t address = input.address.load();
     if (address == 0) continue;
     const Mapping& copy = copies_[i] = Mapping::anonymous(input.bytes.load());
-    if (read_at(address, {copy.data(), copy.size()}, /*checked=*/false) == 0)
-      offer_.rescues[i] = {address, copy.size(), reinterpret_cast<uintptr_t>(copy.data())};
+    if (copy.size() == 0) continue;
+    if (read_at(address, {copy.data(), copy.size()}, /*checked=*/false) != 0) {
+      if (input.address.load() != address) continue;
+      std::memcpy(copy.data(), in_owner(address, 0).iov_base, copy.size());
+    }
+    offer_.rescues[i] = {address, copy.size(), reinterpret_cast<uintptr_t>(copy.data())};
   }
   offer_.rescued = true;
 }
@@ -82,11 +86,25 @@ void PrivateMemory::rescue_inputs() {
 int PrivateMemory::read(uint64_t address, std::span<std::byte> out, bool checked) const {
   const int error = read_at(address, out, checked);
   if (out.empty() || !offer_.rescued.load()) return error;
+  const uint64_t copy = rescued_copy(address, out.size());
+  return copy == 0 ? EFAULT : read_at(copy, out, checked);
+}
+
+bool PrivateMemory::copy_own(ByteView input, std::byte* to) const {
+  if (!offer_.rescued.load()) copy_bytes(input, to);
+  // Unlike a load, this cannot come before the copy's.
+  if (bool rescued = false; offer_.rescued.compare_exchange_strong(rescued, false)) return true;
+  const uint64_t copy = rescued_copy(reinterpret_cast<uintptr_t>(input.data()), input.size());
+  if (copy != 0) std::memcpy(to, in_owner(copy, 0).iov_base, input.size());
+  return copy != 0;
+}
+
+uint64_t PrivateMemory::rescued_copy(uint64_t address, uint64_t bytes) const {
   for (const Rescue& rescue : offer_.rescues) {
-    if (address >= rescue.address && address + out.size() <= rescue.address + rescue.bytes)
-      return read_at(rescue.address_of_copy + (address - rescue.address), out, checked);
+    if (address >= rescue.address && address + bytes <= rescue.address + rescue.bytes)
+      return rescue.address_of_copy + (address - rescue.address);
   }
-  return EFAULT;
+  return 0;
 }
 
 int PrivateMemory::read_at(uint64_t address, std::span<std::byte> out, bool checked) const {

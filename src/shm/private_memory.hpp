@@ -55,6 +55,8 @@ class PrivateMemory {
   // the owner may have dropped privileges, and a driver's mapping or secret memory is never
   // readable.
   Loan lend(ByteView input);
+  // By the owner, of an input that is lent. False only if that could not be rescued.
+  bool copy_own(ByteView input, std::byte* to) const;
 
   // Returns zero or an errno: ESRCH if the owner is gone, and EFAULT if it lacks those bytes. A
   // check also vouches for all earlier reads.
@@ -62,6 +64,8 @@ class PrivateMemory {
   bool is_readable() const { return read_at(0, {}, /*checked=*/true) == 0; }
 
  private:
+  // Zero if there is none.
+  uint64_t rescued_copy(uint64_t address, uint64_t bytes) const;
   int read_at(uint64_t address, std::span<std::byte> out, bool checked) const;
   bool lets_others_read(ByteView bytes) const;
   bool renew_exit_handler();

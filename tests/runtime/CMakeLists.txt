@@ -130,6 +130,7 @@ if(NOT LATECOMER_SANITIZE)
   job_test(fork 4 2 "Fork.*")
   # A fold whose result is thrown away may race with the reuse of its input.
   job_test(reused_buffers 4 3 "ReusedBuffers.*")
+  job_test(direct_reads.reader_refused 5 2 "DirectReadsReader.*" ${direct})
   job_test(direct_reads.given_back 6 2 "DirectReadsGivenBack.*" ${direct})
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
     job_test(reused_buffers_over_libfabric 3 3 "ReusedBuffers.*" LATECOMER_TRANSPORT=libfabric:net)

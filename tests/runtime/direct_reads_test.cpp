@@ -1,7 +1,10 @@
 // Private inputs that the node's ranks read where they lie: runtime/direct_reads.hpp.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <csignal>
@@ -92,24 +95,46 @@ TEST_F(DirectReads, EndWhenTheProgramForbidsThem) {
   EXPECT_GT(reads(), before);
 }
 
-TEST_F(DirectReads, BlameARankThatUnmapsItsInputTooSoon) {
+// Two requests share the input, and its owner waits elsewhere until the others have succeeded.
+TEST_F(DirectReads, OfAPageThatOnlyItsOwnerCanReadGiveWayToStaging) {
+  static void* page = nullptr;
   latecomer::Communicator other = comm.dup();
   const std::span<double> in = mapped_input();
-  std::vector<double> out(kCount);
-  const latecomer::Failed failed = failure_of([&] {
-    if (rank != 1) other.barrier();
-    latecomer::Request request = comm.iallreduce(in, out);
-    if (rank == 1) {
-      mprotect(in.data(), kBytes, PROT_NONE);
-      other.barrier();
-      other.barrier();
-    }
-    request.wait();
-  });
+  page = &in[65'536];
+  const auto before = std::signal(SIGSEGV, [](int) { mprotect(page, 1, PROT_READ); });
+  if (rank == 1) mprotect(page, 1, PROT_NONE);
+  std::vector<double> first(kCount);
+  std::vector<double> second(kCount);
+  std::array requests{comm.iallreduce(in, first), comm.iallreduce(in, second)};
+  if (rank == 1) other.barrier();
+  requests[0].wait();
+  requests[1].wait();
   if (rank != 1) other.barrier();
+  EXPECT_TRUE(first == total_of(size, kCount) && second == first);
+  std::signal(SIGSEGV, before);
   munmap(in.data(), kBytes);
-  EXPECT_EQ(failed.failure().cause, LC_CAUSE_ABORTED) << failed.what();
-  EXPECT_THAT(failed.failure().ranks, ElementsAre(1));
+  sum_once(comm);
+}
+
+using DirectReadsReader = DirectReads;
+
+TEST_F(DirectReadsReader, MayLoseItsRight) {
+  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_process_vm_readv, 0, 1),
+                                     BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EPERM),
+                                     BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  if (rank == 1) {
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    EXPECT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+  }
+  const uint64_t before = reads();
+  for (size_t count = 10 * kCount; count < 10 * kCount + 5; ++count) {
+    std::vector<double> data = input_of(rank, count);
+    comm.allreduce(data, data);
+    EXPECT_TRUE(data == total_of(size, count));
+  }
+  EXPECT_GT(reads(), before);
 }
 
 using DirectReadsGivenBack = DirectReads;
