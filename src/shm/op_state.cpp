@@ -181,7 +181,7 @@ std::optional<uint32_t> OpState::copy_last_input(const Fold& fold, OperandList& 
   const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
   copy_lines(out, last, path_to_other_cores(last.size(), local_ranks()));
   if (Seal* seal = seal_of(fold)) *seal = memory_.seal(last);
-  return last.size();
+  return operands.follow_rescued_input() ? copy_last_input(fold, operands) : last.size();
 }
 
 void OpState::list_operands(const Fold& fold, OwnInput own, OperandList& operands) {

@@ -30,23 +30,43 @@ std::optional<size_t> timed_combine(sum::TimedWork::Kind work, sum::Reduction re
 void OperandList::clear() {
   operands_.clear();
   privates_.clear();
+  own_input_.reset();
   lacks_input_ = false;
 }
 
 void OperandList::add(sum::Form form, Address address, uint64_t bytes) {
   if (address.area != Address::kPrivate) return add(form, memory_.at(address, bytes));
-  if (own_ == uint32_t(address.owner)) {
+  private_bytes_ = bytes;
+  if (own_ == uint32_t(address.owner) &&
+      !memory_.local_process(address.owner)->private_memory().has_rescued()) {
+    own_input_ = {operands_.size(), address};
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     return add(form, {reinterpret_cast<const std::byte*>(uintptr_t{address.offset}), bytes});
   }
   privates_.push_back({operands_.size(), address});
-  private_bytes_ = bytes;
   add(form, {});
+}
+
+bool OperandList::follow_rescued_input() {
+  if (!own_input_ ||
+      !memory_.local_process(own_input_->address.owner)->private_memory().has_rescued())
+    return false;
+  operands_[own_input_->operand].bytes = {};
+  privates_.push_back(*own_input_);
+  own_input_.reset();
+  return true;
 }
 
 std::optional<size_t> OperandList::combine(sum::TimedWork::Kind work, sum::Reduction reduction,
                                            size_t count, sum::Form out_form,
                                            std::span<std::byte> out) {
+  const std::optional<size_t> bytes = combine_slices(work, reduction, count, out_form, out);
+  return follow_rescued_input() ? combine_slices(work, reduction, count, out_form, out) : bytes;
+}
+
+std::optional<size_t> OperandList::combine_slices(sum::TimedWork::Kind work,
+                                                  sum::Reduction reduction, size_t count,
+                                                  sum::Form out_form, std::span<std::byte> out) {
   if (privates_.empty()) return timed_combine(work, reduction, count, operands_, out_form, out);
   const size_t size = sum::element_bytes(reduction.type);
   const size_t most = slice_elements(reduction, count);

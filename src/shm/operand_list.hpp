@@ -33,6 +33,9 @@ class OperandList {
   // Whether one of those two has given nothing for want of a private input. The communicator is
   // then failing for a reason that others will report, and the work must be left unfinished.
   bool lacks_input() const { return lacks_input_; }
+  // Whether this rank's input was to be read where it lies, but has been rescued from an exit. What
+  // was read of it is then void, and the next try reads the copy.
+  bool follow_rescued_input();
 
  private:
   struct Private {
@@ -40,6 +43,8 @@ class OperandList {
     Address address;
   };
 
+  std::optional<size_t> combine_slices(sum::TimedWork::Kind work, sum::Reduction reduction,
+                                       size_t count, sum::Form out_form, std::span<std::byte> out);
   // Points `operands` at copies of so many `bytes` of each private one, from `offset` on.
   bool fetch(std::span<sum::Operand> operands, uint64_t offset, uint64_t bytes, bool is_last);
   // See runtime/lent_inputs.hpp. Nothing if the communicator fails first.
@@ -49,6 +54,7 @@ class OperandList {
   CommMemory& memory_;
   std::optional<uint32_t> own_;
   std::vector<sum::Operand> operands_;  // The private ones are empty.
+  std::optional<Private> own_input_;
   std::vector<Private> privates_;
   uint64_t private_bytes_ = 0;  // Of each.
   std::vector<sum::Operand> unread_;

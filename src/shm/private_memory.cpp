@@ -1,6 +1,7 @@
 #include "shm/private_memory.hpp"
 
 #include <cxxabi.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/uio.h>
@@ -9,12 +10,38 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <mutex>
 
 namespace lc::shm {
 
 namespace {
 
 thread_local bool removing_exit_handler = false;
+
+// A child inherits the C library's lock on its exit handlers, and would wait for it in `exit`. So
+// no fork overlaps a change of ours. It waits only so long, since before glibc 2.36 a removal may
+// be waiting for the fork.
+class NoFork {
+ public:
+  NoFork() {
+    [[maybe_unused]] static const int installed = ::pthread_atfork(before, after, after);
+    mutex.lock();
+  }
+  NoFork(const NoFork&) = delete;
+  ~NoFork() { mutex.unlock(); }
+
+ private:
+  static void before() {
+    fork_holds_it =
+        mutex.try_lock_until(std::chrono::system_clock::now() + std::chrono::milliseconds(200));
+  }
+  static void after() {
+    if (fork_holds_it) mutex.unlock();
+  }
+
+  static inline std::timed_mutex mutex;
+  static inline thread_local bool fork_holds_it = false;
+};
 
 iovec in_owner(uint64_t address, size_t bytes) {
   return {reinterpret_cast<void*>(address), bytes};  // NOLINT(performance-no-int-to-ptr)
@@ -23,7 +50,9 @@ iovec in_owner(uint64_t address, size_t bytes) {
 }  // namespace
 
 PrivateMemory::~PrivateMemory() {
-  if (process_ != 0) remove_exit_handler();
+  if (process_ == 0) return;
+  const NoFork no_fork;
+  remove_exit_handler();
 }
 
 void PrivateMemory::offer(pid_t thread, uint64_t random_word) {
@@ -51,6 +80,7 @@ PrivateMemory::Loan PrivateMemory::lend(ByteView input) {
 
 // Handlers run newest first, and whatever owns an input has registered its destructor by now.
 bool PrivateMemory::renew_exit_handler() {
+  const NoFork no_fork;
   remove_exit_handler();
   const auto handler = [](void* self) {
     if (!removing_exit_handler) static_cast<PrivateMemory*>(self)->rescue_inputs();
@@ -83,6 +113,12 @@ void PrivateMemory::rescue_inputs() {
   offer_.rescued = true;
 }
 
+// Unlike a load, this cannot come before those of the input.
+bool PrivateMemory::has_rescued() const {
+  bool rescued = false;
+  return !offer_.rescued.compare_exchange_strong(rescued, false);
+}
+
 int PrivateMemory::read(uint64_t address, std::span<std::byte> out, bool checked) const {
   const int error = read_at(address, out, checked);
   if (out.empty() || !offer_.rescued.load()) return error;
@@ -92,8 +128,7 @@ int PrivateMemory::read(uint64_t address, std::span<std::byte> out, bool checked
 
 bool PrivateMemory::copy_own(ByteView input, std::byte* to) const {
   if (!offer_.rescued.load()) copy_bytes(input, to);
-  // Unlike a load, this cannot come before the copy's.
-  if (bool rescued = false; offer_.rescued.compare_exchange_strong(rescued, false)) return true;
+  if (!has_rescued()) return true;
   const uint64_t copy = rescued_copy(reinterpret_cast<uintptr_t>(input.data()), input.size());
   if (copy != 0) std::memcpy(to, in_owner(copy, 0).iov_base, input.size());
   return copy != 0;

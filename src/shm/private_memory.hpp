@@ -61,6 +61,8 @@ class PrivateMemory {
   // Returns zero or an errno: ESRCH if the owner is gone, and EFAULT if it lacks those bytes. A
   // check also vouches for all earlier reads.
   int read(uint64_t address, std::span<std::byte> out, bool checked) const;
+  // Whether what the owner has so far read of a lent input may have been freed.
+  bool has_rescued() const;
   bool is_readable() const { return read_at(0, {}, /*checked=*/true) == 0; }
 
  private:

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -205,6 +206,42 @@ TEST_F(DirectReadsOwner, MayExitAndFreeItsInput) {
   request.wait();
   EXPECT_TRUE(data == total_of(size, kCount));
   lc_barrier(std::exchange(other, nullptr)->get());
+}
+
+// As in an exit handler that frees the communicator. The others stay away, so the owner folds.
+TEST_F(DirectReadsOwner, MayCompleteTheSumAfterThat) {
+  constexpr int kOwner = 1;
+  static std::function<void()> at_exit;
+  latecomer::Communicator other = comm.dup();
+  std::vector<double> data = input_of(rank, kCount);
+  if (rank == kOwner) std::atexit([] { at_exit(); });
+  latecomer::Request request = comm.iallreduce(data, data);
+  at_exit = [&] {
+    std::ranges::fill(data, 0.5);
+    request.wait();
+    lc_barrier(other.get());
+    _exit(0);
+  };
+  if (rank == kOwner) std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  lc_barrier(other.get());
+  request.wait();
+  EXPECT_TRUE(data == total_of(size, kCount));
+}
+
+// Many handlers, as PyTorch has, make it slow to renew ours.
+TEST_F(DirectReadsOwner, HasChildrenThatCanExit) {
+  for (int count = 0; count < 200'000; ++count) std::atexit([] {});
+  std::atomic<int> left = rank == 0 ? 100 : 0;
+  const std::jthread forker([&] {
+    for (int status = 0; left > 0; left = status == 0 ? left - 1 : 0) {
+      const pid_t child = fork();
+      if (child == 0) alarm(20), _exit(std::atexit([] {}));
+      waitpid(child, &status, 0);
+      EXPECT_EQ(status, 0);
+    }
+  });
+  std::vector<double> data(kCount);
+  while (comm.allreduce(left.load()) > 0) comm.allreduce(data, data);
 }
 
 using ReadTrials = DirectReads;
