@@ -56,7 +56,7 @@ With engines, claims and calls that cost nothing, and the kernels as they are, `
 
 ## What did not help
 
-Likely costs. Each shortens one of those chains, and the next one then sets the time.
+Likely costs. Each shortens one of those chains, and the next one then sets the time. The trials are in afc85e4c, 18061244, 14b2a29b and b2a5814d.
 
 | Trial | Ranks | | without | with |
 |---|--:|---|--:|--:|

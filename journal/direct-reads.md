@@ -104,7 +104,7 @@ Against that stands a gain only with nobody late, of which the one rule that we 
 
 ## What else was tried
 
-Medians, on 4 x 8 and 16 x 2 with nobody late.
+Medians, on 4 x 8 and 16 x 2 with nobody late. The switches are in f9692bdc, 13d1e7a1 and 61609418.
 
 | | without | with | |
 |---|---|---|---|

@@ -71,3 +71,5 @@ We had expected a tenth from link-time optimisation, and found 4%. **Changes 2 t
 | A stripe's pacer counts only its own share of a round trip as having left | *Modelled,* 1,024 ranks, a made-up table: `karsvik` 1,629 us for 1,625, `one-late` 1,589 for 1,601, `calm` 1,529 for 1,530, `slow-link` 1,612 for 1,622. That is the noise. |
 
 What is left is flat again. A piece that lands still needs a trailer from memory, and a line to a rank and back, [which alone take nearly 1 us](cheap-messages.md#why-that-is-not-enough).
+
+A prefetch of a fold's three lines, which are about 6% of a stripe's time, is in 455ea8f3. It was never timed, and so is not in the product.
