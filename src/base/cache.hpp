@@ -11,6 +11,7 @@
 #include <emmintrin.h>
 #endif
 
+#include "base/x.hpp"
 namespace lc {
 
 // For the body of a loop that spins.
@@ -99,12 +100,15 @@ inline void copy_lines(std::byte* to, ByteView from, [[maybe_unused]] CachePath 
   std::memcpy(to, from.data(), head);
   done = from.size() - (from.size() - head) % kCacheLineBytes;
   const uintptr_t lead = (address(to) - address(from.data())) % kAliasedBytes;
-  if (cache_path == CachePath::kToMemory && lead > 0 && lead < 2 * kCacheLineBytes) {
+  if (!X(PF) && !X(FWD) && cache_path == CachePath::kToMemory && lead > 0 && lead < 2 * kCacheLineBytes) {
     for (size_t end = done; end > head; end -= kCacheLineBytes)
       copy_line(to + end - kCacheLineBytes, from.data() + end - kCacheLineBytes, cache_path);
   } else {
-    for (size_t at = head; at < done; at += kCacheLineBytes)
+    const size_t ahead = X(PF);
+    for (size_t at = head; at < done; at += kCacheLineBytes) {
+      if (ahead && at + ahead < done) prefetch_far(from.data() + at + ahead);
       copy_line(to + at, from.data() + at, cache_path);
+    }
   }
 #endif
   finish_stores(cache_path);

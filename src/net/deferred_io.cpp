@@ -8,6 +8,7 @@
 
 #include "net/io_board.hpp"
 
+#include "base/x.hpp"
 namespace lc::net {
 
 void DeferredIo::prepare_write(int socket, std::span<const iovec> pieces,
@@ -48,6 +49,20 @@ void DeferredIo::prepare(int socket, bool writes) {
 }
 
 void DeferredIo::run() noexcept {
+  XSpan x(outcome_.wrote ? 'W' : 'R');
+  if (X(BOUNCE) && !outcome_.wrote && !completed_body_.empty() && completed_body_.size() <= 400 * kKiB) {
+    static thread_local Bytes bounce(400 * kKiB);
+    const size_t room = pieces_[0].iov_len, had = completed_body_.size() - room;
+    iovec two[2] = {{bounce.data() + had, room}, pieces_[1]};
+    msghdr m{.msg_iov = two, .msg_iovlen = 2};
+    outcome_.result = ::recvmsg(socket_, &m, 0);
+    outcome_.error = errno;
+    if (outcome_.result >= ssize_t(room)) {
+      std::memcpy(bounce.data(), completed_body_.data(), had);
+      outcome_.body_checksum = copy_and_digest(body_key_, ByteView(bounce).first(had + room), const_cast<std::byte*>(completed_body_.data()), CachePath::kToMemory);
+    } else if (outcome_.result > 0) std::memcpy(pieces_[0].iov_base, two[0].iov_base, outcome_.result);
+    return done_.store(true, std::memory_order_release);
+  }
   msghdr message{.msg_iov = pieces_.data(), .msg_iovlen = pieces_.size()};
   outcome_.result =
       outcome_.wrote ? write_pieces(socket_, pieces_, places_, 0) : ::recvmsg(socket_, &message, 0);

@@ -10,6 +10,7 @@
 #include "runtime/communicator.hpp"
 #include "runtime/staging_breaks.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -154,6 +155,8 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     const Lent lent = loan && !finished
                           ? loan->lend_for_a_turn(group_->engine_of(group_->info.node()))
                           : Lent::kNo;
+    if (X(IOFIRST) && lent == Lent::kUsed) while (loan->lend_for_a_turn(group_->engine_of(group_->info.node())) == Lent::kUsed) {}
+    if (X(IOFIRST) && drives && !finished) while (process_->engine().take_turn(monotonic_now())) {}
     if (lent == Lent::kUsed) spinner.note_progress();
     if (now >= limit) break;
     if (work_may_be_left) continue;

@@ -12,6 +12,7 @@
 #include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 using protocol::ElementRange;
@@ -121,6 +122,19 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   announce(operation);
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
+  if (X(HUGE) && staged && operation.bytes() > kMiB && seq >= 18 && seq < 30) {
+    if (X(HUGE) & 1) {
+      std::byte* base = memory_.at({Address::kBlocks, 0, 0}, 1).data();
+      const uint64_t end = std::min<uint64_t>(memory_.file().take(0).offset, 1024 * kMiB);
+      for (uint64_t at = 0; at < end; at += 2 * kMiB) {
+        unsigned char v[512]; int n = 0;
+        if (mincore(base + at, 2 * kMiB, v) == 0) for (auto b : v) n += b & 1;
+        if (n > 16) madvise(base + at, 2 * kMiB, 25);
+      }
+    }
+    if (X(HUGE) & 2) for (const std::byte* p : {request.in, (const std::byte*)request.out})
+      madvise((void*)(uintptr_t(p) & ~4095UL), operation.bytes(), 25);
+  }
   if (staged) stage_pieces(ticket, source.data(), given);
   return {seq, operation, &request, ticket};
 }
@@ -212,6 +226,7 @@ void InputStager::await_opener(Seq seq) {
 }
 
 Address InputStager::stage_halo(Seq seq, const Request& request) {
+  XSpan x('h');
   const uint64_t bytes = shm::HaloTable::bytes_needed(request.sends, request.receives.size());
   const Address table =
       made(halo_staging_).lend(memory_.file(), bytes, seq, over_for_all()).address;
@@ -249,6 +264,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
       direct_folds_resume_ = seq + engine::pause_after_direct_fold(part.count, bytes);
     } else if (part.count > 0) {
       const ByteView bytes(source + offset, part.count * size);
+      XSpan x('i');
       copy_lines(staging + offset, bytes, cache_path);
       if (is_last) seal_if_sent(open, position, order.piece_at(position), bytes);
     }

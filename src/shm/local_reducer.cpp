@@ -3,6 +3,7 @@
 #include "sum/packing.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 using protocol::Fold;
@@ -47,6 +48,7 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
 }
 
 void LocalReducer::run_sum(TaskBoard::ReduceTask& task) {
+  XSpan x('s');
   auto& [operands, writer] = workspace_;
   operands.clear();
   for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count))
@@ -123,6 +125,7 @@ bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
 }
 
 uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) {
+  XSpan x('f');
   const std::optional<uint32_t> bytes = op_state.run(fold, own, workspace_);
   if (!bytes) return 0;
   paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",

@@ -2,6 +2,7 @@
 
 #include "protocol/core/hierarchy.hpp"
 
+#include "base/x.hpp"
 namespace lc::protocol {
 
 namespace {
@@ -36,7 +37,7 @@ uint32_t row_nodes(uint32_t nodes, uint32_t limit) {
 
 uint64_t local_pieces(uint64_t bytes, uint32_t ranks) {
   return ceil_div(bytes,
-                  std::clamp(bytes / ranks, kSmallestLocalPieceBytes, kLargestLocalPieceBytes));
+                  std::clamp(bytes / ranks, kSmallestLocalPieceBytes, X(LP) ? X(LP) * kKiB : kLargestLocalPieceBytes));
 }
 
 // Whole rounds, once there is enough for half of one, so that all owners have the same load.
