@@ -50,8 +50,11 @@ size_t thread_local_bytes() {
 
 void BackgroundThread::start(const char* name, std::function<void()> body) {
   body_ = std::move(body);
-  const auto run = [](void* function) -> void* {
-    (*static_cast<std::function<void()>*>(function))();
+  const auto run = [](void* argument) -> void* {
+    auto* self = static_cast<BackgroundThread*>(argument);
+    self->id_ = static_cast<pid_t>(::syscall(SYS_gettid));
+    self->id_.notify_all();
+    self->body_();
     return nullptr;
   };
   sigset_t all{};
@@ -62,7 +65,7 @@ void BackgroundThread::start(const char* name, std::function<void()> body) {
   pthread_attr_init(&attributes);
   pthread_attr_setstacksize(&attributes, kStackBytes + thread_local_bytes());
   pthread_t thread{};
-  const int code = pthread_create(&thread, &attributes, run, &body_);
+  const int code = pthread_create(&thread, &attributes, run, this);
   pthread_attr_destroy(&attributes);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 

@@ -16,6 +16,7 @@ add_library(latecomer SHARED
   communicator_failure.cpp
   communicator_waiting.cpp
   create_exchange.cpp
+  direct_reads.cpp
   failure_monitor.cpp
   fork.cpp
   fortran/api.cpp

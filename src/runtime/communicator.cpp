@@ -12,6 +12,7 @@
 #include "shm/memory_budget.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -31,7 +32,7 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       most_bytes_in_flight_(
           shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       exchange_(memory_, group_->info),
-      reducer_(memory_, group_->info, process_->paths()),
+      reducer_(memory_, group_->info, process_->paths(), group_->local_index()),
       stager_(*process_, *group_, exchange_, reducer_),
       copier_(*group_, exchange_) {
   keep_memory_reserve();
@@ -125,6 +126,7 @@ void Communicator::wake_if_all_arrived() {
 }
 
 Duration Communicator::fold_delay() const {
+  if (X(DELAY)) return std::chrono::microseconds(X(DELAY));
   return engine::early_fold_delay(memory_.local_ranks(), process_->core_budget().node_cores);
 }
 
@@ -187,6 +189,7 @@ bool Communicator::complete_next(Time now) {
   } else {
     deliver(posted, *small_result);
   }
+  stager_.note_success(posted);
   copier_.complete(posted);
 
   Request& request = *posted.request;

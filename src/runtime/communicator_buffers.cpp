@@ -31,7 +31,7 @@ void copy_private_input(Request& request, const shm::Heap& heap) {
 
 }  // namespace
 
-// Posting reads a private input to its end, so only the backlog needs a copy.
+// Posting reads a private input that may go to its end, so only the backlog needs a copy.
 void Communicator::keep_input(Request& request) noexcept {
   try {
     const std::lock_guard lock(mutex_);
@@ -55,12 +55,12 @@ bool Communicator::move_output(Request& request, const std::byte* from, std::spa
   }
   if (unwritten_elements < request.next_element) return false;
 
-  // Of all inputs, only library buffers are still read where the program has them.
+  // Of the inputs that may go, only library buffers are still read where the program has them.
   const auto reads_there = [&](const Request* other) {
     const bool in_place = other == &request && request.in == to.data() &&
                           request.call.kind == protocol::Kind::kAllreduce;
     return other->in && !in_place && overlap(input_of(*other), to) &&
-           process_->heap().offset_of(input_of(*other));
+           (!other->input_may_go || process_->heap().offset_of(input_of(*other)));
   };
   for (size_t i = 0; i < queue_.size(); ++i) {
     if (reads_there(queue_[i])) return false;

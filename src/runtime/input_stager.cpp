@@ -12,6 +12,7 @@
 #include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 using protocol::ElementRange;
@@ -84,16 +85,15 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (exchanged_[seq % protocol::kWindow]) return exchange(request, operation, source, now);
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
-  std::optional<uint64_t> in_heap;
-  if (may_read_in_place(group_.info, operation)) in_heap = process_.heap().offset_of(source);
-  const bool staged = !shm::fits_entry(operation) && !in_heap && !source.empty();
-  Address input{Address::kHeap, local_index_, in_heap.value_or(0)};
+  const std::optional<Address> unstaged = in_place(request, operation, source);
+  const bool staged = !shm::fits_entry(operation) && !unstaged && !source.empty();
+  Address input = unstaged.value_or(Address{Address::kHeap, local_index_, 0});
   if (call.kind == Kind::kHalo) input = stage_halo(seq, request);
   if (staged)
     input = made(staging_).lend(memory_.file(), source.size(), seq, over_for_engine()).address;
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
-  if (ticket == 0) open(seq, operation);
+  if (ticket == 0) open(seq, operation, input);
   if (call.shared_result) map_shared_result(seq, ticket, operation);
   if (group_.info.single_node() && ticket + 1 == memory_.local_ranks() &&
       operation.piece_count() == 1) {
@@ -121,8 +121,33 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   announce(operation);
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
+  if (X(HUGE) && operation.bytes() > kMiB && seq >= 18 && seq < 30) {
+    if (X(HUGE) & 1) {
+      std::byte* base = memory_.at({Address::kBlocks, 0, 0}, 1).data();
+      const uint64_t end = std::min<uint64_t>(memory_.file().take(0).offset, 1024 * kMiB);
+      for (uint64_t at = 0; at < end; at += 2 * kMiB) {
+        unsigned char v[512]; int n = 0;
+        if (mincore(base + at, 2 * kMiB, v) == 0) for (auto b : v) n += b & 1;
+        if (n > 16) madvise(base + at, 2 * kMiB, 25);
+      }
+    }
+    if (X(HUGE) & 2) madvise((void*)(uintptr_t(request.in) & ~4095UL), operation.bytes(), 25);
+  }
   if (staged) stage_pieces(ticket, source.data(), given);
   return {seq, operation, &request, ticket};
+}
+
+std::optional<Address> InputStager::in_place(const Request& request, const Operation& operation,
+                                             ByteView input) {
+  if (!may_read_in_place(group_.info, operation)) return std::nullopt;
+  direct_reads_.note_entry(operation);
+  if (const std::optional<uint64_t> offset = process_.heap().offset_of(input))
+    return Address{Address::kHeap, local_index_, *offset};
+  if (const Seq seq = last_posted_ + 1; X(LATE) && memory_.local_ranks() > 1) {
+    shm::Entry& e = memory_.entry(seq, memory_.local_ranks() - 2);
+    if (e.seq.load() == seq && monotonic_now() - e.entered > std::chrono::microseconds(X(LATE))) return std::nullopt;
+  }
+  return request.input_may_go ? std::nullopt : direct_reads_.offer(operation, input);
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,
@@ -149,7 +174,7 @@ Seq InputStager::over_for_engine() const { return memory_.reusable(memory_.ledge
 
 Seq InputStager::over_for_all() const { return memory_.reusable(memory_.completed_by_all()); }
 
-void InputStager::open(Seq seq, const Operation& operation) {
+void InputStager::open(Seq seq, const Operation& operation, Address own_input) {
   shm::Slot& slot = memory_.slot(seq);
   const uint32_t pieces = operation.piece_count();
   const uint32_t ranks = memory_.local_ranks();
@@ -164,6 +189,8 @@ void InputStager::open(Seq seq, const Operation& operation) {
   slot.partials =
       header.partials.lend(memory_.file(), partial_bytes, seq, over_for_engine()).address;
   if (!scheduled) return;
+  slot.is_timed = own_input.area != Address::kHeap && direct_reads_.wants_timing(operation);
+  if (slot.is_timed) slot.work_ns = 0;
   if (const uint64_t bytes =
           2 * pieces * compact_stride_bytes(memory_.file(), group_.info, operation);
       bytes > 0)
@@ -237,6 +264,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
   engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
                              seq >= direct_folds_resume_ && memory_.ledger().mechanisms().allows(
                                                                 protocol::Mechanism::kDirectFolds));
+  Duration timed{0};
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
     // If the opener's call differs, so do its pieces.
@@ -249,9 +277,14 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
       direct_folds_resume_ = seq + engine::pause_after_direct_fold(part.count, bytes);
     } else if (part.count > 0) {
       const ByteView bytes(source + offset, part.count * size);
+      const bool is_timed = open != nullptr && open->scheduled() && memory_.slot(seq).is_timed;
+      const Time start = is_timed ? monotonic_now() : Time();
+      XSpan x('i');
       copy_lines(staging + offset, bytes, cache_path);
+      if (is_timed) timed += monotonic_now() - start;
       if (is_last) seal_if_sent(open, position, order.piece_at(position), bytes);
     }
+    if (steps.done() && timed > Duration(0)) memory_.slot(seq).work_ns += timed.count();
     entry.passed_pieces.store(steps.passed(), std::memory_order_release);
     entry.ready_pieces.store(steps.ready());
     announce(operation);

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "base/clock.hpp"
+#include "runtime/direct_reads.hpp"
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 #include "runtime/request.hpp"
@@ -11,8 +12,8 @@
 
 namespace lc::runtime {
 
-// Posts one rank's operations: copies its input to shared memory, unless it is there already, and
-// tells the node.
+// Posts one rank's operations: copies its input to shared memory, unless the others can read it
+// where it is, and tells the node.
 class InputStager {
  public:
   InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
@@ -22,11 +23,14 @@ class InputStager {
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
   bool slot_free(size_t queued_requests);
   Posted post(Request& request, const protocol::Operation& operation, Time now);
+  void note_success(const Posted& posted) { direct_reads_.note_success(posted); }
 
  private:
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
   Seq over_for_engine() const;
   Seq over_for_all() const;
+  std::optional<shm::Address> in_place(const Request& request, const protocol::Operation& operation,
+                                       ByteView input);
   Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
   // See protocol/core/arrivals.hpp.
   struct Interval {
@@ -34,7 +38,7 @@ class InputStager {
     Duration excused;
   };
   Interval since_last_entry(const protocol::Call& call, Time now);
-  void open(Seq seq, const protocol::Operation& operation);
+  void open(Seq seq, const protocol::Operation& operation, shm::Address own_input);
   void map_shared_result(Seq seq, uint32_t ticket, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   void await_opener(Seq seq);
@@ -49,6 +53,7 @@ class InputStager {
   shm::SmallExchange& exchange_;
   shm::LocalReducer& reducer_;
   uint32_t local_index_;
+  DirectReads direct_reads_{group_, process_.core_budget().own_core};
   Seq last_posted_ = 0;
   Seq direct_folds_resume_ = 0;
   Time last_entered_ = monotonic_now();

@@ -12,6 +12,7 @@
 #include "bootstrap/interface.hpp"
 #include "bootstrap/stage.hpp"
 #include "bootstrap/transport_choice.hpp"
+#include "net/auth.hpp"
 #include "shm/memory_budget.hpp"
 
 namespace lc::runtime {
@@ -98,6 +99,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
           .safe_datagram_bytes);
   watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
   const auto self = std::make_shared<shm::LocalProcess>(std::move(heap_file), std::move(doorbell));
+  self->private_memory().offer(watchdog_->thread_id(), checksum_of(net::random_nonce()));
   local_processes_.emplace(roster_.self, self);
   open_local_processes();
   core_budget_ = CoreBudget::of(roster_);

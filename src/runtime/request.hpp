@@ -18,6 +18,7 @@ struct Request {
   const std::byte* in = nullptr;      // This rank's part of the vector...
   protocol::ElementRange given;       // ...and where in the vector that lies.
   std::vector<std::byte> kept_input;  // Holds `in` or the sends, if `keep_input` had to copy.
+  bool input_may_go = false;          // It is not read once it has been posted: see `keep_input`.
   std::byte* out = nullptr;
   bool output_may_move = false;  // Nothing is copied out ahead: see `move_output`.
   const void** shared_result = nullptr;

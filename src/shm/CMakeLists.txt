@@ -13,8 +13,10 @@ lc_component(shm
     memory_budget.cpp
     mismatch.cpp
     op_state.cpp
+    operand_list.cpp
     path_log.cpp
     payload_writer.cpp
+    private_memory.cpp
     region.cpp
     slot_memory.cpp
     small_exchange.cpp

@@ -25,6 +25,15 @@
 
 namespace lc::shm {
 
+// See runtime/direct_reads.hpp.
+struct alignas(kCacheLineBytes) DirectReadHints {
+  static constexpr size_t kLengthClasses = 2;
+
+  std::atomic<uint32_t> readers;  // Ranks that can read all the others.
+  std::array<std::atomic<bool>, kLengthClasses> wanted;
+  std::array<std::atomic<bool>, kLengthClasses> resting;  // Between trials.
+};
+
 struct SharedHeader {
   protocol::Ledger ledger;
   WaitQueue wait_queue;
@@ -38,6 +47,8 @@ struct SharedHeader {
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
   // By engine: zero, or one more than the bell to ring while it does not look (bells.hpp).
   alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, protocol::kMostEngines> bells;
+  DirectReadHints direct_reads;
+  std::atomic<uint32_t> unreadable_input;  // Zero, or one more than the local index of its owner.
   engine::StripeBoard stripes;
   std::array<TaskBoard, protocol::kMostEngines> tasks;          // By engine.
   std::array<engine::TakeBoard, protocol::kMostEngines> takes;  // Likewise.
@@ -82,9 +93,11 @@ struct alignas(kCacheLineBytes) Slot {
   Address result;
   BlockPool::Loan result_loan;  // The operations of a shared result have one between them.
   Address partials;
-  Address compact_partials;                            // See op_state.hpp.
-  alignas(kCacheLineBytes) PieceFlags stored;          // Pieces of the result.
-  std::array<Seal, protocol::kMaxPieces> input_seals;  // Of the last input, by piece.
+  Address compact_partials;                                // See op_state.hpp.
+  bool is_timed;                                           // For a trial of direct reads.
+  alignas(kCacheLineBytes) std::atomic<uint64_t> work_ns;  // Then, of all staging and folds.
+  alignas(kCacheLineBytes) PieceFlags stored;              // Pieces of the result.
+  std::array<Seal, protocol::kMaxPieces> input_seals;      // Of the last input, by piece.
   // Of the folds that lack one input at most, by position and side.
   std::array<std::array<Seal, 2>, protocol::kMaxPieces> fold_seals;
 };
@@ -198,13 +211,16 @@ class CommMemory {
   uint64_t small_partial_bytes() const { return small_partial_bytes_; }
 
   CommFile& file() { return file_; }
+  // For a private address it has only a length.
   std::span<std::byte> at(Address address, uint64_t bytes) {
     if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
+    if (address.area == Address::kPrivate) return {static_cast<std::byte*>(nullptr), bytes};
     return region_of(address).at(address.offset, bytes);
   }
   // As Region's. A few ranks soon meet every piece, and have no memory to spare for unused pages.
   void map_pages(Address address, uint64_t bytes, Nearby nearby = Nearby::kUnused) {
-    if (address.area != Address::kControl && local_ranks() >= kLeastMappingRanks)
+    if (address.area != Address::kControl && address.area != Address::kPrivate &&
+        local_ranks() >= kLeastMappingRanks)
       region_of(address).map_pages(address.offset, bytes, nearby);
   }
   void read_unmapped(Address block, std::span<std::byte> out) const {

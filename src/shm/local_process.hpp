@@ -2,6 +2,7 @@
 
 #include "shm/bells.hpp"
 #include "shm/core_loan.hpp"
+#include "shm/private_memory.hpp"
 #include "shm/slot_memory.hpp"
 
 namespace lc::shm {
@@ -19,6 +20,7 @@ class LocalProcess {
 
   Region& heap() { return heap_; }
   SlotMemory& slots() { return slots_; }
+  PrivateMemory& private_memory() { return private_memory_; }
   int doorbell_fd() const { return doorbell_.get(); }
 
   // Call after storing the change. Costs one load while the engine is awake.
@@ -35,6 +37,7 @@ class LocalProcess {
     std::atomic<bool> engine_asleep;
     CoreLoan core_loan;
     Bells bells;
+    alignas(kCacheLineBytes) PrivateMemory::Offer offer;
   };
 
   Fd heap_file_;
@@ -43,6 +46,7 @@ class LocalProcess {
   SlotMemory slots_;
   Mapping first_page_;
   Flags* flags_;
+  PrivateMemory private_memory_{flags_->offer};
 };
 
 }  // namespace lc::shm

@@ -1,8 +1,10 @@
 #include "shm/local_reducer.hpp"
 
+#include "base/clock.hpp"
 #include "sum/packing.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 using protocol::Fold;
@@ -39,6 +41,7 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   TaskBoard::ReduceTask& task = board.at(place);
   if (task.kind != TaskKind::kUnpack) {
     run_sum(task);
+    if (workspace_.operands.lacks_input()) return;
   } else if (!sum::unpack(memory_.at(task.inputs[0].address, task.inputs[0].bytes),
                           memory_.at(task.output.address, task.output.bytes))) {
     task.output.bytes = TaskBoard::kFailed;
@@ -47,15 +50,15 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
 }
 
 void LocalReducer::run_sum(TaskBoard::ReduceTask& task) {
+  XSpan x('s');
   auto& [operands, writer] = workspace_;
   operands.clear();
   for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count))
-    operands.push_back({input.form, memory_.at(input.address, input.bytes)});
+    operands.add(input.form, input.address, input.bytes);
   const std::span<std::byte> out = memory_.at(task.output.address, task.output.bytes);
   const std::span room = writer.room_for(out, task.count * sum::element_bytes(task.reduction.type));
-  sum::WorkTimer timer(sum::TimedWork::kSum);
-  const auto bytes = sum::combine(task.reduction, task.count, operands, task.output.form, room);
-  timer.note_sum(task.reduction, task.count, operands, task.output.form, bytes);
+  const auto bytes =
+      operands.combine(sum::TimedWork::kSum, task.reduction, task.count, task.output.form, room);
   task.output.bytes = bytes.value_or(TaskBoard::kFailed);
   if (!bytes) return;
   // A result lies among the others, but a partial's block has room for the widest data.
@@ -123,8 +126,13 @@ bool LocalReducer::fold_early(Seq last, Time now, Duration fold_delay) {
 }
 
 uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) {
+  Slot& slot = memory_.slot(op_state.seq());
+  const bool is_timed = op_state.scheduled() && slot.is_timed;
+  const Time start = is_timed ? monotonic_now() : Time();
+  XSpan x(fold.final ? 'f' : 'e');
   const std::optional<uint32_t> bytes = op_state.run(fold, own, workspace_);
   if (!bytes) return 0;
+  if (is_timed) slot.work_ns += (monotonic_now() - start).count();
   paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
                  op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,
                  *bytes});
@@ -158,6 +166,10 @@ bool LocalReducer::commit(Seq last) {
 const protocol::Complaint* LocalReducer::complaint(Seq last) {
   const Seq seq = memory_.ledger().committed() + 1;
   OpState* oldest = seq <= last ? op_state(seq) : nullptr;
+  if (const uint32_t owner = oldest ? memory_.header().unreadable_input.load() : 0; owner > 0) {
+    return &unreadable_.emplace(protocol::Complaint{
+        LC_CAUSE_ABORTED, {info_.local_ranks()[owner - 1]}, "an input was unmapped while in use"});
+  }
   return oldest && oldest->complaint() ? &*oldest->complaint() : nullptr;
 }
 

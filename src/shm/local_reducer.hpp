@@ -13,8 +13,13 @@ namespace lc::shm {
 // posted: it has then not completed the ones that it works on, so their slots cannot be reused.
 class LocalReducer {
  public:
-  LocalReducer(CommMemory& memory, const CommInfo& info, PathLog& paths)
-      : memory_(memory), info_(info), paths_(paths), workspace_{{}, PayloadWriter(memory)} {}
+  // For `own`, see OperandList.
+  LocalReducer(CommMemory& memory, const CommInfo& info, PathLog& paths,
+               std::optional<uint32_t> own = {})
+      : memory_(memory),
+        info_(info),
+        paths_(paths),
+        workspace_{{memory, own}, PayloadWriter(memory)} {}
 
   // Nothing if the operation is not open yet.
   OpState* op_state(Seq seq);
@@ -47,6 +52,7 @@ class LocalReducer {
   PathLog& paths_;
   std::array<std::optional<OpState>, protocol::kWindow> op_states_;
   OpState::Workspace workspace_;
+  std::optional<protocol::Complaint> unreadable_;
 };
 
 }  // namespace lc::shm

@@ -9,6 +9,7 @@
 #include "shm/mismatch.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 using protocol::Complaint;
@@ -47,7 +48,7 @@ uint64_t compact_stride_bytes(const CommFile& file, const CommInfo& info,
   if (operation.bytes() < scaled(kMiB) || operation.call.gathers() ||
       file.capacity_bytes() < kLargestFileBytes)
     return 0;
-  if (info.local_ranks().size() < CommMemory::kLeastMappingRanks) return 0;
+  if (!X(HUGE) && info.local_ranks().size() < CommMemory::kLeastMappingRanks) return 0;
   const uint64_t piece_bytes = operation.piece(0).count * operation.element_bytes();
   const uint64_t bytes = round_up(piece_bytes * 3 / 2, kCacheLineBytes);
   return partial_stride_bytes(info, operation) >= 3 * piece_bytes ? bytes : 0;
@@ -116,7 +117,7 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& 
     return 0;
   }
   map_pages(fold);
-  if (fold.before.ahead) return copy_last_input(fold);
+  if (fold.before.ahead) return copy_last_input(fold, workspace.operands);
   std::optional<uint32_t> bytes;
   if (operation().call.gathers()) {
     const std::span out = output_of(fold, piece_bytes(piece));
@@ -158,9 +159,13 @@ std::span<std::byte> OpState::output_of(const Fold& fold, uint64_t bytes) {
                     bytes);
 }
 
-uint32_t OpState::copy_last_input(const Fold& fold) {
+std::optional<uint32_t> OpState::copy_last_input(const Fold& fold, OperandList& operands) {
   const uint32_t piece = order().piece_at(fold.position);
-  const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
+  operands.clear();
+  operands.add(sum::Form::kRaw, input(fold.inputs - 1, piece), piece_bytes(piece));
+  const std::optional<ByteView> read = operands.read_only_operand();
+  if (!read) return std::nullopt;
+  const ByteView last = *read;
   std::byte* out = output_of(fold, last.size()).data();
   const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
   copy_lines(out, last, path_to_other_cores(last.size(), local_ranks()));
@@ -173,15 +178,15 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspac
   auto& [operands, writer] = workspace;
   operands.clear();
   if (fold.before.inputs > 0) {
-    operands.push_back({sum::Form::kPartial,
-                        memory_.at(partial(fold.position, fold.before.side, fold.before.bytes),
-                                   fold.before.bytes)});
+    operands.add(sum::Form::kPartial, partial(fold.position, fold.before.side, fold.before.bytes),
+                 fold.before.bytes);
   }
   for (uint32_t ticket = fold.before.inputs; ticket < fold.inputs; ++ticket) {
-    const bool in_place = fold.direct && ticket == own.ticket;
-    operands.push_back(
-        {sum::Form::kRaw, in_place ? ByteView(own.elements + offset_of(piece), piece_bytes(piece))
-                                   : memory_.at(input(ticket, piece), piece_bytes(piece))});
+    if (fold.direct && ticket == own.ticket) {
+      operands.add(sum::Form::kRaw, {own.elements + offset_of(piece), piece_bytes(piece)});
+    } else {
+      operands.add(sum::Form::kRaw, input(ticket, piece), piece_bytes(piece));
+    }
   }
   const sum::Form form = fold.final && info_.single_node() ? sum::Form::kRaw : sum::Form::kPartial;
   sum::Reduction reduction = info_.reduction(operation().call);
@@ -191,10 +196,9 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspac
   const std::span room = place_is_known
                              ? writer.room_for(output_of(fold, most_bytes), piece_bytes(piece))
                              : writer.scratch(most_bytes);
-  sum::WorkTimer timer(sum::TimedWork::kFold);
-  const auto bytes = sum::combine(reduction, operation().piece(piece).count, operands, form, room);
-  timer.note_sum(reduction, operation().piece(piece).count, operands, form, bytes);
-  if (!bytes) return fail_fold();
+  const auto bytes = operands.combine(sum::TimedWork::kFold, reduction,
+                                      operation().piece(piece).count, form, room);
+  if (!bytes) return operands.lacks_input() ? std::nullopt : fail_fold();
   const std::span out = output_of(fold, *bytes);
   if (Seal* seal = seal_of(fold)) {
     *seal = writer.put_sealed(room.first(*bytes), out.data());

@@ -2,6 +2,7 @@
 
 #include "engine/op_view.hpp"
 #include "shm/comm_info.hpp"
+#include "shm/operand_list.hpp"
 #include "shm/payload_writer.hpp"
 
 namespace lc::shm {
@@ -39,10 +40,10 @@ class OpState final : public engine::OpView {
   };
   // One thread's, from fold to fold.
   struct Workspace {
-    std::vector<sum::Operand> operands;
+    OperandList operands;
     PayloadWriter writer;
   };
-  // Returns the bytes written, or nothing if there is now a complaint. Seals what may be sent.
+  // Returns the bytes written, or nothing if the communicator must fail. Seals what may be sent.
   std::optional<uint32_t> run(const protocol::Fold& fold, OwnInput own, Workspace& workspace);
 
   uint64_t piece_bytes(uint32_t piece) const {
@@ -61,7 +62,7 @@ class OpState final : public engine::OpView {
   Seal* seal_of(const protocol::Fold& fold);
   void map_pages(const protocol::Fold& fold);
   std::span<std::byte> output_of(const protocol::Fold& fold, uint64_t bytes);
-  uint32_t copy_last_input(const protocol::Fold& fold);
+  std::optional<uint32_t> copy_last_input(const protocol::Fold& fold, OperandList& operands);
   std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, Workspace& workspace);
   std::nullopt_t fail_fold();
   uint32_t gather(uint32_t piece, std::span<std::byte> out);

@@ -6,9 +6,11 @@
 #include "sum/packing.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 CachePath path_to_other_cores(uint64_t bytes, uint32_t local_ranks) {
+  if (X(CACHED)) return CachePath::kThroughCache;
   static const uint32_t machine_cores = std::thread::hardware_concurrency();
   return engine::path_to_other_cores(bytes, local_ranks, machine_cores);
 }

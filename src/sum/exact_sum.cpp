@@ -97,4 +97,16 @@ std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
   });
 }
 
+size_t bytes_of_blocks(lc_type type, size_t blocks, ByteView partial) {
+  return with_element(type, [&]<typename T>(T) {
+    // Each header says where the next is, so without this the misses would come one by one.
+    const size_t likely_bytes = std::min(partial.size(), blocks * kBlockElements * (sizeof(T) + 1));
+    for (size_t at = 0; at < likely_bytes; at += kCacheLineBytes) prefetch_far(&partial[at]);
+    ByteView rest = partial;
+    for (Section section; blocks > 0 && read_section<T>(rest, kBlockElements, section);)
+      blocks -= !section.header.has(SectionHeader::kMore);
+    return partial.size() - rest.size();
+  });
+}
+
 }  // namespace lc::sum

@@ -12,5 +12,7 @@ size_t exact_capacity_bytes(lc_type type, size_t count, uint64_t ranks, int spre
 std::optional<size_t> sum_exactly(Reduction reduction, size_t count,
                                   std::span<const Operand> operands, Form out_form,
                                   std::span<std::byte> out);
+// Of so many whole blocks at the front of a partial, or as many as are well-formed.
+size_t bytes_of_blocks(lc_type type, size_t blocks, ByteView partial);
 
 }  // namespace lc::sum

@@ -3,6 +3,7 @@
 #include <hwy/targets.h>
 
 #include <array>
+#include <utility>
 #include <vector>
 
 #include "sum/elementwise.hpp"
@@ -142,6 +143,19 @@ std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const
     return std::nullopt;
   }
   return raw_bytes;
+}
+
+bool is_packed(Reduction reduction, size_t count, const Operand& operand) {
+  return (operand.form == Form::kRaw || !is_exact_sum(reduction)) &&
+         operand.bytes.size() < count * element_bytes(reduction.type);
+}
+
+Operand take_front(Reduction reduction, size_t count, Operand& operand) {
+  static_assert(kSplitElements == kBlockElements);
+  const size_t bytes = operand.form == Form::kPartial && is_exact_sum(reduction)
+                           ? bytes_of_blocks(reduction.type, count / kBlockElements, operand.bytes)
+                           : std::min(operand.bytes.size(), count * element_bytes(reduction.type));
+  return {operand.form, std::exchange(operand.bytes, operand.bytes.subspan(bytes)).first(bytes)};
 }
 
 }  // namespace lc::sum

@@ -69,4 +69,11 @@ size_t partial_capacity_bytes(Reduction reduction, size_t count, uint64_t ranks)
 std::optional<size_t> combine(Reduction reduction, size_t count, std::span<const Operand> operands,
                               Form out_form, std::span<std::byte> out);
 
+bool is_packed(Reduction reduction, size_t count, const Operand& operand);
+
+// A reduction may be made in parts of multiples of so many elements, and their outputs joined.
+inline constexpr size_t kSplitElements = 256;
+// Cuts such a part off an operand that is not packed. If that is malformed, so is the part.
+Operand take_front(Reduction reduction, size_t count, Operand& operand);
+
 }  // namespace lc::sum

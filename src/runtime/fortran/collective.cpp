@@ -116,8 +116,10 @@ struct Preparation {
   const std::byte* input(const Footprint& footprint, bool lasting = false) {
     in.require_fit(footprint);
     if (in.is_contiguous() &&
-        (!lasting || comm.process()->heap().offset_of({in.address(), footprint.bytes})))
+        (!lasting || comm.process()->heap().offset_of({in.address(), footprint.bytes}))) {
+      request.input_may_go = !blocking;
       return in.address();
+    }
     buffers.input = std::make_unique_for_overwrite<std::byte[]>(footprint.bytes);
     in.pack(footprint, buffers.input.get());
     return buffers.input.get();
