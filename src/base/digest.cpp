@@ -31,7 +31,6 @@ using TwoWords = std::array<uint64_t, 2>;
 #if HWY_TARGET == HWY_SCALAR
 
 using Element = __uint128_t;
-using Products = Element;
 
 Element element_of(const TwoWords& words) { return Element{words[1]} << 64 | words[0]; }
 TwoWords words_of(Element a) { return {static_cast<uint64_t>(a), static_cast<uint64_t>(a >> 64)}; }
@@ -57,15 +56,14 @@ Element high_product(Element a, Element b) { return product(a >> 64, b >> 64); }
 Element swapped(Element a) { return a << 64 | a >> 64; }
 Element shifted_up(Element a) { return a << 64; }
 
-Products no_products() { return 0; }
-Products products_of(Vector a, Vector b) { return product(a.raw, b.raw); }
-Element sum_of(Words, Products products) { return products; }
+Element no_products(Words) { return 0; }
+Element products_of(Vector a, Vector b) { return product(a.raw, b.raw); }
+Element sum_of(Words, Element products) { return products; }
 
 #else
 
 using Pair = hn::FixedTag<uint64_t, 2>;
 using Element = hn::Vec<Pair>;
-using Products = Vector;  // Several elements, side by side.
 
 Element element_of(const TwoWords& words) { return hn::LoadU(Pair(), words.data()); }
 TwoWords words_of(Element a) {
@@ -79,8 +77,25 @@ Element high_product(Element a, Element b) { return hn::CLMulUpper(a, b); }
 Element swapped(Element a) { return hn::Shuffle01(a); }
 Element shifted_up(Element a) { return hn::ShiftLeftBytes<8>(Pair(), a); }
 
-Products no_products() { return hn::Zero(Words()); }
-Products products_of(Vector a, Vector b) { return hn::CLMulLower(a, b) ^ hn::CLMulUpper(a, b); }
+// Products are several elements, side by side.
+template <typename Tag>
+hn::Vec<Tag> no_products(Tag words) {
+  return hn::Zero(words);
+}
+Vector products_of(Vector a, Vector b) { return hn::CLMulLower(a, b) ^ hn::CLMulUpper(a, b); }
+
+#if HWY_TARGET == HWY_AVX2
+// Zen 3 and Alder Lake have that product for 256 bits, but Highway knows of it only with AVX-512.
+using WideWords = hn::Full256<uint64_t>;
+
+hn::Vec<WideWords> products_of(hn::Vec<WideWords> a, hn::Vec<WideWords> b) {
+  hn::Vec<WideWords> low{};
+  hn::Vec<WideWords> high{};
+  asm("vpclmulqdq $0x00, %2, %1, %0" : "=x"(low.raw) : "x"(a.raw), "x"(b.raw));
+  asm("vpclmulqdq $0x11, %2, %1, %0" : "=x"(high.raw) : "x"(a.raw), "x"(b.raw));
+  return low ^ high;
+}
+#endif
 
 template <typename Tag>
 Element sum_of(Tag, hn::Vec<Tag> products) {
@@ -106,19 +121,18 @@ HWY_INLINE Element times_point(Element a, const DigestKey& key) {
 
 enum class Copy : uint8_t { kNone, kThroughCache, kToMemory };
 
-template <Copy kCopy>
-HWY_INLINE void store(Vector vector, uint64_t* to) {
-  kCopy == Copy::kToMemory ? hn::Stream(vector, Words(), to) : hn::StoreU(vector, Words(), to);
+template <Copy kCopy, typename Tag>
+HWY_INLINE void store(hn::Vec<Tag> vector, Tag words, uint64_t* to) {
+  kCopy == Copy::kToMemory ? hn::Stream(vector, words, to) : hn::StoreU(vector, words, to);
 }
 
-template <Copy kCopy>
-HWY_INLINE void add_unit(const std::byte* from, std::byte* to, const uint64_t* masks,
+template <Copy kCopy, typename Tag, typename Products>
+HWY_INLINE void add_unit(Tag words, const std::byte* from, std::byte* to, const uint64_t* masks,
                          Products& products) {
-  const Words words;
   const auto* const in = reinterpret_cast<const uint64_t*>(from);
   constexpr size_t kLanes = hn::MaxLanes(words);
   constexpr size_t kVectors = kUnitWords / kLanes;
-  Vector unit[kVectors];
+  hn::Vec<Tag> unit[kVectors];
   HWY_UNROLL(16)
   for (size_t v = 0; v < kVectors; ++v) unit[v] = hn::LoadU(words, in + v * kLanes);
   if constexpr (kCopy != Copy::kNone) {
@@ -126,7 +140,7 @@ HWY_INLINE void add_unit(const std::byte* from, std::byte* to, const uint64_t* m
     asm volatile("" : : : "memory");
     HWY_UNROLL(16)
     for (size_t v = 0; v < kVectors; ++v)
-      store<kCopy>(unit[v], reinterpret_cast<uint64_t*>(to) + v * kLanes);
+      store<kCopy>(unit[v], words, reinterpret_cast<uint64_t*>(to) + v * kLanes);
   }
   HWY_UNROLL(16)
   for (size_t v = 0, w = kVectors / 2; w < kVectors; ++v, ++w) {
@@ -136,15 +150,16 @@ HWY_INLINE void add_unit(const std::byte* from, std::byte* to, const uint64_t* m
 }
 
 // `units` are whole.
-template <Copy kCopy>
-HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to) {
+template <Copy kCopy, typename Tag>
+HWY_INLINE void pass_with(Tag words, const DigestKey& key, Digester::State& state, ByteView units,
+                          std::byte* to) {
   Element value = element_of(state.value);
   for (size_t at = 0; at < units.size();) {
     const size_t in_stretch = (state.bytes + at) % kDigestStretchBytes;
     if (in_stretch == 0 && state.bytes + at > 0) value = times_point(value, key);
     const size_t end = std::min(units.size(), at + kDigestStretchBytes - in_stretch);
     const uint64_t* masks = &key.masks[in_stretch / sizeof(uint64_t)];
-    Products products = no_products();
+    auto products = no_products(words);
     for (; at < end; at += kDigestUnitBytes, masks += kUnitWords) {
       if (at + kAheadBytes < units.size()) {
         prefetch_far(units.data() + at + kAheadBytes);
@@ -152,11 +167,21 @@ HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView unit
         if (kCopy == Copy::kThroughCache)
           prefetch_for_writing(to + at + kAheadBytes, kDigestUnitBytes);
       }
-      add_unit<kCopy>(units.data() + at, kCopy == Copy::kNone ? nullptr : to + at, masks, products);
+      add_unit<kCopy>(words, units.data() + at, kCopy == Copy::kNone ? nullptr : to + at, masks,
+                      products);
     }
-    value ^= sum_of(Words(), products);
+    value ^= sum_of(words, products);
   }
   state = {words_of(value), state.bytes + units.size()};
+}
+
+template <Copy kCopy>
+HWY_INLINE void pass(const DigestKey& key, Digester::State& state, ByteView units, std::byte* to) {
+#if HWY_TARGET == HWY_AVX2
+  if (__builtin_cpu_supports("vpclmulqdq"))
+    return pass_with<kCopy>(WideWords(), key, state, units, to);
+#endif
+  pass_with<kCopy>(Words(), key, state, units, to);
 }
 
 }  // namespace

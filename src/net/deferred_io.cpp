@@ -8,6 +8,7 @@
 
 #include "net/io_board.hpp"
 
+#include "base/x.hpp"
 namespace lc::net {
 
 void DeferredIo::prepare_write(int socket, std::span<const iovec> pieces,
@@ -48,6 +49,7 @@ void DeferredIo::prepare(int socket, bool writes) {
 }
 
 void DeferredIo::run() noexcept {
+  XSpan x(outcome_.wrote ? 'W' : 'R');
   msghdr message{.msg_iov = pieces_.data(), .msg_iovlen = pieces_.size()};
   outcome_.result =
       outcome_.wrote ? write_pieces(socket_, pieces_, places_, 0) : ::recvmsg(socket_, &message, 0);

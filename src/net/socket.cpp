@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "base/hash.hpp"
 
+#include "base/x.hpp"
 namespace lc::net {
 namespace {
 
@@ -56,6 +57,7 @@ void avoid_unused_ttl(int socket) {
 Fd open_socket(int type) {
   Fd socket = open_within_limit([&] { return ::socket(AF_INET, type | kSocketFlags, 0); });
   if (socket && type == SOCK_STREAM) {
+    if (X(BUF)) try_socket_option(socket.get(), SOL_SOCKET, SO_RCVBUF, 4 << 20), try_socket_option(socket.get(), SOL_SOCKET, SO_SNDBUF, 4 << 20);
     try_socket_option(socket.get(), IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitUs);
     avoid_unused_ttl(socket.get());
   }

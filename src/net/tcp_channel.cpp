@@ -14,6 +14,7 @@
 #include "net/auth.hpp"
 #include "net/socket.hpp"
 
+#include "base/x.hpp"
 namespace lc::net {
 namespace {
 
@@ -161,6 +162,7 @@ TcpChannel::Moved TcpChannel::write(Time now) {
 }
 
 TcpChannel::Moved TcpChannel::write_once(size_t most_bytes, int flags, Time now) {
+  XSpan x('w');
   std::array<iovec, kMaxPiecesPerWrite> pieces;
   std::array<FilePlace, kMaxPiecesPerWrite> places;
   const FrameQueue::Gathered gathered = queue_.gather(pieces, most_bytes, places);
@@ -262,6 +264,7 @@ void TcpChannel::resume(Resume peers, Time now) {
 
 // One call takes the rest of a body, straight to its place, and the frames that follow it.
 TcpChannel::Moved TcpChannel::read_once(Receiver& receiver, std::span<std::byte> scratch) {
+  XSpan x('r');
   std::span<std::byte> room = parser_.body_room();
   if (room.size() > kTurnBytes) {
     room = room.first(kTurnBytes);

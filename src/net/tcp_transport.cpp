@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "net/tcp_transport_class.hpp"
 
+#include "base/x.hpp"
 namespace lc::net {
 namespace {
 
@@ -75,6 +76,7 @@ uint64_t TcpTransport::backlog_bytes() const {
 }
 
 uint64_t TcpTransport::departing_bytes() {
+  if (X(NODEP)) return 0;
   uint64_t total = 0;
   std::erase_if(departing_, [&](const Channel* out) {
     const std::optional<uint64_t> bytes = out->departing_bytes();

@@ -12,6 +12,7 @@
 #include "shm/memory_budget.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -286,7 +287,7 @@ bool Communicator::help(Time now, WorkScope scope) {
       case engine::WorkKind::kTask:
         return group_->info.single_node() ? reducer_.commit(last) : reducer_.run_task();
       case engine::WorkKind::kFinalFold:
-        return reducer_.fold_final(last);
+        return (X(COPYFIRST) && copy_ahead()) || reducer_.fold_final(last);
       case engine::WorkKind::kCopyResult:
         return copy_ahead();
       case engine::WorkKind::kEarlyFold:

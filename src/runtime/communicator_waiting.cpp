@@ -10,6 +10,7 @@
 #include "runtime/communicator.hpp"
 #include "runtime/staging_breaks.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -249,7 +250,7 @@ shm::CoreLoan* Communicator::loan_of_core() {
 }
 
 Communicator::WorkScope Communicator::scope_of_driver(bool idle) {
-  const bool spared = engine::spares_driver(memory_.awake_ranks(), engine_carries_pieces());
+  const bool spared = !X(NOSPARE) && engine::spares_driver(memory_.awake_ranks(), engine_carries_pieces());
   return !spared ? WorkScope::kWholeNode : idle ? WorkScope::kIdleDriver : WorkScope::kOwnResults;
 }
 

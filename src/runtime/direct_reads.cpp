@@ -3,6 +3,7 @@
 #include <bit>
 #include <ranges>
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 using protocol::Mechanism;
@@ -78,6 +79,7 @@ void DirectReads::note_success(const Posted& posted) {
   const bool direct = inputs_in(Address::kPrivate) > inputs_in(Address::kBlocks);
   const double weight = direct || group_.info.single_node() ? 1 : kStagingWeightBetweenNodes;
   engine::ReadTrial& trial = trials_[*length];
+  if (X(SAY) && group_.info.rank == 0) fprintf(stderr, "@%c%.0f\n", direct ? 100 : 115, slot.work_ns.load() / 1e5 / memory_.local_ranks());
   trial.note(direct, weight * slot.work_ns.load() / posted.operation.bytes());
   std::atomic<bool>& wanted = memory_.header().direct_reads.wanted[*length];
   if (wanted.load() != trial.wants_direct()) wanted = trial.wants_direct();

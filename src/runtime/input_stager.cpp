@@ -12,6 +12,7 @@
 #include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 using protocol::ElementRange;
@@ -123,6 +124,15 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   announce(operation);
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
+  if (X(HUGE) && operation.bytes() > kMiB && seq >= 21 && seq < 27) {
+      std::byte* base = memory_.at({Address::kBlocks, 0, 0}, 1).data();
+      const uint64_t end = std::min<uint64_t>(memory_.file().take(0).offset, 1024 * kMiB);
+      for (uint64_t at = 0; at < end; at += 2 * kMiB) {
+        unsigned char v[512]; int n = 0;
+        if (mincore(base + at, 2 * kMiB, v) == 0) for (auto b : v) n += b & 1;
+        if (n > 16) { int r = madvise(base + at, 2 * kMiB, 25); if (X(SAY) && group_.info.rank == 0) fprintf(stderr, "@h%d:%d\n", n, r ? errno : 0); }
+      }
+  }
   if (staged) stage_pieces(ticket, source.data(), given);
   return {seq, operation, &request, ticket};
 }
@@ -271,6 +281,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
       const ByteView bytes(source + offset, part.count * size);
       const bool is_timed = open != nullptr && open->scheduled() && memory_.slot(seq).is_timed;
       const Time start = is_timed ? monotonic_now() : Time();
+      XSpan x('i');
       copy_lines(staging + offset, bytes, cache_path);
       if (is_timed) timed += monotonic_now() - start;
       if (is_last) seal_if_sent(open, position, order.piece_at(position), bytes);

@@ -11,6 +11,7 @@
 #include "engine/turn.hpp"
 #include "runtime/turn_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -256,7 +257,9 @@ bool ProgressEngine::run_turn(Time now, bool may_sleep) {
   now_ = now;
   TurnHost host{*this, now, may_sleep};
   engine::Turn turn;
+  XSpan x('T');
   while (!turn.over()) turn.take_step(host);
+  if (may_sleep || !turn.progressed()) x.kind = 0;
   return turn.progressed();
 }
 

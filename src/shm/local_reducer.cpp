@@ -4,6 +4,7 @@
 #include "sum/packing.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 using protocol::Fold;
@@ -49,6 +50,7 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
 }
 
 void LocalReducer::run_sum(TaskBoard::ReduceTask& task) {
+  XSpan x('s');
   auto& [operands, writer] = workspace_;
   operands.clear();
   for (const TaskBoard::Buffer& input : std::span(task.inputs).first(task.input_count))
@@ -127,6 +129,7 @@ uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) 
   Slot& slot = memory_.slot(op_state.seq());
   const bool is_timed = op_state.scheduled() && slot.is_timed;
   const Time start = is_timed ? monotonic_now() : Time();
+  XSpan x(fold.final ? 'f' : 'e');
   const std::optional<uint32_t> bytes = op_state.run(fold, own, workspace_);
   if (!bytes) return 0;
   if (is_timed) slot.work_ns += (monotonic_now() - start).count();

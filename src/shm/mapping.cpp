@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/limits.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 namespace {
@@ -24,8 +25,14 @@ std::span<std::byte> pages_of(ByteView bytes) {
 Mapping::Mapping(int fd, uint64_t offset, uint64_t bytes, Access access) {
   const uint64_t lead = within_page(offset);
   const int protection = access == Access::kReadOnly ? PROT_READ : PROT_READ | PROT_WRITE;
+  void* hint = nullptr;
+  if (X(HUGE) && bytes >= 4 * kMiB) {
+    void* room = ::mmap(nullptr, lead + bytes + 2 * kMiB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    ::munmap(room, lead + bytes + 2 * kMiB);
+    hint = (void*)round_up((uint64_t)room, 2 * kMiB);
+  }
   void* base =
-      ::mmap(nullptr, lead + bytes, protection, MAP_SHARED | MAP_NORESERVE, fd, offset - lead);
+      ::mmap(hint, lead + bytes, protection, MAP_SHARED | MAP_NORESERVE, fd, offset - lead);
   if (base == MAP_FAILED) {
     throw_errno(LC_ERR_RESOURCE, fmt::format("map {} MiB more of shared memory{}",
                                              ceil_div(bytes, kMiB), mention_address_space_limit()));

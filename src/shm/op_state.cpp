@@ -9,6 +9,7 @@
 #include "shm/mismatch.hpp"
 #include "sum/work_timer.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 using protocol::Complaint;
@@ -47,7 +48,7 @@ uint64_t compact_stride_bytes(const CommFile& file, const CommInfo& info,
   if (operation.bytes() < scaled(kMiB) || operation.call.gathers() ||
       file.capacity_bytes() < kLargestFileBytes)
     return 0;
-  if (info.local_ranks().size() < CommMemory::kLeastMappingRanks) return 0;
+  if (!X(COMPACT) && info.local_ranks().size() < CommMemory::kLeastMappingRanks) return 0;
   const uint64_t piece_bytes = operation.piece(0).count * operation.element_bytes();
   const uint64_t bytes = round_up(piece_bytes * 3 / 2, kCacheLineBytes);
   return partial_stride_bytes(info, operation) >= 3 * piece_bytes ? bytes : 0;

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 
+#include "base/x.hpp"
 namespace lc::shm {
 
 namespace {
@@ -81,6 +82,7 @@ size_t OperandList::slice_elements(sum::Reduction reduction, size_t count) const
   if (std::ranges::any_of(operands_, is_packed)) return count;
   const uint64_t bytes =
       std::max(kLeastSliceBytes, std::bit_floor(kCopiesBytes / privates_.size()));
+  if (X(SLICE)) return X(SLICE) * 128;
   return round_up(bytes / sum::element_bytes(reduction.type), sum::kSplitElements);
 }
 

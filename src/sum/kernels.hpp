@@ -52,7 +52,8 @@ struct OnePass {
   std::byte* rounded;                        // If null, the sums are left in the limbs, normalised.
 
   static bool takes(const SectionHeader& header) {
-    return !header.has(SectionHeader::kSparse) && header.width > kWordBits &&
+    return !header.has(SectionHeader::kSparse) &&
+           header.width > kWordBits - PlaneLayout::kGranuleBits &&
            header.width <= kWordBits + kWordBits / 2;
   }
 

@@ -34,18 +34,20 @@ struct Tile {
 static_assert(kStreams < 1 << (kTopLimbBits - kDigitBits + 1));
 
 // A section of a plane of words and a top plane, with all that does not change from tile to tile.
+// If it has only the words, their signs stand for a top field of one bit.
 struct TwoPlanes {
   TwoPlanes() {}  // NOLINT(modernize-use-equals-default): an array of them need not be zeroed.
   HWY_INLINE TwoPlanes(const Section& section, const Limbs& limbs)
       : words(section.planes()),
         ahead_bytes(limbs.ahead_bytes == 0 ? 0 : SectionHeader::kBytes + section.body.size()),
-        top_bits(section.layout().top_bits()),
+        top_bits(has_tops(section) ? section.layout().top_bits() : 1),
         to_low(section.header.base - limbs.base),
         to_high(kDigitBits - to_low),
         top_to_high(to_high - top_bits),
         top_mask(((uint64_t{1} << top_bits) - 1) << (kWordBits - to_high)),
         signs(kSignBit | kSignBit >> top_bits) {}
 
+  static bool has_tops(const Section& section) { return section.header.width > kWordBits; }
   // Top fields are added with their signs flipped, which makes each too large by this much.
   uint64_t excess() const { return kSignBit >> top_to_high; }
 
@@ -89,6 +91,19 @@ HWY_INLINE void add_words(Tile& tile, const TwoPlanes& planes, size_t row) {
   }
 }
 
+// The field is at the top of `flipped`.
+HWY_INLINE void add_top(Words& high, Words flipped, const TwoPlanes& planes) {
+  high = hn::Add(high, hn::And(hn::Shr(flipped, all(planes.top_to_high)), all(planes.top_mask)));
+}
+
+HWY_INLINE void add_signs(Tile& tile, const TwoPlanes& planes, size_t row) {
+  const std::byte* in = planes.words + row * kRowBytes;
+  for (size_t v = 0; v < kTileVectors; ++v) {
+    const Words word = load_words(in + v * kLanes * sizeof(uint64_t));
+    add_top(tile.high[v], hn::Xor(word, all(kSignBit)), planes);
+  }
+}
+
 // The fields of a tile's two rows lie in at most two words of each column.
 HWY_INLINE void add_tops(Tile& tile, const TwoPlanes& planes, size_t row) {
   const std::byte* plane = planes.words + sizeof(Limb);
@@ -102,8 +117,7 @@ HWY_INLINE void add_tops(Tile& tile, const TwoPlanes& planes, size_t row) {
                           hn::Shr(load_words(last + at), all(-position % kWordBits)));
     fields = hn::Xor(fields, all(planes.signs));
     for (size_t v = column; v < kTileVectors; v += kRowVectors) {
-      const Words field = hn::And(hn::Shr(fields, all(planes.top_to_high)), all(planes.top_mask));
-      tile.high[v] = hn::Add(tile.high[v], field);
+      add_top(tile.high[v], fields, planes);
       fields = hn::Shl(fields, all(planes.top_bits));
     }
   }
@@ -127,9 +141,11 @@ HWY_INLINE BitRange sum_tiles(const OnePass pass, const Limbs limbs, Finish fini
   uint64_t excess = hn::GetLane(high_pivot) + (bias >> kDigitBits);
   TwoPlanes storage[kStreams];
   const std::span sections(storage, kHasSections ? pass.sections.size() : 0);
-  for (size_t i = 0; i < sections.size(); ++i) {
-    sections[i] = TwoPlanes(*pass.sections[i], limbs);
-    excess += sections[i].excess();
+  size_t with_tops = 0;  // These come first.
+  for (size_t i = 0, end = sections.size(); i < sections.size(); ++i) {
+    TwoPlanes& planes = sections[TwoPlanes::has_tops(*pass.sections[i]) ? with_tops++ : --end];
+    planes = TwoPlanes(*pass.sections[i], limbs);
+    excess += planes.excess();
   }
   const size_t ahead_bytes = std::min(limbs.ahead_bytes, prefetch_bytes(pass.raws.size()));
   RangeFinder<double> finder;
@@ -138,7 +154,8 @@ HWY_INLINE BitRange sum_tiles(const OnePass pass, const Limbs limbs, Finish fini
     for (size_t v = 0; v < kTileVectors; ++v) tile.low[v] = low_pivot, tile.high[v] = high_pivot;
     add_raws(tile, pass.raws, row, ahead_bytes, finder);
     for (const TwoPlanes& planes : sections) add_words(tile, planes, row);
-    for (const TwoPlanes& planes : sections) add_tops(tile, planes, row);
+    for (const TwoPlanes& planes : sections.first(with_tops)) add_tops(tile, planes, row);
+    for (const TwoPlanes& planes : sections.subspan(with_tops)) add_signs(tile, planes, row);
     if (pass.adds_to_limbs) add_limbs(tile, limbs.at, row, hn::Sub(all(bias), low_pivot));
     for (size_t v = 0; v < kTileVectors; ++v) {
       const Words carry = hn::ShiftRight<kDigitBits>(tile.low[v]);
