@@ -84,7 +84,8 @@ struct Plan {
   uint16_t row_nodes = 2;       // The first dimension of the grid.
   uint8_t upper_radix = 2;      // The most that any other dimension may be.
   uint8_t butterfly = 0;        // If 1, there is no grid: see butterfly_schedule.hpp.
-  uint16_t tree_radix = 2;      // Of the tree that carries reports and small values.
+  uint8_t whole_rounds = 0;
+  uint8_t tree_radix = 2;      // Of the tree that carries reports and small values.
   // The node that is expected last, and finishes every sum: see grid_schedule.hpp.
   uint16_t straggler = kNoStraggler;
 
@@ -113,16 +114,21 @@ struct Operation {
   bool is_butterfly() const { return plan.butterfly != 0; }
   uint32_t small_result_bytes() const { return is_bulk() ? 0 : bytes(); }
 
-  uint32_t piece_count() const { return is_bulk() ? ceil_div(count, plan.piece_elements) : 1; }
+  uint32_t whole_pieces() const { return plan.whole_rounds ? plan.whole_rounds * plan.row_nodes : UINT32_MAX; }
+  uint64_t start_of(uint32_t index) const { return (uint64_t{index} + std::min(index, whole_pieces())) * plan.piece_elements / 2; }
+  uint32_t piece_count() const {
+    if (!is_bulk()) return 1;
+    const uint32_t n = ceil_div(count, plan.piece_elements);
+    return n <= whole_pieces() ? n : ceil_div(2 * uint64_t{count}, plan.piece_elements) - whole_pieces(); }
   // Within the call's vector.
   ElementRange piece(uint32_t index) const {
     if (!is_bulk()) return elements();
-    return ElementRange{first + uint64_t{index} * plan.piece_elements, plan.piece_elements} &
+    return ElementRange{first + start_of(index), start_of(index + 1) - start_of(index)} &
            elements();
   }
   // As `index < piece_count()`, without the division.
   bool has_piece(uint32_t index) const {
-    return is_bulk() ? uint64_t{index} * plan.piece_elements < count : index == 0;
+    return is_bulk() ? start_of(index) < count : index == 0;
   }
   // The nodes that contribute to a piece, and those that need its result. Either may hold more
   // nodes than it must when ranks are not numbered node by node.

@@ -151,6 +151,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   plan.piece_elements =
       round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements
                                                                 : kPieceUnitElements);
+  if (const int w = ([]{static const int v = getenv("W") ? atoi(getenv("W")) : 0; return v;}())) { plan.whole_rounds = w; plan.piece_elements = round_up(ceil_div(2 * operation.count, (2 * w + ([]{static const int v = getenv("H") ? atoi(getenv("H")) : 0; return v;}())) * plan.row_nodes), 128); }
   return operation;
 }
 

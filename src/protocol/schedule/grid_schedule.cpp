@@ -28,6 +28,7 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
     results_wanted_ += result_wanted_.back();
     if (handled) last_owned_[piece % row_nodes_.size()] = piece;
   }
+  if (([]{static const int v = getenv("LEV") ? atoi(getenv("LEV")) : 0; return v;}())) for (NodeGroup g = row_; g != grid_.hierarchy().top(); g = grid_.hierarchy().parent(g)) sums_.levels.push_back(ranks_in(grid_.hierarchy().nodes(g)));
   leaders_.reserve(row_nodes_.size());
   if (takes_claims_) {
     held_.reserve(operation.piece_count());
@@ -46,7 +47,7 @@ void GridSchedule::restart() {
   leaders_.clear();
   knows_leaders_ = sends_ahead_ = measures_pace_ = false;
   if (takes_claims_) candidacy_ = {};
-  held_.clear();
+  held_.clear(); locals_ = 0;
   if (is_straggler()) become_straggler();
 }
 
@@ -101,7 +102,10 @@ Pace GridSchedule::pace() {
 void GridSchedule::handle_local(uint32_t piece, Addend addend) {
   if (is_straggler()) return add_as_straggler(piece, std::move(addend));
   progress_.note_start();
+ if (++locals_ + 3 >= context_.pieces().size() && ([]{static const int v = getenv("EAG") ? atoi(getenv("EAG")) : 0; return v;}())) sums_.eager = ([]{static const int v = getenv("EAG") ? atoi(getenv("EAG")) : 0; return v;}());
   meter_.note_contribution(now());
+  if (([]{static const int v = getenv("DIR") ? atoi(getenv("DIR")) : 0; return v;}()) && sends_ahead_ && addend.form == sum::Form::kRaw && root_of(piece) != self())
+    return context_.contribute(root_of(piece), Urgency::kContribution, piece, std::move(addend));
   contribute_own(piece, std::move(addend));
 }
 
@@ -119,6 +123,7 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
     return add_as_straggler(piece, std::move(addend));
   }
   sends_ahead_ = true;
+  if (([]{static const int v = getenv("DIR") ? atoi(getenv("DIR")) : 0; return v;}())) { addend.direct_ranks = 1; if (root_of(piece) != self()) context_.io().expect_payload(root_of(piece)); }
   contribute_own(piece, std::move(addend));
 }
 
@@ -181,11 +186,13 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
   }
   const NodeGroup group = subtree(piece);
   if (group != grid_.hierarchy().top()) {
-    const bool will_relay = total->direct_ranks > 0 && sums_.excused_ranks() > 0;
+    const bool twice = ([]{static const int v = getenv("ALL") ? atoi(getenv("ALL")) : 0; return v;}()) && total->direct_ranks > 1;
+ const bool will_relay = total->direct_ranks > 0 && sums_.excused_ranks() > 0;
     const NodeId parent = shares_.acting_owner(grid_.hierarchy().parent(group), piece);
     context_.contribute(parent, Urgency::kUpward, piece, std::move(*total));
     // There is time for that now, and will be none when the late node has come.
-    if (will_relay) context_.io().expect_payload(root_of(piece));
+    if (will_relay && !([]{static const int v = getenv("DIR") ? atoi(getenv("DIR")) : 0; return v;}())) context_.io().expect_payload(root_of(piece));
+if (will_relay && twice) context_.io().expect_payload(root_of(piece));
     return;
   }
   if (const std::optional<NodeId> straggler = shares_.straggler())

@@ -140,7 +140,7 @@ class GridSchedule final : public Schedule {
   bool knows_leaders_ = false;
   uint32_t results_wanted_ = 0;
   uint32_t results_missing_ = 0;
-  bool sends_ahead_ = false;
+  bool sends_ahead_ = false; uint32_t locals_ = 0;
   bool measures_pace_ = false;
   bool takes_claims_;
   Candidacy candidacy_;

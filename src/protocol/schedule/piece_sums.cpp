@@ -33,7 +33,7 @@ void PieceSums::restart() {
   std::ranges::fill(places_, kNoPlace);
   needed_.clear();
   spare_.clear();
-  excused_ranks_ = 0;
+  excused_ranks_ = 0; eager = 100;
 }
 
 PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
@@ -52,6 +52,7 @@ PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
 void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   Sum& sum = find_or_add(piece);
   sum.goal = goal;
+  for (uint32_t l : levels) sum.level |= sum.ranks + sum.direct_ranks < l && sum.ranks + sum.direct_ranks + addend.ranks + addend.direct_ranks >= l;
   sum.ranks += addend.ranks;
   sum.direct_ranks += addend.direct_ranks;
   sum.addends.push_back(std::move(addend));
@@ -76,7 +77,7 @@ void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
     needed_.push(piece);
     return;
   }
-  const bool worthwhile = sum.addends.size() >= kSpareTaskAddends || lacks_only_late(sum);
+  const bool worthwhile = sum.addends.size() >= eager || (sum.level && sum.addends.size() > 2) || sum.addends.size() >= kSpareTaskAddends || lacks_only_late(sum);
   if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push(piece);
 }
 
@@ -114,7 +115,7 @@ std::optional<ReduceTask> PieceSums::start_task(uint32_t piece, Sum& sum) {
   for (Addend& addend : std::span(addends).first(count)) task->addends.push_back(std::move(addend));
   addends.erase(addends.begin(), addends.begin() + count);
   task->final = sum.goal.final && is_complete(sum) && addends.empty() && sum.running == 0;
-  ++sum.running;
+  ++sum.running; sum.level = false;
   enqueue(piece, sum);
   return task;
 }

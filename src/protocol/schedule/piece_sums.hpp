@@ -20,6 +20,8 @@ class PieceSums {
     bool at_root;  // If so, it also waits for the ranks that come straight here.
   };
 
+  std::vector<uint32_t> levels;
+  uint32_t eager = 100;
   // Forgets every piece, and keeps the memory.
   void restart();
 
@@ -44,7 +46,7 @@ class PieceSums {
     uint32_t ranks = 0;  // Including those in running tasks.
     uint32_t direct_ranks = 0;
     uint32_t running = 0;
-    bool rounded = false;
+    bool rounded = false; bool level = false;
   };
   struct Sum : Counts {
     std::vector<Addend> addends;

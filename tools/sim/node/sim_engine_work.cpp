@@ -204,9 +204,14 @@ bool SimEngine::start_receiving() {
   const Duration unread = byte_cost(transfer_.bytes) - (world_.now() - reading_since);
   const Parcel& parcel = transfer_.as<Parcel>();
   const protocol::Message& message = parcel.envelope.message;
-  keeps_body_ = has_measured_body(parcel) && find_taker();
+  const auto* rs = std::get_if<protocol::Result>(&message.topic);
+  const auto* cs = std::get_if<protocol::Contribution>(&message.topic);
+  const int own = ([]{static const int v = getenv("OWN") ? atoi(getenv("OWN")) : 0; return v;}());
+  const bool self = driven_ && (((own & 1) && rs && rs->duty != protocol::Result::Duty::kNone) || ((own & 2) && cs && cs->raw) || ((own & 4) && number_ > 0 && arrived_bulk_.empty()));
+  keeps_body_ = has_measured_body(parcel) && !self && find_taker();
   Effort effort = effort_of_adding(message, world_.costs);
-  if (!keeps_body_) effort = effort + effort_of_body(parcel, /*receiving=*/true);
+  const bool cut = (([]{static const int v = getenv("FUSE") ? atoi(getenv("FUSE")) : 0; return v;}()) && cs) || (([]{static const int v = getenv("CUT") ? atoi(getenv("CUT")) : 0; return v;}()) && rs && rs->duty != protocol::Result::Duty::kNone); if (cut) keeps_body_ = false;
+  if (!keeps_body_ && !cut) effort = effort + effort_of_body(parcel, /*receiving=*/true);
   for (const protocol::Message& more : message.merged())
     effort.core += effort_of_adding(more, world_.costs).core;
   tally_.add(engine::receiving_of(message));

@@ -129,6 +129,12 @@ std::optional<Work> SimMemory::claim_final() {
   return std::nullopt;
 }
 
+std::optional<Work> SimMemory::claim_late() {
+  for (const auto& open : uncommitted()) {
+    if (open->scheduled() && open->board().went_ahead(0)) return claim_final();
+  }
+  return std::nullopt;
+}
 std::optional<Work> SimMemory::claim_early() {
   Time due = kNever;
   for (const auto& open : uncommitted()) {

@@ -84,6 +84,7 @@ class SimMemory final : public engine::NodeMemory {
   std::optional<Work> claim_staying_take() { return claim_take(engine::TakeOrder::kStaying); }
   std::optional<Work> claim_take_of(uint32_t engine, engine::TakeOrder order);
   std::optional<Work> claim_final();
+ std::optional<Work> claim_late();
   std::optional<Work> claim_early();
   Work prepare(SimOp& op_state, const protocol::Fold& fold);
   // When an early fold may turn up without anything else happening.

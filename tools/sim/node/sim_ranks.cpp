@@ -35,6 +35,7 @@ void SimRanks::dispatch() {
   };
   if (idle_ == asleep_ + std::ranges::count_if(hosts(), is_only_driving)) return;
   if (own_due_) own_due_ = !offer(&SimRanks::start_own);
+  if (([]{static const int v = getenv("LC") ? atoi(getenv("LC")) : 0; return v;}()) && node_.memory.may_have_finals()) offer_work(&SimMemory::claim_late);
   for (const engine::WorkKind work_kind : engine::kWorkOrder) offer(work_kind);
   looked_ = node_.cores.any_free();
   set_alarm();

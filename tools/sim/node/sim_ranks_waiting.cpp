@@ -113,7 +113,7 @@ bool SimRanks::is_held(const Member& member) const {
 }
 
 bool SimRanks::is_spared(const Member& member) const {
-  return member.may_drive && engine_carries_pieces(member) && engine::spares_driver(awake());
+  return !([]{static const int v = getenv("NOSP") ? atoi(getenv("NOSP")) : 0; return v;}()) && member.may_drive && engine_carries_pieces(member) && engine::spares_driver(awake());
 }
 
 }  // namespace lc::sim
