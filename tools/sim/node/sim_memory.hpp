@@ -83,6 +83,7 @@ class SimMemory final : public engine::NodeMemory {
   std::optional<Work> claim_onward_take() { return claim_take(engine::TakeOrder::kOnward); }
   std::optional<Work> claim_staying_take() { return claim_take(engine::TakeOrder::kStaying); }
   std::optional<Work> claim_take_of(uint32_t engine, engine::TakeOrder order);
+  bool early_phase(uint32_t percent) { for (const auto& open : uncommitted()) if (open->scheduled()) return !(open->all_agree() && open->board().went_ahead(0)) && open->board().claimed() * 100 < percent * open->piece_count(); return false; }
   std::optional<Work> claim_final();
  std::optional<Work> claim_late();
   std::optional<Work> claim_early();
