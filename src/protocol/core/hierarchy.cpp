@@ -27,6 +27,7 @@ Hierarchy::Hierarchy(uint32_t node_count, uint32_t first_radix, uint32_t upper_r
   static_assert(kMostLevels >= 2 + kFractionBits / 2);
   levels_.push_back({node_count});
   add_level(ceil_div(node_count, first_radix));
+  if (([]{static const int v = getenv("L2") ? atoi(getenv("L2")) : 0; return v;}()) && levels_.back().groups > 1) add_level(ceil_div(levels_.back().groups, uint32_t(([]{static const int v = getenv("L2") ? atoi(getenv("L2")) : 0; return v;}()))));
   while (levels_.back().groups > 1)
     add_level(ceil_div(levels_.back().groups, even_radix(levels_.back().groups, upper_radix)));
 }

@@ -112,6 +112,8 @@ void GridSchedule::handle_local(uint32_t piece, Addend addend) {
   if (is_straggler()) return add_as_straggler(piece, std::move(addend));
   progress_.note_start();
   meter_.note_contribution(now());
+  if (([]{static const int v = getenv("DIR") ? atoi(getenv("DIR")) : 0; return v;}()) && sends_ahead_ && addend.form == sum::Form::kRaw && root_of(piece) != self())
+    return context_.contribute(root_of(piece), Urgency::kContribution, piece, std::move(addend));
   contribute_own(piece, std::move(addend));
 }
 
@@ -129,6 +131,7 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
     return add_as_straggler(piece, std::move(addend));
   }
   sends_ahead_ = true;
+  if (([]{static const int v = getenv("DIR") ? atoi(getenv("DIR")) : 0; return v;}())) { addend.direct_ranks = 1; if (root_of(piece) != self()) context_.io().expect_payload(root_of(piece)); }
   contribute_own(piece, std::move(addend));
 }
 
@@ -190,11 +193,13 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
     return hand_back(piece, total->payload);
   }
   if (const Routes::Route& route = routes_.of(piece); !route.at_root) {
-    const bool will_relay = total->direct_ranks > 0 && sums_.excused_ranks() > 0;
+    const bool twice = ([]{static const int v = getenv("ALL") ? atoi(getenv("ALL")) : 0; return v;}()) && total->direct_ranks > 1;
+ const bool will_relay = total->direct_ranks > 0 && sums_.excused_ranks() > 0;
     const NodeId parent = shares_.acting_for(route.parent, piece);
     context_.contribute(parent, Urgency::kUpward, piece, std::move(*total));
     // There is time for that now, and will be none when the late node has come.
-    if (will_relay) context_.io().expect_payload(root_of(piece));
+    if (will_relay && !([]{static const int v = getenv("DIR") ? atoi(getenv("DIR")) : 0; return v;}())) context_.io().expect_payload(root_of(piece));
+if (will_relay && twice) context_.io().expect_payload(root_of(piece));
     return;
   }
   if (const std::optional<NodeId> straggler = shares_.straggler())

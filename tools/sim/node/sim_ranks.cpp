@@ -74,6 +74,8 @@ void SimRanks::offer(engine::WorkKind work_kind) {
 }
 
 void SimRanks::offer_work(std::optional<Work> (SimMemory::*claim)()) {
+  folding_ = ([]{static const int v = getenv("DF") ? atoi(getenv("DF")) : 0; return v;}()) > int(between_) && (claim == &SimMemory::claim_final || claim == &SimMemory::claim_early);
+ if (([]{static const int v = getenv("DT") ? atoi(getenv("DT")) : 0; return v;}()) > int(between_) && (claim == &SimMemory::claim_onward_take || claim == &SimMemory::claim_staying_take)) folding_ = true;
   while (Member* worker = find_worker()) {
     std::optional<Work> work = (node_.memory.*claim)();
     if (!work) return;
@@ -86,7 +88,7 @@ SimRanks::Member* SimRanks::find_worker() {
   if (idle_ == asleep_ || !node_.cores.any_free()) return nullptr;
   for (Member& member : members_ | std::views::reverse) {
     if (member.activity != Activity::kNone || member.asleep) continue;
-    if (!is_held(member) && !is_spared(member)) return &member;
+    if (!is_held(member) && (folding_ || !is_spared(member))) return &member;
   }
   return nullptr;
 }

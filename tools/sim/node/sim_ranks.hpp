@@ -144,6 +144,7 @@ class SimRanks {
   void finish(Member& member);
   void on_alarm(uint32_t);
 
+  bool folding_ = false, between_ = false;
   World& world_;
   Node& node_;
   std::vector<Member> members_;

@@ -105,7 +105,7 @@ void SimRanks::note_driver_progress(uint32_t number) {
 
 void SimRanks::release_driver(uint32_t number) {
   note_driver_progress(number);
-  dispatch();
+  between_ = true; dispatch(); between_ = false;
 }
 
 bool SimRanks::is_held(const Member& member) const {
