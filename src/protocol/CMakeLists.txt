@@ -37,7 +37,8 @@ lc_component(protocol
     schedule/piece_sums.cpp
     schedule/refetch.cpp
     schedule/relief.cpp
-    schedule/row_progress.cpp
+    schedule/routes.cpp
+  schedule/row_progress.cpp
     schedule/schedule.cpp
     schedule/shares.cpp
     schedule/slowness.cpp

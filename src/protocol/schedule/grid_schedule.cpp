@@ -11,23 +11,24 @@ constexpr double kLeastLeaders = 0.75;
 }  // namespace
 
 GridSchedule::GridSchedule(OpContext& context, bool adaptive)
-    : context_(context),
-      adaptive_(adaptive),
-      grid_(context.layout().node_count(), context.operation().plan),
-      shares_(grid_, context.operation()),
+    : grid_(context.layout().node_count(), context.operation().plan),
+      context_(context),
       row_(grid_.row_of(self())),
       row_nodes_(grid_.hierarchy().nodes(row_)),
+      adaptive_(adaptive),
+      takes_claims_(adaptive && Candidacy::is_possible(context)),
+      shares_(grid_, context.operation()),
       last_owned_(row_nodes_.size(), kMaxPieces),
       progress_(ranks_by_position(), position(self()), count_own_pieces()),
       meter_(row_nodes_.size()),
-      takes_claims_(adaptive && Candidacy::is_possible(context)) {
+      routes_(grid_, context.layout(), context.operation(), row_) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
     const bool handled = context.pieces().contains(piece);
-    result_wanted_.push_back(handled && operation.sinks(piece, context.layout()).contains(self()));
-    results_wanted_ += result_wanted_.back();
+    result_wanted_[piece] = handled && operation.sinks(piece, context.layout()).contains(self());
     if (handled) last_owned_[piece % row_nodes_.size()] = piece;
   }
+  results_wanted_ = result_wanted_.count();
   leaders_.reserve(row_nodes_.size());
   if (takes_claims_) {
     held_.reserve(operation.piece_count());
@@ -123,10 +124,12 @@ void GridSchedule::handle_ahead(uint32_t piece, Addend addend) {
 }
 
 void GridSchedule::contribute_own(uint32_t piece, Addend addend) {
-  const NodeId owner = shares_.acting_owner(row_, piece);
+  const NodeId owner = acting_row_owner(piece);
   if (owner == self()) return add(self(), piece, std::move(addend));
-  if (candidacy_.holds_for(owner)) return held_.push_back({piece, std::move(addend)});
-  candidacy_.note_addend(owner, piece);
+  if (takes_claims_) {
+    if (candidacy_.holds_for(owner)) return held_.push_back({piece, std::move(addend)});
+    candidacy_.note_addend(owner, piece);
+  }
   context_.contribute(owner, Urgency::kContribution, piece, std::move(addend));
 }
 
@@ -148,7 +151,7 @@ NodeId GridSchedule::summer_of_received(uint32_t piece) const {
 
 void GridSchedule::add(NodeId from, uint32_t piece, Addend addend) {
   if (is_straggler()) return add_as_straggler(piece, std::move(addend));
-  candidacy_.note_addend(self(), piece);
+  if (takes_claims_) candidacy_.note_addend(self(), piece);
   note_progress(from, piece, addend);
   if (sums_.is_taken(piece)) {
     relay(piece, std::move(addend));
@@ -159,12 +162,10 @@ void GridSchedule::add(NodeId from, uint32_t piece, Addend addend) {
   excuse_late_ranks();
 }
 
-PieceSums::Goal GridSchedule::goal_of(uint32_t piece) const {
-  const NodeGroup group = subtree(piece);
-  const NodeRange sources =
-      grid_.hierarchy().nodes(group) & context_.operation().sources(piece, context_.layout());
-  const bool at_root = group == grid_.hierarchy().top();
-  return {.ranks = ranks_in(sources), .final = at_root && !shares_.straggler(), .at_root = at_root};
+PieceSums::Goal GridSchedule::goal_of(uint32_t piece) {
+  const Routes::Route& route = routes_.of(piece);
+  if (shares_.straggler()) return {ranks_in(route.sources), /*final=*/false, route.at_root};
+  return {route.ranks, /*final=*/route.at_root, route.at_root};
 }
 
 void GridSchedule::handle_task_done(const ReduceTask& task, Payload output) {
@@ -179,10 +180,9 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
     keep_result(piece, total->payload);
     return hand_back(piece, total->payload);
   }
-  const NodeGroup group = subtree(piece);
-  if (group != grid_.hierarchy().top()) {
+  if (const Routes::Route& route = routes_.of(piece); !route.at_root) {
     const bool will_relay = total->direct_ranks > 0 && sums_.excused_ranks() > 0;
-    const NodeId parent = shares_.acting_owner(grid_.hierarchy().parent(group), piece);
+    const NodeId parent = shares_.acting_for(route.parent, piece);
     context_.contribute(parent, Urgency::kUpward, piece, std::move(*total));
     // There is time for that now, and will be none when the late node has come.
     if (will_relay) context_.io().expect_payload(root_of(piece));
@@ -194,10 +194,15 @@ void GridSchedule::pass_on_if_complete(uint32_t piece) {
   pass_down(piece, total->payload);
 }
 
+void GridSchedule::pass_on_all_that_are_complete() {
+  const uint32_t end = context_.operation().piece_count();
+  for (uint32_t piece = 0; piece < end; ++piece) pass_on_if_complete(piece);
+}
+
 // ---- Joining at the root ----
 
 void GridSchedule::note_progress(NodeId from, uint32_t piece, const Addend& addend) {
-  if (row_nodes_.contains(from) && grid_.owner(row_, piece) == self())
+  if (row_nodes_.contains(from) && row_owner(piece) == self())
     progress_.note_received(now(), position(from), addend);
 }
 
@@ -206,12 +211,12 @@ void GridSchedule::excuse_late_ranks() {
       !context_.mechanisms().allows(Mechanism::kJoiningAtRoot))
     return;
   sums_.excuse(progress_.late_ranks());
-  for (uint32_t some = 0; some < result_awaited_.size(); ++some) pass_on_if_complete(some);
+  pass_on_all_that_are_complete();
 }
 
 void GridSchedule::relay(uint32_t piece, Addend addend) {
   // Only a faulty peer sends more than a root needs.
-  if (subtree(piece) == grid_.hierarchy().top()) return;
+  if (routes_.of(piece).at_root) return;
   context_.mechanisms().count(Mechanism::kJoiningAtRoot);
   context_.contribute(root_of(piece), Urgency::kUpward, piece, std::move(addend));
 }
@@ -237,7 +242,7 @@ void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
   const NodeId distributor = distributor_of(piece);
   if (distributor == self()) return distribute(piece, payload, self());
   // If only this row waits for it, it gives way to the late input, for which everybody waits.
-  const Urgency urgency = subtree(piece) == row_ ? Urgency::kFanOut : Urgency::kDownward;
+  const Urgency urgency = routes_.of(piece).subtree == row_ ? Urgency::kFanOut : Urgency::kDownward;
   context_.send(distributor, urgency, Result{piece, Result::Duty::kSubstitute}, payload);
 }
 
@@ -265,14 +270,14 @@ NodeId GridSchedule::distributor_of(uint32_t piece) {
 // The largest groups go first: they have the longest way to go.
 void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has_it) {
   const Hierarchy& hierarchy = grid_.hierarchy();
-  const NodeRange sinks = context_.operation().sinks(piece, context_.layout());
-  for (NodeGroup group = subtree(piece); group != row_;) {
+  const Routes::Route& route = routes_.of(piece);
+  for (NodeGroup group = route.subtree; group != row_;) {
     NodeGroup own = row_;
     while (own.level + 1 < group.level) own = hierarchy.parent(own);
     const uint32_t children = hierarchy.child_count(group);
     for (uint32_t i = 1; i < children; ++i) {
       const NodeGroup child = hierarchy.child(group, (hierarchy.position(own) + i) % children);
-      if ((hierarchy.nodes(child) & sinks).size() == 0) continue;
+      if ((hierarchy.nodes(child) & route.sinks).size() == 0) continue;
       context_.send(shares_.acting_owner(child, piece), Urgency::kDownward,
                     Result{piece, Result::Duty::kOwner}, payload);
     }
@@ -282,7 +287,7 @@ void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has
 }
 
 void GridSchedule::fan_out(uint32_t piece, const Payload& payload, NodeId has_it) {
-  const NodeRange sinks = context_.operation().sinks(piece, context_.layout());
+  const NodeRange sinks = routes_.of(piece).sinks;
   for (uint32_t i = 1; i < row_nodes_.size(); ++i) {
     const NodeId to = after_self(i);
     if (to != has_it && !shares_.is_straggler(to) && sinks.contains(to))

@@ -33,8 +33,11 @@
 // vector. Either the plan names it (straggler_forecast.hpp), or it claims the part while it waits
 // (candidacy.hpp). If it is not last after all, its sums simply wait for the others'.
 
+#include <bitset>
+
 #include "protocol/schedule/candidacy.hpp"
 #include "protocol/schedule/piece_sums.hpp"
+#include "protocol/schedule/routes.hpp"
 #include "protocol/schedule/row_progress.hpp"
 #include "protocol/schedule/schedule.hpp"
 #include "protocol/schedule/shares.hpp"
@@ -81,8 +84,10 @@ class GridSchedule final : public Schedule {
     return row_nodes_.contains(node) && last_owned_[position(node)] == piece;
   }
   uint32_t count_own_pieces() const;
-  // The group for which this row's owner of the piece, or its substitute, sums and distributes.
-  NodeGroup subtree(uint32_t piece) const { return grid_.subtree(grid_.owner(row_, piece), piece); }
+  NodeId row_owner(uint32_t piece) const { return row_nodes_.first + piece % row_nodes_.size(); }
+  NodeId acting_row_owner(uint32_t piece) const {
+    return shares_.acting_for(row_owner(piece), piece);
+  }
   // The straggler's are left out, since they pass through nobody else's sums.
   uint32_t ranks_in(NodeRange nodes) const;
   uint32_t ranks_on(NodeId node) const { return ranks_in({node, node + 1}); }
@@ -94,15 +99,14 @@ class GridSchedule final : public Schedule {
   NodeId summer_of_received(uint32_t piece) const;
   void note_progress(NodeId from, uint32_t piece, const Addend& addend);
   void add(NodeId from, uint32_t piece, Addend addend);
-  PieceSums::Goal goal_of(uint32_t piece) const;
+  PieceSums::Goal goal_of(uint32_t piece);
   void pass_on_if_complete(uint32_t piece);
+  void pass_on_all_that_are_complete();
 
   // Joining at the root.
   void excuse_late_ranks();
   void relay(uint32_t piece, Addend addend);
-  NodeId root_of(uint32_t piece) const {
-    return shares_.acting_owner(grid_.hierarchy().top(), piece);
-  }
+  NodeId root_of(uint32_t piece) { return shares_.acting_for(routes_.of(piece).root, piece); }
 
   // A straggler.
   bool is_straggler() const { return shares_.is_straggler(self()); }
@@ -124,25 +128,27 @@ class GridSchedule final : public Schedule {
   void fan_out(uint32_t piece, const Payload& payload, NodeId has_it);
   void tell_timings();
 
-  OpContext& context_;
-  bool adaptive_;
+  // What most messages need lies together, after the grid.
   Grid grid_;
-  Shares shares_;
+  OpContext& context_;
   NodeGroup row_;
   NodeRange row_nodes_;
+  uint32_t results_missing_ = 0;
+  bool adaptive_;
+  bool takes_claims_;
+  bool knows_leaders_ = false;
+  bool sends_ahead_ = false;
+  bool measures_pace_ = false;
+  Shares shares_;
   std::vector<uint32_t> last_owned_;  // In this stripe, by position.
+  std::vector<NodeId> leaders_;       // See `leaders`.
   RowProgress progress_;
   PaceMeter meter_;
   PieceSums sums_;
-  std::vector<bool> result_wanted_;  // These two are by piece.
-  std::vector<bool> result_awaited_;
-  std::vector<NodeId> leaders_;  // See `leaders`.
-  bool knows_leaders_ = false;
+  Routes routes_;
+  std::bitset<kMaxPieces> result_awaited_;
+  std::bitset<kMaxPieces> result_wanted_;
   uint32_t results_wanted_ = 0;
-  uint32_t results_missing_ = 0;
-  bool sends_ahead_ = false;
-  bool measures_pace_ = false;
-  bool takes_claims_;
   Candidacy candidacy_;
   std::vector<Held> held_;
   std::vector<NodeId> roots_;  // By piece: who has sent the straggler the others' sum, or itself.

@@ -26,7 +26,7 @@ void GridSchedule::follow_claim(Candidacy::Claim claim) {
   if (is_straggler()) return become_straggler();
   // In a single row, all pieces have the same goal. No sum has had any of the straggler's ranks.
   sums_.change_goals(goal_of(0));
-  for (uint32_t piece = 0; piece < result_awaited_.size(); ++piece) pass_on_if_complete(piece);
+  pass_on_all_that_are_complete();
 }
 
 void GridSchedule::become_straggler() {
@@ -36,7 +36,7 @@ void GridSchedule::become_straggler() {
 
 void GridSchedule::release_held() {
   std::erase_if(held_, [&](Held& held) {
-    if (candidacy_.holds_for(shares_.acting_owner(row_, held.piece))) return false;
+    if (candidacy_.holds_for(acting_row_owner(held.piece))) return false;
     contribute_own(held.piece, std::move(held.addend));
     return true;
   });

@@ -46,7 +46,9 @@ class Shares {
 
   // Where to send what is meant for the piece's owner in that group.
   NodeId acting_owner(NodeGroup group, uint32_t piece) const {
-    const NodeId owner = grid_.owner(group, piece);
+    return acting_for(grid_.owner(group, piece), piece);
+  }
+  NodeId acting_for(NodeId owner, uint32_t piece) const {
     return has_declined(owner, piece) ? successor(owner, piece) : owner;
   }
   // Who follows `node` in its row. That is `node` itself if it is the last.
