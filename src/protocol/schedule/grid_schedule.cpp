@@ -21,6 +21,7 @@ GridSchedule::GridSchedule(OpContext& context, bool adaptive)
       last_owned_(row_nodes_.size(), kMaxPieces),
       progress_(ranks_by_position(), position(self()), count_own_pieces()),
       meter_(row_nodes_.size()),
+      sums_(ranks_by_level()),
       routes_(grid_, context.layout(), context.operation(), row_) {
   const Operation& operation = context.operation();
   for (uint32_t piece = 0; piece < operation.piece_count(); ++piece) {
@@ -71,6 +72,14 @@ std::vector<uint32_t> GridSchedule::ranks_by_position() const {
   ranks.reserve(row_nodes_.size());
   for (NodeId node = row_nodes_.first; node < row_nodes_.end; ++node)
     ranks.push_back(ranks_on(node));
+  return ranks;
+}
+
+std::vector<uint32_t> GridSchedule::ranks_by_level() const {
+  const Hierarchy& hierarchy = grid_.hierarchy();
+  std::vector<uint32_t> ranks;
+  for (NodeGroup group = row_; group != hierarchy.top(); group = hierarchy.parent(group))
+    ranks.push_back(ranks_in(hierarchy.nodes(group)));
   return ranks;
 }
 

@@ -92,6 +92,7 @@ class GridSchedule final : public Schedule {
   uint32_t ranks_in(NodeRange nodes) const;
   uint32_t ranks_on(NodeId node) const { return ranks_in({node, node + 1}); }
   std::vector<uint32_t> ranks_by_position() const;
+  std::vector<uint32_t> ranks_by_level() const;
 
   // On the way up.
   void contribute_own(uint32_t piece, Addend addend);

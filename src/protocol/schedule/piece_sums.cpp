@@ -9,6 +9,7 @@ namespace {
 // A task costs one more decoding and encoding than a fused sum would. At this many addends that is
 // a small price for a short last task.
 constexpr size_t kSpareTaskAddends = 8;
+constexpr size_t kStageAddends = 3;
 }  // namespace
 
 bool PieceSums::is_complete(const Sum& sum) const {
@@ -52,8 +53,11 @@ PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
 void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   Sum& sum = find_or_add(piece);
   sum.goal = goal;
+  const uint32_t before = sum.ranks + sum.direct_ranks;
   sum.ranks += addend.ranks;
   sum.direct_ranks += addend.direct_ranks;
+  const auto next_stage = std::ranges::upper_bound(stages_, before);
+  sum.passed_stage |= next_stage != stages_.end() && *next_stage <= sum.ranks + sum.direct_ranks;
   sum.addends.push_back(std::move(addend));
   enqueue(piece, sum);
 }
@@ -76,7 +80,9 @@ void PieceSums::enqueue(uint32_t piece, const Sum& sum) {
     needed_.push(piece);
     return;
   }
-  const bool worthwhile = sum.addends.size() >= kSpareTaskAddends || lacks_only_late(sum);
+  const bool worthwhile =
+      sum.addends.size() >= (sum.passed_stage ? kStageAddends : kSpareTaskAddends) ||
+      lacks_only_late(sum);
   if (worthwhile && (spare_.empty() || spare_.back() != piece)) spare_.push(piece);
 }
 
@@ -115,6 +121,7 @@ std::optional<ReduceTask> PieceSums::start_task(uint32_t piece, Sum& sum) {
   addends.erase(addends.begin(), addends.begin() + count);
   task->final = sum.goal.final && is_complete(sum) && addends.empty() && sum.running == 0;
   ++sum.running;
+  sum.passed_stage = false;
   enqueue(piece, sum);
   return task;
 }

@@ -20,6 +20,10 @@ class PieceSums {
     bool at_root;  // If so, it also waits for the ranks that come straight here.
   };
 
+  // `stages` are the ranks of each group that this node may sum for on the way to a larger one.
+  // Such a group is complete a hop before the next, so it is worth a spare task.
+  explicit PieceSums(std::vector<uint32_t> stages = {}) : stages_(std::move(stages)) {}
+
   // Forgets every piece, and keeps the memory.
   void restart();
 
@@ -45,6 +49,7 @@ class PieceSums {
     uint32_t direct_ranks = 0;
     uint32_t running = 0;
     bool rounded = false;
+    bool passed_stage = false;  // Since its last task.
   };
   struct Sum : Counts {
     std::vector<Addend> addends;
@@ -73,6 +78,7 @@ class PieceSums {
   Fifo<uint32_t> needed_;  // Both may hold pieces that have since been served.
   Fifo<uint32_t> spare_;
   uint32_t excused_ranks_ = 0;
+  std::vector<uint32_t> stages_;
 };
 
 }  // namespace lc::protocol
