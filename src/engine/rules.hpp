@@ -44,6 +44,12 @@ constexpr bool rank_drives(bool core_for_each_rank, bool spare_cores, uint64_t b
 constexpr bool spares_driver(uint32_t awake_ranks, bool carries_pieces = true) {
   return awake_ranks >= (carries_pieces ? 5 : 24);
 }
+// What it does all the same, after a turn with nothing to do. These are short, and a rank that is
+// free has claimed them by then.
+constexpr bool suits_idle_driver(WorkKind kind) {
+  return kind == WorkKind::kOnwardTake || kind == WorkKind::kStayingTake ||
+         kind == WorkKind::kCopyResult;
+}
 
 // Whether the node's ranks can read the engine's slots. On shared cores, a hand-off would wait for
 // a time slice.

@@ -139,7 +139,8 @@ bool Communicator::progress(Time now, WorkScope scope) {
     if (timer.note(sum::TimedWork::kCall, complete_next(now) || deliver_next() || post_next(now)))
       return true;
     if (scope == WorkScope::kOwnResults && copy_ahead()) return true;
-    if (scope == WorkScope::kWholeNode && timer.note(sum::TimedWork::kHelp, help(now))) return true;
+    if (scope >= WorkScope::kIdleDriver && timer.note(sum::TimedWork::kHelp, help(now, scope)))
+      return true;
     check_health(now);
   } catch (const std::exception& error) {
     // This rank cannot do its part, and the others must not wait for it.
@@ -264,10 +265,11 @@ bool Communicator::copy_ahead() {
   });
 }
 
-bool Communicator::help(Time now) {
+bool Communicator::help(Time now, WorkScope scope) {
   if (exchange_.in_use() && only_exchanges()) return false;
   const Seq last = stager_.last_posted();
   return std::ranges::any_of(engine::kWorkOrder, [&](engine::WorkKind work_kind) {
+    if (scope == WorkScope::kIdleDriver && !engine::suits_idle_driver(work_kind)) return false;
     switch (work_kind) {
       case engine::WorkKind::kOnwardTake:
         return !group_->info.single_node() && reducer_.run_take(engine::TakeOrder::kOnward);

@@ -80,7 +80,7 @@ class Communicator {
   std::string dump();
 
  private:
-  enum class WorkScope : uint8_t { kOwnRequests, kOwnResults, kWholeNode };
+  enum class WorkScope : uint8_t { kOwnRequests, kOwnResults, kIdleDriver, kWholeNode };
 
   static constexpr Duration kLongestSleep = std::chrono::milliseconds(100);
 
@@ -104,7 +104,7 @@ class Communicator {
   bool ranks_lend_cores();  // Needs the mutex.
   // Null unless this rank lends its core while it waits.
   shm::CoreLoan* loan_of_core();
-  WorkScope scope_of_driver();
+  WorkScope scope_of_driver(bool idle);
   void watch_only_operation();
   template <typename Done>
   void poll_briefly(Done done);
@@ -121,7 +121,7 @@ class Communicator {
   bool deliver_next();
   bool post_next(Time now);
   bool copy_ahead();
-  bool help(Time now);
+  bool help(Time now, WorkScope scope);
 
   void check_health(Time now);
   void restart_deadline(Time now);

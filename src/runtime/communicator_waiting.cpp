@@ -130,6 +130,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   shm::CoreLoan* loan = may_spin ? loan_of_core() : nullptr;
   const int most_tasks = group_->info.single_node() ? kTasksPerStep : 1;
   bool finished = false;
+  bool engine_idle = false;
   bool work_may_be_left = false;
   uint64_t bytes_left = 0;
   Time hook_due = kNever;
@@ -139,7 +140,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     const std::lock_guard lock(mutex_);
     const bool looks = now >= next_look;
     const WorkScope scope = !looks   ? WorkScope::kOwnResults
-                            : drives ? scope_of_driver()
+                            : drives ? scope_of_driver(engine_idle)
                                      : WorkScope::kWholeNode;
     int tasks = 0;
     while (tasks < most_tasks && !done() && progress(now, scope)) ++tasks;
@@ -154,8 +155,8 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
     const Time now = monotonic_now();
-    if (drives && (process_->engine().take_turn(now) || process_->engine().run_io()))
-      spinner.note_progress();
+    engine_idle = !drives || !(process_->engine().take_turn(now) || process_->engine().run_io());
+    if (!engine_idle) spinner.note_progress();
     work_may_be_left = step(now);
     const Lent lent = loan && !finished
                           ? loan->lend_for_a_turn(group_->engine_of(group_->info.node()))
@@ -243,9 +244,9 @@ shm::CoreLoan* Communicator::loan_of_core() {
   return ranks_lend_cores() ? runtime::loan_of_core(*group_) : nullptr;
 }
 
-Communicator::WorkScope Communicator::scope_of_driver() {
+Communicator::WorkScope Communicator::scope_of_driver(bool idle) {
   const bool spared = engine::spares_driver(memory_.awake_ranks(), engine_carries_pieces());
-  return spared ? WorkScope::kOwnResults : WorkScope::kWholeNode;
+  return !spared ? WorkScope::kWholeNode : idle ? WorkScope::kIdleDriver : WorkScope::kOwnResults;
 }
 
 // With one short operation in flight there is no work to look for. An exchange needs only the

@@ -54,27 +54,27 @@ void SimRanks::offer(engine::WorkKind work_kind) {
   const SimMemory& memory = node_.memory;
   switch (work_kind) {
     case engine::WorkKind::kOnwardTake:
-      if (memory.has_takes()) offer_work(&SimMemory::claim_onward_take);
+      if (memory.has_takes()) offer_work(work_kind, &SimMemory::claim_onward_take);
       return;
     case engine::WorkKind::kStayingTake:
-      if (memory.has_takes()) offer_work(&SimMemory::claim_staying_take);
+      if (memory.has_takes()) offer_work(work_kind, &SimMemory::claim_staying_take);
       return;
     case engine::WorkKind::kTask:
-      if (memory.has_tasks()) offer_work(&SimMemory::claim_task);
+      if (memory.has_tasks()) offer_work(work_kind, &SimMemory::claim_task);
       return;
     case engine::WorkKind::kFinalFold:
-      if (memory.may_have_finals()) offer_work(&SimMemory::claim_final);
+      if (memory.may_have_finals()) offer_work(work_kind, &SimMemory::claim_final);
       return;
     case engine::WorkKind::kEarlyFold:
-      if (memory.early_due() <= world_.now()) offer_work(&SimMemory::claim_early);
+      if (memory.early_due() <= world_.now()) offer_work(work_kind, &SimMemory::claim_early);
       return;
     case engine::WorkKind::kCopyResult:
       if (copies_due_) copies_due_ = !offer(&SimRanks::start_copy_out);
   }
 }
 
-void SimRanks::offer_work(std::optional<Work> (SimMemory::*claim)()) {
-  while (Member* worker = find_worker()) {
+void SimRanks::offer_work(engine::WorkKind work_kind, std::optional<Work> (SimMemory::*claim)()) {
+  while (Member* worker = find_worker(work_kind)) {
     std::optional<Work> work = (node_.memory.*claim)();
     if (!work) return;
     start_work(*worker, std::move(*work));
@@ -82,11 +82,12 @@ void SimRanks::offer_work(std::optional<Work> (SimMemory::*claim)()) {
 }
 
 // Those that drive come last, since any other sees new work while they are still in their turns.
-SimRanks::Member* SimRanks::find_worker() {
+SimRanks::Member* SimRanks::find_worker(engine::WorkKind work_kind) {
   if (idle_ == asleep_ || !node_.cores.any_free()) return nullptr;
   for (Member& member : members_ | std::views::reverse) {
     if (member.activity != Activity::kNone || member.asleep) continue;
-    if (!is_held(member) && !is_spared(member)) return &member;
+    const bool fills_in = &member != between_turns_ && engine::suits_idle_driver(work_kind);
+    if (!is_held(member) && (fills_in || !is_spared(member))) return &member;
   }
   return nullptr;
 }

@@ -128,8 +128,8 @@ class SimRanks {
   void start(Member& member, Activity activity, Stage stage, Effort effort, int handoffs);
   bool offer(void (SimRanks::*starter)(Member&));
   void offer(engine::WorkKind work_kind);
-  Member* find_worker();
-  void offer_work(std::optional<Work> (SimMemory::*claim)());
+  Member* find_worker(engine::WorkKind work_kind);
+  void offer_work(engine::WorkKind work_kind, std::optional<Work> (SimMemory::*claim)());
   void set_alarm();
 
   void leave_core(Member& member);
@@ -156,6 +156,7 @@ class SimRanks {
   // Whether an idle rank may have something of its own to do.
   bool own_due_ = false;
   bool copies_due_ = false;
+  const Member* between_turns_ = nullptr;  // A driver whose last turn had something to do.
   Time alarm_ = kNever;
 };
 

@@ -105,7 +105,9 @@ void SimRanks::note_driver_progress(uint32_t number) {
 
 void SimRanks::release_driver(uint32_t number) {
   note_driver_progress(number);
+  between_turns_ = &members_[number];
   dispatch();
+  between_turns_ = nullptr;
 }
 
 bool SimRanks::is_held(const Member& member) const {
