@@ -45,6 +45,7 @@ struct Result {
     kNone,
     kOwner,       // Distribute it, or find a substitute who will.
     kSubstitute,  // Distribute it in the sender's stead.
+    kRow,
   };
 
   uint32_t piece;

@@ -19,7 +19,7 @@ inline constexpr uint64_t kLeastDividedBytes = scaled(512 * kKiB);
 inline bool is_divided(const Operation& operation, uint32_t engines) {
   return engines > 1 && operation.call.kind == Kind::kAllreduce &&
          operation.bytes() >= kLeastDividedBytes &&
-         operation.piece_count() >= 4 * (engines - 1) * operation.plan.row_nodes;
+         operation.piece_count() >= (4 - ([]{static const int v = getenv("RL") ? atoi(getenv("RL")) : 0; return v;}())) * (engines - 1) * operation.plan.row_nodes;
 }
 
 // One of a node's engines for a communicator. Their `count` is the same on every node.

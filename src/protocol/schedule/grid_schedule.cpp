@@ -236,6 +236,8 @@ void GridSchedule::handle_result(NodeId from, const Result& result, const Payloa
   keep_result(result.piece, payload);
   if (result.duty == Result::Duty::kOwner) return pass_down(result.piece, payload);
   if (result.duty == Result::Duty::kSubstitute) return distribute(result.piece, payload, from);
+  if (result.duty == Result::Duty::kRow) return fan_out(result.piece, payload, from);
+  recent_ = from;
   if (is_last_owned(from, result.piece)) meter_.note_last_result(now(), position(from));
 }
 
@@ -251,7 +253,7 @@ void GridSchedule::pass_down(uint32_t piece, const Payload& payload) {
   const NodeId distributor = distributor_of(piece);
   if (distributor == self()) return distribute(piece, payload, self());
   // If only this row waits for it, it gives way to the late input, for which everybody waits.
-  const Urgency urgency = routes_.of(piece).subtree == row_ ? Urgency::kFanOut : Urgency::kDownward;
+  const Urgency urgency = routes_.of(piece).subtree == row_ && !leaders().empty() ? Urgency::kFanOut : Urgency::kDownward;
   context_.send(distributor, urgency, Result{piece, Result::Duty::kSubstitute}, payload);
 }
 
@@ -271,6 +273,7 @@ const std::vector<NodeId>& GridSchedule::leaders() {
 
 // Any node of the row can distribute a result, so a late one chooses among those that lead it.
 NodeId GridSchedule::distributor_of(uint32_t piece) {
+  if (leaders().empty() && adaptive_ && ([]{static const int v = getenv("HO") ? atoi(getenv("HO")) : 0; return v;}()) && int(context_.unsent()) >= ([]{static const int v = getenv("HO") ? atoi(getenv("HO")) : 0; return v;}())) return helper(piece);
   if (leaders().empty()) return summer_of_received(piece);
   context_.mechanisms().count(Mechanism::kLateRelief);
   return leaders()[shares_.turn(row_nodes_, piece) % leaders().size()];
@@ -292,7 +295,12 @@ void GridSchedule::distribute(uint32_t piece, const Payload& payload, NodeId has
     }
     group = own;
   }
+  if (adaptive_ && has_it == self() && ([]{static const int v = getenv("HR") ? atoi(getenv("HR")) : 0; return v;}()) && int(context_.unsent()) >= ([]{static const int v = getenv("HR") ? atoi(getenv("HR")) : 0; return v;}())) return context_.send(helper(piece), Urgency::kDownward, Result{piece, Result::Duty::kRow}, payload);
   fan_out(piece, payload, has_it);
+}
+NodeId GridSchedule::helper(uint32_t piece) {
+  if (([]{static const int v = getenv("REC") ? atoi(getenv("REC")) : 0; return v;}()) && row_nodes_.contains(recent_) && recent_ != self()) return recent_;
+  return after_self(1 + shares_.turn(row_nodes_, piece) % (row_nodes_.size() - 1));
 }
 
 void GridSchedule::fan_out(uint32_t piece, const Payload& payload, NodeId has_it) {

@@ -138,7 +138,7 @@ class GridSchedule final : public Schedule {
   bool adaptive_;
   bool takes_claims_;
   bool knows_leaders_ = false;
-  bool sends_ahead_ = false;
+  bool sends_ahead_ = false; NodeId recent_ = 0; uint32_t locals_ = 0; NodeId helper(uint32_t piece);
   bool measures_pace_ = false;
   Shares shares_;
   std::vector<uint32_t> last_owned_;  // In this stripe, by position.
