@@ -26,6 +26,7 @@ KARSVIK_GBIT = 200
 # Before that. All ranks rewrite their inputs in this time, through one machine's memory.
 COMPUTE_US = 1500
 PAYLOAD_SHARE = 4096 / (4096 + 64)
+LEAST_RANKS_FOR_STRIPES = 7  # As in src/protocol/plan/planner.cpp.
 
 MACHINE = """\
 # The rig on {processor}, from check_model.py. Each figure is that of the worst node.
@@ -113,9 +114,17 @@ def predict(options):
     print(json.dumps(times))
 
 
+def card_of_rank(card: dict[str, object], index: int, local_ranks: int) -> dict[str, object]:
+    """With several engines, each has an endpoint, and that has one of the card's threads."""
+    if local_ranks < LEAST_RANKS_FOR_STRIPES:
+        return card
+    cores = str(card["RIG_CARD_CORES"]).split()
+    return {**card, "RIG_CARD_CORES": cores[index % len(cores)]}
+
+
 def run(options):
-    ranks = [job.Rank(node, [core], card)
-             for node, (cores, card) in enumerate(nodes_of(options)) for core in cores]
+    ranks = [job.Rank(node, [core], card_of_rank(card, index, len(cores)))
+             for node, (cores, card) in enumerate(nodes_of(options)) for index, core in enumerate(cores)]
 
     def play(folder, *arguments):
         command = [options.build / "bin/latecomer", "bench", folder, *arguments]
