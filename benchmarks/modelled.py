@@ -4,7 +4,7 @@
     benchmarks/modelled.py run [SUITE...]     simulates into benchmarks/results/modelled-SUITE.csv (hours of CPU)
     benchmarks/modelled.py table [SUITE...]   prints the tables from those files
 
-`run rivals targets programs` gives the headline. `steps` has more workloads, with local completion
+`run rivals targets ideal programs` gives the headline. `steps` has more workloads, with local completion
 and the fixed grid with our sums and commit. For a quick look, add `--ranks 1024 --results DIR`.
 """
 
@@ -17,6 +17,7 @@ import re
 import subprocess
 import tempfile
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import mean
@@ -80,6 +81,13 @@ def targets(tuned):
                                     ("karsvik, 7 GB/s a core", "karsvik", "core_copy_gbyte=7")):
         yield case, "library", SEEDS[0], f"{workload} --steps 10", f"-w 12 {machine}"
         yield case, "fixed", SEEDS[0], f"{workload} --steps 10", f"{tuned['karsvik', 'fixed'][0]['options']} {machine}"
+
+
+def ideal() -> Iterator[tuple[str, str, int, str, str]]:
+    """A rival that nobody has built: the fixed grid with plain sums, no checks, no commit and none of our code's costs."""
+    for case, (piece_kib, row) in itertools.product(TARGETS, ((16, 16), (32, 8), (32, 4))):
+        yield (case, "ideal", SEEDS[0], f"{case} --steps {10 if case in STEPS else 4}",
+               f"-w 2 {grid(piece_kib, row)} --engines 1 --engine-costs none")
 
 
 def congestion():
@@ -172,7 +180,7 @@ def pacing():
                f"-w 3 {plan(64, 4)} --victim-us 100 --pacing {window} {link}")
 
 
-SUITES = {suite.__name__: suite for suite in (rivals, targets, steps, programs, congestion, plans, variants, sizes, short, traces, pacing)}
+SUITES = {suite.__name__: suite for suite in (rivals, targets, ideal, steps, programs, congestion, plans, variants, sizes, short, traces, pacing)}
 
 
 def results_of(arguments, suite):
@@ -242,7 +250,7 @@ def table(arguments):
         cases, sides = (dict.fromkeys(names) for names in zip(*best))
         columns = {"steps": ("mean_step_us", "p99_step_us"), "programs": ("mean_step_us",),
                    "targets": ("mean_step_us", "p99_step_us"), "congestion": ("mean_step_us",),
-                   "variants": ("mean_step_us",),
+                   "variants": ("mean_step_us",), "ideal": ("mean_step_us",),
                    "pacing": ("mean_step_us", "p99_victim_us")}.get(suite, ("exposed_us",))
         listed = lambda rows, column: ", ".join(f"{float(row[column]):,.0f}" for row in rows)
         print(f"\n| {' / '.join(columns)} | {' | '.join(sides)} |\n|---|" + "--:|" * len(sides))
