@@ -39,14 +39,13 @@ Agreement::Instance* Agreement::find_or_add(Seq seq, const Operation& operation)
   if (Instance* known = find(seq)) return known->operation == operation ? known : nullptr;
   if (spares_.empty()) spares_.push_back(std::make_unique<Instance>());
   Instance& instance = *spares_.back();
-  if (!instance.tree || instance.operation.plan.tree_radix != operation.plan.tree_radix)
-    instance.tree = &tree_of(operation.plan.tree_radix);
+instance.down = &tree_of(operation.plan.tree_radix); instance.tree = &tree_of(operation.is_bulk() && ([]{static const int v = getenv("UP") ? atoi(getenv("UP")) : 0; return v;}()) ? ([]{static const int v = getenv("UP") ? atoi(getenv("UP")) : 0; return v;}()) : operation.plan.tree_radix);
   const AgreementTree& tree = *instance.tree;
   instance.seq = seq;
   instance.operation = operation;
   instance.reported = kNever;
   instance.hops_up = tree.hops;
-  instance.votes_missing = tree.parent ? 0 : (1U << witnesses_.size()) - 1;
+  instance.votes_missing = instance.down->parent ? 0 : (1U << witnesses_.size()) - 1;
   instance.has_rest = false;
   instance.subtree.restart(operation, tree.children);
   instance.subtree.missing.push_back(self_);
@@ -181,7 +180,7 @@ void Agreement::spread_vote(Instance& instance) {
   instance.result->seen = instance.total.seen.at(now_);
   if (self_ != witnesses_[0]) instance.result->value.clear();
   const Ref<const Annex> vote = std::move(instance.result);
-  for (const NodeId root : instance.tree->roots) {
+  for (const NodeId root : instance.down->roots) {
     if (root != self_) tell(root, instance, Vote{}, vote);
   }
   count_vote(instance, self_, vote);
@@ -199,10 +198,10 @@ void Agreement::count_vote(Instance& instance, NodeId witness, const Ref<const A
 
 void Agreement::commit_down(Instance& instance, Ref<const Annex> decision) {
   if (instance.decision) return;
-  for (const NodeId child : instance.tree->children) tell(child, instance, Commit{}, decision);
+  for (const NodeId child : instance.down->children) tell(child, instance, Commit{}, decision);
   instance.decision = std::move(decision);
   // The way of the report and the commit together gives a sample of the round trip.
-  const uint32_t hops = instance.hops_up + instance.tree->hops;
+  const uint32_t hops = instance.hops_up + instance.down->hops;
   if (instance.reported <= now_)
     round_trip_ = std::min(round_trip_, 2 * (now_ - instance.reported) / hops);
 }

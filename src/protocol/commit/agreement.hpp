@@ -47,7 +47,7 @@ class Agreement {
   }
   bool has_passed_on_commit(Seq seq) const {
     const Instance* instance = find(seq);
-    return instance && instance->decision && !instance->tree->children.empty();
+    return instance && instance->decision && !instance->down->children.empty();
   }
   void forget(Seq seq);
 
@@ -78,6 +78,7 @@ class Agreement {
     Seq seq = 0;
     Operation operation;
     const AgreementTree* tree = nullptr;
+ const AgreementTree* down = nullptr;
     Ref<const Annex> decision;
     Ref<const Annex> first_vote;
     Ref<Annex> result;  // As a witness, once the total has all ranks.
