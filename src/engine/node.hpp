@@ -27,6 +27,8 @@ class NodeMemory {
   // These two refer to the data where it lies.
   virtual protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) = 0;
   virtual protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) = 0;
+  // A hint that its final fold is about to be looked at.
+  virtual void prefetch_fold(Seq /*seq*/, uint32_t /*position*/) {}
   // Of an operation that is not scheduled. It lasts until the next call.
   virtual ByteView small_partial(Seq seq, protocol::FoldedPiece folded) = 0;
 

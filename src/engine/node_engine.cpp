@@ -181,6 +181,7 @@ bool NodeEngine::poll_unfolded(Time now, Watch& watch) {
 }
 
 bool NodeEngine::poll_folds(Time now, Watch& watch) {
+  if (watch.folding > 0) node_.memory.prefetch_fold(folding_[0].first, folding_[0].second);
   for (const uint32_t claimed = watch.view->board().claimed(); watch.next_folded < claimed;) {
     const uint32_t position = watch.next_folded++;
     if (!watch.handles(position)) continue;

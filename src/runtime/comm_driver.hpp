@@ -76,6 +76,11 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::vector<Rank> absent_ranks(Seq seq) override { return group_->absent_ranks(seq); }
   protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) override;
   protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
+  // A rank that ends a fold changes these two lines, and then the count of claims.
+  void prefetch_fold(Seq seq, uint32_t position) override {
+    prefetch_lines<1>(&memory_.slot(seq).cells[position]);
+    prefetch_lines<1>(&memory_.slot(seq).fold_seals[position]);
+  }
   ByteView small_partial(Seq seq, protocol::FoldedPiece folded) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
   protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
