@@ -189,3 +189,4 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What should the README and the demo show?](documents.md) | Only like beside like, with the other libraries tuned, even where we then lose. |
 | [Which mechanisms pay?](what-pays.md) | Each has a switch, and one command measures it off. Eight went, and the baselines left the library. It is still larger than it was. |
 | [How does CI stay short?](ci-time.md) | Cached builds and lint, lanes for the fault tests, and one pool for the rest. |
+| [What breaks under random use?](random-use.md) | Only direct reads did, at the edges of a process's life. Reading found those faults, and 110 random jobs found none. |
