@@ -2,7 +2,7 @@
 
 **The problem.** The error is due in 2 s, and the ballot ended with it. In the fault simulation with 400 ms one way, only 3 of 100 jobs that lost a node had a verdict, so the rest could not shrink.
 
-**The design.** A rank that has given up only answers. If its program calls `lc_comm_shrink`, it goes into *overtime*: it gossips and coordinates again, until the verdict or 1.7 s without news.
+**The design.** A rank that has given up only answers. If its program calls `lc_comm_await_verdict`, it goes into *overtime*: it gossips and coordinates again, until the verdict or 1.7 s without news.
 Its withdrawal from the shrink is taken back, unless a peer has been told of it. The roll call is held even after ranks have given up, and lasts two round trips.
 
 - *Let every rank go on by itself.* Not built: ranks that never shrink would gossip for a minute, and fill the sockets of paused ones, which need room for the verdict.
@@ -44,3 +44,9 @@ A review found that our first change had weakened it, in ways that no failing te
 - The end of any fault restarted a shrink's clock. Now only one does that brings ranks back to a rank without a quorum.
 - A refusal had 4 s. It has the 2 s of an error, which the library also aims to give at 1.7 s.
 - In `quitter_without_a_verdict` the cut healed during overtime, so nobody quit. That node now never shrinks, and `quitter_that_shrinks_after_all` keeps the other case.
+
+## Why the wait is a call of its own
+
+At first `lc_comm_shrink` itself waited (32864ecb), and the figures above are of that. The outside check then failed 5 of 206 jobs, in which most nodes had been paused for 2 s.
+Its client follows the released documents: it shrinks after any error, and strikes out the ranks that the error names. The error named nobody, the shrink succeeded with one rank fewer, and the client took sums of ten ranks for sums of eleven.
+Our own MPI shim had needed mending for the same assumption, which should have warned us. A line in the changelog would not have saved such a program, so the shrink refuses again unless the program has asked to wait.

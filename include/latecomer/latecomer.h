@@ -155,11 +155,14 @@ LC_API lc_status lc_comm_on_failure(lc_comm* comm, lc_failure_fn notify, void* c
 /* Fails the communicator on every rank, blaming this one. Not collective. */
 LC_API lc_status lc_comm_abort(lc_comm* comm);
 /* After a failure, collective over the ranks not blamed: makes a communicator of them, in their
- * old order. Needs a quorum's verdict, so two sides of a split never both go on. After an error
- * that is not `agreed`, call it at once: it waits for the verdict, and lc_comm_job_rank then tells
- * who is left. If more ranks are lost meanwhile, the new communicator fails in its turn and can be
- * shrunk again. A survivor that has no verdict, or frees `comm` instead, counts as lost. */
+ * old order. Needs an agreed verdict, so two sides of a split never both go on. If more ranks are
+ * lost meanwhile, the new communicator fails in its turn and can be shrunk again. A survivor that
+ * has no verdict, or frees `comm` instead, counts as lost. */
 LC_API lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors);
+/* Call it at once after a failure, to wait for a verdict that came too late for the error. After
+ * LC_OK this rank may try to shrink. lc_failure still names nobody then, so ask lc_comm_job_rank
+ * who is left. LC_ERR_NO_QUORUM if no verdict comes, or it leaves this rank out. */
+LC_API lc_status lc_comm_await_verdict(lc_comm* comm);
 /* After a failure, under `latecomer run`: collective over all ranks of the job, blamed or not, and
  * needs no verdict. Makes a new communicator of them all, as lc_init does; a process that has been
  * restarted in a dead rank's place takes part by calling lc_init. Nothing is carried over: free

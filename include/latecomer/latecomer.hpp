@@ -352,6 +352,7 @@ class Communicator {
     return part != nullptr ? std::optional(Communicator(part)) : std::nullopt;
   }
   void agree() { check(lc_comm_agree(get())); }
+  void await_verdict() { check(lc_comm_await_verdict(get())); }
   void abort() { check(lc_comm_abort(get())); }
   void dump(int fd) { check(lc_comm_dump(get(), fd)); }
 

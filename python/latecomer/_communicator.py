@@ -123,8 +123,12 @@ class Communicator:
     def dup(self) -> Communicator:
         return cast(Communicator, self.split(0))
 
+    def await_verdict(self) -> None:
+        """After a failure that is not agreed, waits for the verdict that `shrink` needs."""
+        self._handle.call(lib.lc_comm_await_verdict)
+
     def shrink(self) -> Communicator:
-        """After a failure, collective over the ranks not blamed: a communicator of them."""
+        """After a verdict, collective over the ranks not blamed: a communicator of them."""
         return cast(Communicator, self._derive(lib.lc_comm_shrink))
 
     def rejoin(self, timeout_s: float = 0) -> Communicator:

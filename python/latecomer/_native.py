@@ -55,6 +55,7 @@ def _load() -> CDLL:
         "comm_suspicion": [pointer, pointer],
         "comm_on_failure": [pointer, pointer, pointer],
         "comm_abort": [pointer],
+        "comm_await_verdict": [pointer],
         "comm_shrink": [pointer, pointer],
         "comm_rejoin": [pointer, c_double, pointer],
         "comm_missing": [pointer, pointer, pointer],

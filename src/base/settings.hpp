@@ -29,7 +29,7 @@ struct Settings {
   uint64_t rails = 1;
   // LATECOMER_DIRECT_READS: a node's ranks may read each other's long private inputs where they
   // lie. Measured with all cores at work, a calm step between nodes took up to a fifth less. Off
-  // because a read that the kernel refuses can fail the job, and a paused rank may read an input
+  // because an input that is freed in flight spoils the others' sum, and a paused rank may read one
   // that has been given back. Try it where memory is the limit. See journal/direct-reads.md.
   bool direct_reads = false;
   std::string pacing = "auto";  // LATECOMER_PACING

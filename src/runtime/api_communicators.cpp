@@ -192,6 +192,10 @@ lc_status lc_declare_overdue(lc_request* request) {
   });
 }
 
+lc_status lc_comm_await_verdict(lc_comm* comm) {
+  return guarded(__func__, comm, [&] { await_verdict(unwrap(comm)); });
+}
+
 lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors) {
   return guarded(__func__, comm, [&] {
     require(survivors != nullptr, "the pointer for the new communicator is null");

@@ -253,16 +253,20 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
   return part;
 }
 
+void await_verdict(Communicator& failed) {
+  const protocol::Outcome* outcome = failed.outcome();
+  if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
+  std::ignore = failed.failure();  // This waits for any thread that is just returning a success.
+  if (!outcome->agreed) failed.monitor().await_late_verdict();
+}
+
 std::unique_ptr<Communicator> shrink(Communicator& parent) {
   const protocol::Outcome* outcome = parent.outcome();
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
-  // This waits for any thread that is just returning a success.
-  const lc_failure failure = parent.failure();
-  if (!outcome->agreed) {
-    parent.monitor().await_late_verdict();
-  } else if (failure.in_doubt != 0) {
+  if (!outcome->agreed && !parent.monitor().has_successor())
+    throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");
+  if (outcome->agreed && parent.failure().in_doubt != 0)
     throw Error(LC_ERR_NO_QUORUM, "this rank lacks a result that the others may have");
-  }
   if (!parent.monitor().has_successor())
     throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
   std::vector<JobRank> survivors;

@@ -24,6 +24,7 @@ struct Gather {
 std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
                                      const Gather& gather);
 std::unique_ptr<Communicator> shrink(Communicator& parent);
+void await_verdict(Communicator& failed);
 void close(std::unique_ptr<Communicator> comm);
 
 // Throws the request's error, if it has failed.

@@ -102,6 +102,23 @@ class Failures(ProgramTest):
                       comm.shrink().allreduce(1.0))""")
         self.assertEqual(finished.stdout.count("failed lost 2 [1] False 2.0"), 2, finished)
 
+    def test_only_a_failed_communicator_has_a_verdict_to_await(self):
+        finished = run_ranks("""
+            try:
+                comm.await_verdict()
+            except Exception as error:
+                print(error, flush=True)
+            comm.barrier()
+            if comm.rank == 1:
+                os.kill(os.getpid(), 9)
+            try:
+                comm.barrier()
+            except latecomer.Error:
+                comm.await_verdict()
+                print("the last is", comm.shrink().job_rank(1))""")
+        self.assertEqual(finished.stdout.count("has not failed"), 3, finished)
+        self.assertEqual(finished.stdout.count("the last is 2"), 2, finished)
+
     def test_free_reports_a_request_that_had_failed_as_it_started(self):
         output = self.output_of(run_ranks("""
             import time

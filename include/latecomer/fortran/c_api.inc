@@ -64,6 +64,10 @@ module latecomer_c
       import
       type(c_ptr), value :: comm
     end function
+    integer(c_int) function lc_comm_await_verdict(comm) bind(c)
+      import
+      type(c_ptr), value :: comm
+    end function
     integer(c_int) function lc_comm_abort(comm) bind(c)
       import
       type(c_ptr), value :: comm

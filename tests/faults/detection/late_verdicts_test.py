@@ -15,7 +15,7 @@ LC_ERR_NO_QUORUM = 5
 def shrink_until_it_works(me, count=1):
     comm = me.world
     me.sums(comm, count)
-    while comm := me.derive(lc.lc_comm_shrink, comm):
+    while me.check(lc.lc_comm_await_verdict(comm), comm) and (comm := me.derive(lc.lc_comm_shrink, comm)):
         if me.sums(comm, count, steps=2):
             return me.say("went on", size=lc.lc_comm_size(comm))
 
@@ -81,6 +81,22 @@ class LateVerdict(unittest.TestCase):
             sleep(0.92)
             job.network.drop([0, 1, 3], [2])
             self.promise_that_all_go_on(job, [0, 4, 9])
+
+    def test_a_plain_shrink_leaves_out_only_the_ranks_that_its_error_named(self):
+        def program(me):
+            me.sums()
+            if me.derive(lc.lc_comm_shrink, me.world):
+                me.say("went on")
+
+        with Job([1] * 4, program) as job:
+            set_round_trip(job.network, 0.6)
+            job.warm_up()
+            errors = job.promise_errors([0, 1, 3], job.stop([2]))
+            uninformed = {error.rank for error in errors if not error.agreed}
+            self.assertTrue(uninformed, "the verdict came in time")
+            wait_until(lambda: uninformed <= {event.rank for event in job.events("went on") + refusals(job)},
+                       monotonic() + 40)
+            self.assertLessEqual(uninformed, {error.rank for error in refusals(job)})
 
     def test_a_minority_is_refused_within_the_timeout_of_its_shrink(self):
         with Job([1] * 3, shrink_until_it_works) as job:
