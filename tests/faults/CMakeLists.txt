@@ -38,6 +38,8 @@ endfunction()
 
 if(NOT LATECOMER_SANITIZE)
   add_subdirectory(detection)
+  lc_program_tests(faults open_scenarios_test.py OpenScenarios)
+  set_property(TEST faults.OpenScenarios APPEND PROPERTY LABELS open-bugs)
 
   set(on_request during_create bypassed_link)
   get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
