@@ -173,6 +173,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How cheap can a message be made?](cheap-messages.md) | A third fewer instructions gained little time. Ranks do not receive, and stripes stay. |
 | [Where does a message's time go?](one-record-a-write.md) | Into cache misses on data, one after another. A write now has one record, and GCC had dropped our prefetches. |
 | [What did the cheaper data path gain, all told?](the-step-measured-again.md) | 9% of the modelled step, or 17% by the harsher fit. Over TCP, nothing on one node and up to half on 16. |
+| [And longer pieces, with cheaper messages?](the-step-with-longer-pieces.md) | Another 9% of the modelled step, which now takes 1.8 ms. Over TCP, little or nothing. |
 | [Who hashes what is sent?](makers-seal.md) | The rank that has just written it. An engine joins the parts of a halo message, and still packs. |
 | [How may ranks verify what lands in a slot?](a-slots-life.md) | Acknowledge only what a whole task found sound. A Spin model has the rules. |
 | [What do sealing and takes gain, each alone?](what-sealing-and-takes-gain.md) | About 200 and 850 us of the modelled step. The real step over TCP is level. |
