@@ -9,8 +9,8 @@
 // signs only if nothing there is newer. So if one rank accepts while another promises a later
 // ballot, at least one of them sees the other.
 //
-// The rank's error cannot wait beyond the Deadline, but a shrink can. So a rank that has given up
-// takes the ballot up again if its program shrinks. That *overtime* lasts while news keeps coming.
+// The rank's error cannot wait beyond the Deadline, but its program can. So a rank that has given
+// up takes the ballot up again if its program asks. That *overtime* lasts while news keeps coming.
 
 #include <set>
 

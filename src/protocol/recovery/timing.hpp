@@ -104,9 +104,9 @@ struct Timing {
   Duration give_up = 1850 * unit;
   // A rank that has heard from no majority by then has nothing to wait for.
   Duration give_up_alone = 1700 * unit;
-  // How long a shrink waits for a verdict that has not come in time, from the latest news.
+  // How long a program waits for a verdict that has not come in time, from the latest news.
   Duration overtime = 1700 * unit;
-  // How long a program has to begin that shrink, before its peers are told that it has withdrawn.
+  // How long a program has to begin that wait, before its peers are told that it has withdrawn.
   Duration time_to_shrink = 400 * unit;
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;

@@ -341,8 +341,8 @@ lc_comm* Player::shrink() {
   process_.history().log("shrinking", {{"comm", name_}});
   process_.enter_phase("shrink");
   lc_comm* survivors = nullptr;
-  lc_status status = lc_comm_await_verdict(comm_);
-  if (status == LC_OK) status = lc_comm_shrink(comm_, &survivors);
+  lc_comm_await_verdict(comm_);  // If that refuses this rank, so must the shrink.
+  const lc_status status = lc_comm_shrink(comm_, &survivors);
   process_.history().log("shrunk", {{"comm", name_},
                                     {"status", status},
                                     {"left_out", ranges_of(ranks_left_out(comm_, survivors))}});

@@ -12,10 +12,15 @@ from wired_job import Job, wait_until
 LC_ERR_NO_QUORUM = 5
 
 
+def await_and_shrink(comm, survivors):
+    lc.lc_comm_await_verdict(comm)  # If that refuses this rank, so must the shrink.
+    return lc.lc_comm_shrink(comm, survivors)
+
+
 def shrink_until_it_works(me, count=1):
     comm = me.world
     me.sums(comm, count)
-    while me.check(lc.lc_comm_await_verdict(comm), comm) and (comm := me.derive(lc.lc_comm_shrink, comm)):
+    while comm := me.derive(await_and_shrink, comm):
         if me.sums(comm, count, steps=2):
             return me.say("went on", size=lc.lc_comm_size(comm))
 
