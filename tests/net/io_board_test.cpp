@@ -22,6 +22,8 @@ class Posting : public testing::Test {
     rig.after_each_poll = [this](Transport& transport) {
       transport.defer_io(true);
       while (DeferredIo* io = transport.claim_io()) board.post(*io), ++posted;
+      // A transport that replaces a starved connection would otherwise run one, uncounted.
+      while (board.waiting() > 0) std::this_thread::yield();
     };
   }
 
