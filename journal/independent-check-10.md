@@ -63,3 +63,8 @@ As strict as before, or stricter: the lanes of 16 cores, which play as many jobs
 - **The changes after 18441a92,** among them 4802e9d9 and b608b28f in direct reads.
 - Folds by memory domain, nodes ordered by switch, and the roll's excerpts in large jobs.
 - The full check, ulimits, verbs, several machines, the MPI shim, PyTorch, and `--hosts`.
+
+## After the fix
+
+With [the wait as a call of its own](overtime.md#why-the-wait-is-a-call-of-its-own), the unchanged check was played again with the same seed, by the author of that fix, beside a running CI: 206 jobs, 405 faults, 1,015,816 results, and no promise broken.
+It still reports failure, since the planted lie about order was not caught. That lie needs an `lc_test` just after the twentieth sum, which this seed seems not to make.
