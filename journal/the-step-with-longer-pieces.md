@@ -50,9 +50,20 @@ The other schedules were measured on the new code only. An end cost:
 | fixed, new | | 1,854 | 1,888 | 2,242 | 2,864 | |
 
 - The published step went from 2,066 to 1,802 us, but **that is not the gain.** The old code reads 1,993 with a table of the same day.
-- The published rows keep the seeds of `benchmarks/modelled.py`, 231 to 233, which earlier decisions have used. The fresh seed reads 1% higher, and our lead over fixed is then 2%. Tables from single runs differ by more.
+- The published rows keep the seeds of `benchmarks/modelled.py`, 231 to 233, which earlier decisions have used. The fresh seed reads 1% higher, and our lead over fixed is then 2%, or 1% over its best plan below. Tables from single runs differ by more.
 - [Large nodes](large-nodes.md) have goals of 2,000 and 2,800 us. The first is missed. Their costs are those of a node of eight.
 - The ideal rival needs 1,466 us, so the goal of 1,500 leaves almost nothing for the cost of any code.
+
+The script gives fixed `karsvik`'s plan in the rows that have no tuning of their own. That plan had won by 3 us, so we tried the next two as well. On slow links it had flattered us.
+Where fixed has no tuning of its own, the published table has the best of the three:
+
+| fixed | `karsvik` | `one-late` | `slow-link` | `slow-links` | 7 GB/s a core | fresh seed | every turn | nodes of 64 | nodes of 128 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| grid, 44 KiB | 1,864 | | 1,766 | 1,693 | 2,239 | 1,854 | 1,888 | 2,242 | 2,864 |
+| grid, 64 KiB | 1,854 | 1,843 | 1,722 | 1,610 | 2,281 | 1,847 | 1,882 | 2,234 | 2,807 |
+| halving, 64 KiB | 1,861 | 1,859 | 1,774 | 1,709 | 2,260 | 1,880 | | 2,281 | 2,915 |
+
+The first five columns have seed 231. Halving has no fit with every turn.
 
 `modelled-rivals.csv`, `-targets`, `-ideal` and `-programs` were made on f6b06fe0, and the others were not made again. Ours and fixed in `ported` are the `karsvik` runs of `targets`, whose options mean the same.
 
@@ -74,5 +85,12 @@ The other schedules were measured on the new code only. An end cost:
 - On 16 nodes with nobody late, we were ahead of the best peer by only 3%, 5% and 21%.
 - The host kept our cores waiting for 6 s in the new code's first run, and for under 1 s in the later rounds. The old code's first run followed the simulations, and the two had 46 s between them.
 - The peers ran beside the new code only, and only with these settings.
+
+Two medians on one node looked worse than the old code's, so we ran that node again, five times with 150 steps. The ranges overlap again. The host kept the cores waiting for 1 to 10 s a run, most in the third round:
+
+| workload | old | old, library buffers | new | new, library buffers |
+|---|--:|--:|--:|--:|
+| `calm` | 5.7; 5.3; 5.9; 5.2; 4.9 | 2.1; 2.0; 3.7; 2.0; 1.8 | 5.6; 5.6; 7.2; 5.0; 5.4 | 1.8; 2.1; 2.4; 1.7; 1.8 |
+| `one-late` | 2.3; 2.3; 2.8; 2.3; 2.0 | 0.5; 0.4; 1.8; 0.6; 0.5 | 2.3; 2.2; 2.4; 2.3; 2.2 | 0.4; 0.6; 0.5; 0.5; 0.4 |
 
 A halo and a scalar alone, on one node of 8 ranks for 1,000 steps, took 34, 33 and 40 us with the old code, and 34, 31 and 38 with the new. [The slow copy](large-nodes.md) that had doubled this is gone.
