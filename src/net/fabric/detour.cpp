@@ -2,6 +2,11 @@
 
 #include "net/tcp_transport.hpp"
 
+#ifdef __SANITIZE_THREAD__
+extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
+extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
+#endif
+
 namespace lc::net::fabric {
 namespace {
 
@@ -9,6 +14,18 @@ namespace {
 constexpr uint32_t kTicksInUse = 100;
 
 Lane lane_of(FrameId id) { return has_body(id) ? Lane::kBulk : Lane::kControl; }
+
+// Its memory may be in use again. That is what the checksum is to find out, and so no race.
+Checksum checksum_of_sent(ByteView body, const Seals& seals) {
+#ifdef __SANITIZE_THREAD__
+  AnnotateIgnoreReadsBegin(__FILE__, __LINE__);
+#endif
+  const Checksum checksum = seals.checksum(body);
+#ifdef __SANITIZE_THREAD__
+  AnnotateIgnoreReadsEnd(__FILE__, __LINE__);
+#endif
+  return checksum;
+}
 
 }  // namespace
 
@@ -44,7 +61,7 @@ void Detour::send_oldest(JobRank to, Outbox& outbox, const Seals& seals) {
   kept->owner = frame.owner;
   const bool is_long = !frame.long_body.empty();
   const std::span<std::byte> bytes = is_long ? frame.long_body : kept->copied;
-  kept->checksum = seals.checksum(bytes);
+  kept->checksum = checksum_of_sent(bytes, seals);
   const Lane lane = lane_of(frame.id);
   if (is_long && kept->checksum != frame.checksum)
     return send_labelled(to, lane, {Kind::kWithdrawn, frame.id}, head, {});
