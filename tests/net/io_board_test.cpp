@@ -23,7 +23,8 @@ class Posting : public testing::Test {
       transport.defer_io(true);
       while (DeferredIo* io = transport.claim_io()) board.post(*io), ++posted;
       // A transport that replaces a starved connection would otherwise run one, uncounted.
-      while (board.waiting() > 0) std::this_thread::yield();
+      for (const Time limit = monotonic_now() + 60s; board.waiting() > 0; std::this_thread::yield())
+        ASSERT_TRUE(monotonic_now() < limit) << "no thread claims it";
     };
   }
 
@@ -49,6 +50,30 @@ TEST_F(Posting, SeveralThreadsRunEachReadAndWriteOnce) {
   threads.clear();
   EXPECT_GT(posted, IoBoard::kPlaces);
   EXPECT_TRUE(bodies_last(b.frames) == bodies_last(sent));
+}
+
+TEST_F(Posting, WhoeverPostsMayRunSomeBesideTheOthers) {
+  const DigestKey key = body_key_of(rig.key);
+  std::deque<DeferredIo> reads;
+  while (reads.size() < IoBoard::kPlaces) reads.emplace_back(key);
+  std::array<std::byte, 1> room{};
+  std::atomic<uint32_t> run = 0;
+  std::vector<std::jthread> threads(3);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) run += board.run_next();
+    });
+  }
+  for (const Time end = monotonic_now() + 200ms; monotonic_now() < end;) {
+    for (DeferredIo& io : reads) {
+      io.prepare_read(/*socket=*/-1, room, room);
+      board.post(io), ++posted;
+    }
+    while (board.run_next()) ++run;
+    for (const DeferredIo& io : reads) ASSERT_EQ(io.await().error, EBADF);
+  }
+  threads.clear();
+  EXPECT_EQ(run, posted);
 }
 
 TEST_F(Posting, AConnectionThatIsGivenUpWaitsForNoOtherThread) {

@@ -341,8 +341,9 @@ lc_comm* Player::shrink() {
   process_.history().log("shrinking", {{"comm", name_}});
   process_.enter_phase("shrink");
   lc_comm* survivors = nullptr;
-  lc_comm_await_verdict(comm_);  // If that refuses this rank, so must the shrink.
+  const lc_status verdict = lc_comm_await_verdict(comm_);
   const lc_status status = lc_comm_shrink(comm_, &survivors);
+  if (verdict != LC_OK && status == LC_OK) throw std::logic_error("a refused rank has shrunk");
   process_.history().log("shrunk", {{"comm", name_},
                                     {"status", status},
                                     {"left_out", ranges_of(ranks_left_out(comm_, survivors))}});

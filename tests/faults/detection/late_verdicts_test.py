@@ -13,8 +13,10 @@ LC_ERR_NO_QUORUM = 5
 
 
 def await_and_shrink(comm, survivors):
-    lc.lc_comm_await_verdict(comm)  # If that refuses this rank, so must the shrink.
-    return lc.lc_comm_shrink(comm, survivors)
+    verdict = lc.lc_comm_await_verdict(comm)
+    status = lc.lc_comm_shrink(comm, survivors)
+    assert verdict in (0, status), "the shrink must refuse whom the wait has refused"
+    return status
 
 
 def shrink_until_it_works(me, count=1):
