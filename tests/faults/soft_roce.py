@@ -30,6 +30,8 @@ def _shell(script):
 
 
 class _Node:
+    port_on = netlab.Node.port_on
+
     def __init__(self, index):
         self.index, self.address = index, str(netlab.SUBNET[index + 1])
         self.port, self.interface = f"port{index}", f"node{index}"
