@@ -28,7 +28,6 @@ class Discovery {
 
   // Where this process should listen.
   const net::Rails& rails() const { return roster_.rails; }
-  uint32_t local_ip() const { return rails().ip(); }
   uint32_t node_count() const { return leaders_.size(); }
   bool node_spans_containers() const { return node_spans_containers_; }
   // As in Nodes.

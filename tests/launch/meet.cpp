@@ -57,7 +57,7 @@ bootstrap::Discovery discover() {
 
 void meet() {
   bootstrap::Discovery discovery = discover();
-  const uint32_t ip = discovery.local_ip();
+  const uint32_t ip = discovery.rails().ip();
   const bootstrap::Roster roster = discovery.join(card_of(::getpid(), ip));
   LC_CHECK(roster.cards.at(roster.self).pid == ::getpid());
   for (const bootstrap::BusinessCard& card : roster.cards) LC_CHECK(is_intact(card));
