@@ -60,10 +60,10 @@ struct Settings {
   uint64_t piece_bytes = 0;
   uint64_t row_nodes = 0;
   // LATECOMER_ENGINES: above 1, turns on stripes where the library leaves them off: over TCP, or
-  // with a node of under seven ranks. Modelled over RDMA, three took `karsvik` from 1,756 to
-  // 1,595 us. The one real run, on small nodes, exposed 4.9 ms against 4.6 with one. They are off
-  // there because no gain was measured. Try them if the engine's core limits the step. See
-  // journal/stripes.md.
+  // with a node of under seven ranks. Modelled over RDMA, three make a step 120 to 450 us shorter
+  // than one. Off over TCP because they measured no better there than the I/O threads, and on small
+  // nodes because no gain was measured. Try them if the engine's core limits the step. See
+  // journal/stripes.md, journal/cheap-messages.md and journal/fast-tcp.md.
   uint64_t engines = 0;
   uint64_t tree_radix = 0;
   // LATECOMER_DISABLE: the mechanisms to do without. It shows what one is worth, and is not meant
