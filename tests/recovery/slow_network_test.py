@@ -1,4 +1,4 @@
-"""The fault simulation, where every datagram takes up to 200 ms, or ranks are slow to wake."""
+"""The fault simulation, where datagrams take hundreds of milliseconds, or ranks are slow to wake."""
 
 import re
 import unittest
@@ -22,6 +22,15 @@ class SlowNetwork(unittest.TestCase):
         self.assertNotRegex(output, r"FAILED seed \d+: (value|order|entry|agreement):")
         broken = re.search(r"seed \d+: doubt: .*", output)
         promise(not broken, broken and broken[0])
+
+    @expected_to_fail
+    def test_some_rank_may_shrink_at_400_ms_one_way(self):
+        output = run(BIN.parent / "tests/fault_sim", "--shrink", "--queued", 400, "--seeds", 100,
+                     "--most-failures", 100, "--threads", 4).stdout
+        self.assertIn("100 runs", output)
+        broken = re.findall(r"FAILED seed \d+: shrink: a survivor cannot go on", output)
+        self.assertEqual(output.count("FAILED"), len(broken), output)
+        promise(not broken, broken)
 
     def play(self, seeds, *which):
         output = run(BIN.parent / "tests/fault_sim", "--queued", 200, *which, "--seeds", seeds,
