@@ -44,7 +44,8 @@ and [SECURITY.md](../SECURITY.md) promises nothing against those who can read th
 
 **The seal.** Over libfabric the digest is sent in a trailer with the sender, the receiver and a serial, which has a digest of its own under another key ([one seal](cheap-messages.md)). A forger must change the body or the trailer, so a try still succeeds at about 2^-63.
 
-The proof was written by a model and checked by another, and no cryptographer has read it.
+The proof was written by a model and checked by another, and no cryptographer has read it. A third reading, at 5c64cc6c, found that the code follows the definition, and that the bound holds for a seal.
+It found one gap in SECURITY.md: a user who poses as a rank to the provider is sent messages, and so sees digests and a password. That page now gives the further term for such a user.
 
 ## The options
 
