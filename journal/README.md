@@ -2,6 +2,7 @@
 
 One page for each decision: the problem, the options with their numbers, and what went wrong. Pages are written when the
 decision is made and keep the names and figures of that day. [The documents](../README.md#read-on) say what is true now.
+The code and these pages were written by language models. So were the checks: a *reviewer* or *tester* here is a model that did not write the code in question.
 
 Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a late rank](joining-at-the-root.md) and
 [recovery](recovery.md).
@@ -72,7 +73,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What does a node of 128 ranks need?](large-nodes.md) | Bundles for each team, 32 folds at once, and sums within each memory first. Contention is smaller than feared. Modelled beyond 32 ranks. |
 | [Why was the step slow over fast TCP?](fast-tcp.md) | The pacer took busy cores for congestion, pieces were too short, and the kernel copied. Huge pages and unstaged inputs lost. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
-| [Must private inputs be staged at all?](direct-reads.md) | Not where memory is the limit. Folds then read them through the kernel, and each node chooses by timing. |
+| [Must private inputs be staged at all?](direct-reads.md) | Not where memory is the limit. Folds can read them through the kernel, but only if asked, since an input that is freed in flight then spoils the sum. |
 | [And programs with their own buffers, or a vector in parts?](ordinary-programs.md) | Pieces are copied out as they come, also in place. Blocking calls and parts miss their goals. One copy had been 28 times too slow. |
 | [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |
 | [And the loop around it?](shared-turn.md) | That too, as a state machine of six steps. Only TCP's I/O threads are not modelled. |
@@ -101,7 +102,6 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
 | [Why does a queue of 1 s evict a node?](an-eviction-traced.md) | In the job that was traced, TCP filled the queue a second time just as it had drained, with packets too far apart to be taken for one. With that mended, 1 job in 2,100 still fails. |
 | [Does the watchdog make ranks late?](watchdogs-in-step.md) | In every step of a large job, it did. All now wake at the same moments. |
-| [Why does a queue of 1 s evict a node?](an-eviction-traced.md) | In the job that was traced, TCP filled the queue a second time just as it had drained. Not yet fixed. |
 | [How do survivors agree?](recovery.md) | A committee decides one verdict: the last success, and whom to blame. |
 | [How does a job get all its ranks back?](full-size-again.md) | It starts up again, through the launchers. A majority rule keeps a replaced machine from going on too. |
 | [Do all get the same error?](the-same-error.md) | Yes. An error without a verdict names nobody, and a resumed rank shares it. |
@@ -163,9 +163,10 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can anything touch an operation's memory after its end?](work-after-the-commit.md) | No: a commit needs every payload and every task. Only the stripes of a baseline could. |
 | [Where did we start?](baseline.md) | The first commit that did the whole step, and its times. |
 | [How to measure on many machines?](many-machines.md) | Each works out the same list of runs. 272 could be had, and 1,000 could not. |
-| [What does the finished round do on real machines?](capped-links-measured.md) | Every run on 32, 128 and 270 machines, against an Open MPI that sleeps while it waits. |
+| [What do pacing and relief do on real machines?](capped-links-measured.md) | Every run on 32, 128 and 270 machines, against an Open MPI that sleeps while it waits. |
 | [Does the new path hold between machines?](the-new-path-on-machines.md) | The promises do. On 32 machines it gains nothing, and had lost 15% by no longer packing. |
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
+| [Which goals were missed?](missed-goals.md) | Each goal that was missed before the data path was rebuilt, with the figure and the reason. |
 | [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
 | [What does our own code cost?](engine-costs.md) | Each turn of the running engine is timed, and the model charges what is fitted to its counts. |
 | [And its bytes, and the ranks?](costs-of-bytes-and-ranks.md) | Timers in the running job measure them against memcpy, and whoever does the work pays. |

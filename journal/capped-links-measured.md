@@ -35,7 +35,7 @@ The targets were 3, 1.7, 1.2 and 1.8 times the best peer, and on 32 machines 85,
 
 [Earlier that day](../benchmarks/results/machines/capped-trials.jsonl), on machines that were not crowded:
 
-- On 32, with this round's changes to pacing and plan, the capped rows took 74 to 89, 174 to 182 and 114 to 119 ms. The grid took 165 with a late rank.
+- On 32, with the latest changes to pacing and plan, the capped rows took 74 to 89, 174 to 182 and 114 to 119 ms. The grid took 165 with a late rank.
 - On 128, the code from before those changes took 113, 195 and 153 ms in single runs, and Gloo 265, 358 and 313. With no cap and a late rank it took 70 and 86, 4f2490f 70 and 63, and Gloo 176.
 - With no cap, eleven alternated pairs on 32 put us 3.3% behind 4f2490f with nobody late, and 1.0% with a late rank. The first five pairs gave +0.6 and -2.8%, and the six with a later build +5.6 and +4.6%. So **the limit of 3% is not met with any margin.** We have not found where that time goes.
 

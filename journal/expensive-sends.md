@@ -10,7 +10,7 @@ and the way between two processes hardly more. In practice these are nodes on on
 
 With 16 ranks over loopback, short sums took 1.4, 2.0 and 2.9 times Open MPI's time on 2, 4 and 8 nodes, 256 bytes on 8 nodes had become a fifth slower than 2c9c718, and the shim cost
 LAMMPS and CP2K 11 to 18%. `perf` showed nothing but spinning. What helped was one call's timeline on all nodes: the recorded paths, merged with the times of every `send`, `recv`
-and `epoll_wait` from a preloaded wrapper. The trial figures below are from a machine that was also compiling, as medians of three to five alternated runs; they differ by 10% between sessions.
+and `epoll_wait` from a preloaded wrapper. The trial figures below are from a machine that was also compiling, as medians of three to five alternated runs; they differ by 10% between series.
 
 ## Eight nodes often did not know that their sends were expensive
 

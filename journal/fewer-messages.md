@@ -55,7 +55,7 @@ pieces that had not gone ahead, and the first late piece left 110 us after the a
 | `karsvik` | 1,767, 1,766, 1,759 | 1,757, 1,758, 1,766 |
 | `one-late` | 1,724, 1,730, 1,730 | 1,705, 1,714, 1,700 |
 
-The main job ties, and the user asked for late ranks to join near the root, so it is on again. That costs `one-late` 22 us. A root could grant the slot unasked, but it hears of the late node too late.
+The main job ties, and the requirements ask for late ranks to join near the root, so it is on again. That costs `one-late` 22 us. A root could grant the slot unasked, but it hears of the late node too late.
 Trees of 6 or 8 for the reports, and thirds in place of quarters for the commit, moved `karsvik` by under 10 us.
 
 ## Packed results

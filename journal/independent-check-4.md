@@ -2,7 +2,7 @@
 
 Somebody who wrote none of the code recorded what ranks sent and got back, with every node in a network namespace of its own, while nodes were killed, paused, cut
 off, congested and starved. The record was then held against each promise. **No result was wrong, and none was out of order.** Every broken promise is one of
-[the known issues](../README.md#known-issues). The check caught all 13 of its own planted lies each time.
+[the known issues](../docs/known-issues.md). The check caught all 13 of its own planted lies each time.
 
 | | be2cdbc, seed 3100000 | 640212f, seed 4700000 |
 |---|--:|--:|

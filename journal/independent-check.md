@@ -1,8 +1,8 @@
 # The independent check
 
-**Decision.** The promises are checked from outside, through the public API, by a reviewer who has not written the code. The check is repeated after each round's last fixes.
+**Decision.** The promises are checked from outside, through the public API, by a reviewer who has not written the code. The check is repeated after the last fixes before a release.
 
-A reviewer who had not seen the implementation listed the promises from the user's words and our
+A reviewer who had not seen the implementation listed the promises from the requirements and our
 documents, and tested them through the public API ([the list](../tests/promises.md)). The code
 was opened only to explain a failure already in hand. Everything ran on one 32-core virtual machine
 (AMD EPYC, AVX-512), which other work kept at a load of 20 to 250.
@@ -22,7 +22,7 @@ the checker found none, but **promise 4 keeps a narrow gap.**
   checked in 0.7 s. The price: order and timing are checked only on the calls still in the ring.
 - **Ranks signal themselves** microseconds after entering a start-up, split, shrink or shutdown.
   Findings 2 and 3 showed only this way.
-- **The deadline counts from the first lasting fault,** as the user wrote it. `docs/guarantees.md`
+- **The deadline counts from the first lasting fault,** as the requirements have it. `docs/guarantees.md`
   lets a second fault restart it; no trial needed that.
 
 ## Findings

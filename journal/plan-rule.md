@@ -14,7 +14,7 @@ The search was 500 lines, and a cold read found that switching it off cost nothi
 
 ## What forced plans show
 
-All figures are modelled exposed times, with one seed and 5 to 20 steps. "Fabric" is `karsvik.toml` with 0.5 us for a message at each end, which is what this round's engine aimed at.
+All figures are modelled exposed times, with one seed and 5 to 20 steps. "Fabric" is `karsvik.toml` with 0.5 us for a message at each end, which is what the cheaper engine aimed at.
 "100 Gb/s" is `tcp-10g.toml` with faster links, large packets and eight ranks a node. "Tunnel" is the calibration of 32 two-core virtual machines, with private buffers.
 
 **Short rows are best or level for every long vector.** The old rule took 16, or 32 in a tunnel.
