@@ -19,6 +19,7 @@ static double now_s(void) {
 
 static lc_comm* without_lost_ranks(lc_comm* failed) {
   lc_comm* survivors;
+  CHECK(lc_comm_await_verdict(failed)); /* On a slow network it can come after the error. */
   CHECK(lc_comm_shrink(failed, &survivors));
   lc_comm_free(failed);
   return survivors;
