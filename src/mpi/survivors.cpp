@@ -16,10 +16,9 @@ constexpr std::chrono::milliseconds kLookPeriod{5};
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool follows = false;
 
-// A late verdict would keep other ranks than those that the program has been told of.
-lc_comm* shrunk(lc_comm* failed, bool is_agreed) {
+lc_comm* shrunk(lc_comm* failed) {
   lc_comm* smaller = nullptr;
-  return is_agreed && lc_comm_shrink(failed, &smaller) == LC_OK ? smaller : nullptr;
+  return lc_comm_shrink(failed, &smaller) == LC_OK ? smaller : nullptr;
 }
 
 }  // namespace
@@ -28,7 +27,7 @@ Survivors::Survivors(int size) : survives_(size), lost_later_(size) {}
 
 void Survivors::note_first_loss(lc_comm* world) {
   world_ = world;
-  is_agreed_ = lc_find_survivors(world, survives_.data()) != 0;
+  lc_find_survivors(world, survives_.data());
 }
 
 bool Survivors::has_lost_any(std::span<const int> ranks) const {
@@ -41,7 +40,7 @@ void Survivors::follow(std::function<void(const std::string&)> on_loss) {
   try {
     thread_.start("lc-survivors", [this, on_loss = std::move(on_loss)] {
       follows = true;
-      lc_comm* first = shrunk(world_, is_agreed_);
+      lc_comm* first = shrunk(world_);
       uses_world_ = false;
       try {
         run(first, on_loss);
@@ -67,9 +66,9 @@ void Survivors::run(lc_comm* comm, const std::function<void(const std::string&)>
   std::vector<int> members(survives_.size());
   std::iota(members.begin(), members.end(), 0);
   std::erase_if(members, [&](int rank) { return survives_[rank] == 0; });
-  for (; comm != nullptr && await_loss(comm); comm = shrunk(comm, is_agreed_)) {
+  for (; comm != nullptr && await_loss(comm); comm = shrunk(comm)) {
     std::vector<int> survives(members.size());
-    is_agreed_ = lc_find_survivors(comm, survives.data()) != 0;
+    lc_find_survivors(comm, survives.data());
     std::vector<std::string> names;
     for (int index = 0; index < std::ssize(members); ++index) {
       if (survives[index] != 0) continue;

@@ -45,7 +45,6 @@ class Survivors {
   lc_comm* world_ = nullptr;
   BackgroundThread thread_;
   std::vector<int> survives_;  // The first loss, by rank. Written once.
-  bool is_agreed_ = false;     // The latest loss.
   std::vector<std::atomic<bool>> lost_later_;
   std::atomic<lc_cause> cause_ = LC_CAUSE_NONE;  // Of the latest communicator's failure.
   std::atomic<bool> uses_world_ = false;
