@@ -58,9 +58,9 @@ class Supervisor {
   // This process will not shrink the failed `comm`. An outcome that is not agreed implies it. What
   // has come of it by shrinks is dropped without a final state, as if the process had died.
   void withdraw(CommId comm);
-  // For a shrink after such an outcome. The ballot goes on, and the withdrawal is taken back,
-  // unless a peer has been told of it: then this returns false. Once `is_in_overtime` is over,
-  // withdraw or join by the `verdict`.
+  // To await the verdict after such an outcome. The ballot goes on, and the withdrawal is taken
+  // back, unless a peer has been told of it: then this returns false. Once `is_in_overtime` is
+  // over, withdraw or join by the `verdict`.
   bool begin_overtime(CommId comm, Time real_now);
   bool is_in_overtime(CommId comm) const;
   std::optional<Verdict> verdict(CommId comm) const;

@@ -42,8 +42,8 @@ class FailureMonitor {
   // The last operations of the latest request to succeed, and of the first to fail.
   void note_success(Seq last) { succeeded_.store(last, std::memory_order_relaxed); }
   void note_failure(Seq last) { failed_ = last; }
-  // For a shrink, if the outcome was not agreed. Throws LC_ERR_NO_QUORUM unless a verdict comes
-  // that goes on from this rank's last success.
+  // For lc_comm_await_verdict, if the outcome was not agreed. Throws LC_ERR_NO_QUORUM unless a
+  // verdict comes that goes on from this rank's last success.
   void await_late_verdict();
   // Whether a verdict lets this rank go on.
   bool has_successor() const;

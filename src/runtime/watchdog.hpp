@@ -72,7 +72,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   // This process will not shrink the failed communicator, so those who do must not wait for it.
   // Ends the watches that join requests began.
   void withdraw(CommId id);
-  // For a shrink after an outcome that was not agreed. Unless it goes on, the caller must withdraw.
+  // Blocks, after an outcome that was not agreed. Unless it goes on, the caller must withdraw.
   std::optional<protocol::recovery::Verdict> await_verdict(CommId id);
 
   // From the transport: see net::Receiver. The first only stores the time.

@@ -509,7 +509,7 @@ class AfterAQuorumWasPaused(Doctoring):
 
 
 class AfterALateVerdict(Doctoring):
-    """As if every error had come without the verdict, and the shrinks had waited for it."""
+    """As if every error had come without the verdict, and the ranks had awaited it before they shrank."""
 
     plan = Plan("late", 1, [1, 1, 1, 1], False, ["--load", "small", "--order", "blocking", "--shrink"],
                 [Kill([3], after_s=0.3)])

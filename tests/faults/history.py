@@ -65,7 +65,7 @@ class Member:
     joined: float
     calls: list  # The latest ones, in order.
     failure: dict | None = None
-    shrink: Call | None = None
+    shrink: Call | None = None  # lc_comm_await_verdict and lc_comm_shrink together.
     left_out: set | None = None  # By that shrink, if it succeeded.
     leaving: Call | None = None  # Freeing the communicator after it has failed.
     left: float = NEVER
@@ -122,7 +122,7 @@ class Communicator:
 
     @property
     def left_out(self):
-        """Whom the verdict blames, though only a shrink may have learned it. None if there is none."""
+        """Whom the verdict blames, though it may have come after the errors. None if there is none."""
         if self.verdict:
             return self.verdict.blamed
         return self.went_on[0].left_out if self.went_on else None

@@ -141,7 +141,7 @@ class NetworkScenarios(Choices):
         self._dawdle(survivors, 4.2)
 
     def quitter_that_shrinks_after_all(self):
-        """The same, but the node shrinks at once, and the cut heals while it waits for the verdict."""
+        """The same, but the node awaits the verdict at once, and the cut heals meanwhile."""
         self.quitter_without_a_verdict(stay_with=("nothing", "own")[self.plan.seed % 2])
 
     def false_accusers(self):

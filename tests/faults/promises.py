@@ -79,7 +79,7 @@ def shrink(situation):
 
 
 def _timed_shrink(situation, member):
-    """One that waits for its verdict with no quorum in reach is timed from when more ranks come back."""
+    """A rank that awaits its verdict with no quorum in reach is timed from when more ranks come back."""
     call = member.shrink
 
     def held_it_up(fault):
@@ -120,7 +120,7 @@ def refusals_are_prompt(situation):
 
 
 def late_verdicts(situation):
-    """One that a shrink was the first to show needs a quorum too, at some time since the first error."""
+    """One that came after the errors needs a quorum too, at some time since the first error."""
     comm, limits = situation.comm, situation.limits
     if situation.verdict_known_at == situation.first_verdict_at:
         return

@@ -207,7 +207,7 @@ class Situation:
 
     @cached_property
     def verdict_known_at(self):
-        """When an error or a shrink first showed it."""
+        """When an error first showed it, or else the shrink of a rank that had awaited it."""
         return min([self.first_verdict_at, *(member.shrink.returned for member in self.comm.went_on)])
 
     @cached_property

@@ -227,7 +227,7 @@ void Process::finish(bool failed) {
   leave(failed ? world_.scenario.habits[self_].leaves_after : 0s);
 }
 
-// As runtime::shrink, up to the new communicator.
+// As runtime::await_verdict and runtime::shrink, up to the new communicator.
 void Process::begin_shrink() {
   program_.shrinks = true;
   if (outcome_->agreed) return end_shrink(true, outcome_->complaint);
