@@ -27,6 +27,18 @@ def shrink_until_it_works(me, count=1):
             return me.say("went on", size=lc.lc_comm_size(comm))
 
 
+def awaiting_except_on(hasty):
+    def program(me):
+        comm = me.world
+        me.sums(comm)
+        while comm := me.derive(lc.lc_comm_shrink if me.rank in hasty else await_and_shrink, comm):
+            if me.sums(comm, steps=2):
+                members = [lc.lc_comm_job_rank(comm, rank) for rank in range(lc.lc_comm_size(comm))]
+                return me.say("went on", members=members)
+
+    return program
+
+
 def refusals(job):
     return [error for error in job.events("error") if error.status == LC_ERR_NO_QUORUM]
 
@@ -104,6 +116,27 @@ class LateVerdict(unittest.TestCase):
             wait_until(lambda: uninformed <= {event.rank for event in job.events("went on") + refusals(job)},
                        monotonic() + 40)
             self.assertLessEqual(uninformed, {error.rank for error in refusals(job)})
+
+    def play_with_hasty_ranks(self, hasty, going_on):
+        """They shrink at once, and stay when they have been refused."""
+        with Job([2, 2, 1, 1, 1, 1], awaiting_except_on(hasty)) as job:
+            set_round_trip(job.network, 0.6)
+            job.warm_up()
+            survivors = job.ranks(but=[5])
+            errors = job.promise_errors(survivors, job.stop([5]))
+            self.assertFalse(any(error.agreed for error in errors), "the verdict came in time")
+            ended = wait_until(
+                lambda: set(survivors) <= {event.rank for event in job.events("went on") + refusals(job)},
+                monotonic() + 40)
+            members = {event.rank: event.members for event in job.events("went on")}
+            promise(ended and members == dict.fromkeys(going_on, going_on),
+                    f"{members} went on: {[(error.rank, error.text) for error in job.events('error')]}")
+
+    def test_survivors_go_on_without_those_that_shrink_at_once(self):
+        self.play_with_hasty_ranks([0, 3, 7], going_on=[1, 2, 4, 6])
+
+    def test_a_minority_that_awaits_the_verdict_does_not_go_on_alone(self):
+        self.play_with_hasty_ranks([0, 2, 3, 4, 7], going_on=[])
 
     def test_a_minority_is_refused_within_the_timeout_of_its_shrink(self):
         with Job([1] * 3, shrink_until_it_works) as job:
