@@ -80,6 +80,8 @@ if(NOT LATECOMER_SANITIZE)
              link_full_of_own_packets link_full_of_other_packets link_full_and_a_kill)
   drive_test(rails --parallel 5 --only rail_fails_for_good rail_after_rail_fails
              rail_and_all_others_are_cut rail_fails_and_a_node_is_lost rail_is_dead_in_a_rejoin)
+  drive_test(switches --only switched_node_cut_off switched_loss_of_neighbours
+             switched_witnesses_cut_off switched_replacement)
 
   # It judges no deadline, so it need not have the machine to itself.
   add_test(NAME faults.md_at_full_size

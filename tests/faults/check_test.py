@@ -64,6 +64,19 @@ class Doctoring(unittest.TestCase):
         self.assertIn(promise, self.broken())
 
 
+class OrderedBySwitch(Doctoring):
+    plan = Plan("switches", 1, [1, 1, 1, 1], False, ["--load", "small", "--order", "blocking", "--shrink"],
+                [Kill([1], after_s=0.3)], settings={"LATECOMER_SWITCH": "0=a,1=b,2=a,3=b"})
+
+    def test_faults_name_the_nodes_of_the_launcher(self):
+        self.assertEqual([self.member(rank).node for rank in range(4)], [0, 2, 1, 3])
+        kill = {"kind": "kill", "start": self.faults[0].start, "in_effect": self.faults[0].in_effect}
+        self.faults = [parse_fault(kill | {"nodes": [1]}, self.history.node_of)]
+        self.assertEqual(self.broken(), set())
+        self.faults = [parse_fault(kill | {"nodes": [2]}, self.history.node_of)]
+        self.assert_breaks("identity")
+
+
 class CompletingLocally(Doctoring):
     plan = Plan("local", 1, [2, 2], False,
                 ["--load", "others", "--completion", "local", "--cycles", 4, "--keep", 32])

@@ -13,6 +13,7 @@ NEVER = math.inf
 
 _RECORD = struct.Struct("<qqIIBB??I")
 _STARTED, _RETURNED, _DIGESTED = 1, 2, 3
+_NOT_FROM_THE_LAUNCHER = -1
 
 
 @dataclass(slots=True)
@@ -218,7 +219,10 @@ def _read_process(path):
                     process, name, event["rank"], event["size"], event["node"], event["load"], time,
                     read_calls(path.with_suffix(f".{name}.calls")))
                 if name == "w":
-                    process.rank, process.node = event["rank"], event["node"]
+                    process.rank = event["rank"]
+                    # Faults name the launcher's nodes. Switches give lc_comm_node another order.
+                    if process.node == _NOT_FROM_THE_LAUNCHER:
+                        process.node = event["node"]
             case "exit":
                 process.exited = time
             case _ if "comm" in event:

@@ -17,6 +17,7 @@ from rejoin_scenarios import RejoinScenarios
 from situation import COMMITTEE_LIMIT, Limits
 from soft_roce import SoftRoceScenarios
 from stopped_scenarios import StoppedScenarios
+from switch_scenarios import SwitchScenarios
 
 
 @dataclass
@@ -49,7 +50,8 @@ class Plan:
 
 
 class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios, RejoinScenarios,
-              FastScenarios, StoppedScenarios, LinkScenarios, SoftRoceScenarios, PathScenarios, RailScenarios):
+              FastScenarios, StoppedScenarios, LinkScenarios, SoftRoceScenarios, PathScenarios, RailScenarios,
+              SwitchScenarios):
     """Draws the job and its load, which a scenario then amends."""
 
     def __init__(self, name, seed, in_lab):
@@ -88,7 +90,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
               *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "stopped_"))),
-              *(name for name in SCENARIOS if name.startswith(("link_", "verbs_", "rail_"))),
+              *(name for name in SCENARIOS if name.startswith(("link_", "verbs_", "rail_", "switched_"))),
               *(name for name in SCENARIOS if name.startswith(("striped_", "relayed_", "claimed_", "bundled_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]
 NEED_A_LAB = set(SCENARIOS[SCENARIOS.index("node_cut_off"):])
