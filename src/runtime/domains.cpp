@@ -14,6 +14,7 @@ namespace {
 
 using Topology = std::unique_ptr<hwloc_topology, void (*)(hwloc_topology_t)>;
 
+// Null if hwloc cannot read it, as when a launcher has left it the file of a newer release.
 Topology load_topology() {
   hwloc_topology_t raw = nullptr;
   if (hwloc_topology_init(&raw) != 0) throw_errno(LC_ERR_RESOURCE, "start hwloc");
@@ -21,7 +22,7 @@ Topology load_topology() {
   // The other ranks may be in control groups of their own.
   hwloc_topology_set_flags(
       raw, HWLOC_TOPOLOGY_FLAG_INCLUDE_DISALLOWED | HWLOC_TOPOLOGY_FLAG_DONT_CHANGE_BINDING);
-  if (hwloc_topology_load(raw) != 0) throw_errno(LC_ERR_RESOURCE, "read this machine's topology");
+  if (hwloc_topology_load(raw) != 0) topology.reset();
   return topology;
 }
 
@@ -38,6 +39,7 @@ hwloc_obj_t smallest_part_with(hwloc_topology_t topology, const cpu_set_t& cpus)
 
 std::vector<uint32_t> find_domains(std::span<const cpu_set_t> cpus_of_ranks) {
   const Topology topology = load_topology();
+  if (!topology) return engine::number_domains(std::vector<uint64_t>(cpus_of_ranks.size()));
   std::vector<hwloc_obj_t> parts;
   for (const cpu_set_t& cpus : cpus_of_ranks) {
     hwloc_obj_t part = smallest_part_with(topology.get(), cpus);

@@ -53,5 +53,11 @@ TEST(Domains, OfVeryManyRanksAreCutUp) {
   EXPECT_EQ(domains_on("package:1 core:256 pu:1", 256), Sizes(4, 64));
 }
 
+TEST(Domains, DoWithoutATopologyThatCannotBeRead) {
+  const lc::testing::ScopedEnvironment environment{{"HWLOC_COMPONENTS", "stop"}};
+  EXPECT_EQ(find_domains(std::vector<cpu_set_t>(32)), std::vector<uint32_t>(32, 0));
+  EXPECT_EQ(find_domains(std::vector<cpu_set_t>(256)).back(), 3U);
+}
+
 }  // namespace
 }  // namespace lc::runtime
