@@ -40,3 +40,16 @@ that does 8-byte allreduces (`--victim-us 100`):
 
 A window that is larger than a switch port's buffer lets a burst stall other nodes, and a small one leaves the link idle. Any static window
 also pays for a grant for every payload.
+
+## With stripes
+
+The pacing job was too short to be divided into stripes until 0ac9a4fa. Then its test failed: the victim's p99 was 74 us with `auto`, against 72 with `2M`. 82609cbf kept the job to one engine, and so hid that.
+
+Four steps give the victim so few sums that its p99 is its worst. So we played more, at 256 ranks:
+
+| engines | 4 steps: seeds of 5 on which `auto` gains a tenth | 30 steps, 8 seeds: the victim's gain | the step's loss |
+|--:|--:|--:|--:|
+| 1 | 5 | 18 to 35% | 0.2 to 2.4% |
+| 3 | 3 | 11 to 26% | 0.5 to 3.0% |
+
+Pacing does shield the victim from stripes, but [less](stripes.md#what-is-left), since each engine paces by itself. Lengthening the test would have made it pass. It keeps its four steps, on one engine as it was written, and the same job with stripes is a marked test.

@@ -89,7 +89,7 @@ def bits(lab):
 
 
 def pacing(lab):
-    """Bursts of other traffic hit links at random. What do the step and a bystander take?"""
+    """Bursts of other traffic hit links at random. With one engine a node, what do the step and a bystander take?"""
     folder = lab.workload("karsvik")
     runs = {window: lab.start(folder, "--pacing", window, "--victim-us", 100, "--warmup", 2,
                               "--piece-bytes", "32K", "--row-nodes", 32, "--engines", 1)

@@ -5,4 +5,5 @@ lc_test(sim
           simulation_test.cpp stack_test.cpp stalls_test.cpp switches_test.cpp values_test.cpp wire_test.cpp
   LINKS lc_net lc_sim)
 target_compile_definitions(sim_test PRIVATE MACHINES="${PROJECT_SOURCE_DIR}/machines")
-lc_program_tests(sim commands_test.py Sim Sweep ThreeFailures)
+lc_program_tests(sim commands_test.py Sim Sweep ThreeFailures OpenBugs)
+set_property(TEST sim.OpenBugs APPEND PROPERTY LABELS open-bugs)

@@ -6,6 +6,7 @@ import sys
 import unittest
 from pathlib import Path
 
+from open_bugs import expected_to_fail, promise
 from programs import LATECOMER, ProgramTest, run
 
 ROOT = Path(__file__).parents[2]
@@ -136,6 +137,19 @@ class ThreeFailures(ProgramTest):
         # So few nodes seldom meet a burst, and pacing then gains only for the victim.
         self.assertLess(pacing["auto"]["mean_step_us"], 1.02 * pacing["2M"]["mean_step_us"])
         self.assertLess(pacing["auto"]["p99_victim_us"], 0.9 * pacing["2M"]["p99_victim_us"])
+
+
+class OpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_pacing_shields_a_victim_from_stripes(self):
+        """The pacing job of ThreeFailures, on as many engines as the library chooses."""
+        folder = self.workload("karsvik", "--ranks", 256, "--steps", 4)
+        paced_us, flooded_us = (
+            self.summary_of(run(LATECOMER, "sim", folder, "--machine", KARSVIK, "--json",
+                                "--engine-costs", "none", "--pacing", window, "--victim-us", 100,
+                                "--warmup", 2, "--piece-bytes", "32K", "--row-nodes", 32))["p99_victim_us"]
+            for window in ("auto", "2M"))
+        promise(paced_us < 0.9 * flooded_us, f"it took {paced_us:.0f} us, against {flooded_us:.0f}")
 
 
 if __name__ == "__main__":
