@@ -32,6 +32,21 @@ class SlowNetwork(unittest.TestCase):
         self.assertEqual(output.count("FAILED"), len(broken), output)
         promise(not broken, broken)
 
+    @expected_to_fail
+    def test_errors_are_on_time_at_400_ms_one_way(self):
+        self.play_at_400_ms((35, 176, 279), "deadline: too late")
+
+    @expected_to_fail
+    def test_a_verdict_names_the_lost_rank_at_400_ms_one_way(self):
+        self.play_at_400_ms((50,), "identity: a lost rank is not blamed")
+
+    def play_at_400_ms(self, seeds, bug):
+        output = "".join(run(BIN.parent / "tests/fault_sim", "--queued", 400, "--first", seed, "--seeds", 1).stdout
+                         for seed in seeds)
+        self.assertEqual(len(re.findall(r"^1 runs", output, re.M)), len(seeds), output)
+        self.assertEqual(output.count("FAILED"), output.count(bug), output)
+        promise(bug not in output, bug)
+
     def play(self, seeds, *which):
         output = run(BIN.parent / "tests/fault_sim", "--queued", 200, *which, "--seeds", seeds,
                      "--most-failures", seeds, "--threads", 4).stdout
