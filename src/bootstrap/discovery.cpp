@@ -203,7 +203,7 @@ net::Rails Discovery::find_addresses(const std::vector<Introduction>& all,
                                              settings.rails, net::kMaxRails));
   }
   const auto beside_first = [&](const Introduction& other) {
-    return other.identity.network == all.front().identity.network;
+    return share_loopback(other.identity, all.front().identity);
   };
   const Routes routes{std::ranges::all_of(all, beside_first), exchange_->place().route_ip,
                       default_route_ip()};

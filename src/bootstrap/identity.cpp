@@ -10,7 +10,9 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/error.hpp"
 #include "base/hash.hpp"
+#include "bootstrap/interface.hpp"
 #include "bootstrap/topology.hpp"
 #include "net/auth.hpp"
 
@@ -22,11 +24,37 @@ uint64_t digest(std::string_view text) {
   return WireReader(hash).get<uint64_t>();
 }
 
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
 // Machines that were restored from one snapshot share a boot id, so the name counts too.
-std::string machine() {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  return boot_id + " " + host_name();
+std::string machine() { return boot_id() + " " + host_name(); }
+
+// Such machines differ in these as well, or they could not reach each other.
+std::string addresses() try {
+  std::string all;
+  for (const Interface& interface : list_interfaces()) all += ip_to_string(interface.ip) + " ";
+  return all;
+} catch (const Error&) {
+  return host_name();  // The choice of an address reports it, when the other ranks can be told.
+}
+
+// A container may have a host name of its own.
+bool are_containers_side_by_side(const Identity& one, const Identity& other) {
+  return one.unnamed == other.unnamed && one.container != other.container;
+}
+
+void disregard_containers_names(std::span<Identity> ranks) {
+  std::unordered_map<uint64_t, const Identity*> firsts;
+  for (Identity& own : ranks) {
+    const Identity& first = *firsts.try_emplace(own.unnamed, &own).first->second;
+    if (!are_containers_side_by_side(first, own)) continue;
+    own.wish = first.wish;
+    own.network = first.network;
+  }
 }
 
 uint64_t namespace_id(const std::string& kind) {
@@ -63,11 +91,18 @@ Identity own_identity(const Settings& settings) {
           .access = digest(access_group()),
           .container = mix(namespace_id("user"), namespace_id("pid")),
           .network = digest(network),
+          .unnamed = digest(fmt::format("{} {} {}named {}", boot_id(), namespace_id("net"),
+                                        addresses(), settings.node)),
           .switches = own_switches(settings, host_name())};
 }
 
+bool share_loopback(const Identity& one, const Identity& other) {
+  return one.network == other.network || are_containers_side_by_side(one, other);
+}
+
 // Between containers, files go through sockets whose names belong to a network namespace.
-Nodes find_nodes(std::span<const Identity> ranks) {
+Nodes find_nodes(std::vector<Identity> ranks) {
+  disregard_containers_names(ranks);
   std::unordered_map<uint64_t, JobRank> first_with_wish;
   std::unordered_set<uint64_t> wishes_across_networks;
   for (JobRank rank = 0; rank < ranks.size(); ++rank) {

@@ -17,10 +17,13 @@ struct Identity {
   // /proc/PID/fd.
   uint64_t container = 0;
   uint64_t network = 0;  // They reach each other over loopback.
+  uint64_t unnamed = 0;  // Their wish and their network would be equal under one host name.
   Switches switches;
 };
 
 Identity own_identity(const Settings& settings);
+
+bool share_loopback(const Identity& one, const Identity& other);
 
 struct Nodes {
   std::vector<uint32_t> node_of;  // By rank. They are numbered in order of their lowest rank.
@@ -28,7 +31,7 @@ struct Nodes {
   std::optional<std::pair<JobRank, JobRank>> kept_apart;
 };
 
-Nodes find_nodes(std::span<const Identity> ranks);
+Nodes find_nodes(std::vector<Identity> ranks);
 
 std::string host_name();
 

@@ -60,6 +60,11 @@ class Containers(ProgramTest):
         some = "sh", "-c", f'[ $RANK = 0 ] || exec {" ".join(ROOTLESS)} "$@"; exec "$@"', "sh"
         self.assertEqual(self.output_of(run_job(4, 1, *some, *PYTHON, SUMS)).count("nodes 1"), 4)
 
+    def test_also_with_a_host_name_each(self):
+        named = *ROOTLESS, "--uts", "sh", "-c", 'hostname "container$RANK" && exec "$@"', "sh"
+        for nodes in 1, 2:
+            self.assertEqual(self.output_of(run_job(4, nodes, *named, *PYTHON, SUMS)).count(f"nodes {nodes}"), 4)
+
     def test_also_when_they_meet_through_mpi(self):
         shim, python = BIN.parent / "lib/liblatecomer-openmpi.so", ("/usr/bin/python3", "-c")
         if not shim.exists() or run(*python, "import mpi4py, numpy").returncode:
