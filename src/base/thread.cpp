@@ -33,11 +33,12 @@ struct SchedulingAttributes {
 
 // The C library takes every thread's copy of these variables out of its stack. OpenMP's
 // threadprivate arrays are among them. Libraries that were opened later need none, but count too.
+// It aligns their offset, their total, its own part and their place in the stack.
 size_t thread_local_bytes() {
   const auto add = [](dl_phdr_info* object, size_t, void* total) {
     for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (segment.p_type == PT_TLS)
-        *static_cast<size_t*>(total) += segment.p_memsz + 2 * segment.p_align;
+        *static_cast<size_t*>(total) += segment.p_memsz + 4 * segment.p_align;
     }
     return 0;
   };

@@ -12,7 +12,11 @@ add_executable(rejoiner rejoiner.cpp)
 target_link_libraries(rejoiner PRIVATE latecomer)
 add_executable(thread_local_data thread_local_data.cpp)
 target_link_libraries(thread_local_data PRIVATE latecomer)
+add_executable(aligned_thread_local_data thread_local_data.cpp)
+target_link_libraries(aligned_thread_local_data PRIVATE latecomer)
+target_compile_definitions(aligned_thread_local_data PRIVATE ALIGNMENT_BYTES=8388608)
 set_target_properties(thread_local_data init_twice meet rejoiner stages without_streams without_first_thread
+                      aligned_thread_local_data
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
@@ -20,7 +24,7 @@ lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezv
                 spare_rule_test.cpp
         LINKS lc_bootstrap lc_hosts lc_test_command)
 add_dependencies(launch_test latecomer latecomer_cli init_twice meet thread_local_data without_streams
-                 without_first_thread)
+                 without_first_thread aligned_thread_local_data)
 target_compile_definitions(launch_test PRIVATE
   LATECOMER_PROGRAM="$<TARGET_FILE:latecomer_cli>"
   LATECOMER_LIBRARY="$<TARGET_FILE:latecomer>"

@@ -242,6 +242,11 @@ TEST(Threads, RunWhateverThreadLocalDataTheProgramHas) {
   EXPECT_EQ(job.wait(), 0) << job.err();
 }
 
+TEST(Threads, RunHoweverThatDataIsAligned) {
+  Command job(kRun + "-n 4 --emulate-nodes 2 " TEST_PROGRAMS "/aligned_thread_local_data");
+  EXPECT_EQ(job.wait(), 0) << job.err();
+}
+
 TEST(Status, FindsAJobWhoseFirstThreadsHaveEnded) {
   const Command job("exec " + kRun +
                     "-n 2 --emulate-nodes 2 " TEST_PROGRAMS "/without_first_thread");

@@ -5,8 +5,11 @@
 #include "latecomer/extension.h"
 
 namespace {
-thread_local std::array<double, 2 << 20> work;
-}
+#ifdef ALIGNMENT_BYTES
+alignas(ALIGNMENT_BYTES)
+#endif
+    thread_local std::array<double, 2 << 20> work;
+}  // namespace
 
 int main() {
   lc_comm* comm = nullptr;
