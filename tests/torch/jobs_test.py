@@ -79,6 +79,21 @@ class Collectives(ProgramTest):
             buffers = list((ctypes.c_void_p * 2).in_dll(spy, "spied_buffers"))
             assert buffers == [own.data_ptr()] * 2, (buffers, own.data_ptr())""")))
 
+    def test_the_flight_recorder_sees_them_and_keeps_no_group(self):
+        self.output_of(run_job(3, 1, "env", "TORCH_FR_BUFFER_SIZE=10", *program("""
+            import gc, pickle, weakref
+            pair = dist.new_group([0, 2], group_desc="pair")
+            dist.all_reduce(torch.ones(3))
+            if rank != 1:
+                dist.broadcast(torch.ones(2), 0, pair)
+                entries = pickle.loads(torch._C._distributed_c10d._dump_fr_trace())["entries"]
+                seen = [(entry["process_group"][1], entry["input_sizes"]) for entry in entries]
+                assert seen == [("default_pg", [[3]]), ("pair", [[2]])], seen
+                dist.destroy_process_group(pair)
+                pair = weakref.ref(pair)
+                gc.collect()
+                assert pair() is None""")))
+
     def test_order_overlaps_and_types(self):
         finished = run_job(3, 2, *PYTHON, HERE / "order_on_every_rank.py")
         self.output_of(finished)

@@ -13,6 +13,7 @@ from ..build_torch import require_built
 require_built()
 
 from ._dispatch import add_dispatch_rules
+from ._flight_recorder import hook_new_groups
 from ._futures import give_callbacks_turns
 from ._group import create
 from ._meeting import watch_gloo_groups
@@ -29,5 +30,6 @@ _register()
 add_store_to_launcher()
 give_callbacks_turns()
 watch_gloo_groups()
+hook_new_groups()
 add_dispatch_rules()
 guard_collectives()

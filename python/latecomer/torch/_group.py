@@ -15,6 +15,7 @@ from torch.distributed import distributed_c10d as c10d
 from .._errors import ArgumentError
 from .._lifetime import Handle
 from . import _backend, _leaving
+from ._flight_recorder import record_while_alive
 from ._futures import origin_in_running_callback
 from ._gates import open_gate
 from ._meeting import Members, meet
@@ -88,6 +89,7 @@ def create(options: Any, own_options: Any) -> Any:
             _leaving.set_world(None)
         return _backend.create(members.rank, members.size, None, Reconfigurer(options, is_default, wanted))
     group = Group(members, _leaving.world(), ranks, wanted)
+    record_while_alive(group, options.group_id)
     if is_default:
         _leaving.set_world(group.comm)
     return group.backend()
