@@ -4,7 +4,7 @@
     benchmarks/modelled.py run [SUITE...]     simulates into benchmarks/results/modelled-SUITE.csv (hours of CPU)
     benchmarks/modelled.py table [SUITE...]   prints the tables from those files
 
-`run rivals targets ideal programs` gives the headline. `steps` has more workloads, with local completion
+`run targets ideal programs` gives the headline. `steps` has more workloads, with local completion
 and the fixed grid with our sums and commit. For a quick look, add `--ranks 1024 --results DIR`.
 """
 
@@ -32,7 +32,7 @@ STEPS = {"karsvik": 20}
 # A step takes ten seconds to simulate, so only these get three seeds and a tuning of their own.
 TARGETS = ("karsvik", "one-late", "calm")
 CONGESTED = ("bursts", "slow-link", "slow-links")
-SEEDS = (231, 232, 233)
+SEEDS = (61401, 61402, 61403)
 TUNING_SEED = 230
 COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
            "exposed_us", "floor_step_us", "p99_victim_us", "plan_piece_bytes", "plan_row_nodes", "wrong")
@@ -45,6 +45,10 @@ def plan(piece_kib, row):
 
 def grid(piece_kib, row):
     return f"--baseline grid {plan(piece_kib, row)}"
+
+
+# In `rivals` these three are within 1% of each other, so each case plays them all and keeps its best.
+BEST_FIXED = (grid(44, 8), grid(64, 8), f"--baseline halving --piece-bytes {64 * KIB}")
 
 
 # A suite yields runs: a case, a side, a seed, and the options of `latecomer workload` and `latecomer sim`.
@@ -71,16 +75,19 @@ def steps(tuned):
                 yield case, side, seed, workload, tuned[case if case in TARGETS else "one-late", side][0]["options"]
 
 
-def targets(tuned):
+def targets():
     """The cases that have a goal."""
-    for case, seed in itertools.product(TARGETS, SEEDS):
-        workload = f"{case} --steps {10 if case in STEPS else 4}"
-        yield case, "library", seed, workload, "-w 12"
-        yield case, "fixed", seed, workload, tuned[case, "fixed"][0]["options"]
-    for case, workload, machine in (("slow-link", "slow-link", ""), ("slow-links", "slow-links", ""),
-                                    ("karsvik, 7 GB/s a core", "karsvik", "core_copy_gbyte=7")):
-        yield case, "library", SEEDS[0], f"{workload} --steps 10", f"-w 12 {machine}"
-        yield case, "fixed", SEEDS[0], f"{workload} --steps 10", f"{tuned['karsvik', 'fixed'][0]['options']} {machine}"
+    runs = [(case, seed, f"{case} --steps {10 if case in STEPS else 4}", "")
+            for case, seed in itertools.product(TARGETS, SEEDS)]
+    others = [("slow-link", "slow-link", ""), ("slow-links", "slow-links", ""),
+              ("karsvik, 7 GB/s a core", "karsvik", "core_copy_gbyte=7"),
+              *((f"karsvik, nodes of {each}", f"karsvik --ranks-per-node {each}", f"ranks_per_node={each}")
+                for each in (64, 128))]
+    runs += [(case, SEEDS[0], f"{workload} --steps 10", machine) for case, workload, machine in others]
+    for case, seed, workload, machine in runs:
+        yield case, "library", seed, workload, f"-w 12 {machine}"
+    for (case, seed, workload, machine), fixed in itertools.product(runs, BEST_FIXED):
+        yield case, "fixed", seed, workload, f"-w 2 {fixed} {machine}"
 
 
 def ideal() -> Iterator[tuple[str, str, int, str, str]]:
@@ -97,14 +104,15 @@ def congestion():
         yield case, "library", SEEDS[0], f"{case} --steps 200", ""
 
 
-def programs(tuned):
+def programs():
     """The README's table: `karsvik` as each kind of program plays it. The rivals get the same calls and buffers."""
     kinds = {"unchanged": "--order blocking --buffers private", "nonblocking": "--buffers private",
              "MPI_Alloc_mem": "--buffers in-place", "ported": "--buffers shared"}
     workload, seed = "karsvik --steps 10", SEEDS[0]
     for case, calls in kinds.items():
         yield case, "library", seed, workload, f"-w 12 {calls}"
-        yield case, "fixed", seed, workload, f"{tuned['karsvik', 'fixed'][0]['options']} {calls}"
+        for fixed in BEST_FIXED:
+            yield case, "fixed", seed, workload, f"-w 2 {fixed} {calls}"
         yield case, "binomial", seed, workload, f"-w 2 --baseline binomial --piece-bytes {64 * KIB} {calls}"
 
 
@@ -215,7 +223,7 @@ def simulate(arguments, case, side, seed, workload, options):
 
 
 def runs_of(arguments, suite):
-    needs_rivals = suite in ("targets", "steps", "programs")
+    needs_rivals = suite == "steps"
     return SUITES[suite](best_by_case(read(arguments, "rivals"))) if needs_rivals else SUITES[suite]()
 
 

@@ -1,15 +1,16 @@
 #!/usr/bin/python3
 """Measures what this machine's cores need to move 4 MiB, and from that the roofline of `compare.py fast`.
 
-The roofline is for private buffers that are summed through shared memory and TCP. With nobody late,
-a rank copies its input in, reads a vector's worth of inputs, and copies the result out. Its node sends
-and receives 2 (N - 1) / N vectors, shared evenly by its cores. After a late rank, its own two copies
-remain, and so does its node's work on one vector. Arithmetic, checks, halo and agreement count as free.
+With nobody late, every rank must read its private input and write its output: two passes through
+memory. Its node sends and receives 2 (N - 1) / N vectors over TCP, shared evenly by its cores. After a
+late rank, all must still write their outputs, and its node must move its input and swap one vector.
+Arithmetic, checks, copies within the cache, the halo and the agreement count as free.
 """
 
 import argparse
 import multiprocessing
 import os
+import select
 import socket
 import statistics
 import time
@@ -21,11 +22,17 @@ VECTOR_BYTES = 4 << 20
 PIECE_BYTES = 256 << 10
 ROUNDS = 41
 
-Work = Callable[[int, np.ndarray, np.ndarray], object]
+Work = Callable[[int, np.ndarray, np.ndarray], float]  # Returns the seconds that count.
+
+
+def seconds_of(action: Callable[[], object]) -> float:
+    start_s = time.perf_counter()
+    action()
+    return time.perf_counter() - start_s
 
 
 def cost_ms(cores: list[int], work: Work) -> float:
-    """The median processor time while all these cores do it. Each has just written its input, as in a step."""
+    """The median time while all these cores do it. Each has just written its input, as in a step."""
     together = multiprocessing.Barrier(len(cores))
     times: multiprocessing.SimpleQueue[float] = multiprocessing.SimpleQueue()
 
@@ -38,9 +45,7 @@ def cost_ms(cores: list[int], work: Work) -> float:
             start_s = (time.monotonic() // 0.02 + 1) * 0.02  # The barrier wakes them one by one.
             while time.monotonic() < start_s:
                 pass
-            before_s = time.thread_time()
-            work(index, source, target)
-            times.put(1000 * (time.thread_time() - before_s))
+            times.put(1000 * work(index, source, target))
 
     for index in range(len(cores)):
         multiprocessing.Process(target=play, args=[index]).start()
@@ -55,11 +60,18 @@ def swap_over_tcp(count: int) -> Work:
     for end in ends:
         end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
-    def swap(index: int, source: np.ndarray, target: np.ndarray) -> None:
-        """From and to one piece that stays in cache."""
+    def swap(index: int, source: np.ndarray, target: np.ndarray) -> float:
+        """From and to one piece that stays in cache. Waiting for the other end does not count."""
+        end, busy_s = ends[index], 0.0
         for _ in range(VECTOR_BYTES // PIECE_BYTES):
-            ends[index].sendall(source.data[:PIECE_BYTES])
-            ends[index].recv_into(target.data, PIECE_BYTES, socket.MSG_WAITALL)
+            busy_s += seconds_of(lambda: end.sendall(source.data[:PIECE_BYTES]))
+            missing = PIECE_BYTES
+            while missing:
+                if select.select([end], [], [], 0)[0]:
+                    start_s = time.perf_counter()
+                    missing -= end.recv_into(target.data, missing)
+                    busy_s += time.perf_counter() - start_s
+        return busy_s
 
     return swap
 
@@ -74,14 +86,14 @@ def main() -> None:
     if len(cores) < options.ranks or options.ranks % 2:
         parser.error("this needs an even number of ranks, and a core for each")
     multiprocessing.set_start_method("fork")
-    copy, alone = (cost_ms(some, lambda _, source, target: np.copyto(target, source)) for some in (cores, cores[:1]))
-    read = cost_ms(cores, lambda _, source, __: source.view(np.uint32).max())
+    copy = cost_ms(cores[:1], lambda _, source, target: seconds_of(lambda: np.copyto(target, source)))
+    read = cost_ms(cores, lambda _, source, __: seconds_of(source.view(np.uint32).max))
     tcp = cost_ms(cores, swap_over_tcp(len(cores)))
-    print(f"ms for 4 MiB: copy {copy:.2f}, on one core alone {alone:.2f}; read {read:.2f}; send and receive {tcp:.2f}")
+    print(f"ms for 4 MiB: a pass {read:.2f}; to send and receive {tcp:.2f}; a copy by one core alone {copy:.2f}")
     for nodes in options.nodes:
         each = options.ranks / nodes
-        calm = 2 * copy + read + 2 * (nodes - 1) / nodes * tcp / each
-        late = max(alone + copy, copy + (alone + read + (nodes > 1) * tcp) / each, calm - options.late_ms)
+        calm = 2 * read + 2 * (nodes - 1) / nodes * tcp / each
+        late = max(2 * copy, read + (copy + (nodes > 1) * tcp) / each, calm - options.late_ms)
         print(f"{nodes} nodes: {calm:.2f} ms with nobody late, {late:.2f} with one")
 
 
