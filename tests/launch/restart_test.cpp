@@ -8,10 +8,11 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::Not;
 
+// Each waits for the other's last start, since none is restarted once a rank has finished.
 TEST(Restarts, EachRankHasItsOwnAndKeepsItsLabel) {
-  Command job(kRun +
-              "-n 2 --max-restarts 2 -- sh -c 'echo $LATECOMER_RESTART_COUNT; "
-              "[ $LATECOMER_RESTART_COUNT = 2 ] || kill -9 $$'");
+  Command job("f=$(mktemp); " + kRun + R"(-n 2 --max-restarts 2 -- sh -c '
+      echo $LATECOMER_RESTART_COUNT; [ $LATECOMER_RESTART_COUNT = 2 ] || kill -9 $$
+      echo >> $0; until [ $(wc -l < $0) = 2 ]; do sleep 0.01; done' $f; code=$?; rm $f; exit $code)");
   EXPECT_EQ(job.wait(), 0) << job.err();
   EXPECT_THAT(job.lines(), ::testing::IsSupersetOf({"0", "1", "2", "[1] 0", "[1] 1", "[1] 2"}));
 }
