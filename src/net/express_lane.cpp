@@ -42,11 +42,11 @@ bool ExpressLane::fits_packet(ByteView head, size_t packet_bytes) {
 bool ExpressLane::send_and_keep_copy(Time now, JobRank to, Rail rail, ByteView head) {
   const std::optional<DatagramCopies::Header> header = copies_.keep(now, to, head);
   if (!header) return false;
-  numbered_packet_.clear();
-  WireWriter out(numbered_packet_);
+  own_packet_.clear();
+  WireWriter out(own_packet_);
   out.put(kNumbered, *header);
   out.put_raw(head);
-  socket_.send(to, numbered_packet_, rail);
+  socket_.send(to, own_packet_, rail);
   return true;
 }
 
@@ -120,10 +120,10 @@ void ExpressLane::try_rail(JobRank to, Rail rail, Time now, size_t bytes) {
 }
 
 void ExpressLane::send_on_rail(JobRank to, Rail rail, uint32_t kind, Time sent_at, size_t size) {
-  Bytes bytes;
-  WireWriter(bytes).put(kind, sent_at, rail);
-  bytes.resize(size);
-  socket_.send(to, bytes, rail);
+  own_packet_.clear();
+  WireWriter(own_packet_).put(kind, sent_at, rail);
+  own_packet_.resize(size);
+  socket_.send(to, own_packet_, rail);
 }
 
 void ExpressLane::ask_for_receipt(ChannelId channel, Time now) {
@@ -131,16 +131,16 @@ void ExpressLane::ask_for_receipt(ChannelId channel, Time now) {
 }
 
 void ExpressLane::send_receipt(ChannelId channel, uint32_t kind, Time asked_at, Receipt receipt) {
-  Bytes bytes;
-  WireWriter(bytes).put(kind, asked_at, static_cast<uint8_t>(channel.lane), receipt);
-  socket_.send(channel.peer, bytes);
+  own_packet_.clear();
+  WireWriter(own_packet_).put(kind, asked_at, static_cast<uint8_t>(channel.lane), receipt);
+  socket_.send(channel.peer, own_packet_);
 }
 
 void ExpressLane::send_probe(JobRank to, uint32_t kind, Time pinged_at, size_t least_bytes) {
-  Bytes bytes;
-  WireWriter(bytes).put(kind, pinged_at);
-  bytes.resize(std::max(bytes.size(), least_bytes));
-  socket_.send(to, bytes);
+  own_packet_.clear();
+  WireWriter(own_packet_).put(kind, pinged_at);
+  own_packet_.resize(std::max(own_packet_.size(), least_bytes));
+  socket_.send(to, own_packet_);
 }
 
 }  // namespace lc::net

@@ -61,7 +61,7 @@ class ExpressLane {
   std::vector<Packet> packets_;  // Those not in use keep their memory for the next time.
   size_t packets_used_ = 0;
   DatagramCopies copies_;
-  Bytes numbered_packet_;
+  Bytes own_packet_;  // For whatever shares none, and is sent at once.
 };
 
 }  // namespace lc::net

@@ -75,7 +75,7 @@ SendThrottle::Mark SendThrottle::mark(Time now, const Sample& sample) {
     newest = marks_.back();
   newest.sent_bytes = sent_bytes;
   marks_.push_back(newest);
-  while (!marks_.empty() && marks_.front().sent_bytes <= delivered_bytes_) marks_.pop_front();
+  std::erase_if(marks_, [&](const Mark& each) { return each.sent_bytes <= delivered_bytes_; });
   return oldest;
 }
 

@@ -11,8 +11,8 @@
 //
 // A healthy connection never gets a limit.
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/types.hpp"
 
@@ -50,7 +50,7 @@ class SendThrottle {
 
   uint32_t delivered_packets_ = 0;
   uint64_t delivered_bytes_ = 0;
-  std::deque<Mark> marks_;      // Of what is in flight, oldest first.
+  std::vector<Mark> marks_;     // Of what is in flight, oldest first.
   uint32_t queue_samples_ = 0;  // In a row.
   std::optional<uint64_t> limit_;
   Time cut_shows_from_{};  // In what is sent from then on.

@@ -9,8 +9,9 @@
 namespace lc::protocol {
 
 namespace {
-// So many different operations may take turns, and each find its schedule again.
-constexpr size_t kOperationsKept = 12;
+// So many different operations may take turns, and each find its schedule again. On busy cores
+// one call alone has about 20 plans: see journal/bugs/steady-step-allocated.md.
+constexpr size_t kOperationsKept = 32;
 }  // namespace
 
 Participant::Active& Participant::add_active(Seq seq, const Operation& operation) {
@@ -20,9 +21,9 @@ Participant::Active& Participant::add_active(Seq seq, const Operation& operation
 }
 
 std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Operation& operation) {
-  auto kept =
-      std::ranges::find(retired_.rbegin(), retired_.rend(), operation,
-                        [](const auto& some) -> auto& { return some->context.operation(); });
+  auto kept = std::ranges::find(
+      retired_.rbegin(), retired_.rend(), operation,
+      [](const auto& some) -> auto& { return some->context.operation(); });
   const bool is_same = kept != retired_.rend();
   if (!is_same && retired_.size() < kOperationsKept) {
     return std::make_unique<Active>(

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "net/stall_clock.hpp"
 
 namespace lc::net {

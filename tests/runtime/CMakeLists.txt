@@ -179,12 +179,13 @@ if(NOT LATECOMER_SANITIZE)
   set_target_properties(steady_step_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(steady_step_test PRIVATE latecomer lc_base lc_test_support GTest::gmock GTest::gtest_main)
   set(program steady_step_test)
-  job_test(steady_step_one_node 4 1 "*")
-  job_test(steady_step_tcp 4 2 "*")
-  job_test(steady_step_lone_ranks 4 4 "*")
+  job_test(steady_step_one_node 4 1 "-FixedPlans.*")
+  job_test(steady_step_tcp 4 2 "-FixedPlans.*")
+  job_test(steady_step_lone_ranks 4 4 "-FixedPlans.*")
+  job_test(steady_step_fixed_plans 2 2 "FixedPlans.*" LATECOMER_PIECE_BYTES=262144 LATECOMER_TREE_RADIX=2)
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
-    job_test(steady_step_libfabric 4 2 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768)
-    job_test(steady_step_stripes 4 2 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
+    job_test(steady_step_libfabric 4 2 "-FixedPlans.*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768)
+    job_test(steady_step_stripes 4 2 "-FixedPlans.*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
              LATECOMER_ENGINES=2)
   endif()
 

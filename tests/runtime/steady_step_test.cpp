@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstring>
 #include <map>
+#include <thread>
 
 #include "runtime/job.hpp"
 
@@ -136,6 +137,31 @@ TEST_F(SteadyStep, OfOneBlockingSumAllocatesNothing) {
   double total = 0;
   expect_no_allocations([&] { lc_allreduce(comm.get(), &own, &total, 1, LC_FLOAT64, LC_SUM); });
   EXPECT_EQ(total, sum_of(size, 0));
+}
+
+// Their job is given the pieces' size and the tree's radix, so that timing chooses neither.
+using FixedPlans = SteadyStep;
+
+TEST_F(FixedPlans, TwoDozenInTurnAllocateNothing) {
+  constexpr size_t kLengths = 24;
+  constexpr size_t kShortest = 8 * 1024;
+  const std::vector<double> in = input_of(rank, kShortest + kLengths);
+  std::vector<double> out(in.size());
+  size_t steps = 0;
+  expect_no_allocations([&] {
+    const size_t count = kShortest + steps++ % kLengths;
+    EXPECT_EQ(lc_allreduce(comm.get(), in.data(), out.data(), count, LC_FLOAT64, LC_SUM), LC_OK);
+  });
+}
+
+// The engine checks its connections by the clock.
+TEST_F(FixedPlans, SlowStepsAllocateNothing) {
+  const std::vector<double> in = input_of(rank, kVector);
+  std::vector<double> out(kVector);
+  expect_no_allocations([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(30));
+    EXPECT_EQ(lc_allreduce(comm.get(), in.data(), out.data(), kVector, LC_FLOAT64, LC_SUM), LC_OK);
+  });
 }
 
 }  // namespace
