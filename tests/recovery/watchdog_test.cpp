@@ -29,7 +29,7 @@ class Job {
     std::vector<std::shared_future<Outcome>> outcomes;
   };
 
-  explicit Job(const std::vector<uint32_t>& node_of)
+  explicit Job(const std::vector<uint32_t>& node_of, const Settings& settings = {})
       : layout_(std::make_shared<protocol::Layout>(node_of)), members_(node_of.size()) {
     std::iota(members_.begin(), members_.end(), 0);
     bootstrap::Roster roster;
@@ -40,7 +40,7 @@ class Job {
     for (const JobRank rank : members_) {
       roster.self = rank;
       dogs_.push_back(
-          std::make_unique<Watchdog>(rosters_.emplace_back(roster), sockets_[rank], Settings{}));
+          std::make_unique<Watchdog>(rosters_.emplace_back(roster), sockets_[rank], settings));
     }
   }
 
@@ -193,6 +193,15 @@ TEST(Watchdog, RoundsFallIntoStepThoughTheyBeganApart) {
     closest = apart();
   }
   EXPECT_LE(closest, 5ms);
+}
+
+TEST(Watchdog, ReportsALossUnderTheShortestTimeout) {
+  Job job({0, 1}, {.timeout = 1ns});
+  job.exit(1);
+  Job::Comm& comm = job.make_comm();
+  job.watch(comm, 0);
+  ASSERT_EQ(comm.outcomes[0].wait_for(30s), std::future_status::ready);
+  EXPECT_EQ(comm.outcomes[0].get().last_success, 0);
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ inline constexpr size_t kMostDatagramsAtOnce = 64;
 // the values for the default of 2 s. Safety depends on none of them.
 struct Timing {
   explicit Timing(Duration timeout, Duration startup_timeout, Duration setup = Duration(0))
-      : unit(timeout / 2000),
+      : unit(std::max(timeout / 2000, Duration(1))),
         path_setup(setup),
         startup_silence(std::max(startup_timeout, silence)) {}
 
