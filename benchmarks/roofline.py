@@ -92,7 +92,7 @@ def main() -> None:
     print(f"ms for 4 MiB: a pass {read:.2f}; to send and receive {tcp:.2f}; a copy by one core alone {copy:.2f}")
     for nodes in options.nodes:
         each = options.ranks / nodes
-        calm = 2 * read + 2 * (nodes - 1) / nodes * tcp / each
+        calm = 2 * max(read, copy) + 2 * (nodes - 1) / nodes * tcp / each
         late = max(2 * copy, read + (copy + (nodes > 1) * tcp) / each, calm - options.late_ms)
         print(f"{nodes} nodes: {calm:.2f} ms with nobody late, {late:.2f} with one")
 
