@@ -9,7 +9,8 @@ from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 ROOTLESS = "unshare", "--map-root-user"
 # The shell stays, because the first process of a namespace cannot signal itself.
-OWN_PROCESSES = *ROOTLESS, "--pid", "--kill-child", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"
+PROCESS_NAMESPACE = "--pid", "--kill-child", "--mount-proc", "sh", "-c", '"$@"; exit $?', "sh"
+OWN_PROCESSES = *ROOTLESS, *PROCESS_NAMESPACE
 MEET = BIN.parent / "tests/meet"
 PYTHON = "env", f"PYTHONPATH={BIN.parent / 'python'}", sys.executable, "-B", "-c"
 SUMS = """
@@ -69,10 +70,11 @@ class Containers(ProgramTest):
         shim, python = BIN.parent / "lib/liblatecomer-openmpi.so", ("/usr/bin/python3", "-c")
         if not shim.exists() or run(*python, "import mpi4py, numpy").returncode:
             self.skipTest("needs Open MPI and mpi4py")
-        # Open MPI 4's own shared memory crashes between these containers.
+        # Open MPI 4's own shared memory crashes between these containers, and PMIx refuses a user with another id.
         finished = run("mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "-n", 2, "--mca", "pml", "ob1",
                        "--mca", "btl", "self,tcp", "--mca", "btl_tcp_if_include", "lo",
-                       *OWN_PROCESSES, "env", f"LD_PRELOAD={shim}", *python, SUM_BY_MPI)
+                       "unshare", "--map-current-user", *PROCESS_NAMESPACE,
+                       "env", f"LD_PRELOAD={shim}", *python, SUM_BY_MPI)
         self.assertEqual(self.output_of(finished).count("[2.]"), 2)
         self.assertNotIn("latecomer:", finished.stderr)
 
