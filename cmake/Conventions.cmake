@@ -116,7 +116,7 @@ function(lc_program_tests label file)
                   PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support)
   foreach(class ${ARG_UNPARSED_ARGUMENTS})
     add_test(NAME ${label}.${class}
-             COMMAND ${python} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${class})
+             COMMAND ${python} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} --verbose ${class})  # Says why it skips.
     set_tests_properties(${label}.${class} PROPERTIES ENVIRONMENT "${environment}" LABELS ${label}
                          TIMEOUT 600 PROCESSORS 4 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
   endforeach()
