@@ -91,11 +91,22 @@ TcpConnector::Dial::~Dial() {
 void TcpConnector::dial(Route route) {
   drop_superseded_dials(route);
   const Rail best = client_.rail_for({route.via, route.channel.lane});
-  const int error = dial_on(route, best);
+  const RailSet passed_over = take_rails_to_pass_over(route);
+  const int error = passed_over[best] ? 0 : dial_on(route, best, passed_over);
   for (const Rail rail : rails_.own()) {
-    if (rail != best && rails_.reaches(route.via, rail)) dial_on(route, rail);
+    if (rail != best && !passed_over[rail] && rails_.reaches(route.via, rail))
+      dial_on(route, rail, passed_over);
   }
-  if (error != 0) report_failure(route, best, error, std::generic_category().message(error));
+  if (error != 0 && passed_over.none())
+    report_failure(route, best, error, std::generic_category().message(error));
+}
+
+TcpConnector::RailSet TcpConnector::take_rails_to_pass_over(Route route) {
+  if (route.relayed()) return {};
+  const auto entry = unwelcomed_.extract(route.channel.packed());
+  const RailSet failed = entry ? entry.mapped() : RailSet();
+  const auto is_left = [&](Rail rail) { return !failed[rail] && rails_.reaches(route.via, rail); };
+  return std::ranges::any_of(rails_.own(), is_left) ? failed : RailSet();
 }
 
 void TcpConnector::move(ChannelId channel) {
@@ -106,7 +117,7 @@ void TcpConnector::move(ChannelId channel) {
 }
 
 // Returns an errno if it has failed at once.
-int TcpConnector::dial_on(Route route, Rail rail) {
+int TcpConnector::dial_on(Route route, Rail rail, RailSet passed_over) {
   Connecting connecting = connect(route.via, rail);
   if (connecting.error != 0) return connecting.error;
   limit_silence(connecting.socket.get(), dead_path_timeout_);
@@ -114,6 +125,7 @@ int TcpConnector::dial_on(Route route, Rail rail) {
   Dial& dial = dials_[tag];
   dial.route = route;
   dial.rail = rail;
+  dial.passed_over = passed_over;
   dial.awaits_relay = route.relayed();
   // The acceptor speaks first, so input signals success as well as failure.
   dial.socket.emplace(poller_, std::move(connecting.socket), tag);
@@ -214,6 +226,8 @@ void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
   const bool from_other_end = dial.awaits_relay || !dial.route.relayed();
   if (from_other_end && !has_sound_window_scales(dial.socket->get(), challenge))
     return fail_dial(tag, 0, "something on the way damages TCP's window scale option");
+  if (rails_.are_several() && !dial.route.relayed())
+    unwelcomed_[dial.route.channel.packed()] = RailSet(dial.passed_over).set(dial.rail);
   dial.received.clear();
   // If this fails, so does the next read.
   write_message(dial.socket->get(), *hello);
@@ -226,8 +240,9 @@ void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
 void TcpConnector::fail_dial(uint64_t tag, int error, const std::string& why) {
   const Route route = dials_.at(tag).route;
   const Rail rail = dials_.at(tag).rail;
+  const bool tried_all = dials_.at(tag).passed_over.none();
   dials_.erase(tag);
-  report_failure(route, rail, error, why);
+  if (tried_all) report_failure(route, rail, error, why);
 }
 
 // A dial has failed only when it has on every rail.
@@ -305,6 +320,7 @@ bool TcpConnector::answer_hello(uint64_t tag, Caller& caller) {
 
 void TcpConnector::settle(Route route, Fd socket) {
   cancel(route.channel);
+  unwelcomed_.erase(route.channel.packed());
   settled_[route.channel.packed()] = last_tag_;
   client_.on_connected(route, std::move(socket));
 }

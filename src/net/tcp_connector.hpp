@@ -14,6 +14,7 @@
 // bounded in number instead: the oldest unproven caller makes room for a new one. If that was a
 // rank of the job, it dials again.
 
+#include <bitset>
 #include <map>
 #include <unordered_map>
 #include <unordered_set>
@@ -60,7 +61,8 @@ class TcpConnector {
   Connecting connect(JobRank peer, Rail rail);
 
   // Takes the place of an unfinished handshake on the same route. A few earlier SYNs may still be
-  // answered. It goes on every rail, and the first to bring a challenge is kept.
+  // answered. It goes on every rail, and the first to bring a challenge is kept. If that
+  // handshake does not succeed, the next dial passes its rail over: it might win every time.
   void dial(Route route);
   // Dials directly, and only on the best rail. Does nothing while a handshake is under way.
   void move(ChannelId channel);
@@ -79,10 +81,13 @@ class TcpConnector {
   void tick() { set_accepting(true); }
 
  private:
+  using RailSet = std::bitset<kMaxRails>;
+
   // A connection that we are making.
   struct Dial {
     Route route;
     Rail rail = 0;
+    RailSet passed_over;
     std::optional<PolledSocket> socket;
     Bytes received;
     bool awaits_relay = false;   // The handshake is still the one with the relay.
@@ -99,7 +104,8 @@ class TcpConnector {
   };
 
   std::vector<uint64_t> dials_with_hello(ChannelId channel) const;
-  int dial_on(Route route, Rail rail);
+  RailSet take_rails_to_pass_over(Route route);
+  int dial_on(Route route, Rail rail, RailSet passed_over = {});
   void report_failure(Route route, Rail rail, int error, const std::string& why);
   void drop_superseded_dials(Route route);
   void advance_dial(uint64_t tag);
@@ -129,7 +135,8 @@ class TcpConnector {
   std::map<uint64_t, Dial> dials_;      // By tag.
   std::map<uint64_t, Caller> callers_;  // By tag, and so oldest first.
   uint64_t last_tag_ = kMaxRails;
-  std::unordered_map<uint64_t, uint64_t> settled_;  // By packed channel: `last_tag_` at the time.
+  std::unordered_map<uint64_t, uint64_t> settled_;    // By packed channel: `last_tag_` at the time.
+  std::unordered_map<uint64_t, RailSet> unwelcomed_;  // By packed channel, until its next dial.
   std::unordered_set<JobRank> given_up_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "net/firewall_fixture.hpp"
+#include "net/handshake.hpp"
 
 namespace lc::net {
 namespace {
@@ -22,6 +23,16 @@ class OnTwoRails : public FirewallFixture {
     FirewallFixture::start();
   }
   static std::string on(Rail rail) { return fmt::format("input ip daddr 127.0.{}.0/24", rail); }
+  // Of TCP's packets, all that are longer than a challenge.
+  static std::string hellos_on(Rail rail) {
+    constexpr size_t kHeaderBytes = 52;
+    static_assert(sizeof(Hello) > sizeof(Challenge));
+    return fmt::format("{} ip protocol tcp meta length gt {}", on(rail),
+                       kHeaderBytes + sizeof(Challenge));
+  }
+  static void damage(const std::string& rule) {
+    ASSERT_TRUE(shell("nft add rule cut " + rule + " @th,400,32 set 0x55555555"));
+  }
 
   // Pieces and short frames go both ways. `meanwhile` comes when some have arrived.
   void exchange(const std::function<void()>& meanwhile = [] {}) {
@@ -38,6 +49,13 @@ class OnTwoRails : public FirewallFixture {
     EXPECT_TRUE(bodies_last(std::exchange(b->frames, {})) == bodies_last(sent[0]));
     EXPECT_TRUE(bodies_last(std::exchange(a->frames, {})) == bodies_last(sent[1]));
     EXPECT_TRUE(a->losses.empty() && b->losses.empty());
+  }
+
+  // No piece is timed meanwhile, so nothing else shows which rail is at fault.
+  void send_short_frame() {
+    a->transport->send(1, Lane::kControl, pattern(8, 0), {});
+    ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !a->losses.empty(); }));
+    EXPECT_TRUE(std::exchange(b->frames, {}) == std::vector({Frame{0, pattern(8, 0)}}));
   }
 
   // Whether, sooner or later, TCP carries a third of an exchange on each rail.
@@ -90,6 +108,30 @@ TEST_P(OnTwoRails, OneThatIsDeadAtFirstIsUsedLater) {
   exchange();
   heal();
   EXPECT_TRUE(both_come_into_use());
+}
+
+TEST_P(OnTwoRails, TheQuickerMayDamageEveryHandshake) {
+  start();
+  damage(hellos_on(0));
+  send_short_frame();
+  exchange();
+  heal();
+  EXPECT_TRUE(both_come_into_use());
+}
+
+TEST_P(OnTwoRails, TheQuickerMayLoseEveryHello) {
+  start();
+  drop(hellos_on(0));
+  send_short_frame();
+  exchange();
+}
+
+TEST_P(OnTwoRails, AFirewallOnOneIsNoExitIfAHandshakeFailsOnTheOther) {
+  start();
+  ASSERT_TRUE(shell("nft add rule cut " + on(0) + " ip protocol != icmp reject"));
+  damage(hellos_on(1) + " limit rate 1/hour burst 3 packets");
+  send_short_frame();
+  exchange();
 }
 
 TEST_P(OnTwoRails, APeerMayLackTheSecond) {
