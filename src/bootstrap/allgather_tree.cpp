@@ -33,14 +33,14 @@ AllgatherTree::~AllgatherTree() {
   });
 }
 
-void AllgatherTree::Peer::send(const std::shared_ptr<const Message>& message) {
+void AllgatherTree::Peer::send(const std::shared_ptr<const Bytes>& encoded) {
   if (mender) {
     mender->hurry();
   } else {
-    link.send(*message);
+    link.send_encoded(*encoded);
   }
   if (!ends) return;
-  unconfirmed.push_back(message);
+  unconfirmed.push_back(encoded);
   ++ends->sent;
 }
 
@@ -124,7 +124,8 @@ void AllgatherTree::end_mending(int fd) {
   if (!mended || missed > peer.unconfirmed.size())
     return fail(fmt::format("a connection of {} was reset, and could not be made again", self_));
   peer.link = std::move(mended->link);
-  for (const auto& message : std::span(peer.unconfirmed).last(missed)) peer.link.send(*message);
+  for (const auto& message : std::span(peer.unconfirmed).last(missed))
+    peer.link.send_encoded(*message);
   entry.key() = peer.link.fd();
   watcher_.watch(entry.key());  // A new socket is writable, so it is listened to next.
   peers_.insert(std::move(entry));
@@ -192,11 +193,13 @@ void AllgatherTree::end_round(Table table) {
   in_round_ = false;
   finished_ = in_last_round_;
   table_due_ = monotonic_now() + kTableTimeout;
-  const auto message = std::make_shared<Message>(std::move(table));
+  std::shared_ptr<const Bytes> encoded;  // Once, for a launcher may have hundreds of leaves.
   for (auto& [fd, peer] : peers_) {
-    if (std::exchange(peer.waiting, false)) peer.send(message);
+    if (!std::exchange(peer.waiting, false)) continue;
+    if (!encoded) encoded = std::make_shared<const Bytes>(to_bytes(Message(table)));
+    peer.send(encoded);
   }
-  if (std::exchange(waiting_, false)) table_ = std::get<Table>(*message);
+  if (std::exchange(waiting_, false)) table_ = std::move(table);
 }
 
 void AllgatherTree::give_up() {

@@ -72,10 +72,10 @@ class AllgatherTree {
     std::optional<Mender::Ends> ends;  // If it is to be mended.
     std::unique_ptr<Mender> mender;
     // What it may not have got yet, if it is to be mended. Children share a table.
-    std::vector<std::shared_ptr<const Message>> unconfirmed;
+    std::vector<std::shared_ptr<const Bytes>> unconfirmed;
 
-    void send(const std::shared_ptr<const Message>& message);
-    void send(const Message& message) { send(std::make_shared<const Message>(message)); }
+    void send(const std::shared_ptr<const Bytes>& encoded);
+    void send(const Message& message) { send(std::make_shared<const Bytes>(to_bytes(message))); }
   };
 
   void add(Link link, Kind kind);

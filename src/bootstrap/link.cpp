@@ -36,9 +36,11 @@ bool Link::await_greeting(Time deadline) {
   return cipher_->greeted();
 }
 
-void Link::send(const Message& message) {
-  const Bytes plain = to_bytes(message);
-  send_frame(cipher_ ? cipher_->seal(plain) : plain);
+void Link::send(const Message& message) { send_encoded(to_bytes(message)); }
+
+void Link::send_encoded(ByteView message) {
+  if (cipher_) return send_frame(cipher_->seal(message));
+  send_frame(message);
 }
 
 void Link::send_frame(ByteView frame) {

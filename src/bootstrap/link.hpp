@@ -37,6 +37,7 @@ class Link {
   // A caller must wait for this before it sends.
   bool await_greeting(Time deadline);
   void send(const Message& message);
+  void send_encoded(ByteView message);
   // Also writes what `send` could not.
   std::optional<Message> receive();
   // Nothing if the link ends or the deadline passes.
