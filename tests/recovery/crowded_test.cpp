@@ -12,11 +12,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint32_t kNodes = 64;
-constexpr uint32_t kRanksPerNode = 32;
 // At each end, as measured on a tunnel between virtual machines.
 constexpr Duration kDatagramCost = 100us;
 
+template <uint32_t kNodes = 64, uint32_t kRanksPerNode = 32>
 class CrowdedJob {
  public:
   CrowdedJob() : members_(size_t{kNodes} * kRanksPerNode) {
@@ -43,6 +42,19 @@ class CrowdedJob {
     const auto busy = [&](const Core& core) { return core.free_at > now_ + 10ms; };
     while (informed_ + 1 < members_.size() || std::ranges::any_of(cores_, busy)) step();
     return now_ - start;
+  }
+
+  // On the node where most ranks have posted.
+  uint32_t most_posters() {
+    uint32_t most = 0;
+    for (NodeMemory& memory : memories_) {
+      const RecoveryBoard board(memory.board(), kRanksPerNode, members_.size(), 0);
+      uint32_t posters = 0;
+      for (uint32_t index = 0; index < kRanksPerNode; ++index)
+        posters += board.version(index) > 0 ? 1 : 0;
+      most = std::max(most, posters);
+    }
+    return most;
   }
 
  private:
@@ -105,6 +117,15 @@ class CrowdedJob {
 TEST(Crowded, AKilledRankIsKnownToAllInTime) { EXPECT_LT(CrowdedJob().lose(1000, true), 300ms); }
 
 TEST(Crowded, APausedRankIsKnownToAllInTime) { EXPECT_LT(CrowdedJob().lose(1000, false), 1100ms); }
+
+// All of a node's ranks read each post.
+TEST(Crowded, FewRanksOfANodePostOnItsBoard) {
+  for (const bool connection_breaks : {true, false}) {
+    CrowdedJob<16, 256> job;
+    job.lose(1000, connection_breaks);
+    EXPECT_LE(job.most_posters(), 64U);
+  }
+}
 
 }  // namespace
 }  // namespace lc::protocol::recovery

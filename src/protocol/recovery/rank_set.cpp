@@ -1,6 +1,7 @@
 #include "protocol/recovery/rank_set.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.hpp"
@@ -124,8 +125,13 @@ Bytes RankSet::as_bitmap() const {
 }
 
 void RankSet::append_bitmap(ByteView bitmap) {
-  for (Rank rank = 0; rank < 8 * bitmap.size(); ++rank) {
-    if (std::to_integer<int>(bitmap[rank / 8] >> rank % 8) % 2 != 0) append({rank, rank + 1});
+  for (Rank base = 0; base < 8 * bitmap.size(); base += 8) {
+    for (auto bits = std::to_integer<uint32_t>(bitmap[base / 8]); bits != 0;) {
+      const uint32_t first = std::countr_zero(bits);
+      const uint32_t end = first + std::countr_one(bits >> first);
+      append({base + first, base + end});
+      bits = bits >> end << end;
+    }
   }
 }
 

@@ -215,39 +215,60 @@ void Recovery::learn(bool learned) {
 // Ends with a pass over the board that began after all of `known_` was on it, and found nothing
 // new.
 void Recovery::pool_with_node() {
-  if (unposted_) {
-    first_to_know_ |= known_.conclusive() && !end_is_on_board();
-    board_.post(encode(known_));
-    unposted_ = false;
-    const uint32_t self = member_.layout->local_index(member_.self);
-    versions_read_[self] = board_.version(self);
-  }
+  read_board();
+  if (!unposted_) return;
+  post_news();
+  read_board();
+}
+
+void Recovery::read_board() {
+  read_answers();  // First, since what was posted before an answer must be known with it.
   Bytes posted;
   for (bool quiet = false; !std::exchange(quiet, true);) {
     for (uint32_t index = 0; index < versions_read_.size(); ++index) {
       if (board_.version(index) == versions_read_[index]) continue;
       const uint64_t version = board_.read(index, posted);
       const std::optional<RecoveryState> theirs = from_bytes<RecoveryState>(posted);
-      const bool learned = theirs && known_.merge(*theirs, place(member_.self));
+      if (theirs && learn_from_board(*theirs)) quiet = false;
       versions_read_[index] = version;
-      if (!learned) continue;
-      ++version_;
-      quiet = false;
     }
   }
 }
 
-// Whether another local rank knows the outcome already. If every rank told all links, two
-// oversubscribed nodes would flood each other.
-bool Recovery::end_is_on_board() const {
-  Bytes posted;
+void Recovery::read_answers() {
+  const uint32_t first_place = place(member_.local_ranks().front());
+  RecoveryState answers;
   for (uint32_t index = 0; index < versions_read_.size(); ++index) {
-    if (board_.version(index) == 0) continue;
-    board_.read(index, posted);
-    const std::optional<RecoveryState> theirs = from_bytes<RecoveryState>(posted);
-    if (theirs && theirs->conclusive()) return true;
+    if (board_.has_answered(index)) answers.present.insert(first_place + index);
   }
-  return false;
+  if (answers.present.size() > answers_read_) learn_from_board(answers);
+  answers_read_ = answers.present.size();
+}
+
+bool Recovery::learn_from_board(const RecoveryState& state) {
+  const bool learned = known_.merge(state, place(member_.self));
+  version_ += learned ? 1 : 0;
+  on_board_.merge(state, place(member_.self));
+  return learned;
+}
+
+// Each of the node's ranks reads every post. So if each also posted, the work would grow with the
+// square of their number.
+void Recovery::post_news() {
+  // If every rank told all links of the outcome, two oversubscribed nodes would flood each other.
+  first_to_know_ |= known_.conclusive() && !on_board_.conclusive();
+  const uint32_t own_place = place(member_.self);
+  const bool has_answered = known_.present.contains(own_place);
+  if (has_answered) on_board_.answer(own_place, own_place);
+  const Bytes bytes = encode(known_);  // Nothing may throw between the merge and the post.
+  if (on_board_.merge(known_, own_place)) {
+    board_.post(bytes);
+    const uint32_t self = member_.layout->local_index(member_.self);
+    versions_read_[self] = board_.version(self);
+  }
+  board_.mark_awake();
+  if (has_answered) board_.mark_answered();
+  unposted_ = false;
 }
 
 // A rank answers the roll call only after hearing from a majority, so one that can send but not

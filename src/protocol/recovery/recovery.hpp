@@ -74,7 +74,10 @@ class Recovery {
   Time take_steps(Time now);
   void learn(bool learned);
   void pool_with_node();
-  bool end_is_on_board() const;
+  void read_board();
+  void read_answers();
+  bool learn_from_board(const RecoveryState& state);
+  void post_news();
   bool sign();
   void return_accusations();
   void hold_or_watch_lease(Time now);
@@ -99,6 +102,8 @@ class Recovery {
   uint64_t version_ = 1;                 // Rises whenever `known_` changes.
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.
+  uint32_t answers_read_ = 0;
+  RecoveryState on_board_;  // All that this rank has read there, or put there.
   RankSet awaiting_reply_;
   // From answering the roll call: they have not joined yet, have no core, or are behind a queue.
   RankSet excused_;

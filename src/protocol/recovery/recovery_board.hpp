@@ -34,6 +34,13 @@ class RecoveryBoard {
   void mark_withdrawn(uint32_t index, bool withdrawn = true) { slot(index).withdrawn = withdrawn; }
   bool has_withdrawn(uint32_t index) const { return slot(index).withdrawn; }
 
+  // What every rank has to say, and so says without a post: that it takes part in the recovery, and
+  // that it has answered the roll call.
+  void mark_awake() { slot(self_).awake = true; }
+  bool is_awake(uint32_t index) const { return slot(index).awake; }
+  void mark_answered() { slot(self_).answered = true; }
+  bool has_answered(uint32_t index) const { return slot(index).answered; }
+
   // Posts and reads are sequentially consistent: of two ranks that each post and then read the
   // other's slot, at least one sees the other's post.
   void post(ByteView bytes);
@@ -103,6 +110,8 @@ class RecoveryBoard {
     std::atomic<Time> pulse;
     std::atomic<uint64_t> version;
     std::atomic<bool> withdrawn;
+    std::atomic<bool> awake;
+    std::atomic<bool> answered;
   };
   // Its length in bytes, then its contents. Pages, and then the Steps, lie behind all the slots,
   // where a run without faults never touches them.

@@ -10,7 +10,7 @@ std::vector<Rank> Recovery::ranks_to_wake(Time now) {
   if (now < local_call_at_) return due;
   const std::span<const Rank> ranks = member_.local_ranks();
   for (uint32_t index = 0; index < ranks.size(); ++index) {
-    if (versions_read_[index] == 0) due.push_back(ranks[index]);
+    if (!board_.is_awake(index)) due.push_back(ranks[index]);
   }
   local_call_at_ = now + timing_.probe;
   return due;
