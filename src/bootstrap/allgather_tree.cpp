@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
@@ -28,8 +29,13 @@ AllgatherTree::AllgatherTree(Tree tree, uint32_t ranks, std::string self, Time d
 AllgatherTree::~AllgatherTree() {
   const Time deadline =
       std::min(deadline_, std::max(table_due_, monotonic_now() + kFarewellTimeout));
+  // All in turn, or each peer would wait until those before it had had a core to read with.
   if_memory_allows([&] {
-    for (auto& [fd, peer] : peers_) peer.link.drain(deadline);
+    while (!peers_.empty()) {
+      for (auto at = peers_.begin(); at != peers_.end();)
+        at = at->second.link.try_to_drain(deadline) ? peers_.erase(at) : std::next(at);
+      if (!peers_.empty()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
   });
 }
 

@@ -138,13 +138,16 @@ bool Link::is_drained() const {
   return outgoing_.empty() && unacknowledged_bytes == 0;
 }
 
-void Link::drain(Time deadline) {
+bool Link::try_to_drain(Time deadline) {
   // Closing with unread input resets the connection, and discards what the kernel has not sent.
   while (monotonic_now() < deadline) {
-    if (receive()) continue;
-    if (state_ != State::kOpen || is_drained()) return;
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    if (!receive()) return state_ != State::kOpen || is_drained();
   }
+  return true;
+}
+
+void Link::drain(Time deadline) {
+  while (!try_to_drain(deadline)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 }  // namespace lc::bootstrap

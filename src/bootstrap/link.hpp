@@ -44,6 +44,8 @@ class Link {
   std::optional<Message> await_message(Time deadline);
   // Waits until all that was sent has reached the other machine, so that closing loses nothing.
   void drain(Time deadline);
+  // One step of that. Returns whether it is over.
+  bool try_to_drain(Time deadline);
   bool is_drained() const;
 
  private:
