@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 
 #include <memory>
+#include <thread>
 
+#include "base/clock.hpp"
 #include "bootstrap/rank_list.hpp"
 
 namespace lc::bootstrap {
@@ -75,6 +77,23 @@ TEST_F(AllgatherTrees, MayHangUpAsSoonAsTheyHaveTheTable) {
     }
   }
   EXPECT_THAT(trees_, ::testing::Each(::testing::IsNull()));
+}
+
+TEST(LastTable, IsNotHeldUpByALeafThatDoesNotRead) {
+  auto tree = std::make_unique<AllgatherTree>(Tree{}, 2, "hub");
+  std::vector<Link> leaves;
+  for (JobRank rank = 0; rank < 2; ++rank) {
+    int fds[2];
+    ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, fds), 0);
+    tree->add_leaf(Link(Fd(fds[0])));
+    leaves.emplace_back(Fd(fds[1])).send(Record{rank, Bytes(8 * kMiB), true});
+  }
+  for (; !tree->finished(); tree->service()) {
+    for (Link& leaf : leaves) leaf.receive();
+  }
+  const std::jthread hub([&] { tree.reset(); });
+  EXPECT_TRUE(leaves.back().await_message(monotonic_now() + std::chrono::seconds(15)));
+  leaves.clear();
 }
 
 TEST_F(AllgatherTrees, NameTheMissingToAllWhenOneGivesUp) {
