@@ -8,9 +8,9 @@ import threading
 import unittest
 from time import monotonic
 
-from open_bugs import expected_to_fail
-from rank import libc
-from wired_job import Job
+from open_bugs import expected_to_fail, promise
+from rank import lc, libc
+from wired_job import PROMISED_S, Job, wait_until
 
 _CAPABILITY_VERSION = 0x20080522
 
@@ -131,6 +131,21 @@ class BusyCores(unittest.TestCase):
                         os.sched_setaffinity(thread, self.busy_core)
                         os.setpriority(os.PRIO_PROCESS, thread, 19)
             job.promise_errors(job.ranks(but_nodes=[1]), job.network.cut_off([1]))
+
+    @expected_to_fail
+    def test_many_ranks_on_a_core_free_a_failed_communicator_in_time(self):
+        def program(me):
+            me.sums(count=1 << 19)
+            began = monotonic()
+            lc.lc_comm_free(me.world)
+            me.say("freed", took_s=monotonic() - began)
+
+        with Job([96], program, lambda me: os.sched_setaffinity(0, self.busy_core)) as job:
+            job.warm_up(4)
+            job.kill([0])
+            self.assertTrue(wait_until(lambda: job.all_have("freed", job.ranks(but=[0])), monotonic() + 120))
+            longest_s = max(event.took_s for event in job.events("freed"))
+            promise(longest_s <= PROMISED_S, f"a rank took {longest_s:.1f} s to free it")
 
 
 if __name__ == "__main__":
