@@ -134,6 +134,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Do the fixes of start-up hold?](breaking-the-start-up-fixes.md) | Seven gaps were found and closed, three of them wrong results with exit code 0. |
 | [And those of the shim, Fortran, forks and graphs?](breaking-the-library-fixes.md) | Five bugs were found and fixed, four of them wrong or rounded results. |
 | [Do sealing and takes hold?](breaking-the-data-path.md) | Yes, through damaged slots and paused or dead ranks. The sums that verified their addends overran a small stack. |
+| [And the final code, under random use?](breaking-the-final-code.md) | No wrong answer in 809 random jobs, of which 153 had faults of rails. Three bugs were fixed. |
+| [Are errors still in time among 8,192 ranks?](the-largest-run.md) | On 32 machines they are, after a fix. On 16 they are not. |
 
 ## Other languages and libraries
 
@@ -145,6 +147,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What about ranks that are blocked in MPI?](blocked-in-mpi.md) | After a loss a thread ends the job, or polled calls return the error. Time in MPI is not lateness. |
 | [What do current MPIs need of it?](current-mpis.md) | A third shim, and under ULFM a silent alarm and a revocation that reaches the library. |
 | [How is it installed without root?](installing.md) | By one script, in an environment inside the prefix, against the site's MPI. |
+| [Does it work for a new user?](a-new-user.md) | On a plain Debian it does, also without root, once a test and three lines of the manual were mended. The page also traces three tests that failed by chance. |
 | [How does a user learn what there is to gain?](what-would-i-gain.md) | From the shim's shares of time and bytes. A recording says what it leaves out. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [And the sums that it cannot take?](carried-sums.md) | MPI reduces exact partial sums, in rounds. A persistent sum gets an order of its own. |
