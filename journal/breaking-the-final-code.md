@@ -1,6 +1,6 @@
 # Breaking the final code
 
-A tester, a model that wrote none of it, read the larger changes from ebc0ed61 to 5c64cc6c, and the fixes up to dc3eff2b. It then ran real jobs against what [the last such try](breaking-the-data-path.md) had not reached:
+A tester, a model that wrote none of it, read the larger changes from ebc0ed61 to 5c64cc6c, and the fixes up to 1339f364. It then ran real jobs against what [the last such try](breaking-the-data-path.md) had not reached:
 domains, halo teams, ordering by switch, rails, the sliced butterfly and direct reads.
 
 **No job gave a wrong answer or lost data. Three faults were found,** all newer than the release, and all are fixed.
@@ -33,6 +33,8 @@ In over a third, a rank or a node is killed or paused, and the others await the 
 
 Both slow reports were in jobs with a split, where the program timed only the world's error, after it had worked on the part. So we paused a rank in 30 jobs that do nothing but split, gather and free. Every error came within 0.87 s.
 Later jobs with a split were not timed. Another 29 jobs never began, since we had set longer pieces than small limits allow.
+
+After 6919f9fd had changed what ranks post during a recovery, 51 more jobs with a kill or a pause were right. In one the survivors could not shrink, as expected: it lost the first of its two nodes.
 
 ## Rails
 
