@@ -140,8 +140,8 @@ class BusyCores(unittest.TestCase):
             lc.lc_comm_free(me.world)
             me.say("freed", took_s=monotonic() - began)
 
-        with Job([96], program, lambda me: os.sched_setaffinity(0, self.busy_core)) as job:
-            job.warm_up(4)
+        with Job([128], program, lambda me: os.sched_setaffinity(0, self.busy_core)) as job:
+            job.warm_up(10)
             job.kill([0])
             self.assertTrue(wait_until(lambda: job.all_have("freed", job.ranks(but=[0])), monotonic() + 120))
             longest_s = max(event.took_s for event in job.events("freed"))
