@@ -180,8 +180,9 @@ def blame_is_exact(situation):
     if fault.kind == "pause":
         missing = fault.ranks & situation.ranks
     elif fault.kind == "cut" and sides[0] | sides[1] == situation.nodes:
+        # A majority needs no witness for its verdict if no collective is in doubt.
         missing = {rank for rank in situation.ranks for side in sides
-                   if situation.history.node_of[rank] in side and not situation.are_a_quorum(side)}
+                   if situation.history.node_of[rank] in side and not situation.are_a_majority(side)}
     else:
         return
     blamed = situation.blamed

@@ -40,12 +40,15 @@ class Limits:
         return fault.end - fault.in_effect > self.timeout_s
 
 
-def is_quorum(nodes, node_count):
-    """As docs/guarantees.md defines it."""
+def is_majority(nodes, node_count):
     seats = min(node_count, COMMITTEE_LIMIT)
     present = sum(seat * node_count // seats in nodes for seat in range(seats))
-    majority = 2 * present > seats or 2 * present == seats and 0 in nodes
-    return majority and any(third * node_count // 3 in nodes for third in range(3))
+    return 2 * present > seats or 2 * present == seats and 0 in nodes
+
+
+def is_quorum(nodes, node_count):
+    """As docs/guarantees.md defines it."""
+    return is_majority(nodes, node_count) and any(third * node_count // 3 in nodes for third in range(3))
 
 
 def due_time(process, since, wait_s, faults):
@@ -155,6 +158,9 @@ class Situation:
 
     def are_a_quorum(self, nodes):
         return is_quorum({self._node_numbers[node] for node in nodes}, len(self.nodes))
+
+    def are_a_majority(self, nodes):
+        return is_majority({self._node_numbers[node] for node in nodes}, len(self.nodes))
 
     def _number_nodes(self):
         """World node to lc_comm_node. Nodes with no record take the unused numbers in order."""

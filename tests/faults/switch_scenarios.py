@@ -31,7 +31,7 @@ class SwitchScenarios(Choices):
         self._add(self._lasting_loss(order[first:first + 2]))
 
     def switched_witnesses_cut_off(self) -> None:
-        """The rest may not go on, even if they are the majority."""
+        """The rest are owed no verdict, even if they are the majority."""
         order = self._switched_job()
         witnesses = [order[third * len(order) // 3] for third in range(3)]
         self._add(Cut(witnesses, self._rest(witnesses), 5.0))
