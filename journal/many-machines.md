@@ -106,4 +106,4 @@ We asked once more for 1,000 machines, and were refused after 20 minutes. So the
 A delay of 5 to 15 ms, 1% loss and links of 300 Mbit/s caused no error, though in only 25 to 40 s a run. With 8,192 ranks that run was agreed only.
 
 **Two mistakes of ours.** We ran the 32 and the 128 machines at the same time in one cluster, to save time. They seem to share hosts, and every library was 1.5 times slower than on earlier clusters.
-And the checker of rejoins takes quadratic time: it had not finished 8,192 ranks after ten minutes. We checked those two runs with a copy that caches `World.formed` and `World.ended`, which took a minute. The repository's checker still lacks that.
+And the checker of rejoins takes quadratic time: it had not finished 8,192 ranks after ten minutes. We checked those two runs with a copy that caches `World.formed` and `World.ended`, which took a minute. The repository's checker has since been mended.
