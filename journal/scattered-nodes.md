@@ -29,5 +29,5 @@ The simulator could not show it, so it first got a placement, a third level and 
 
 **A wrong guess.** The simulator kept its watchdogs in the order of the nodes, and looked them up by rank. The first cut in a shuffled job showed it.
 
-The fault tests' checker takes `lc_comm_node` for the launcher's `--node`. With `LATECOMER_SWITCH` set, it misjudges a cut of a node whose number has moved. Kills and rejoins passed
-with it set, and so did the replacement of a node that kept its number.
+The fault tests' checker took `lc_comm_node` for the launcher's `--node`. With `LATECOMER_SWITCH` set, it misjudged a cut of a node whose number had moved. Kills and rejoins passed
+with it set, and so did the replacement of a node that kept its number. [That is mended](all-scenarios-again.md#nodes-ordered-by-switch).
