@@ -65,7 +65,7 @@ We read every change to an existing test since 9c89c21f, and three earlier commi
 | `sim.ThreeFailures` (82609cbf) | **It hid a regression** by forcing one engine. With the stripes that the library now chooses, a bystander's modelled 99th percentile is 74 us with pacing and 72 with a window of 2 MiB. With one engine it is 44 and 74. That case is marked since f0f884c0, and not fixed |
 | `test_pieces_are_packed_for_a_slow_link_and_come_out_exact` (8c2c40d3) | A real link may take 60 steps to be found slow, where it had 10. Only the simulator still bounds that tightly. It judges exactness as before |
 | `soak.py` (98346939) | The old limit of 60 s for stopping was wrong: three steps of 37 s lie between two votes. A job now has four times that, but each recorded call, and the exit after the vote, has 60 s. We refused a first version that could wait for ever. The longest call of the record that we read took 59.6 s |
-| `blame_is_exact` | If a split leaves all witnesses in the minority, the majority may now have a verdict, which must blame exactly the minority. The check had followed the manual, which allowed none. `agreement` still judges what the witnesses protect |
+| `blame_is_exact` (789c7497) | If a split leaves all witnesses in the minority, the majority may now have a verdict, which must blame exactly the minority. The check had followed the manual, which allowed none. `agreement` still judges what the witnesses protect |
 
 The new `OpenScenarios` excused any failure of its job, a wrong sum too. That was mended in a2981198.
 
@@ -78,6 +78,7 @@ As strict as before, or stricter:
 | aa7716dd | The simulator lacks the two mechanisms that it skips, and real jobs test them |
 | c2b96ad7 | It hides one read from ThreadSanitizer, whose purpose is to find out whether the bytes have changed |
 | cf6eb103, 67c1152a | Only the set-up changed. The first had raced a documented rule |
+| 1bf77b59 | A new marked test got more ranks, so that its bug shows |
 | 8aba7ae7, 22fa5828, f02f5371, 6919f9fd, and the rest | They add cases, and drop none |
 
 ## Not covered
