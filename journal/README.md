@@ -131,6 +131,9 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And once makers seal and ranks verify?](independent-check-8.md) | No broken promise in 272 jobs. The usual jobs have too few cores for ranks to take bodies, so others were added. |
 | [And with claims, splices and datagrams?](independent-check-9.md) | No broken promise in 247 jobs. Reading the changed tests showed four narrower promises, and nine weaker tests. |
 | [And once a shrink waits for its verdict?](independent-check-10.md) | A client written for 0.1.0 went on with the wrong members in 8 jobs of 240. Nothing else broke a promise. Two weaker tests were mended. |
+| [And with every new mechanism under faults?](independent-check-11.md) | No wrong result in 1,425 jobs. The check still failed: it flagged two, whose records showed no bug of the library. |
+| [Do all fault scenarios pass on new seeds?](all-scenarios-again.md) | No result was wrong. Four jobs of 466, the soak and 16 simulated runs failed, by known issues or the tests' own faults. |
+| [Were whole kinds of fault fixed, or only the listed cases?](both-lists-of-cases.md) | 133 cases of 138 pass. Variations of them found three more bugs, which were fixed. |
 | [Do the fixes of start-up hold?](breaking-the-start-up-fixes.md) | Seven gaps were found and closed, three of them wrong results with exit code 0. |
 | [And those of the shim, Fortran, forks and graphs?](breaking-the-library-fixes.md) | Five bugs were found and fixed, four of them wrong or rounded results. |
 | [Do sealing and takes hold?](breaking-the-data-path.md) | Yes, through damaged slots and paused or dead ranks. The sums that verified their addends overran a small stack. |
