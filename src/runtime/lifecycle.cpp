@@ -155,6 +155,15 @@ bool has_only_met_a_farewell(Communicator& comm, const Request& barrier) {
          names("called comm_free") && names("called allgather(1 x float32_pair)");
 }
 
+void require_leave_to_go_on(Communicator& failed, const protocol::Outcome& outcome) {
+  if (!outcome.agreed && !failed.monitor().has_successor())
+    throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");
+  if (outcome.agreed && failed.failure().in_doubt != 0)
+    throw Error(LC_ERR_NO_QUORUM, "this rank lacks a result that the others may have");
+  if (!failed.monitor().has_successor())
+    throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
+}
+
 }  // namespace
 
 void check(const Request& request) {
@@ -258,17 +267,13 @@ void await_verdict(Communicator& failed) {
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
   std::ignore = failed.failure();  // This waits for any thread that is just returning a success.
   if (!outcome->agreed) failed.monitor().await_late_verdict();
+  require_leave_to_go_on(failed, *outcome);
 }
 
 std::unique_ptr<Communicator> shrink(Communicator& parent) {
   const protocol::Outcome* outcome = parent.outcome();
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
-  if (!outcome->agreed && !parent.monitor().has_successor())
-    throw Error(LC_ERR_NO_QUORUM, "this rank reached no quorum, so it may not go on");
-  if (outcome->agreed && parent.failure().in_doubt != 0)
-    throw Error(LC_ERR_NO_QUORUM, "this rank lacks a result that the others may have");
-  if (!parent.monitor().has_successor())
-    throw Error(LC_ERR_NO_QUORUM, "the others go on without this rank");
+  require_leave_to_go_on(parent, *outcome);
   std::vector<JobRank> survivors;
   retry_on_bad_alloc([&] { survivors = parent.monitor().survivors(); });
   require_no_rival(*parent.process(), survivors);

@@ -119,6 +119,21 @@ class Failures(ProgramTest):
         self.assertEqual(finished.stdout.count("has not failed"), 3, finished)
         self.assertEqual(finished.stdout.count("the last is 2"), 2, finished)
 
+    def test_awaiting_a_verdict_that_blames_this_rank_is_refused(self):
+        finished = run_ranks("""
+            if comm.rank == 1:
+                comm.abort()
+            try:
+                comm.barrier()
+            except latecomer.Error as failure:
+                try:
+                    comm.await_verdict()
+                    print("goes on", flush=True)
+                except latecomer.Error as refusal:
+                    print("agreed", failure.agreed, refusal, flush=True)""")
+        self.assertEqual(finished.stdout.count("goes on"), 2, finished)
+        self.assertRegex(finished.stdout, "agreed True .*the others go on without this rank")
+
     def test_free_reports_a_request_that_had_failed_as_it_started(self):
         output = self.output_of(run_ranks("""
             import time
