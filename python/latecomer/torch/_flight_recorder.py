@@ -13,7 +13,8 @@ _hooks: weakref.WeakKeyDictionary[object, FlightRecorderHook] = weakref.WeakKeyD
 
 
 def record_while_alive(owner: object, group_name: str) -> None:
-    if os.environ.get("TORCH_FR_BUFFER_SIZE") or os.environ.get("TORCH_NCCL_TRACE_BUFFER_SIZE"):
+    size = os.environ.get("TORCH_FR_BUFFER_SIZE") or os.environ.get("TORCH_NCCL_TRACE_BUFFER_SIZE")
+    if size and size != "0":
         _owners[group_name] = owner
 
 
