@@ -23,7 +23,7 @@ class OpenScenarios(ProgramTest):
         self.assertIn('"trials": 1', played.stdout, played.stderr)
         broken = set(re.findall(r"^  (\w+): ", played.stdout, re.MULTILINE))
         self.assertLessEqual(broken - {"output", "conditions", "histories", "replay"}, OF_TIME, played.stdout)
-        self.assertNotIn("have different verdicts", played.stdout)
+        self.assertNotRegex(played.stdout, r"have different verdicts|got status 0 from lc_comm_shrink|got status \d+ for")
         promise("verdict_arrives" not in broken, "the majority's errors were not agreed")
         if played.returncode != 0:
             raise SpoiledSetUp(played.stdout)

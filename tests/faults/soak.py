@@ -34,7 +34,8 @@ def hangs(history):
     for process in history.processes.values():
         for member in process.members.values():
             voted_at = min((call.started for call in member.calls if call.vote), default=process.exited)
-            if max([process.exited - voted_at, *(call.returned - call.started for call in member.calls)]) > HANG_S:
+            waits_s = [process.exited - voted_at, *(call.returned - call.started for call in member.calls)]
+            if any(wait_s > HANG_S for wait_s in waits_s):
                 yield f"{member} stood still for over {HANG_S} s"
 
 
