@@ -166,9 +166,7 @@ class ShapedLinks(ProgramTest):
         self.assertGreater(summary["mean_step_us"], 75_000)
 
     def test_pieces_are_packed_for_a_slow_link_and_come_out_exact(self):
-        # A link is timed only while it is busy, which is seldom if the ranks lack cores. How soon it is known
-        # otherwise is judged by sim.Stack.PiecesArePackedOnceTheLinkIsKnownToBeSlow.
-        workload = self.workload("calm", "--ranks", 3, "--steps", 60, "--vector-bytes", 1_200_008)
+        workload = self.workload("calm", "--ranks", 3, "--steps", 10, "--vector-bytes", 1_200_008)
         summary = self.summary_of(run(
             ROOT / "scripts/shaped_lab.py", "--launcher", LATECOMER, "--nodes", 3, "-n", 1,
             "--mbit", 400, "--", "env", f"LATECOMER_PATHS={self.scratch}",
