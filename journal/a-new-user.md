@@ -42,5 +42,3 @@ The meter needs four batches of 16 payloads with no idle time within them, and r
 | Trust fewer batches | The first ones wait for connections. And packing costs cores, which is what such a job lacks. |
 | Run 60 steps, with the same assertions (8c2c40d3) | None of 32 runs failed under that load. But it no longer bounded how soon packing starts on real sockets, so it was undone. |
 | Keep ten steps, on cores of their own | Chosen. |
-
-The real test thus no longer bounds how soon the link is known. `sim.Stack.PiecesArePackedOnceTheLinkIsKnownToBeSlow` does, at eight steps, whatever the load.
