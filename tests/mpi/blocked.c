@@ -138,7 +138,10 @@ static int lose_another(int victim, const char* call) {
     stop();
     pause();
   }
-  if (strstr(call, "fence")) return MPI_Win_fence(0, window);
+  if (strstr(call, "fence")) {
+    if (rank == victim) pause(); /* It has no window, and a launcher wakes it before ending it. */
+    return MPI_Win_fence(0, window);
+  }
   int code = probe_until_error(1);
   if (!strstr(call, "third")) return code;
   if (rank == 3) stop();
