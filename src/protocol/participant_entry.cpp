@@ -21,9 +21,9 @@ Participant::Active& Participant::add_active(Seq seq, const Operation& operation
 }
 
 std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Operation& operation) {
-  auto kept = std::ranges::find(
-      retired_.rbegin(), retired_.rend(), operation,
-      [](const auto& some) -> auto& { return some->context.operation(); });
+  auto kept =
+      std::ranges::find(retired_.rbegin(), retired_.rend(), operation,
+                        [](const auto& some) -> auto& { return some->context.operation(); });
   const bool is_same = kept != retired_.rend();
   if (!is_same && retired_.size() < kOperationsKept) {
     return std::make_unique<Active>(
