@@ -194,6 +194,13 @@ uint64_t queued_in_kernel(int socket, unsigned long which) {
 
 bool is_established(int socket) { return remote_endpoint(socket).port != 0; }
 
+Duration round_trip_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_rtt);
+}
+
 WindowScales window_scales(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

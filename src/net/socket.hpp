@@ -65,6 +65,8 @@ struct WindowScales {
 WindowScales window_scales(int socket);
 // If nothing has been sent yet, since the connection was made.
 Duration time_since_last_send(int socket);
+// As TCP has measured it. Zero until the connection is established.
+Duration round_trip_of(int socket);
 
 // A datagram socket that sends to `to`. If nothing is bound there, and ICMP gets through,
 // `take_socket_error` says ECONNREFUSED a round trip after a send.

@@ -154,6 +154,15 @@ TcpConnector::Stage TcpConnector::stage(Route route) const {
   return stage;
 }
 
+Duration TcpConnector::slowest_rail_trip(Route route) const {
+  Duration slowest{0};
+  if (!rails_.are_several()) return slowest;
+  for (const auto& [tag, dial] : dials_) {
+    if (dial.route == route) slowest = std::max(slowest, round_trip_of(dial.socket->get()));
+  }
+  return slowest;
+}
+
 void TcpConnector::cancel(ChannelId channel) {
   std::erase_if(dials_, [&](const auto& entry) { return entry.second.route.channel == channel; });
 }
@@ -233,7 +242,7 @@ void TcpConnector::answer_challenge(uint64_t tag, Dial& dial) {
   write_message(dial.socket->get(), *hello);
   dial.hello = hello;
   std::erase_if(dials_, [&, route = dial.route](const auto& other) {
-    return other.first != tag && other.second.route == route;
+    return other.first != tag && other.second.route == route && !other.second.backs_up(dial.rail);
   });
 }
 
@@ -248,7 +257,7 @@ void TcpConnector::fail_dial(uint64_t tag, int error, const std::string& why) {
 // A dial has failed only when it has on every rail.
 void TcpConnector::report_failure(Route route, Rail rail, int error, const std::string& why) {
   const auto goes_on = [&](const auto& entry) {
-    return entry.second.route == route && entry.second.rail != rail;
+    return entry.second.route == route && entry.second.rail != rail && !entry.second.backs_up(rail);
   };
   if (std::ranges::none_of(dials_, goes_on)) client_.on_dial_failed(route, error, why);
 }

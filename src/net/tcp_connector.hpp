@@ -63,11 +63,14 @@ class TcpConnector {
   // Takes the place of an unfinished handshake on the same route. A few earlier SYNs may still be
   // answered. It goes on every rail, and the first to bring a challenge is kept. If that
   // handshake does not succeed, the next dial passes its rail over: it might win every time.
+  // That dial may be slow, so it stays when the rail wins again, and its challenge wins after all.
   void dial(Route route);
   // Dials directly, and only on the best rail. Does nothing while a handshake is under way.
   void move(ChannelId channel);
   enum class Stage { kIdle, kConnecting, kShakingHands };
   Stage stage(Route route) const;
+  // The longest round trip of the handshakes under way. Zero unless there are several rails.
+  Duration slowest_rail_trip(Route route) const;
   void cancel(ChannelId channel);
   // Completes the handshakes whose Welcome has arrived, and refuses the peer from then on.
   void give_up(JobRank peer);
@@ -94,6 +97,8 @@ class TcpConnector {
     std::optional<Hello> hello;  // Until it is answered.
 
     ~Dial();
+    // Only until its Hello, since a route has one of those at a time.
+    bool backs_up(Rail other) const { return passed_over[other] && !hello; }
   };
   // A connection that we have accepted, from a rank or a stranger.
   struct Caller {

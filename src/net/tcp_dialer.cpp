@@ -30,6 +30,10 @@ constexpr uint32_t kRelays = 4;
 // same links at both ends, and it sends long packets.
 constexpr Duration kDirectDialsFirst = 400ms;
 
+// A pong times only the quickest rail, so a handshake's own round trip counts too. But only this
+// much of it, since no other rail is dialed meanwhile.
+constexpr Duration kLongestRailTrip = 100ms;
+
 // How long a path on which connection after connection has failed is left alone.
 constexpr Duration kBadPathRest = 10s;
 
@@ -239,7 +243,9 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
     const Duration allowance =
         begun ? doubled(kRetryPeriod, outage->abandoned_handshakes, 5 * kRetryPeriod)
               : kRetryPeriod / 2;
-    if (now >= std::max(outage->dial_at, outage->dialed_at + allowance + 4 * (now - pinged_at))) {
+    const Duration rail_trip = connector_.slowest_rail_trip(direct(channel));
+    const Duration trip = std::max(now - pinged_at, std::min(rail_trip, kLongestRailTrip));
+    if (now >= std::max(outage->dial_at, outage->dialed_at + allowance + 4 * trip)) {
       outage->abandoned_handshakes += begun ? 1 : 0;
       dial_directly(channel, *outage, now);
     }

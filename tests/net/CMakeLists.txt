@@ -22,6 +22,9 @@ if(NOT LATECOMER_SANITIZE)
   add_test(NAME net.planted_bugs
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
   set_tests_properties(net.planted_bugs PROPERTIES LABELS net PROCESSORS 3)
+  lc_program_tests(net open_bugs_test.py OpenBugs)
+  set_property(TEST net.OpenBugs APPEND PROPERTY LABELS open-bugs)
+  set_property(TEST net.OpenBugs APPEND PROPERTY ENVIRONMENT LC_NET_TEST=$<TARGET_FILE:net_test>)
 endif()
 
 # Not a test: it prints timings.

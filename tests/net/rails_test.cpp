@@ -1,6 +1,7 @@
 // Two transports with two rails between them: 127.0.0.* and 127.0.1.*.
 
 #include <fmt/format.h>
+#include <sys/socket.h>
 
 #include "base/error.hpp"
 #include "net/firewall_fixture.hpp"
@@ -33,6 +34,24 @@ class OnTwoRails : public FirewallFixture {
   static void damage(const std::string& rule) {
     ASSERT_TRUE(shell("nft add rule cut " + rule + " @th,400,32 set 0x55555555"));
   }
+  // Each way. Datagrams go round and round, and so keep its queue at one length.
+  void delay_second_rail() {
+    const char* asked_ms = ::getenv("LC_TEST_RAIL_DELAY_MS");
+    const Duration delay = asked_ms != nullptr ? 1ms * std::stoi(asked_ms) : 40ms;
+    ASSERT_TRUE(shell(
+        "tc qdisc add dev lo root handle 1: htb && "
+        "tc class add dev lo parent 1: classid 1:1 htb rate 4mbit && "
+        "tc filter add dev lo parent 1: protocol ip u32 match ip dst 127.0.1.0/24 flowid 1:1"));
+    constexpr Duration kTimeOfEach = 2ms;
+    Bytes datagram(958);
+    queue_exit_ = bind_udp(kSecond, {});
+    queue_entry_ = connect_udp(local_endpoint(queue_exit_.get()));
+    for (int64_t i = 0; i < delay / kTimeOfEach; ++i) send_some(queue_entry_.get(), datagram);
+    after_each_poll = [datagram, this](Transport&) mutable {
+      while (::recv(queue_exit_.get(), datagram.data(), datagram.size(), 0) > 0)
+        send_some(queue_entry_.get(), datagram);
+    };
+  }
 
   // Pieces and short frames go both ways. `meanwhile` comes when some have arrived.
   void exchange(const std::function<void()>& meanwhile = [] {}) {
@@ -55,6 +74,7 @@ class OnTwoRails : public FirewallFixture {
   void send_short_frame() {
     a->transport->send(1, Lane::kControl, pattern(8, 0), {});
     ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !a->losses.empty(); }));
+    EXPECT_TRUE(a->losses.empty()) << a->losses[0].reason;
     EXPECT_TRUE(std::exchange(b->frames, {}) == std::vector({Frame{0, pattern(8, 0)}}));
   }
 
@@ -77,6 +97,8 @@ class OnTwoRails : public FirewallFixture {
 
  private:
   uint64_t seed_ = 0;
+  Fd queue_entry_;
+  Fd queue_exit_;
 };
 
 TEST_P(OnTwoRails, FramesComeOnceAndInOrderWhileEachDiesAndReturns) {
@@ -124,6 +146,49 @@ TEST_P(OnTwoRails, TheQuickerMayLoseEveryHello) {
   drop(hellos_on(0));
   send_short_frame();
   exchange();
+}
+
+TEST_P(OnTwoRails, ASlowOneServesIfTheOtherDamagesEveryHandshake) {
+  start();
+  delay_second_rail();
+  damage(hellos_on(0));
+  send_short_frame();
+}
+
+TEST_P(OnTwoRails, ASlowOneServesIfTheOtherLosesEveryHello) {
+  start();
+  delay_second_rail();
+  drop(hellos_on(0));
+  send_short_frame();
+}
+
+TEST_P(OnTwoRails, ASlowOneServesIfTheOtherCarriesOnlyDatagrams) {
+  start();
+  delay_second_rail();
+  drop(on(0) + " ip protocol tcp");
+  send_short_frame();
+}
+
+TEST_P(OnTwoRails, ADeadOneDoesNotKeepOutOneWhoseHandshakesWorkAgain) {
+  start();
+  drop(on(1));
+  damage(hellos_on(0));
+  a->transport->send(1, Lane::kControl, pattern(8, 0), {});
+  run_for(500ms);
+  ASSERT_TRUE(b->frames.empty());
+  heal();
+  drop(on(1));
+  ASSERT_TRUE(run_until([&] { return !b->frames.empty() || !a->losses.empty(); }));
+  EXPECT_TRUE(a->losses.empty());
+}
+
+TEST_P(OnTwoRails, ADeadOneDoesNotHideThatEveryHandshakeFailsOnTheOther) {
+  start();
+  drop(on(1));
+  damage(hellos_on(0));
+  a->transport->send(1, Lane::kControl, pattern(8, 0), {});
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  EXPECT_THAT(a->losses[0].reason, testing::HasSubstr("turning this rank away"));
 }
 
 TEST_P(OnTwoRails, AFirewallOnOneIsNoExitIfAHandshakeFailsOnTheOther) {
