@@ -1,15 +1,17 @@
 # The full check, and every new mechanism under faults
 
 Whoever played [the check](independent-check-4.md) had written none of the code. **No result was wrong. The full check still failed: its judge flagged 2 jobs of 1,297.**
-We read both records and found no bug of the library. No limit was changed, and neither job was played again.
+We read both records and found no bug of the library. No limit was changed, and neither job was played again. After the last fixes, the quick check and the added jobs passed.
 
 | | Commit | Seed | Jobs | Faults | Results | Flagged |
 |---|---|--:|--:|--:|--:|--:|
 | full | 5c64cc6c | 13100000 | 1,297 | 2,379 | 10,968,462 | 2 |
 | the new mechanisms | 5c64cc6c | 13200000 | 128 | 302 | 6,119,992 | 0 |
+| quick | 1a5b5980 | 13300000 | 206 | 398 | 1,580,319 | 0 |
+| the new mechanisms | 1a5b5980 | 13400000 | 128 | 297 | 4,485,223 | 0 |
 
-These had eight cores of a machine with 32, whose load was 90 to 350 whenever we looked during the first row. The full check caught all 13 planted lies.
-In 30 of its 1,967 failed communicators, a success stood beside an error in doubt.
+Each had eight cores of a machine with 32, whose load was 90 to 350 whenever we looked during the first row. The full and the quick check each caught all 13 planted lies.
+In 30 of the full check's 1,967 failed communicators, a success stood beside an error in doubt.
 
 While writing the added jobs we tried 29 of them, with seeds 13150000 and 13160000. None broke a promise. In one, `latecomer status PID` had not answered after 10 s, at a load of about 350, so it had no faults.
 That command reads the descriptors of all the user's processes, but we did not trace the delay. The job itself ran on and ended well.
@@ -24,7 +26,7 @@ and failed at 673 when they resumed. All others failed at 670, in doubt, 1.6 s o
 
 ## What was reached
 
-Before each round of faults, a job waits for the evidence to rise.
+Before each round of faults, a job waits for the evidence to rise. These counts are of the first run. The second reached every mechanism too.
 
 | Mechanism | Jobs | Evidence | Rounds with it |
 |---|--:|---|--:|
@@ -42,7 +44,7 @@ Before each round of faults, a job waits for the evidence to rise.
 | Nodes ordered by switch | 8 | `lc_comm_node` does not rise with the rank | 20 of 20 |
 
 In 44 more jobs the client called `lc_comm_await_verdict`, and 21 went on after an error that had named nobody. All who went on had the same successes, and exact sums over the ranks of `lc_comm_job_rank`.
-The 59 refusals took 1.71 s at most.
+The 59 refusals took 1.71 s at most. We judged the shrink that followed, and so missed that the wait itself returned `LC_OK` on a blamed rank. Others found that, and adc23f77 fixes it.
 
 ## What the documents promise
 
@@ -58,16 +60,16 @@ It lacked six marked tests and six promises, which it now has. We matched all na
 
 ## Had a test become weaker?
 
-We read every change to an existing test since 9c89c21f, and three earlier commits. We planted no bug. No seed was changed. These ask less than they did:
+We read every change to an existing test from 9c89c21f to 1a5b5980, and three earlier commits. We planted no bug. No seed was changed. These ask less than they did:
 
 | Test | The difference |
 |---|---|
 | `sim.ThreeFailures` (82609cbf) | **It hid a regression** by forcing one engine. With the stripes that the library now chooses, a bystander's modelled 99th percentile is 74 us with pacing and 72 with a window of 2 MiB. With one engine it is 44 and 74. That case is marked since f0f884c0, and not fixed |
-| `test_pieces_are_packed_for_a_slow_link_and_come_out_exact` (8c2c40d3) | A real link may take 60 steps to be found slow, where it had 10. Only the simulator still bounds that tightly. It judges exactness as before |
 | `soak.py` (98346939) | The old limit of 60 s for stopping was wrong: three steps of 37 s lie between two votes. A job now has four times that, but each recorded call, and the exit after the vote, has 60 s. We refused a first version that could wait for ever. The longest call of the record that we read took 59.6 s |
 | `blame_is_exact` (789c7497) | If a split leaves all witnesses in the minority, the majority may now have a verdict, which must blame exactly the minority. The check had followed the manual, which allowed none. `agreement` still judges what the witnesses protect |
 
-The new `OpenScenarios` excused any failure of its job, a wrong sum too. That was mended in a2981198.
+The new `OpenScenarios` excused any failure of its job, a wrong sum too. That was mended in a2981198 and 8008757d.
+8c2c40d3 gave a real link 60 steps to be found slow, where it had 10. With 6f050a2d it has 10 again, on cores of its own.
 
 As strict as before, or stricter:
 
@@ -77,10 +79,10 @@ As strict as before, or stricter:
 | 53251218 with 6327b2d9 | The first stopped the poster from racing the other threads, and the second tests that race by itself |
 | aa7716dd | The simulator lacks the two mechanisms that it skips, and real jobs test them |
 | c2b96ad7 | It hides one read from ThreadSanitizer, whose purpose is to find out whether the bytes have changed |
-| cf6eb103, 67c1152a | Only the set-up changed. The first had raced a documented rule |
+| cf6eb103, 67c1152a, 35071e66 | Only the set-up changed. The first had raced a documented rule |
 | 1bf77b59 | A new marked test got more ranks, so that its bug shows |
 | 8aba7ae7, 22fa5828, f02f5371, 6919f9fd, and the rest | They add cases, and drop none |
 
 ## Not covered
 
-Verbs, real memory domains and cards, several machines, the MPI shim, PyTorch, and `--hosts`.
+The full check at the last commit. Verbs, real memory domains and cards, several machines, the MPI shim, PyTorch, and `--hosts`.
