@@ -172,7 +172,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What do pacing and relief do on real machines?](capped-links-measured.md) | Every run on 32, 128 and 270 machines, against an Open MPI that sleeps while it waits. |
 | [Does the new path hold between machines?](the-new-path-on-machines.md) | The promises do. On 32 machines it gains nothing, and had lost 15% by no longer packing. |
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
-| [Which goals were missed?](missed-goals.md) | Each goal that was missed before the data path was rebuilt, with the figure and the reason. |
+| [Which goals were missed?](missed-goals.md) | Every numeric goal of the new data path, with its result, and those that were missed before it. |
+| [What does the final code measure?](the-final-figures.md) | It leads on 1 and 4 nodes, but not on 16, where we had left out the best peer. Slow links and shared cores have lost nothing. |
 | [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
 | [What does our own code cost?](engine-costs.md) | Each turn of the running engine is timed, and the model charges what is fitted to its counts. |
 | [And its bytes, and the ranks?](costs-of-bytes-and-ranks.md) | Timers in the running job measure them against memcpy, and whoever does the work pays. |

@@ -276,3 +276,159 @@ With one rank late on 128 machines, the worst run had:
 **Failures.** With 1,024 ranks on 128 machines, every survivor had its error within 0.1 s of a kill, 0.9 s of a pause and
 1.7 s of a cut. Getting all ranks back cost another 0.3 to 1.4 s, and no promise was broken
 ([raw](../benchmarks/results/machines/two-core-faults-and-rejoins.jsonl)). Added delay, 1% loss and a capped link caused no error.
+
+## Real: 270 machines and 8,192 ranks
+
+One-core virtual machines, private buffers, and one rank 96 ms late. Communication in ms, as the median of three runs
+([raw](../benchmarks/results/machines/one-core.jsonl)):
+
+| machines | ranks | agreed | local | fixed | Open MPI |
+|--:|--:|--:|--:|--:|--:|
+| 32 | 32 | 59 | | 76 | |
+| 270 | 270 | 95 | 96 | 102 | |
+| 270 | 8,192 | 242 | 296 | 256, and two runs failed | 930 |
+
+With 8,192 ranks, 30 share each core, and compute takes 60 ms. Local and fixed count background work against the step.
+Open MPI kept its settings from 32 machines. Every survivor of a kill, pause or cut had its error within 1.9 s
+([raw](../benchmarks/results/machines/one-core-faults.jsonl)).
+
+On 32 two-core machines, an earlier build led at every size: 6 ms against 11 for 8 bytes, 12 against 18 for 32 KiB, and 24 against 59 for
+1 MiB ([raw](../benchmarks/results/machines/two-core-sizes.jsonl)).
+
+Only earlier builds have run [on 128 machines, or LAMMPS on 32](capped-links-measured.md).
+
+## Single sums and programs, as published at 5c64cc6c
+
+### Real: single sums
+
+Blocking, agreed sums on private buffers, with 16 ranks on one 32-core virtual machine. Its nodes talk over loopback, the
+fastest TCP there is. Time in us after the last arrival, for Latecomer / the better tuned MPI,
+as the median of three runs of `benchmarks/loopback.py`:
+
+| nodes | 8 B | 512 B | 4 KiB | 32 KiB | 256 KiB |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 2.1 / 2.7 | 4.2 / 3.8 | 13 / 12 | 38 / 62 | 124 / 362 |
+| 2 | 24 / 25 | 29 / 23 | 45 / 63 | 107 / 120 | 433 / 447 |
+| 4 | 63 / 44 | 73 / 40 | 113 / 71 | 216 / 162 | 631 / 425 |
+| 8 | 72 / 57 | 96 / 56 | 169 / 74 | 273 / 170 | 958 / 470 |
+
+The whole step in blocking calls, on 4 nodes of 8 ranks with nobody late, takes 7.7 ms (7.7 to 8.3). The best of four blocking algorithms of Open MPI 4.1 takes 12.0 (11.5 to 12.6).
+
+### Real programs
+
+Debian's builds with 16 ranks on that machine, making blocking calls on private buffers. Seconds with
+[the MPI shim](../docs/mpi.md) / on Open MPI with its defaults, as the median of five runs in turn ([raw](../benchmarks/results/whole-programs.jsonl)).
+The last row has three runs, and the best of four algorithms for Open MPI. Differences under 5% are noise.
+
+| program | 1 node | 4 nodes |
+|---|--:|--:|
+| LAMMPS, rigid bodies | 1.37 / 1.58 | 3.15 / 2.89 |
+| LAMMPS, a peptide with Ewald sums | 0.89 / 0.95 | 1.27 / 1.17 |
+| GROMACS, water with PME | 2.32 / 2.46 | 2.66 / 2.62 |
+| CP2K, 32 waters | 0.89 / 0.82 | 1.22 / 1.11 |
+| LAMMPS, rigid bodies with a 2 MB sum | 2.91 / 3.23 | 2.74 / 2.89 |
+
+With the shim, two of CP2K's five runs took about 0.3 s longer still.
+
+## What each mechanism was worth
+
+Modelled ([raw](../benchmarks/results/modelled-mechanisms.csv)). **The table is from before stripes and relaying.** Since then, at 8,192 ranks, `karsvik` takes [10% longer without `stripes`](stripes.md), and [2.9% without `joining-at-root`](relaying.md).
+A late scalar over TCP takes [17 to 25% longer without `straight-reports`](one-tree.md).
+
+| Without | `karsvik` | The job that misses it most | |
+|---|--:|--:|---|
+| `early-folds` | 11% | 12% | always the same rank late |
+| `sums-ahead` | 11% | 11% | `karsvik` |
+| `joining-at-root` | 2.9% | 2.9% | `karsvik`, here with 8,192 ranks |
+| `late-relief` | 0.7% | 4.3% | TCP, one rank late |
+| `slow-relief` | | 6.3% | one slow link. On real machines, 76 to 90 ms of communication became 115 to 134. |
+| `straggler-as-root` | | 22% | TCP, the same rank late, local completion |
+| `straggler-claims` | | 2.8% | TCP, 32 ranks, one rank late, private buffers. On one real machine it saves [about 4% of the communication](claiming-the-root.md). |
+| `straight-reports` | 0.4% | 1.9% | the same rank late, local completion |
+| `merged-messages` | 1.3% | 7.1% | nobody late, mostly zeros |
+| `direct-folds` | | 3.8% | TCP, nobody late, private buffers |
+| `truncation` | none | 17% | TCP, wide data |
+| `zero-packing` | | 14% | TCP, sparse data, one rank a node |
+| `slow-link-packing` | | 4.4% | links capped at 400 Mb/s |
+
+## The model against earlier builds
+
+Errors are of the exposed time.
+
+### Shaped links
+
+We ran the library and four fixed schedules on the workloads `calm`, `one-late`, `bursts` and `karsvik`, with library buffers and agreed completion.
+A pair of schedules counts for the ranking if they differ by more than their runs do among themselves.
+
+| Links | Nodes x ranks | Median error | Worst | Median error of the mean step | Pairs ranked rightly |
+|---|---|--:|--:|--:|--:|
+| [1 Gb/s](../benchmarks/validation/results/5x2-1gbit/predicted.md) | 5 x 2 | 5.1% | 14% | 2.2% | 32 of 32 |
+| [2 Gb/s](../benchmarks/validation/results/8x1-2gbit/predicted.md) | 8 x 1 | 5.3% | 17% | 3.1% | 34 of 34 |
+| [4 Gb/s](../benchmarks/validation/results/4x3-4gbit/predicted.md) | 4 x 3 | 3.7% | 20% | 1.9% | 22 of 22 |
+
+Of the 60 cases, 43 are within 10%.
+
+### The rig
+
+Exposed us on 3 nodes of 4 ranks, as the median of [five runs](../benchmarks/rig/results/6-3x4) / the prediction:
+
+| | Library | Fixed grid | Fixed grid, exact and agreed |
+|---|--:|--:|--:|
+| `calm` | 2,074 / 1,999 | 1,882 / 1,905 | 2,106 / 2,026 |
+| `one-late` | 1,265 / 981 | 1,243 / 1,502 | 1,573 / 1,795 |
+| `karsvik` | 1,202 / 991 | 1,198 / 1,505 | 1,581 / 1,796 |
+
+Five of the nine are within 15%. **With a late rank, the library's exposed time is really 20 to 24% below the agreed grid's, and level with the plain grid's.**
+The model says 45% and 35%, so take a modelled gain for an upper bound. These nodes run one engine each. [The journal](rig.md) has the earlier tries, and what we know of the errors.
+
+With today's plan, and also with stripes on nodes of 7 ranks, the library is [still level with the plain grid](a-plan-for-real-costs.md#measured-afterwards).
+Those predictions used costs that were measured on a busy host, and were all too slow, by 12 to 88%.
+
+### Virtual machines
+
+These machines have two cores and two ranks each. Their traffic goes through a tunnel that runs on the same cores, so speeds vary between runs, and between machines by up to a factor of two.
+The step has private buffers, a vector of 4 MiB and 5 ms of compute. A late rank is 64 ms late.
+
+We calibrated 32 machines, committed [the predictions](../benchmarks/validation/results/two-core), and only then started [the runs](../benchmarks/results/machines/two-core.jsonl).
+The 128 include those 32. The runs on 32 used other machines of the same cluster. Each cell is the exposed time in ms, as the median of three runs / the prediction:
+
+| Machines | Late rank | Agreed | Local completion | Fixed grid | Fixed grid, rows of 16 |
+|---|---|--:|--:|--:|--:|
+| 32 | none | 59 / 62 | 55 / 61 | 55 / 47 | |
+| 32 | a different one each step | 40 / 38 | 41 / 41 | 39 / 38 | |
+| 32 | always the same | 38 / 35 | 28 / 20 | 44 / 32 | |
+| 128 | none | 85 / 62 | 83 / 58 | 74 / 51 | 66 / 52 (two runs) |
+| 128 | a different one each step | 65 / 43 | 52 / 41 | 49 / 40 | 49 / 40 |
+| 128 | always the same | 56 / 40 | 40 / 20 | 51 / 36 | 52 / 39 |
+
+**Every prediction for 128 machines is too fast,** by 17 to 49%. From 32 machines to 128, real exposed times grew by 17 to 63%, and modelled ones by at most 14%.
+At both sizes the 99th percentile of the step is about a third too low. So expect the model to put designs in the right order, and to understate what more machines cost.
+
+We did the same on one-core machines, with a rank 96 ms late. [These predictions](../benchmarks/validation/results/one-core-270) were committed while the runs were under way, but before we saw any result.
+
+| Machines | Ranks | Late rank | Agreed | Local completion | Fixed grid |
+|---|--:|---|--:|--:|--:|
+| 32 | 32 | none | 96 / 111 | | 98 / 107 |
+| 32 | 32 | a different one each step | 59 / 52 | | 76 / 64 |
+| 270 | 270 | none | 154 / 130 | 143 / 121 | 147 / 118 |
+| 270 | 270 | a different one each step | 95 / 62 | 96 / 73 | 102 / 69 |
+| 270 | 8,192 | a different one each step | 242 / 103 | 296 / 182 | 256 (one run; two failed) / 147 |
+
+### Capped links
+
+We calibrated 32 machines with and without the cap, added its [hidden queue](../machines/capped-400m.toml) by hand, and committed [the predictions](../benchmarks/validation/results/capped) before [the runs](capped-links-measured.md), which were on other machines.
+We had seen rehearsals of those runs by then. The one slow link is modelled as other traffic. Each cell is the exposed time in ms, real / predicted:
+
+| machines | links | Latecomer | error | `grid-agreed` | error |
+|---|---|--:|--:|--:|--:|
+| 32, alone | one at 600 Mbit/s | 83 / 74 | -11% | 120 / 115 | -4% |
+| 32, alone | all at 400 Mbit/s | 184 / 170 | -8% | 182 / 171 | -6% |
+| 32, alone | all at 400, one rank 240 ms late | 133 / 116 | -12% | 169 / 166 | -2% |
+| 32, crowded | one at 600 Mbit/s | 117 / 74 | -37% | 145 / 115 | -21% |
+| 32, crowded | all at 400 Mbit/s | 219 / 170 | -22% | 223 / 171 | -23% |
+| 32, crowded | all at 400, one rank 240 ms late | 164 / 116 | -29% | 180 / 166 | -8% |
+| 128, crowded | one at 600 Mbit/s | 241 / 78 | -68% | 305 / 118 | -61% |
+| 128, crowded | all at 400 Mbit/s | 377 / 180 | -52% | 401 / 177 | -56% |
+| 128, crowded | all at 400, one rank 240 ms late | 230 / 122 | -47% | 244 / 170 | -30% |
+
+The model holds while the links are the limit. On the crowded machines they were not, and it knows nothing of that. A rehearsal on 128 that were not crowded took 113, 195 and 153 ms.
