@@ -23,4 +23,4 @@ One that we do not know gives a mismatch if one rank uses it alone.
 - A kernel written in Python cannot be wrapped by `get_kernel` and an override: it is looked up by operator and key, so ours called itself.
 - Between two graphs, Dynamo compiled the guard's own frames, and failed in them. They are marked to be skipped.
 
-**What is left.** A rank that never makes the call cannot be seen. That includes a compiled function that fails to compile for another operation's error: it is traced with fake tensors, as in a compilation that succeeds, and then never run.
+**What is left.** A rank that never makes the call cannot be seen. [A function that fails to compile](torch-rejected-function.md) was mended later.

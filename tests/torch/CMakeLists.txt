@@ -5,9 +5,11 @@ if(NOT LATECOMER_SANITIZE)
                                                  C_VISIBILITY_PRESET default)
   target_include_directories(allreduce_spy PRIVATE ${PROJECT_SOURCE_DIR}/include)
   lc_program_tests(torch jobs_test.py Collectives Training Failures Exits OpenBugs)
+  set_tests_properties(torch.Failures torch.Exits PROPERTIES PROCESSORS 2)  # Mostly two ranks.
   lc_program_tests(torch store_test.py Store Restarts)
   lc_program_tests(torch open_callbacks_test.py MendedCallbacks OpenCallbacks)
   lc_program_tests(torch graphs_test.py Graphs Parallelism)
   lc_program_tests(torch install_test.py Install)
+  set_tests_properties(torch.Install PROPERTIES PROCESSORS 2)  # Mostly one process.
   set_property(TEST torch.OpenBugs torch.OpenCallbacks APPEND PROPERTY LABELS open-bugs)
 endif()

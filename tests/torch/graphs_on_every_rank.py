@@ -193,5 +193,58 @@ class Tracing(unittest.TestCase):
         self.assertEqual(total.tolist(), [10, 12, 14, 16])
 
 
+class Rejections(unittest.TestCase):
+    def setUp(self):
+        torch.compiler.reset()
+        self.group = dist.new_group()
+
+    def step(self, value, size=1, **how):
+        """A size of 2 is an error, after the collective."""
+        def product(own, other, group):
+            dist.all_reduce(own, group=group)
+            return own @ other
+
+        function = torch.compile(product, **how) if how else product
+        return function(torch.tensor([value]), torch.ones(size), self.group).item()
+
+    def test_a_function_that_fails_to_compile_on_one_rank_keeps_its_collectives_places(self):
+        if RANK == 0:
+            self.assertRaisesRegex(RuntimeError, "tensor size", self.step, 1.0, 2, backend="eager")
+        self.assertRaises(latecomer.Error, self.step, 1.0 if RANK else 100.0, backend="eager")
+        dist.barrier()  # Other groups go on.
+
+    def test_so_does_one_whose_index_is_out_of_range(self):
+        @torch.compile(backend="eager")
+        def pick(own, index, group):
+            dist.all_reduce(own, group=group)
+            return own[index]
+
+        if RANK == 0:
+            self.assertRaises(IndexError, pick, torch.ones(1), 1, self.group)
+        self.assertRaises(latecomer.Error, self.step, 1.0 if RANK else 100.0)
+
+    def test_a_compilation_may_succeed_while_an_earlier_error_is_handled(self):
+        total = None
+        try:
+            self.step(1.0, 2, backend="eager")
+        except RuntimeError:
+            total = self.step(100.0, backend="eager", disable=RANK > 0)
+        self.assertEqual(total, 200)
+
+    def test_the_group_goes_on_if_it_fails_on_all_ranks(self):
+        self.assertRaisesRegex(RuntimeError, "tensor size", self.step, 1.0, 2, backend="eager")
+        self.assertEqual(self.step(100.0), 200)
+
+    def test_one_rank_may_do_without_a_compiler_that_is_broken(self):
+        if RANK == 0:
+            self.assertRaisesRegex(RuntimeError, "ZeroDivision", self.step, 1.0, backend=lambda *_: 1 / 0)
+        self.assertEqual(self.step(1.0), 2)
+
+    def test_after_a_suppressed_error_the_collective_is_made_once(self):
+        with torch._dynamo.config.patch(suppress_errors=True):
+            self.assertRaisesRegex(RuntimeError, "tensor size", self.step, 1.0, 2, backend="eager", disable=RANK > 0)
+        self.assertEqual(self.step(100.0), 200)
+
+
 if __name__ == "__main__":
     unittest.main(warnings="ignore")

@@ -496,22 +496,6 @@ class Exits(ProgramTest):
 
 class OpenBugs(ProgramTest):
     @expected_to_fail
-    def test_a_function_that_fails_to_compile_on_one_rank_keeps_its_collectives_places(self):
-        output = self.output_of(run_job(2, 1, *program("""
-            @torch.compile(backend="eager")
-            def step(own, other):
-                dist.all_reduce(own)
-                return own @ other
-            for value, size in [(1.0, 2 - rank), (100.0, 1)]:
-                try:
-                    print("sum", step(torch.tensor([value]), torch.ones(size)).item())
-                    break
-                except RuntimeError:
-                    print("failed")""")))
-        self.assertIn("failed", output)
-        promise("sum 101" not in output, "different steps were summed with each other")
-
-    @expected_to_fail
     def test_a_survivor_may_make_its_group_again_with_a_restarted_rank(self):
         finished = run_job(2, 1, *with_model("""
             signal.alarm(30)

@@ -5,12 +5,15 @@ Otherwise this rank's next collective would be summed with the others' present o
 
 from __future__ import annotations
 
+import sys
 import traceback
 from contextlib import suppress
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
 import torch.distributed as dist
+from torch._guards import CompileContext
 from torch._library.fake_class_registry import FakeScriptObject
 
 from .._errors import Error
@@ -22,6 +25,8 @@ COMPILER = "torch._dynamo.convert_frame"
 _TRACERS = (COMPILER, "torch._inductor.compile_fx", "torch.export._trace",
             "torch.export.exported_program", "torch.fx.experimental.proxy_tensor", "torch.fx.passes.",
             "torch._functorch._aot_autograd.collect_metadata_analysis")
+
+_traced_backends: WeakKeyDictionary[CompileContext, set[Any]] = WeakKeyDictionary()
 
 
 def operators_with_a_group() -> list[tuple[Any, int]]:
@@ -70,3 +75,23 @@ def take_a_place(backend: Any, even_if_traced: bool = False) -> None:
     if backend is not None and (even_if_traced or not _is_only_traced()):
         with suppress(Error):
             backend.allreduce([])
+
+
+def take_a_place_if_rejected(backend: Any) -> None:
+    """If an operation raises as a function is compiled, the collectives before it are not made either."""
+    if compilation := CompileContext.try_get():
+        _traced_backends.setdefault(compilation, set()).add(backend)
+        if _end_compilation not in torch._dynamo.callback_handler.end_callbacks:  # A reset removes it.
+            torch._dynamo.on_compile_end(_end_compilation)
+
+
+def _end_compilation(_: object) -> None:
+    """After the compiler's own errors, and those that it suppresses, the function may still be run uncompiled."""
+    _type, error, raised_through = sys.exc_info()
+    if raised_through is None or raised_through.tb_frame.f_globals is not vars(torch._dynamo.callback):
+        return  # Any error is an earlier one, which the program is handling.
+    kinds = torch._dynamo.exc
+    is_programs = isinstance(error, kinds.TorchRuntimeError) or not isinstance(error, kinds.TorchDynamoException)
+    if is_programs and not torch._dynamo.config.suppress_errors:
+        for backend in _traced_backends.pop(CompileContext.get(), ()):
+            take_a_place(backend, even_if_traced=True)

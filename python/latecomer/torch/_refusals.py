@@ -29,6 +29,7 @@ from ._places import (
     operators_with_a_group,
     our_backend_of,
     take_a_place,
+    take_a_place_if_rejected,
 )
 
 # Finds the group among a call's arguments and keywords.
@@ -115,16 +116,17 @@ class _OperatorCall:
         except RuntimeError as error:
             # This ends the compiled function's call. After a subclass, it runs without a graph.
             if type(error) is RuntimeError and calls_of_thread() == before and is_called_from(COMPILER):
-                self._take_a_place(arguments, keywords, even_if_traced=True)
+                self._with_backend(arguments, keywords, partial(take_a_place, even_if_traced=True))
             raise
-        first = result[0] if isinstance(result, list) and result else result
-        if calls_of_thread() == before and type(first) in (torch.Tensor, FakeTensor) and first.is_meta:
-            self._take_a_place(arguments, keywords)
+        if calls_of_thread() == before:
+            first = result[0] if isinstance(result, list) and result else result
+            is_skipped = type(first) in (torch.Tensor, FakeTensor) and first.is_meta
+            self._with_backend(arguments, keywords, take_a_place if is_skipped else take_a_place_if_rejected)
         return result
 
-    def _take_a_place(self, arguments: tuple[Any, ...], keywords: dict[str, Any], even_if_traced: bool = False) -> None:
+    def _with_backend(self, arguments: tuple[Any, ...], keywords: dict[str, Any], act: Callable[[Any], None]) -> None:
         with suppress(Exception):  # A graph may name a group that this process does not have.
-            take_a_place(our_backend_of(self._find_group(arguments, keywords)), even_if_traced)
+            act(our_backend_of(self._find_group(arguments, keywords)))
 
 
 def _guard_operator(operator: Any, index: int) -> None:
