@@ -1,22 +1,49 @@
 #include "base/host_memory.hpp"
 
 #include <fmt/format.h>
+#include <pthread.h>
+#include <sys/auxv.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <array>
-#include <atomic>
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
 #include "base/error.hpp"
-#include "base/hash.hpp"
+#include "base/types.hpp"
 
 namespace lc {
 
 namespace {
 
-std::array<std::atomic<uintptr_t>, 1024> lately_passed;
+struct Addresses {
+  uintptr_t first = 0;
+  uintptr_t end = 0;
+
+  bool contain(uintptr_t address) const { return first <= address && address < end; }
+};
+
+// Without a limit on the stack, the first thread's is said to reach down to the next mapping. But
+// the kernel keeps new mappings only out of the top.
+Addresses stack_of_thread() {
+  constexpr size_t kMostBytes = 64 * kMiB;
+  pthread_attr_t attributes{};
+  if (::pthread_getattr_np(::pthread_self(), &attributes) != 0) return {};
+  void* lowest = nullptr;
+  size_t bytes = 0;
+  ::pthread_attr_getstack(&attributes, &lowest, &bytes);
+  ::pthread_attr_destroy(&attributes);
+  const uintptr_t end = reinterpret_cast<uintptr_t>(lowest) + bytes;
+  return {end - std::min(bytes, kMostBytes), end};
+}
+
+// The heap follows the program, unless that has no loader or was started as the loader's argument.
+// The C library knows the heap's end without a system call.
+Addresses program_and_heap() {
+  static const uintptr_t first = ::getauxval(AT_BASE) != 0 ? ::getauxval(AT_PHDR) : UINTPTR_MAX;
+  return {first, reinterpret_cast<uintptr_t>(::sbrk(0))};
+}
 
 // The kernel reads the signal mask before it finds that there is no such operation.
 bool is_readable(uintptr_t address) {
@@ -30,16 +57,13 @@ bool is_readable(uintptr_t address) {
 }  // namespace
 
 void require_host_memory(const void* address, const char* what) {
+  thread_local const Addresses stack = stack_of_thread();
   const auto number = reinterpret_cast<uintptr_t>(address);
-  std::atomic<uintptr_t>& passed = lately_passed[mix(number) % lately_passed.size()];
-  if (passed.load(std::memory_order_relaxed) == number) return;
-  if (!is_readable(number)) {
-    throw Error(LC_ERR_ARGUMENT,
-                fmt::format("{} at {} is not in the host's memory; if it is on a GPU, copy it to "
-                            "the host first, or keep this call from Latecomer",
-                            what, address));
-  }
-  passed.store(number, std::memory_order_relaxed);
+  if (stack.contain(number) || program_and_heap().contain(number) || is_readable(number)) return;
+  throw Error(LC_ERR_ARGUMENT,
+              fmt::format("{} at {} is not in the host's memory; if it is on a GPU, copy it to "
+                          "the host first, or keep this call from Latecomer",
+                          what, address));
 }
 
 }  // namespace lc

@@ -3,7 +3,8 @@
 namespace lc {
 
 // Throws LC_ERR_ARGUMENT if the processor cannot read at `address`, as with a GPU's memory. It asks
-// the kernel, and so needs no vendor's library. An address that has lately passed costs nothing.
+// the kernel, and so needs no vendor's library. It need not ask about the calling thread's stack,
+// the program's variables or malloc's main heap, since no driver maps a device there.
 void require_host_memory(const void* address, const char* what);
 
 }  // namespace lc

@@ -8,6 +8,7 @@
 #include "base/hash.hpp"
 #include "base/host_memory.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
+#include "shm/mapping.hpp"
 
 namespace lc::runtime {
 
@@ -29,6 +30,9 @@ struct Extent {
   bool overlaps(const Extent& other) const {
     return bytes > 0 && other.bytes > 0 && first < other.first + other.bytes &&
            other.first < first + bytes;
+  }
+  bool vouches_for(const Extent& other) const {
+    return bytes > 0 && first / shm::kPageBytes == other.first / shm::kPageBytes;
   }
 };
 
@@ -117,7 +121,7 @@ void set_buffers(Request& request, const Group& group, const VectorArguments& ar
   const Extent in(request.in, given.count * size);
   const Extent out(request.out, wanted.count * size);
   require_buffer(request.in, in.bytes, "the input buffer");
-  require_buffer(request.out, out.bytes, "the output buffer");
+  if (!in.vouches_for(out)) require_buffer(request.out, out.bytes, "the output buffer");
   const bool same_elements = in.first + wanted.first * size == out.first + given.first * size;
   const bool scatters_to_front = call.kind == Kind::kReduceScatter && in.first == out.first;
   require(!in.overlaps(out) || same_elements || scatters_to_front,

@@ -234,6 +234,19 @@ class Failures(ProgramTest):
                                  finished.stdout)
             self.assertEqual(len(reports), 2, finished)
 
+    def test_an_unreadable_buffer_at_an_earlier_ones_address_is_refused(self):
+        finished = run_ranks("""
+            import ctypes, mmap, numpy, resource
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            values = numpy.frombuffer(mmap.mmap(-1, mmap.PAGESIZE), count=4)
+            comm.allreduce(values)
+            assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(values.ctypes.data), mmap.PAGESIZE, 0) == 0
+            try:
+                comm.allreduce(values)
+            except Exception as refusal:
+                print(refusal, flush=True)""")
+        self.assertEqual(self.output_of(finished).count("on a GPU"), 3)
+
     def test_a_job_that_cannot_start_says_why(self):
         finished = run_job(1, 1, *PYTHON, "-c", "import latecomer; latecomer.init(interface='none0')")
         self.assertRegex(finished.stderr, r"Error: .*none0")
@@ -396,22 +409,6 @@ class CtrlC(ProgramTest):
 
 
 class OpenBugs(ProgramTest):
-    @expected_to_fail
-    def test_an_unreadable_buffer_at_an_earlier_ones_address_is_refused(self):
-        finished = run_ranks("""
-            import ctypes, mmap, numpy, resource
-            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-            values = numpy.frombuffer(mmap.mmap(-1, mmap.PAGESIZE), count=4)
-            comm.allreduce(values)
-            assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(values.ctypes.data), mmap.PAGESIZE, 0) == 0
-            print("unreadable", flush=True)
-            try:
-                comm.allreduce(values)
-            except Exception as refusal:
-                print(refusal, flush=True)""")
-        self.assertIn("unreadable", finished.stdout, finished)
-        promise(finished.stdout.count("on a GPU") == 3, f"the job ended with {finished.returncode}")
-
     @expected_to_fail
     def test_an_exit_handler_that_is_older_than_the_import_may_make_a_collective(self):
         finished = run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""

@@ -165,10 +165,6 @@ TEST_F(Errors, AnExceptionFromTheIdleHookFailsTheCommunicator) {
   lc_comm_free(doomed);
 }
 
-// A GPU's memory looks like this from the host. It is mapped first, so that no buffer has had its
-// address: python.OpenBugs plays that case.
-void* const device = mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-
 TEST_F(Errors, BadArgumentsOnEveryRankLeaveTheCommunicatorWorking) {
   std::array<double, 8> data{};
   const auto expect_refused = [](lc_status status, const char* text) {
@@ -187,10 +183,13 @@ TEST_F(Errors, BadArgumentsOnEveryRankLeaveTheCommunicatorWorking) {
   expect_refused(lc_halo(c, &stranger, 1, nullptr, 0), "neighbour");
   const lc_tagged_send mislabelled{0, 32768, p, 8};
   expect_refused(lc_halo_tagged(c, &mislabelled, 1, nullptr, 0), "tag");
+  // A GPU's memory looks like this from the host.
+  void* device = mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   expect_refused(lc_allreduce(c, device, p, 4, LC_FLOAT64, LC_SUM), "on a GPU");
   expect_refused(lc_allreduce(c, p, device, 4, LC_FLOAT64, LC_SUM), "on a GPU");
   const lc_halo_receive on_device{.rank = 0, .data = device, .bytes = 8};
   expect_refused(lc_halo(c, nullptr, 0, &on_device, 1), "on a GPU");
+  munmap(device, 4096);
   expect_refused(lc_barrier(nullptr), "communicator is null");
   expect_refused(lc_release(c, p), "no such shared result");
   expect_refused(lc_free(c, p), "lc_alloc");
