@@ -60,6 +60,37 @@ With `slow-relief` the node also hands over its share, so the last three took 81
 The fault tests' `rail_*` scenarios found no violation in over 50 jobs. A cut of all cards was an error after 1.3 to 1.7 s. A job went on for 45 s without the card that led to its rendezvous,
 and six went on through 5 s in which two nodes had no rail in common.
 
+## Why nodes of eight gained less
+
+[Four nodes of 8 at 2 Gb/s](the-final-figures.md) took 0.69 of their time on one link. To tell uneven rails from busy cores, we compared two links with one of twice the rate.
+That was 0bf2be43, with all 32 ranks on three cores, private buffers, `calm` with seeds 2 to 4, and 6 steps after 3. Exposed ms, in turn, with no wrong answer:
+
+| Mbit/s | One link | Two | One of twice the rate | Two over one |
+|--:|---|---|---|---|
+| 125 | 427, 435, 430 | 231, 230, 232 | 230, 231, 228 | 0.53 to 0.54 |
+| 250 | 230, 231, 228 | 128, 143, 129 | 128, 132, 126 | 0.56 to 0.62 |
+| no limit | 53, 41, 32 | | | |
+
+A node's two cards sent the same 30 MB, to within one. So two links are as good as one of twice the rate, but for one run in six. The times fit the wire's 201 ms at 250 Mbit/s, plus 28 ms that no link shortens.
+That is about what these cores need with no limit. At 2 Gb/s the wire takes 25 ms, so a ratio of 0.55 leaves under 3 ms for all else, and that job takes 8 ms on 32 cores with no limit.
+We conclude that the cores bind there, and changed nothing. It was not run again on 32 cores.
+
+## A slow card under libfabric
+
+`libfabric:net`, 3 nodes of 3 with three engines, and two links of 300 Mbit/s, at 0bf2be43. After 1.5 s, the way into one node's first card was slowed or its port was shut. One run each, of 8 steps after 15, with no error or wrong answer:
+
+| The card | Exposed ms | Its pieces |
+|---|--:|---|
+| is healthy | 100 | |
+| has half its rate | 155 | stay |
+| a tenth | 585 | mostly stay |
+| 2 Mbit/s | 150 | take the detour, on the other card |
+| is dead | 137 | the same |
+
+The third and fourth ran at the same time, on three cores. A link is set aside only when a frame has stood still for 0.2 s, and is used again once all is acknowledged. So a card at a tenth is far worse than a dead one.
+The choice among rails cannot mend that: an engine has one endpoint, and no timing of another card to compare its own with. A shorter limit would also send healthy but congested links over TCP.
+It needs an endpoint on each card, or stripes of unequal size. `net.OpenBugs` plays it.
+
 ## What went wrong
 
 - Further cards were at first tried with all the patience of the first. A rejoin beside a dead card then took 8.5 to 9.0 s. They now get one short trial, and one such rejoin took 1.5 s.

@@ -31,6 +31,29 @@ A dial that has left a rail out reports no failure: a firewall's refusal on the 
 **Cost.** A handshake that is stuck on a slow rail is replaced up to 0.4 s later. Nothing changes with one rail.
 
 **Left open.** With round trips of 12 to 152 ms, all 144 runs passed: three kinds of fault, with one end or both dialing. At 200 ms 4 of 24 failed, since crossed hellos need a fourth round trip. From 360 ms all that ended failed.
-`net.OpenBugs` plays that.
+The next section mends that.
 
 **Tests.** `ASlowOneServesIfTheOther*`. Of those, `CarriesOnlyDatagrams` passed before too, as did the two `ADeadOneDoesNot*`. They guard the fix.
+
+## If it is far slower
+
+**Cause.** Both fixes had left the root alone. [The test for a cut of TCP](../telling-faults-from-congestion.md) compares each SYN with a ping like it, but the pong came by the quickest rail.
+So SYNs went every 20 ms, each was dropped after 0.1 to 0.2 s, and a few quick pongs outvoted a rail that had had no time to answer.
+
+**Fix.** During an outage each rail is timed ten times a second, with one of the datagrams that try a shunned rail. The test goes at the pace of the slowest rail that has answered in the last second,
+and counts anew when one turns out slower. That also replaces the cap of 0.1 s above.
+
+| Tried | Outcome |
+|---|---|
+| A test for each rail | Not built. The quick rail's test would still dial so often that the slow rail's SYNs were dropped. |
+| Time the rails with every ping | With one lane it passed up to a round trip of 1.2 s. By arithmetic, five lanes would send 1,500 datagrams a second, and one that 256 have overtaken counts as a replay. |
+| Ten times a second, for all lanes together | With both ends dialing every lane, 3 of 3 passed at 0.5 s, 1 at 0.8 s and none at 1 s. The pings alone were enough to overtake. |
+| That, and a replay window of 1,024, kept as a ring so that nothing is shifted | 9 of 9 passed, at 0.8, 1 and 1.2 s. **Chosen.** |
+
+Our first runs at 0.6 and 1 s passed in exactly the same time. The test's queue had been capped by its socket's buffer, which is now larger.
+
+**Cost.** A cut of TCP on all rails is reported as late as on the slowest alone: after 1.5 s at a round trip of 0.3 s, 2.1 at 0.5, and 3.2 at 0.8. Nothing changes with one rail.
+
+**Left open.** A rail that first answers after the verdict is due cannot be told from a dead one. At a round trip of 1.8 s the peer is given up. `net.OpenBugs` plays that.
+
+**Tests.** `AFarSlowerOne*`.

@@ -13,12 +13,12 @@ Mac mac_of(const JobKey& key, ByteView packet) {
 
 bool ReplayWindow::admit(uint64_t counter) {
   if (counter > highest_) {
-    seen_ <<= std::min<uint64_t>(counter - highest_, kWidth);
+    const uint64_t fresh = std::min<uint64_t>(counter - highest_, kWidth);
+    for (uint64_t age = 0; age < fresh; ++age) seen_[(counter - age) % kWidth] = false;
     highest_ = counter;
   }
-  const uint64_t age = highest_ - counter;
-  if (age >= kWidth || seen_[age]) return false;
-  seen_[age] = true;
+  if (highest_ - counter >= kWidth || seen_[counter % kWidth]) return false;
+  seen_[counter % kWidth] = true;
   return true;
 }
 

@@ -16,14 +16,15 @@ namespace lc::net {
 // Remembers which of the latest counters have been seen.
 class ReplayWindow {
  public:
-  static constexpr size_t kWidth = 256;
+  // In an outage, some hundreds of pings and pongs a second overtake a datagram on a slow rail.
+  static constexpr size_t kWidth = 1024;
 
   // False if `counter` was admitted before, or has been overtaken by kWidth or more.
   bool admit(uint64_t counter);
 
  private:
   uint64_t highest_ = 0;
-  std::bitset<kWidth> seen_;  // Bit i stands for highest_ - i.
+  std::bitset<kWidth> seen_;  // By counter, as a ring.
 };
 
 class DatagramSeal {

@@ -30,6 +30,9 @@ PathTest::Ping PathTest::begin_ping(Time now, bool shaking_hands) {
        unanswered_.pop_front()) {
     ++count(unanswered_.front().second).lost;
   }
+  for (RailTrip& trip : rail_trips_) {
+    if (now - trip.ended_at >= kPromptMemory) trip = {};
+  }
   if (shaking_hands) {
     count(Ping::kWithSyn) = {};
     std::erase_if(unanswered_, [](const auto& ping) { return ping.second == Ping::kWithSyn; });
@@ -40,15 +43,12 @@ PathTest::Ping PathTest::begin_ping(Time now, bool shaking_hands) {
 }
 
 Duration PathTest::period(Time now) const {
-  return is_prompt(now) ? longest_prompt_trip() / int64_t{kOpenSyns} : kLongPeriod;
+  return is_prompt(now) ? longest_trip() / int64_t{kOpenSyns} : kLongPeriod;
 }
 
 void PathTest::handle_pong(Time pinged_at, Time now) {
   const Duration trip = now - pinged_at;
-  if (trip > (usual_trip_ ? longest_prompt_trip() : kLongestUsualTrip)) {
-    *this = {};
-    return;
-  }
+  if (trip > (usual_trip_ ? longest_prompt_trip() : kLongestUsualTrip)) return begin_again();
   prompt_at_ = now;
   usual_trip_ = std::min(trip, usual_trip_.value_or(trip));
   const auto ping = std::ranges::find(unanswered_, pinged_at, &std::pair<Time, Ping>::first);
@@ -57,8 +57,24 @@ void PathTest::handle_pong(Time pinged_at, Time now) {
   unanswered_.erase(ping);
 }
 
+void PathTest::handle_returned(Rail rail, Time sent_at, Time now) {
+  const Duration trip = now - sent_at;
+  if (trip > kLongestUsualTrip) return;
+  // The dials so far have had too little time there.
+  if (trip > longest_trip()) counts_ = {};
+  rail_trips_[rail] = {trip, now};
+}
+
+void PathTest::begin_again() {
+  PathTest fresh;
+  fresh.rail_trips_ = rail_trips_;
+  *this = std::move(fresh);
+}
+
+Duration PathTest::longest_trip() const { return slowest_usual_trip() + kLeeway; }
+
 bool PathTest::is_tcp_blocked() const {
-  const bool slow = usual_trip_ > kLeeway / 2;
+  const bool slow = slowest_usual_trip() > kLeeway / 2;
   const auto [answered, lost] = count(Ping::kWithHandshake);
   return count(Ping::kWithSyn).answered >= (slow ? kSlowPongsAgainstSyns : kPongsAgainstSyns) ||
          answered >= std::max(kPongsAgainstHandshake, kAnsweredPerLost * lost);
@@ -67,5 +83,10 @@ bool PathTest::is_tcp_blocked() const {
 bool PathTest::is_prompt(Time now) const { return now - prompt_at_ < kPromptMemory; }
 
 Duration PathTest::longest_prompt_trip() const { return usual_trip_.value_or(0s) + kLeeway; }
+
+Duration PathTest::slowest_usual_trip() const {
+  return std::max(usual_trip_.value_or(0s),
+                  std::ranges::max(rail_trips_, {}, &RailTrip::took).took);
+}
 
 }  // namespace lc::net

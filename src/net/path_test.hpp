@@ -11,12 +11,15 @@
 //
 // The *usual* round trip is the shortest of the test. A pong that takes much longer is not
 // *prompt*: it shows a growing queue or a starved core, and the comparison begins again.
+//
+// With several rails a pong comes by the quickest, while TCP may pass only on the slowest. So each
+// rail is timed as well, and the test goes at the pace of the slowest that still answers.
 
 #include <array>
 #include <deque>
 #include <optional>
 
-#include "base/types.hpp"
+#include "net/rails.hpp"
 
 namespace lc::net {
 
@@ -32,9 +35,16 @@ class PathTest {
   Duration period(Time now) const;
   // It may be for another test's ping.
   void handle_pong(Time pinged_at, Time now);
+  // A datagram has gone there and back on that rail alone.
+  void handle_returned(Rail rail, Time sent_at, Time now);
   // A dial was answered, but with a refusal.
   void handle_refusal() { ++count(Ping::kWithSyn).answered; }
 
+  // Forgets all but how slow the rails are.
+  void begin_again();
+
+  // What a prompt answer may take on the slowest rail.
+  Duration longest_trip() const;
   bool is_tcp_blocked() const;
 
  private:
@@ -42,16 +52,22 @@ class PathTest {
     uint32_t answered = 0;
     uint32_t lost = 0;
   };
+  struct RailTrip {
+    Duration took{0};
+    Time ended_at{};
+  };
 
   Count& count(Ping ping) { return counts_[static_cast<size_t>(ping)]; }
   const Count& count(Ping ping) const { return counts_[static_cast<size_t>(ping)]; }
   bool is_prompt(Time now) const;
   Duration longest_prompt_trip() const;
+  Duration slowest_usual_trip() const;
 
   std::deque<std::pair<Time, Ping>> unanswered_;
   std::array<Count, 3> counts_;
   Time prompt_at_ = -kNever / 2;
   std::optional<Duration> usual_trip_;
+  std::array<RailTrip, kMaxRails> rail_trips_;  // The latest.
 };
 
 }  // namespace lc::net

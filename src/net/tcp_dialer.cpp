@@ -30,9 +30,8 @@ constexpr uint32_t kRelays = 4;
 // same links at both ends, and it sends long packets.
 constexpr Duration kDirectDialsFirst = 400ms;
 
-// A pong times only the quickest rail, so a handshake's own round trip counts too. But only this
-// much of it, since no other rail is dialed meanwhile.
-constexpr Duration kLongestRailTrip = 100ms;
+// Like a SYN, which it is to time.
+constexpr size_t kRailTrialBytes = 16;
 
 // How long a path on which connection after connection has failed is left alone.
 constexpr Duration kBadPathRest = 10s;
@@ -59,6 +58,7 @@ TcpDialer::TcpDialer(const Settings& settings, const Rails& rails,
                      const std::string& congestion_control, ExpressLane& express, Client& client)
     : client_(client),
       express_(express),
+      rails_(rails),
       timeout_(settings.timeout),
       path_setup_(settings.path_setup),
       connector_(settings, rails, congestion_control, *this),
@@ -161,7 +161,7 @@ void TcpDialer::handle_timeout(Time now, Duration time_limit) {
 // Returns when it is due again.
 Time TcpDialer::advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit) {
   const Duration elapsed = std::min(now - std::exchange(outage.checked_at, now), 2 * kRetryPeriod);
-  if (elapsed == 2 * kRetryPeriod) outage.test = {};  // This process stood still.
+  if (elapsed == 2 * kRetryPeriod) outage.test.begin_again();  // This process stood still.
   if (now >= outage.ping_at) ping(channel, outage, now);
   if (!outage.relayed) judge(channel, outage, now);
   const Stage stage = connector_.stage(direct(channel));
@@ -195,7 +195,16 @@ void TcpDialer::ping(ChannelId channel, Outage& outage, Time now) {
   const Ping kind = testing ? outage.test.begin_ping(pinged_at, shaking_hands) : Ping::kAlone;
   if (kind == Ping::kWithSyn) dial_directly(channel, outage, now);
   express_.ping(channel.peer, pinged_at, kind == Ping::kWithHandshake ? kShortestPacketBytes : 0);
+  if (rails_.are_several() && now >= outage.time_rails_at) time_rails(channel.peer, now);
   outage.ping_at = now + (testing ? outage.test.period(now) : kRetryPeriod);
+}
+
+// Seldom, and once for all lanes: a datagram that too many others overtake is taken for a replay.
+void TcpDialer::time_rails(JobRank peer, Time now) {
+  for (const Rail rail : rails_.own()) express_.try_rail(peer, rail, now, kRailTrialBytes);
+  for (const Lane lane : kReliableLanes) {
+    if (Outage* outage = find({peer, lane})) outage->time_rails_at = now + scaled(kRetryPeriod);
+  }
 }
 
 void TcpDialer::dial_directly(ChannelId channel, Outage& outage, Time now) {
@@ -243,8 +252,10 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
     const Duration allowance =
         begun ? doubled(kRetryPeriod, outage->abandoned_handshakes, 5 * kRetryPeriod)
               : kRetryPeriod / 2;
-    const Duration rail_trip = connector_.slowest_rail_trip(direct(channel));
-    const Duration trip = std::max(now - pinged_at, std::min(rail_trip, kLongestRailTrip));
+    // A handshake on a slow rail keeps the others from being dialed, so that rail must be alive.
+    const Duration rail_trip =
+        std::min(connector_.slowest_rail_trip(direct(channel)), outage->test.longest_trip());
+    const Duration trip = std::max(now - pinged_at, rail_trip);
     if (now >= std::max(outage->dial_at, outage->dialed_at + allowance + 4 * trip)) {
       outage->abandoned_handshakes += begun ? 1 : 0;
       dial_directly(channel, *outage, now);
@@ -252,6 +263,12 @@ void TcpDialer::handle_pong(JobRank peer, Time pinged_at, Time now) {
     if (!outage->cause.recurring)
       outage->relay_at = std::max(outage->relay_at, outage->began_at + scaled(kDirectDialsFirst));
     outage->test.handle_pong(pinged_at, now);
+  }
+}
+
+void TcpDialer::handle_returned(JobRank peer, Rail rail, Time sent_at, Time now) {
+  for (const Lane lane : kReliableLanes) {
+    if (Outage* outage = find({peer, lane})) outage->test.handle_returned(rail, sent_at, now);
   }
 }
 

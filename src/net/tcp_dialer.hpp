@@ -65,6 +65,7 @@ class TcpDialer final : TcpConnector::Client {
     if (find(channel) == nullptr) connector_.move(channel);
   }
   void handle_pong(JobRank peer, Time pinged_at, Time now);
+  void handle_returned(JobRank peer, Rail rail, Time sent_at, Time now);
   // Stops dialing, and `for_good` also does as TcpConnector::give_up.
   void give_up(JobRank peer, bool for_good);
   void restart_outages(const std::function<bool(JobRank)>& of_peer, Time now);
@@ -93,6 +94,7 @@ class TcpDialer final : TcpConnector::Client {
     Fd exit_probe;
 
     Time ping_at{};
+    Time time_rails_at{};
     Time first_pong_at = kNever;
     Time ponged_at = -kNever / 2;
     PathTest test;
@@ -113,6 +115,7 @@ class TcpDialer final : TcpConnector::Client {
   Outage& begin_outage(ChannelId channel, Time now, Cause cause);
   Time advance_outage(ChannelId channel, Outage& outage, Time now, Duration time_limit);
   void ping(ChannelId channel, Outage& outage, Time now);
+  void time_rails(JobRank peer, Time now);
   void dial_directly(ChannelId channel, Outage& outage, Time now);
   void dial_through_relay(ChannelId channel, Outage& outage, Time now);
   std::vector<JobRank> healthy_peers() const;
@@ -124,6 +127,7 @@ class TcpDialer final : TcpConnector::Client {
 
   Client& client_;
   ExpressLane& express_;
+  Rails rails_;
   Duration timeout_;
   Duration path_setup_;
   Duration time_for_verdicts_{0};

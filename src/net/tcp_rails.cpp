@@ -80,7 +80,10 @@ void TcpRails::handle_pong(JobRank from, Time pinged_at, Time now) {
 }
 
 void TcpRails::handle_returned(JobRank from, Rail rail, Time sent_at) {
-  if (rails_.reaches(from, rail)) peer(from).shares.handle_returned(rail, sent_at, monotonic_now());
+  const Time now = monotonic_now();
+  if (!rails_.reaches(from, rail) || sent_at > now || sent_at < Time{}) return;
+  peer(from).shares.handle_returned(rail, sent_at, now);
+  dialer_.handle_returned(from, rail, sent_at, now);
 }
 
 void TcpRails::check(const TcpChannel& channel, Time now) {

@@ -161,7 +161,7 @@ void fuzz_datagrams(FuzzedDataProvider& input) {
   ReplayWindow window;
   std::map<uint64_t, int> admissions;
   for (uint64_t counter = 0; input.remaining_bytes() > 0;) {
-    counter += input.ConsumeIntegral<int16_t>() % 300;
+    counter += input.ConsumeIntegral<int16_t>() % 1200;
     if (window.admit(counter)) LC_CHECK(++admissions[counter] == 1);
   }
 }

@@ -13,15 +13,15 @@ Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 
 TEST(ReplayWindow, AdmitsEachCounterOnceInAnyOrder) {
   ReplayWindow window;
-  for (const uint64_t counter : {5, 0, 3, 255, 1}) EXPECT_TRUE(window.admit(counter));
-  for (const uint64_t counter : {5, 0, 3, 255, 1}) EXPECT_FALSE(window.admit(counter));
-  EXPECT_TRUE(window.admit(258));
+  for (const uint64_t counter : {5, 0, 3, 1023, 1}) EXPECT_TRUE(window.admit(counter));
+  for (const uint64_t counter : {5, 0, 3, 1023, 1}) EXPECT_FALSE(window.admit(counter));
+  EXPECT_TRUE(window.admit(1026));
   EXPECT_FALSE(window.admit(2)) << "too old to be sure";
   EXPECT_FALSE(window.admit(3));
   EXPECT_TRUE(window.admit(4));
   EXPECT_TRUE(window.admit(UINT64_MAX));
   EXPECT_TRUE(window.admit(UINT64_MAX - 3));
-  EXPECT_FALSE(window.admit(259));
+  EXPECT_FALSE(window.admit(1027));
 }
 
 TEST(DatagramSeal, KnowsWhereItsOwnPacketWentButNotAForgedOne) {

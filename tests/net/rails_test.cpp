@@ -13,6 +13,7 @@ namespace {
 constexpr uint32_t kSecond = kLoopback + 256;
 constexpr size_t kPieceBytes = 32 * kKiB;
 constexpr size_t kPieces = 16;
+constexpr Duration kLongDelay = 150ms;
 
 class OnTwoRails : public FirewallFixture {
  protected:
@@ -35,9 +36,9 @@ class OnTwoRails : public FirewallFixture {
     ASSERT_TRUE(shell("nft add rule cut " + rule + " @th,400,32 set 0x55555555"));
   }
   // Each way. Datagrams go round and round, and so keep its queue at one length.
-  void delay_second_rail() {
+  void delay_second_rail(Duration usual = 40ms) {
     const char* asked_ms = ::getenv("LC_TEST_RAIL_DELAY_MS");
-    const Duration delay = asked_ms != nullptr ? 1ms * std::stoi(asked_ms) : 40ms;
+    const Duration delay = asked_ms != nullptr ? 1ms * std::stoi(asked_ms) : usual;
     ASSERT_TRUE(shell(
         "tc qdisc add dev lo root handle 1: htb && "
         "tc class add dev lo parent 1: classid 1:1 htb rate 4mbit && "
@@ -46,6 +47,7 @@ class OnTwoRails : public FirewallFixture {
     Bytes datagram(958);
     queue_exit_ = bind_udp(kSecond, {});
     queue_entry_ = connect_udp(local_endpoint(queue_exit_.get()));
+    try_socket_option(queue_entry_.get(), SOL_SOCKET, SO_SNDBUFFORCE, 4 * kMiB);
     for (int64_t i = 0; i < delay / kTimeOfEach; ++i) send_some(queue_entry_.get(), datagram);
     after_each_poll = [datagram, this](Transport&) mutable {
       while (::recv(queue_exit_.get(), datagram.data(), datagram.size(), 0) > 0)
@@ -167,6 +169,71 @@ TEST_P(OnTwoRails, ASlowOneServesIfTheOtherCarriesOnlyDatagrams) {
   delay_second_rail();
   drop(on(0) + " ip protocol tcp");
   send_short_frame();
+}
+
+TEST_P(OnTwoRails, AFarSlowerOneServesIfTheOtherDamagesEveryHandshake) {
+  start();
+  delay_second_rail(kLongDelay);
+  damage(hellos_on(0));
+  send_short_frame();
+}
+
+TEST_P(OnTwoRails, AFarSlowerOneServesIfTheOtherLosesEveryHello) {
+  start();
+  delay_second_rail(kLongDelay);
+  drop(hellos_on(0));
+  send_short_frame();
+}
+
+TEST_P(OnTwoRails, AFarSlowerOneServesIfTheOtherCarriesOnlyDatagrams) {
+  start();
+  delay_second_rail(kLongDelay);
+  drop(on(0) + " ip protocol tcp");
+  send_short_frame();
+}
+
+TEST_P(OnTwoRails, AFarSlowerOneServesIfBothEndsDialEveryLane) {
+  start();
+  delay_second_rail(3 * kLongDelay);
+  drop(hellos_on(0));
+  for (const Lane lane : kReliableLanes) {
+    a->transport->send(1, lane, pattern(8, 0), {});
+    b->transport->send(0, lane, pattern(8, 1), {});
+  }
+  const auto losses = [&] { return a->losses.size() + b->losses.size(); };
+  ASSERT_TRUE(run_until([&] {
+    return a->frames.size() + b->frames.size() == 2 * kReliableLanes.size() || losses() > 0;
+  }));
+  EXPECT_EQ(losses(), 0U);
+}
+
+TEST_P(OnTwoRails, AFarSlowerOneTakesOverFromOneThatStopsCarryingTcp) {
+  start();
+  delay_second_rail(kLongDelay);
+  send_short_frame();
+  drop(on(0) + " ip protocol tcp");
+  send_short_frame();
+}
+
+TEST_P(OnTwoRails, AFarSlowerOneMayDieInItsHandshakeAsTheOtherRecovers) {
+  start();
+  delay_second_rail(kLongDelay);
+  drop(on(0) + " ip protocol tcp");
+  b->transport->send(0, Lane::kControl, pattern(8, 1), {});
+  run_for(5 * kLongDelay);
+  heal();
+  drop(on(1));
+  ASSERT_TRUE(run_until([&] { return !a->frames.empty() || !b->losses.empty(); }));
+  EXPECT_TRUE(b->losses.empty());
+}
+
+TEST_P(OnTwoRails, AFarSlowerOneDoesNotHideThatNeitherCarriesTcp) {
+  start();
+  delay_second_rail(kLongDelay);
+  drop("input ip protocol tcp");
+  a->transport->send(1, Lane::kControl, pattern(8, 0), {});
+  ASSERT_TRUE(run_until([&] { return !a->losses.empty(); }));
+  EXPECT_THAT(a->losses[0].reason, testing::HasSubstr("datagrams pass, but TCP does not"));
 }
 
 TEST_P(OnTwoRails, ADeadOneDoesNotKeepOutOneWhoseHandshakesWorkAgain) {
