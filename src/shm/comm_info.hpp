@@ -12,6 +12,7 @@ struct CommInfo {
   Rank rank = 0;
   protocol::Algorithm algorithm = protocol::Algorithm::kLatecomer;
   uint32_t engines = 1;
+  int ranks_to_a_core = 1;  // Of the whole job, on this machine.
 
   NodeId node() const { return layout->node_of(rank); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }

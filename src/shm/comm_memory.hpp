@@ -253,8 +253,8 @@ class CommMemory {
   }
   // Of a block. It does not fail for lack of address space.
   void read(Address block, std::span<std::byte> out);
-  void read_unmapped(Address block, std::span<std::byte> out) const {
-    blocks_.read(block.offset, out);
+  void read_unmapped(Address address, std::span<std::byte> out) {
+    region_of(address).read(address.offset, out);
   }
   // Gives the whole pages of a block back to the system.
   void discard(Address block, uint64_t bytes) const { blocks_.discard(block.offset, bytes); }

@@ -144,13 +144,27 @@ Seal* OpState::seal_of(const Fold& fold) {
   return &memory_.slot(seq()).fold_seals[fold.position][fold.output_side()];
 }
 
+// Every rank folds, and so would map every input. A core unmaps some 20 GiB in a second, which its
+// ranks must wait for when they free the communicator. Beyond their share, they read copies.
+bool OpState::stays_unmapped(uint32_t ticket) const {
+  constexpr int kLeastRanksToACore = 8;
+  constexpr uint64_t kMostMappedBytesOfACore = scaled(8192 * kMiB);
+  if (info_.ranks_to_a_core < kLeastRanksToACore || !scheduled() || piece_count() == 1 ||
+      operation().call.kind != Kind::kAllreduce)
+    return false;
+  const uint64_t bytes_before = memory_.entry(seq(), ticket).local_index * operation().bytes();
+  const Address::Area area = input(ticket, 0).area;
+  return bytes_before >= kMostMappedBytesOfACore / info_.ranks_to_a_core &&
+         (area == Address::kBlocks || area == Address::kHeap);
+}
+
 // Blocks are lent again and again, but a vast library buffer may be summed only once.
 void OpState::map_inputs(const Fold& fold) {
   constexpr uint64_t kMostMappedBytes = 1024 * kMiB;
   const bool vast = operation().call.count * element_bytes_ > kMostMappedBytes / local_ranks();
   for (; mapped_inputs_ < fold.inputs; ++mapped_inputs_) {
     if (domain_board() && domain_of(mapped_inputs_) != own_domain()) continue;
-    if (!vast || is_staged(mapped_inputs_))
+    if ((!vast || is_staged(mapped_inputs_)) && !stays_unmapped(mapped_inputs_))
       memory_.map_pages(input(mapped_inputs_, 0), operation().bytes());
   }
 }
@@ -202,6 +216,8 @@ void OpState::list_operands(const Fold& fold, OwnInput own, OperandList& operand
     if (!reads_input(fold, ticket)) continue;
     if (fold.direct && ticket == own.ticket) {
       operands.add(sum::Form::kRaw, {own.elements + offset_of(piece), piece_bytes(piece)});
+    } else if (stays_unmapped(ticket)) {
+      operands.add_unmapped(input(ticket, piece), piece_bytes(piece));
     } else {
       operands.add(sum::Form::kRaw, input(ticket, piece), piece_bytes(piece));
     }

@@ -69,6 +69,7 @@ class OpState final : public engine::OpView {
   bool makes_result(const protocol::Fold& fold) const;
   // Null unless the fold's output may be sent.
   Seal* seal_of(const protocol::Fold& fold);
+  bool stays_unmapped(uint32_t ticket) const;
   void map_inputs(const protocol::Fold& fold);
   void map_pages(const protocol::Fold& fold);
   void list_operands(const protocol::Fold& fold, OwnInput own, OperandList& operands);

@@ -43,8 +43,13 @@ void OperandList::add(sum::Form form, Address address, uint64_t bytes) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     return add(form, {reinterpret_cast<const std::byte*>(uintptr_t{address.offset}), bytes});
   }
+  add_unmapped(address, bytes);
+}
+
+void OperandList::add_unmapped(Address address, uint64_t bytes) {
+  private_bytes_ = bytes;
   privates_.push_back({operands_.size(), address});
-  add(form, {});
+  add(sum::Form::kRaw, {});
 }
 
 bool OperandList::follow_rescued_input() {
@@ -120,6 +125,11 @@ bool OperandList::fetch(std::span<sum::Operand> operands, uint64_t offset, uint6
     const uint64_t from = address.offset + offset;
     const uint64_t lead = (from - reinterpret_cast<uintptr_t>(copies_.data())) % kCacheLineBytes;
     const std::span copy = std::span(copies_).subspan(lead + i * stride, bytes);
+    if (address.area != Address::kPrivate) {
+      memory_.read_unmapped(address + offset, copy);
+      operands[operand].bytes = copy;
+      continue;
+    }
     // From the freeze on, the owner may have had its error, and with it its buffer.
     int error = memory_.ledger().frozen() ? ESRCH : was_refused_ ? EPERM : 0;
     if (error == 0)

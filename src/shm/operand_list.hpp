@@ -24,6 +24,8 @@ class OperandList {
   void clear();
   void add(sum::Form form, Address address, uint64_t bytes);
   void add(sum::Form form, ByteView bytes) { operands_.push_back({form, bytes}); }
+  // An input that the kernel is to copy, even from shared memory. All have the same length.
+  void add_unmapped(Address address, uint64_t bytes);
 
   // As sum::combine.
   std::optional<size_t> combine(sum::TimedWork::Kind work, sum::Reduction reduction, size_t count,
