@@ -252,10 +252,9 @@ void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
   const bool watching = found != watched_.end();
   if (watching ? found->second.recovery != nullptr : tell_if_over(from, indirect.comm)) return;
   if (indirect.leg != IndirectProbe::Leg::kBackHome) return pass_on(indirect, from, courier_);
-  if (!watching) return;
-  if (const std::optional<Rank> peer = found->second.member.rank_of(indirect.far_end)) {
-    found->second.indirect_probes.handle_answer(*peer, indirect.sent_at, clock_.now());
-  }
+  with_sender(indirect.comm, indirect.far_end, [&](Watched& watched, Rank peer) {
+    watched.indirect_probes.handle_answer(peer, indirect.sent_at, clock_.now());
+  });
 }
 
 void Supervisor::handle(JobRank /*from*/, const ProxyHeartbeat& proxy) {
@@ -342,10 +341,9 @@ Time Supervisor::advance_quarantine(Time now) {
 
 Time Supervisor::advance_recovery(CommId comm, Time now) {
   Watched& watched = watched_.at(comm);
-  const bool behind_queue = ingress_.is_behind_queue(clock_.to_real(now));
   const bool is_largest = watched.member.members.size() >= most_members_;
   for (const BrokenLink& link :
-       quiet_.links(watched.member, timing_, behind_queue, is_largest, now))
+       quiet_.links(watched.member, timing_, is_behind_queue(now), is_largest, now))
     watched.recovery->report(link);
   const Time due_at = watched.recovery->advance(now);
   const RecoveryState& known = watched.recovery->known();

@@ -139,6 +139,7 @@ class Supervisor {
   };
 
   Time set_time(Time real_now);
+  bool is_behind_queue(Time now) const { return ingress_.is_behind_queue(clock_.to_real(now)); }
   Recovery& recover(Watched& watched);
   // Calls `handler` with the communicator and the sender's rank, if both are known.
   void with_sender(CommId comm, JobRank from, const auto& handler);

@@ -71,7 +71,7 @@ void Supervisor::check_peers(Watched& watched, Time now) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
   }
   if (watched.recovery) watched.recovery->note_trouble(std::min(watched.silent_since, now));
-  if (ingress_.is_behind_queue(clock_.to_real(now))) announce_queue(watched);
+  if (is_behind_queue(now)) announce_queue(watched);
 }
 
 // A verdict takes about four round trips. A queue is crossed only once, since the node behind it
@@ -180,8 +180,7 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   if (silence >= timing_.indirect) quiet_.note(member.members[peer], now);
   // Only a full queue loses datagrams for so long. Otherwise, more would fill a paused peer's
   // buffer.
-  const bool may_be_lossy =
-      silence < timing_.silence || ingress_.is_behind_queue(clock_.to_real(now));
+  const bool may_be_lossy = silence < timing_.silence || is_behind_queue(now);
   const Duration gap = may_be_lossy ? timing_.probe : timing_.heartbeat;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
   return silence;
@@ -230,9 +229,8 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
   const Duration left = patience - since_heard;
   if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
     return allowance + left;
-  const Duration longest = ingress_.is_behind_queue(clock_.to_real(now))
-                               ? timing_.silence_on_busy_link
-                               : timing_.longest_silence;
+  const Duration longest =
+      is_behind_queue(now) ? timing_.silence_on_busy_link : timing_.longest_silence;
   const Duration while_queued = longest - std::min(silence.since_sent(), unvouched);
   // The patience may date from before the queue, and so outlast the deadline.
   const Duration until_deadline = std::max(timing_.give_up - last_lag(member, peer, silence.total),

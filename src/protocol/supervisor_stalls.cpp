@@ -36,7 +36,7 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
                              : std::max(timing_.silence, longest - unseen);
   // While this node is behind a queue, so are the answers, and its partners' silence sets the
   // limit.
-  const bool queued = ingress_.is_behind_queue(clock_.to_real(now));
+  const bool queued = is_behind_queue(now);
   const Time since = stalled_since(process);
   // If the answers stop only later, that is a second fault, and the stall's time runs on.
   const Duration left_of_stall =

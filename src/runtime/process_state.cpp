@@ -104,19 +104,30 @@ std::string ProcessName::path() const {
 }
 
 ProcessState::ProcessState(ProcessName name, std::string_view thread_name)
-    : folder_(name.path()), process_(open_file(folder_ + "/status")) {
+    : folder_(name.path()), thread_name_(thread_name), process_(open_file(folder_ + "/status")) {
+  find_thread();
+}
+
+ProcessState::Activity ProcessState::find_thread() const {
+  Activity found = Activity::kDead;
   visit_threads(folder_, "status", [&](Fd thread) {
     Page page;
-    if (field(read_file(thread, page), "Name:\t") == thread_name) thread_ = std::move(thread);
-    return is_open();
+    const std::string_view status = read_file(thread, page);
+    if (field(status, "Name:\t") != thread_name_) return false;
+    thread_ = std::move(thread);
+    found = parse_activity(status);
+    return found != Activity::kDead;
   });
+  return found;
 }
 
 ProcessState::Activity ProcessState::activity() const {
   Page page;
   const std::string_view status = read_file(process_, page);
   const Activity main = parse_activity(status);
-  const Activity named = read_activity(thread_);
+  Activity named = read_activity(thread_);
+  // After a rejoin two threads have the name, until the first ends with the old communicator.
+  if (named == Activity::kDead && main != Activity::kDead) named = find_thread();
   if (std::min(main, named) <= Activity::kStopped) return std::min(main, named);
   if (field(status, "\nThreads:\t") == "2") return std::max(main, named);
   const Activity all = read_activity_of_all(folder_);

@@ -36,10 +36,12 @@ class ProcessState {
 
  private:
   Activity activity() const;
+  Activity find_thread() const;
 
   std::string folder_;
+  std::string thread_name_;
   Fd process_;
-  Fd thread_;
+  mutable Fd thread_;
 };
 
 }  // namespace lc::runtime

@@ -596,6 +596,36 @@ class AfterALateVerdict(Doctoring):
         self.assert_breaks("refusals_are_prompt")
 
 
+class AfterALateVerdictWithoutAWitness(Doctoring):
+    """Of the witnesses of seven nodes, 0 is killed. It is as if 2 and 4 had been cut off, and the verdict been late."""
+
+    plan = Plan("unwitnessed", 1, [1] * 7, False, ["--load", "small", "--order", "blocking", "--shrink"],
+                [Kill([0], after_s=0.3)])
+
+    def setUp(self):
+        super().setUp()
+        for rank in range(1, 7):
+            failure = self.member(rank).failure
+            failure.update(agreed=False, blamed=[], suspected=failure["blamed"], in_doubt=rank in (1, 3, 5))
+
+    def cut_off(self, *nodes):
+        cut = {"kind": "cut", "nodes": nodes, "start": self.faults[0].start}
+        self.faults.append(parse_fault(cut, self.history.node_of))
+
+    def test_a_majority_may_go_on_if_one_of_it_is_not_in_doubt(self):
+        self.cut_off(2, 4)
+        self.assertNotIn("late_verdicts", self.broken())
+
+    def test_a_majority_that_is_all_in_doubt(self):
+        self.cut_off(2, 4)
+        self.member(6).failure["in_doubt"] = True
+        self.assert_breaks("late_verdicts")
+
+    def test_a_minority_that_is_not_in_doubt(self):
+        self.cut_off(1, 2, 4)
+        self.assert_breaks("late_verdicts")
+
+
 class AfterTwoQuit(Doctoring):
     """Ranks 2 and 4 free the world and run on, well before the others shrink it."""
 

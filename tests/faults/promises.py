@@ -119,8 +119,17 @@ def refusals_are_prompt(situation):
             yield f"{member} was refused only {call.returned - since:.3f} s after the last news"
 
 
+def _may_decide(situation, ranks):
+    """A quorum may. So may a majority without a witness, unless all of it doubts the call that the verdict fails."""
+    comm = situation.comm
+    failed = min((member.first_error.number for member in comm.went_on if member.first_error), default=0)
+    return situation.hold_a_quorum(ranks) or situation.hold_a_majority(ranks) and any(
+        not member.in_doubt or member.first_error.number < failed
+        for member in comm.members if member.process.rank in ranks and member.failure and member.first_error)
+
+
 def late_verdicts(situation):
-    """One that came after the errors needs a quorum too, at some time since the first error."""
+    """One that came after the errors needs ranks that may decide too, at some time since the first error."""
     comm, limits = situation.comm, situation.limits
     if situation.verdict_known_at == situation.first_verdict_at:
         return
@@ -129,7 +138,7 @@ def late_verdicts(situation):
     ends = (nextafter(situation.surely_lasts_until(fault), NEVER) for fault in situation.faults)
     chances = [failed_at, *(end for end in ends
                             if failed_at < end <= situation.verdict_known_at + limits.allowance_s)]
-    if not any(situation.hold_a_quorum(situation.in_reach(member, situation.silencing_at(time)))
+    if not any(_may_decide(situation, situation.in_reach(member, situation.silencing_at(time)))
                for time in chances for member in comm.went_on):
         yield f"{comm.went_on[0]} went on without a quorum"
 

@@ -254,6 +254,9 @@ class Situation:
     def hold_a_quorum(self, ranks):
         return self.are_a_quorum({self.history.node_of[rank] for rank in ranks})
 
+    def hold_a_majority(self, ranks):
+        return self.are_a_majority({self.history.node_of[rank] for rank in ranks})
+
     def _pauses_of(self, member):
         return [fault for fault in self.serious
                 if fault.kind == "pause" and member.process.rank in fault.ranks]

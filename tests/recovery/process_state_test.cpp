@@ -91,6 +91,30 @@ TEST(ProcessState, AnotherProgramDoesNotCount) {
   EXPECT_FALSE(ProcessState({child.pid()}, "another").is_running());
 }
 
+std::jthread named_thread() {
+  std::jthread thread([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) std::this_thread::sleep_for(1ms);
+  });
+  ::pthread_setname_np(thread.native_handle(), kName);
+  return thread;
+}
+
+// As when a rank frees its old communicator after a rejoin.
+TEST(ProcessState, AnotherThreadOfTheNameTakesThePlaceOfOneThatEnds) {
+  std::jthread first = named_thread();
+  std::jthread second = named_thread();
+  const ProcessState state({::getpid()}, kName);
+  EXPECT_TRUE(state.is_running());
+  first = {};
+  for (int i = 0; i < 50; ++i) {
+    ASSERT_TRUE(state.is_running());
+    std::this_thread::sleep_for(1ms);
+  }
+  second = {};
+  for (int i = 0; i < 10'000 && state.is_running(); ++i) std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(state.is_running());
+}
+
 // Which is also how a process in a frozen control group looks.
 TEST(ProcessState, OneThatSleepsDoesNotCount) {
   const Child child(/*spins=*/false);

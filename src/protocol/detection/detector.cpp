@@ -74,24 +74,9 @@ void Detector::probe_beside(JobRank peer, JobRank neighbour) {
   send_heartbeat(neighbour, {}, true);
 }
 
-bool Detector::is_new(JobRank peer) const {
+const Detector::Peer& Detector::peek(JobRank peer) const {
   const auto found = peers_.find(peer);
-  return found == peers_.end() || found->second.sent_at == kLongAgo;
-}
-
-bool Detector::ever_heard(JobRank peer) const {
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && found->second.heard_at;
-}
-
-bool Detector::in_contact(JobRank peer) const {
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && found->second.heard_at >= found->second.expected_since;
-}
-
-bool Detector::heard_since(JobRank peer, Time since) const {
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && found->second.heard_at >= since;
+  return found == peers_.end() ? stranger_ : found->second;
 }
 
 void Detector::probe_if_due(JobRank peer, Time now) {

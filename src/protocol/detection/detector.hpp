@@ -45,11 +45,11 @@ class Detector {
   Silence excuse(JobRank peer, Time until, Contact contact, Time now);
   const PathDelay& path_to(JobRank peer) { return peers_[peer].path; }
   // Whether no round has sent it a heartbeat yet.
-  bool is_new(JobRank peer) const;
-  bool ever_heard(JobRank peer) const;
+  bool is_new(JobRank peer) const { return peek(peer).sent_at == kLongAgo; }
+  bool ever_heard(JobRank peer) const { return peek(peer).heard_at.has_value(); }
   // Whether `peer` has been heard since it was last taken under watch.
-  bool in_contact(JobRank peer) const;
-  bool heard_since(JobRank peer, Time since) const;
+  bool in_contact(JobRank peer) const { return heard_since(peer, peek(peer).expected_since); }
+  bool heard_since(JobRank peer, Time since) const { return peek(peer).heard_at >= since; }
   // At the pace of heartbeats, however often it is called.
   void probe_if_due(JobRank peer, Time now);
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false,
@@ -93,6 +93,7 @@ class Detector {
     void note_lag(Duration lag, Duration round_trip, Time now);
   };
 
+  const Peer& peek(JobRank peer) const;
   uint64_t next_serial();
   uint64_t echo_for(JobRank peer) { return path_to(peer).echo(clock_.real_now()); }
 
@@ -100,6 +101,7 @@ class Detector {
   const RunningClock& clock_;
   DatagramSink& sink_;
   std::unordered_map<JobRank, Peer> peers_;
+  const Peer stranger_{};  // Stands for any other.
   uint64_t serial_ = 0;
   std::vector<JobRank> expected_;  // In this round.
   std::vector<JobRank> last_expected_;

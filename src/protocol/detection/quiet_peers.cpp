@@ -24,8 +24,7 @@ std::vector<BrokenLink> QuietPeers::links(const Membership& member, const Timing
   for (const auto& [peer, spell] : spells_) {
     const std::optional<Rank> rank = member.rank_of(peer);
     if (!rank || member.is_local(*rank)) continue;
-    is_stuck[member.layout->node_of(*rank)] |=
-        !behind_queue && spell.latest - spell.first >= timing.silence;
+    is_stuck[member.layout->node_of(*rank)] |= !behind_queue && spell.length() >= timing.silence;
   }
   const Overlay overlay = member.overlay();
   Seats missed = 0;

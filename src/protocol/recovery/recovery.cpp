@@ -98,8 +98,7 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
     gossip_.heard(from, gossip.wants_reply);
   }
   if (gossip.state.conclusive()) informed_.insert(node);
-  if ((gossip.state.awake & member_.overlay().seat_of(member_.node())) != 0)
-    echoes_.push_back(node);
+  if ((gossip.state.awake & own_seat()) != 0) echoes_.push_back(node);
   if (gossip.wants_reply) awaiting_reply_.insert(from);
 }
 
@@ -274,10 +273,8 @@ void Recovery::post_news() {
 // A rank answers the roll call only after hearing from a majority, so one that can send but not
 // receive counts as absent.
 bool Recovery::sign() {
-  const Overlay overlay = member_.overlay();
-  const Seats seat = overlay.seat_of(member_.node());
   bool changed = false;
-  if (known_.proposed == 0 && overlay.is_majority(known_.awake)) {
+  if (known_.proposed == 0 && heard_majority()) {
     const auto note_away = [&](Rank rank) {
       const NodeId node = member_.layout->node_of(rank);
       changed |= known_.links.insert({BrokenLink::Sign::kAway, 0, node, node});
@@ -291,9 +288,10 @@ bool Recovery::sign() {
     changed |= known_.answer(place(member_.self), place(member_.self));
   }
   if (known_.ballot != 0) {
-    changed |= add_seat(known_.proposed == known_.ballot ? known_.accepted : known_.promised, seat);
+    changed |=
+        add_seat(known_.proposed == known_.ballot ? known_.accepted : known_.promised, own_seat());
   }
-  known_.decided = known_.proposed != 0 && overlay.is_majority(known_.accepted);
+  known_.decided = known_.proposed != 0 && member_.overlay().is_majority(known_.accepted);
   return changed || known_.decided;
 }
 
@@ -322,8 +320,7 @@ void Recovery::hold_or_watch_lease(Time now) {
 // verdict on the board. The kernel is asked only once the answer can be signed, so that it is
 // fresh.
 void Recovery::excuse_starved_ranks(Time now) {
-  if (now < excuses_due_at_ || known_.proposed != 0) return;
-  if (!member_.overlay().is_majority(known_.awake)) return;
+  if (now < excuses_due_at_ || known_.proposed != 0 || !heard_majority()) return;
   excuses_due_at_ = now + timing_.probe;
   for (const Rank rank : member_.local_ranks()) {
     if (known_.present.contains(place(rank)) || withdrawn_.contains(rank)) continue;
@@ -335,7 +332,7 @@ void Recovery::excuse_starved_ranks(Time now) {
 // An alarm gets time to be answered, as far as the deadline allows.
 Time Recovery::give_up_at() const {
   if (in_overtime()) return news_at_ + timing_.overtime;
-  if (member_.overlay().is_majority(known_.awake)) return deadline_.ends_at();
+  if (heard_majority()) return deadline_.ends_at();
   return std::clamp(started_at_ + timing_.overdue, deadline_.began_at() + timing_.give_up_alone,
                     deadline_.ends_at());
 }

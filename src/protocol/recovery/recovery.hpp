@@ -69,6 +69,8 @@ class Recovery {
   enum class Stage : uint8_t { kBeforeTheError, kOnlyAnswers, kOvertime };
 
   bool is_active() const { return stage_ != Stage::kOnlyAnswers; }
+  bool heard_majority() const { return member_.overlay().is_majority(known_.awake); }
+  Seats own_seat() const { return member_.overlay().seat_of(member_.node()); }
   bool shares_doubt() const { return was_paused_ || gave_up(); }
   uint32_t place(Rank rank) const { return place_of(rank, *member_.layout); }
   Time take_steps(Time now);

@@ -19,16 +19,14 @@ std::vector<Rank> Recovery::ranks_to_wake(Time now) {
 Time Recovery::gossip_for_node(Time now) {
   std::vector<Rank> due = ranks_to_wake(now);
   const Duration age = now - started_at_;
-  const bool isolated = member_.overlay().is_majority(known_.awake)
-                            ? give_up_at() - now < timing_.roll_call
-                            : age >= timing_.isolation;
+  const bool isolated =
+      heard_majority() ? give_up_at() - now < timing_.roll_call : age >= timing_.isolation;
   const Time next = gossip_.collect_due(version_, isolated, now, due);
-  const bool has_seat = member_.overlay().seat_of(member_.node()) != 0;
+  const bool has_seat = own_seat() != 0;
   if (has_seat && known_.present.contains(place(member_.self)) && age >= timing_.isolation)
     gossip_.collect_stranded(known_.present, now, due);
   send(due, true);
-  if (age >= timing_.unanswered_alarm && !member_.overlay().is_majority(known_.awake))
-    send_alarms(due);
+  if (age >= timing_.unanswered_alarm && !heard_majority()) send_alarms(due);
   return next;
 }
 

@@ -6,6 +6,7 @@ import os
 import resource
 import threading
 import unittest
+from array import array
 from time import monotonic
 
 from open_bugs import expected_to_fail, promise
@@ -107,6 +108,43 @@ class BusyCores(unittest.TestCase):
     def test_a_real_time_rank_with_no_core_to_spare_may_have_the_highest_priority(self):
         self.play_real_time_rank(99, after_init=False, confined=True)
 
+    def test_a_starved_rank_keeps_its_proxy_after_freeing_an_older_world(self):
+        try:
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(99))
+        except PermissionError:
+            self.skipTest("real-time priorities are refused")
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+
+        def prepare(me):
+            if me.rank == 2:
+                os.sched_setaffinity(0, self.busy_core)
+                ctypes.c_int.in_dll(libc, "hook_keep_cores").value = True
+
+        def starve_watchdog(me):
+            if me.rank == 2:
+                os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(99))
+                spin(0.9)
+                os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+            me.sums(steps=50)
+
+        def program(me):
+            older, me.world = me.world, ctypes.c_void_p()
+            me.init()  # With a second watchdog, as after a rejoin.
+            me.sums(steps=5)
+            me.await_go()
+            starve_watchdog(me)
+            lc.lc_comm_free(older)
+            me.sums(steps=50)
+            starve_watchdog(me)
+            me.say("done")
+
+        with Job([1, 1, 3], program, prepare, TIMEOUT="1s") as job:
+            job.warm_up(0.2)
+            job.go()
+            wait_until(lambda: job.all_have("done", job.ranks()) or job.events("error"), monotonic() + 120)
+            job.promise_no_error(0)
+            self.assertTrue(job.all_have("done", job.ranks()))
+
     def test_an_ordinary_users_threads_stay_on_their_core(self):
         def prepare(me):
             os.sched_setaffinity(0, self.busy_core)
@@ -132,7 +170,24 @@ class BusyCores(unittest.TestCase):
                         os.setpriority(os.PRIO_PROCESS, thread, 19)
             job.promise_errors(job.ranks(but_nodes=[1]), job.network.cut_off([1]))
 
-    @expected_to_fail
+    def test_many_ranks_on_a_core_sum_the_inputs_that_they_do_not_map(self):
+        def vector(factor):
+            return (array("d", [factor * (1 + i) for i in range(10_007)]) * 53)[:1 << 19].tobytes()
+
+        def program(me):
+            doubles, shared = ctypes.c_double * (1 << 19), ctypes.c_void_p()
+            assert lc.lc_alloc(me.world, ctypes.c_uint64(ctypes.sizeof(doubles)), ctypes.byref(shared)) == 0
+            values, sums = doubles.from_address(shared.value) if me.rank % 2 else doubles(), doubles()
+            for step in 1, 2, 3:
+                ctypes.memmove(values, vector(step * me.rank), ctypes.sizeof(doubles))
+                if me.sum(me.world, values, sums) and bytes(sums) != vector(step * sum(range(64))):
+                    me.say("wrong")
+            me.say("step")
+
+        with Job([1, 63], program, lambda me: os.sched_setaffinity(0, self.busy_core)) as job:
+            job.warm_up(0)
+            self.assertEqual(job.events("wrong"), [])
+
     def test_many_ranks_on_a_core_free_a_failed_communicator_in_time(self):
         def program(me):
             me.sums(count=1 << 19)

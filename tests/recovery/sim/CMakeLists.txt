@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(fault_sim checker.cpp main.cpp network.cpp node.cpp node_ranks.cpp open_operation.cpp
-                         process.cpp scarce_memory.cpp scenario.cpp scheduler.cpp shrink_checker.cpp world.cpp)
+add_executable(fault_sim checker.cpp draws.cpp main.cpp network.cpp node.cpp node_ranks.cpp open_operation.cpp
+                         process.cpp scarce_memory.cpp scenario.cpp scenario_text.cpp scheduler.cpp
+                         shrink_checker.cpp world.cpp)
 set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_test_data CLI11::CLI11)
 
