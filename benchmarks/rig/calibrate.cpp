@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include "base/cache.hpp"
 #include "base/clock.hpp"
 #include "calibrate/host_probes.hpp"
 #include "rig/endpoint.hpp"
@@ -135,13 +136,26 @@ class Prober {
   Endpoint endpoint_;
 };
 
-// While the cards and every other core are at work too.
-double time_folding(Prober& prober, std::span<const int> cores) {
+// A core's speed, while its node folds, the cards carry, and other nodes' cores spin as waiting
+// ranks do: two virtual cores may be one real one. If those folded too, this would time the queue
+// for their memory, which the model adds by itself.
+double time_core(Prober& prober, std::span<const int> cores) {
   FoldingLoad load(cores.subspan(1));
   prober.meet();
   load.take_copy_rate();
   prober.time_stream();
   return load.take_copy_rate();
+}
+
+void keep_busy(Prober& prober, std::span<const int> cores) {
+  std::vector<std::jthread> spinners(cores.size() - 1);
+  for (std::jthread& spinner : spinners) {
+    spinner = std::jthread([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) relax();
+    });
+  }
+  prober.meet();
+  prober.time_stream();
 }
 
 void measure(uint32_t nodes) {
@@ -155,12 +169,18 @@ void measure(uint32_t nodes) {
   };
   const double round_trip_ns = together([&] { return prober.time_round_trip_ns(); });
   const auto stream = together([&] { return prober.time_stream(); });
-  const double copy = together([&] { return time_folding(prober, cores); });
-  const double all_copy = together([&] { return calibrate::time_copying(cores, kProbeLength); });
+  const double all_copy = together([&] { return calibrate::time_streaming(cores, kProbeLength); });
+  double copy = 0;
   double alone_copy = 0;
   for (uint32_t node = 0; node < nodes; ++node) {
+    if (node == setup().node) {
+      copy = time_core(prober, cores);
+    } else {
+      keep_busy(prober, cores);
+    }
+    prober.meet();
     alone_copy += together(
-        [&] { return node == setup().node ? calibrate::time_copying(cores, kProbeLength) : 0; });
+        [&] { return node == setup().node ? calibrate::time_streaming(cores, kProbeLength) : 0; });
   }
   const double handoff_ns = together([&] { return calibrate::time_handoff(cores, kProbeLength); });
   const auto waking = together([&] { return calibrate::time_waking(cores, kProbeLength); });

@@ -41,7 +41,7 @@ port_buffer_bytes = 524288
 header_bytes = 64
 
 [host]
-core_copy_gbyte = {core_copy_gbyte:.2f}  # as folds show it, with all cores and cards at work
+core_copy_gbyte = {core_copy_gbyte:.2f}  # between folds, while the other nodes spin
 node_memory_gbyte = {node_memory_gbyte:.1f}  # while the other nodes are idle
 common_memory_gbyte = {common_memory_gbyte:.1f}
 message_cpu_us = {message_cpu_us:.2f}

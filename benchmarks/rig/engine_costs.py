@@ -22,7 +22,9 @@ import job
 import rank_work
 
 ALGORITHMS = ("latecomer", "grid", "grid-agreed", "binomial", "doubling", "halving")
-WARMUP_STEPS = 6
+AGREED = ("latecomer", "grid-agreed")
+# Until each rank has folded nearly every piece once, a fixed schedule's seals are mostly page faults.
+WARMUP_STEPS = 30
 # On a grid, by the slow clock. Beyond this, messages trickle in and waiting ranks go to sleep.
 LONGEST_STEP_US = 1500
 # Karsvik's fabric, as the slow clock tells it.
@@ -61,13 +63,15 @@ def give_cores_of_their_own(ranks: list[job.Rank], options: argparse.Namespace) 
         rank.variables["RIG_CARD_CORES"] = free.pop()
 
 
-def analyse(turn_paths: list[Path], work_paths: list[Path], slowdown: float) -> tuple[dict[str, float], ...]:
+def analyse(turn_paths: list[Path], work_paths: list[Path], algorithm: str, steps: int,
+            slowdown: float) -> tuple[dict[str, float], ...]:
     """The table's figures by key, the microseconds of a step that went into each, and some facts about the run."""
-    engines = [fit.read_turns(path, WARMUP_STEPS) for path in turn_paths]
+    # Without an agreement to carry it, the step's short sum is a second vector to the main engine.
+    vectors = [1 if algorithm in AGREED else 2] + [1] * (len(turn_paths) - 1)
+    engines = [fit.read_turns(path, steps, each) for path, each in zip(turn_paths, vectors)]
     turns = fit.joined([{**each, "stale": fit.stale(each, slowdown)} for each in engines])
     work = rank_work.read(work_paths, turns["end_ticks"].min(), turns["end_ticks"].max())
-    steps = turns["vector_commit"].sum() / len(turn_paths)
-    event_us, per_step, facts = fit.costs_of(turns, len(turn_paths))
+    event_us, per_step, facts = fit.costs_of(turns, sum(vectors))
     costs = {f"{name}_us": cost for name, cost in event_us.items()}
     step_us = {f"{name}_us": event_us[name] * count for name, count in per_step.items()}
     memcpy_ns = rank_work.memcpy_byte_ns(work, work["in_turn"] == 1)
@@ -99,7 +103,8 @@ def measure(options, algorithm, seed, folder):
     variables["LATECOMER_ENGINES"] = options.engines  # A peer runs them all in its one process.
     variables["LATECOMER_DISABLE"] = "slow-relief"  # It would take the measured node's share away.
     summary = job.last_json(job.run(options.build, ranks, command, variables))
-    costs, step_us, facts = analyse(turns, work, 1 if options.every_turn else options.slowdown)
+    costs, step_us, facts = analyse(turns, work, algorithm, options.steps - 1,
+                                    1 if options.every_turn else options.slowdown)
     facts["us for a step, by the slow clock"] = summary["mean_step_us"]
     if options.slowdown > 1 and algorithm in ALGORITHMS[:3] and summary["mean_step_us"] > LONGEST_STEP_US:
         print("warning: the peers were too slow, so these costs are too high", file=sys.stderr)

@@ -31,13 +31,13 @@ PAYLOAD_ENDS = [f"{end}_{kind}" for end in ("send", "receive") for kind in ("con
 LEAST_SHARE_TOUCHED = 0.05
 
 
-def read_turns(path, warmup_steps):
-    """Columns by name, for the steps after the warm-up."""
+def read_turns(path, steps, vectors_per_step=1):
+    """Columns by name, for the last steps."""
     with open(path) as file:
         names = file.readline().strip().split(",")
         rows = np.loadtxt(file, delimiter=",")
     ends = np.flatnonzero(rows[:, names.index("vector_commit")])
-    return dict(zip(names, rows[ends[warmup_steps] + 1:ends[-1] + 1].T))
+    return dict(zip(names, rows[ends[-1 - steps * vectors_per_step] + 1:ends[-1] + 1].T))
 
 
 def stale(turns: dict[str, np.ndarray], slowdown: float) -> np.ndarray:
@@ -103,7 +103,7 @@ def byte_costs_of(turns: dict[str, np.ndarray]) -> dict[str, float]:
     return dict(zip(PAYLOAD_ENDS, costs))
 
 
-def costs_of(turns, engines=1):
+def costs_of(turns, vectors_per_step=1):
     """Microseconds by name, how often each comes in a step, and some facts about the run."""
     turns = with_transports_packets(turns)
     events = events_of(turns)
@@ -128,7 +128,7 @@ def costs_of(turns, engines=1):
     ends = counts[:, is_message].sum()
     costs[is_message] += max(transport_ns, 0) / ends
 
-    steps = turns["vector_commit"].sum() / engines
+    steps = turns["vector_commit"].sum() / vectors_per_step
     facts = {"us for each end of a message, besides its bytes": counts.sum(axis=0) @ costs / ends / 1e3,
              "of which in turns of the transport alone": transport_ns / ends / 1e3,
              "percent of turns stale": 100 * (1 - fresh.mean()),

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/check.hpp"
 #include "base/clock.hpp"
-#include "kernel_costs/cost_model.hpp"
+#include "rig/reference_copy.hpp"
+#include "sum/reduction.hpp"
 #include "workload/inputs.hpp"
 
 namespace lc::rig {
@@ -40,13 +42,15 @@ FoldingLoad::FoldingLoad(std::span<const int> cores) : all_ready_(std::ssize(cor
   all_ready_.wait();
 }
 
-double FoldingLoad::take_copy_rate() { return modelled_bytes_.exchange(0) / taken_ns_.exchange(0); }
+double FoldingLoad::take_copy_rate() { return copied_bytes_.exchange(0) / taken_ns_.exchange(0); }
 
 void FoldingLoad::fold_until(const std::stop_token& stop) {
   std::array<std::vector<double>, kInputs> inputs;
   for (uint32_t rank = 0; rank < kInputs; ++rank) inputs[rank] = draw_input(rank);
   const size_t stride = sum::partial_capacity_bytes({}, kPieceCount, kInputs);
   Bytes partials(kPieces * stride);
+  ReferenceCopy reference;
+  uint32_t folds = 0;
   all_ready_.count_down();
   // In an order that no prefetcher follows, since ranks claim pieces in turn.
   for (size_t piece = 0; !stop.stop_requested(); piece = (piece + kPieces / 2 + 1) % kPieces) {
@@ -55,14 +59,13 @@ void FoldingLoad::fold_until(const std::stop_token& stop) {
       return sum::Operand{sum::Form::kRaw,
                           as_bytes(input.subspan(piece * kPieceCount, kPieceCount))};
     });
+    LC_CHECK(sum::combine({}, kPieceCount, operands, sum::Form::kPartial,
+                          std::span(partials).subspan(piece * stride, stride)));
+    if (++folds % ReferenceCopy::kPassesPerCopy != 0) continue;
     const Time start = monotonic_now();
-    const auto bytes = sum::combine({}, kPieceCount, operands, sum::Form::kPartial,
-                                    std::span(partials).subspan(piece * stride, stride));
+    reference.time_ticks();
     taken_ns_ += static_cast<double>((monotonic_now() - start).count());
-    const kernel_costs::Call call{.raws = kInputs,
-                                  .out_form = sum::Form::kPartial,
-                                  .out_width = 1.0 * bytes.value() / kPieceCount};
-    modelled_bytes_ += kernel_costs::recorded_costs(kData).copies(call) * operands[0].bytes.size();
+    copied_bytes_ += ReferenceCopy::kBytes;
   }
 }
 

@@ -1,17 +1,15 @@
 // With RIG_WORK set, times this process's work (sum/work_timer.hpp), and writes it to that file as
 // the process ends. A row has the time without that of inner timers, and the *nominal* bytes: those
 // of the payload, or for a sum as many as memcpy moves in the time that the kernels' model gives.
-//
-// Now and then a thread times a memcpy out of cache right after its work. That meets the same
-// neighbours and the same load on the memory, so their ratio can be carried to another machine.
+// Now and then a thread also times the reference copy.
 
 #include <x86intrin.h>
 
-#include <cstring>
 #include <fstream>
 #include <mutex>
+#include <optional>
 
-#include "base/cache.hpp"
+#include "rig/reference_copy.hpp"
 #include "rig/setup.hpp"
 #include "rig/turn_log.hpp"
 #include "sim/host/costs.hpp"
@@ -27,24 +25,13 @@ constexpr auto kKindNames = std::to_array<std::string_view>(
 static_assert(kKindNames.size() == TimedWork::kTake + 1);
 
 constexpr size_t kMostRows = 1 << 18;
-// More often would disturb the caches. Odd, so that it falls in step with no schedule.
-constexpr uint32_t kRowsPerMemcpy = 7;
-constexpr size_t kMemcpyBytes = 32 * kKiB;
-constexpr size_t kMemcpyRoomBytes = 32 * kMiB;
-
-uint64_t fenced_ticks() {
-  _mm_mfence();
-  _mm_lfence();
-  return __rdtsc();
-}
 
 class WorkLog {
  public:
   WorkLog() {
     if (!enabled) return;
     rows_.reserve(kMostRows);
-    room_.resize(kMemcpyRoomBytes, std::byte{1});
-    for (size_t at = 0; at < room_.size(); at += kCacheLineBytes) _mm_clflush(&room_[at]);
+    reference_.emplace();
   }
   ~WorkLog() {
     if (!rows_.empty()) write();
@@ -54,8 +41,8 @@ class WorkLog {
     Row row{work.kind, is_in_turn(), end_ticks, ticks, 1.0 * work.bytes};
     if (work.count > 0) describe_sum(work, row);
     const std::lock_guard lock(mutex_);
-    if (work.bytes > 0 && seen_[work.kind]++ % kRowsPerMemcpy == 0)
-      row.memcpy_ticks = time_memcpy();
+    if (reference_ && work.bytes > 0 && seen_[work.kind]++ % ReferenceCopy::kPassesPerCopy == 0)
+      row.memcpy_ticks = reference_->time_ticks();
     if (rows_.size() < kMostRows) rows_.push_back(row);
   }
 
@@ -84,13 +71,6 @@ class WorkLog {
     row.fixed_ns = kernels.fixed_ns(call);
   }
 
-  uint64_t time_memcpy() {
-    std::byte* from = &room_[2 * kMemcpyBytes * memcpys_++ % room_.size()];
-    const uint64_t start = fenced_ticks();
-    std::memcpy(from + kMemcpyBytes, from, kMemcpyBytes);
-    return fenced_ticks() - start;
-  }
-
   void write() const {
     const double tick_ns = ns_per_tick();
     std::ofstream file(setup().work_path);
@@ -98,15 +78,14 @@ class WorkLog {
     for (const Row& row : rows_) {
       file << kKindNames[row.kind] << ',' << row.in_turn << ',' << row.end_ticks << ','
            << row.ticks * tick_ns - row.fixed_ns << ',' << row.nominal_bytes << ','
-           << row.memcpy_ticks * tick_ns / kMemcpyBytes << '\n';
+           << row.memcpy_ticks * tick_ns / ReferenceCopy::kBytes << '\n';
     }
   }
 
   std::mutex mutex_;
   std::vector<Row> rows_;
   std::array<uint32_t, kKindNames.size()> seen_{};
-  Bytes room_;
-  size_t memcpys_ = 0;
+  std::optional<ReferenceCopy> reference_;
 };
 
 struct OpenTimer {

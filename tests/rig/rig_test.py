@@ -5,6 +5,7 @@ import sys
 import tomllib
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from programs import LATECOMER, ProgramTest, run
 RIG = Path(__file__).parents[2] / "benchmarks/rig"
 sys.path.insert(0, str(RIG))
 
+import engine_costs
 import fit
 import job
 import rank_work
@@ -135,6 +137,17 @@ class Rig(ProgramTest):
         waited = run("env", f"LD_PRELOAD={BUILD}/rig/libfabric.so.1", "RIG_SLOWDOWN=200",
                      sys.executable, "-c", TIMED_WAIT)
         self.assertGreater(float(waited.stdout), 0.19, waited.stderr)
+
+    def test_a_fixed_schedule_is_measured_over_the_same_steps_as_the_library(self):
+        arguments = ["", "--build", BUILD, "--nodes", 3, "--steps", 3, "--slowdown", 2, "--engines", 1,
+                     "--node-cores", self.CORES[0], "--peer-cores", ",".join(map(str, self.CORES))]
+        for algorithm in ("latecomer", "grid"):
+            with (mock.patch("sys.argv", list(map(str, arguments))),
+                  mock.patch("fit.costs_of", wraps=fit.costs_of) as fitting):
+                engine_costs.measure(engine_costs.parse_options(), algorithm, 1, self.scratch)
+            turns, vectors_per_step = fitting.call_args.args
+            self.assertEqual(turns["halo_rank"].sum(), 2, algorithm)
+            self.assertEqual(turns["vector_commit"].sum(), 2 * vectors_per_step, algorithm)
 
     def test_the_simulator_takes_the_table_that_is_measured(self):
         cores = ",".join(map(str, self.CORES))

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/cache.hpp"
 #include "base/checksum.hpp"
 #include "base/clock.hpp"
 #include "calibrate/core_usage.hpp"
@@ -94,9 +95,8 @@ double play(std::span<const int> cpus, Duration length, PingPong& ping_pong, Sam
   return samples.median();
 }
 
-}  // namespace
-
-double time_copying(std::span<const int> cpus, Duration length) {
+template <typename Copy>
+double time_copies(std::span<const int> cpus, Duration length, Copy copy) {
   const size_t half =
       round_up(std::max(kFootprintBytes / cpus.size(), kLeastThreadBytes) / 2, kPieceBytes);
   std::vector<double> rates(cpus.size());
@@ -107,12 +107,26 @@ double time_copying(std::span<const int> cpus, Duration length) {
     const Time start = monotonic_now();
     size_t copied = 0;
     do {
-      std::memcpy(&memory[half + copied % half], &memory[copied % half], kPieceBytes);
+      copy(&memory[half + copied % half], ByteView(&memory[copied % half], kPieceBytes));
       copied += kPieceBytes;
     } while (monotonic_now() < start + length);
     rates[index] = 1.0 * copied / (monotonic_now() - start).count();
   });
   return std::reduce(rates.begin(), rates.end());
+}
+
+}  // namespace
+
+double time_copying(std::span<const int> cpus, Duration length) {
+  return time_copies(cpus, length, [](std::byte* to, ByteView from) {
+    std::memcpy(to, from.data(), from.size());
+  });
+}
+
+double time_streaming(std::span<const int> cpus, Duration length) {
+  return time_copies(cpus, length, [](std::byte* to, ByteView from) {
+    copy_lines(to, from, CachePath::kToMemory);
+  });
 }
 
 double time_checksum(Duration length) {

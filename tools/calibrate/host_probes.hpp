@@ -11,6 +11,10 @@ namespace lc::calibrate {
 // What memcpy moves in a nanosecond out of cache, on all these cores together.
 double time_copying(std::span<const int> cpus, Duration length);
 
+// The same for a copy that writes past the caches. The memory then moves each byte just twice,
+// where memcpy may also have it read what is overwritten.
+double time_streaming(std::span<const int> cpus, Duration length);
+
 // What the transport's checksum covers in a nanosecond, of a piece that is in cache.
 double time_checksum(Duration length);
 
