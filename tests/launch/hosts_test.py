@@ -1,5 +1,6 @@
 """One command starts a whole job."""
 
+import contextlib
 import hashlib
 import os
 import pty
@@ -12,6 +13,7 @@ import unittest
 from pathlib import Path
 
 from clusters import SlurmCluster, SshCluster, wait_until
+from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -279,6 +281,15 @@ class HostsOfSlurm(SlurmCluster):
         finished = self.finish(self.allocate("--", "cat", stdin=subprocess.PIPE, text=False), data)
         self.assertEqual(finished.returncode, 0, finished.stderr)
         self.assertTrue(finished.stdout == data)
+
+    @expected_to_fail
+    def test_every_step_of_slurm_gets_its_input(self):
+        for _ in range(3):
+            job = self.allocate("--", "true")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                job.wait(30)
+            promise(job.returncode is not None, "a host never became ready")
+            self.output_of(self.finish(job))
 
     def test_nothing_outlives_a_killed_command(self):
         job = self.start("salloc", "--quiet", "--nodes=3", "sh", "-c", '"$@" & read line; kill -9 $!; read line', "sh",

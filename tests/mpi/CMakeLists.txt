@@ -67,6 +67,7 @@ function(shim_tests name mpi)
   foreach(nodes 1 2)
     mpi_test(${name}_stopped_rank_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program}
              --gtest_filter=StoppedRank.*)
+    set_tests_properties(mpi.${name}_stopped_rank_on_${nodes} PROPERTIES PROCESSORS 2)  # It mostly waits.
     mpi_test(${name}_shortage_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program} --gtest_filter=Shortage.*)
   endforeach()
   mpi_test(${name}_ending ${launch} ${mpi} 2 1 ${program} --gtest_filter=Ending.*)

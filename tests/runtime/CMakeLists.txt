@@ -20,8 +20,17 @@ function(job_test name ranks nodes filter)
   add_test(NAME runtime.${name}
            COMMAND latecomer_cli run -n ${ranks} --emulate-nodes ${nodes} --
                    $<TARGET_FILE:${program}> --gtest_brief=1 --gtest_filter=${filter})
+  set(cores ${ranks})
+  # With more ranks than CI has cores, they sleep where they would spin.
+  if(ranks GREATER 32)
+    set(cores 6)
+  elseif(name MATCHES "^(deadline|straggler)")  # They mostly wait for a late rank.
+    set(cores 2)
+  elseif(ranks GREATER 8 AND filter STREQUAL api)  # At any time, most wait for the others.
+    set(cores 8)
+  endif()
   set_tests_properties(runtime.${name} PROPERTIES ENVIRONMENT "${ARGN}" LABELS runtime TIMEOUT 600
-                                                  PROCESSORS ${ranks})
+                                                  PROCESSORS ${cores})
 endfunction()
 
 set(api "Collectives.*:Errors.*:LocalCompletion.*")

@@ -7,3 +7,4 @@ lc_test(sim
 target_compile_definitions(sim_test PRIVATE MACHINES="${PROJECT_SOURCE_DIR}/machines")
 lc_program_tests(sim commands_test.py Sim Sweep ThreeFailures OpenBugs)
 set_property(TEST sim.OpenBugs APPEND PROPERTY LABELS open-bugs)
+set_tests_properties(sim.Sim PROPERTIES PROCESSORS 2)  # Mostly one thread.
