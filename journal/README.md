@@ -43,6 +43,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And a few kilobytes?](short-vectors.md) | Up to 1 KiB, or 4 KiB with large packets, rides on the agreement too, which saves a round. |
 | [And a few dozen?](butterfly.md) | Over TCP, a butterfly on exact partial sums. It gains up to a third, and MPI is still well ahead. |
 | [What do short sums cost a real program?](short-sums-in-programs.md) | Up to an eighth on four nodes. Slices gain a quarter at some sizes, and sums on the engine's core nothing. |
+| [Where does a short sum spend its time?](short-sums-call-by-call.md) | In the kernel's sends. Copying in place of splicing gains up to a quarter on nodes of one rank, and little on larger ones. |
 | [And over loopback, where sending is the cost?](expensive-sends.md) | It had a mode of its own, which paid nowhere else and was deleted. |
 | [Can the agreement be shorter?](commit-trees.md) | A little, with a lopsided tree down and a wider one up. |
 | [How quick can a short sum be?](agreement-in-datagrams.md) | Frequent messages go as datagrams, and the radix follows the cost of a send. On a card no other tree is quicker. |
@@ -71,9 +72,11 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Can several cores share a fast link?](several-cores-at-the-link.md) | Waiting ranks lend theirs to threads of the engine. Ranks with connections of their own were slower. |
 | [Why do copies and sums cost more in a job?](streaming-stores.md) | Other cores hold their lines, and their pages are new. Payloads now go past the cache. One node of 32 is at the floor of its memory. |
 | [What does a node of 128 ranks need?](large-nodes.md) | Bundles for each team, 32 folds at once, and sums within each memory first. Contention is smaller than feared. Modelled beyond 32 ranks. |
+| [Should a large node have a third stripe?](a-third-stripe.md) | It gains 1 to 3% in the model, but one run with a slow link lost 20%. No choice that we tried helps nodes of eight. |
 | [Why was the step slow over fast TCP?](fast-tcp.md) | The pacer took busy cores for congestion, pieces were too short, and the kernel copied. Huge pages and unstaged inputs lost. |
 | [Must a private input be copied?](direct-folds.md) | All but the share that its rank folds itself. That saves 1% of a modelled step, short of the goal. |
 | [Must private inputs be staged at all?](direct-reads.md) | Not where memory is the limit. Folds can read them through the kernel, but only if asked, since an input that is freed in flight then spoils the sum. |
+| [What does the real step over TCP still waste?](waste-in-the-real-step.md) | Stores into a library buffer that is summed in place, and short pieces with a late node. With 32 ranks on private buffers, nothing that we tried gained. |
 | [And programs with their own buffers, or a vector in parts?](ordinary-programs.md) | Pieces are copied out as they come, also in place. Blocking calls and parts miss their goals. One copy had been 28 times too slow. |
 | [Does one engine serve runtime and simulator?](one-engine.md) | It does now. The two had drifted, and the model had been up to 27 us too kind. |
 | [And the loop around it?](shared-turn.md) | That too, as a state machine of six steps. Only TCP's I/O threads are not modelled. |
@@ -132,6 +135,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And with claims, splices and datagrams?](independent-check-9.md) | No broken promise in 247 jobs. Reading the changed tests showed four narrower promises, and nine weaker tests. |
 | [And once a shrink waits for its verdict?](independent-check-10.md) | A client written for 0.1.0 went on with the wrong members in 8 jobs of 240. Nothing else broke a promise. Two weaker tests were mended. |
 | [And with every new mechanism under faults?](independent-check-11.md) | No wrong result in 1,425 jobs. The check still failed: it flagged two, whose records showed no bug of the library. |
+| [And after the last fixes?](independent-check-12.md) | No broken promise in two runs of 206 jobs. The first still failed: with its seed, one planted lie is never told. |
 | [Do all fault scenarios pass on new seeds?](all-scenarios-again.md) | No result was wrong. Four jobs of 466, the soak and 16 simulated runs failed, by known issues or the tests' own faults. |
 | [Were whole kinds of fault fixed, or only the listed cases?](both-lists-of-cases.md) | 133 cases of 138 pass. Variations of them found three more bugs, which were fixed. |
 | [Do the fixes of start-up hold?](breaking-the-start-up-fixes.md) | Seven gaps were found and closed, three of them wrong results with exit code 0. |
@@ -186,6 +190,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How may ranks verify what lands in a slot?](a-slots-life.md) | Acknowledge only what a whole task found sound. A Spin model has the rules. |
 | [What do sealing and takes gain, each alone?](what-sealing-and-takes-gain.md) | About 200 and 850 us of the modelled step. The real step over TCP is level. |
 | [Who copies a body out of its slot?](ranks-verify.md) | A waiting rank, which hashes what it copies. The engine does so only if none can. |
+| [Why did the model predict the rig too slow?](why-the-model-was-slow.md) | Calibration charged for the memory twice, and the plain grid paid for page faults. Seven of nine predictions are now within 15%, and our modelled lead is gone. |
 | [Is the model right where cores are the limit?](rig.md) | Spare cores played 50 Gb/s cards. With three faults of the rig mended, five to eight of nine predictions are within 15%. The model overstates what following arrivals gains. The rig also found a lock held across a yield. |
 | [Can it use many cores?](parallel-simulator.md) | Yes, with the same output on any number of threads. On 16 it is 6.2 times faster than the first version. |
 | [Does it predict real runs?](validation.md) | The first prediction was 56% off. It is calibrated without collectives, and checked against ns-3. |

@@ -48,4 +48,4 @@ The meter needs four batches of 16 payloads with no idle time within them, and r
 **`mpi.OpenMpiErrors`.** `mpirun` wakes stopped ranks before it ends them. The victim then made a fence on a window that it had never had, and printed that it had returned. Waking it by hand showed the same. It now waits, as the second victim does.
 
 **`runtime.one_node`** crashed on its mock of a GPU's memory. `require_host_memory` remembers the addresses that have passed, as it did at c2d6a585, and the mock had evidently been mapped where a freed buffer once began.
-Forgetting them would cost every call a system call for each buffer, which we did not time. The bug has a marked test, and the mock is mapped before any buffer.
+[It no longer does](bugs/remembered-addresses.md).

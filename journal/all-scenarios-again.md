@@ -32,7 +32,9 @@ With `give_up_alone` at 1.80 s, 12 jobs of 12 passed. We did not keep that: it t
 **A majority without a witness.** Six nodes of nine, cut off from all three witnesses, reached a verdict and went on. A witness is needed only to settle a collective that is in doubt
 (`safe_last_success`), and none was. c2d6a585 does the same. The checker found a quorum on neither side, and so wanted every rank blamed.
 It now wants exactly the minority blamed, which is as before wherever one side is a quorum. Someone who had not written that change read it.
-`late_verdicts` still asks for a witness, and could fail such a job if its verdict were late.
+`late_verdicts` had the same fault: it refused all of six sound jobs in which the three witnesses of 16 nodes, and two or three of their neighbours, turned deaf.
+To ask only for a majority would have been weaker. Without a witness it now also wants a rank in that majority that was not in doubt of the failed call, and the six pass.
+It still gives no credit for a deaf witness's vote, which the majority can hear. None of the six needed that.
 
 **A pause that was cut short.** The log had a pause of 3 s, but the rank ran again after 0.26 s, which is harmless. Two replays failed as well, one of them at c2d6a585, so we first took it for an old bug.
 All three failures came in the second in which the shell that had started the driver ended. The kernel sends SIGHUP and SIGCONT to an orphaned process group with a stopped member.

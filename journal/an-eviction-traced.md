@@ -49,3 +49,19 @@ At 1 Mbit/s such a packet takes 0.52 s, and no choice of the two is enough. A re
 **The goal of none in 2,000 is missed.** Both evictions that are left are of another kind: the node heard nothing for 1,700 ms, which is all that the deadline allows. So either the queue had no room for a datagram for
 0.5 to 0.7 s, or the senders had no core for as long, as happened in other tests at that load. Neither job was traced. If it is the former, the remedy is at the sender: each acknowledgement lets TCP fill the room
 that has just come free, and only a connection with 32 KiB in flight is made deaf to them. Nothing yet keeps the second burst out either.
+
+## A queue of 2 s of our own bytes
+
+This one evicts every time (`queue_of_the_jobs_own_bytes`). Four nodes of two sum 4 MiB, and the link *out of* one falls to 2 Mbit/s, with room for 500 kB. We recorded what node 0 got from it in four jobs, two of them with a timeout of 20 s so that they lived.
+
+In all four, no datagram came from the instant of the narrowing until 2.02 to 2.10 s later, and that was the longest gap. TCP's windows were those of the fast link, so the queue was full before the next heartbeat was sent.
+Meanwhile 171 to 199 kB of vectors reached node 0, with gaps of up to 0.6 s. The alarm came after 1.27 and 1.34 s.
+
+| Remedy | Why not |
+|---|---|
+| Throttle sooner | The bytes are in the queue before any acknowledgement can tell of it. |
+| Count arriving data as a sign of life | A node that is cut off just after filling the queue gives its peers the same packets for 2 s. They would have their errors too late. |
+| Never have over 1.2 s of the slowest possible link in flight | That is 300 kB a node here, on every healthy network too. |
+| Let heartbeats overtake | This queue knows no priorities. |
+
+So with a timeout of 2 s, one of two promises must give, and nothing was changed. With 20 s both jobs went on.

@@ -64,6 +64,13 @@ c2d6a585 was built, and wrote the files.
 - The example resumes from its checkpoint, and ends in the same state.
 - Its C, MPI and C++ examples and `allreduce.py` run against today's library. The Fortran one does not compile, and the changelog has each of its forms. No option or mechanism's name is gone.
 
+The files were written and read again at 7d754dc7, with one recording. All open, and the recording, both records and the checkpoint give the same as with the release.
+With the release's cost table, its ten workloads have the same modelled step on Karsvik's machine, to within 0.02 us. On the other four machine files the step differs by up to 1.6%, which we did not trace.
+In one such run the rounded sums of the `doubling` baseline had other bits, probably from another order of arrival. All exact sums were the same.
+
+We also saved a workload's three files, a machine file, a cost table and a host file in 179 ways, as editors and spreadsheets do. None was misread, and none crashed the reader.
+Two refusals could be kinder: a step written as `0E+00`, and a host file with lone carriage returns, which "names no host". By reading, a comment in such a file hides all hosts after it.
+
 ## Guesses that were wrong
 
 | Guess | Why not |

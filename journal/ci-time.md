@@ -3,6 +3,39 @@
 **Decision.** Stages run one after another, but for lint, which takes idle cores. Compilations and clang-tidy's passes are cached, for any checkout. The small fault tests run in lanes of eight cores, and the scenarios in lanes of sixteen. The
 ordinary tests of all presets are one run of CTest, with the widest and then the longest first.
 
+## The third attempt
+
+With warm caches, 0bf2be43 took 1,548 s on 32 cores: build and lint 39, pool 799, pauses 139, pinned 136, lanes 350 and alone 85.
+**With the changes below, 6f9f89ac took 1,379 s, so the goal of 1,200 is still missed:** build and lint 58, pool 640, pauses 129, pinned 125, lanes 338 and alone 88. They change only the order of tests and the cores that 63 of them reserve. Each sees the cores that it saw.
+
+The gains are **modelled**, by replaying that run's times through CTest's rule. Unchanged, the replay gives 794, 137 and 349 s for pool, pinned and lanes. For another run it gives 805, 124 and 340, where 803, 125 and 341 were measured.
+It assumes that no test gets slower in a fuller pool, so the real gain will be less. A test's use is its processor time on three cores, over its time in CI. That leaves out the spinning of ranks that see more cores, so the reservations are mostly well above it.
+
+| Change | Cores used | Reserved | By itself |
+|---|--:|--:|--:|
+| A fresh list of long tests, from 10 s and not 20. `tsan/recovery.queued_shrinks` was missing, and ran alone for the pool's last minute | | | pool -69 s, lanes -11 s, pinned -2 s |
+| Jobs of more than 32 ranks, which sleep | 0.7 to 4.5 | 32 to 6 | -39 s |
+| Jobs that wait for a late or stopped rank | 0.03 to 0.6 | 3-9 to 2 | -19 s |
+| Tests that run one program at a time | 0.9 to 1.2 | 4 to 2 | -8 s |
+| PyTorch's tests of two ranks | 1.9 to 2.0 | 4 to 2 | -8 s |
+| The jobs that try the whole API | 1.1 to 4.8 | 9-13 to 8 | +1 s, since an unlucky tail eats its 20 s. With the others, -20 s |
+| All | | | pool 632 s, pinned 135 s, lanes 338 s |
+
+Rows two to six are on top of the fresh list. Most tests were measured in one preset, and once.
+
+### What lost, and wrong guesses
+
+- *Two threads and not four for the sanitized fault simulations* (e59b7574, reverted). Twelve seeds of `queued_pair` took 2 core-seconds under ThreadSanitizer, and CI reserves 276 for 200, so we blamed contention. But the first seeds are just the cheap ones.
+  All 200 took 253 core-seconds on two threads, and 124 against 140 under AddressSanitizer. Apart from the sanitizer's own checks, the profile is flat.
+- *CTest's own cost.* It runs 4,702 empty tests in 13 s on three cores.
+- *Imports.* PyTorch's byte code is already compiled. pyenv's shim adds 0.14 s to a start of Python, which comes to seconds in all.
+- *Pinned tests and lanes as one stage* would save 1 s, given the fresh list.
+- *Lanes of four cores.* Only about ten short tests have so few ranks and engines that they would still spin.
+- *Simulations in virtual time, at idle priority beside the lanes.* The lanes and the tests that run alone leave most of the machine idle for 420 s, so this is where the missing 170 s are. But the tests of deadlines would lose their own cores. Not built.
+  Nor is a full pool free: while two of three cores had other work pinned to them, three jobs of the whole API took 44 s in place of CI's 8 or 9. Before, jobs of that kind had taken at most twice CI's time.
+
+Under that load, `launch.HostsOfSlurm` hung once for 60 s, in `test_every_byte_of_input_and_output_arrives`. 25 runs of that case under less load did not bring it back.
+
 ## The second attempt
 
 The goal of 20 minutes is still missed. A run with mostly cold caches took 2,140 s: build 260, lint 221, pool 794, pinned 120, lanes 109, alone 438 and pauses 195.

@@ -96,6 +96,34 @@ A private input is treated as a library buffer is. No link reads it, and a rank 
 | Fortran, whose requests read their input at the start | Those are staged. |
 | The owner calls `exit` with the request in flight | **The first version gave the others a wrong sum,** if a destructor wrote to the input. We found that by reading. Our exit handler is now registered anew with each input, so that it runs first, and copies the inputs. |
 
+## Who can meet the wrong sum
+
+**No program that keeps to the manual did.** One that frees an input in flight can meet it without direct reads too, since only 8 MiB are staged within the call, and a library buffer never is.
+
+In throwaway jobs, a rank overwrote its input as soon as it had it back, or as it freed it. They ran with 4 ranks on one node and 6 on three, with direct reads forced and without, and 1.5 MiB unless said.
+A rank that exited lingered for 0.4 s, and the others came meanwhile. Python and PyTorch had 3 ranks on one node, and `MALLOC_PERTURB_`.
+
+| The input | staged | direct |
+|---|---|---|
+| is overwritten at `LC_READY`, also of a shared result (300 steps each) | right | right |
+| after an abort and the wait or `lc_comm_free`, or after an exception has dropped a C++ request (136) | right, or an error | right, or an error |
+| stays allocated through `exit`, at 12 MiB too; or is static | right | right |
+| is Python's or PyTorch's, and its request is collected, or left at the program's end | not run | right |
+| the same, at `sys.exit(1)` or an uncaught exception | not run | an error |
+| *Against the manual:* is a local of `main`, or `thread_local`, and is destroyed in flight | right | **wrong** |
+| is a local or static, has 12 MiB, and is destroyed in flight | **wrong** | **wrong** |
+| is written to in flight | right | **wrong** |
+| the same at 12 MiB, or in a library buffer | **wrong** | **wrong** |
+
+Where `free` unmapped the input, its owner crashed instead, and the others had an error. In the last two rows, all ranks had the same bits in each of 480 steps.
+So direct reads lower the length from which breaking the rule shows, from 8 MiB to 1, and add no other kind of harm. Fortran and the MPI shim were not run.
+
+| A cure | Why not |
+|---|---|
+| Lend only in blocking calls | The step, for which direct reads are meant, uses requests. Long inputs and library buffers would be as exposed. |
+| Copy the whole input within the call | Memory without a bound, and one more copy for every correct program. |
+| Commit only once each owner has waited | A rank that computes would hold up all others. |
+
 ## Why it is off
 
 It was the default for forty minutes. In that time, testing found two ways to a wrong sum when a rank exits with a request in flight, a forked child that hung in `exit`, and jobs that failed after `setuid`, under a late seccomp filter, or on a protected page.

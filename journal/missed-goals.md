@@ -5,37 +5,37 @@ Unless a row links elsewhere, [the final figures](the-final-figures.md) have the
 
 | goal | target | result | miss | why |
 |---|--:|--:|--:|---|
-| **Modelled, 8,192 ranks** | | | | |
-| `karsvik` | 1,500 us | 1,805 | 20% | [our code's costs](what-is-left-of-the-cost.md); with none it takes 1,561. With a busy host's table, 1,869 or 1,932 |
-| its 99th percentile | 1,600 | 2,024 | 27% | the same, and probably the watchdog's rounds |
-| first within 3% of the prototype's model | 1,577 | 1,805 | 14% | a message costs over five times the prototype's |
-| `one-late` | 1,420 | 1,750 | 23% | the same |
-| ahead of the tuned fixed grid there | 100 | 89 | 11% | it is 80 ahead of halving |
-| `calm` | 1,300 | 1,708 | 31% | our code's costs |
-| `slow-link`, over `calm` | 12% | 4% | met | `calm` is slow enough to hide much of it |
-| `slow-links`, over `calm` | 20% | 6% | met | the same |
-| `karsvik` at 7 GB/s a core | 1,750 | 2,165 | 24% | our code's costs |
-| with `MPI_Alloc_mem` | 1,560 | 1,837 | 18% | the same |
-| blocking, on private buffers | 2,100 | 2,719 | 29% | the same, and two more copies |
-| An end of a message (real) | 1 us | 3.4 | 240% | [cache misses, one after another](one-record-a-write.md) |
+| **Modelled, 8,192 ranks,** with [the corrected table](why-the-model-was-slow.md#the-table-and-the-step) | | | | |
+| `karsvik` | 1,500 us | 1,846 | 23% | [our code's costs](what-is-left-of-the-cost.md); with none it takes 1,561. With a busy host's table, 1,869 or 1,932 |
+| its 99th percentile | 1,600 | 2,024 | 27% | with the earlier table; the same, and probably the watchdog's rounds |
+| first within 3% of the prototype's model | 1,577 | 1,846 | 17% | a message costs over five times the prototype's |
+| `one-late` | 1,420 | 1,816 | 28% | the same |
+| ahead of the tuned fixed grid there | 100 | 23 behind | 123% | the earlier table charged the grid for page faults, and ours reads dearer now |
+| `calm` | 1,300 | 1,798 | 38% | our code's costs |
+| `slow-link`, over `calm` | 12% | 5% | met | `calm` is slow enough to hide much of it |
+| `slow-links`, over `calm` | 20% | 4% | met | the same |
+| `karsvik` at 7 GB/s a core | 1,750 | 2,291 | 31% | our code's costs |
+| with `MPI_Alloc_mem` | 1,560 | 1,905 | 22% | the same |
+| blocking, on private buffers | 2,100 | 2,861 | 36% | the same, and two more copies |
+| An end of a message (real) | 1 us | [3.7](why-the-model-was-slow.md#the-table-and-the-step) | 270% | [cache misses, one after another](one-record-a-write.md) |
 | Allocations in a steady step (real) | 0 | 0 | met | `tests/runtime/steady_step_test.cpp` |
 | The agreement | near 14 us | not measured alone | | |
 | **On the rig** | | | | |
-| Ahead of the plain grid, with a rank late | 15% | 13% and 9% | 16% and 43% | exact sums and the agreement use up the rest |
-| Each prediction's error | 15% | 18 to 48% | up to 220% | all nine are too slow; not traced |
-| **Real, on one machine** | | | | |
-| Lead over the best peer, 1 node, nobody late | 2.5 | 1.70 | 32% | private buffers pass through memory four times, not twice |
-| Lead over the best peer, 1 node, one late | 4 | 3.18 | 21% | the same |
-| Lead over the best peer, 4 nodes, nobody late | 2 | 1.39 | 31% | those copies, and TCP on the same cores |
-| Lead over the best peer, 4 nodes, one late | 2.5 | 1.51 | 39% | the same |
-| Lead over the best peer, 16 nodes, nobody late | 1.1 | 0.95 | 14% | two cores do all of a node's TCP, sums and checks |
-| Lead over the best peer, 16 nodes, one late | 1.4 | 0.95 | 32% | the same |
-| Within 30% of the roofline, 1 node, nobody late | 3.0 ms | 5.1 | 68% | as above; the roofline also counts sums and checks as free |
-| Within 30% of the roofline, 1 node, one late | 1.5 ms | 2.0 | 28% | the same |
-| Within 30% of the roofline, 4 nodes, nobody late | 4.0 ms | 8.0 | 98% | the same |
-| Within 30% of the roofline, 4 nodes, one late | 2.2 ms | 5.8 | 156% | the same |
-| Within 30% of the roofline, 16 nodes, nobody late | 8.5 ms | 15.1 | 79% | the same |
-| Within 30% of the roofline, 16 nodes, one late | 4.6 ms | 10.3 | 126% | the same |
+| Ahead of the plain grid, with a rank late | 15% | [2% and 15%](why-the-model-was-slow.md#the-check) | 89%, met | exact sums and the agreement use up the rest; runs differ by a sixth |
+| Each prediction's error | 15% | [3 to 21%](why-the-model-was-slow.md#the-check) | up to 37% | two of nine miss; real cores slow down before their memory is full |
+| **Real, on one machine** ([the runs of the first twelve](waste-in-the-real-step.md#the-published-series)) | | | | |
+| Lead over the best peer, 1 node, nobody late | 2.5 | 1.74 | 30% | private buffers pass through memory four times, not twice |
+| Lead over the best peer, 1 node, one late | 4 | 2.82 | 29% | the same |
+| Lead over the best peer, 4 nodes, nobody late | 2 | 1.29 | 36% | those copies, and TCP on the same cores |
+| Lead over the best peer, 4 nodes, one late | 2.5 | 1.66 | 34% | the same |
+| Lead over the best peer, 16 nodes, nobody late | 1.1 | 0.93 | 16% | two cores do all of a node's TCP, sums and checks |
+| Lead over the best peer, 16 nodes, one late | 1.4 | 0.87 | 38% | the same |
+| Within 30% of the roofline, 1 node, nobody late | 3.0 ms | 5.5 | 84% | as above; the roofline also counts sums and checks as free |
+| Within 30% of the roofline, 1 node, one late | 1.5 ms | 2.3 | 53% | the same |
+| Within 30% of the roofline, 4 nodes, nobody late | 4.0 ms | 8.1 | 102% | the same |
+| Within 30% of the roofline, 4 nodes, one late | 2.2 ms | 4.6 | 108% | the same |
+| Within 30% of the roofline, 16 nodes, nobody late | 8.5 ms | 14.3 | 69% | the same |
+| Within 30% of the roofline, 16 nodes, one late | 4.6 ms | 10.6 | 129% | the same |
 | 8 bytes on 2, 4 and 8 nodes, over MPI's time | 1.2 | 1.14, 1.47, 1.43 | met, 23%, 19% | [the agreement's sends](short-sums-in-programs.md#what-is-left) |
 | 256 KiB, likewise | 1.2 | 1.05, 1.34, 1.84 | met, 12%, 53% | those, and the cost of each byte |
 | In between, over MPI's time plus a bare agreement by UDP | 1 | up to 1.05, 1.16, 1.46 | 5%, 16%, 46% | the same |
@@ -47,8 +47,8 @@ Unless a row links elsewhere, [the final figures](the-final-figures.md) have the
 | on 16 cores | Gloo's 137 | 122 | met | |
 | Loss to c2d6a585 on capped and slow links and shared cores | 3% | at most 1% | met | |
 | **Large nodes and jobs** | | | | |
-| `karsvik` on nodes of 64 (modelled) | 2,000 us | 2,090 | 5% | our code's costs |
-| on nodes of 128 (modelled) | 2,800 | 2,747 | met | with the costs of a node of eight |
+| `karsvik` on nodes of 64 (modelled) | 2,000 us | 2,123 | 6% | our code's costs |
+| on nodes of 128 (modelled) | 2,800 | 2,714 | met | with the costs of a node of eight |
 | An idle communicator's cost; 512 ranks under the usual limits | none; they start | [their cases pass](both-lists-of-cases.md) | met | |
 | The watchdog makes ranks late | never | [in 1 or 2 steps of 50](watchdogs-in-step.md), by arithmetic | partly | it still wakes ten times a second, where its case allows five |
 | Two links over one, where links bind | 0.55 | 0.41 and 0.54 | met | but 0.69 on nodes of 8 at 2 Gb/s, not traced |
@@ -69,9 +69,9 @@ Unless a row links elsewhere, [the final figures](the-final-figures.md) have the
 | on capped links | 2 | 1.9, 1.7 and 1.0 | 5 to 50% | the same; the last had two stalls |
 | The prediction's error there | 15% | 5, 10, 17 and 42% | up to 180% | machines change speed within minutes |
 | Every error among 8,192 ranks, on 32 machines | 2 s | [1.75](the-largest-run.md) | met | whole again after 3.7 to 8.2 s, but a free took over 3 s |
-| on 16 machines | 2 s | up to 3.7 | 85% | ranks were still freeing the last communicator |
+| on 16 machines | 2 s | up to 3.7 | 85% | ranks were still freeing the last communicator; that has since been made quicker on one machine, and not run there again |
 | **The project** | | | | |
-| CI | 1,200 s | 1,703 | 42% | [the tests' reservations of cores](ci-time.md) |
+| CI | 1,200 s | 1,379 | 15% | [tests of deadlines keep cores to themselves](ci-time.md) |
 | The README | 900 words | under 800 | met | |
 
 ## The goals that had been missed before the data path was rebuilt

@@ -27,7 +27,7 @@ All runs had 32 cores of a virtual EPYC (family 25, model 1), on seven fresh mac
 
 - The first series had eight rounds, beside Open MPI only. **We had guessed that no other peer mattered,** since MPICH 5 and UCC had once won no row.
   To check that, we played the other 14 settings once, for 20 steps. On 16 nodes, nonblocking MPICH 5 took 11.4 and 8.3 ms, where we took 17.6 and 8.5. No blocking setting was under 13.2 and 11.8. Two runs of Open MPI 5's `han` failed.
-- So the last series has five rounds with MPICH 5 and UCC, and **is the published one, though its host was busier** and most of its leads are lower. It waited for 54 to 580 s a round. The first round ran out of time before its last row.
+- So the last series has five rounds with MPICH 5 and UCC, and **was the published one until [a later series](waste-in-the-real-step.md#the-published-series), though its host was busier** and most of its leads are lower. It waited for 54 to 580 s a round. The first round ran out of time before its last row.
 - c2d6a585's 3.2 ms on one node had two disturbed runs. The first series shows no gain there, and with nobody late a median that is 7% worse, within the runs' spread.
 - Only two rounds were undisturbed, 61107 and 61108. They took 4.5, 2.1, 7.0, 3.6, 11.8 and 8.4 ms, which is 1.7 to 2.4 times the roofline.
 
@@ -145,7 +145,7 @@ The blocking step on 4 nodes took 8.76, 8.88 and 8.49 ms. c2d6a585 took 12.80, 1
 
 ## The guide's moves
 
-8 ranks, 200 steps, in ms. The example ended in the same state in every run. We did not trace why move 2 loses.
+8 ranks, 200 steps, in ms. The example ended in the same state in every run. Why move 2 loses [was traced later](waste-in-the-real-step.md#why-mpi_alloc_mem-lost-on-one-node).
 
 | | nobody late | one 3 ms late |
 |---|---|---|
@@ -180,7 +180,7 @@ To tell the code from the host, we then ran the default's code, b608b28f, and b9
 
 ## The modelled step
 
-`karsvik` with seeds 61401 to 61403, in us. [The raw file](../benchmarks/results/modelled-targets.csv) has the other workloads. Its 99th percentiles are of ten steps at most, so they are the longest step.
+`karsvik` with seeds 61401 to 61403, in us. `benchmarks/results/modelled-targets.csv` at 0bf2be43 has the other workloads. Its 99th percentiles are of ten steps at most, so they are the longest step.
 
 | table | library | fixed, grid of 64 KiB | `one-late`, library / fixed | `calm` |
 |---|---|---|--:|--:|

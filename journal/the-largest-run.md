@@ -34,7 +34,7 @@ We also expect the checker's `leaving` to fail, with frees of about 4 s. Each ra
 ## The answer
 
 **Yes on 32 machines, after a fix: the slowest of 18 faults took 1.75 s to reach every rank. No on 16.** The job was whole 3.7 to 8.2 s after each fault had ended, which is slower than last time.
-No run gave a wrong result or hung. **Every run broke `leaving`:** a failed communicator took over 2 s to free, and that is still open.
+No run gave a wrong result or hung. **Every run broke `leaving`:** a failed communicator took over 2 s to free. That was [mended later](bugs/every-rank-maps-every-input.md).
 
 We held 16 machines for 6 minutes, gave them back to mend the library, and then held 16 for 13 minutes and 32 for 13. That is 101 core-hours.
 They were virtual, with tunnels on their own cores. Some of the second set lacked AVX-512, and processors there differ by up to a factor of two.
@@ -76,7 +76,7 @@ Every run, in order. The second and third had a profiler on two machines. "In st
 The first two are [a bug, now mended](bugs/a-nodes-ranks-all-post.md). The rehearsal had shown it, as the 2.34 s of one node of 512. We took that for the limit of a core, when it was that of a node.
 
 In the last two, the cut came 2 s or so after a rejoin, while ranks were still freeing the old communicator. The 3.7 and 3.4 s are ranks that made their first call late, and the promise counts from the call.
-We suspect that unmapping also held up those ranks' watchdogs, but did not trace it. The checker's `blame` did not object to the 47, since a cut has ranks at both ends.
+We suspected that unmapping also held up those ranks' watchdogs, but later found [a likelier cause](bugs/the-older-watchdog-ends.md). The checker's `blame` did not object to the 47, since a cut has ranks at both ends.
 
 ## Why the job is slow to form
 

@@ -53,3 +53,25 @@ Four steps give the victim so few sums that its p99 is its worst. So we played m
 | 3 | 3 | 11 to 26% | 0.5 to 3.0% |
 
 Pacing does shield the victim from stripes, but [less](stripes.md#what-is-left), since each engine paces by itself. Lengthening the test would have made it pass. It keeps its four steps, on one engine as it was written, and the same job with stripes is a marked test.
+
+### Trying to close that gap
+
+The same job with 12 steps and seeds 1 to 18, modelled. Means over the seeds, in us. One seed's p99 lies up to 17 us from the mean.
+
+| | step | the victim's p99 |
+|---|--:|--:|
+| three engines, `2M` | 1,410 | 74.9 |
+| three engines, `auto` | 1,433 | 62.2 |
+| two | 1,418 | 64.2 |
+| one | 1,426 | 59.0 |
+| three, and the others' backlog counts towards an engine's limit: up to half its own | 1,434 | 62.2 |
+| up to its own | 1,435 | 65.0 |
+| up to twice its own | 1,440 | 60.9 |
+| all of it, unless it has none | 1,432 | 62.0 |
+| three, with gaps twice as long for the same delay | 1,445 | 59.3 |
+| that, and the others' backlog up to its own | 1,440 | 60.4 |
+| three, with the longest gap doubled | 1,454 | 61.4 |
+
+We had guessed that two stripes keep twice as much in the card, or on the way to a congested receiver. But two engines have only one stripe, and did no better than three. Nor did a shared limit.
+Over many seeds pacing gains 17% with stripes and 21% without, which is hardly more apart than the scatter. Only longer gaps closed that, and they lengthen the step.
+Counting the others' backlog up to one's own (130c6c4c) makes the marked test pass, with 50 us against 72, but that is its seed's luck. So nothing was kept, and the mark stays.

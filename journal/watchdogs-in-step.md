@@ -29,3 +29,6 @@ The lifter's looks fall on the same ticks.
 
 Ten wake-ups a second on every rank. The simulator charges each with 77 us, and three of them on a node's first three ranks, with clocks within 2 ms. That is at most 231 us in two steps of 50, or 9 us on the mean.
 A simulated run of under 100 ms meets none. No job on several machines has been timed for this, so the agreement of real clocks is assumed.
+
+We looked again for a way to five wake-ups a second that costs no slack, and found none. A round both gives this rank's pulse and reads its neighbours'. With rounds of 200 ms, a pulse may be 100 ms older when a pause begins,
+and be read 100 ms later. The first comes out of the margin against eviction, and the second out of the 2 s. The gap that counts as a pause, and the age that calls for a proxy, are 200 ms themselves. This is arithmetic, and nothing was built.
