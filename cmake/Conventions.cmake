@@ -18,8 +18,12 @@ if(CCACHE AND NOT CMAKE_CXX_COMPILER_LAUNCHER)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
 endif()
 
-# A contracted multiply-add rounds differently, and exact sums depend on every rounding.
-add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -ffp-contract=off)
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+# Exact sums depend on every rounding, so nothing may be reassociated or contracted. These come
+# after the user's flags, and override them.
+add_compile_options(-fno-fast-math -ffp-contract=off)
+# Without it, a frame of over a page can step over the guard of a small stack.
+add_compile_options(-fstack-clash-protection)
 if(LATECOMER_WERROR)
   add_compile_options(-Werror)
 endif()
