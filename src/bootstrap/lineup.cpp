@@ -87,8 +87,7 @@ Selection choose(Launchers launchers, uint64_t job) {
     if (!is_numbered(*launcher) && !newest->replaceable) continue;
     const Presence*& place = selection.chosen[launcher->join.member];
     if (was_replaced(*launcher, *newest)) {
-      selection.refused.emplace_back(
-          launcher, fmt::format("another machine has become node {}", launcher->join.member));
+      selection.refused.emplace_back(launcher, replaced_text(launcher->join.member));
     } else if (place == nullptr || precedence(*launcher) > precedence(*place)) {
       place = launcher;
     }
@@ -128,6 +127,10 @@ Selection select_for(Launchers launchers, uint64_t job) {
 uint64_t launcher_in(const Lineup& lineup, uint32_t member) {
   const auto found = std::ranges::lower_bound(lineup, member, {}, &Replacement::member);
   return found != lineup.end() && found->member == member ? found->launcher : 0;
+}
+
+std::string replaced_text(uint32_t member) {
+  return fmt::format("another machine has become node {}", member);
 }
 
 std::optional<std::string> job_mismatch(const Presence& launcher, const Selection& selection) {

@@ -56,6 +56,9 @@ struct Selection {
 
 uint64_t launcher_in(const Lineup& lineup, uint32_t member);
 
+// What a launcher is told that has lost its place.
+std::string replaced_text(uint32_t member);
+
 // Why the launcher is of another job, if it is. Otherwise it may still be refused.
 std::optional<std::string> job_mismatch(const Presence& launcher, const Selection& selection);
 

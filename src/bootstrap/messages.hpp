@@ -180,13 +180,6 @@ struct Blame {
   auto fields() { return std::tie(ranks); }
 };
 
-// From a replacement's launcher to its waiting ranks: they may be needed for this much longer.
-struct StandBy {
-  int64_t time_ms = 0;
-
-  auto fields() { return std::tie(time_ms); }
-};
-
 // From the host of a rejoin, just before the Welcome.
 struct Admission {
   uint64_t job = 0;
@@ -219,8 +212,7 @@ struct Resume {
   auto fields() { return std::tie(received); }
 };
 
-using Message =
-    std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence, Attendance,
-                 Admission, Proceed, Goodbye, Resume, Tether, Blame, StandBy>;
+using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
+                             Attendance, Admission, Proceed, Goodbye, Resume, Tether, Blame>;
 
 }  // namespace lc::bootstrap

@@ -110,6 +110,9 @@ void RejoinHost::note(Listener::ClientId client, Presence presence) {
   if (std::string objection = objection_to(presence, own_); !objection.empty()) {
     return dismiss(client, {Failure{std::move(objection)}});
   }
+  const uint32_t member = presence.join.member;
+  if (presence.job == own_.job && is_ousted(member, presence.launcher))
+    return dismiss(client, {Failure{replaced_text(member)}});
   const auto name = [](const Presence& of) {
     return std::tie(of.job, of.join.member, of.launcher);
   };
@@ -152,13 +155,18 @@ Selection RejoinHost::select() {
   return select();
 }
 
+bool RejoinHost::is_ousted(uint32_t member, uint64_t launcher) const {
+  const auto grantee = vacancies_.grantees.find(member);
+  return grantee != vacancies_.grantees.end() && grantee->second != launcher;
+}
+
 std::vector<uint32_t> RejoinHost::note_vacancies(const Selection& selection) {
   const Time now = monotonic_now();
   // If we have been paused, we have not listened.
   const Duration listened = std::min(now - std::exchange(noted_at_, now), presence_period(1));
   std::vector<uint32_t> vacant;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
-    const bool is_vacant = selection.job != 0 && (launcher == nullptr || launcher->generation == 0);
+    const bool is_vacant = selection.job != 0 && (launcher == nullptr || !is_numbered(*launcher));
     if (is_vacant) vacant.push_back(member);
     if (!is_vacant) vacancies_.lasted[member] = Duration::zero();
     ++member;
@@ -169,7 +177,7 @@ std::vector<uint32_t> RejoinHost::note_vacancies(const Selection& selection) {
   for (const auto& [client, visitor] : visitors_) {
     const uint32_t member = visitor.presence.join.member;
     if (selection.job == 0 || selection.chosen[member] != &visitor.presence ||
-        visitor.presence.generation != 0) {
+        is_numbered(visitor.presence)) {
       continue;
     }
     // Unless the newcomer gets through to us, the silence may be our own link's.
@@ -191,9 +199,10 @@ Fate RejoinHost::fate_of_old_launcher(const Presence& newcomer, Duration listene
   const uint32_t members = own_.join.members;
   std::set<uint64_t> launchers;
   for (const Lineup& lineup : own_.lineups) launchers.insert(launcher_in(lineup, member));
-  launchers.erase(newcomer.launcher);
+  std::erase_if(launchers, [&](uint64_t launcher) { return is_ousted(member, launcher); });
   // A host that is new itself has never met them.
-  Fate fate = own_.generation == 0 ? Fate::kMayBeAlive : Fate::kEnded;
+  Fate fate = own_.generation == 0 && !vacancies_.grantees.contains(member) ? Fate::kMayBeAlive
+                                                                            : Fate::kEnded;
   for (const uint64_t launcher : launchers) {
     // Before the first world, a founder may never have got as far as to leave a tether.
     if (own_.generation == 1 && !vacancies_.tethers.has(member, launcher)) continue;
@@ -205,8 +214,12 @@ Fate RejoinHost::fate_of_old_launcher(const Presence& newcomer, Duration listene
 }
 
 bool RejoinHost::is_blamed(const Selection& selection, const Presence& newcomer) const {
+  // No verdict is about ranks that have been in no world.
+  const uint32_t member = newcomer.join.member;
+  if (is_ousted(member, own_.generation > 0 ? launcher_in(own_.lineups.front(), member) : 0))
+    return false;
   JobRank first = 0;
-  for (const Presence* before : std::span(selection.chosen).first(newcomer.join.member)) {
+  for (const Presence* before : std::span(selection.chosen).first(member)) {
     if (before == nullptr) return false;  // Then nothing is decided yet.
     first += before->join.ranks;
   }
@@ -219,9 +232,11 @@ bool RejoinHost::is_blamed(const Selection& selection, const Presence& newcomer)
 }
 
 // The network can end a tether too. So unless a verdict bears that out, the machine may yet call.
-bool RejoinHost::has_lasted(const Claim& claim) const {
-  return (claim.fate == Fate::kEnded && claim.is_blamed) ||
-         vacancies_.lasted[claim.member] >= shortest_vacancy(own_.join.members);
+bool RejoinHost::claims_have_lasted() const {
+  return std::ranges::all_of(claims_, [&](const Claim& claim) {
+    return (claim.fate == Fate::kEnded && claim.is_blamed) ||
+           vacancies_.lasted[claim.member] >= shortest_vacancy(own_.join.members);
+  });
 }
 
 // A try that has failed here may have succeeded for a replacement, which then looks like any other.
@@ -248,13 +263,12 @@ bool RejoinHost::holds_a_place(const Selection& selection) const {
 // Whether a newcomer would take the place of a machine that may be healthy, and hold the only copy
 // of the program's state. An earlier host has lost its address to us, so it is not waited for.
 bool RejoinHost::is_too_soon(const Selection& selection) const {
-  // A newcomer starts its ranks during a hold, or they might not be ready at its end.
-  if (selection.step != Selection::Step::kNumber && holds_a_place(selection)) return true;
-  return !std::ranges::all_of(claims_, [&](const Claim& claim) { return has_lasted(claim); });
+  return !claims_have_lasted() || holds_a_place(selection);
 }
 
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
-  Attendance attendance{.from_host = 1, .holds_a_place = holds_a_place(selection)};
+  Attendance attendance{.from_host = 1,
+                        .holds_a_place = claims_have_lasted() && holds_a_place(selection)};
   uint32_t job_ranks = 0;
   std::vector<uint32_t> absent;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
@@ -293,7 +307,10 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
                 .name = selection.name};
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
   for (const auto& [client, member] : clients_of(selection.chosen)) {
-    if (is_numbered(visitors_.at(client).presence)) continue;
+    const Presence& visitor = visitors_.at(client).presence;
+    if (is_numbered(visitor)) continue;
+    if (!is_new_job) vacancies_.grantees[member] = visitor.launcher;
+    vacancies_.lasted[member] = Duration::zero();
     dismiss(client, {admission_, welcomes[member]});
   }
   if (is_numbered(own_)) return std::nullopt;

@@ -42,11 +42,12 @@ class RejoinHost {
   void note(Listener::ClientId client, const Tether& tether);
   void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
+  bool is_ousted(uint32_t member, uint64_t launcher) const;
   // Returns the members whose own machines have not come.
   std::vector<uint32_t> note_vacancies(const Selection& selection);
   Fate fate_of_old_launcher(const Presence& newcomer, Duration listened);
   bool is_blamed(const Selection& selection, const Presence& newcomer) const;
-  bool has_lasted(const Claim& claim) const;
+  bool claims_have_lasted() const;
   bool stands_for_a_loss(const Presence* launcher) const;
   bool holds_a_place(const Selection& selection) const;
   bool is_too_soon(const Selection& selection) const;

@@ -15,20 +15,27 @@
 namespace lc::bootstrap {
 namespace {
 
-// A launcher that has started no ranks yet waits for itself.
+// A launcher that has started no ranks yet waits for itself. A hold costs it none of its time.
 class NoRanksYet : public WaitingRanks {
  public:
-  explicit NoRanksYet(Time deadline) : deadline_(deadline) {}
+  NoRanksYet(Duration time_limit, std::function<void(Reach)> note)
+      : time_limit_(time_limit), note_(std::move(note)) {}
 
   std::optional<std::vector<JobRank>> poll() override {
     return monotonic_now() < deadline_ ? std::optional(std::vector<JobRank>()) : std::nullopt;
   }
-  void inform(const Attendance& attendance) override { obstacle = attendance.obstacle; }
+  void inform(const Attendance& attendance) override {
+    obstacle = attendance.obstacle;
+    if (attendance.holds_a_place != 0) deadline_ = monotonic_now() + time_limit_;
+  }
+  void note(Reach host, const std::vector<uint32_t>& /*vacant*/) override { note_(host); }
 
   std::string obstacle;
 
  private:
-  Time deadline_;
+  Duration time_limit_;
+  Time deadline_ = monotonic_now() + time_limit_;
+  std::function<void(Reach)> note_;
 };
 
 // Calling again soon matters, but a thousand callers must not keep the host's machine busy.
@@ -51,8 +58,9 @@ auto urgent_news(const Presence& own) { return std::pair(is_ready(own), own.in_a
 
 }  // namespace
 
-RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces,
-                                   std::span<const std::string> command)
+RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Role role,
+                                   std::span<const std::string> command,
+                                   std::function<void(Reach)> note)
     : rendezvous_(std::move(rendezvous)),
       settings_(std::move(settings)),
       first_address_(address_of(rendezvous_, settings_)),
@@ -61,9 +69,10 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, boo
       own_{.join = join_of(rendezvous_),
            .launcher = random_id(),
            .replaceable = 1,
-           .only_replaces = only_replaces,
+           .only_replaces = role == Role::kReplacement,
+           .lost_an_answer = role == Role::kStandIn,
            .command = hash_of(command)} {
-  NoRanksYet nobody(monotonic_now() + settings_.startup_timeout);
+  NoRanksYet nobody(settings_.startup_timeout, std::move(note));
   std::optional<Answer> answer = attend(nobody, settings_.startup_timeout);
   if (!answer) {
     throw Error(LC_ERR_STARTUP, "the job did not take this machine within the start-up timeout: " +
@@ -116,7 +125,7 @@ uint64_t RejoinRendezvous::note_success() {
 
 Time RejoinRendezvous::next_look_in() const {
   if (monotonic_now() < vacancies_.claimed_until) return monotonic_now() + kRejoinPollPeriod;
-  const bool has_a_place = own_.replaceable != 0 && own_.generation > 0 && rendezvous_.member != 0;
+  const bool has_a_place = own_.replaceable != 0 && rendezvous_.member != 0;
   return has_a_place ? monotonic_now() + look_in_period(rendezvous_.members) : kNever;
 }
 

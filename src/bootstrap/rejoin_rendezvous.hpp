@@ -10,7 +10,8 @@
 // what follows is a *try*: it has a time limit, and if it fails everyone comes back here.
 //
 // A launcher that has just been started does not know its ranks' numbers. It comes once for those,
-// starts its ranks, and comes again like the others.
+// starts its ranks, and comes again like the others. A replacement's ranks may write to the old
+// ones' files, so to number it is to *grant* it the place: no earlier launcher gets that back.
 //
 // Ranks may hear of a failure late, or compute for long before they ask. So in a job that takes
 // replacements, their launcher looks in by itself, and a place is given away only once it has been
@@ -76,17 +77,25 @@ struct Vacancies {
   // By member: for how long we have heard a newcomer for the place, and not the machine that has
   // it.
   std::vector<Duration> lasted;
-  Time claimed_until{0};  // Until then some newcomer may still be waiting for one.
+  std::map<uint32_t, uint64_t> grantees;  // By member: the launcher that we granted it last.
+  Time claimed_until{0};                  // Until then some newcomer may still be waiting for one.
   Tethers tethers;
+};
+
+enum class Role : uint8_t {
+  kFounder,
+  kStandIn,      // For a founder that may yet come. It gets no place after the job's first world.
+  kReplacement,  // It founds no job.
 };
 
 // One launcher's standing in its job, and its visits to the rendezvous.
 class RejoinRendezvous {
  public:
   // For a job whose machines can be replaced. Waits for this launcher's numbers, and throws
-  // LC_ERR_STARTUP if they do not come within the start-up timeout.
-  RejoinRendezvous(Rendezvous rendezvous, Settings settings, bool only_replaces,
-                   std::span<const std::string> command);
+  // LC_ERR_STARTUP if they do not come within the start-up timeout. Until then it calls `note`
+  // often.
+  RejoinRendezvous(Rendezvous rendezvous, Settings settings, Role role,
+                   std::span<const std::string> command, std::function<void(Reach)> note);
   // For one that `form_tree` has started, and that goes on with the same launchers or not at all.
   // They meet again under a key from their first meeting, which keeps out all others.
   RejoinRendezvous(Rendezvous rendezvous, Settings settings, Welcome first, KeptPort port);
@@ -96,8 +105,6 @@ class RejoinRendezvous {
   uint64_t job() const { return own_.job; }
   uint32_t members() const { return rendezvous_.members; }
   uint32_t own_ranks() const { return rendezvous_.ranks; }
-  // A replacement that has yet to take its place.
-  bool is_newcomer() const { return own_.generation == 0; }
 
   // Waits until all ranks of the job are waiting, and returns the tree for a try. Returns nothing
   // if `ranks` leave first. Throws Refused, or another Error if the try has failed already.

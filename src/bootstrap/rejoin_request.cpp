@@ -103,9 +103,6 @@ RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& se
   MissingRanks missing;
   while (std::optional<Message> message = launcher.await_message(deadline)) {
     if (auto* attendance = std::get_if<Attendance>(&*message)) missing.note(std::move(*attendance));
-    if (const auto* stand_by = std::get_if<StandBy>(&*message)) {
-      deadline = std::max(deadline, monotonic_now() + std::chrono::milliseconds(stand_by->time_ms));
-    }
     if (const auto* failure = std::get_if<Failure>(&*message)) {
       throw RanksMissing("the job cannot be whole again: " + failure->reason, missing.latest());
     }

@@ -23,7 +23,7 @@ HANG_S = 60
 AWAY_S = 3  # Longer than the shortest vacancy.
 
 # Machine 1's launcher is frozen during a rejoin, and a spare is waiting.
-# It thaws once the spare has started its ranks, and is lost after those have waited for their 8 s.
+# It thaws while its place is held against the spare, and is lost 10 s later.
 THAWED = """
 ip link set lo up
 export LATECOMER_JOB=ours LATECOMER_SECRET=ours

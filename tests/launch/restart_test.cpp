@@ -80,6 +80,20 @@ TEST(Restarts, AReplacementTakesTheLostMachinesPlace) {
   EXPECT_EQ(host.wait(), 0);
 }
 
+TEST(Restarts, OfTwoReplacementsOnlyOneRunsItsScript) {
+  Job job;
+  const std::string rest = R"(-n 1 --max-restarts 1 -- sh -c 'eval "$DO"' )" + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 DO=";
+  job.launcher(0, 2, rest, variables + "'$0 2'");
+  ASSERT_EQ(job.launcher(1, 2, rest, variables + "'$0'").wait(), 0);
+  const std::string slow = variables + "'echo ran; sleep 1000'";
+  const Command& first = job.launcher(1, 2, "--replacement " + rest, slow);
+  const Command& second = job.launcher(1, 2, "--replacement " + rest, slow);
+  ASSERT_TRUE(eventually([&] { return !(first.out() + second.out()).empty(); }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(1000));
+  EXPECT_EQ(first.out() + second.out(), "[1] ran\n");
+}
+
 TEST(Restarts, AMachineThatIsToldToEndKeepsItsPlaceOnlyWhileItsRanksSave) {
   Job job;
   const std::string rest =
@@ -173,17 +187,24 @@ class FrozenLauncher : public ::testing::Test {
   Command* spare_ = nullptr;
 };
 
-TEST_F(FrozenLauncher, KeepsItsPlaceFromASpareWhichStartsItsRanksMeanwhile) {
-  freeze("1h", "FIRST='echo started >&2'");
-  // Or a slow program would not be ready when the hold ends.
-  ASSERT_TRUE(eventually([&] { return spare_->err().find("started") != std::string::npos; }));
-  std::this_thread::sleep_for(std::chrono::milliseconds(1300));
+TEST_F(FrozenLauncher, KeepsItsPlaceFromASpareWhichRunsNothingMeanwhile) {
+  freeze("1h", "FIRST='echo started'");
+  std::this_thread::sleep_for(std::chrono::milliseconds(3200));
   ASSERT_TRUE(eventually([&] {
     ::kill(old_->pid(), SIGCONT);
     return Views().add(*host_).keys.size() == 2;
   }));
   ASSERT_EQ(spare_->out(), "");
   EXPECT_EQ(old_->wait(), 0) << old_->err();
+}
+
+TEST_F(FrozenLauncher, IsTurnedAwayOnceTheSparesScriptHasBegunAsARestart) {
+  freeze("12", "FIRST='echo $LATECOMER_RESTART_COUNT; sleep 1000'");
+  ASSERT_TRUE(eventually([&] { return !spare_->out().empty(); }));
+  ::kill(old_->pid(), SIGCONT);
+  EXPECT_EQ(spare_->out(), "[1] 1\n");
+  EXPECT_GT(host_->wait(), 0);
+  EXPECT_EQ(Views().add(*old_).keys.size(), 1);
 }
 
 TEST_F(FrozenLauncher, IsReplacedOnceItIsKilled) {

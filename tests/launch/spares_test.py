@@ -119,6 +119,28 @@ class SparesTakePlaces(JobWithSpares):
             self.assertIn(f"spare1 takes the place of {name} as node 0", finished.stderr)
 
 
+class SparesAndFiles(JobWithSpares):
+    NOTE = "echo $(hostname) $LATECOMER_RESTART_COUNT >>starts.$RANK;"
+
+    def starts_of(self, rank):
+        return (self.scratch / f"starts.{rank}").read_text().splitlines()
+
+    def test_a_spare_runs_nothing_while_a_host_is_frozen_and_later_counts_on_from_its_restarts(self):
+        self.begin("a,b,c,spare1", before=self.NOTE)
+        self.signal_job_on("b", signal.SIGSTOP)
+        self.await_line("failed")
+        time.sleep(AWAY_S)
+        self.signal_job_on("b", signal.SIGCONT)
+        self.assert_next_world_has_spares()
+        self.assertEqual(self.starts_of(1), ["b 0"])
+        self.signal_ranks_on("b", signal.SIGKILL)
+        self.assert_next_world_has_spares()
+        time.sleep(1)  # The command hears of the restart.
+        self.signal_job_on("b", signal.SIGKILL)
+        self.assert_next_world_has_spares(1)
+        self.assertEqual(self.starts_of(1), ["b 0", "b 1", "spare1 2"])
+
+
 class SparesLeavePlaces(JobWithSpares):
     def test_to_hosts_that_are_cut_off_briefly_and_serve_a_later_loss(self):
         self.begin()

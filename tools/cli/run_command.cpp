@@ -135,6 +135,7 @@ void run(const CLI::App& command, hosts::Job& job) {
   if (options.replacement && (options.launchers == 1 || options.max_restarts == 0)) {
     throw CLI::ValidationError("--replacement", "needs several --nodes, and --max-restarts");
   }
+  job.options.earlier_starts = options.replacement ? 1 : 0;
   // A mistake in these is reported once here, rather than by every rank.
   const Settings settings = load_settings(LC_CONFIG_INIT);
   net::parse_port_range(settings.ports);

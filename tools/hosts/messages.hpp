@@ -62,7 +62,7 @@ struct Start {
   auto fields() {
     auto& o = options;
     return std::tie(o.command, o.ranks, o.emulated_nodes, o.launcher, o.launchers, o.max_restarts,
-                    o.replacement, o.binding, o.labels, o.grace);
+                    o.replacement, o.stands_in, o.earlier_starts, o.binding, o.labels, o.grace);
   }
 };
 

@@ -51,7 +51,8 @@ Places::Places(const Job& job, const Settings& settings, std::deque<Machine>& ma
       rule_(ranks_by_node(job), settings.timeout) {}
 
 void Places::handle(Machine& machine, const launch::Report& report) {
-  if (std::holds_alternative<launch::Started>(report)) {
+  if (const auto* started = std::get_if<launch::Started>(&report)) {
+    places_[machine.node].starts = std::max(places_[machine.node].starts, started->starts);
     machine.has_started_ranks = true;
     for (const int number : std::exchange(machine.held_signals, {}))
       machine.remote->send(Signal{number});
@@ -150,6 +151,9 @@ void Places::start(Machine& machine, uint32_t node, bool is_replacement) {
   options.launcher = node;
   options.launchers = places_.size();
   options.replacement = is_replacement;
+  options.earlier_starts = places_[node].starts;
+  if (is_replacement && node != 0)
+    say_(fmt::format("the spare {} asks for the place of node {}", machine.name, node));
   machine.state = places_[node].holder == &machine ? kHolding : kClaiming;
   machine.node = node;
   machine.started_at = monotonic_now();

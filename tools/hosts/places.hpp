@@ -79,6 +79,7 @@ class Places {
     Machine* holder = nullptr;
     Machine* claimant = nullptr;
     uint64_t generation = 0;  // Of the holder's latest world.
+    uint32_t starts = 0;      // The most that one of its ranks has had.
   };
 
   void handle_formed(Machine& machine, uint64_t generation);

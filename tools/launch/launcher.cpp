@@ -16,6 +16,7 @@
 #include "bootstrap/lone_rank.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/stage.hpp"
+#include "launch/meeting.hpp"
 #include "launch/mpi_variables.hpp"
 #include "launch/output_relay.hpp"
 #include "launch/pmi_server.hpp"
@@ -30,11 +31,6 @@ namespace lc::launch {
 namespace {
 
 using namespace std::chrono_literals;
-
-struct MetLaunchers {
-  bootstrap::RejoinRendezvous rejoin;
-  bootstrap::Tree tree;  // For lc_init and for MPI. A job that restarts ranks has none.
-};
 
 // One rank, through all the processes that have been it.
 struct RankSlot {
@@ -52,32 +48,6 @@ struct End {
   int status;
   std::string report;
 };
-
-bootstrap::Rendezvous rendezvous_of(const Options& options, const Settings& settings) {
-  bootstrap::Rendezvous rendezvous{.noun = "node",
-                                   .member = options.launcher,
-                                   .members = options.launchers,
-                                   .ranks = options.ranks,
-                                   .nodes = options.emulated_nodes};
-  if (options.launchers > 1) {
-    const auto address = bootstrap::parse_host_port(options.rendezvous);
-    if (!address) throw Error(LC_ERR_ARGUMENT, "several --nodes need --rendezvous HOST:PORT");
-    rendezvous.address = *address;
-    rendezvous.name = options.replacement
-                          ? bootstrap::replacements_job_name(settings)
-                          : bootstrap::founders_job_name(settings, options.launchers);
-  }
-  return rendezvous;
-}
-
-MetLaunchers meet_launchers(const bootstrap::Rendezvous& rendezvous, const Options& options,
-                            const Settings& settings) {
-  if (options.max_restarts > 0)
-    return {{rendezvous, settings, options.replacement, options.command}};
-  bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
-  return {{rendezvous, settings, std::move(joined.welcome), std::move(joined.port)},
-          std::move(joined.tree)};
-}
 
 class Launcher {
  public:
@@ -145,7 +115,6 @@ class Launcher {
     // Opened last, so that what a rank wrote comes out before what we say about it.
     voice_ = relay_.open(STDERR_FILENO, "latecomer: ");
     relay_.start();
-    overseer_.tell(Started{});
     rejoin_.start();
   }
 
@@ -168,7 +137,8 @@ class Launcher {
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables[LogLosses::kVariable] = log_losses_.address();
-    spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(slot.restarts);
+    const uint32_t earlier_starts = options_.earlier_starts + slot.restarts;
+    spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(earlier_starts);
     Fd stages = bootstrap::create_stages_file();
     spec.inherited_fds.push_back(stages.get());
     spec.variables[bootstrap::kStagesFdVariable] = std::to_string(stages.get());
@@ -179,6 +149,7 @@ class Launcher {
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
     }
     running_[spawn(spec)] = placement.rank;
+    if (slot.restarts > 0 || slots_.size() == 1) overseer_.tell(Started{earlier_starts + 1});
     allgather_.add_leaf(bootstrap::Link(std::move(link.ours)));
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
   }
@@ -373,8 +344,7 @@ class Launcher {
 int run_job(const Options& options, const Settings& settings, const Overseer& overseer) {
   // A shell starts background jobs with these ignored, and a spare may wait for hours.
   for (const int number : {SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);
-  bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
-  rendezvous.moved_to = overseer.rendezvous;
+  const bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
   ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
@@ -392,7 +362,7 @@ int run_job(const Options& options, const Settings& settings, const Overseer& ov
   rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
-  MetLaunchers met = meet_launchers(rendezvous, options, settings);
+  MetLaunchers met = meet_launchers(rendezvous, options, settings, overseer);
   return Launcher(options, settings, overseer, std::move(met), open_files).run();
 }
 

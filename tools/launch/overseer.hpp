@@ -10,9 +10,18 @@
 
 namespace lc::launch {
 
-// All its ranks have been started.
+// Before it has a place, in a job that restarts ranks: node 0 has begun or ceased to answer.
+struct Calling {
+  bool is_met = false;
+
+  auto fields() { return std::tie(is_met); }
+};
+
+// It has its place, and has started or restarted a rank.
 struct Started {
-  auto fields() { return std::tie(); }
+  uint32_t starts = 0;  // Of that rank, on all machines.
+
+  auto fields() { return std::tie(starts); }
 };
 
 // One of them has failed and will not be restarted, or a signal ends the launcher.
@@ -40,7 +49,7 @@ struct Rejoining {
   auto fields() { return std::tie(host, vacant, blamed, in_a_hurry); }
 };
 
-using Report = std::variant<Started, Failed, Formed, Rejoining>;
+using Report = std::variant<Calling, Started, Failed, Formed, Rejoining>;
 
 struct Overseer {
   // Called from any thread. It must not wait.

@@ -109,12 +109,6 @@ std::optional<std::vector<JobRank>> RejoinServer::poll() {
 
 void RejoinServer::inform(const Attendance& attendance) {
   for (auto& [rank, link] : waiting_) link.send(attendance);
-  if (!rendezvous_.is_newcomer()) return;
-  // The ranks were started before it was sure that they are needed, which must not cost them time.
-  if (attendance.holds_a_place != 0) stands_by_until_ = monotonic_now() + settings_.startup_timeout;
-  if (const Duration left = stands_by_until_ - monotonic_now(); left > 0s) {
-    for (auto& [rank, link] : waiting_) link.send(StandBy{left / 1ms});
-  }
 }
 
 void RejoinServer::note(Reach host, const std::vector<uint32_t>& vacant) {

@@ -66,8 +66,7 @@ class RejoinServer : bootstrap::WaitingRanks {
   std::map<JobRank, Time> patient_until_;  // By each rank's latest request.
   uint32_t slow_tries_ = 0;                // The most that any of them has had.
   std::set<JobRank> blamed_;               // By the verdicts since the latest try that succeeded.
-  Time stands_by_until_{0};
-  Rejoining told_;  // To the overseer.
+  Rejoining told_;                         // To the overseer.
   Time told_at_{0};
 
   mutable std::mutex mutex_;
