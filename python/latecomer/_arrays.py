@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from ._errors import ArgumentError
+from ._fields import is_yet_to_be_written
 from ._native import TYPES
 
 # In the order of lc_op.
@@ -91,6 +92,8 @@ def readable(value: Any, role: str = "the input") -> np.ndarray:
         raise ArgumentError(f"{role} holds Python objects, which mean nothing to another process")
     if not (array.flags.c_contiguous and array.flags.aligned):
         raise ArgumentError(f"{role} must be C-contiguous and aligned: pass its copy()")
+    if is_yet_to_be_written(array):
+        raise ArgumentError(f"{role} overlaps the output of an open request: wait for that first")
     return array
 
 

@@ -10,8 +10,10 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from ._arrays import Op, c_integer, label_of, movement, name_of, output, readable, reduction, writable
 from ._errors import ArgumentError, Error
+from ._fields import Outputs
 from ._labels import Block, halo_arguments
-from ._lifetime import Handle, Loan, adopt
+from ._lifetime import Handle, adopt
+from ._loan import Loan
 from ._native import Config, lib
 from ._request import Request, Result
 
@@ -204,10 +206,10 @@ class Communicator:
     @_collective
     def iallreduce(self, array: ArrayLike, op: Op = "sum", *,
                    out: np.ndarray | None = None) -> Request[Any]:
-        given = readable(array)
+        given, outputs = readable(array), Outputs(self._handle)
         result = output(out, given.shape, given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, *_reduction(given, op))
-        return self._start(lib.lc_iallreduce, arguments, given, _like(array, result, out))
+        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_reduction(given, op))
+        return self._start(lib.lc_iallreduce, arguments, given, _like(array, result, out), outputs)
 
     @_collective
     def iallreduce_shared(self, array: ArrayLike, op: Op = "sum") -> Request[np.ndarray]:
@@ -230,38 +232,40 @@ class Communicator:
         how = (*_reduction(given, op), c_integer(root, "root"))
         if root != self.rank:
             return self._start(lib.lc_ireduce, (given.ctypes.data, None, *how), given, lambda: None)
-        result = output(out, given.shape, given.dtype)
-        return self._start(lib.lc_ireduce, (given.ctypes.data, result.ctypes.data, *how), given,
-                           _like(array, result, out))
+        result, outputs = output(out, given.shape, given.dtype), Outputs(self._handle)
+        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *how)
+        return self._start(lib.lc_ireduce, arguments, given, _like(array, result, out), outputs)
 
     @_collective
     def ireduce_scatter(self, array: ArrayLike, op: Op = "sum", *,
                         out: np.ndarray | None = None) -> Request[np.ndarray]:
-        given = readable(array)
+        given, outputs = readable(array), Outputs(self._handle)
         if given.ndim == 0 or len(given) % self.size != 0:
             raise ArgumentError(f"cannot cut shape {given.shape} into {self.size} equal blocks")
         result = output(out, (len(given) // self.size, *given.shape[1:]), given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, *_reduction(result, op))
-        return self._start(lib.lc_ireduce_scatter, arguments, given, lambda: result)
+        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_reduction(result, op))
+        return self._start(lib.lc_ireduce_scatter, arguments, given, lambda: result, outputs)
 
     @_collective
     def ibroadcast(self, array: np.ndarray | float, root: int = 0) -> Request[Any]:
         is_number = isinstance(array, _NUMBERS)
         data: Any = np.array(array) if is_number else array
         data = readable(data) if root == self.rank else writable(data, "the array")
-        arguments = (data.ctypes.data, *_movement(data), c_integer(root, "root"))
-        return self._start(lib.lc_ibroadcast, arguments, data, _like(array, data))
+        outputs = Outputs(self._handle)
+        moved = data if root == self.rank else outputs.add(data)
+        arguments = (moved.ctypes.data, *_movement(data), c_integer(root, "root"))
+        return self._start(lib.lc_ibroadcast, arguments, data, _like(array, data), outputs)
 
     @_collective
     def iallgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> Request[np.ndarray]:
-        given = readable(array)
+        given, outputs = readable(array), Outputs(self._handle)
         result = output(out, (self.size, *given.shape), given.dtype)
-        arguments = (given.ctypes.data, result.ctypes.data, *_movement(given))
-        return self._start(lib.lc_iallgather, arguments, given, lambda: result)
+        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_movement(given))
+        return self._start(lib.lc_iallgather, arguments, given, lambda: result, outputs)
 
     @_collective
     def ibarrier(self) -> Request[None]:
-        return self._handle.start(lib.lc_ibarrier, (), None, lambda: None)
+        return Outputs(self._handle).start(lib.lc_ibarrier, (), None, lambda: None)
 
     @_collective
     def ihalo(self, sends: Blocks, receives: Blocks) -> Request[None]:
@@ -269,13 +273,15 @@ class Communicator:
                 for rank, array, *tag in sends if rank is not None]
         filled = [(rank, writable(array, "a block to receive"), *tag)
                   for rank, array, *tag in receives if rank is not None]
+        outputs = Outputs(self._handle)
+        filled = [(rank, array if rank < 0 else outputs.add(array), *tag) for rank, array, *tag in filled]
         arguments = halo_arguments([_block(*each) for each in sent], [_block(*each) for each in filled])
-        return self._handle.start(lib.lc_ihalo_tagged, arguments, (sent, filled), lambda: None)
+        return outputs.start(lib.lc_ihalo_tagged, arguments, (sent, filled), lambda: None)
 
     def _start(self, function: Any, arguments: tuple, given: np.ndarray,
-               finish: Callable[[], Result]) -> Request[Result]:
+               finish: Callable[[], Result], outputs: Outputs | None = None) -> Request[Result]:
         self._handle.compare(label_of(name_of(given.dtype)))
-        return self._handle.start(function, arguments, given, finish)
+        return (outputs or Outputs(self._handle)).start(function, arguments, given, finish)
 
     def _existing(self, rank: int) -> int:
         if not 0 <= rank < self.size:

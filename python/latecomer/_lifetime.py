@@ -6,8 +6,8 @@ it. Freeing turns new calls away, and waits for those that are counted.
 An array in the library's memory must stay valid for as long as Python refers to it, but freeing a
 communicator unmaps its shared results, and freeing a job's last one its library buffers. One rank
 cannot put that off alone, because freeing is collective. So ranks first say *farewell*: each tells
-the others whether it still needs the memory. If any does, all free the communicator at exit instead.
-The library does that, after the last line of Python has run. Ranks in other languages say no farewell.
+the others whether it still needs the memory. If any does, the communicator *stays* until all its ranks
+offer it in a later one's farewell, or the library frees it after Python's last line. Ranks in other languages say no farewell.
 Their free fails the communicator, which both sides take for its end, and each then frees its own.
 """
 
@@ -15,6 +15,7 @@ from __future__ import annotations
 
 import atexit
 import collections
+import concurrent.futures.thread  # Its exit handler, which waits for its threads, must run after ours.
 import contextlib
 import os
 import sys
@@ -30,6 +31,7 @@ import numpy as np
 from . import _interruptible
 from ._errors import ArgumentError, Error, check, error_of
 from ._labels import ring_arguments
+from ._loan import Loan
 from ._native import TYPES, lib
 from ._request import Request, Result
 
@@ -39,28 +41,12 @@ _POLL_S = 0.001
 # At exit, a call that is still in the library after this long is waiting for other ranks.
 _LONGEST_TURN_S = 1
 _MOST_COMPARISONS_IN_FLIGHT = 65536
+_NEEDS_IT, _IS_EXITING, _FOR_EACH_OFFER = 1, 2, 4  # A rank's word of farewell is a sum of these.
 
 _handles: list[Handle] = []  # Those not yet freed, oldest first.
 _being_freed: set[Handle] = set()
 _exiting_thread: int | None = None  # Once it is set, no other thread enters the library.
 _hand_over = threading.RLock()  # A handle is freed by some thread or at exit, and never by both.
-
-
-class Loan:
-    """The base of an array in the library's memory, which goes back when its last view has gone."""
-
-    def __init__(self, size_bytes: int, read_only: bool, give_back: Callable[[c_void_p], None]) -> None:
-        self.address = c_void_p()  # For the library to set.
-        self._size_bytes, self._read_only = size_bytes, read_only
-        weakref.finalize(self, give_back, self.address).atexit = False
-
-    @property
-    def __array_interface__(self) -> dict[str, Any]:
-        return {"version": 3, "typestr": "|u1", "shape": (self._size_bytes,),
-                "data": (self.address.value, self._read_only)}
-
-    def view(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
-        return np.asarray(self).view(dtype).reshape(shape)
 
 
 class Job:
@@ -87,7 +73,7 @@ class Handle:
         self.size: int = lib.lc_comm_size(pointer)
         self.job = job
         self.is_open = True  # The program may start new calls.
-        self.stays = False  # It is closed, but will be freed only at exit.
+        self.stays = False  # It is closed, but will be freed later.
         self.has_told_of_failure = False
         self.results: weakref.WeakSet[Loan] = weakref.WeakSet()
         self._is_there = True  # The pointer may be used.
@@ -188,12 +174,19 @@ class Handle:
         if not (self.is_open and self._closer.acquire(blocking=False)):
             return
         self.is_open = False
-        needed, was_told = None, self.has_told_of_failure
+        needed, is_handed_over, was_told = None, False, self.has_told_of_failure
+        offers: list[Handle] = []
         try:
             self._wait_for_other_threads()
             self.settle_requests()
+            offers = [each for each in _handles[:] if each.job is self.job and each._stop_staying()]
             needed = self._is_needed()
-            needed = self.use(self._say_farewell, needed).wait()
+            words = self.use(self._say_farewell, [_NEEDS_IT * needed + _FOR_EACH_OFFER * len(offers)]).wait()
+            needed = bool((words & (_NEEDS_IT | _IS_EXITING)).any())
+            if not (words & _IS_EXITING).any():
+                self._free_common_offers(offers, int(words.max()) // _FOR_EACH_OFFER)
+            elif not (words & _NEEDS_IT).any():  # That rank waits for this one, but only after its exit handlers.
+                is_handed_over = _in_background(self._free)
         except Error as error:
             if not (was_told or (error._all_may_be_leaving and error.sequence == self.calls)):
                 raise
@@ -201,8 +194,10 @@ class Handle:
             self.use_if_there(lib.lc_comm_abort)
             raise
         finally:
-            self.stays = needed is not False
-            if not self.stays:
+            for each in offers:
+                each.stays = True
+            self.stays = needed is not False and not is_handed_over
+            if needed is False:
                 self._free()
 
     def close_in_background(self) -> None:
@@ -213,8 +208,7 @@ class Handle:
                 self.close()
 
         if self.is_open and not (self.results or self.job.buffers):
-            with contextlib.suppress(RuntimeError):  # Python is exiting.
-                threading.Thread(target=close, name="latecomer-close", daemon=True).start()
+            _in_background(close)
 
     def abort(self) -> None:
         self.use_if_there(lib.lc_comm_abort)
@@ -256,13 +250,31 @@ class Handle:
         within_a_call = threading.get_ident() in list(self._users.values())  # As a signal's handler is.
         return bool(within_a_call or self.results or (self.job.buffers and not self.job.keepers()))
 
-    def _say_farewell(self, pointer: int, needed: bool) -> Request[bool]:
+    def _stop_staying(self) -> bool:
+        with _hand_over:
+            if not (self.stays and self._has_said_farewell):
+                return False
+            self.stays = False  # So that it does not count on itself to keep the buffers.
+            self.stays = self._is_needed()
+            return not self.stays
+
+    def _say_farewell(self, pointer: int, words: list[int]) -> Request[np.ndarray]:
         # No dtype is a pair, so a rank that is in another call gets a mismatch and not these words.
-        own = np.array(needed, np.int64)
-        everyone = np.empty(self.size, np.int64)
-        arguments = (own.ctypes.data, everyone.ctypes.data, 1, TYPES.index("float32_pair"))
+        own = np.array(words, np.uint64).view(np.int64)
+        everyone = np.empty(self.size * len(own), np.int64)
+        arguments = (own.ctypes.data, everyone.ctypes.data, len(own), TYPES.index("float32_pair"))
         self._has_said_farewell = True
-        return self._start(pointer, lib.lc_iallgather, arguments, own, lambda: bool(everyone.any()))
+        return self._start(pointer, lib.lc_iallgather, arguments, own, lambda: everyone)
+
+    def _free_common_offers(self, offers: list[Handle], most: int) -> None:
+        """Takes those out of `offers` that all their ranks have offered."""
+        if not most:
+            return
+        ids = [lib.lc_comm_id(each.pointer) for each in offers]
+        everyones = self.use(self._say_farewell, ids + [0] * (most - len(ids))).wait()
+        counts = collections.Counter(everyones.view(np.uint64).tolist())
+        offers[:] = [each for each, number in zip(offers, ids)
+                     if not (counts[number] == each.size and _in_background(each._free))]
 
     def _free(self) -> None:
         self.settle_requests()
@@ -288,8 +300,16 @@ class Handle:
         if not self._has_said_farewell:
             # So that a rank that is still at work gets an error, whichever communicator it waits on.
             with contextlib.suppress(Error):
-                self.use(self._say_farewell, True)
+                self.use(self._say_farewell, [_IS_EXITING])
         return True
+
+
+def _in_background(function: Callable[[], None]) -> bool:
+    """Returns False if Python is exiting."""
+    with contextlib.suppress(RuntimeError):
+        threading.Thread(target=function, name="latecomer-close", daemon=True).start()
+        return True
+    return False
 
 
 def _stop_if_exiting() -> None:
@@ -343,17 +363,22 @@ def abort_after_uncaught_exception() -> None:
             handle.use_if_there(lib.lc_comm_abort)
 
 
+# Before its exit handlers, Python waits for threads that may be waiting for the other ranks.
+with contextlib.suppress(RuntimeError):  # It has begun to.
+    threading._register_atexit(abort_after_uncaught_exception)
+
+
 @atexit.register
 def _leave() -> None:
     global _exiting_thread
     abort_after_uncaught_exception()
     keep_until_exit(_handles)  # And so the arrays of their requests.
-    while not _exiting_thread:
-        with _hand_over:
-            _exiting_thread = None if _being_freed else threading.get_ident()
-        time.sleep(_POLL_S)
+    with _hand_over:
+        _exiting_thread = threading.get_ident()
     limit_s = time.monotonic() + _LONGEST_TURN_S
     pointers = [handle.pointer for handle in _handles[:] if handle._prepare_for_exit(limit_s)]
+    while _being_freed:
+        time.sleep(_POLL_S)
     check(lib.lc_comms_free_at_exit((c_void_p * len(pointers))(*pointers), len(pointers)))
 
 

@@ -118,6 +118,37 @@ class Collectives(unittest.TestCase):
         self.assertRaises(ValueError, comm.host, comm.size)
 
 
+class Fields(unittest.TestCase):
+    """A view of some fields has the others as its padding."""
+
+    PAIR = latecomer.indexed("f8")
+    WHOLE = np.dtype([("value", "f8"), ("index", "i4"), ("other", "i4")])
+
+    def test_the_others_are_left_alone(self):
+        own = np.zeros(comm.size, self.PAIR)
+        own["value"] = own["index"] = 5
+        for make, call in itertools.product(
+                (np.empty, comm.empty, lambda count, dtype: np.frombuffer(bytearray(16 * count), dtype)),
+                (lambda out: comm.broadcast(out) if comm.rank else np.copyto(out, comm.broadcast(own)),
+                 lambda out: comm.allgather(own[:1], out=out),
+                 lambda out: comm.allreduce(own, "minloc", out=out),
+                 lambda out: [comm.reduce(own, "minloc", root=root, out=out) for root in RANKS],
+                 lambda out: comm.reduce_scatter(np.repeat(own, comm.size), "maxloc", out=out),
+                 lambda out: comm.halo([((comm.rank + 1) % comm.size, own)],
+                                       [((comm.rank - 1) % comm.size, out), (-1, out)]))):
+            whole = make(comm.size, self.WHOLE)
+            whole[:] = 1, 2, 3
+            call(whole[["value", "index"]])
+            self.assertEqual(whole.tolist(), [(5, 5, 3)] * comm.size)
+
+    def test_they_are_written_in_the_order_of_the_calls(self):
+        whole = np.zeros(comm.size, self.WHOLE)
+        comm.iallgather(np.ones(1, self.PAIR), out=whole[["value", "index"]])
+        self.assertRaisesRegex(latecomer.ArgumentError, "open request", comm.allgather, whole)
+        comm.barrier()
+        self.assertEqual(comm.allgather(whole)[0].tolist(), [(1, 1, 0)] * comm.size)
+
+
 @unittest.skipIf(comm.size == 1, "takes two")
 class Types(unittest.TestCase):
     ALIKE_IN_SIZE = [("f8", "i8"), ("i4", "u4"), ("<f8", ">f8"), ("i2", "u2"), ("?", "u1"), ("c8", "f8"),

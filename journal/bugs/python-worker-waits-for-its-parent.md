@@ -1,0 +1,15 @@
+# A worker never ended, though its parent had freed the communicator
+
+**Found by.** An independent tester (a model) of the PyTorch back end and the Python package.
+
+**Showed.** Rank 0 destroyed its group and joined its worker, which had left that to the exit. Both hung.
+
+**Cause.** An exiting rank's farewell said that it needed the memory, so the others put their free off until their own exits.
+
+**Fix.** It now says that it is exiting, and the others free on a thread, since that rank comes only after its exit handlers.
+
+**Still open:** a rank that waits for another's process *before* it frees. The exiting rank cannot just leave after some time: it may carry its node's traffic for groups that it is not in.
+
+**Cost.** A rank that exits with an error while such a free is under way waits for the other's exit handlers.
+
+**Test.** `python.Leaving`, and the marked `python.OpenLeaving`.

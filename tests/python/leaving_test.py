@@ -1,0 +1,73 @@
+"""Communicators that cannot be freed where the program frees them, and ranks that cannot exit where they end."""
+
+import unittest
+
+from jobs_test import run_ranks, setUpModule  # noqa: F401
+from open_bugs import expected_to_fail, promise
+from programs import ProgramTest
+
+HELPERS = """
+            import threading, time
+            def comes_true(condition, within_s=60):
+                return any(condition() or time.sleep(0.01) for _ in range(100 * within_s))
+            def mappings():
+                return open("/proc/self/maps").read().count("memfd:latecomer-")
+            def has_ended(pid=comm.broadcast(os.getpid(), 1)):
+                return not os.path.exists(f"/proc/{pid}")"""
+
+
+class Leaving(ProgramTest):
+    def test_a_communicator_is_freed_once_every_rank_has_dropped_its_result(self):
+        self.output_of(run_ranks(HELPERS + """
+            first, kept = mappings(), []
+            for step in range(10):
+                with comm.split(comm.rank % 2) if step % 2 else comm.dup() as part:
+                    kept = [*kept[len(kept) - comm.rank:], (part.allreduce_shared([step] * 9999, "max"), step)]
+                assert all((total == value).all() for total, value in kept)
+            assert mappings() > first
+            del kept
+            comm.dup().free()
+            assert comes_true(lambda: mappings() == first), (first, mappings())"""))
+
+    def test_the_last_to_stay_still_keeps_the_buffers(self):
+        self.output_of(run_ranks("""
+            own = comm.empty(9999)
+            with comm.dup() as part:
+                total = part.allreduce_shared(own, "max")
+            del total
+            comm.free()
+            own[:] = 1"""))
+
+    def test_a_rank_ends_once_the_others_have_freed_what_it_has_left_to_the_exit(self):
+        self.output_of(run_ranks(HELPERS + """
+            if comm.rank != 1:
+                comm.free()
+                assert comes_true(has_ended)"""))
+
+    def test_an_uncaught_exception_reaches_the_others_while_python_waits_for_a_thread(self):
+        for start in "threading.Thread(target=side.barrier).start()", "ThreadPoolExecutor().submit(side.barrier)":
+            finished = run_ranks(HELPERS + f"""
+            from concurrent.futures import ThreadPoolExecutor
+            side = comm.dup()
+            side.barrier()
+            if comm.rank == 1:
+                {start}, 1 / 0
+            try:
+                comm.ibarrier().test(60)
+            except latecomer.Error as error:
+                print(error.cause)""")
+            self.assertEqual(finished.stdout.count("aborted"), 2, finished)
+
+
+class OpenLeaving(ProgramTest):
+    @expected_to_fail
+    def test_a_rank_may_wait_for_the_end_of_another_before_it_frees(self):
+        output = self.output_of(run_ranks(HELPERS + """
+            if comm.rank == 0:
+                print("has ended:", comes_true(has_ended, within_s=2))"""))
+        self.assertIn("has ended:", output)
+        promise("True" in output, "the other rank waits for this one at its exit")
+
+
+if __name__ == "__main__":
+    unittest.main()
