@@ -39,7 +39,7 @@ A sparse sum pays a barrier. A callback cannot wait for the program to pass a la
 **Still open,** and shown by `torch.OpenCallbacks` and `torch.OpenBugs`.
 
 - Two wrong sums, in programs that are wrong on any back end. Every rank sees just what it would in a correct program that `places_on_every_rank.py` requires to succeed,
-  so only refusing that program too would close them.
+  so [only refusing that program too would close them](callbacks-that-look-correct.md).
   - A callback fails before its collective, while on another rank it leaves that to the program. It looks like a logger that fails on one rank.
   - A callback passes one of its function that runs on another thread for over 1 s, or waits for a future of Gloo's, and other ranks have a spare one. It looks like a slow callback that will issue nothing.
     The same holds for nested callbacks of different groups that race in a third.

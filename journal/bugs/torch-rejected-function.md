@@ -20,9 +20,12 @@ Two ranks on PyTorch 2.14:
 **The first fix had two faults,** which an independent tester found. An index or a dimension out of range leaves the compiler as a plain `IndexError`, and still gave 101.
 And a compilation that succeeded inside an `except` block took a place for the error that was being handled. The error must now have been raised through the frame that runs Dynamo's callbacks.
 
+**A third fault** showed when 15 kinds of error were tried. With `fullgraph=True`, a `raise`, a `KeyError` or a failed `assert` leaves the compiler as its own `Unsupported`, and 8 of the 15 gave 101.
+Those two kinds of `Unsupported` now count as the program's. An export that fails takes no such place, since it would not have run the function.
+
 **Left.** In the second row the rank never comes to its call, so nothing can know of it. [The manual](../../docs/pytorch.md) forbids that, as it does skipping a step after the compiler's own error.
 To take a place in all groups after any failed compilation would catch the compiled half of those cases, but would fail the correct programs of the third and fifth rows.
 
 **Cost.** A rank that alone catches that error, and then makes the *same* step in another way, now gets a mismatch, as after any refused call.
 
-**Test.** `Rejections` in `torch.Graphs`.
+**Test.** `Rejections` in `torch.Graphs`. What is left has a marked test in `torch.OpenBugs`.

@@ -15,8 +15,9 @@ Result = TypeVar("Result")
 TURN_S = 0.1
 
 
-def call(function: Callable[[], Result], abandon: Callable[[Future[Result]], None]) -> Result:
-    """If the wait is interrupted the function goes on, and `abandon` gets its future."""
+def call(function: Callable[[], Result], abandon: Callable[[Future[Result]], None],
+         look: Callable[[], None] = lambda: None) -> Result:
+    """If the wait is interrupted, or `look` raises after a turn, the function goes on, and `abandon` gets its future."""
     future: Future[Result] = Future()
 
     def run() -> None:
@@ -28,8 +29,10 @@ def call(function: Callable[[], Result], abandon: Callable[[Future[Result]], Non
     thread = threading.Thread(target=run, name="latecomer-start", daemon=True)
     try:
         thread.start()
+        thread.join(TURN_S)  # The kernel may give a signal to some other thread.
         while thread.is_alive():
-            thread.join(TURN_S)  # The kernel may give a signal to some other thread.
+            look()
+            thread.join(TURN_S)
     except BaseException:
         abandon(future)
         raise

@@ -54,6 +54,7 @@ def _load() -> CDLL:
         "comm_failure": [pointer, pointer],
         "comm_suspicion": [pointer, pointer],
         "comm_on_failure": [pointer, pointer, pointer],
+        "find_survivors": [pointer, pointer],
         "comm_abort": [pointer],
         "comm_await_verdict": [pointer],
         "comm_shrink": [pointer, pointer],

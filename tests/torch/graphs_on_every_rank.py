@@ -223,6 +223,21 @@ class Rejections(unittest.TestCase):
             self.assertRaises(IndexError, pick, torch.ones(1), 1, self.group)
         self.assertRaises(latecomer.Error, self.step, 1.0 if RANK else 100.0)
 
+    def test_and_one_that_raises_within_a_full_graph(self):
+        def check(own):
+            assert len(own) == 2
+
+        def step(own, fail, group):
+            dist.all_reduce(own, group=group)
+            return fail(own)
+
+        for fail in check, lambda _: {}["key"]:
+            self.setUp()
+            if RANK == 0:
+                compiled = torch.compile(step, backend="eager", fullgraph=True)
+                self.assertRaises(torch._dynamo.exc.Unsupported, compiled, torch.ones(1), fail, self.group)
+            self.assertRaises(latecomer.Error, self.step, 1.0 if RANK else 100.0)
+
     def test_a_compilation_may_succeed_while_an_earlier_error_is_handled(self):
         total = None
         try:

@@ -6,6 +6,7 @@ import threading
 import time
 import unittest
 
+import latecomer.torch
 import torch
 import torch.distributed as dist
 from order_on_every_rank import RANK, RANKS, SIZE, start, total
@@ -103,9 +104,10 @@ class Places(unittest.TestCase):
         has_summed.set()
         self.assertEqual(torch.futures.wait_all(futures)[1], SIZE)
 
-    def test_a_callback_of_an_ended_future_still_sees_the_collectives_before_its_line(self):
+    def test_a_callback_of_a_future_that_has_ended_unseen_still_sees_the_collectives_before_its_line(self):
         first, own = start(0), torch.ones(1)
-        first.wait()
+        while not latecomer.torch._futures._plain_done(first):
+            time.sleep(0.001)
         if RANK == 0:  # So that the others' sum cannot have ended at that line.
             dist.recv(torch.ones(1), 1), dist.recv(torch.ones(1), 2)
         dist.all_reduce(own, async_op=True)

@@ -88,6 +88,16 @@ class Store(ProgramTest):
         self.assertEqual([rank.stdout for rank in ranks], ["", ""])
         self.assertIn(reason, ranks[0].stderr)
 
+    def test_numbers_that_are_not_the_launchers_are_refused(self):
+        output = self.output_of(run_job(2, 1, *program("""
+            dist.destroy_process_group()
+            for numbers in {"rank": 1 - rank, "world_size": 2}, {"world_size": 4}, {"rank": rank, "world_size": 2}:
+                try:
+                    print("joined", dist.init_process_group("latecomer", **numbers))
+                except ValueError as error:
+                    print(error)""")))
+        self.assertEqual([output.count(text) for text in ("rank is", "world_size is 4", "joined")], [2, 2, 2], output)
+
     def test_ranks_with_one_home_need_no_setting(self):
         self.assertEqual([self.output_of(rank) for rank in self.meet("", "")], ["2.0\n"] * 2)
 

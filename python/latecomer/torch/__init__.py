@@ -19,6 +19,7 @@ from ._group import create
 from ._meeting import watch_gloo_groups
 from ._refusals import guard_collectives
 from ._startup import add_store_to_launcher
+from ._tracers import mend_tracers
 
 
 def _register() -> None:
@@ -33,3 +34,4 @@ watch_gloo_groups()
 hook_new_groups()
 add_dispatch_rules()
 guard_collectives()
+mend_tracers()

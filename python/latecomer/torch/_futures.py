@@ -31,6 +31,7 @@ Callback = Callable[[Any], Any]
 _plain_then = torch._C.Future.then
 _plain_add_done_callback = torch._C.Future.add_done_callback
 _plain_wait = torch._C.Future.wait
+_plain_done = torch._C.Future.done
 _plain_collect_all = torch._C._collect_all
 _plain_get_future = torch.distributed.Work.get_future
 
@@ -122,6 +123,7 @@ class _Origin:
         self.name_in_group = name_in_group  # Some ranks may have used the function in other groups too.
         self.label = name.text  # For what it issues outside that group.
         self.birth_ns = time.monotonic_ns()
+        self.is_inline = False  # It runs within its line, perhaps before earlier ones of its group.
 
 
 class _Thread(threading.local):
@@ -129,7 +131,11 @@ class _Thread(threading.local):
 
 
 _thread = _Thread()
-_gate_of: weakref.WeakKeyDictionary[Any, Gate] = weakref.WeakKeyDictionary()
+_turn_of: weakref.WeakKeyDictionary[Any, tuple[Gate, int]] = weakref.WeakKeyDictionary()  # That ends a future.
+_NO_TURN = None, 0
+# For a future of no one group: the last position in each that it waits for.
+_awaited_by: weakref.WeakKeyDictionary[Any, dict[Gate, int]] = weakref.WeakKeyDictionary()
+_called_back: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures whose callback may have told of their end.
 _of_the_program: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures that depend on one that the program has made.
 _waiting: dict[_CallbackTurn, _Origin] = {}  # Those that have not returned.
 _numbers = itertools.count()
@@ -137,9 +143,9 @@ _program = _Name()
 _program_in: weakref.WeakKeyDictionary[Gate, _Name] = weakref.WeakKeyDictionary()
 
 
-def _belonging_to(gate: Gate | None, future: Any) -> Any:
+def _belonging_to(gate: Gate | None, position: int, future: Any) -> Any:
     if gate and future is not None:
-        _gate_of[future] = gate
+        _turn_of[future] = gate, position
     return future
 
 
@@ -157,6 +163,8 @@ def _label_away_from_home(origin: _Origin, gate: Gate) -> str:
     if origin.gate is None:
         origin.name.wait_for_earlier(gate)
         return origin.label
+    while origin.is_inline and any(each.gate and each.number < origin.number for each in list(_waiting.values())):
+        time.sleep(_POLL_S)
     # One that has overtaken another of its own group must neither pass for it, nor wait for those that wait for it.
     first = min(each.number for each in [origin, *list(_waiting.values())] if each.gate is origin.gate)
     while any(each.gate not in (None, origin.gate) and each.number < first for each in list(_waiting.values())):
@@ -174,7 +182,7 @@ def _call(callback: Callback, future: Any, origin: _Origin) -> Any:
     except BaseException:
         has_failed = True
         _gates.note_failed_callback()
-        if origin.gate and future.done():  # Otherwise we have refused it, and it has not run.
+        if origin.gate and _plain_done(future):  # Otherwise we have refused it, and it has not run.
             origin.gate.note_own_failure()
         raise
     finally:
@@ -190,10 +198,11 @@ class _CallbackTurn:
 
     def run(self, _trigger: Any) -> Any:
         try:
-            if not self._arguments[1].done():  # The callback before it is stuck, or has brought it forward.
+            if not _plain_done(self._arguments[1]):  # The callback before it is stuck, or has brought it forward.
                 return _call(self._refuse, *self._arguments[1:])
             return _call(*self._arguments)
         finally:
+            _called_back.add(self._arguments[1])
             del _waiting[self]
             self._gate.callback_has_returned()
 
@@ -221,41 +230,65 @@ def _is_of_collectives(future: Any) -> bool:
     return not isinstance(future, torch.futures.Future) and future not in _of_the_program
 
 
-def _derived(gate: Gate | None, future: Any, *causes: Any) -> Any:
-    if not gate and future is not None and not all(map(_is_of_collectives, causes)):
-        _of_the_program.add(future)
-    return _belonging_to(gate, future)
+def _turns_before(future: Any) -> list[tuple[Gate, int]]:
+    return [_turn_of[future]] if future in _turn_of else list(_awaited_by.get(future, {}).items())
+
+
+def _derived(gate: Gate | None, position: int, future: Any, *causes: Any) -> Any:
+    if not gate and future is not None:
+        turns = (turn for cause in causes for turn in _turns_before(cause))
+        _awaited_by[future] = dict(sorted(turns, key=lambda turn: turn[1]))
+        if not all(map(_is_of_collectives, causes)):
+            _of_the_program.add(future)
+    return _belonging_to(gate, position, future)
+
+
+def _runs_inline(gate: Gate, position: int, future: Any) -> bool:
+    """PyTorch promises that for a future that has ended. If the program cannot know so, timing must not decide."""
+    return _plain_done(future) and (gate.has_seen(position) or gate.is_idle() or (
+        future in _called_back and all(turn._gate is not gate for turn in list(_waiting))))
 
 
 def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callback) -> Any:
-    gate = _gate_of.get(future)
+    gate, position = _turn_of.get(future, _NO_TURN)
     if gate:
-        gate.advance_until(future.done)
-        if gate.is_own_thread() and not future.done():  # It is the running callback's own.
+        gate.advance_until(lambda: _plain_done(future))
+        if gate.is_own_thread() and not _plain_done(future):  # It is the running callback's own.
             gate = None
     origin = _origin_of(callback, gate)
     if not _is_of_collectives(future):
         origin.name.note_unordered()
-    if not gate or gate.is_own_thread() or (future.done() and gate.is_idle()):
-        child = plain(future, lambda done: _call(callback, _belonging_to(gate, done), origin))
-        return _derived(gate, child, future)
+    origin.is_inline = bool(gate) and not gate.is_own_thread() and _runs_inline(gate, position, future)
+    if not gate or gate.is_own_thread() or origin.is_inline:
+        child = plain(future, lambda done: _call(callback, _belonging_to(gate, position, done), origin))
+        return _derived(gate, position, child, future)
     turn = _CallbackTurn(gate, future, callback, origin)
     child = plain(turn.trigger, turn.run)
     _waiting[turn] = origin
-    _gates.add_callback(gate, turn.start)
-    return _belonging_to(gate, child)
+    return _belonging_to(gate, _gates.add_callback(gate, turn.start), child)
+
+
+def _done(future: Any) -> bool:
+    if is_done := _plain_done(future):
+        for gate, position in _turns_before(future):
+            gate.note_seen(position)
+    return is_done
 
 
 def _wait(future: Any) -> Any:
-    if gate := _gate_of.get(future):
-        gate.advance_until(future.done)
-    return _plain_wait(future)
+    if gate := _turn_of.get(future, _NO_TURN)[0]:
+        gate.advance_until(lambda: _plain_done(future))
+    try:
+        return _plain_wait(future)
+    finally:
+        _done(future)
 
 
 def _collect_all(futures: list[Any]) -> Any:
     collected = _plain_collect_all(futures)
-    gates = {_gate_of.get(future) for future in futures}
-    return _derived(gates.pop() if len(gates) == 1 else None, collected, *futures)
+    turns = [_turn_of.get(future, _NO_TURN) for future in futures]
+    gates, last = {gate for gate, _ in turns}, max((position for _, position in turns), default=0)
+    return _derived(gates.pop() if len(gates) == 1 else None, last, collected, *futures)
 
 
 def give_callbacks_turns() -> None:
@@ -263,5 +296,6 @@ def give_callbacks_turns() -> None:
     torch._C.Future.add_done_callback = lambda future, callback: _attach(_plain_add_done_callback, future,
                                                                          callback)
     torch._C.Future.wait = _wait
+    torch._C.Future.done = _done
     torch._C._collect_all = _collect_all
-    _backend.Work.get_future = lambda work: _belonging_to(work._gate, _plain_get_future(work))
+    _backend.Work.get_future = lambda work: _belonging_to(work._gate, work._position, _plain_get_future(work))

@@ -3,17 +3,21 @@
 from __future__ import annotations
 
 import atexit
+import math
 import os
 import threading
+import time
 from collections.abc import Callable
 from datetime import timedelta
 
 from .._lifetime import Handle, abort_after_uncaught_exception
 from ._backend import Gate
+from ._losses import loss_of
 
 _WATCH_S = 1
+_TIME_TO_RETURN_AFTER_A_LOSS_S = 10
 
-_threads: dict[Gate, threading.Thread] = {}
+_threads: dict[Gate, tuple[threading.Thread, Handle]] = {}
 _unwatched: dict[Gate, threading.Thread] = {}  # Those that have had no callback.
 
 
@@ -27,15 +31,17 @@ def open_gate(comm: Handle, timeout: timedelta) -> Gate:
         _threads.pop(gate, None)
 
     gate = Gate(comm, timeout)
-    _threads[gate] = _unwatched[gate] = thread = threading.Thread(target=serve, name="latecomer-torch", daemon=True)
+    _unwatched[gate] = thread = threading.Thread(target=serve, name="latecomer-torch", daemon=True)
+    _threads[gate] = thread, comm
     thread.start()
     return gate
 
 
-def add_callback(gate: Gate, start: Callable[[], None]) -> None:
+def add_callback(gate: Gate, start: Callable[[], None]) -> int:
+    """Returns the position of its turn."""
     if thread := _unwatched.pop(gate, None):
         threading.Thread(target=_watch, args=(gate, thread), name="latecomer-watch", daemon=True).start()
-    gate.add_callback(start)
+    return int(gate.add_callback(start))
 
 
 def _watch(gate: Gate, thread: threading.Thread) -> None:
@@ -58,8 +64,12 @@ def _stop() -> None:
     _threads.clear()
     for gate in threads:
         gate.finish_for_exit()
-    for thread in threads.values():
-        thread.join()
+    limit_s = math.inf  # A callback may be waiting for a rank that is lost.
+    for thread, _ in threads.values():
+        while thread.is_alive() and time.monotonic() < limit_s:
+            if any(loss_of(comm) for _, comm in threads.values()):
+                limit_s = min(limit_s, time.monotonic() + _TIME_TO_RETURN_AFTER_A_LOSS_S)
+            thread.join(_WATCH_S)
 
 
 os.register_at_fork(after_in_child=_threads.clear)

@@ -14,7 +14,8 @@ from torch.distributed import distributed_c10d as c10d
 
 from .._errors import ArgumentError
 from .._lifetime import Handle
-from . import _backend, _leaving
+from .._native import lib
+from . import _backend, _leaving, _losses
 from ._flight_recorder import record_while_alive
 from ._futures import origin_in_running_callback
 from ._gates import open_gate
@@ -71,8 +72,8 @@ class Reconfigurer:
         group = Group(Members(store, *place, timeout or self._timeout, []), None, [], self._point_to_point)
         group.gate.set_timeout(self._timeout)
         if self._is_default:
-            _leaving.set_world(group.comm)
-            _leaving.forget_exits(c10d._get_default_store())  # Their ranks are now others'.
+            _losses.set_world(group.comm)
+            _leaving.renumber_ranks(lib.lc_comm_id(group.comm.pointer))
         return group
 
 
@@ -80,18 +81,20 @@ def create(options: Any, own_options: Any) -> Any:
     """Only a group's members come here. `options` is PyTorch's _DistributedBackendOptions."""
     is_default = not dist.is_initialized()
     _leaving.forget_earlier_attempts(options.process_group.get_group_store() if is_default
-                                     else c10d._get_default_store())
-    ranks = options.global_ranks_in_group or range(options.group_size)
+                                     else c10d._get_default_store(), options.timeout)
+    if is_default:
+        _leaving.renumber_ranks(None)
+    ranks = options.global_ranks_in_group  # Empty for a world, of which a library may make a second.
     members = Members(options.store, options.group_rank, options.group_size, options.timeout, ranks)
     wanted = own_options.get("point_to_point") if isinstance(own_options, dict) else None
     if options.enable_reconfigure:
         if is_default:
-            _leaving.set_world(None)
+            _losses.set_world(None)
         return _backend.create(members.rank, members.size, None, Reconfigurer(options, is_default, wanted))
-    group = Group(members, _leaving.world(), ranks, wanted)
+    group = Group(members, _losses.world() if ranks else None, ranks, wanted)
     record_while_alive(group, options.group_id)
     if is_default:
-        _leaving.set_world(group.comm)
+        _losses.set_world(group.comm)
     return group.backend()
 
 

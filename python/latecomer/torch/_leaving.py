@@ -10,58 +10,49 @@ import atexit
 import contextlib
 import fcntl
 import os
+from datetime import timedelta
 from typing import Collection
 
 import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
-from .._lifetime import Handle, keep_until_exit
-from .._native import CAUSES, Notify, lib
+from .._lifetime import keep_until_exit
+from ._losses import BoundedStore, loss_among, world
 
-_EXITS = "latecomer/exits"  # Their count. Each has an entry, with one more than its rank.
-_HAS_NO_SERVER = "latecomer/no-server"
+_FIRST_EXITS = "latecomer/exits"
 
 # For the latest store without a server: a file in which each worker locks a byte for as long as it lives.
 _presence: int | None = None
-_losses: dict[int, str] = {}  # By the address of the communicator.
-_world: Handle | None = None  # Of the latest default group that was ours.
+_own_files: set[str] = set()  # Of all such stores.
+_exits = _FIRST_EXITS  # The key of their count. Each has an entry, with one more than its rank.
 _forgotten_exits: int | None = None
 
 
-@Notify
-def _note_failure(cause: int, text: bytes, key: int) -> None:
-    if CAUSES[cause] in ("lost", "aborted"):
-        _losses[key] = text.decode(errors="replace")
-
-
-def set_world(comm: Handle | None) -> None:
-    global _world
-    _world = comm
-
-
-def world() -> Handle | None:
-    """The default group's communicator, if that group is ours."""
-    return _world if dist.is_initialized() and "latecomer" in dist.get_backend() else None
-
-
-def forget_earlier_attempts(default_store: dist.Store) -> None:
+def forget_earlier_attempts(default_store: dist.Store, timeout: timedelta) -> None:
     """torchrun keeps one store for all the attempts of a job."""
-    if _forgotten_exits is None and dist.is_torchelastic_launched():
-        forget_exits(default_store)
-
-
-def forget_exits(default_store: dist.Store) -> None:
     global _forgotten_exits
-    _forgotten_exits = _store_of_exits(default_store).add(_EXITS, 0)
+    if _forgotten_exits is None and dist.is_torchelastic_launched():
+        _forgotten_exits = _store_of_exits(default_store, (), timeout).add(_exits, 0)
+
+
+def renumber_ranks(world_id: int | None) -> None:
+    """Those who are left out may still announce their exits, under numbers that are now others'. None is for a new world."""
+    global _exits
+    _exits = _FIRST_EXITS if world_id is None else f"{_FIRST_EXITS}-{world_id}"
 
 
 def _enter_exit(store: dist.Store, rank: int) -> None:
-    store.add(f"{_EXITS}/{store.add(_EXITS, 1)}", rank + 1)
+    store.add(f"{_exits}/{store.add(_exits, 1)}", rank + 1)
 
 
-def _store_of_exits(default_store: dist.Store) -> dist.Store:
+def _store_of_exits(default_store: dist.Store, members: Collection[int], timeout: timedelta) -> dist.Store:
     """Any store but our own file may be shared with other jobs, each under its prefix."""
-    return default_store._underlying_non_prefix_store if _has_no_server(default_store) else default_store
+    store = default_store._underlying_non_prefix_store if _has_no_server(default_store) else default_store
+    return BoundedStore(store, members, timeout)
+
+
+def _everyone() -> range:
+    return range(dist.get_world_size() if dist.is_initialized() else 0)
 
 
 def announce() -> None:
@@ -69,7 +60,7 @@ def announce() -> None:
         return
     store = c10d._get_default_store()
     with contextlib.suppress(RuntimeError):
-        _enter_exit(_store_of_exits(store), dist.get_rank())
+        _enter_exit(_store_of_exits(store, _everyone(), timedelta()), dist.get_rank())
     if isinstance(store := store._underlying_non_prefix_store, dist.TCPStore):
         keep_until_exit(store)  # It may be this worker that serves it.
 
@@ -82,13 +73,13 @@ def stand_in_for_server(store: dist.Store, path: str, rank: int) -> None:
         os.close(_presence)
     _presence = os.open(f"{path}-presence", os.O_RDWR | os.O_CREAT, 0o600)
     fcntl.lockf(_presence, fcntl.LOCK_EX, 1, rank)
-    store.set(_HAS_NO_SERVER, "1")
+    _own_files.add(path)
 
     @atexit.register
     def tell() -> None:
-        if os.getpid() == owner:
+        if os.getpid() == owner and _exits == _FIRST_EXITS:
             with contextlib.suppress(RuntimeError):
-                _enter_exit(store, rank)
+                _enter_exit(BoundedStore(store, _everyone()), rank)
 
 
 def is_watched() -> bool:
@@ -97,7 +88,8 @@ def is_watched() -> bool:
 
 
 def _has_no_server(default_store: dist.Store) -> bool:
-    return _presence is not None and default_store._underlying_non_prefix_store.add(_HAS_NO_SERVER, 0) > 0
+    store = default_store._underlying_non_prefix_store
+    return isinstance(store, dist.FileStore) and store.path in _own_files
 
 
 def _has_ended(rank: int) -> bool:
@@ -108,18 +100,15 @@ def _has_ended(rank: int) -> bool:
     return True
 
 
-def who_is_gone(members: Collection[int]) -> str | None:
+def who_is_gone(members: Collection[int], timeout: timedelta) -> str | None:
     if not (members and dist.is_initialized()):
         return None
-    if comm := world():
-        # The library tells at once of a failure that it knows.
-        comm.use_if_there(lib.lc_comm_on_failure, _note_failure, comm.pointer)
-        comm.use_if_there(lib.lc_comm_on_failure, None, None)
-        if comm.pointer in _losses:
-            return _losses.pop(comm.pointer)
-    store = _store_of_exits(default_store := c10d._get_default_store())
-    entries = range((_forgotten_exits or 0) + 1, store.add(_EXITS, 0) + 1)
-    gone = [store.add(f"{_EXITS}/{entry}", 0) - 1 for entry in entries]
-    if not comm and _has_no_server(default_store):
+    if loss := loss_among(members):
+        return loss
+    store = _store_of_exits(default_store := c10d._get_default_store(), members, timeout)
+    is_first = _exits == _FIRST_EXITS
+    entries = range((is_first and _forgotten_exits or 0) + 1, store.add(_exits, 0) + 1)
+    gone = [store.add(f"{_exits}/{entry}", 0) - 1 for entry in entries]
+    if is_first and _has_no_server(default_store) and (not world() or loss_among(_everyone())):
         gone += [other for other in members if other != dist.get_rank() and _has_ended(other)]
     return next((f"rank {rank} exited early" for rank in gone if rank in members), None)

@@ -8,10 +8,11 @@ with its own, and that names the folder of all further keys.
 
 from __future__ import annotations
 
-import math
+import inspect
 import time
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
+from functools import wraps
 from typing import Any, NamedTuple
 
 import torch.distributed as dist
@@ -19,6 +20,7 @@ from torch.distributed import distributed_c10d as c10d
 
 from .._errors import Error
 from ._leaving import is_watched, who_is_gone
+from ._losses import BoundedStore, failure_to_start
 
 _TICKETS = "latecomer/tickets"
 _ANSWERED = "latecomer/answered"
@@ -34,47 +36,37 @@ class Members(NamedTuple):
     global_ranks: Sequence[int]  # Empty if they are not all of the default group.
 
 
-def _failure(text: str) -> Error:
-    error = Error(text)
-    error.status = "startup"
-    return error
-
-
-def _polls(global_ranks: Sequence[int], timeout_s: float) -> Iterator[None]:
+def _polls(members: Members, timeout_s: float) -> Iterator[None]:
     """Ends after the timeout. Raises if the look after a member's end was in vain too: it may come, and then go."""
     start_s = time.monotonic()
     yield
     while (waited_s := time.monotonic() - start_s) < timeout_s:
         time.sleep(min(max(waited_s / 10, _SHORTEST_POLL_S), _LONGEST_POLL_S))
-        gone = who_is_gone(global_ranks)
+        gone = who_is_gone(members.global_ranks, members.timeout)
         yield
         if gone:
-            raise _failure(f"the group cannot be made: {gone}")
+            raise failure_to_start(f"the group cannot be made: {gone}")
 
 
-class _WatchedStore(dist.Store):
+class _WatchedStore(BoundedStore):
     """Waits for a key only while no member is gone. A store's own wait cannot be interrupted, so each has a mark."""
 
-    def __init__(self, store: dist.Store, global_ranks: Sequence[int]) -> None:
-        super().__init__()
-        self._store, self._global_ranks = store, global_ranks
-
-    def add(self, key: str, amount: int) -> int:
-        return self._store.add(key, amount)
+    def __init__(self, store: dist.Store, members: Members) -> None:
+        super().__init__(store, members.global_ranks, members.timeout)
+        self._members = members
 
     def set(self, key: str, value: bytes) -> None:
-        self._store.set(key, value)
-        self._store.add(f"{key}/set", 1)
+        super().set(key, value)
+        self.add(f"{key}/set", 1)
 
     def get(self, key: str) -> bytes:
         self.wait([key])
-        return self._store.get(key)
+        return super().get(key)
 
     def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
-        timeout_s = (timeout or self._store.timeout).total_seconds() or math.inf
         for key in keys:
-            if not any(self._store.add(f"{key}/set", 0) for _ in _polls(self._global_ranks, timeout_s)):
-                raise _failure("the group cannot be made: a rank has stopped answering")
+            if not any(self.add(f"{key}/set", 0) for _ in _polls(self._members, self.wait_s(timeout))):
+                raise failure_to_start("the group cannot be made: a rank has stopped answering")
 
 
 def _answer_tickets(store: dist.Store, own: int) -> None:
@@ -85,12 +77,11 @@ def _answer_tickets(store: dist.Store, own: int) -> None:
 
 
 def _too_few(count: int, members: Members) -> Error:
-    return _failure(f"only {count} of a group's {members.size} ranks came in {members.timeout}")
+    return failure_to_start(f"only {count} of a group's {members.size} ranks came in {members.timeout}")
 
 
-def _ticket_of_rank_0(members: Members, own: int) -> int:
-    store = members.store
-    for _ in _polls(members.global_ranks, members.timeout.total_seconds()):
+def _ticket_of_rank_0(members: Members, store: dist.Store, own: int) -> int:
+    for _ in _polls(members, members.timeout.total_seconds()):
         if answer := store.add(f"{_ANSWERED}/{own}", 0):
             return answer
     raise _too_few(min(store.add(_TICKETS, 0) - store.add(_ANSWERED, 0), members.size - 1), members)
@@ -98,35 +89,39 @@ def _ticket_of_rank_0(members: Members, own: int) -> int:
 
 def meet(members: Members) -> Members:
     """Returns them once all have come, with a store that is empty."""
-    ticket = members.store.add(_TICKETS, 1)
-    store = dist.PrefixStore(f"latecomer/{_ticket_of_rank_0(members, ticket) if members.rank else ticket}",
-                             members.store)
+    tickets = BoundedStore(members.store, members.global_ranks, members.timeout)
+    ticket = tickets.add(_TICKETS, 1)
+    folder = dist.PrefixStore(f"latecomer/{_ticket_of_rank_0(members, tickets, ticket) if members.rank else ticket}",
+                              members.store)
+    # Nothing can watch while the first group is made.
+    store = _WatchedStore(folder, members) if dist.is_initialized() else BoundedStore(folder, (), members.timeout)
     count = store.add("come", 1)
     try:
-        for _ in _polls(members.global_ranks, members.timeout.total_seconds()):
+        for _ in _polls(members, members.timeout.total_seconds()):
             if (count := store.add("come", 0)) >= members.size:
                 break
             if members.rank == 0:
-                _answer_tickets(members.store, ticket)
+                _answer_tickets(tickets, ticket)
     finally:  # The first to stop waiting decides for all, so that a late one does not go on alone.
         if store.add("stopped", 1) == 1:  # Not every store has `compare_set`.
             store.add("in-time", count)
-    polls = _polls(members.global_ranks, max(members.timeout.total_seconds(), _LEAST_TIME_TO_DECIDE_S))
+    polls = _polls(members, max(members.timeout.total_seconds(), _LEAST_TIME_TO_DECIDE_S))
     if not (count := next(filter(None, (store.add("in-time", 0) for _ in polls)), 0)):
-        raise _failure("the group cannot be made: a rank was lost meanwhile")
+        raise failure_to_start("the group cannot be made: a rank was lost meanwhile")
     if count < members.size:
         raise _too_few(count, members)
-    # Nothing can watch while the first group is made.
-    return members._replace(store=_WatchedStore(store, members.global_ranks) if dist.is_initialized() else store)
+    return members._replace(store=store)
 
 
 def watch_gloo_groups() -> None:
     """Gloo waits for a group's members in C++, where only the end of the store's server could free it."""
-    def make(size: int, rank: int | None, global_ranks: list[int], backend: str, store: dist.Store, name: str,
-             *arguments: Any, **keywords: Any) -> Any:
-        if "gloo" in backend and "latecomer" not in backend and rank is not None and is_watched():
-            timeout = keywords.get("timeout") or dist.default_pg_timeout
+    @wraps(plain := c10d._new_process_group_helper)
+    def make(*arguments: Any, **keywords: Any) -> Any:
+        given = inspect.signature(plain).bind(*arguments, **keywords).arguments
+        size, rank, global_ranks, backend, store, name, *_ = given.values()
+        if "gloo" in backend and "latecomer" not in backend and rank is not None and global_ranks and is_watched():
+            timeout = given.get("timeout") or dist.default_pg_timeout
             meet(Members(dist.PrefixStore(name, store), rank, size, timeout, global_ranks))
-        return plain(size, rank, global_ranks, backend, store, name, *arguments, **keywords)
+        return plain(*arguments, **keywords)
 
-    plain, c10d._new_process_group_helper = c10d._new_process_group_helper, make
+    c10d._new_process_group_helper = make

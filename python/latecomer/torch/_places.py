@@ -79,10 +79,17 @@ def take_a_place(backend: Any, even_if_traced: bool = False) -> None:
 
 def take_a_place_if_rejected(backend: Any) -> None:
     """If an operation raises as a function is compiled, the collectives before it are not made either."""
-    if compilation := CompileContext.try_get():
+    if (compilation := CompileContext.try_get()) and not torch.compiler.is_exporting():
         _traced_backends.setdefault(compilation, set()).add(backend)
         if _end_compilation not in torch._dynamo.callback_handler.end_callbacks:  # A reset removes it.
             torch._dynamo.on_compile_end(_end_compilation)
+
+
+def _would_be_raised_uncompiled(error: Any) -> bool:
+    kinds = torch._dynamo.exc
+    if isinstance(error, kinds.Unsupported):  # That is what `fullgraph` makes of the function's own exception.
+        return str(error.gb_type).startswith(("Observed exception", "Data-dependent assertion failed"))
+    return isinstance(error, kinds.TorchRuntimeError) or not isinstance(error, kinds.TorchDynamoException)
 
 
 def _end_compilation(_: object) -> None:
@@ -90,8 +97,6 @@ def _end_compilation(_: object) -> None:
     _type, error, raised_through = sys.exc_info()
     if raised_through is None or raised_through.tb_frame.f_globals is not vars(torch._dynamo.callback):
         return  # Any error is an earlier one, which the program is handling.
-    kinds = torch._dynamo.exc
-    is_programs = isinstance(error, kinds.TorchRuntimeError) or not isinstance(error, kinds.TorchDynamoException)
-    if is_programs and not torch._dynamo.config.suppress_errors:
+    if _would_be_raised_uncompiled(error) and not torch._dynamo.config.suppress_errors:
         for backend in _traced_backends.pop(CompileContext.get(), ()):
             take_a_place(backend, even_if_traced=True)

@@ -25,7 +25,7 @@ def point_to_point_for(members: Members, wanted: bool | None) -> _backend.PointT
         try:
             gloo = _connect(members, members.timeout if wanted else _TIME_TO_CONNECT)
         except (AttributeError, RuntimeError) as error:
-            if wanted or who_is_gone(members.global_ranks):
+            if wanted or who_is_gone(members.global_ranks, members.timeout):
                 raise
             obstacle = f"Gloo could not connect; see GLOO_SOCKET_IFNAME ({error})"
     return _backend.PointToPoint(gloo, obstacle, members.store)

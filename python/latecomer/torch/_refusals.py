@@ -9,7 +9,7 @@ from __future__ import annotations
 import inspect
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import partial, update_wrapper
+from functools import partial, update_wrapper, wraps
 from types import FunctionType
 from typing import Any
 
@@ -31,6 +31,7 @@ from ._places import (
     take_a_place,
     take_a_place_if_rejected,
 )
+from ._tracers import require_traced_inputs
 
 # Finds the group among a call's arguments and keywords.
 Finder = Callable[[tuple[Any, ...], dict[str, Any]], Any]
@@ -73,6 +74,26 @@ def _guarded_context(usual: Any, find_group: Finder) -> Any:
     return run
 
 
+def _guarded_sum(usual: Any, find_group: Finder) -> Any:
+    """`all_reduce` passes a complex tensor on as a real view. A sparse sum must reach the tensor itself,
+    which a view of inference mode does not know. So that one passes as it is."""
+    @wraps(usual)
+    def run(*arguments: Any, **keywords: Any) -> Any:
+        tensor: Any = arguments[0] if arguments else keywords.get("tensor")
+        if not (type(tensor) is torch.Tensor and tensor.is_sparse and tensor.is_inference() and tensor.is_complex()
+                and (group := find_group(arguments, keywords)) != dist.GroupMember.NON_GROUP_MEMBER
+                and our_backend_of(group) is not None):
+            return usual(*arguments, **keywords)
+        tensor.is_complex = lambda: False
+        try:
+            return usual(*arguments, **keywords)
+        finally:
+            del tensor.is_complex
+
+    _never_compile_alone(run)
+    return _guarded(run, find_group)
+
+
 def _group_of_function(usual: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
     signature = inspect.signature(usual)
     given = dict(zip(signature.parameters, arguments), **keywords)
@@ -88,12 +109,18 @@ def _detour(*arguments: Any, _ways: Any, **keywords: Any) -> Any:
     return (usual if is_compiling() else guarded)(*arguments, **keywords)
 
 
+def _detour_of_generator(*arguments: Any, _ways: Any, **keywords: Any) -> Any:
+    is_compiling, usual, guarded = _ways
+    yield from (usual if is_compiling() else guarded)(*arguments, **keywords)
+
+
 def _guard_function(function: Any, add_guard: Callable[[Any, Finder], Any] = _guarded) -> None:
     """Changes its code, since the program may have imported it already, and the compiler knows it by its identity."""
     usual = FunctionType(function.__code__, function.__globals__, function.__name__, function.__defaults__)
     usual.__kwdefaults__ = function.__kwdefaults__
     function.__signature__ = inspect.signature(function)
-    function.__code__ = _detour.__code__.replace(co_name=function.__name__)
+    detour = _detour_of_generator if inspect.isgeneratorfunction(function) else _detour
+    function.__code__ = detour.__code__.replace(co_name=function.__name__)
     guarded = add_guard(usual, partial(_group_of_function, usual))
     function.__defaults__ = None
     function.__kwdefaults__ = {"_ways": (torch.compiler.is_dynamo_compiling, usual, guarded)}
@@ -116,17 +143,18 @@ class _OperatorCall:
         except RuntimeError as error:
             # This ends the compiled function's call. After a subclass, it runs without a graph.
             if type(error) is RuntimeError and calls_of_thread() == before and is_called_from(COMPILER):
-                self._with_backend(arguments, keywords, partial(take_a_place, even_if_traced=True))
+                take_a_place(self._backend_of(arguments, keywords), even_if_traced=True)
             raise
-        if calls_of_thread() == before:
+        if calls_of_thread() == before and (backend := self._backend_of(arguments, keywords)) is not None:
+            require_traced_inputs()
             first = result[0] if isinstance(result, list) and result else result
             is_skipped = type(first) in (torch.Tensor, FakeTensor) and first.is_meta
-            self._with_backend(arguments, keywords, take_a_place if is_skipped else take_a_place_if_rejected)
+            (take_a_place if is_skipped else take_a_place_if_rejected)(backend)
         return result
 
-    def _with_backend(self, arguments: tuple[Any, ...], keywords: dict[str, Any], act: Callable[[Any], None]) -> None:
+    def _backend_of(self, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
         with suppress(Exception):  # A graph may name a group that this process does not have.
-            act(our_backend_of(self._find_group(arguments, keywords)))
+            return our_backend_of(self._find_group(arguments, keywords))
 
 
 def _guard_operator(operator: Any, index: int) -> None:
@@ -147,7 +175,7 @@ def guard_collectives() -> None:
                  for each in _collectives_of(module).values() if type(each) is FunctionType}
     for function in functions:
         if "group" in inspect.signature(function).parameters:
-            _guard_function(function)
+            _guard_function(function, _guarded_sum if function is inspect.unwrap(c10d.all_reduce) else _guarded)
     _guard_function(inspect.unwrap(c10d._coalescing_manager), _guarded_context)
     for owner in dist.ProcessGroup, torch._C._distributed_c10d.Backend:
         for name, method in _collectives_of(owner).items():

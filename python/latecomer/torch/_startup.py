@@ -9,12 +9,13 @@ import socket
 from datetime import timedelta
 from pathlib import Path
 from typing import Any, Iterator, Sequence
+from urllib.parse import parse_qsl, urlparse
 
 import numpy as np
 import torch.distributed as dist
 
 from .._communicator import Communicator, init
-from .._errors import Error
+from .._errors import ArgumentError, Error
 from .._lifetime import Handle, adopt
 from .._native import Allgather, Config, lib
 from ._leaving import stand_in_for_server
@@ -86,9 +87,17 @@ def add_store_to_launcher() -> None:
         if {"MASTER_ADDR", "MASTER_PORT"} <= os.environ.keys():
             yield from usual(url, **keywords)
         else:
+            _require_the_launchers_numbers(url)
             yield _open_store(keywords.get("timeout", dist.default_pg_timeout))
 
     handlers["env"] = handler
+
+
+def _require_the_launchers_numbers(url: str) -> None:
+    for name, asked in parse_qsl(urlparse(url).query):
+        if name in ("rank", "world_size") and asked != (given := os.environ.get(name.upper())):
+            raise ArgumentError(f"{name} is {asked}, but `latecomer run` has made it {given}. Leave it out, or name a "
+                                "store of your own, by init_method or by MASTER_ADDR and MASTER_PORT")
 
 
 def _init_for_the_store() -> Communicator:

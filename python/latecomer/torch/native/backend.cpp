@@ -39,6 +39,7 @@ WorkPointer Backend::issue(OpType type, const char* title, const auto& options, 
     throw;
   }
   description.number = ++calls_;
+  ++accepted_calls_of_thread;
   auto work =
       c10::make_intrusive<Work>(gate, description, std::move(collective), std::move(outputs));
   work->take_turn(!options.asyncOp);
@@ -58,7 +59,7 @@ Origin Backend::origin_of(Collective& collective) const {
 
 void Backend::run(const std::function<void(Collective&)>& plan, Milliseconds timeout) {
   const c10d::BarrierOptions options{.timeout = timeout, .asyncOp = false};
-  issue(OpType::UNKNOWN, nullptr, options, [&](Collective& step) {
+  issue(OpType::UNKNOWN, "latecomer:sparse_indices", options, [&](Collective& step) {
     plan(step);
     return Tensors();
   })->wait();
@@ -231,24 +232,29 @@ WorkPointer Backend::all_to_all_single(Tensor& output, Tensor& input,
 }
 
 WorkPointer Backend::send(Tensors& tensors, int to, int tag) {
+  ++accepted_calls_of_thread;
   const auto own = members();
   return own->point_to_point->send(only(tensors), to, tag, own->gate->timeout());
 }
 
 WorkPointer Backend::recv(Tensors& tensors, int from, int tag) {
+  ++accepted_calls_of_thread;
   const auto own = members();
   return own->point_to_point->receive(only(tensors), from, tag, own->gate->timeout());
 }
 
 WorkPointer Backend::recvAnysource(Tensors& tensors, int tag) {
+  ++accepted_calls_of_thread;
   const auto own = members();
   return own->point_to_point->receive(only(tensors), std::nullopt, tag, own->gate->timeout());
 }
 
 void Backend::monitoredBarrier(const c10d::BarrierOptions& options, bool waits_for_all) {
-  c10d::BarrierOptions own = options;
-  if (own.timeout == c10d::kUnsetTimeout) own.timeout = members()->gate->timeout();
-  members()->point_to_point->gloo()->monitoredBarrier(own, waits_for_all);
+  const auto own = members();
+  const Milliseconds usual = own->gate->timeout();
+  const Milliseconds timeout = options.timeout == c10d::kUnsetTimeout ? usual : options.timeout;
+  rank_ == 0 ? own->point_to_point->monitor_barrier(size_, timeout, waits_for_all)
+             : own->point_to_point->enter_barrier(rank_, std::max(timeout, usual));
 }
 
 int Backend::root_of(const auto& options) const {

@@ -14,6 +14,8 @@ using StorePointer = c10::intrusive_ptr<c10d::Store>;
 inline thread_local bool is_in_callback = false;
 // The collectives that have reached any back end of ours from this thread.
 inline thread_local uint64_t calls_of_thread = 0;
+// Those of them that were not refused, and its transfers.
+inline thread_local uint64_t accepted_calls_of_thread = 0;
 
 class Backend final : public c10d::Backend {
  public:

@@ -1,9 +1,34 @@
 // An exact sum of sparse tensors. The ranks first learn which entries any of them has, and wait for
 // that. Then those are a dense sum.
 
+#include <ATen/native/SparseTensorUtils.h>
+
 #include "backend.hpp"
 
 namespace lc::pytorch {
+
+namespace {
+
+// `x.data` and `x.detach()` hold the very tensors of x's indices and values. `copy_` would give
+// them new ones, and leave x as it was.
+void write_sparse(const Tensor& target, const Tensor& indices, const Tensor& values) {
+  const c10::InferenceMode like_it(target.is_inference());  // Or it could not be written later.
+  const at::NoGradGuard no_grad;
+  const at::SparseTensorImpl& parts = *at::sparse::get_sparse_impl(target);
+  if (const auto holders = parts.values().use_count();
+      holders > 1 && holders == parts.indices().use_count()) {
+    const Unobserved unobserved;
+    parts.indices().set_(indices.clone());
+    parts.values().set_(values.clone());
+    target._coalesced_(true);
+  } else {
+    target.copy_(at::_sparse_coo_tensor_unsafe(indices.clone(), values.clone(), target.sizes(),
+                                               target.options())
+                     ._coalesced_(true));
+  }
+}
+
+}  // namespace
 
 void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
                               const c10d::AllreduceOptions& options) {
@@ -27,6 +52,7 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
   run(&Collective::barrier, options.timeout);  // An earlier callback may still write the tensor.
   Tensors values, index_lists;
   for (const Tensor& each : several) {
+    const DefaultFloatModes modes;
     const Tensor own = each.detach().coalesce();
     values.push_back(own._values());
     index_lists.push_back(checked(own._indices()));
@@ -54,11 +80,9 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
   call.allreduce(totals, options.reduceOp);
   call.afterwards([several, entries, total = totals[0]] {
     for (const Tensor& tensor : several) {
-      const c10::InferenceMode like_it(tensor.is_inference());  // Or it could not be written later.
-      const at::NoGradGuard no_grad;
-      const Tensor sum = at::_sparse_coo_tensor_unsafe(entries.clone(), total.clone(),
-                                                       tensor.sizes(), tensor.options());
-      tensor.copy_(sum._coalesced_(true));
+      write_sparse(tensor, entries, total);
+      if (tensor.is_view() && tensor._base().is_complex() && !tensor.is_complex())
+        write_sparse(Tensor(tensor._base()), entries, at::view_as_complex(total));
     }
   });
 }

@@ -222,7 +222,7 @@ Tensor Collective::copy_of(const Tensor& tensor, at::ScalarType type) {
 }
 
 void Collective::copy_afterwards(const Tensor& source, const Tensor& target) {
-  afterwards([source, target] { target.detach().copy_(source.reshape(target.sizes())); });
+  afterwards([source, target] { target.variable_data().copy_(source.reshape(target.sizes())); });
 }
 
 std::byte* Collective::input(const Tensor& tensor, at::ScalarType type, const void* in_place_at) {

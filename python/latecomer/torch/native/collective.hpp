@@ -38,7 +38,9 @@ class Collective {
   void barrier() { calls_.emplace_back(lc_ibarrier); }
 
   // What the ranks must have alike, and the library is not told.
-  void add_label(const std::string& label) { label_ += label + " "; }
+  void add_label(const std::string& label) {
+    label_ += label + " at " + std::to_string(calls_.size()) + " ";
+  }
   void afterwards(std::function<void()> step) { steps_.push_back(std::move(step)); }
 
   // In its turn, since a callback may write the inputs until then. Makes the first copies.

@@ -11,6 +11,9 @@ constexpr const char* kDestroyed = "the group has been destroyed";
 constexpr const char* kPlacesDiffer =
     "the calls differ: ranks have issued this collective from different places, after a callback "
     "failed or waited for a later collective";
+constexpr const char* kKindsDiffer =
+    "the calls differ: ranks have made different kinds of collective, or given different lists of "
+    "tensors";
 constexpr const char* kPassed =
     "the calls differ, or may: a callback has issued this collective before an earlier one of the "
     "same function has started. End your own futures in the order of their callbacks, and drop "
@@ -75,6 +78,8 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
   if (origin && is_finishing_)
     throw Error(Error::kArgument, is_exiting_ ? stop_->what() : kDestroyed);
   if (origin && origin->added) origin->added = disturbances_.take_added();
+  turn->position_ = ++turns_;
+  turn->blocks_ = caller_waits;
   // On the thread that ends turns, it comes from the callback whose turn it is.
   const bool is_held = !origin || (has_callbacks() && !is_own_thread());
   is_held ? held_.push_back(turn) : issue(turn);
@@ -96,13 +101,14 @@ bool Gate::wait_for(const Turn& turn, Clock::time_point limit) {
 void Gate::wait_briefly_for(const Turn& turn, Clock::duration patience) {
   const Clock::time_point limit = Clock::now() + patience;
   Lock lock(mutex_);
-  const auto may_end_one = [&] { return ender_ == kNobody && !issued_.empty(); };
+  const auto next_blocks = [&] { return !issued_.empty() && issued_.front()->blocks_; };
+  const auto may_end_one = [&] { return ender_ == kNobody && next_blocks(); };
   news_for_waiters_.wait_until(lock, limit, [&] { return turn.has_ended() || may_end_one(); });
   if (turn.has_ended() || !may_end_one()) return;
   ender_ = std::this_thread::get_id();
   do {
     end_next(lock, patience);
-  } while (!turn.has_ended() && !issued_.empty() && (patience = limit - Clock::now()).count() > 0);
+  } while (!turn.has_ended() && next_blocks() && (patience = limit - Clock::now()).count() > 0);
   ender_ = kNobody;
   if (has_turns() || is_finishing_) work_for_thread_.notify_one();
 }
@@ -156,6 +162,12 @@ bool Gate::is_idle() {
   return open_collectives_ == 0 && !has_callbacks();
 }
 
+void Gate::note_seen(uint64_t position) {
+  if (is_own_thread()) return;  // What a callback has seen depends on timing.
+  uint64_t known = seen_;
+  while (known < position && !seen_.compare_exchange_weak(known, position)) continue;
+}
+
 std::optional<Error> Gate::reason_for_stop() {
   const Lock lock(mutex_);
   return stop_;
@@ -167,6 +179,7 @@ void Gate::require_same_places(const Place& place, const Origin& origin) {
     disturbances_.note_passing_unlike();
   if (place.differs() || place.anyone_passes())
     stop_.emplace(Error::kMismatch, place.differs() ? kPlacesDiffer : kPassed);
+  if (place.kinds_differ()) stop_.emplace(Error::kMismatch, kKindsDiffer);
   if (!stop_ || stop_->kind != Error::kMismatch) return;
   const Error mismatch = *stop_;
   lock.unlock();

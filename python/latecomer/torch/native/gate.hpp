@@ -9,8 +9,9 @@
 // its callback on the spot. But the gate holds collectives and never their callers, so a callback
 // may wait for something that the program does later.
 //
-// One thread at a time ends turns. Callbacks run on the group's own. Collectives are also ended by
-// whoever waits for one, so a blocking call involves no second thread.
+// One thread at a time ends turns. That is the group's own for all that may run a callback, which
+// must not find itself under the modes of some other caller. Blocking calls have no future yet, and
+// are also ended by whoever waits, so they involve no second thread.
 //
 // Two things disturb the order, perhaps on some ranks only: a callback that waits for a later turn,
 // and one that fails before it has issued all its collectives. The ranks then compare places
@@ -45,6 +46,7 @@ class Turn {
  public:
   virtual ~Turn() = default;
   bool has_ended() const { return has_ended_; }
+  uint64_t position() const { return position_; }  // In the order of the text, from 1.
 
  private:
   friend class Gate;
@@ -58,6 +60,8 @@ class Turn {
   virtual void end() noexcept = 0;
 
   std::atomic<bool> has_ended_ = false;
+  uint64_t position_ = 0;
+  bool blocks_ = false;
 };
 
 class Gate {
@@ -90,6 +94,9 @@ class Gate {
 
   bool is_own_thread() const { return ender_ == std::this_thread::get_id(); }
   bool is_idle();
+  // The program has learnt that the turn at this position has ended, and so have the earlier ones.
+  void note_seen(uint64_t position);
+  bool has_seen(uint64_t position) const { return position <= seen_; }
   std::optional<Error> reason_for_stop();
 
   // As a collective ends. Throws if this or an earlier one came from different places.
@@ -124,6 +131,7 @@ class Gate {
   std::atomic<std::thread::id> ender_;
   std::atomic<bool> is_exiting_ = false;
   std::atomic<uint64_t> first_failed_ = 0;
+  std::atomic<uint64_t> seen_ = 0;
 
   std::mutex mutex_;
   std::condition_variable work_for_thread_;
@@ -134,6 +142,7 @@ class Gate {
   int running_callbacks_ = 0;               // More than one if a callback waits for a later turn.
   // Unless that is waiting for a collective of this group.
   std::optional<Clock::time_point> in_callback_since_;
+  uint64_t turns_ = 0;
   Disturbances disturbances_;
   std::optional<Error> stop_;
   bool is_finishing_ = false;

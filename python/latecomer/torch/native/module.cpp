@@ -30,10 +30,11 @@ class CallbackTurn final : public Turn {
   const PythonObject function_;
 };
 
-void add_callback(Gate& gate, py::object function) {
+uint64_t add_callback(Gate& gate, py::object function) {
   const auto turn = std::make_shared<CallbackTurn>(share(std::move(function)));
   const WithoutGil without_gil;
   gate.add(turn, false);
+  return turn->position();
 }
 
 void translate(std::exception_ptr thrown) {
@@ -63,6 +64,8 @@ void bind_gate(py::module_& module) {
       .def("add_callback", add_callback)
       .def("set_timeout", &Gate::set_timeout)
       .def("is_own_thread", &Gate::is_own_thread)
+      .def("note_seen", &Gate::note_seen)
+      .def("has_seen", &Gate::has_seen)
       .def(
           "require_running",
           [](Gate& gate) {
@@ -87,7 +90,8 @@ PYBIND11_MODULE(_backend, module) {
   bind_gate(module);
   py::class_<Work, c10::intrusive_ptr<Work>>(
       module, "Work", py::module_::import("torch._C._distributed_c10d").attr("Work"))
-      .def_property_readonly("_gate", &Work::gate);
+      .def_property_readonly("_gate", &Work::gate)
+      .def_property_readonly("_position", [](const Work& work) { return work.position(); });
   py::class_<PointToPoint, std::shared_ptr<PointToPoint>>(module, "PointToPoint")
       .def(py::init([](std::optional<BackendPointer> gloo, std::string obstacle, py::object store) {
         return std::make_shared<PointToPoint>(gloo.value_or(nullptr), std::move(obstacle),
@@ -96,6 +100,7 @@ PYBIND11_MODULE(_backend, module) {
       .def("close", &PointToPoint::close, kWithoutGil);
   module.def("guard", guard);
   module.def("calls_of_thread", [] { return calls_of_thread; });
+  module.def("accepted_calls_of_thread", [] { return accepted_calls_of_thread; });
   module.def("set_in_callback", [](bool is_in) { is_in_callback = is_in; });
   module.def("create", [](int rank, int size, const py::object& group, py::object reconfigurer) {
     return BackendPointer(c10::make_intrusive<Backend>(rank, size, group, std::move(reconfigurer)));

@@ -1,7 +1,8 @@
 #pragma once
 
 // Where in the program a collective comes from. The ranks compare that by a maximum of a few words,
-// which is in flight beside the collective.
+// which is in flight beside the collective. Its *kind* must always be the same: the library sees
+// only the calls that it is made of, and those may begin like another's.
 //
 // While every rank keeps the order of the text, places need not be alike: one rank may issue from a
 // callback what another issues itself. A rank that has left that order (see gate.hpp) *insists* on
@@ -50,9 +51,15 @@ class Place {
               origin.passes};
   }
 
+  void set_kind(const std::string& kind) {
+    words_[kKind] = digest_of(kind);
+    words_[kKind + 1] = -words_[kKind];
+  }
+
   // To be replaced by the maximum over all ranks, who then have the same answers below.
   auto& words() { return words_; }
 
+  bool kinds_differ() const { return differ_at(kKind); }
   bool callbacks_differ() const { return differ_at(kAdded); }
   bool anyone_passes() const { return words_[kPasses] != 0; }
   bool differs() const {
@@ -61,11 +68,11 @@ class Place {
 
  private:
   // A digest is followed by its negative, whose maximum tells the lowest.
-  enum Word { kInsists = 0, kName = 1, kFollowsFailure = 3, kAdded = 4, kPasses = 6, kWords };
+  enum Word { kInsists = 0, kName = 1, kFollowsFailure = 3, kAdded = 4, kPasses = 6, kKind = 7 };
 
   bool differ_at(Word word) const { return words_[word] != -words_[word + 1]; }
 
-  std::array<int64_t, kWords> words_{};
+  std::array<int64_t, kKind + 2> words_{};
 };
 
 // What may have taken this rank out of the text's order, in one group.

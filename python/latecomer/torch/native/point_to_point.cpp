@@ -1,8 +1,14 @@
 #include "point_to_point.hpp"
 
+#include <ATen/record_function.h>
+
+#include <set>
+
 namespace lc::pytorch {
 
 namespace {
+
+constexpr int kBarrierTag = 0x7a7ec0de;
 
 // Gloo moves plain bytes, so a message starts with this.
 struct Header {
@@ -31,7 +37,7 @@ void unpack(const Tensor& message, const Tensor& tensor) {
   const Tensor body = body_of(message, tensor);
   if (header.count < tensor.numel())  // Gloo allows that.
     body.view(-1).slice(0, header.count).copy_(tensor.reshape(-1).slice(0, header.count));
-  tensor.detach().copy_(body);
+  tensor.variable_data().copy_(body);  // As with Gloo, autograd does not count this write.
 }
 
 // Gloo's own handle would wait only for as long as it had to connect.
@@ -46,8 +52,13 @@ class Transfer final : public c10d::Work {
         timeout_(timeout) {}
 
   bool wait(std::chrono::milliseconds timeout) override {
-    if (!isCompleted()) {  // Gloo would take a second wait for one for another message.
-      if (!work_->wait(timeout == kNoTimeout ? timeout_ : timeout)) return false;
+    if (const WorkPointer work = open_work()) {
+      if (!work->wait(timeout == kNoTimeout ? timeout_ : timeout)) return false;
+      if (target_.defined()) source_ = work->sourceRank();
+      {
+        const std::lock_guard lock(mutex_);
+        work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
+      }
       try {
         if (target_.defined()) unpack(message_, target_);
       } catch (...) {
@@ -57,11 +68,19 @@ class Transfer final : public c10d::Work {
     }
     return c10d::Work::wait(kNoTimeout);
   }
-  int sourceRank() const override { return work_->sourceRank(); }
-  void abort() override { work_->abort(); }
+  int sourceRank() const override { return source_; }
+  void abort() override {
+    if (const WorkPointer work = open_work()) work->abort();
+  }
 
  private:
-  const WorkPointer work_;
+  WorkPointer open_work() const {
+    const std::lock_guard lock(mutex_);
+    return work_;
+  }
+
+  WorkPointer work_;
+  std::atomic<int> source_ = -1;
   const Tensor message_;
   const Tensor target_;
   const std::chrono::milliseconds timeout_;
@@ -88,6 +107,7 @@ WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,
   Tensors messages{message_for(tensor)};
   header_of(messages[0]) = {static_cast<int64_t>(tensor.scalar_type()), tensor.numel()};
   body_of(messages[0], tensor).copy_(tensor);
+  const at::DisableRecordFunctionGuard unrecorded;  // Gloo's record could outlive its profile.
   return c10::make_intrusive<Transfer>(gloo()->send(messages, to, tag), messages[0], Tensor(),
                                        timeout);
 }
@@ -96,9 +116,54 @@ WorkPointer PointToPoint::receive(const Tensor& tensor, std::optional<int> from,
                                   std::chrono::milliseconds timeout) {
   const Unobserved unobserved;
   Tensors messages{message_for(tensor)};
+  const at::DisableRecordFunctionGuard unrecorded;
   WorkPointer work =
       from ? gloo()->recv(messages, *from, tag) : gloo()->recvAnysource(messages, tag);
   return c10::make_intrusive<Transfer>(std::move(work), messages[0], tensor, timeout);
+}
+
+void PointToPoint::monitor_barrier(int size, std::chrono::milliseconds timeout,
+                                   bool waits_for_all) {
+  using std::chrono::milliseconds;
+  const auto limit = std::chrono::steady_clock::now() + timeout;
+  const Unobserved unobserved;
+  const Tensor nothing = at::empty({0}, at::kByte);
+  std::vector<WorkPointer> arrivals(size);
+  std::set<int> missing;
+  std::string reason;
+  const auto for_others = [&](const auto& step) {
+    for (int rank = 1; rank < size && (waits_for_all || missing.empty()); ++rank) {
+      try {
+        if (!missing.contains(rank)) step(rank);
+      } catch (const std::exception& error) {
+        if (missing.empty()) reason = error.what();
+        missing.insert(rank);
+      }
+    }
+  };
+  for_others([&](int rank) { arrivals[rank] = receive(nothing, rank, kBarrierTag, timeout); });
+  for_others([&](int rank) {
+    const auto left = std::chrono::ceil<milliseconds>(limit - std::chrono::steady_clock::now());
+    arrivals[rank]->wait(std::max(left, milliseconds(1)));
+  });
+  if (missing.empty())
+    for_others([&](int rank) { send(nothing, rank, kBarrierTag, timeout)->wait(); });
+  if (missing.empty()) return;
+  throw Error(Error::kOther,
+              c10::str("[Rank 0]: ", waits_for_all ? "Ranks " : "Rank ", c10::Join(", ", missing),
+                       " failed to pass monitoredBarrier in ", timeout.count(), " ms: ", reason));
+}
+
+void PointToPoint::enter_barrier(int rank, std::chrono::milliseconds timeout) try {
+  const Unobserved unobserved;
+  const Tensor nothing = at::empty({0}, at::kByte);
+  send(nothing, 0, kBarrierTag, timeout)->wait();
+  receive(nothing, 0, kBarrierTag, timeout)->wait();
+} catch (const std::exception& error) {
+  throw Error(Error::kOther, c10::str("Rank ", rank,
+                                      " successfully reached monitoredBarrier, but rank 0 has not "
+                                      "let it pass, and may know who is missing: ",
+                                      error.what()));
 }
 
 }  // namespace lc::pytorch

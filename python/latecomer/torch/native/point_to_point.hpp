@@ -17,14 +17,20 @@ class PointToPoint {
   PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store)
       : store_(std::move(store)), gloo_(std::move(gloo)), obstacle_(std::move(obstacle)) {}
 
-  c10::intrusive_ptr<c10d::Backend> gloo();
   void close();
 
   WorkPointer send(const Tensor& tensor, int to, int tag, std::chrono::milliseconds timeout);
   WorkPointer receive(const Tensor& tensor, std::optional<int> from, int tag,
                       std::chrono::milliseconds timeout);
 
+  // The two sides of monitored_barrier: rank 0's, and the others'. Gloo's own would use tags that
+  // the program may, and wait only for as long as it had to connect.
+  void monitor_barrier(int size, std::chrono::milliseconds timeout, bool waits_for_all);
+  void enter_barrier(int rank, std::chrono::milliseconds timeout);
+
  private:
+  c10::intrusive_ptr<c10d::Backend> gloo();
+
   PythonObject store_;
   std::mutex mutex_;
   c10::intrusive_ptr<c10d::Backend> gloo_;

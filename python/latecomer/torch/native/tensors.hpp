@@ -3,8 +3,10 @@
 // How the library sees a tensor: as plain memory of one of its types.
 
 #include <ATen/ATen.h>
+#include <ATen/TensorIterator.h>
 #include <c10/core/InferenceMode.h>
 
+#include <cfenv>
 #include <torch/csrc/distributed/c10d/Types.hpp>
 
 #include "errors.hpp"
@@ -20,6 +22,21 @@ using Tensors = std::vector<Tensor>;
 class Unobserved {
   c10::impl::ForceDispatchKeyGuard keys_{c10::default_included_set, c10::default_excluded_set};
   c10::InferenceMode mode_;
+};
+
+// For the little arithmetic that is not the library's. The thread may flush denormals, or round up.
+class DefaultFloatModes {
+ public:
+  DefaultFloatModes() {
+    std::fegetenv(&callers_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  DefaultFloatModes(const DefaultFloatModes&) = delete;
+  DefaultFloatModes& operator=(const DefaultFloatModes&) = delete;
+  ~DefaultFloatModes() { std::fesetenv(&callers_); }
+
+ private:
+  std::fenv_t callers_{};
 };
 
 inline const Tensor& checked(const Tensor& tensor) {
@@ -98,7 +115,10 @@ inline Elements to_reduce(at::ScalarType type, uint64_t count) {
 }
 
 inline Tensor product_in_first_of(const Tensor& rows) {
-  for (int64_t row = 1; row < rows.size(0); ++row) rows[0].mul_(rows[row]);
+  const DefaultFloatModes modes;
+  // PyTorch would share a longer piece out to threads that have modes of their own.
+  for (const Tensor& piece : rows.split(at::internal::GRAIN_SIZE / 2, 1))
+    for (int64_t row = 1; row < piece.size(0); ++row) piece[0].mul_(piece[row]);
   return rows[0];
 }
 

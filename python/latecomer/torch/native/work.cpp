@@ -1,5 +1,7 @@
 #include "work.hpp"
 
+#include <c10/util/ScopeExit.h>
+
 #include <torch/csrc/distributed/c10d/ProcessGroup.hpp>
 
 #include "latecomer/extension.h"
@@ -10,6 +12,11 @@ namespace {
 
 // A call with no place for its request is refused, and so takes a collective's place.
 void refuse(lc_comm* comm) { lc_ibarrier(comm, nullptr); }
+
+bool was_aborted(lc_comm* comm) {
+  lc_failure failure{};
+  return lc_comm_failure(comm, &failure) == LC_OK && failure.cause == LC_CAUSE_ABORTED;
+}
 
 }  // namespace
 
@@ -24,10 +31,20 @@ Work::Work(std::shared_ptr<Gate> gate, const Description& description,
       future_(c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors())) {}
 
 void Work::take_turn(bool blocks) {
+  // The record lies in the profile's memory, which may be freed once the call has returned.
+  const auto record = c10::make_scope_exit([end = std::exchange(recordFunctionEndCallback_, {})] {
+    if (end) end();
+  });
   const auto self = c10::intrusive_ptr<Work>::reclaim_copy(this);
   gate_->add({std::make_shared<c10::intrusive_ptr<Work>>(self), this}, blocks);
   if (blocks) gate_->wait_for(*this);
   if (was_refused_) throw gate_->error_of(status_, error_text_, description_.number);
+}
+
+bool Work::isCompleted() {
+  if (!future_->completed()) return false;
+  gate_->note_seen(position());
+  return true;
 }
 
 bool Work::wait(Milliseconds timeout) {
@@ -39,6 +56,7 @@ bool Work::wait(Milliseconds timeout) {
                                             timeout.count() / 1e3, " s, and goes on"));
     }
   }
+  gate_->note_seen(position());
   return c10d::Work::wait(kNoTimeout);
 }
 
@@ -56,7 +74,9 @@ void Work::issue(const Place& place) noexcept try {
   lc_comm* comm = gate_->comm();
   if (!collective_) return refuse(comm);
   const std::vector<Collective::Call>& calls = collective_->prepare();
-  auto& words = (place_ = place).words();
+  place_ = place;
+  place_.set_kind(description_.title + std::to_string(calls.size()));
+  auto& words = place_.words();
   lc_request* comparison = nullptr;
   succeeded(
       lc_iallreduce(comm, words.data(), words.data(), words.size(), LC_INT64, LC_MAX, &comparison));
@@ -82,6 +102,7 @@ bool Work::await(Clock::duration patience) noexcept {
   const lc_status last =
       lc_wait_for(&requests_.back(), gate_->is_exiting() ? 0 : patience_s, &is_done);
   if (!succeeded(last) || is_done) {
+    is_compared_ = requests_.size() > 1 && succeeded(lc_wait(&requests_.front()));
     succeeded(lc_wait_all(requests_.size(), requests_.data()));
     requests_.clear();
     return true;
@@ -126,6 +147,9 @@ void Work::conclude() {
   if (obstacle_) std::rethrow_exception(obstacle_);
   if (status_ != LC_OK || !requests_.empty()) {
     if (const std::optional<Error> reason = gate_->reason_for_stop()) throw *reason;
+    // A rank with fewer calls is the first to see that, and aborts to end this one's wait.
+    if (is_compared_ && place_.kinds_differ() && was_aborted(gate_->comm()))
+      gate_->require_same_places(place_, description_.origin);
     throw gate_->error_of(status_, error_text_, description_.number);
   }
   if (!collective_) return;

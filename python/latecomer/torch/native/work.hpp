@@ -13,7 +13,7 @@ class Work final : public c10d::Work, public Turn {
  public:
   struct Description {
     c10d::OpType type;
-    const char* title;  // For the profiler.
+    const char* title;  // For the profiler. The ranks compare it too.
     uint64_t number;    // A group's first is 1.
     Milliseconds timeout;
     Origin origin;
@@ -27,6 +27,7 @@ class Work final : public c10d::Work, public Turn {
   // Needs the GIL released. Throws if the library refuses the arguments at once.
   void take_turn(bool blocks);
 
+  bool isCompleted() override;
   bool wait(Milliseconds timeout) override;
   void synchronize() override;
   // Waits if it must: until the end, the tensors may hold anything.
@@ -54,6 +55,7 @@ class Work final : public c10d::Work, public Turn {
   const c10::intrusive_ptr<c10::ivalue::Future> future_;
 
   Place place_;
+  bool is_compared_ = false;  // The place holds the words of all ranks.
   c10::SmallVector<lc_request*, 3> requests_;
   Clock::duration waited_{0};
   std::exception_ptr obstacle_;  // It has kept the collective from the library.

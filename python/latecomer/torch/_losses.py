@@ -1,0 +1,110 @@
+"""Whom the default group has lost, and a store that does not wait for them.
+
+PyTorch's stores wait for good if their server is frozen or cut off, and so does a file that a frozen rank has
+locked. No timeout covers that, and nothing interrupts it. So each request runs on a thread that can be left behind.
+"""
+
+from __future__ import annotations
+
+import math
+import threading
+from collections.abc import Collection
+from ctypes import c_int
+from datetime import timedelta
+from typing import Any
+
+import torch.distributed as dist
+
+from .. import _interruptible
+from .._errors import Error
+from .._lifetime import Handle
+from .._native import CAUSES, Notify, lib
+
+_LEAST_PATIENCE_S = 10  # A group's timeout may be shorter than a busy machine's delays.
+_PATIENCE_AFTER_A_LOSS_S = 1
+_USUAL_SERVER = 0
+
+_losses: dict[int, str] = {}  # By the thread that has asked.
+_world: Handle | None = None  # Of the latest default group that was ours.
+
+
+@Notify
+def _note_failure(cause: int, text: bytes, key: int) -> None:
+    if CAUSES[cause] in ("lost", "aborted"):
+        _losses[key] = text.decode(errors="replace")
+
+
+def set_world(comm: Handle | None) -> None:
+    global _world
+    _world = comm
+
+
+def world() -> Handle | None:
+    """The default group's communicator, if that group is ours."""
+    return _world if dist.is_initialized() and "latecomer" in dist.get_backend() else None
+
+
+def loss_of(comm: Handle) -> str | None:
+    # The library tells at once of a failure that it knows.
+    comm.use_if_there(lib.lc_comm_on_failure, _note_failure, threading.get_ident())
+    comm.use_if_there(lib.lc_comm_on_failure, None, None)
+    return _losses.pop(threading.get_ident(), None)
+
+
+def loss_among(ranks: Collection[int]) -> str | None:
+    """The default group's failure, if this rank can no longer count on one of these."""
+    if not (ranks and (comm := world()) and (text := loss_of(comm))):
+        return None
+    comm.use_if_there(lib.lc_find_survivors, survives := (c_int * comm.size)())
+    return text if any(rank < comm.size and not survives[rank] for rank in ranks) else None
+
+
+def failure_to_start(text: str) -> Error:
+    error = Error(text)
+    error.status = "startup"
+    return error
+
+
+class BoundedStore(dist.Store):
+    """For a group of these `global_ranks`. Raises after the timeout, or soon after a loss that explains its silence."""
+
+    def __init__(self, store: dist.Store, global_ranks: Collection[int], timeout: timedelta = timedelta()) -> None:
+        super().__init__()
+        self._store, self._global_ranks = store, global_ranks
+        self._patience_s = max(timeout.total_seconds(), _LEAST_PATIENCE_S)
+        self._silence: str | None = None
+
+    def add(self, key: str, amount: int) -> int:
+        return int(self._ask(0, self._store.add, key, amount))
+
+    def set(self, key: str, value: bytes) -> None:
+        self._ask(0, self._store.set, key, value)
+
+    def get(self, key: str) -> bytes:
+        return bytes(self._ask(self.wait_s(), self._store.get, key))
+
+    def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
+        self._ask(self.wait_s(timeout), self._store.wait, keys, timeout or self._store.timeout)
+
+    def wait_s(self, timeout: timedelta | None = None) -> float:
+        """How long a key may take to be set."""
+        return (timeout or self._store.timeout).total_seconds() or math.inf
+
+    def _ask(self, wait_s: float, method: Any, *arguments: Any) -> Any:
+        waited_s = 0.0  # Counted in turns, so that a pause of this rank is not the store's.
+
+        def look() -> None:
+            nonlocal waited_s
+            waited_s += _interruptible.TURN_S
+            if waited_s >= _PATIENCE_AFTER_A_LOSS_S and self._global_ranks:
+                self._silence = loss_among({_USUAL_SERVER, *self._global_ranks})
+            if waited_s >= wait_s + self._patience_s:
+                self._silence = f"PyTorch's store has not answered for {waited_s:.0f} s"
+            self._require_answers()
+
+        self._require_answers()
+        return _interruptible.call(lambda: method(*arguments), lambda _: None, look)
+
+    def _require_answers(self) -> None:
+        if self._silence:
+            raise failure_to_start(f"the group cannot be made: {self._silence}")

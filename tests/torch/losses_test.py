@@ -1,0 +1,95 @@
+"""What survivors can do after a loss, though the lost rank may have served PyTorch's store."""
+
+import unittest
+
+from jobs_test import program, setUpModule  # noqa: F401
+from programs import ProgramTest, run_job
+
+# Rank 1 stops rank 0, and kills it in the last of its exit handlers.
+WITH_A_SERVER = """
+            pids = [None] * dist.get_world_size()
+            dist.all_gather_object(pids, os.getpid())
+            store = None if rank else dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+            dist.broadcast_object_list(port := [None if rank else store.port])
+            store = store or dist.TCPStore("127.0.0.1", port[0])
+            dist.destroy_process_group()
+            dist.init_process_group("latecomer", store=store, rank=rank, world_size=len(pids))
+            dist.barrier()
+            if rank == 0:
+                time.sleep(100)
+            sys.last_words = lambda: (print("it has left", flush=True), os.kill(pids[0], signal.SIGKILL))
+            signal.alarm(60)
+            os.kill(pids[0], signal.SIGSTOP)"""
+
+
+class FrozenStore(ProgramTest):
+    def output_of_survivor(self, script):
+        *python, text = program(WITH_A_SERVER + script)
+        return run_job(2, 1, *python, "import atexit, sys; atexit.register(lambda: sys.last_words())" + text).stdout
+
+    def test_a_new_group_fails_and_the_rank_can_exit(self):
+        output = self.output_of_survivor("""
+            try:
+                dist.new_group()
+            except RuntimeError as error:
+                print(error, flush=True)
+                raise""")
+        self.assertRegex(output, "lost rank 0(.|\n)*it has left")
+
+    def test_so_can_one_that_does_not_know_of_the_loss_yet(self):
+        self.assertIn("it has left", self.output_of_survivor(""))
+
+
+class Survivors(ProgramTest):
+    def test_they_may_make_a_group_of_their_own(self):
+        finished = run_job(3, 2, *program("""
+            dist.barrier()
+            rank or os.kill(os.getpid(), signal.SIGKILL)
+            try:
+                dist.barrier()
+            except RuntimeError:
+                time.sleep(0.2 * (rank == 1))
+            dist.all_reduce(total := torch.tensor(rank), group=dist.new_group([1, 2]))
+            print("sum", total.item())"""))
+        self.assertEqual(finished.stdout.count("sum 3"), 2, finished)
+
+    def test_the_exit_of_a_rank_that_was_left_out_is_not_taken_for_its_successors(self):
+        finished = run_job(3, 1, *program(f"""
+            store = dist.FileStore("{self.scratch / 'store'}")
+            dist.destroy_process_group()
+            dist.init_process_group("latecomer", store=store, rank=rank, world_size=3, enable_reconfigure=True)
+            store.set(str(rank), dist._get_reconfigure_handle())
+            for uuid, members in enumerate(([0, 1, 2], [0, 2])):
+                if rank in members:
+                    dist._reconfigure(uuid, [store.get(str(each)).decode() for each in members]).wait()
+                    dist.barrier()
+            if rank == 1:
+                store.get("reconfigured"), latecomer.torch._leaving.announce(), store.set("announced", "1")
+            else:
+                store.set("reconfigured", "1"), store.get("announced"), time.sleep(0.1 * rank)
+                dist.barrier(dist.new_group())"""))
+        self.output_of(finished)
+
+    def test_a_callback_that_never_returns_does_not_hold_up_the_exit(self):
+        *python, text = program("""
+            latecomer.torch._gates._TIME_TO_RETURN_AFTER_A_LOSS_S = 0
+            if rank == 1:
+                dist.recv(torch.ones(1), 0), os.kill(os.getpid(), signal.SIGKILL)
+            dist.barrier(async_op=True).get_future().then(lambda _: threading.Event().wait())
+            dist.send(torch.ones(1), 1)""")
+        finished = run_job(2, 1, *python, "import atexit; atexit.register(print, 'it has left', flush=True)" + text)
+        self.assertIn("it has left", finished.stdout)
+
+    def test_the_handle_of_a_finished_send_does_not_hide_its_ranks_exit(self):
+        self.assertIn("failed", self.output_of(run_job(2, 1, *program("""
+            signal.alarm(60)
+            threading.Thread(target=lambda: time.sleep(100), daemon=True).start()
+            (work := (dist.isend if rank else dist.irecv)(torch.ones(1), 1 - rank)).wait()
+            try:
+                rank or dist.recv(torch.ones(1), 1)
+            except RuntimeError:
+                print("failed")"""))))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,233 @@
+"""Two ranks run this. What a program does around a collective changes neither its result nor anything else."""
+
+import itertools
+import time
+import unittest
+from datetime import timedelta
+from unittest import mock
+
+import latecomer
+import torch
+import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
+from every_rank import RANK, Test
+from torch.distributed import distributed_c10d as c10d
+
+
+def start(group=None):
+    return dist.all_reduce(torch.ones(1), group=group, async_op=True)
+
+
+def in_turn(action):
+    """Rank 1 acts only after rank 0, so no collective that rank 0 starts can end within `action`."""
+    if RANK == 1:
+        dist.recv(torch.ones(1), 0, tag=9)
+    result = action()
+    if RANK == 0:
+        dist.send(torch.ones(1), 1, tag=9)
+    return result
+
+
+class Profiler(Test):
+    def test_no_record_outlives_its_call(self):
+        def transfer():
+            return (dist.isend if RANK else dist.irecv)(torch.ones(1), 1 - RANK)
+
+        def start_both():
+            works = start(), transfer()
+            with torch.profiler.record_function("returned"):
+                return works
+
+        with torch.profiler.profile() as profile:
+            for work in in_turn(start_both):
+                work.wait()
+        ends = {event.name: event.time_range.end for event in reversed(profile.events())}  # The first of each name.
+        self.assertLessEqual(max(ends["latecomer:all_reduce"], ends.get("gloo:recv", 0)), ends["returned"])
+
+
+class Callbacks(Test):
+    def test_that_of_a_future_which_is_known_to_have_ended_runs_within_its_line(self):
+        def poll(condition):
+            while not condition():
+                time.sleep(0.001)
+
+        def add_behind_an_open_collective(future):
+            seen, later = [], start()
+            future.then(lambda _: seen.append(1)).add_done_callback(lambda _: seen.append(2))
+            return seen[:], later
+
+        other = dist.new_group()
+        for learn in (lambda work, future: work.wait(), lambda work, future: future.wait(),
+                      lambda work, future: poll(work.is_completed), lambda work, future: poll(future.done),
+                      lambda work, future: future.then(id).wait(), lambda work, future: dist.barrier(),
+                      lambda work, future: torch.futures.collect_all([future, start(other).get_future()]).wait()):
+            learn(work := start(), future := work.get_future())
+            seen, later = in_turn(lambda future=future: add_behind_an_open_collective(future))
+            later.wait()
+            self.assertEqual(seen, [1, 2])
+
+    def test_its_collectives_keep_their_places_behind_those_of_earlier_callbacks(self):
+        def total(value, group):
+            dist.all_reduce(own := torch.tensor(value), group=group)
+            return own.item()
+
+        for group in None, dist.new_group():
+            (ended := start().get_future()).wait()
+            earlier = in_turn(lambda group=group: start().get_future().then(lambda _: total(1, group)))
+            if RANK == 1:
+                earlier.wait()
+            self.assertEqual((ended.then(lambda _, group=group: total(10, group)).wait(), earlier.wait()), (20, 2))
+
+    def test_none_runs_within_a_later_call_of_the_program(self):
+        other, seen = dist.new_group(), set()
+        for step in range(300):
+            time.sleep(0.002 * (RANK == step % 2))
+            both = torch.futures.collect_all([start(other).get_future(), start().get_future()])
+            mode = both.then(lambda _: torch.is_autocast_enabled("cpu"))
+            with torch.autocast("cpu"):
+                dist.barrier()
+            seen.add(mode.wait())
+        self.assertEqual(seen, {False})
+
+
+class Results(Test):
+    def test_a_product_keeps_denormals_on_threads_that_flush_them(self):
+        for length, count in (1, 1), (100_000, 1), (100_000, 2):
+            own = [torch.full([length], value) for value in (1e-20, 1.0)[:count]]
+            expected = own[0] * own[0]
+            torch.set_flush_denormal(True), torch.set_num_threads(2)
+            dist.group.WORLD.allreduce(own, self.blocking(dist.ReduceOp.PRODUCT))
+            torch.set_flush_denormal(False), torch.set_num_threads(1)
+            self.assert_same(own[0], expected)
+
+    def blocking(self, op):
+        options = dist.AllreduceOptions()
+        options.reduceOp, options.asyncOp = op, False
+        return options
+
+    def test_a_sparse_sum_reaches_the_tensor_of_which_it_was_given_a_view(self):
+        views = [(dtype, view) for dtype in (torch.float32, torch.complex64)
+                 for view in (lambda x: x, lambda x: x.data, torch.detach)]
+        for (dtype, view), is_inference in [*itertools.product(views, (False, True)),
+                                            ((torch.complex128, torch.view_as_real), False)]:
+            with torch.inference_mode(is_inference):
+                unit = torch.tensor(1 + 2j if dtype.is_complex else 1, dtype=dtype)
+                own = (torch.tensor([1, RANK, 0]) * unit).to_sparse()
+                values = own.values()
+                dist.all_reduce(view(own), async_op=True).wait()
+                self.assert_same(own.to_dense(), torch.tensor([2, 1, 0]) * unit)
+                self.assert_same(values, unit.expand(1 + RANK))
+
+    def test_a_copy_into_an_output_does_not_break_the_backward_pass(self):
+        for call in dist.all_reduce, lambda own: dist.recv(own, 0) if RANK else dist.send(own, 1):
+            weight, inputs = torch.ones(2, requires_grad=True), torch.ones(2, 2)
+            loss = weight @ inputs[:, 0]
+            call(inputs[:, 1])
+            loss.backward()
+            self.assert_same(weight.grad, torch.ones(2))
+
+    def test_a_completed_work_has_its_value(self):
+        for _ in range(2000):
+            future = (work := start()).get_future()
+            while not work.is_completed():
+                time.sleep(0)
+            self.assertTrue(future.done())
+
+
+class Kinds(Test):
+    def test_calls_that_only_begin_alike_are_a_mismatch_on_both_ranks(self):
+        def one(dtype=torch.float32):
+            return torch.ones(20_000, dtype=dtype)
+
+        def two():
+            return [one(), one()]
+
+        def coalesced(*dtypes):
+            return lambda group: group.allreduce_coalesced(list(map(one, dtypes))).wait()
+
+        for calls in [(lambda g: dist.all_reduce(one(), group=g), coalesced(torch.float32, torch.float32)),
+                      (lambda g: dist.reduce(one(), 0, group=g), lambda g: dist.reduce_scatter(one(), two(), group=g)),
+                      (lambda g: dist.broadcast(one(), 0, g), lambda g: dist.all_gather(two(), one(), g)),
+                      (dist.barrier, lambda g: dist.all_reduce(one().to_sparse(), group=g)),
+                      (lambda g: dist.gather(one(), two(), 0, g), lambda g: dist.scatter(one(), two(), 1, g)),
+                      (coalesced(torch.int8, torch.int32), coalesced(torch.int32, torch.int8))]:
+            with self.assertRaises(latecomer.Error) as caught:
+                calls[RANK](dist.new_group(pg_options={"point_to_point": False}))
+            self.assertEqual(caught.exception.cause, "mismatch")
+
+
+class MonitoredBarrier(Test):
+    def test_it_leaves_the_programs_messages_alone(self):
+        group, message = dist.new_group(), torch.full([3], RANK)
+        work = None if RANK else dist.irecv(message, 1, group)
+        dist.monitored_barrier(group, timedelta(minutes=1))
+        dist.send(message, 0, group) if RANK else work.wait()
+        self.assertEqual(message.tolist(), [1] * 3)
+
+    def test_it_waits_for_longer_than_gloo_had_to_connect(self):
+        def hasty(*arguments, connect=latecomer.torch._point_to_point._connect):
+            (gloo := connect(*arguments)).set_timeout(timedelta(milliseconds=10))
+            return gloo
+
+        with mock.patch("latecomer.torch._point_to_point._connect", hasty):
+            group = dist.new_group()
+        time.sleep(0.3 * (RANK == 0))
+        self.assertIsNone(dist.monitored_barrier(group))
+
+
+class Module(torch.nn.Module):
+    def __init__(self, call):
+        super().__init__()
+        self.call = call
+
+    def forward(self, x):
+        self.call(y := x * 2, constant := torch.zeros(4))
+        return y + (constant + 0).sum()
+
+
+class Tracers(Test):
+    def test_vmap_waits_for_each_row(self):
+        rows, world = torch.arange(8.0).view(4, 2) + 10 * RANK, dist.group.WORLD
+        for call in (lambda x: functional.all_reduce(x, "sum", world) + 0,
+                     lambda x: functional.broadcast(x.contiguous(), 1, world) + 0,
+                     lambda x: functional.all_gather_single(x, 0, world) + 0,
+                     lambda x: functional.reduce_scatter_single(x, "sum", 0, world) + 0):
+            time.sleep(0.05 * RANK)
+            self.assert_same(torch.vmap(call, 1)(rows), torch.stack([call(row) for row in rows.T]))
+
+    def test_symbolic_trace_keeps_a_collective_or_raises(self):
+        for call in (lambda y, constant: dist.all_reduce(constant), lambda y, constant: dist.barrier(),
+                     lambda y, constant: dist.all_gather_single(constant, y)):
+            self.assertRaisesRegex(latecomer.ArgumentError, "would drop", torch.fx.symbolic_trace, Module(call))
+        kept = torch.fx.symbolic_trace(Module(lambda y, constant: dist.broadcast(y, 1)))
+        self.assertEqual(kept(torch.tensor([RANK])).tolist(), [2])
+
+    def test_a_strict_export_does_not_take_data_for_a_constant(self):
+        def export(call):
+            return torch.export.export(Module(call), (torch.ones(1),), strict=True).module()
+
+        for call in lambda y, _: dist.all_reduce(y.data), lambda y, _: dist.all_reduce(y.data.view(-1)):
+            self.assertRaisesRegex(latecomer.ArgumentError, "x.data", export, call)
+        self.assertEqual(export(lambda y, _: dist.all_reduce(y.detach()))(torch.ones(1)).tolist(), [4])
+
+
+class OtherBackEnds(Test):
+    def test_a_second_world_can_be_made_with_keywords(self):
+        for backend in "gloo", "latecomer":
+            group, _ = c10d._new_process_group_helper(2, 1 - RANK, [], backend, c10d._get_default_store(),
+                                                      group_name=backend, timeout=timedelta(minutes=1))
+            c10d._world.pg_group_ranks[group] = {0: 1, 1: 0}
+            dist.broadcast(own := torch.tensor(RANK), group=group, group_src=0)
+            self.assertEqual(own, 1)
+
+    def test_coalescing_compiles_into_one_graph(self):
+        def total(x):
+            with dist._coalescing_manager():
+                dist.all_reduce(y := x * 2)
+            return y
+
+        self.assertEqual(torch.compile(total, backend="aot_eager", fullgraph=True)(torch.ones(1)).tolist(), [4])
+
+
+if __name__ == "__main__":
+    unittest.main(failfast=True, warnings="ignore")
