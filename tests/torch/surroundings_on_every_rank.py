@@ -126,6 +126,32 @@ class Results(Test):
             loss.backward()
             self.assert_same(weight.grad, torch.ones(2))
 
+    def test_a_call_writes_the_memory_that_its_tensor_had(self):
+        def start_and_replace(call, own):
+            work, own.data = call(own), other
+            return work, [torch.zeros(own.numel()) for _ in range(100)]
+
+        other = torch.zeros(1000)
+        for call, step in itertools.product((lambda own: dist.all_reduce(own, async_op=True),
+                                             lambda own: (dist.isend if RANK else dist.irecv)(own, 1 - RANK)), (1, 2)):
+            own = torch.empty_strided([1000], [step]).fill_(1)
+            work, newer = in_turn(lambda call=call, own=own: start_and_replace(call, own))
+            work.wait()
+            self.assertFalse(any(each.any() for each in (other, *newer)))
+
+    def test_the_input_of_a_reduce_scatter_may_be_written_once_the_call_has_returned(self):
+        own = torch.empty(2)
+        sums = in_turn(lambda: [functional.reduce_scatter_single(own.fill_(step), "sum", 0, dist.group.WORLD)
+                                for step in range(40)])
+        self.assertEqual([each.item() for each in sums], list(range(0, 80, 2)))
+
+    def test_a_receive_has_arrived_once_a_later_one_of_its_rank_and_tag_has(self):
+        rows = torch.full([3, 1], RANK)
+        works = [(dist.isend if RANK else dist.irecv)(row, 1 - RANK) for row in rows]
+        for work in works if RANK else works[-1:]:
+            work.wait()
+        self.assertEqual(rows.tolist(), [[1]] * 3)
+
     def test_a_completed_work_has_its_value(self):
         for _ in range(2000):
             future = (work := start()).get_future()
@@ -165,13 +191,10 @@ class MonitoredBarrier(Test):
         self.assertEqual(message.tolist(), [1] * 3)
 
     def test_it_waits_for_longer_than_gloo_had_to_connect(self):
-        def hasty(*arguments, connect=latecomer.torch._point_to_point._connect):
-            (gloo := connect(*arguments)).set_timeout(timedelta(milliseconds=10))
-            return gloo
-
-        with mock.patch("latecomer.torch._point_to_point._connect", hasty):
+        dist.barrier()
+        with mock.patch("latecomer.torch._point_to_point._TIME_TO_CONNECT", timedelta(seconds=5)):
             group = dist.new_group()
-        time.sleep(0.3 * (RANK == 0))
+        time.sleep(5.5 * (RANK == 0))
         self.assertIsNone(dist.monitored_barrier(group))
 
 

@@ -162,6 +162,7 @@ WorkPointer Backend::all_gather_single_coalesced(Tensors& outputs, Tensors& inpu
 WorkPointer Backend::reduce_scatter(Tensors& outputs, std::vector<Tensors>& inputs,
                                     const c10d::ReduceScatterOptions& options) {
   return issue(OpType::REDUCE_SCATTER, "latecomer:reduce_scatter", options, [&](Collective& call) {
+    if (options.asyncOp) call.copy_inputs();  // Gloo does, and programs count on it.
     call.reduce_scatter(block_each(only(inputs)), only(call.writes(outputs)), options.reduceOp);
     return outputs;
   });
@@ -178,6 +179,7 @@ WorkPointer Backend::reduce_scatter_single_coalesced(Tensors& outputs, Tensors& 
   return issue(
       OpType::_REDUCE_SCATTER_BASE, "latecomer:reduce_scatter", options, [&](Collective& call) {
         require(call.writes(outputs).size() == inputs.size(), "each input needs one output");
+        if (options.asyncOp) call.copy_inputs();
         for (size_t index = 0; index < inputs.size(); ++index)
           call.reduce_scatter(inputs[index], outputs[index], options.reduceOp);
         return outputs;

@@ -222,11 +222,12 @@ Tensor Collective::copy_of(const Tensor& tensor, at::ScalarType type) {
 }
 
 void Collective::copy_afterwards(const Tensor& source, const Tensor& target) {
-  afterwards([source, target] { target.variable_data().copy_(source.reshape(target.sizes())); });
+  afterwards(
+      [source, memory = target.variable_data()] { memory.copy_(source.reshape(memory.sizes())); });
 }
 
 std::byte* Collective::input(const Tensor& tensor, at::ScalarType type, const void* in_place_at) {
-  const bool serves = is_plain(tensor) && type == tensor.scalar_type() &&
+  const bool serves = !copies_inputs_ && is_plain(tensor) && type == tensor.scalar_type() &&
                       overlaps(tensor) <= (tensor.data_ptr() == in_place_at ? 1 : 0);
   return keep(serves ? tensor : copy_of(tensor, type));
 }
@@ -239,8 +240,9 @@ std::byte* Collective::output(const Tensor& tensor, at::ScalarType type) {
   return keep(plain);
 }
 
-std::byte* Collective::keep(Tensor tensor) {
-  return static_cast<std::byte*>(kept_.emplace_back(std::move(tensor)).data_ptr());
+std::byte* Collective::keep(const Tensor& tensor) {
+  kept_.push_back(tensor.storage());
+  return static_cast<std::byte*>(tensor.data_ptr());
 }
 
 }  // namespace lc::pytorch

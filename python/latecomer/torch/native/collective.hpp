@@ -1,7 +1,7 @@
 #pragma once
 
 // The library's calls for one call of a process group, and the copies before and after them. A
-// dense tensor of a type that the library knows is never copied.
+// dense tensor of a type that the library knows is not copied unasked.
 //
 // The result is as if all inputs were read first, and then the outputs written one after the other.
 // So a tensor that overlaps an output goes through a copy, unless the library's call is in place.
@@ -21,6 +21,8 @@ class Collective {
 
   // Must come first, with all that this rank's call may write.
   const Tensors& writes(const Tensors& outputs);
+  // Likewise. The program may then write the inputs as soon as the collective has had its turn.
+  void copy_inputs() { copies_inputs_ = true; }
 
   void allreduce(const Tensor& tensor, const c10d::ReduceOp& op);
   // Each gets the reduction of all of them, on all ranks.
@@ -75,13 +77,14 @@ class Collective {
   // The memory to give to the library.
   std::byte* input(const Tensor& tensor, at::ScalarType type, const void* in_place_at = nullptr);
   std::byte* output(const Tensor& tensor, at::ScalarType type);
-  std::byte* keep(Tensor tensor);
+  std::byte* keep(const Tensor& tensor);
 
   int rank_;
   int size_;
   c10::SmallVector<uintptr_t, 2> firsts_;  // These two hold the outputs' extents, each ascending.
   c10::SmallVector<uintptr_t, 2> ends_;
-  c10::SmallVector<Tensor, 2> kept_;
+  c10::SmallVector<c10::Storage, 2> kept_;  // `x.data = y` would take it from the tensor.
+  bool copies_inputs_ = false;
   std::vector<std::pair<Tensor, Tensor>> copies_;  // Each a source and its target.
   std::string label_;
   std::vector<Call> calls_;

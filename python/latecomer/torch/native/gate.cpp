@@ -79,7 +79,6 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
     throw Error(Error::kArgument, is_exiting_ ? stop_->what() : kDestroyed);
   if (origin && origin->added) origin->added = disturbances_.take_added();
   turn->position_ = ++turns_;
-  turn->blocks_ = caller_waits;
   // On the thread that ends turns, it comes from the callback whose turn it is.
   const bool is_held = !origin || (has_callbacks() && !is_own_thread());
   is_held ? held_.push_back(turn) : issue(turn);
@@ -101,14 +100,17 @@ bool Gate::wait_for(const Turn& turn, Clock::time_point limit) {
 void Gate::wait_briefly_for(const Turn& turn, Clock::duration patience) {
   const Clock::time_point limit = Clock::now() + patience;
   Lock lock(mutex_);
-  const auto next_blocks = [&] { return !issued_.empty() && issued_.front()->blocks_; };
-  const auto may_end_one = [&] { return ender_ == kNobody && next_blocks(); };
+  const auto next_is_for_anyone = [&] {
+    return !issued_.empty() && issued_.front()->ender_ == Turn::kAnyone;
+  };
+  const auto may_end_one = [&] { return ender_ == kNobody && next_is_for_anyone(); };
   news_for_waiters_.wait_until(lock, limit, [&] { return turn.has_ended() || may_end_one(); });
   if (turn.has_ended() || !may_end_one()) return;
   ender_ = std::this_thread::get_id();
   do {
-    end_next(lock, patience);
-  } while (!turn.has_ended() && next_blocks() && (patience = limit - Clock::now()).count() > 0);
+    end_next(lock, patience, true);
+  } while (!turn.has_ended() && next_is_for_anyone() &&
+           (patience = limit - Clock::now()).count() > 0);
   ender_ = kNobody;
   if (has_turns() || is_finishing_) work_for_thread_.notify_one();
 }
@@ -137,7 +139,7 @@ void Gate::issue_first_held() {
   held_.pop_front();
 }
 
-void Gate::end_next(Lock& lock, Clock::duration patience) {
+void Gate::end_next(Lock& lock, Clock::duration patience, bool is_waiter) {
   if (issued_.empty()) {
     if (running_callbacks_ > 0) disturbances_.note_turn_brought_forward();
     issue_first_held();
@@ -146,7 +148,7 @@ void Gate::end_next(Lock& lock, Clock::duration patience) {
   issued_.pop_front();
   in_callback_since_ = turn->origin() ? std::nullopt : std::optional(Clock::now());
   lock.unlock();
-  if (turn->await(patience)) {
+  if (turn->await(patience) && (!is_waiter || turn->keep_for_waiter())) {
     turn->end();
     turn->has_ended_ = true;
     turn.reset();  // Without the mutex, since the end of a tensor may run any code.

@@ -10,8 +10,8 @@
 // may wait for something that the program does later.
 //
 // One thread at a time ends turns. That is the group's own for all that may run a callback, which
-// must not find itself under the modes of some other caller. Blocking calls have no future yet, and
-// are also ended by whoever waits, so they involve no second thread.
+// must not find itself under the modes of some other caller. A collective whose future nobody has
+// asked for is also ended by whoever waits, so a blocking call involves no second thread.
 //
 // Two things disturb the order, perhaps on some ranks only: a callback that waits for a later turn,
 // and one that fails before it has issued all its collectives. The ranks then compare places
@@ -48,8 +48,23 @@ class Turn {
   bool has_ended() const { return has_ended_; }
   uint64_t position() const { return position_; }  // In the order of the text, from 1.
 
+ protected:
+  // Before its future is handed out. If a waiting thread has begun to end it, this waits for that.
+  void keep_for_own_thread() {
+    if (Ender anyone = kAnyone; ender_.compare_exchange_strong(anyone, kOwnThread)) return;
+    const WithoutGil without_gil;
+    while (ender_ == kWaiter && !has_outcome()) std::this_thread::yield();
+  }
+
  private:
   friend class Gate;
+  enum Ender { kAnyone, kOwnThread, kWaiter };
+
+  bool keep_for_waiter() {
+    Ender anyone = kAnyone;
+    return ender_.compare_exchange_strong(anyone, kWaiter);
+  }
+  virtual bool has_outcome() const { return has_ended_; }
 
   virtual Origin* origin() { return nullptr; }  // Null for a callback.
   // Waits for nothing. Once the group has stopped, a collective gets the reason instead.
@@ -61,7 +76,7 @@ class Turn {
 
   std::atomic<bool> has_ended_ = false;
   uint64_t position_ = 0;
-  bool blocks_ = false;
+  std::atomic<Ender> ender_ = kAnyone;
 };
 
 class Gate {
@@ -120,7 +135,7 @@ class Gate {
   bool has_turns() const { return !held_.empty() || !issued_.empty(); }
   void issue(std::shared_ptr<Turn> turn);
   void issue_first_held();
-  void end_next(Lock& lock, Clock::duration patience);
+  void end_next(Lock& lock, Clock::duration patience, bool is_waiter = false);
   void wait_briefly_for(const Turn& turn, Clock::duration patience);
 
   lc_comm* const comm_;

@@ -44,14 +44,18 @@ void unpack(const Tensor& message, const Tensor& tensor) {
 class Transfer final : public c10d::Work {
  public:
   // `target` is undefined for a send.
-  Transfer(WorkPointer work, Tensor message, Tensor target, std::chrono::milliseconds timeout)
+  Transfer(WorkPointer work, Tensor message, Tensor target, std::chrono::milliseconds timeout,
+           std::function<void(int source)> on_arrival = {})
       : c10d::Work(-1, work->retrieveOpType()),
         work_(std::move(work)),
         message_(std::move(message)),
         target_(std::move(target)),
-        timeout_(timeout) {}
+        timeout_(timeout),
+        on_arrival_(std::move(on_arrival)) {}
 
   bool wait(std::chrono::milliseconds timeout) override {
+    const WithoutGil without_gil;
+    const std::lock_guard one_waiter(waiting_);
     if (const WorkPointer work = open_work()) {
       if (!work->wait(timeout == kNoTimeout ? timeout_ : timeout)) return false;
       if (target_.defined()) source_ = work->sourceRank();
@@ -59,6 +63,7 @@ class Transfer final : public c10d::Work {
         const std::lock_guard lock(mutex_);
         work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
       }
+      if (on_arrival_) on_arrival_(source_);
       try {
         if (target_.defined()) unpack(message_, target_);
       } catch (...) {
@@ -79,11 +84,13 @@ class Transfer final : public c10d::Work {
     return work_;
   }
 
+  std::mutex waiting_;
   WorkPointer work_;
   std::atomic<int> source_ = -1;
   const Tensor message_;
   const Tensor target_;
   const std::chrono::milliseconds timeout_;
+  const std::function<void(int)> on_arrival_;
 };
 
 }  // namespace
@@ -119,7 +126,32 @@ WorkPointer PointToPoint::receive(const Tensor& tensor, std::optional<int> from,
   const at::DisableRecordFunctionGuard unrecorded;
   WorkPointer work =
       from ? gloo()->recv(messages, *from, tag) : gloo()->recvAnysource(messages, tag);
-  return c10::make_intrusive<Transfer>(std::move(work), messages[0], tensor, timeout);
+  const uint64_t number = ++receive_count_;
+  work = c10::make_intrusive<Transfer>(std::move(work), messages[0], tensor.variable_data(),
+                                       timeout, [self = weak_from_this(), tag, number](int source) {
+                                         if (const auto own = self.lock())
+                                           own->deliver_before(source, tag, number);
+                                       });
+  const std::lock_guard lock(mutex_);
+  if (from) receives_.push_back({*from, tag, number, c10::weak_intrusive_ptr(work)});
+  return work;
+}
+
+void PointToPoint::deliver_before(int from, int tag, uint64_t number) {
+  std::vector<WorkPointer> arrived;
+  std::unique_lock lock(mutex_);
+  receives_.remove_if([&](const Receive& each) {
+    if (each.from != from || each.tag != tag || each.number > number) return each.work.expired();
+    if (each.number < number) arrived.push_back(each.work.lock());
+    return true;
+  });
+  lock.unlock();
+  for (const WorkPointer& work : arrived) {
+    try {
+      if (work) work->wait();
+    } catch (const std::exception&) {  // That is for its own wait to tell.
+    }
+  }
 }
 
 void PointToPoint::monitor_barrier(int size, std::chrono::milliseconds timeout,

@@ -2,6 +2,7 @@
 
 // send and recv, which the library does not have. They go through a Gloo group of the same ranks.
 
+#include <list>
 #include <mutex>
 #include <torch/csrc/distributed/c10d/Backend.hpp>
 
@@ -11,7 +12,7 @@ namespace lc::pytorch {
 
 using WorkPointer = c10::intrusive_ptr<c10d::Work>;
 
-class PointToPoint {
+class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
  public:
   // Without `gloo`, `obstacle` says why. Gloo does not keep a `store` alive that is Python's.
   PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store)
@@ -29,12 +30,23 @@ class PointToPoint {
   void enter_barrier(int rank, std::chrono::milliseconds timeout);
 
  private:
+  struct Receive {
+    int from;
+    int tag;
+    uint64_t number;
+    c10::weak_intrusive_ptr<c10d::Work> work;
+  };
+
   c10::intrusive_ptr<c10d::Backend> gloo();
+  // Those of one rank and tag arrive in order, and Gloo would have filled their tensors by now.
+  void deliver_before(int from, int tag, uint64_t number);
 
   PythonObject store_;
   std::mutex mutex_;
   c10::intrusive_ptr<c10d::Backend> gloo_;
   std::string obstacle_;
+  std::list<Receive> receives_;  // The open ones from a named rank, oldest first.
+  std::atomic<uint64_t> receive_count_ = 0;
 };
 
 }  // namespace lc::pytorch

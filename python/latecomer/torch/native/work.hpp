@@ -32,11 +32,15 @@ class Work final : public c10d::Work, public Turn {
   void synchronize() override;
   // Waits if it must: until the end, the tensors may hold anything.
   Tensors result() override;
-  c10::intrusive_ptr<c10::ivalue::Future> getFuture() override { return future_; }
+  c10::intrusive_ptr<c10::ivalue::Future> getFuture() override {
+    keep_for_own_thread();
+    return future_;
+  }
   uint64_t getSequencenumber() const override { return description_.number; }
   Milliseconds getTimeout() const override { return description_.timeout; }
 
  private:
+  bool has_outcome() const override { return future_->completed(); }
   Origin* origin() override { return &description_.origin; }
   void issue(const Place& place) noexcept override;
   void turn_away(const Error& reason) noexcept override;
