@@ -3,6 +3,7 @@
 import unittest
 
 from jobs_test import program, setUpModule  # noqa: F401
+from open_bugs import expected_to_fail, promise
 from programs import ProgramTest, run_job
 
 # Rank 1 stops rank 0, and kills it in the last of its exit handlers.
@@ -89,6 +90,22 @@ class Survivors(ProgramTest):
                 rank or dist.recv(torch.ones(1), 1)
             except RuntimeError:
                 print("failed")"""))))
+
+
+class OpenLosses(ProgramTest):
+    @expected_to_fail
+    def test_a_second_death_ends_the_wait_for_a_group_of_survivors(self):
+        finished = run_job(3, 1, *program(f"""
+            dist.destroy_process_group()
+            dist.init_process_group("latecomer", "file://{self.scratch / 'store'}", rank=rank, world_size=3)
+            try:
+                dist.barrier(), rank and dist.barrier()
+            except RuntimeError:
+                pass
+            rank == 2 or os.kill(os.getpid(), signal.SIGKILL)
+            dist.new_group([1, 2], datetime.timedelta(seconds=3))"""))
+        self.assertIn("in new_group", finished.stderr)
+        promise("ranks came" not in finished.stderr, "only the timeout ended the wait")
 
 
 if __name__ == "__main__":

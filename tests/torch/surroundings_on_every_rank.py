@@ -140,9 +140,13 @@ class Results(Test):
             self.assertFalse(any(each.any() for each in (other, *newer)))
 
     def test_the_input_of_a_reduce_scatter_may_be_written_once_the_call_has_returned(self):
+        def scatter(step):
+            if step == 30:
+                start().get_future().then(id)
+            return functional.reduce_scatter_single(own.fill_(step), "sum", 0, dist.group.WORLD)
+
         own = torch.empty(2)
-        sums = in_turn(lambda: [functional.reduce_scatter_single(own.fill_(step), "sum", 0, dist.group.WORLD)
-                                for step in range(40)])
+        sums = in_turn(lambda: list(map(scatter, range(40))))
         self.assertEqual([each.item() for each in sums], list(range(0, 80, 2)))
 
     def test_a_receive_has_arrived_once_a_later_one_of_its_rank_and_tag_has(self):

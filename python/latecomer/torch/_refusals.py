@@ -21,7 +21,7 @@ from torch._C._dynamo import eval_frame
 from torch._subclasses import FakeTensor
 from torch.distributed import distributed_c10d as c10d
 
-from ._backend import calls_of_thread, guard
+from ._backend import calls_of_thread, guard, set_functional
 from ._places import (
     COMPILER,
     is_called_from,
@@ -157,12 +157,22 @@ class _OperatorCall:
             return our_backend_of(self._find_group(arguments, keywords))
 
 
+class _FunctionalScatter(_OperatorCall):
+    def __call__(self, /, *arguments: Any, **keywords: Any) -> Any:
+        try:
+            set_functional(True)
+            return super().__call__(*arguments, **keywords)
+        finally:
+            set_functional(False)
+
+
 def _guard_operator(operator: Any, index: int) -> None:
     def find_group(arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
         return arguments[index] if index < len(arguments) else keywords[operator._schema.arguments[index].name]
 
+    is_scatter = "functional" in operator.namespace and operator._opname.startswith("reduce_scatter")
     for each in operator, operator.overloadpacket:
-        each._op = _OperatorCall(each._op, find_group)
+        each._op = (_FunctionalScatter if is_scatter else _OperatorCall)(each._op, find_group)
     torch.jit._builtins._register_builtin(operator.overloadpacket._op, operator.name())
 
 
@@ -180,7 +190,8 @@ def guard_collectives() -> None:
     for owner in dist.ProcessGroup, torch._C._distributed_c10d.Backend:
         for name, method in _collectives_of(owner).items():
             setattr(owner, name, _guarded(method.__func__, lambda arguments, _: arguments[0], is_method=True))
-    _never_compile_alone(_OperatorCall.__call__, callees=eval_frame._FrameAction.SKIP)
+    for kind in _OperatorCall, _FunctionalScatter:
+        _never_compile_alone(kind.__call__, callees=eval_frame._FrameAction.SKIP)
     for operator, index in operators_with_a_group():
         if is_ordered(operator):
             _guard_operator(operator, index)

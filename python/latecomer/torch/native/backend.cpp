@@ -182,6 +182,7 @@ WorkPointer Backend::reduce_scatter_single_coalesced(Tensors& outputs, Tensors& 
         if (options.asyncOp) call.copy_inputs();
         for (size_t index = 0; index < inputs.size(); ++index)
           call.reduce_scatter(inputs[index], outputs[index], options.reduceOp);
+        if (is_functional) call.read_inputs();
         return outputs;
       });
 }

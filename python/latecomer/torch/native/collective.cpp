@@ -142,11 +142,15 @@ void Collective::exchange(const Blocks& sends, const Blocks& receives) {
   calls_.emplace_back(std::move(call));
 }
 
+void Collective::read_inputs() {
+  if (copies_.empty()) return;
+  const Unobserved unobserved;
+  for (const auto& [source, target] : copies_) target.copy_(source);
+  has_read_inputs_ = true;
+}
+
 const std::vector<Collective::Call>& Collective::prepare() {
-  if (!copies_.empty()) {
-    const Unobserved unobserved;
-    for (const auto& [source, target] : copies_) target.copy_(source);
-  }
+  if (!has_read_inputs_) read_inputs();
   if (!label_.empty()) calls_.insert(calls_.begin(), comparison_of_labels());
   return calls_;
 }

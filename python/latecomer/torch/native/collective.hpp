@@ -21,7 +21,7 @@ class Collective {
 
   // Must come first, with all that this rank's call may write.
   const Tensors& writes(const Tensors& outputs);
-  // Likewise. The program may then write the inputs as soon as the collective has had its turn.
+  // Likewise. The program may then write the inputs after `read_inputs`.
   void copy_inputs() { copies_inputs_ = true; }
 
   void allreduce(const Tensor& tensor, const c10d::ReduceOp& op);
@@ -45,7 +45,9 @@ class Collective {
   }
   void afterwards(std::function<void()> step) { steps_.push_back(std::move(step)); }
 
-  // In its turn, since a callback may write the inputs until then. Makes the first copies.
+  // Makes the first copies.
+  void read_inputs();
+  // In its turn, since a callback may write the inputs until then. Reads those that are unread.
   const std::vector<Call>& prepare();
   // Once all the calls have succeeded.
   void put_outputs_in_place();
@@ -85,6 +87,7 @@ class Collective {
   c10::SmallVector<uintptr_t, 2> ends_;
   c10::SmallVector<c10::Storage, 2> kept_;  // `x.data = y` would take it from the tensor.
   bool copies_inputs_ = false;
+  bool has_read_inputs_ = false;
   std::vector<std::pair<Tensor, Tensor>> copies_;  // Each a source and its target.
   std::string label_;
   std::vector<Call> calls_;

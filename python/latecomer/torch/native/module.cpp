@@ -101,6 +101,7 @@ PYBIND11_MODULE(_backend, module) {
   module.def("guard", guard);
   module.def("calls_of_thread", [] { return calls_of_thread; });
   module.def("accepted_calls_of_thread", [] { return accepted_calls_of_thread; });
+  module.def("set_functional", [](bool is) { is_functional = is; });
   module.def("set_in_callback", [](bool is_in) { is_in_callback = is_in; });
   module.def("create", [](int rank, int size, const py::object& group, py::object reconfigurer) {
     return BackendPointer(c10::make_intrusive<Backend>(rank, size, group, std::move(reconfigurer)));
