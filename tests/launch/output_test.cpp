@@ -55,6 +55,31 @@ TEST_F(Output, OfARestartedRankBeginsOnALineOfItsOwn) {
   EXPECT_THAT(job.err(), HasSubstr("[0] 56\n[0] 78\n"));
 }
 
+// Rank 1 writes while rank 0's line is unfinished, and the launcher has read most or all of that.
+TEST_F(Output, KeepsALineOfFourMebibytesWhole) {
+  Command job = start(kRun + R"(-n 2 --label none sh -c 'case $RANK in
+      0) printf %04194304d 0; touch half; until grep -q 1 out; do sleep 0.02; done; echo;;
+      1) until [ -e half ]; do sleep 0.02; done; echo 1;; esac' >out; cat out)");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_TRUE(job.out() == "1\n" + std::string(4 * kMiB, '0') + "\n");
+}
+
+TEST_F(Output, KeepsRowsWholeWhoseWritesEndBetweenReturnAndLineFeed) {
+  Command job = start(kRun + R"(-n 2 --label all sh -c 'case $RANK in
+      0) printf "a\r"; until grep -q b out; do sleep 0.02; done; printf "\nc\r"
+         until grep -q c out; do sleep 0.02; done; echo;;
+      1) until grep -q a out; do sleep 0.02; done; printf "b\r\n";; esac' >out; cat out)");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "[0] a\r\n[1] b\r\n[0] c\r\n");
+}
+
+TEST_F(Output, JoinsNoLinesOfTwoStreamsInOneFile) {
+  Command job = start(kRun + R"(-n 2 --label none sh -c 'case $RANK in
+      0) printf 12;; 1) until [ -s out ]; do sleep 0.02; done; echo 34 >&2;; esac' >out 2>&1; cat out)");
+  EXPECT_EQ(job.wait(), 0);
+  EXPECT_EQ(job.out(), "12\n34\n");
+}
+
 TEST_F(Output, OfARestartedRankComesFromTheSameInputFile) {
   Command job = start("seq 3 >in && { read first; " + kRun +
                       "-n 1 --max-restarts 1 sh -c 'cat; [ $LATECOMER_RESTART_COUNT = 1 ]'; } <in");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include <system_error>
 
@@ -11,8 +12,9 @@
 namespace lc::launch {
 namespace {
 
-// A pipe's capacity. A longer line is passed on in parts.
-constexpr size_t kChunkBytes = 64 * kKiB;
+constexpr size_t kChunkBytes = 64 * kKiB;  // A pipe's capacity.
+// A longer line is passed on in parts. It leaves room for a label from an earlier relay.
+constexpr size_t kLongestLineBytes = 4 * kMiB + kKiB;
 constexpr const char* kLineEnds = "\n\r";
 
 bool write_all(int fd, std::string_view text) {
@@ -38,6 +40,10 @@ Fd OutputRelay::open(int stream, std::string label) {
 }
 
 void OutputRelay::start() {
+  struct stat output {};
+  struct stat errors {};
+  is_one_file_ = ::fstat(STDOUT_FILENO, &output) == 0 && ::fstat(STDERR_FILENO, &errors) == 0 &&
+                 output.st_dev == errors.st_dev && output.st_ino == errors.st_ino;
   thread_ = std::async(std::launch::async, [this] { run(); });
 }
 
@@ -82,7 +88,7 @@ bool OutputRelay::read_more(Source& source) {
   const uint64_t bytes = ends.empty() ? chunk.size() : *ends.begin() - source.read_bytes;
   const ssize_t count = ::read(source.pipe.get(), chunk.data(), std::min(bytes, chunk.size()));
   if (count <= 0) return false;
-  const bool is_mid_line = !source.held.empty() || mid_line_[source.stream] == &source;
+  const bool is_mid_line = !source.held.empty() || mid_line(source.stream) == &source;
   if (begins_a_line && is_mid_line) source.held += '\n';
   source.held.append(chunk.data(), count);
   source.read_bytes += count;
@@ -90,24 +96,30 @@ bool OutputRelay::read_more(Source& source) {
 }
 
 void OutputRelay::relay(Source& source) {
+  const size_t old_bytes = source.held.size();
   if (!read_more(source)) source.pipe = Fd();
-  const size_t whole_lines_bytes = source.held.find_last_of(kLineEnds) + 1;
-  const bool hold_rest = source.pipe && source.held.size() - whole_lines_bytes < kChunkBytes;
-  emit(source, hold_rest ? whole_lines_bytes : source.held.size());
+  const size_t end = std::string_view(source.held).substr(old_bytes).find_last_of(kLineEnds);
+  if (end != std::string_view::npos) {
+    emit(source, old_bytes + end + 1);
+  } else if (!source.pipe || source.held.size() > kLongestLineBytes) {
+    emit(source, source.held.size());
+  }
 }
 
 void OutputRelay::emit(Source& source, size_t bytes) {
-  const Source*& mid_line = mid_line_[source.stream];
+  Source*& writer = mid_line(source.stream);
   std::string text;
   for (std::string_view rest(source.held.data(), bytes); !rest.empty();) {
     const size_t end = rest.find_first_of(kLineEnds);
     const std::string_view line = rest.substr(0, end == std::string_view::npos ? end : end + 1);
-    const bool completes_crlf = line == "\n" && text.ends_with('\r');
-    if (mid_line != nullptr && mid_line != &source) text += '\n';
-    if (mid_line != &source && !completes_crlf) text += source.label;
-    text += line;
-    mid_line = end == std::string_view::npos ? &source : nullptr;
     rest.remove_prefix(line.size());
+    const bool is_after_return = std::exchange(source.is_after_return, line.ends_with('\r'));
+    const bool completes_crlf = is_after_return && line == "\n";
+    if (completes_crlf && writer != &source) continue;
+    if (writer != nullptr && writer != &source) text += '\n';
+    if (writer != &source || (is_after_return && !completes_crlf)) text += source.label;
+    text += line;
+    writer = line.ends_with('\n') ? nullptr : &source;
   }
   source.held.erase(0, bytes);
   if (write_all(source.stream, text)) return;

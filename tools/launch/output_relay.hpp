@@ -11,8 +11,10 @@
 namespace lc::launch {
 
 // Copies what ranks write to our standard output and error, whole lines at a time, so that lines
-// never mix. A carriage return ends a line too, for progress bars. It has a thread of its own: a
-// reader that stalls must stall the ranks' writes, but not the launcher's other duties.
+// never mix. What ends in a carriage return is passed on too, for progress bars. If another's text
+// comes next, a line feed is put between them, and stands for the one that may follow. It has a
+// thread of its own: a reader that stalls must stall the ranks' writes, but not the launcher's
+// other duties.
 class OutputRelay {
  public:
   // Waits, however long it takes, until all that has been written has been passed on.
@@ -36,7 +38,8 @@ class OutputRelay {
     int their_end;
     int stream;
     std::string label;
-    std::string held;  // The start of a line.
+    std::string held;              // The start of a line.
+    bool is_after_return = false;  // The last that was passed on.
     uint64_t read_bytes = 0;
     std::set<uint64_t> line_ends_at;  // In bytes from the pipe's start.
   };
@@ -45,11 +48,13 @@ class OutputRelay {
   bool read_more(Source& source);
   void relay(Source& source);
   void emit(Source& source, size_t bytes);
+  Source*& mid_line(int stream) { return mid_line_[is_one_file_ ? STDOUT_FILENO : stream]; }
   void note_failure(int stream);
 
   std::vector<Source> sources_;
-  std::array<const Source*, 3> mid_line_{};  // By stream: whose unfinished line it ends with.
-  std::mutex mutex_;                         // For reading a pipe, and for the positions in it.
+  std::array<Source*, 3> mid_line_{};  // By stream: whose unfinished line it ends with.
+  bool is_one_file_ = false;           // Both streams lead to it.
+  std::mutex mutex_;                   // For reading a pipe, and for the positions in it.
   bool failed_ = false;
   Ends stop_ = open_pipe();
   std::future<void> thread_;  // Last, because its destructor waits for the thread.
