@@ -11,18 +11,15 @@ constexpr std::string_view kMark = "\x01latecomer\x01";
 constexpr char kEscape = 0x1d;
 constexpr char kEscapedBit = 0x40;
 
-std::string to_line(const Message& message) {
-  std::string line(kMark);
-  for (const std::byte byte : to_bytes(message)) {
-    const auto letter = static_cast<char>(byte);
-    const bool is_special = letter == '\n' || letter == '\0' || letter == kEscape;
-    if (is_special) line += kEscape;
-    line += is_special ? static_cast<char>(letter ^ kEscapedBit) : letter;
-  }
-  return line + '\n';
-}
+struct Numbered {
+  Message message;
+  uint64_t number = 0;
+  uint64_t received = 0;
 
-std::optional<Message> from_line(std::string_view line) {
+  auto fields() { return std::tie(message, number, received); }
+};
+
+std::optional<Numbered> from_line(std::string_view line) {
   Bytes bytes;
   bytes.reserve(line.size());
   char before = 0;
@@ -31,10 +28,24 @@ std::optional<Message> from_line(std::string_view line) {
       bytes.push_back(std::byte(before == kEscape ? letter ^ kEscapedBit : letter));
     before = letter;
   }
-  return from_bytes<Message>(bytes);
+  if (auto numbered = from_bytes<Numbered>(bytes)) return numbered;
+  const auto message = from_bytes<Message>(bytes);
+  return message ? std::optional(Numbered{*message}) : std::nullopt;
 }
 
 }  // namespace
+
+std::string to_line(const Message& message, uint64_t number, uint64_t received) {
+  std::string line(kMark);
+  for (const std::byte byte :
+       number == 0 ? to_bytes(message) : to_bytes(Numbered{message, number, received})) {
+    const auto letter = static_cast<char>(byte);
+    const bool is_special = letter == '\n' || letter == '\0' || letter == kEscape;
+    if (is_special) line += kEscape;
+    line += is_special ? static_cast<char>(letter ^ kEscapedBit) : letter;
+  }
+  return line + '\n';
+}
 
 Fd without_blocking(Fd fd) {
   ::fcntl(fd.get(), F_SETFL, ::fcntl(fd.get(), F_GETFL) | O_NONBLOCK);
@@ -74,7 +85,35 @@ std::optional<Taken> Sink::poll_taken() {
   return Taken{stream_, outlet_.has_reader()};
 }
 
-void Channel::send(const Message& message) { out_.write(to_line(message)); }
+void Channel::connect(Fd in, Fd out, bool speaks_first) {
+  disconnect();
+  in_ = without_blocking(std::move(in));
+  out_ = Outlet(std::move(out));
+  if (speaks_first) begin_to_speak();
+}
+
+void Channel::disconnect() {
+  in_ = Fd();
+  out_ = Outlet();
+  speaks_ = false;
+  unread_.clear();
+}
+
+void Channel::begin_to_speak() {
+  if (std::exchange(speaks_, true)) return;
+  for (const std::string& line : unconfirmed_) out_.write(line);
+}
+
+void Channel::send(const Message& message) {
+  unconfirmed_.push_back(to_line(message, ++sent_, received_));
+  if (speaks_) out_.write(unconfirmed_.back());
+}
+
+bool Channel::is_news(uint64_t number, uint64_t received) {
+  while (sent_ - unconfirmed_.size() < std::min(received, sent_)) unconfirmed_.pop_front();
+  begin_to_speak();
+  return number == 0 || number > std::exchange(received_, std::max(received_, number));
+}
 
 std::optional<Message> Channel::receive() {
   while (in_) {
@@ -91,8 +130,11 @@ std::optional<Message> Channel::receive() {
     const size_t mark = line.find(kMark);
     if (mark != 0) noise_ += line.substr(0, mark) + '\n';
     if (mark == std::string::npos) continue;
-    if (auto message = from_line(std::string_view(line).substr(mark + kMark.size())))
-      return message;
+    if (auto numbered = from_line(std::string_view(line).substr(mark + kMark.size()))) {
+      if (is_news(numbered->number, numbered->received)) return std::move(numbered->message);
+      continue;
+    }
+    if ((line + '\n').ends_with(to_line(Goodbye{}))) return Goodbye{};  // After half a line.
     // To go on would be to lose output in silence.
     noise_ +=
         "a message was damaged: the remote shell must pass bytes on unchanged, with no "

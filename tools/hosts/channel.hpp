@@ -3,6 +3,11 @@
 // Messages over a remote shell's standard input and output. Each is one line, since srun passes on
 // only whole lines, and begins with a mark, since a login script may print lines too. Nothing here
 // blocks, and every call reads or writes until it would.
+//
+// A channel outlasts its connections. Lines are numbered, say how many their writer has received,
+// and are kept until they have been. So a new connection can repeat those, and none comes twice.
+
+#include <deque>
 
 #include "base/fd.hpp"
 #include "hosts/messages.hpp"
@@ -50,13 +55,19 @@ class Sink {
   bool owes_answer_ = false;
 };
 
+// Without a number, it is taken wherever it comes. A Hello has none, in any version.
+std::string to_line(const Message& message, uint64_t number = 0, uint64_t received = 0);
+
 class Channel {
  public:
-  Channel(Fd in, Fd out) : in_(without_blocking(std::move(in))), out_(std::move(out)) {}
+  // In place of any earlier connection. Unless we `speak_first`, nothing is sent until a message
+  // comes.
+  void connect(Fd in, Fd out, bool speaks_first);
+  void disconnect();
 
   int in_fd() const { return in_.get(); }
   Outlet& out() { return out_; }
-  // Changes only in `receive`, after every message has been returned.
+  // The connection's end is noticed only in `receive`, after every message has been returned.
   bool is_open() const { return static_cast<bool>(in_); }
 
   void send(const Message& message);
@@ -65,10 +76,17 @@ class Channel {
   std::string take_noise() { return std::exchange(noise_, {}); }
 
  private:
+  void begin_to_speak();
+  bool is_news(uint64_t number, uint64_t received);
+
   Fd in_;
   Outlet out_;
+  bool speaks_ = false;
   std::string unread_;
   std::string noise_;
+  std::deque<std::string> unconfirmed_;  // The last of the lines that were sent.
+  uint64_t sent_ = 0;
+  uint64_t received_ = 0;
 };
 
 }  // namespace lc::hosts

@@ -1,34 +1,28 @@
 #include "hosts/daemon.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <poll.h>
-#include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <sstream>
-#include <thread>
 
 #include "base/clock.hpp"
-#include "base/codec.hpp"
 #include "base/environment.hpp"
 #include "bootstrap/change_watcher.hpp"
-#include "bootstrap/identity.hpp"
 #include "bootstrap/interface.hpp"
 #include "hosts/channel.hpp"
+#include "hosts/hearsay.hpp"
+#include "hosts/launcher_process.hpp"
+#include "hosts/redial.hpp"
 #include "hosts/site.hpp"
-#include "launch/child_process.hpp"
-#include "launch/launcher.hpp"
 #include "launch/signals.hpp"
 #include "net/socket.hpp"
 
 namespace lc::hosts {
 namespace {
 
-using namespace std::chrono_literals;
-using launch::Ends;
+using launch::Route;
+
+constexpr int kMostHearsay = 256;  // For each pulse, since anyone can send us datagrams.
 
 // The address that the user's name for this host stands for, or else the one that ssh has called.
 // Many systems map their own name to loopback, and ssh's aliases are unknown here.
@@ -47,50 +41,30 @@ uint32_t address_in_use(const std::string& host, std::span<const bootstrap::Inte
   return bootstrap::is_loopback(ip) ? 0 : ip;
 }
 
-// A port that a launcher can listen on, and that the kernel gives to nobody who does not name it.
-// It stays after a shutdown only if it was itself taken by number.
-Fd reserve_port(net::PortRange range) {
+// A port stays after a shutdown only if it was taken by number.
+Fd listen_by_number(net::PortRange range) {
   const uint16_t port = net::local_endpoint(net::listen_tcp(INADDR_ANY, range).get()).port;
-  Fd socket = net::listen_tcp(INADDR_ANY, {port, port});
-  ::shutdown(socket.get(), SHUT_RD);
-  return socket;
-}
-
-// It is never unmapped.
-std::atomic<net::Endpoint>& endpoint_shared_with_children() {
-  void* page = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (page == MAP_FAILED) throw_errno(LC_ERR_RESOURCE, "map memory");
-  return *new (page) std::atomic<net::Endpoint>;
-}
-
-// A launcher that was killed leaves its guardian to us, which ends the ranks and then itself.
-void await_orphans() {
-  const Time deadline = monotonic_now() + 2s;
-  for (pid_t pid = 0; (pid = ::waitpid(-1, nullptr, WNOHANG)) >= 0 && monotonic_now() < deadline;) {
-    if (pid == 0) std::this_thread::sleep_for(2ms);
-  }
+  return net::listen_tcp(INADDR_ANY, {port, port});
 }
 
 class Daemon {
  public:
-  Daemon() {
-    ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-    for (const int fd : {head_.in_fd(), head_.out().fd(), signals_.fd()}) watcher_.watch(fd);
-  }
-  ~Daemon() {
-    signal_launcher(SIGKILL);
-    await_orphans();
+  explicit Daemon(uint64_t name) : name_(name), redials_(listen_for_redials(name)) {
+    for (const int fd : {signals_.fd(), redials_.get()}) watcher_.watch(fd);
+    connect(Fd(STDIN_FILENO), Fd(STDOUT_FILENO));
   }
 
   void run() {
-    head_.send(Hello{LATECOMER_VERSION});
-    for (Time pulse_at{0}; service();) {
-      if (monotonic_now() >= pulse_at) {
-        if (head_.out().flush()) head_.send(Pulse{is_stopped_});
-        pulse_at = monotonic_now() + kPulsePeriod;
+    head_.out().write(to_line(Hello{LATECOMER_VERSION}));
+    for (Time pulse_at{0}; !is_over_; watcher_.take_changed()) {
+      const Time now = monotonic_now();
+      listen_to_head(now);
+      service();
+      if (now >= pulse_at) {
+        pulse(now);
+        pulse_at = now + kPulsePeriod;
       }
-      bootstrap::await_events({watcher_.fd()}, POLLIN, pulse_at);
-      watcher_.take_changed();
+      if (!is_over_) bootstrap::await_events({watcher_.fd()}, POLLIN, pulse_at);
     }
   }
 
@@ -100,24 +74,59 @@ class Daemon {
     bool awaits_answer = false;
   };
 
-  // False once it is time to end.
-  bool service() {
-    while (const std::optional<Message> message = head_.receive())
+  void connect(Fd in, Fd out) {
+    for (const int fd : {in.get(), out.get()}) watcher_.watch(fd);
+    head_.connect(std::move(in), std::move(out), /*speaks_first=*/true);
+    gives_up_at_ = kNever;
+  }
+
+  void listen_to_head(Time now) {
+    while (Fd socket = accept_redial(redials_.get())) {
+      Fd copy(::dup(socket.get()));
+      connect(std::move(socket), std::move(copy));
+      head_.send(Pulse{launcher_.is_stopped()});
+    }
+    while (const std::optional<Message> message = head_.receive()) {
+      heard_at_ = now;
       std::visit([this](const auto& each) { handle(each); }, *message);
+    }
+    if (head_.is_open() && head_.out().has_reader()) return;
+    head_.disconnect();
+    gives_up_at_ = std::min(gives_up_at_, now + time_to_redial(now - heard_at_));
+    if (now < gives_up_at_ && address_.port != 0) return;
+    if (std::exchange(redials_, Fd()) && !is_ending_) pass_on(SIGTERM, Route::kHead);
+    is_over_ |= !launcher_.runs();
+    for (Output& output : outputs_) {  // Ranks must not wait for a reader while they save.
+      while (!read_some(output.pipe.get()).value_or("").empty()) continue;
+    }
+  }
+
+  void service() {
     while (const auto signal = signals_.take()) {
+      if (signal->number == SIGCHLD) continue;
+      pass_on(signal->number, Route::kDaemon);
       if (!launch::ends_the_job(signal->number)) continue;
       head_.send(Signal{signal->number});
-      if (launcher_ == 0 && !status_) return false;
-      signal_launcher(signal->number);
+      is_over_ |= !launcher_.runs() && !status_;
     }
-    reap();
+    if (const std::optional<int> status = launcher_.reap()) status_ = status;
     pass_reports_on();
     if (const std::optional<Taken> taken = input_.poll_taken()) head_.send(*taken);
     bool all_sent = pass_output_on(STDOUT_FILENO);
     all_sent &= pass_output_on(STDERR_FILENO);
     if (status_ && all_sent) head_.send(Ended{*std::exchange(status_, std::nullopt)});
     head_.out().flush();
-    return head_.is_open() && head_.out().has_reader();
+  }
+
+  void pulse(Time now) {
+    if (head_.is_open() && head_.out().flush()) head_.send(Pulse{launcher_.is_stopped()});
+    if (now - heard_at_ >= kUnheardAfter) hearsay_.tell_peers(name_);
+    if (!has_launched_ || launcher_.runs()) return;
+    for (int count = 0; count < kMostHearsay; ++count) {
+      const std::optional<HeardOf> news = hearsay_.take(address_);
+      if (!news) break;
+      head_.send(*news);
+    }
   }
 
   void handle(const Site& site) {
@@ -127,64 +136,37 @@ class Daemon {
     const uint32_t ip = bootstrap::choose_ip(settings.interface, interfaces,
                                              {.proven_ip = address_in_use(site.host, interfaces),
                                               .default_ip = bootstrap::default_route_ip()});
-    port_ = reserve_port(net::parse_port_range(settings.ports));
-    head_.send(Ready{{ip, net::local_endpoint(port_.get()).port}});
+    port_ = listen_by_number(net::parse_port_range(settings.ports));
+    guard_ = bootstrap::KeptPort(Fd(::dup(port_.get())));
+    guard_.stop_listening();
+    address_ = {ip, net::local_endpoint(port_.get()).port};
+    head_.send(Ready{address_});
   }
 
   void handle(const Start& start) {
-    std::array<Ends, 3> streams = {launch::open_pipe(), launch::open_pipe(), launch::open_pipe()};
-    std::swap(streams[STDIN_FILENO].ours, streams[STDIN_FILENO].theirs);
-    Ends reports = launch::open_socket_pair(SOCK_SEQPACKET);
-    const pid_t parent = ::getpid();
-    const pid_t child = ::fork();
-    if (child < 0) throw_errno(LC_ERR_RESOURCE, "start a process");
-    if (child == 0) {
-      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-      if (::getppid() != parent) ::_exit(EXIT_FAILURE);
-      for (int stream = 0; stream < 3; ++stream) ::dup2(streams[stream].theirs.get(), stream);
-      // Descriptors of ours would keep the launcher's input, or our channel, from ending.
-      constexpr int kReportsFd = STDERR_FILENO + 1;
-      ::dup2(reports.theirs.get(), kReportsFd);
-      ::fcntl(kReportsFd, F_SETFD, FD_CLOEXEC);
-      ::closefrom(kReportsFd + 1);
-      ::_exit(become_launcher(start.options, kReportsFd));
-    }
-    launcher_ = child;
-    has_formed_ = false;
-    input_ = Sink(STDIN_FILENO, std::move(streams[STDIN_FILENO].ours));
+    const launch::Options& options = start.options;
+    // A spare that is not needed for this place may yet become node 0.
+    const bool may_be_recalled = options.replacement || options.stands_in;
+    if (options.launcher == 0 || !may_be_recalled) guard_ = {};
+    if (options.launcher != 0 && !may_be_recalled) port_ = Fd();
+    hearsay_.stop_listening();
+    has_launched_ = true;
+    std::array<Fd, 3> streams = launcher_.start(options);
+    for (const Fd& stream : streams) watcher_.watch(stream.get());
+    watcher_.watch(launcher_.reports_fd());
+    input_ = Sink(STDIN_FILENO, std::move(streams[STDIN_FILENO]));
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
-      outputs_[stream].pipe = without_blocking(std::move(streams[stream].ours));
-    reports_ = without_blocking(std::move(reports.ours));
-    for (const int fd : {input_.fd(), outputs_[STDOUT_FILENO].pipe.get(),
-                         outputs_[STDERR_FILENO].pipe.get(), reports_.get()}) {
-      watcher_.watch(fd);
-    }
-    if (!start.options.replacement && start.options.launcher != 0) port_ = Fd();
+      outputs_[stream].pipe = without_blocking(std::move(streams[stream]));
   }
 
-  int become_launcher(launch::Options options, int reports) const {
-    sigset_t none;
-    sigemptyset(&none);
-    ::sigprocmask(SIG_SETMASK, &none, nullptr);
-    options.rendezvous = net::to_string(rendezvous_.load());
-    const auto tell = [reports](const launch::Report& report) {
-      net::send_some(reports, to_bytes(report));
-    };
-    try {
-      return launch::run_job(options, read_settings(),
-                             {tell, [this] { return rendezvous_.load(); }});
-    } catch (const std::exception& error) {
-      fmt::print(stderr, "latecomer: on {}: {}\n", bootstrap::host_name(), error.what());
-      const auto* exec_error = dynamic_cast<const launch::ExecError*>(&error);
-      return exec_error != nullptr ? exec_error->exit_code() : EXIT_FAILURE;
-    }
-  }
-
-  void handle(const Rendezvous& rendezvous) { rendezvous_ = rendezvous.address; }
-  void handle(Signal signal) const { signal_launcher(signal.number); }
+  void handle(const Rendezvous& rendezvous) { launcher_.move_rendezvous(rendezvous.address); }
+  void handle(const Peers& peers) { hearsay_.handle(peers); }
+  void handle(const NodeLost&) { launcher_.tell_of_a_lost_node(); }
+  void handle(const Goodbye&) { is_over_ = true; }
+  void handle(const Signal& signal) { pass_on(signal.number, Route::kHead); }
   void handle(const Recall&) {
     pass_reports_on();
-    if (!has_formed_) signal_launcher(SIGKILL);
+    if (!launcher_.has_formed()) pass_on(SIGKILL, Route::kHead);
   }
   void handle(const Data& data) { input_.handle(data); }
   void handle(const Taken& taken) {
@@ -194,28 +176,15 @@ class Daemon {
   }
   void handle(const auto& /*from a daemon*/) const {}
 
-  void signal_launcher(int number) const {
-    if (launcher_ != 0) ::kill(launcher_, number);
-  }
-
-  void reap() {
-    int status = 0;
-    while (launcher_ != 0 && ::waitpid(launcher_, &status, WNOHANG | WUNTRACED | WCONTINUED) > 0) {
-      is_stopped_ = WIFSTOPPED(status);
-      if (is_stopped_ || WIFCONTINUED(status)) continue;
-      launcher_ = 0;
-      status_ = status;
-      await_orphans();
-    }
+  void pass_on(int signal, Route route) {
+    pass_reports_on();
+    is_ending_ |= launch::ends_the_job(signal);
+    launcher_.signal(signal, route);
   }
 
   void pass_reports_on() {
-    while (const std::optional<std::string> bytes = read_some(reports_.get())) {
-      const auto report = from_bytes<launch::Report>(std::as_bytes(std::span(*bytes)));
-      if (!report) break;
-      has_formed_ |= std::holds_alternative<launch::Formed>(*report);
+    while (const std::optional<launch::Report> report = launcher_.take_report())
       head_.send(*report);
-    }
   }
 
   // Returns whether the head has taken all that there is so far.
@@ -228,23 +197,39 @@ class Daemon {
     return !output.awaits_answer;
   }
 
+  const uint64_t name_;
   launch::Signals signals_;
   bootstrap::ChangeWatcher watcher_;
-  Channel head_{Fd(STDIN_FILENO), Fd(STDOUT_FILENO)};
-  std::atomic<net::Endpoint>& rendezvous_ = endpoint_shared_with_children();
-  Fd port_;
+  Channel head_;
+  Fd redials_;  // Closed once we have given the head up.
+  Time heard_at_ = monotonic_now();
+  Time gives_up_at_ = kNever;
+  Hearsay hearsay_;
+  net::Endpoint address_;      // Of the rendezvous, if this host were node 0.
+  Fd port_;                    // Keeps that from all who do not name it,
+  bootstrap::KeptPort guard_;  // and this from those who do.
+  bool is_over_ = false;
 
-  pid_t launcher_ = 0;
-  bool is_stopped_ = false;
-  bool has_formed_ = false;
+  LauncherProcess launcher_;
+  bool has_launched_ = false;
+  bool is_ending_ = false;     // By a signal.
   std::optional<int> status_;  // Of a launcher that has ended, until the head has been told.
   Sink input_;
   std::array<Output, 3> outputs_;  // By stream.
-  Fd reports_;
 };
+
+std::optional<uint64_t> take_name(const char* variable) {
+  const auto name = parse_number<uint64_t>(environment_value(variable).value_or(""));
+  ::unsetenv(variable);
+  return name;
+}
 
 }  // namespace
 
-void run_daemon() { Daemon().run(); }
+void run_daemon() {
+  if (const auto earlier = take_name(kRedialVariable)) return relay_to(*earlier);
+  std::signal(SIGHUP, SIG_DFL);  // It was ignored for the remote shell's sake, not the ranks'.
+  Daemon(take_name(kDaemonVariable).value_or(::getpid())).run();
+}
 
 }  // namespace lc::hosts

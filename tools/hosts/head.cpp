@@ -7,7 +7,9 @@
 #include <algorithm>
 
 #include "bootstrap/change_watcher.hpp"
+#include "hosts/hearsay.hpp"
 #include "hosts/places.hpp"
+#include "hosts/remote_host.hpp"
 #include "hosts/site.hpp"
 #include "launch/signals.hpp"
 #include "net/socket.hpp"
@@ -18,8 +20,9 @@ namespace {
 using namespace std::chrono_literals;
 using enum Machine::State;
 
-constexpr Duration kSlowStart = 6s;     // Before the head says what it is waiting for.
-constexpr Duration kTimeToHangUp = 3s;  // For a daemon to tidy up, and its remote shell to end.
+constexpr Duration kSlowStart = 6s;  // Before the head says what it is waiting for.
+// For a host that was cut off from all others while they finished.
+constexpr Duration kOutageAtTheEnd = 30s;
 
 class Head {
  public:
@@ -28,12 +31,13 @@ class Head {
     ::getrlimit(RLIMIT_NOFILE, &open_files);
     net::raise_open_file_limit();
     for (const Host& host : job.hosts) {
-      auto remote = std::make_unique<RemoteHost>(host.name, job.shell, relay_, open_files);
-      Machine& machine = machines_.emplace_back(Machine{host.name, std::move(remote)});
-      for (const int fd : machine.remote->fds()) {
-        watcher_.watch(fd);
-        machine_at_[fd] = &machine;
-      }
+      RemoteHost& remote = remotes_.emplace_back(host.name, job.shell, relay_, open_files);
+      const auto send = [this, &remote](const Message& message) {
+        if (std::holds_alternative<Start>(message)) remote.send(peers());
+        remote.send(message);
+      };
+      watcher_.watch(remote.fd());
+      links_.emplace(remote.fd(), Link{machines_.emplace_back(Machine{host.name, send}), remote});
     }
     // Opened last, so that what a host wrote comes out before what we say about it.
     voice_ = Outlet(relay_.open(STDERR_FILENO, "latecomer: "));
@@ -48,36 +52,66 @@ class Head {
       const Time before = std::exchange(now, monotonic_now());
       const Duration listened = std::min(now - before, 2 * kPulsePeriod);
       while (const auto signal = signals_.take()) handle(*signal, now);
-      for (const int fd : watcher_.take_changed()) listen_to(*machine_at_.at(fd), now);
+      for (const int fd : watcher_.take_changed()) listen_to(links_.at(fd), now);
+      for (auto& [fd, link] : links_) look_after(link, now);
       watch_start(listened);
       watch_silence(listened, now);
       if (!is_ending()) places_.advance(now);
-      if (const std::optional<Data> data = input_.poll_data())
-        places_.node_0()->remote->send(*data);
+      for (auto& [fd, link] : links_) {
+        if (link.machine.state >= kEnded && link.remote.is_drained()) link.remote.close_outputs();
+      }
+      if (const std::optional<Data> data = input_.poll_data()) places_.node_0()->send(*data);
     }
     return conclude();
   }
 
  private:
+  struct Link {
+    Machine& machine;
+    RemoteHost& remote;
+    Time heard_of_at{0};  // Directly, or through another daemon.
+    Duration missed{0};   // For how long it has been silent with nothing else to wait for.
+  };
+
   bool is_ending() const { return ending_since_ != kNever; }
 
   bool is_over() const {
     if (places_.node_0() == nullptr || (places_.cannot_start() && !is_ending()))
       return places_.cannot_start() || is_ending();
-    return std::ranges::none_of(machines_, [](const Machine& machine) {
-      return machine.runs() || !machine.remote->is_drained();
+    return std::ranges::none_of(links_, [&](const auto& each) {
+      return places_.awaits(each.second.machine) || !each.second.remote.is_drained();
     });
+  }
+
+  Peers peers() const {
+    Peers peers;
+    const size_t stride = (machines_.size() - 1) / Hearsay::kMostPeers + 1;
+    for (size_t i = 0; i < machines_.size(); i += stride) {
+      if (machines_[i].rendezvous.port != 0) peers.daemons.push_back({machines_[i].rendezvous});
+    }
+    return peers;
   }
 
   void say(const std::string& text) { voice_.write(text + "\n"); }
 
-  void listen_to(Machine& machine, Time now) {
-    while (const std::optional<Message> message = machine.remote->receive()) {
-      machine.heard_at = now;
-      if (machine.state != kGone)
-        std::visit([&](const auto& each) { handle(machine, each); }, *message);
+  void listen_to(Link& link, Time now) {
+    while (const std::optional<Message> message = link.remote.receive()) {
+      link.heard_of_at = link.machine.heard_at = now;
+      if (link.machine.state != kGone)
+        std::visit([&](const auto& each) { handle(link.machine, each); }, *message);
     }
-    if (machine.remote->is_open() || machine.state == kGone) return;
+  }
+
+  void look_after(Link& link, Time now) {
+    Machine& machine = link.machine;
+    link.remote.handle_timers(now);
+    const bool was_connected = std::exchange(machine.is_connected, link.remote.is_connected());
+    if (machine.state == kGone || machine.is_connected) return;
+    if (!link.remote.is_over()) {
+      if (was_connected)
+        say(fmt::format("the connection to {} has ended; calling again", machine.name));
+      return;
+    }
     places_.lose(machine,
                  machine.state == kConnecting ? "cannot start on" : "lost the connection to");
   }
@@ -88,7 +122,7 @@ class Head {
                                                LATECOMER_VERSION, hello.version));
     }
     site_.host = machine.name;
-    machine.remote->send(site_);
+    machine.send(site_);
   }
   static void handle(Machine& machine, const Ready& ready) {
     machine.state = kIdle;
@@ -96,6 +130,11 @@ class Head {
   }
   static void handle(Machine& machine, const Pulse& pulse) {
     machine.is_stopped = pulse.launcher_is_stopped;
+  }
+  void handle(Machine& witness, const HeardOf& news) {
+    for (auto& [fd, link] : links_) {
+      if (link.remote.daemon() == news.daemon && !is_ending()) link.heard_of_at = witness.heard_at;
+    }
   }
   void handle(Machine& machine, const Taken& taken) {
     if (&machine == places_.node_0()) input_.handle(taken);
@@ -117,12 +156,8 @@ class Head {
         ends && is_ending() && (signal.from_terminal || now - ending_since_ > job_.options.grace);
     if (ends) ending_since_ = std::min(ending_since_, now);
     if (is_last) hangs_up_at_ = std::min(hangs_up_at_, now + kTimeToHangUp);
-    for (Machine& machine : machines_) {
-      if (machine.runs() && (ends || machine.has_started_ranks)) {
-        machine.remote->send(Signal{is_last ? SIGKILL : signal.number});
-      } else if (!ends) {
-        machine.held_signals.insert(signal.number);
-      }
+    for (const Machine& machine : machines_) {
+      if (machine.runs() || !ends) machine.send(Signal{is_last ? SIGKILL : signal.number});
     }
   }
 
@@ -132,7 +167,7 @@ class Head {
       return std::exchange(spent, spent + listened) < kSlowStart && spent >= kSlowStart;
     };
     if (node_0 != nullptr && turns_slow(meeting_for_) && !node_0->has_started_ranks &&
-        !node_0->is_replacement) {
+        node_0->role != bootstrap::Role::kReplacement) {
       say(
           fmt::format("the hosts have yet to meet at {} ({}). If some cannot reach that, choose "
                       "by --interface and --ports",
@@ -149,28 +184,43 @@ class Head {
     if (is_news && !names.empty()) say(fmt::format("still waiting for {}", fmt::join(names, ", ")));
   }
 
-  // A silent host may be working on, so it is given up only when nothing else is left to wait for.
-  // If all are silent, the fault may be in our own link.
+  // A silent host may be working on. So it is given up only when no other is at work, and one that
+  // has ended can be heard, but does not hear of it either.
   void watch_silence(Duration listened, Time now) {
-    const auto is_heard = [&](const Machine& each) { return each.is_heard(now); };
-    const auto works = [&](const Machine& each) { return each.carries_job() && is_heard(each); };
-    const bool can_hear = is_ending() || std::ranges::any_of(machines_, is_heard);
-    const bool is_done = std::ranges::none_of(machines_, works);
-    for (Machine& machine : machines_) {
-      machine.missed =
-          machine.heard_at == now || !can_hear ? Duration(0) : machine.missed + listened;
-      if (is_done && machine.runs() && machine.missed >= patience_)
-        places_.lose(machine, "giving up on the silent host");
+    bool may_give_up = is_ending();
+    for (const Machine& each : machines_)
+      may_give_up |= each.state == kEnded && places_.has_a_place(each) && each.is_heard(now);
+    for (const auto& [fd, link] : links_)
+      may_give_up &= !link.machine.carries_job() || now - link.heard_of_at >= kUnheardAfter;
+    for (auto& [fd, link] : links_) {
+      const bool is_missed = may_give_up && link.heard_of_at != now && places_.awaits(link.machine);
+      link.missed = is_missed ? link.missed + listened : Duration(0);
+      if (is_missed && link.missed >= patience_with(link))
+        places_.lose(link.machine, "giving up on the silent host");
     }
+  }
+
+  // The rows of "Silent hosts" in docs/hosts.md.
+  Duration patience_with(const Link& link) const {
+    Time last_end{0};
+    size_t failed = 0;
+    for (const Machine& each : machines_) {
+      if (each.state != kEnded || !places_.has_a_place(each)) continue;
+      last_end = std::max(last_end, each.ended_at);
+      if (each.exit_code != 0) ++failed;
+    }
+    const Duration least = std::max(job_.options.grace, 2 * kUnheardAfter);
+    if (is_ending()) return least;
+    if (link.heard_of_at > last_end) return least + settings_.startup_timeout;
+    return 2 * failed >= job_.hosts.size() - job_.spares ? least : least + kOutageAtTheEnd;
   }
 
   int conclude() {
     const Time now = monotonic_now();
-    for (const Machine& machine : machines_) {
-      machine.remote->hang_up();
-      if (machine.state == kConnecting || !machine.is_heard(now)) machine.remote->terminate();
-    }
-    for (const Machine& machine : machines_) machine.remote->await_end(now + kTimeToHangUp);
+    for (RemoteHost& remote : remotes_) remote.send(Goodbye{});
+    for (auto& [fd, link] : links_)
+      link.remote.await_end(
+          now + (now - link.machine.heard_at < kUnheardAfter ? kTimeToHangUp : kPulsePeriod));
     if (input_.error()) say("rank 0's standard input is cut short: " + *input_.error());
     // One more Ctrl-C should not cut the report short, but must end a wait for a stalled reader.
     if (!relay_.finish_within(2s)) signals_.release();
@@ -182,20 +232,20 @@ class Head {
 
   const Job& job_;
   const Settings& settings_;
-  Site site_ = site_of_job(job_.shell.passes_variables());
+  Site site_ = site_of_job(job_.shell.is_slurm());
   launch::Signals signals_;
   launch::OutputRelay relay_;
   Outlet voice_;
   InputFeed input_{job_.spares > 0};
   bootstrap::ChangeWatcher watcher_;
   std::deque<Machine> machines_;
-  std::map<int, Machine*> machine_at_;  // By descriptor.
+  std::deque<RemoteHost> remotes_;
+  std::map<int, Link> links_;  // By descriptor.
   Places places_{job_, settings_, machines_, input_, [this](const auto& text) { say(text); }};
   Duration connecting_for_{0};
   Duration meeting_for_{0};
   Time ending_since_ = kNever;  // By a signal.
   Time hangs_up_at_ = kNever;
-  const Duration patience_ = std::max(job_.options.grace, 2 * kUnheard);  // With a silent host.
 };
 
 }  // namespace

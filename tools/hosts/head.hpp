@@ -5,8 +5,9 @@
 // The head starts a daemon on every host at once, and sends each the Site. When there is a Ready
 // host for every node, each is told to Start the same launcher that a user could have started
 // there by hand. Launchers find each other at node 0 as always, so the job runs on while the head
-// cannot be reached. A daemon whose input ends kills all that it has started, so nothing outlives
-// the head. Hosts that are left over are *spares*, and wait until the SpareRule finds a use.
+// cannot be reached. A daemon that is told Goodbye kills all that it has started, so nothing
+// outlives the head: see shell_process.hpp. Hosts that are left over are *spares*, and wait until
+// the SpareRule finds a use.
 
 #include "base/settings.hpp"
 #include "hosts/host_list.hpp"

@@ -11,6 +11,8 @@ namespace lc::hosts {
 
 // How often a daemon says something, so that the head can tell when it is cut off.
 inline constexpr Duration kPulsePeriod = std::chrono::milliseconds(500);
+// A host that is silent for so long gets no task.
+inline constexpr Duration kUnheardAfter = 3 * kPulsePeriod;
 
 // ---- From the daemon ----
 
@@ -35,6 +37,14 @@ struct Ended {
   auto fields() { return std::tie(status); }
 };
 
+// Another daemon lives, and misses the head: see hearsay.hpp.
+struct HeardOf {
+  uint64_t daemon = 0;
+
+  auto fields() { return std::tie(daemon); }
+};
+
+// The head answers each with one of its own.
 struct Pulse {
   bool launcher_is_stopped = false;
 
@@ -77,6 +87,23 @@ struct Recall {
   auto fields() { return std::tie(); }
 };
 
+// Where some of the job's daemons listen for each other.
+struct Peers {
+  std::vector<Rendezvous> daemons;
+
+  auto fields() { return std::tie(daemons); }
+};
+
+// A node has ended, and will not be replaced.
+struct NodeLost {
+  auto fields() { return std::tie(); }
+};
+
+// Kill what there is, and end.
+struct Goodbye {
+  auto fields() { return std::tie(); }
+};
+
 // ---- Both ways ----
 
 // For the launcher. From a daemon, it is one that somebody on that host has sent to end it.
@@ -103,6 +130,6 @@ struct Taken {
 };
 
 using Message = std::variant<Hello, Ready, Ended, Pulse, launch::Report, Site, Start, Rendezvous,
-                             Signal, Recall, Data, Taken>;
+                             Signal, Recall, Data, Taken, HeardOf, Peers, NodeLost, Goodbye>;
 
 }  // namespace lc::hosts

@@ -9,9 +9,11 @@ namespace lc::hosts {
 namespace {
 
 using enum Machine::State;
+using enum bootstrap::Role;
 using launch::FailureKind;
 
 constexpr int kHostLost = 255;  // The exit code, as from ssh.
+constexpr Duration kTimeToMeet = std::chrono::seconds(5);
 
 std::vector<uint32_t> ranks_by_node(const Job& job) {
   std::vector<uint32_t> ranks;
@@ -20,22 +22,26 @@ std::vector<uint32_t> ranks_by_node(const Job& job) {
   return ranks;
 }
 
+bool is_stranded(const Machine& machine, Time now) {
+  return !machine.has_started_ranks && now - machine.in_touch_at >= kTimeToMeet;
+}
+
+// A replacement one of whose ranks has ended for good. Its launcher would keep the place.
+bool is_spoiled(const Machine& holder) {
+  return holder.runs() && !holder.is_in_job && holder.failure != Machine::kNoFailure;
+}
+
 SpareRule::Sign sign_of(const Machine& holder, Time now) {
   using enum SpareRule::Sign;
-  // A daemon that has lost us ends its launcher as soon as it knows.
   if (!holder.runs()) return holder.exit_code == 0 ? kFinished : kFailed;
-  return holder.is_heard(now) && !holder.is_stopped ? kRuns : kUnheard;
+  if (holder.is_heard(now) && !holder.is_stopped) return kRuns;
+  // One that has no state yet is not worth waiting for.
+  return holder.is_connected && holder.is_in_job ? kUnheard : kFailed;
 }
 
 void dismiss(Machine& machine) {
   machine.state = kGone;
-  machine.remote->hang_up();
-  machine.remote->terminate();
-}
-
-void recall(Machine* claimant) {
-  if (claimant != nullptr && std::exchange(claimant->state, kRecalled) != kRecalled)
-    claimant->remote->send(Recall{});
+  machine.send(Goodbye{});
 }
 
 }  // namespace
@@ -51,14 +57,11 @@ Places::Places(const Job& job, const Settings& settings, std::deque<Machine>& ma
       rule_(ranks_by_node(job), settings.timeout) {}
 
 void Places::handle(Machine& machine, const launch::Report& report) {
-  if (const auto* started = std::get_if<launch::Started>(&report)) {
-    places_[machine.node].starts = std::max(places_[machine.node].starts, started->starts);
-    machine.has_started_ranks = true;
-    for (const int number : std::exchange(machine.held_signals, {}))
-      machine.remote->send(Signal{number});
-  }
+  if (const auto* calling = std::get_if<launch::Calling>(&report)) machine.is_met = calling->is_met;
+  if (const auto* started = std::get_if<launch::Started>(&report))
+    handle_started(machine, started->starts);
   if (const auto* failed = std::get_if<launch::Failed>(&report))
-    machine.failure = std::min(machine.failure, {failed->kind, monotonic_now()});
+    machine.failure = std::min(machine.failure, {failed->kind, machine.heard_at});
   if (const auto* formed = std::get_if<launch::Formed>(&report))
     handle_formed(machine, formed->generation);
   const auto* rejoining = std::get_if<launch::Rejoining>(&report);
@@ -66,27 +69,49 @@ void Places::handle(Machine& machine, const launch::Report& report) {
     rule_.handle(machine.node, *rejoining, machine.heard_at);
 }
 
-void Places::handle_formed(Machine& machine, uint64_t generation) {
+void Places::handle_started(Machine& machine, uint32_t starts) {
   Place& place = places_[machine.node];
-  machine.awaits_world = false;
-  if (generation <= place.generation) return;
+  place.starts = std::max(place.starts, starts);
+  is_founded_ = true;
+  if (std::exchange(machine.has_started_ranks, true) || machine.state == kRecalled) return;
+  machine.is_in_job = machine.role != kReplacement;
+  rule_.handle_formed(machine.node, machine.heard_at);
+  give_place_to(machine);
+}
+
+void Places::handle_formed(Machine& machine, uint64_t generation) {
+  generation_ = std::max(generation_, generation);
+  for (Place& each : places_) {  // All have had ranks, though we may not have heard so.
+    if (std::exchange(each.starts, std::max(each.starts, 1U)) == 0) recall(each.claimant);
+  }
+  Place& place = places_[machine.node];
+  machine.is_in_job = true;
+  // Its report may be so late that another has been granted the place since.
+  const bool is_ousted = !has_a_place(machine) && place.holder->has_started_ranks &&
+                         !place.holder->is_in_job &&
+                         place.holder->started_at > machine.started_at && place.holder->runs();
+  if (generation <= place.generation || is_ousted) return;
   place.generation = generation;
   rule_.handle_formed(machine.node, machine.heard_at);
-  &machine == place.holder ? recall(place.claimant) : give_place_to(machine);
+  give_place_to(machine);
 }
 
 void Places::handle(Machine& machine, const Ended& ended) {
+  const Time now = machine.heard_at;
+  // A spare tires of waiting for ranks that compute for long, and must then come again.
+  const bool has_tired = machine.role == kReplacement && !machine.has_started_ranks &&
+                         now - machine.started_at >= settings_.startup_timeout;
+  if (has_tired && machine.state == kHolding && input_.can_rewind())
+    return start(machine, machine.node, kReplacement, now);
   if (machine.state == kHolding && WIFSIGNALED(ended.status)) {
     say_(fmt::format("the launcher of node {} ({}) was {}", machine.node, machine.name,
                      launch::describe_status(ended.status)));
   }
-  note_end(
-      machine, launch::exit_code_of(ended.status),
-      {WIFSIGNALED(ended.status) ? FailureKind::kDeath : FailureKind::kForced, monotonic_now()});
-  // A replacement tires of waiting for ranks that compute for long, and must then come again.
-  const bool has_tired = machine.state == kClaiming &&
-                         monotonic_now() - machine.started_at >= settings_.startup_timeout;
-  machine.state = machine.state == kRecalled || has_tired ? kIdle : kEnded;
+  note_end(machine, launch::exit_code_of(ended.status),
+           {WIFSIGNALED(ended.status) ? FailureKind::kDeath : FailureKind::kForced, now});
+  machine.ended_at = now;
+  machine.state =
+      !has_a_place(machine) && (machine.state == kRecalled || has_tired) ? kIdle : kEnded;
 }
 
 void Places::lose(Machine& machine, const std::string& what) {
@@ -96,36 +121,65 @@ void Places::lose(Machine& machine, const std::string& what) {
 }
 
 void Places::note_end(Machine& machine, int exit_code, Machine::Failure failure) {
-  if (machine.state != kHolding) {
-    places_[machine.node].claimant = nullptr;
-    return;
-  }
+  if (machine.state == kClaiming) places_[machine.node].claimant = nullptr;
+  if (machine.state != kHolding) return;
   machine.exit_code = exit_code;
   machine.failure = std::min(machine.failure, failure);
-  if (!machine.has_started_ranks && !machine.is_replacement && !failed_start_)
-    failed_start_ = exit_code;
+}
+
+void Places::recall(Machine* machine) {
+  if (machine == nullptr) return;
+  if (machine->state == kClaiming) places_[machine->node].claimant = nullptr;
+  machine->state = kRecalled;
+  machine->send(Recall{});
+}
+
+bool Places::awaits(const Machine& machine) const {
+  return machine.runs() &&
+         (machine.state == kHolding || places_[machine.node].generation < generation_);
 }
 
 void Places::advance(Time now) {
-  if (node_0() == nullptr) return begin_if_ready();
-  if (std::ranges::any_of(places_,
-                          [](const Place& place) { return place.holder->carries_job(); })) {
-    if (job_.spares > 0) send_spares(now);
-  } else {
+  if (node_0() == nullptr) return begin_if_ready(now);
+  if (is_founded_ && std::ranges::none_of(machines_, &Machine::carries_job)) {
     recall_replacements();
+  } else if (job_.spares > 0) {
+    send_spares(now);
+  }
+  note_final_losses(now);
+}
+
+// A replacement has its place before its first world. Without one, the old holder's loss stands.
+void Places::recall_replacements() {
+  for (const Place& place : places_) {
+    recall(place.claimant);
+    if (place.holder->state != kHolding) continue;
+    note_end(*place.holder, kHostLost, {FailureKind::kDeath, place.holder->started_at});
+    recall(place.holder);
   }
 }
 
-// A new node 0 has its place before its first world. Without one, the old one's loss stands.
-void Places::recall_replacements() {
-  for (const Place& place : places_) recall(place.claimant);
-  if (node_0()->state != kHolding) return;
-  note_end(*node_0(), kHostLost, {FailureKind::kDeath, node_0()->started_at});
-  recall(node_0());
+void Places::note_final_losses(Time now) {
+  const size_t spares = std::ranges::count_if(machines_, [&](const Machine& each) {
+    return each.state == kConnecting || (each.state < kHolding && each.is_connected);
+  });
+  size_t vacant = 0;
+  bool has_finished = false;
+  for (const Place& place : places_) {
+    if (place.holder->runs()) continue;
+    ++vacant;
+    has_finished |= place.holder->exit_code == 0;
+    const bool is_hopeless = vacant > spares || now - began_at_ >= settings_.startup_timeout;
+    if (place.starts == 0 && is_hopeless && !failed_start_) failed_start_ = place.holder->exit_code;
+  }
+  const bool is_final = has_finished || vacant > spares || 2 * vacant > places_.size() ||
+                        (2 * vacant == places_.size() && !node_0()->runs());
+  if (!is_final || !is_founded_ || std::exchange(has_lost_a_node_, true)) return;
+  for (const Place& place : places_) place.holder->send(NodeLost{});
 }
 
 // Spares stand in for hosts that cannot be started, and nobody waits for the other spares.
-void Places::begin_if_ready() {
+void Places::begin_if_ready(Time now) {
   const auto is_left = [](const Machine& each) { return each.state != kGone; };
   if (std::ranges::count_if(machines_, is_left) < std::ssize(places_)) failed_start_ = kHostLost;
   std::vector<Machine*> chosen;
@@ -141,74 +195,126 @@ void Places::begin_if_ready() {
   for (uint32_t node = 0; Machine * machine : chosen) {
     if (machine != &machines_[node]) say_(fmt::format("{} is node {}", machine->name, node));
     places_[node].holder = machine;
-    start(*machine, node++, /*is_replacement=*/false);
+    start(*machine, node++, kFounder, now);
   }
+  began_at_ = now;
 }
 
-void Places::start(Machine& machine, uint32_t node, bool is_replacement) {
+void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time now) {
   launch::Options options = job_.options;
   options.ranks = job_.hosts[node].ranks;
   options.launcher = node;
   options.launchers = places_.size();
-  options.replacement = is_replacement;
+  options.replacement = role == kReplacement;
+  options.stands_in = role == kStandIn;
   options.earlier_starts = places_[node].starts;
-  if (is_replacement && node != 0)
-    say_(fmt::format("the spare {} asks for the place of node {}", machine.name, node));
   machine.state = places_[node].holder == &machine ? kHolding : kClaiming;
   machine.node = node;
-  machine.started_at = monotonic_now();
-  machine.is_replacement = is_replacement;
-  machine.has_started_ranks = false;
-  machine.awaits_world = is_replacement;
-  if (is_replacement) machine.held_signals.clear();
+  machine.role = role;
+  machine.started_at = machine.in_touch_at = now;
+  machine.is_met = machine.has_started_ranks = false;
+  machine.is_in_job = role == kFounder;
   machine.failure = Machine::kNoFailure;
-  machine.remote->send(Rendezvous{node_0()->rendezvous});
-  machine.remote->send(Start{std::move(options)});
+  machine.send(Rendezvous{node_0()->rendezvous});
+  machine.send(Start{std::move(options)});
   if (node == 0) {
     input_.rewind();
   } else {
-    machine.remote->send(Data{STDIN_FILENO, ""});
+    machine.send(Data{STDIN_FILENO, ""});
   }
 }
 
-void Places::send_spares(Time now) {
+// Before the founding. If a single caller fails, that may as well be its own fault.
+bool Places::nobody_reaches_node_0(Time now) {
+  size_t callers = 0;
+  bool all_are_stranded = true;
+  for (const Machine& each : machines_) {
+    if (!each.runs() || each.state == kRecalled || &each == node_0()) continue;
+    if (is_founded_ || (each.is_met && each.is_heard(now))) return is_node_0_out_of_reach_ = false;
+    if (each.is_heard(now)) ++callers;
+    all_are_stranded &= is_stranded(each, now);
+  }
+  is_node_0_out_of_reach_ |= all_are_stranded && callers >= (is_stranded(*node_0(), now) ? 1 : 2);
+  return is_node_0_out_of_reach_;
+}
+
+// The SpareRule goes by ranks that wait. Without those, we go by what launchers say of themselves.
+std::vector<uint32_t> Places::poll_needy(Time now) {
+  for (Machine& each : machines_) {
+    if (each.is_met && each.is_heard(now)) each.in_touch_at = now;
+  }
   std::vector<SpareRule::Sign> signs;
   signs.reserve(places_.size());
   for (const Place& place : places_) signs.push_back(sign_of(*place.holder, now));
-  const std::vector<uint32_t> needy = rule_.poll_needy(signs, now);
+  std::vector<uint32_t> needy = rule_.poll_needy(signs, now);
+  if (nobody_reaches_node_0(now)) return {0};
+  for (uint32_t node = 0; node < places_.size(); ++node) {
+    const Machine& holder = *places_[node].holder;
+    const bool fails_to_start =
+        places_[node].starts == 0 && (!holder.runs() || (node != 0 && is_stranded(holder, now)));
+    if ((fails_to_start || is_spoiled(holder)) && std::ranges::count(needy, node) == 0)
+      needy.insert(node == 0 ? needy.begin() : needy.end(), node);
+  }
+  return needy;
+}
+
+Machine* Places::next_spare(Time now) const {
+  Machine* next = nullptr;
+  for (Machine& each : machines_) {
+    if (each.state == kIdle && each.is_heard(now) &&
+        (next == nullptr || each.started_at < next->started_at))
+      next = &each;
+  }
+  return next;
+}
+
+void Places::send_spares(Time now) {
+  const std::vector<uint32_t> needy = poll_needy(now);
   for (const uint32_t node : needy) {
-    if (places_[node].claimant != nullptr || (node == 0 && !input_.can_rewind())) continue;
-    const auto spare = std::ranges::find_if(
-        machines_, [&](const Machine& each) { return each.state == kIdle && each.is_heard(now); });
-    if (spare == machines_.end()) {
+    Machine* claimant = places_[node].claimant;
+    if (claimant != nullptr && claimant->is_heard(now) && !is_stranded(*claimant, now)) continue;
+    if (node == 0 && !input_.can_rewind()) continue;
+    Machine* spare = next_spare(now);
+    if (spare == nullptr) {
       for (uint32_t other = 1; other < places_.size(); ++other) {
         if (std::ranges::count(needy, other) == 0) recall(places_[other].claimant);
       }
       return;
     }
-    if (node == 0) return move_rendezvous_to(*spare);
-    places_[node].claimant = &*spare;
-    start(*spare, node, /*is_replacement=*/true);
+    recall(claimant);
+    send_spare(*spare, node, now);
+    if (node == 0) return;
   }
 }
 
-void Places::move_rendezvous_to(Machine& spare) {
+void Places::send_spare(Machine& spare, uint32_t node, Time now) {
+  const bootstrap::Role role = is_founded_ ? kReplacement : kStandIn;
+  if (node != 0) {
+    say_(fmt::format("the spare {} asks for the place of node {}", spare.name, node));
+    places_[node].claimant = &spare;
+    return start(spare, node, role, now);
+  }
   spare.node = 0;
   give_place_to(spare);
-  start(spare, 0, /*is_replacement=*/true);
-  for (const Machine& machine : machines_) {
-    if (machine.runs()) machine.remote->send(Rendezvous{spare.rendezvous});
+  start(spare, 0, role, now);
+  for (Machine& machine : machines_) {
+    if (machine.runs()) machine.send(Rendezvous{spare.rendezvous});
+    machine.in_touch_at = now;
   }
-  rule_.forget_all();
+  is_node_0_out_of_reach_ = false;
+  if (is_founded_) rule_.forget_all();
 }
 
 void Places::give_place_to(Machine& machine) {
   Place& place = places_[machine.node];
-  say_(fmt::format("{} takes the place of {} as node {}", machine.name, place.holder->name,
-                   machine.node));
-  dismiss(*std::exchange(place.holder, &machine));
+  if (place.claimant != &machine) recall(place.claimant);
   place.claimant = nullptr;
-  machine.state = kHolding;
+  if (std::exchange(machine.state, kHolding) == kRecalled) machine.failure = Machine::kNoFailure;
+  Machine& old = *std::exchange(place.holder, &machine);
+  if (&old == &machine) return;
+  say_(fmt::format("{} takes the place of {} as node {}", machine.name, old.name, machine.node));
+  const bool may_have_ranks = old.has_started_ranks || place.generation < generation_;
+  old.runs() && !may_have_ranks ? recall(&old) : dismiss(old);
 }
 
 // As on one machine.

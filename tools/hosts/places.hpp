@@ -1,58 +1,66 @@
 #pragma once
 
-// Which host is which node, from the start of a job to its exit code.
+// Which host is which node, from the start of a job to its exit code. It has no sockets or clocks.
+//
+//   A host that is  becomes     when
+//   kConnecting     kIdle       it is Ready
+//   kIdle           kHolding    the job begins, or it is made node 0
+//                   kClaiming   another place is in need. Spares take turns
+//   kClaiming       kHolding    its ranks start, since node 0 has granted it the place
+//                   kRecalled   the holder is back; another place needs it more; or it is unheard
+//                   or
+//                               cannot reach node 0, and another spare is idle
+//                   kIdle       its launcher tires of waiting
+//                   kEnded      its launcher fails
+//   kRecalled       kIdle       its launcher has ended
+//                   kHolding    it was in a world before the Recall came
+//   kHolding        kEnded      its launcher ends, but for a new node 0 that tires: that starts
+//   again
+//                   kRecalled   it is replaced before it has ranks, or it is a replacement and the
+//                               job has ended without it
+//                   kGone       it is replaced later
+//   any             kGone       the head loses it
 
 #include <deque>
-#include <set>
 
-#include "base/clock.hpp"
 #include "hosts/head.hpp"
 #include "hosts/input_feed.hpp"
-#include "hosts/remote_host.hpp"
 #include "hosts/spare_rule.hpp"
 #include "launch/lost_output.hpp"
 
 namespace lc::hosts {
 
-// A host that is silent for so long gets no task.
-inline constexpr Duration kUnheard = 3 * kPulsePeriod;
-
 struct Machine {
-  enum class State {
-    kConnecting,
-    kIdle,
-    kClaiming,  // It runs a replacement, which has yet to be in a world.
-    kRecalled,  // That replacement is being ended.
-    kHolding,   // It runs the launcher that has a node's place.
-    kEnded,     // Its launcher has ended by itself.
-    kGone,      // It is lost, or has been replaced.
-  };
+  enum class State { kConnecting, kIdle, kClaiming, kRecalled, kHolding, kEnded, kGone };
 
   using Failure = std::pair<launch::FailureKind, Time>;
   static constexpr Failure kNoFailure{launch::FailureKind::kForced, kNever};
 
   std::string name;
-  std::unique_ptr<RemoteHost> remote;
+  std::function<void(const Message&)> send;
   State state = State::kConnecting;
   net::Endpoint rendezvous;  // If it were node 0.
-  Time heard_at = monotonic_now();
-  Duration missed{0};  // For how long it has been silent while the head could have heard it.
+  bool is_connected = false;
+  Time heard_at{0};
 
   // Of its latest launcher.
   uint32_t node = 0;
+  bootstrap::Role role = bootstrap::Role::kFounder;
   Time started_at{0};
-  bool is_replacement = false;
+  Time ended_at{0};
+  bool is_met = false;  // Node 0 answers it.
+  Time in_touch_at{0};  // With both node 0 and us.
   bool has_started_ranks = false;
-  bool awaits_world = false;  // It is a replacement, and has been in none.
+  bool is_in_job = false;  // A replacement is only once it has been in a world.
   bool is_stopped = false;
-  std::set<int> held_signals;  // Until it has ranks, since it would die of them.
   int exit_code = 0;
   Failure failure = kNoFailure;  // The one that gives that code.
 
   bool runs() const { return state >= State::kClaiming && state <= State::kHolding; }
-  // Replacements make no job by themselves.
-  bool carries_job() const { return state == State::kHolding && !awaits_world; }
-  bool is_heard(Time now) const { return state != State::kGone && now - heard_at < kUnheard; }
+  bool carries_job() const { return state == State::kHolding && is_in_job; }
+  bool is_heard(Time now) const {
+    return state != State::kGone && is_connected && now - heard_at < kUnheardAfter;
+  }
 };
 
 class Places {
@@ -61,6 +69,7 @@ class Places {
   Places(const Job& job, const Settings& settings, std::deque<Machine>& machines, InputFeed& input,
          launch::Voice say);
 
+  // These two came at the machine's `heard_at`.
   void handle(Machine& machine, const launch::Report& report);
   void handle(Machine& machine, const Ended& ended);
   // `what` is said before the host's name.
@@ -70,6 +79,11 @@ class Places {
 
   // Null until the launchers have been started.
   Machine* node_0() const { return places_[0].holder; }
+  bool has_a_place(const Machine& machine) const {
+    return places_[machine.node].holder == &machine;
+  }
+  // Whether it runs a launcher that may be a part of the job.
+  bool awaits(const Machine& machine) const;
   // If so, the launchers that there are would wait in vain.
   bool cannot_start() const { return failed_start_.has_value(); }
   int exit_code() const;
@@ -78,18 +92,24 @@ class Places {
   struct Place {
     Machine* holder = nullptr;
     Machine* claimant = nullptr;
-    uint64_t generation = 0;  // Of the holder's latest world.
+    uint64_t generation = 0;  // Of its latest world.
     uint32_t starts = 0;      // The most that one of its ranks has had.
   };
 
+  void handle_started(Machine& machine, uint32_t starts);
   void handle_formed(Machine& machine, uint64_t generation);
   void note_end(Machine& machine, int exit_code, Machine::Failure failure);
+  void recall(Machine* machine);
   void recall_replacements();
-  void begin_if_ready();
-  void start(Machine& machine, uint32_t node, bool is_replacement);
+  void begin_if_ready(Time now);
+  void start(Machine& machine, uint32_t node, bootstrap::Role role, Time now);
+  bool nobody_reaches_node_0(Time now);
+  std::vector<uint32_t> poll_needy(Time now);
+  Machine* next_spare(Time now) const;
   void send_spares(Time now);
-  void move_rendezvous_to(Machine& spare);
+  void send_spare(Machine& spare, uint32_t node, Time now);
   void give_place_to(Machine& machine);
+  void note_final_losses(Time now);
 
   const Job& job_;
   const Settings& settings_;
@@ -98,6 +118,11 @@ class Places {
   launch::Voice say_;
   std::vector<Place> places_;
   SpareRule rule_;
+  Time began_at_{0};
+  bool is_founded_ = false;  // Ranks have started somewhere.
+  uint64_t generation_ = 0;  // Of the latest world.
+  bool is_node_0_out_of_reach_ = false;
+  bool has_lost_a_node_ = false;
   std::optional<int> failed_start_;  // The exit code.
 };
 

@@ -1,6 +1,7 @@
 #include "hosts/remote_shell.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <filesystem>
 
@@ -20,16 +21,20 @@ std::string in_quotes(const std::string& word) { return "'" + replaced(word, "'"
 
 }  // namespace
 
+// Other sessions must not come to depend on ours, and an outage must not end it.
 RemoteShell RemoteShell::usual() {
-  return {Kind::kUsual, "ssh -T -o BatchMode=yes -o ConnectTimeout=5 {}"};
+  return {Kind::kUsual,
+          "ssh -T -o BatchMode=yes -o ConnectTimeout=5 -o ControlMaster=no -o "
+          "ServerAliveInterval=0 {}"};
 }
 
 // The options outvote whatever the allocation's variables say about tasks, cores and streams.
 RemoteShell RemoteShell::slurm() {
   return {Kind::kSlurm,
-          "env -u SLURM_LABELIO -u SLURM_UNBUFFEREDIO srun --nodelist={} --nodes=1 --ntasks=1 "
-          "--ntasks-per-node=1 --whole --overlap --cpu-bind=none --mpi=none --export=ALL "
-          "--input=all --output=all --error=all --job-name=latecomer --quiet"};
+          fmt::format("-u {} ", fmt::join(kStepVariables, " -u ")) +
+              "srun --nodelist={} --nodes=1 --ntasks=1 "
+              "--ntasks-per-node=1 --whole --overlap --cpu-bind=none --mpi=none --export=ALL "
+              "--input=all --output=all --error=all --job-name=latecomer --quiet"};
 }
 
 RemoteShell RemoteShell::named(std::string command) {
@@ -40,13 +45,16 @@ RemoteShell RemoteShell::named(std::string command) {
 std::vector<std::string> RemoteShell::command_for(const std::string& host) const {
   if (kind_ == Kind::kUsual && (host == "localhost" || host == bootstrap::host_name()))
     return {"/bin/sh"};
-  return {"/bin/sh", "-c", "exec env " + replaced(command_, "{}", host) + " sh"};
+  const std::string line = "exec env " + replaced(command_, "{}", host) + " sh";
+  // At a SIGTERM srun kills its step, whatever it has inherited. As an orphan, it gets none of
+  // those that Slurm sends to our descendants.
+  return {"/bin/sh", "-c", is_slurm() ? "exec 9<&0; " + line + " <&9 9<&- &" : line};
 }
 
 // The program may need the libraries of a module that the user has loaded.
-std::string daemon_script() {
+std::string daemon_script(const char* variable, uint64_t name) {
   const auto libraries = environment_value("LD_LIBRARY_PATH");
-  return fmt::format("{}exec {} daemon\n",
+  return fmt::format("export {}={}; {}exec {} daemon\n", variable, name,
                      libraries ? "export LD_LIBRARY_PATH=" + in_quotes(*libraries) + "; " : "",
                      in_quotes(std::filesystem::read_symlink("/proc/self/exe")));
 }

@@ -7,6 +7,8 @@
 // reads from its input a line that makes it the daemon. All else follows in messages, and so shows
 // in no command line.
 
+#include <array>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -22,7 +24,8 @@ class RemoteShell {
   static RemoteShell named(std::string command);
 
   std::vector<std::string> command_for(const std::string& host) const;
-  bool passes_variables() const { return kind_ == Kind::kSlurm; }
+  // Then the daemon ends with the shell.
+  bool is_slurm() const { return kind_ == Kind::kSlurm; }
 
  private:
   enum class Kind { kUsual, kSlurm, kNamed };
@@ -33,7 +36,15 @@ class RemoteShell {
   std::string command_;
 };
 
-// That line. It runs this program by the path that it has here.
-std::string daemon_script();
+// What an allocation says about one task or about all hosts, and srun would apply to our step,
+// which is all of one host. They are kept from srun, and given to the ranks.
+inline constexpr std::array kStepVariables = {
+    "SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK",  "SLURM_TRES_PER_TASK",  "SLURM_CPUS_PER_GPU",
+    "SLURM_GPUS",          "SLURM_GPUS_PER_TASK", "SLURM_NTASKS_PER_GPU", "SLURM_GPU_BIND",
+    "SLURM_TRES_BIND",     "SLURM_EXACT",         "SLURM_EXCLUSIVE",      "SLURM_LABELIO",
+    "SLURM_UNBUFFEREDIO"};
+
+// That line. It runs this program by the path that it has here, with `name` in `variable`.
+std::string daemon_script(const char* variable, uint64_t name);
 
 }  // namespace lc::hosts

@@ -10,6 +10,7 @@
 #include "base/environment.hpp"
 #include "base/error.hpp"
 #include "bootstrap/secret.hpp"
+#include "hosts/remote_shell.hpp"
 
 namespace lc::hosts {
 namespace {
@@ -54,6 +55,10 @@ Site site_of_job(bool passes_variables) {
   ::umask(site.umask);
   for (char* const* entry = environ; !passes_variables && *entry != nullptr; ++entry) {
     if (!is_local(*entry)) site.variables.emplace_back(*entry);
+  }
+  for (const char* name : kStepVariables) {
+    if (const auto value = environment_value(name); value && passes_variables)
+      site.variables.push_back(std::string(name) + "=" + *value);
   }
   for (const char* name : {"LATECOMER_JOB", "LATECOMER_SECRET"}) {
     site.variables.push_back(std::string(name) + "=" +

@@ -7,7 +7,7 @@
 namespace lc::hosts {
 
 // This process's, with a name and a secret for the job unless it has them. Of its other variables,
-// the Site has those that say nothing about this machine or login, or none if the remote shell
+// the Site has those that say nothing about this machine or login, or the kStepVariables if srun
 // `passes_variables` itself.
 Site site_of_job(bool passes_variables);
 

@@ -4,9 +4,9 @@
 // sockets or clocks.
 //
 // For a node other than 0, a spare is only a `--replacement`: node 0's launcher decides whether it
-// gets the place (bootstrap/rejoin_rendezvous.hpp), so to send one too soon does no harm. Node 0
-// has no such judge, and is lost for good once the rendezvous has moved. So the same rule is
-// applied to it here, with the other launchers as witnesses.
+// gets the place (bootstrap/rejoin_rendezvous.hpp), and it runs nothing before. So to send one too
+// soon does no harm. Node 0 has no such judge, and is lost for good once the rendezvous has moved.
+// So the same rule is applied to it here, with the other launchers as witnesses.
 
 #include "launch/overseer.hpp"
 

@@ -9,6 +9,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "launch/signals.hpp"
+
 namespace lc::launch {
 namespace {
 
@@ -33,8 +35,12 @@ std::vector<char*> as_c_list(std::span<const std::string> words) {
 // Returns only if the program cannot be run.
 void become(const ProcessSpec& spec, pid_t parent, char* const* arguments,
             char* const* environment) {
-  ::prctl(PR_SET_PDEATHSIG, spec.is_detached ? SIGTERM : SIGKILL);
-  if (spec.is_detached) ::setsid();
+  if (spec.is_detached) {
+    ::setsid();
+    for (const int number : kRanksSignals) std::signal(number, SIG_IGN);
+  } else {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  }
   if (::getppid() != parent) return;
   for (int stream = 0; stream < 3; ++stream) {
     if (spec.streams[stream] >= 0) ::dup2(spec.streams[stream], stream);
@@ -43,9 +49,9 @@ void become(const ProcessSpec& spec, pid_t parent, char* const* arguments,
   bind_to(spec.cpus);
   ::setrlimit(RLIMIT_NOFILE, &spec.open_files);
   ::setrlimit(RLIMIT_LOCKS, &spec.file_locks);
-  sigset_t none;
-  sigemptyset(&none);
-  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  // An ssh that shares a connection catches even what was ignored.
+  const sigset_t blocked = spec.is_detached ? signal_set(kRanksSignals) : signal_set({});
+  ::sigprocmask(SIG_SETMASK, &blocked, nullptr);
   ::execvpe(arguments[0], arguments, environment);
 }
 

@@ -31,7 +31,7 @@ struct ProcessSpec {
   Cpus cpus;
   rlimit open_files{};
   rlimit file_locks{};
-  // It gets no signal from our terminal, and SIGTERM in place of SIGKILL when we die.
+  // It has a session of its own, outlives us, and is deaf to the signals that are meant for ranks.
   bool is_detached = false;
 };
 
@@ -45,7 +45,7 @@ class ExecError : public Error {
   int exit_code_;
 };
 
-// Starts a child that dies with the calling thread, which must be the main one. Unless detached, it
+// Unless detached, the child dies with the calling thread, which must be the main one, and
 // stays in our process group, so that a terminal treats the job as it would a pipeline.
 pid_t spawn(const ProcessSpec& spec);
 

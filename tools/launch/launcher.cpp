@@ -176,8 +176,8 @@ class Launcher {
 
   void await_events() {
     const Time next_restart = restarts_.empty() ? kNever : restarts_.begin()->first;
-    bootstrap::await_events({signals_.fd(), allgather_.fd(), pmi_.fd()}, POLLIN,
-                            std::min(shutdown_.next_timer(), next_restart));
+    bootstrap::await_events({signals_.fd(), reaper_.canaries().fd(), allgather_.fd(), pmi_.fd()},
+                            POLLIN, std::min(shutdown_.next_timer(), next_restart));
     handle_events(monotonic_now());
   }
 
@@ -188,8 +188,9 @@ class Launcher {
     if (signal && signal->number != SIGCHLD) shutdown_.handle_signal(*signal, now);
     if (signal && ends_the_job(signal->number)) overseer_.tell(Failed{FailureKind::kDeath});
     if (signal) reap();
+    while (const auto seen = reaper_.canaries().take()) shutdown_.handle_signal(*seen, now);
     pmi_.service();
-    if (allgather_.failure() && options_.max_restarts == 0)
+    if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node())
       shutdown_.handle_rank_ended_somewhere(now);
     if (allgather_.has_lost_a_neighbour() && pmi_.any_in_session()) {
       end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
@@ -344,6 +345,8 @@ class Launcher {
 int run_job(const Options& options, const Settings& settings, const Overseer& overseer) {
   // A shell starts background jobs with these ignored, and a spare may wait for hours.
   for (const int number : {SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);
+  const sigset_t warnings = signal_set(kWarningSignals);  // They are kept for the ranks.
+  ::sigprocmask(SIG_BLOCK, &warnings, nullptr);
   const bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
   ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
   ::unsetenv("PMIX_NAMESPACE");
@@ -363,6 +366,9 @@ int run_job(const Options& options, const Settings& settings, const Overseer& ov
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
   MetLaunchers met = meet_launchers(rendezvous, options, settings, overseer);
+  if (options.replacement) {  // Those were for the ranks that had the place. This drops them.
+    for (const int number : kWarningSignals) std::signal(number, SIG_IGN);
+  }
   return Launcher(options, settings, overseer, std::move(met), open_files).run();
 }
 

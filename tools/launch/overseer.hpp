@@ -56,6 +56,8 @@ struct Overseer {
   std::function<void(const Report&)> tell = [](const Report&) {};
   // If set, says where node 0 listens now.
   std::function<net::Endpoint()> rendezvous;
+  // Whether another machine has ended, and will not be replaced. A SIGCHLD tells of a change.
+  std::function<bool()> job_has_lost_a_node = [] { return false; };
 };
 
 }  // namespace lc::launch

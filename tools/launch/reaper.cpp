@@ -119,10 +119,13 @@ Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
     for (const pid_t pid : table.descendants(::getpid())) spared_.insert(table.identity(pid));
   }
   Ends lifeline = open_socket_pair();
+  Ends canaries = open_socket_pair(SOCK_SEQPACKET);
   pid_ = ::fork();
   if (pid_ < 0) throw_errno(LC_ERR_RESOURCE, "start a process");
-  if (pid_ == 0) watch_launcher(lifeline.theirs.get());
+  if (pid_ == 0) watch_launcher(lifeline.theirs.get(), canaries.theirs.get());
   lifeline_ = std::move(lifeline.ours);
+  canaries.theirs = Fd();
+  canaries_ = Canaries(std::move(canaries.ours));
 }
 
 void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
@@ -143,16 +146,21 @@ void Reaper::kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs) 
               });
 }
 
-void Reaper::watch_launcher(int lifeline) const {
-  // Holding nothing else, and out of reach of what is sent to the launcher's process group.
+void Reaper::watch_launcher(int lifeline, int canaries) const {
   ::dup2(lifeline, STDIN_FILENO);
-  ::closefrom(STDIN_FILENO + 1);
-  ::setpgid(0, 0);
+  ::dup2(canaries, STDOUT_FILENO);
+  ::closefrom(STDOUT_FILENO + 1);
   shed_mark();
   ::prctl(PR_SET_NAME, kGuardianName);
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
+  start_canary(Route::kGroup);
+  // Out of reach of what is sent to the launcher's group. Within its session, the canary's end
+  // could orphan that group, and the kernel would then hang up on it.
+  ::setsid();
+  start_canary(Route::kEveryone);
+  ::close(STDOUT_FILENO);
 
   char nothing = 0;
   std::ignore = ::read(STDIN_FILENO, &nothing, 1);
@@ -167,9 +175,8 @@ std::vector<pid_t> Reaper::processes(const RunningRanks& apart_from) const {
   for (const auto& [pid, rank] : apart_from) {
     if (table.contains(pid)) left_out.insert(table.identity(pid));
   }
-  std::vector<pid_t> job = table.descendants(::getpid(), left_out);
-  std::erase(job, pid_);
-  return job;
+  if (table.contains(pid_)) left_out.insert(table.identity(pid_));
+  return table.descendants(::getpid(), left_out);
 }
 
 bool Reaper::signal(int number) const {

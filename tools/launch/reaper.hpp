@@ -13,7 +13,7 @@
 
 #include <filesystem>
 
-#include "launch/child_process.hpp"
+#include "launch/canaries.hpp"
 #include "launch/process_table.hpp"
 
 namespace lc::launch {
@@ -25,6 +25,9 @@ class Reaper {
   // Forks, so the process must have one thread. `folders` go with the job.
   Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders);
   ~Reaper() { sweep(); }
+
+  // They are the second process's children.
+  Canaries& canaries() { return canaries_; }
 
   // Every rank must start so.
   void mark(JobRank rank, ProcessSpec& spec) const;
@@ -45,13 +48,14 @@ class Reaper {
   void sweep();
 
  private:
-  [[noreturn]] void watch_launcher(int lifeline) const;
+  [[noreturn]] void watch_launcher(int lifeline, int canaries) const;
   void remove_folders() const;
 
   uint64_t first_mark_;  // Rank 0's. The other ranks' follow it.
   std::vector<std::filesystem::path> folders_;
   std::set<ProcessTable::Identity> spared_;
   Fd lifeline_;
+  Canaries canaries_;
   pid_t pid_ = -1;
 };
 

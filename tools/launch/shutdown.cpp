@@ -11,15 +11,19 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
-  const std::vector<pid_t> processes = reaper_.processes();
-  lost_output_.handle_signal(processes, signal.number);
-  for (const pid_t pid : processes) {
-    // The terminal has sent it to our process group, but `timeout`, for one, makes its own.
-    if (!signal.from_terminal || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
-  }
+  merger_.handle(signal.number, signal.route, now);
+  if (signal.route >= Route::kGroup) return;
+  lost_output_.handle_signal(reaper_.processes(), signal.number);
   if (!ends_the_job(signal.number)) return;
   const bool second_ctrl_c = begun_ && signal.from_terminal;
-  begin(second_ctrl_c ? now : now + grace_);
+  begin(second_ctrl_c ? now : now + SignalMerger::kWait + grace_);
+}
+
+void Shutdown::pass_on(SignalMerger::Due signal) const {
+  for (const pid_t pid : reaper_.processes()) {
+    // Not all are in our group: `timeout`, for one, makes its own.
+    if (!signal.group_has_it || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
+  }
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {
@@ -33,6 +37,7 @@ void Shutdown::handle_rank_ended_somewhere(Time now) {
 }
 
 void Shutdown::handle_timers(Time now) {
+  if (const auto signal = merger_.poll_due(now)) pass_on(*signal);
   if (now >= abort_at_) {
     say_("ending the job: " + abort_->reason);
     abort_code_ = abort_->exit_code;

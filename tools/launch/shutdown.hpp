@@ -28,7 +28,9 @@ class Shutdown {
   void handle_rank_ended_somewhere(Time now);
   void handle_last_rank_ended(Time now) { kill_at_ = std::min(kill_at_, now + grace_); }
 
-  Time next_timer() const { return std::min({abort_at_, check_at_, kill_at_}); }
+  Time next_timer() const {
+    return std::min({merger_.next_timer(), abort_at_, check_at_, kill_at_});
+  }
   void handle_timers(Time now);
 
   bool begun() const { return begun_; }
@@ -37,6 +39,7 @@ class Shutdown {
   std::optional<int> abort_code() const { return abort_code_; }
 
  private:
+  void pass_on(SignalMerger::Due signal) const;
   void begin(Time kill_at);
   void kill();
   bool free_filters();
@@ -48,6 +51,7 @@ class Shutdown {
   LostOutput& lost_output_;
   Duration grace_;
   Voice say_;
+  SignalMerger merger_;
   bool begun_ = false;
   bool has_killed_ = false;
   bool has_freed_filters_ = false;

@@ -1,11 +1,19 @@
 #pragma once
 
+#include <array>
 #include <csignal>
 #include <optional>
 
 #include "base/fd.hpp"
+#include "launch/signal_merger.hpp"
 
 namespace lc::launch {
+
+// Those that a launcher passes on.
+inline constexpr std::array kRanksSignals = {SIGINT, SIGTERM, SIGQUIT, SIGHUP, SIGUSR1, SIGUSR2};
+inline constexpr std::array kWarningSignals = {SIGUSR1, SIGUSR2};
+
+sigset_t signal_set(std::span<const int> numbers);
 
 inline bool ends_the_job(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
@@ -18,7 +26,17 @@ class Signals {
   struct Signal {
     int number;
     bool from_terminal;  // Then the ranks, which are in our process group, have had it too.
+    Route route = Route::kLauncher;
   };
+
+  static uint32_t encode(int number, Route route) {
+    return NSIG * static_cast<int>(route) + number;
+  }
+  static Signal decode(uint32_t code) {
+    return {static_cast<int>(code % NSIG), false, static_cast<Route>(code / NSIG)};
+  }
+  // To a process that has Signals. Unlike with kill(2), two are never merged.
+  static void send(pid_t pid, int number, Route route);
 
   Signals();
   ~Signals() { release(); }
