@@ -21,7 +21,7 @@ set_target_properties(thread_local_data init_twice meet rejoiner stages without_
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp
                 restart_test.cpp nesting_test.cpp output_test.cpp job_names_test.cpp secret_test.cpp
-                spare_rule_test.cpp
+                spare_rule_test.cpp spare_losses_test.cpp
         LINKS lc_bootstrap lc_hosts lc_test_command)
 add_dependencies(launch_test latecomer latecomer_cli init_twice meet thread_local_data without_streams
                  without_first_thread aligned_thread_local_data)
@@ -50,11 +50,15 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
   lc_program_tests(launch hosts_test.py HostsOnOneMachine HostsBySsh HostsThatFail HostsOfSlurm)
-  lc_program_tests(launch spares_test.py SparesInTime SparesTakePlaces SparesLeavePlaces SparesAndFiles)
+  lc_program_tests(launch spares_test.py SparesInTime SparesTakePlaces SparesLeavePlaces SparesAndFiles
+                   SparesAtTheStart)
   set_tests_properties(launch.KeptPlaces launch.KeptSpares launch.LostPlaces launch.HostsThatFail
                        launch.SparesTakePlaces PROPERTIES PROCESSORS 1)  # They mostly wait.
+  lc_program_tests(launch outages_test.py Outages ResetsOfSsh)
+  lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces
+                       launch.WarningsOnOneMachine launch.WarningsBySsh launch.WarningsOfSlurm
                        PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)

@@ -1,10 +1,10 @@
 """One command starts a whole job."""
 
-import contextlib
 import hashlib
 import os
 import pty
 import re
+import shutil
 import signal
 import subprocess
 import textwrap
@@ -13,7 +13,6 @@ import unittest
 from pathlib import Path
 
 from clusters import SlurmCluster, SshCluster, wait_until
-from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -145,6 +144,20 @@ class HostsOnOneMachine(ProgramTest):
             job.stdout.readline()
             time.sleep(1)
             wait_until(lambda: job.terminate() or job.poll(), "the command to end")
+
+    def test_a_lost_hosts_half_line_comes_before_later_lines(self):
+        script = """if [ $RANK = 1 ]; then printf 'whole\\nhalf' >/proc/$PPID/fd/1; until grep -q whole out; do sleep 0.05; done
+                      kill -9 $(ps -o ppid= $PPID)
+                    else timeout 60 sh -c 'until grep -q half out; do sleep 0.05; done'; echo result; fi"""
+        with (self.scratch / "out").open("w") as out:
+            self.job("--hosts", "a,b", *HERE, "--", "sh", "-c", script, stdout=out, cwd=self.scratch)
+        self.assertEqual((self.scratch / "out").read_text(), "whole\nhalf\nresult\n")
+
+    def test_a_rank_that_is_left_stopped_is_killed_in_a_job_with_restarts_too(self):
+        finished = self.job("--hosts", "a,b", "--max-restarts", 1, "--grace", 0.5, *HERE, "--",
+                            "sh", "-c", "[ $RANK = 0 ] || kill -STOP $$")
+        self.assertEqual(finished.returncode, 128 + signal.SIGKILL)
+        self.assertIn("left stopped: rank 1", finished.stderr)
 
     def test_a_restarted_rank_0_reads_its_input_again(self):
         script = '[ $RANK = 1 ] || { cat; [ $LATECOMER_RESTART_COUNT = 1 ]; }; code=$?; [ $code = 0 ] && "$0" >/dev/null'
@@ -282,14 +295,17 @@ class HostsOfSlurm(SlurmCluster):
         self.assertEqual(finished.returncode, 0, finished.stderr)
         self.assertTrue(finished.stdout == data)
 
-    @expected_to_fail
-    def test_every_step_of_slurm_gets_its_input(self):
-        for _ in range(3):
-            job = self.allocate("--", "true")
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                job.wait(30)
-            promise(job.returncode is not None, "a host never became ready")
-            self.output_of(self.finish(job))
+    def test_a_step_that_gets_no_input_is_started_again(self):
+        (self.scratch / "srun").write_text(
+            f'#!/bin/sh\nmkdir deaf 2>/dev/null && {{ cat >/dev/null; exit; }}\nexec {shutil.which("srun")} "$@"\n')
+        (self.scratch / "srun").chmod(0o755)
+        self.assertEqual(self.output_of(self.finish(self.allocate("--", "echo", "up"))), "up\n" * 3)
+
+    def test_a_hosts_ranks_have_the_cores_of_all_its_tasks(self):
+        script = "[ $RANK != 0 ] || { echo each $SRUN_CPUS_PER_TASK; scontrol show step $SLURM_JOB_ID.$SLURM_STEP_ID; }"
+        job = self.start("salloc", "--quiet", "--nodes=2", "--ntasks-per-node=2", "--cpus-per-task=2", "env", "SLURM_EXACT=1",
+                         "SRUN_CPUS_PER_TASK=2", LATECOMER, "run", "--hosts", "slurm", "--", "sh", "-c", script)
+        self.assertRegex(self.output_of(self.finish(job)), "(?s)each 2.* CPUs=4 ")
 
     def test_nothing_outlives_a_killed_command(self):
         job = self.start("salloc", "--quiet", "--nodes=3", "sh", "-c", '"$@" & read line; kill -9 $!; read line', "sh",

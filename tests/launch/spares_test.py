@@ -3,6 +3,7 @@
 import queue
 import signal
 import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -117,6 +118,25 @@ class SparesTakePlaces(JobWithSpares):
             finished = self.finish(job)
             self.assertEqual(self.output_of(finished).splitlines()[-1], expected)
             self.assertIn(f"spare1 takes the place of {name} as node 0", finished.stderr)
+
+
+class SparesAtTheStart(JobWithSpares):
+    def test_one_stands_in_for_a_host_that_cannot_reach_node_0_as_a_first_start(self):
+        self.lab.cut([self.names.index("b")], [self.names.index("a")])
+        self.launch("a,b,c,spare1", before="[ $LATECOMER_RESTART_COUNT = 0 ] &&")
+        self.assert_next_world_has_spares(1)
+
+    def test_and_for_a_node_0_that_nobody_reaches(self):
+        self.lab.cut([self.names.index("a")], range(1, len(self.HOSTS)))
+        self.launch("a,b,c,spare1")
+        self.assert_next_world_has_spares(0)
+
+    def test_an_idle_one_keeps_its_port_from_other_jobs(self):
+        self.environment["LATECOMER_PORTS"] = "20000-20010"
+        self.begin("a,b,c,spare1")
+        take_all = (sys.executable, "-c", "import socket; [socket.create_server(('', port)).close() for port in range(20000, 20011)]")
+        wait_until(lambda: b"in use" in subprocess.run(self.node["spare1"].command(*take_all), capture_output=True,
+                                                       check=False).stderr, "a port to be kept")
 
 
 class SparesAndFiles(JobWithSpares):

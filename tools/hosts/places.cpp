@@ -258,11 +258,19 @@ std::vector<uint32_t> Places::poll_needy(Time now) {
   return needy;
 }
 
+// Without a node 0 they wait in vain, and it should have the best of them.
+bool Places::gather_spares(Time now) {
+  for (const Place& place : places_) recall(place.claimant);
+  return std::ranges::none_of(machines_, [&](const Machine& each) {
+    return each.state == kRecalled && each.is_heard(now);
+  });
+}
+
 Machine* Places::next_spare(Time now) const {
+  const auto turn = [](const Machine& of) { return std::pair(of.places_lost, of.started_at); };
   Machine* next = nullptr;
   for (Machine& each : machines_) {
-    if (each.state == kIdle && each.is_heard(now) &&
-        (next == nullptr || each.started_at < next->started_at))
+    if (each.state == kIdle && each.is_heard(now) && (next == nullptr || turn(each) < turn(*next)))
       next = &each;
   }
   return next;
@@ -274,6 +282,7 @@ void Places::send_spares(Time now) {
     Machine* claimant = places_[node].claimant;
     if (claimant != nullptr && claimant->is_heard(now) && !is_stranded(*claimant, now)) continue;
     if (node == 0 && !input_.can_rewind()) continue;
+    if (node == 0 && !gather_spares(now)) return;
     Machine* spare = next_spare(now);
     if (spare == nullptr) {
       for (uint32_t other = 1; other < places_.size(); ++other) {
@@ -314,6 +323,7 @@ void Places::give_place_to(Machine& machine) {
   if (&old == &machine) return;
   say_(fmt::format("{} takes the place of {} as node {}", machine.name, old.name, machine.node));
   const bool may_have_ranks = old.has_started_ranks || place.generation < generation_;
+  ++old.places_lost;
   old.runs() && !may_have_ranks ? recall(&old) : dismiss(old);
 }
 

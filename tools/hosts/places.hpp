@@ -42,6 +42,7 @@ struct Machine {
   net::Endpoint rendezvous;  // If it were node 0.
   bool is_connected = false;
   Time heard_at{0};
+  uint32_t places_lost = 0;
 
   // Of its latest launcher.
   uint32_t node = 0;
@@ -105,6 +106,8 @@ class Places {
   void start(Machine& machine, uint32_t node, bootstrap::Role role, Time now);
   bool nobody_reaches_node_0(Time now);
   std::vector<uint32_t> poll_needy(Time now);
+  // Returns whether they are all back.
+  bool gather_spares(Time now);
   Machine* next_spare(Time now) const;
   void send_spares(Time now);
   void send_spare(Machine& spare, uint32_t node, Time now);

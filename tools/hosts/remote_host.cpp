@@ -106,6 +106,7 @@ void RemoteHost::await_end(Time deadline) {
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
+  while (receive()) continue;  // Other hosts may have used up the time.
   if (process_ && !channel_.is_open()) process_->let_go();
   process_.reset();
 }

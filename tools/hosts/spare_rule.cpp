@@ -42,6 +42,7 @@ void SpareRule::handle_formed(uint32_t node, Time now) {
 
 void SpareRule::forget_all() {
   for (Node& node : nodes_) node.reported_at = kLongAgo;
+  nodes_[0].vacant_since = alone_away_since_ = kNever;  // Reports of the old one may yet come.
   node_0_is_new_ = true;
 }
 
@@ -52,8 +53,9 @@ std::vector<uint32_t> SpareRule::poll_needy(std::span<const Sign> signs, Time no
   for (uint32_t number = 1; number < nodes_.size(); ++number) {
     Node& node = nodes_[number];
     // A new node 0 reports nothing until a launcher has come for every place.
-    const bool vacant = node_0_is_new_ ? signs[number] != Sign::kRuns && !is_fresh(node, now)
-                                       : is_vacant(number, now);
+    const bool is_missed =
+        is_fresh(node, now) ? node.report.host != Reach::kMet : signs[number] != Sign::kRuns;
+    const bool vacant = node_0_is_new_ ? is_missed : is_vacant(number, now);
     // A launcher whose ranks are busy needs up to that long to look in.
     const bool stays_away = lasted(node.vacant_since, vacant, now) >= vacancy_;
     if (!vacant || signs[number] == Sign::kFinished) continue;

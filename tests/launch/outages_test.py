@@ -1,0 +1,93 @@
+"""What happens between the `--hosts` command and its hosts ends no job."""
+
+import os
+import signal
+import subprocess
+import time
+import unittest
+
+from clusters import SshCluster, wait_until
+
+AWAIT = "await() { until [ -e $1 ]; do sleep 0.05; done; }; "
+
+
+class Job(SshCluster):
+    def begin(self, script, *options, hosts="a,b", **how):
+        job = self.start_job("--hosts", hosts, *options, "--label", "none", "--", "sh", "-c", AWAIT + script, **how)
+        wait_until(lambda: len(list(self.scratch.glob("up*"))) == 2, "the ranks")
+        for file in self.scratch.glob("up*"):
+            file.unlink()
+        return job
+
+    def go(self):
+        (self.scratch / "go").touch()
+
+    def cut_from_command(self, *names):
+        return self.lab.cut([self.names.index(name) for name in names], [self.names.index("login")])
+
+    def reset(self):
+        self.node["login"].run("ss", "--kill", "dport", "=", 22)
+
+
+class Outages(Job):
+    def test_an_idle_spare_that_is_still_heard_ends_nothing(self):
+        job = self.begin("touch up$RANK; await go; echo done", "--spares", 1, "--grace", 1, hosts="a,b,c")
+        cut = self.cut_from_command("a", "b")
+        time.sleep(5)
+        self.lab.heal(cut)
+        self.go()
+        self.assertEqual(self.output_of(self.finish(job)), "done\ndone\n")
+
+    def test_a_host_that_another_still_hears_keeps_its_output(self):
+        job = self.begin("touch up$RANK; await go; echo done; exit 7", "--grace", 1)
+        cut = self.cut_from_command("b")
+        self.go()
+        time.sleep(5)
+        self.lab.heal(cut)
+        finished = self.finish(job)
+        self.assertEqual((finished.returncode, finished.stdout), (7, "done\ndone\n"), finished.stderr)
+
+    def test_the_end_of_one_job_ends_no_other_that_could_share_its_ssh(self):
+        config = self.scratch / "ssh_config"
+        config.write_text(f"ControlMaster auto\nControlPath {self.scratch}/%h\n{config.read_text()}")
+        first = self.begin("touch up$RANK; await go", "--remote-shell", "ssh")
+        second = self.begin("touch up$RANK; await later; echo done")
+        self.go()
+        self.assertEqual(first.wait(60), 0)
+        (self.scratch / "later").touch()
+        finished = self.finish(second)
+        self.assertEqual((self.output_of(finished), finished.stderr), ("done\ndone\n", ""))
+
+
+class ResetsOfSsh(Job):
+    def test_they_lose_and_repeat_no_byte(self):
+        with (self.scratch / "out").open("wb") as out:
+            job = self.begin("touch up$RANK; exec cat", stdin=subprocess.PIPE, stdout=out, text=False)
+        parts = [os.urandom(1_000_000) for _ in range(3)]
+        for part in parts:
+            job.stdin.write(part)
+            self.reset()
+        finished = self.finish(job)
+        self.assertEqual(finished.returncode, 0, finished.stderr)
+        self.assertIn(b"calling again", finished.stderr)
+        self.assertTrue((self.scratch / "out").read_bytes() == b"".join(parts))
+
+    def test_ranks_that_cannot_be_called_again_get_their_grace(self):
+        job = self.begin("trap 'seq 100000; touch saved$RANK; exit' TERM; touch up$RANK; await never", "--grace", 60)
+        (self.scratch / "ssh").write_text("#!/bin/sh\nexit 255\n")
+        self.reset()
+        self.assertEqual(self.finish(job).returncode, 255)
+        wait_until(lambda: len(list(self.scratch.glob("saved*"))) == 2, "both ranks to save")
+
+    def test_a_killed_command_still_kills_the_ranks_without_grace(self):
+        job = self.begin("trap 'touch warned' TERM; touch up$RANK; await go; echo again; await never")
+        self.reset()
+        self.go()
+        self.assertEqual([job.stdout.readline() for _ in range(2)], ["again\n"] * 2)
+        job.send_signal(signal.SIGKILL)
+        wait_until(lambda: not self.leftovers(), "the job's processes to end")
+        self.assertFalse((self.scratch / "warned").exists())
+
+
+if __name__ == "__main__":
+    unittest.main()
