@@ -1,0 +1,65 @@
+"""Jobs on networks, providers and accounts that are flawed or uncommon from the start."""
+
+import os
+import resource
+import unittest
+from time import sleep
+
+from open_bugs import expected_to_fail, promise
+from rank import summing
+from wired_job import Job
+
+START_S = 8
+
+
+class OddSites(unittest.TestCase):
+    @expected_to_fail
+    def test_a_job_starts_despite_a_wrong_mtu(self):
+        job = self.enterContext(Job([1] * 3))
+        job.network.drop([0, 1], [2], above_bytes=1400)
+        job.start()
+        job.promise_progress(START_S)
+
+    @expected_to_fail
+    def test_a_job_starts_over_libfabric_despite_one_broken_pair(self):
+        job = self.enterContext(Job([1] * 4, TRANSPORT="libfabric:net"))
+        job.network.drop([1], [3])
+        job.network.drop([3], [1])
+        job.start()
+        job.promise_progress(START_S)
+
+    @expected_to_fail
+    def test_auto_falls_back_to_tcp_within_two_ports_a_rank(self):
+        def lose_the_card(me):
+            if me.rank == 1:
+                os.environ["FI_PROVIDER"] = "udp"
+
+        job = self.enterContext(Job([1] * 2, prepare=lose_the_card, TRANSPORT="auto:net", PORTS="5000-5001"))
+        job.start()
+        job.promise_progress(START_S)
+
+    @expected_to_fail
+    def test_a_damaged_header_crashes_no_rank_over_rxd(self):
+        job = self.enterContext(Job([1] * 2, summing(20000), TRANSPORT="libfabric:udp;ofi_rxd",
+                                    prepare=lambda me: resource.setrlimit(resource.RLIMIT_CORE, (0, 0))))
+        job.warm_up(0.3)
+        for byte in range(11, 72, 4):
+            job.network.filter(1, "type filter hook input priority 0; "
+                                  f"udp length > 300 numgen inc mod 16 == 0 @th,{8 * byte},8 set 0x40")
+        sleep(2)
+        end = os.waitid(os.P_PID, job.pids[1], os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        job.kill(job.ranks())  # Or the job would take the crash for a failure of the test.
+        promise(not end, f"rank 1 has crashed: {end}")
+
+    @expected_to_fail
+    def test_a_stopped_rank_of_a_user_with_hundreds_of_groups_is_waited_for(self):
+        job = self.enterContext(Job([2, 2], prepare=lambda me: os.setgroups(range(10000, 10800)), WAIT_FOR_STOPPED=1))
+        job.warm_up(0.5)
+        job.stop([3])
+        job.promise_no_error(3)
+        job.resume([3])
+        job.promise_progress()
+
+
+if __name__ == "__main__":
+    unittest.main()

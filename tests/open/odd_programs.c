@@ -1,0 +1,107 @@
+/* `odd_programs NAME`, for two ranks: correct programs that do something uncommon. */
+#include <latecomer/latecomer.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+static lc_comm* world;
+static lc_request* polled;
+static atomic_int is_waiting;
+static double values[5000];
+
+static void must(lc_status status) {
+  if (status == LC_OK) return;
+  puts(lc_last_error());
+  _exit(1);
+}
+
+static void poll_request(void* unused) {
+  (void)unused;
+  int done = 0;
+  if (polled) must(lc_test(&polled, &done));
+}
+
+static void* wait_for(void* request) {
+  is_waiting = 1;
+  must(lc_wait(request));
+  return NULL;
+}
+
+static void free_beside_a_wait(void) {
+  for (int round = 0; round < 100; ++round) {
+    lc_comm* copy = NULL;
+    lc_request* request = NULL;
+    pthread_t thread;
+    must(lc_comm_dup(world, &copy));
+    if (lc_comm_rank(world) == 1) usleep(60000);
+    must(lc_iallreduce(copy, values, values, 5000, LC_FLOAT64, LC_SUM, &request));
+    is_waiting = 0;
+    pthread_create(&thread, NULL, wait_for, &request);
+    while (!is_waiting) usleep(100);
+    usleep(20000);
+    must(lc_comm_free(copy));
+    pthread_join(thread, NULL);
+  }
+}
+
+static void test_while_idle(void) {
+  lc_comm* copy = NULL;
+  must(lc_comm_dup(world, &copy));
+  if (lc_comm_rank(world) == 1) usleep(1000000);
+  must(lc_ibarrier(copy, &polled));
+  must(lc_barrier(world));
+  lc_request* rest = polled;
+  polled = NULL;
+  must(lc_wait(&rest));
+  must(lc_comm_free(copy));
+}
+
+static void sum_on_a_copy(void) {
+  lc_comm* copy = NULL;
+  must(lc_comm_dup(world, &copy));
+  must(lc_allreduce(copy, values, values, 1000, LC_FLOAT64, LC_SUM));
+  must(lc_comm_free(copy));
+}
+
+static void lock_memory(void) {
+  struct rusage before;
+  struct rusage after;
+  if (mlockall(MCL_FUTURE) != 0) return;
+  getrusage(RUSAGE_SELF, &before);
+  sum_on_a_copy();
+  getrusage(RUSAGE_SELF, &after);
+  printf("grew by %ld MiB\n", (after.ru_maxrss - before.ru_maxrss) / 1024);
+}
+
+static void turn_undumpable(void) {
+  prctl(PR_SET_DUMPABLE, 0);
+  sum_on_a_copy();
+}
+
+static void hold_shared_results(void) {
+  for (int held = 0; held < 1100; ++held) {
+    const void* result = NULL;
+    must(lc_allreduce_shared(world, values, &result, 1000, LC_FLOAT64, LC_SUM));
+  }
+}
+
+int main(int argc, char** argv) {
+  if (argc != 2) return 2;
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  lc_config config = LC_CONFIG_INIT;
+  if (strcmp(argv[1], "test_while_idle") == 0) config.idle = poll_request;
+  must(lc_init(&config, &world));
+  puts("started");
+  if (strcmp(argv[1], "free_beside_a_wait") == 0) free_beside_a_wait();
+  if (strcmp(argv[1], "test_while_idle") == 0) test_while_idle();
+  if (strcmp(argv[1], "lock_memory") == 0) lock_memory();
+  if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
+  if (strcmp(argv[1], "hold_shared_results") == 0) hold_shared_results();
+  must(lc_comm_free(world));
+  return 0;
+}

@@ -1,0 +1,47 @@
+"""The open bugs that odd_programs.c meets."""
+
+import re
+import unittest
+
+from open_bugs import SpoiledSetUp, expected_to_fail, promise
+from programs import BIN, LATECOMER
+from scenes import Scene
+
+
+class OddPrograms(Scene):
+    def play_program(self, name, nodes=1, within=()):
+        code = self.play(*within, LATECOMER, "run", "-n", 2, "--emulate-nodes", nodes, "--",
+                         BIN.parent / "tests/odd_programs", name)
+        self.await_output("started")
+        return code
+
+    def promise_success(self, name, **how):
+        promise(self.play_program(name, **how) == 0, self.output())
+
+    @expected_to_fail
+    def test_a_communicator_may_be_freed_beside_a_waiting_thread(self):
+        self.promise_success("free_beside_a_wait", nodes=2)
+
+    @expected_to_fail
+    def test_an_idle_callback_may_test_a_request(self):
+        self.promise_success("test_while_idle", within=("prlimit", f"--stack={1 << 21}"))
+
+    @expected_to_fail
+    def test_a_rank_that_turns_undumpable_is_not_called_lost(self):
+        self.promise_success("turn_undumpable", within=("setpriv", "--bounding-set=-sys_ptrace"))
+
+    @expected_to_fail
+    def test_a_rank_may_hold_over_1024_shared_results(self):
+        self.promise_success("hold_shared_results")
+
+    @expected_to_fail
+    def test_a_communicator_takes_little_memory_after_mlockall(self):
+        self.play_program("lock_memory")
+        growths_mib = list(map(int, re.findall(r"grew by (\d+)", self.output())))
+        if not growths_mib:
+            raise SpoiledSetUp(f"that much memory may not be locked: {self.output()}")
+        promise(max(growths_mib) < 256, f"a sum of 8 KB took {max(growths_mib)} MiB")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,156 @@
+/* `rare_uses NAME`: correct programs for the less used parts of MPI. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+#ifdef OPEN_MPI
+#include <mpi-ext.h>
+#endif
+
+static const char* self;
+
+static int rank_in(MPI_Comm comm) {
+  int rank = 0;
+  MPI_Comm_rank(comm, &rank);
+  return rank;
+}
+
+/* The others wait for a message from those that freeze. */
+static void freeze_or_receive(MPI_Comm comm, int freezes) {
+  double value = 1;
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm);
+  if (freezes) {
+    usleep(500000);
+    puts("frozen");
+    raise(SIGSTOP);
+  }
+  if (MPI_Recv(&value, 1, MPI_DOUBLE, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE)) puts("lost");
+}
+
+static void lose_spawned_ranks(void) {
+  MPI_Comm others;
+  MPI_Comm all;
+  MPI_Comm_get_parent(&others);
+  const int is_spawned = others != MPI_COMM_NULL;
+  char* arguments[] = {"lose_spawned_ranks", NULL};
+  if (!is_spawned) {
+    MPI_Comm_spawn(self, arguments, 2, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &others,
+                   MPI_ERRCODES_IGNORE);
+  }
+  MPI_Intercomm_merge(others, is_spawned, &all);
+  freeze_or_receive(all, is_spawned);
+}
+
+/* Prints the processor's time for blocks that fit the holes, and for longer ones. */
+static void allocate_among_holes(void) {
+  enum { kBlocks = 30000 };
+  static void* blocks[kBlocks];
+  for (int i = 0; i < kBlocks; ++i) MPI_Alloc_mem(4096, MPI_INFO_NULL, &blocks[i]);
+  for (int bytes = 4096; bytes <= 8192; bytes *= 2) {
+    for (int i = 0; i < kBlocks; i += 2) MPI_Free_mem(blocks[i]);
+    const clock_t start = clock();
+    for (int i = 0; i < kBlocks; i += 2) MPI_Alloc_mem(bytes, MPI_INFO_NULL, &blocks[i]);
+    printf("took %f s\n", (double)(clock() - start) / CLOCKS_PER_SEC);
+  }
+}
+
+#if MPI_VERSION < 4
+__attribute__((weak)) int MPI_Request_get_status_all(int, const MPI_Request*, int*, MPI_Status*);
+
+static void look_for_a_newer_call(void) {
+  MPI_Request request;
+  int done = 0;
+  MPI_Ibarrier(MPI_COMM_WORLD, &request);
+  if (MPI_Request_get_status_all)
+    MPI_Request_get_status_all(1, &request, &done, MPI_STATUSES_IGNORE);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+#endif
+
+static MPI_Comm open_session(MPI_Session* session) {
+  MPI_Group group;
+  MPI_Comm comm;
+  MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, session);
+  MPI_Group_from_session_pset(*session, "mpi://WORLD", &group);
+  MPI_Comm_create_from_group(group, "ours", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &comm);
+  MPI_Group_free(&group);
+  return comm;
+}
+
+/* Rank 1 starts its sum before MPI_Finalize, and rank 0 after it. */
+static int sum_across_finalize(void) {
+  MPI_Session session;
+  MPI_Comm comm = open_session(&session);
+  MPI_Request request;
+  const double one = 1;
+  double sum = 0;
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, comm);
+  if (rank_in(comm) == 0) MPI_Finalize();
+  MPI_Iallreduce(&one, &sum, 1, MPI_DOUBLE, MPI_SUM, comm, &request);
+  if (rank_in(comm) == 1) MPI_Finalize();
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Comm_free(&comm);
+  MPI_Session_finalize(&session);
+  return sum != 2;
+}
+
+#ifdef OPEN_MPI
+/* Rank 1 waits for a sum with rank 0, which loses rank 2, frees its request and only then revokes.
+ */
+static void revoke_after_a_free(void) {
+  const int rank = rank_in(MPI_COMM_WORLD);
+  MPI_Comm pair;
+  MPI_Comm survivors;
+  MPI_Request request;
+  double value = 1;
+  double sum = 0;
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
+  MPI_Allreduce_init(&value, &sum, 1, MPI_DOUBLE, MPI_SUM, pair, MPI_INFO_NULL, &request);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank == 0) {
+    MPI_Recv(&value, 1, MPI_DOUBLE, 2, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    MPI_Request_free(&request);
+    MPIX_Comm_revoke(pair);
+    puts("revoked");
+  } else if (rank == 1) {
+    MPI_Start(&request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  } else {
+    usleep(200000);
+    raise(SIGKILL);
+  }
+  MPIX_Comm_shrink(MPI_COMM_WORLD, &survivors);
+  puts("shrunk");
+}
+#endif
+
+int main(int argc, char** argv) {
+  const char* name = argv[1];
+  self = argv[0];
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  if (strcmp(name, "lose_a_rank_of_a_session") == 0) {
+    MPI_Session session;
+    MPI_Comm comm = open_session(&session);
+    freeze_or_receive(comm, rank_in(comm) == 2);
+    return 1;
+  }
+  MPI_Init(&argc, &argv);
+  puts("started");
+  if (strcmp(name, "sum_across_finalize") == 0) return sum_across_finalize();
+  if (strcmp(name, "lose_spawned_ranks") == 0) lose_spawned_ranks();
+  if (strcmp(name, "allocate_among_holes") == 0) allocate_among_holes();
+  if (strcmp(name, "lose_a_rank_with_a_handler") == 0) {
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    freeze_or_receive(MPI_COMM_WORLD, rank_in(MPI_COMM_WORLD) == 2);
+  }
+#if MPI_VERSION < 4
+  if (strcmp(name, "look_for_a_newer_call") == 0) look_for_a_newer_call();
+#endif
+#ifdef OPEN_MPI
+  if (strcmp(name, "revoke_after_a_free") == 0) revoke_after_a_free();
+#endif
+  return MPI_Finalize();
+}

@@ -1,0 +1,69 @@
+"""Open bugs: starts that a site's limits, ports or Slurm spoil."""
+
+import re
+import signal
+import unittest
+
+from clusters import SlurmCluster
+from open_bugs import SpoiledSetUp, expected_to_fail, promise
+from programs import BIN, LATECOMER
+from scenes import Scene, await_set_up
+
+# The range is so narrow that the kernel soon lends rank 1 the port that it is calling.
+EARLY_CALLER = """
+range=/proc/sys/net/ipv4/ip_local_port_range
+export LATECOMER_JOB=ours LATECOMER_SECRET=ours MASTER_ADDR=127.0.0.1 MASTER_PORT=40010 WORLD_SIZE=2
+echo 40008 40011 >$range && echo narrowed
+RANK=1 "$0" &
+for i in $(seq 100); do ss -Htn state time-wait | grep -q 40010 && break; sleep 0.05; done
+echo 32768 60999 >$range
+RANK=0 "$0" && wait $!
+"""
+
+
+class Sites(Scene):
+    @expected_to_fail
+    def test_the_limit_of_the_stack_may_exceed_that_of_memory(self):
+        code = self.play("sh", "-c", 'ulimit -s 16000000 && ulimit -v 8000000 && echo limited && exec "$@"', "sh",
+                         LATECOMER, "run", "-n", 2, "--", BIN / "example-allreduce")
+        self.await_output("limited")
+        promise(code == 0, self.output())
+
+    @expected_to_fail
+    def test_an_early_caller_does_not_take_the_port_of_the_rendezvous(self):
+        code = self.play("sh", "-c", EARLY_CALLER, BIN / "example-allreduce")
+        self.await_output("narrowed")
+        promise(code == 0, self.output())
+
+    @expected_to_fail
+    def test_restarts_do_not_use_up_the_launchers_descriptors(self):
+        code = self.play("prlimit", "--nofile=120", LATECOMER, "run", "-n", 4, "--max-restarts", 1000, "--",
+                         "sh", "-c", "test $LATECOMER_RESTART_COUNT = 30")
+        promise(code == 0, self.output()[-300:])
+
+
+class Allocations(SlurmCluster):
+    HOSTS = ("a", "b")
+
+    def allocate(self, variable, script):
+        job = self.start("salloc", "--quiet", "--nodes=2", "--ntasks-per-node=2", "--cpus-per-task=2", "env", variable,
+                         LATECOMER, "run", "--bind", "none", "--hosts", "slurm", "--", "sh", "-c", script)
+        self.addCleanup(self.signal_job_on, "login", signal.SIGKILL)
+        await_set_up(lambda: job.poll() is not None, "the job's end")
+        return self.finish(job)
+
+    @expected_to_fail
+    def test_a_hosts_ranks_get_the_cores_of_all_its_tasks(self):
+        job = self.allocate("SRUN_CPUS_PER_TASK=2", "scontrol show step $SLURM_JOB_ID.$SLURM_STEP_ID")
+        if not (found := re.search(r"\bCPUs=(\d+)", job.stdout)):
+            raise SpoiledSetUp(f"no rank has seen its step: {job.stderr}")
+        promise(found[1] == "4", f"they have {found[1]} of its 4 cores")
+
+    @expected_to_fail
+    def test_hosts_start_under_slurm_exact(self):
+        job = self.allocate("SLURM_EXACT=1", "true")
+        promise(job.returncode == 0, job.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
