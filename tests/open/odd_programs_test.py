@@ -20,7 +20,7 @@ class OddPrograms(Scene):
 
     @expected_to_fail
     def test_a_communicator_may_be_freed_beside_a_waiting_thread(self):
-        self.promise_success("free_beside_a_wait", nodes=2)
+        self.promise_success("free_beside_a_wait", nodes=2, within=("env", "MALLOC_PERTURB_=85"))
 
     @expected_to_fail
     def test_an_idle_callback_may_test_a_request(self):

@@ -43,9 +43,7 @@ class OddSites(unittest.TestCase):
         job = self.enterContext(Job([1] * 2, summing(20000), TRANSPORT="libfabric:udp;ofi_rxd",
                                     prepare=lambda me: resource.setrlimit(resource.RLIMIT_CORE, (0, 0))))
         job.warm_up(0.3)
-        for byte in range(11, 72, 4):
-            job.network.filter(1, "type filter hook input priority 0; "
-                                  f"udp length > 300 numgen inc mod 16 == 0 @th,{8 * byte},8 set 0x40")
+        job.network.filter(1, "type filter hook input priority 0; udp length > 300 numgen inc mod 4 == 0 @th,120,8 set 0x40")
         sleep(2)
         end = os.waitid(os.P_PID, job.pids[1], os.WEXITED | os.WNOHANG | os.WNOWAIT)
         job.kill(job.ranks())  # Or the job would take the crash for a failure of the test.
