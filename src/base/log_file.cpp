@@ -55,6 +55,11 @@ std::string LogFolder::path_of(std::string_view file) const {
   return std::filesystem::path(named) / ours / file;
 }
 
+Fd open_log_folder(const std::string& path) {
+  if_memory_allows([&] { std::filesystem::create_directories(path); });
+  return Fd(::open(path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+}
+
 // Tells of a file that is cut short, once.
 class LogFile::Loss {
  public:
@@ -99,8 +104,7 @@ class LogFile::Output {
 
  private:
   bool open() {
-    if_memory_allows([&] { std::filesystem::create_directories(folder_); });
-    const Fd folder(::open(folder_.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    const Fd folder = open_log_folder(folder_);
     if (!folder) return false;
     ::unlinkat(folder.get(), name_.c_str(), 0);
     fd_ = ::openat(folder.get(), name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
@@ -108,7 +112,7 @@ class LogFile::Output {
     return fd_ >= 0;
   }
 
-  const std::filesystem::path folder_;  // The user's own ends in a slash, and so is followed.
+  const std::string folder_;  // The user's own ends in a slash, and so is followed.
   const std::string name_;
   std::shared_ptr<Loss> loss_;
   int fd_ = -1;

@@ -31,6 +31,9 @@ struct LogFolder {
   std::string path_of(std::string_view file) const;
 };
 
+// Makes the folder if need be. Its last part may be a link only if the path ends in a slash.
+Fd open_log_folder(const std::string& path);
+
 // A file that is written through a Spool, so that a stalled disk holds up no call. Thread-safe.
 class LogFile {
  public:

@@ -47,6 +47,7 @@ add_library(latecomer SHARED
   result_copier.cpp
   staging_breaks.cpp
   trace.cpp
+  trace_folder.cpp
   unacknowledged_sends.cpp
   failure_text.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

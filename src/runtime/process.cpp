@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <filesystem>
 #include <map>
 #include <mutex>
 
@@ -86,16 +85,6 @@ protocol::Tuning tuning_from(const Settings& settings) {
   return tuning;
 }
 
-// How many worlds have recorded in a folder. It is never destroyed: lc_init may run at exit.
-std::atomic<uint16_t>& recordings_in(const std::string& folder) {
-  static std::mutex mutex;
-  static auto& counts = *new std::map<std::filesystem::path, std::atomic<uint16_t>>;
-  std::error_code ignored;
-  const auto path = (std::filesystem::absolute(folder, ignored) / "").lexically_normal();
-  const std::lock_guard lock(mutex);
-  return counts[path];
-}
-
 }  // namespace
 
 Process::Process(const lc_config& config, Settings settings, Duration startup_timeout, bool rejoins,
@@ -149,11 +138,12 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     control_socket_ = std::make_unique<net::DatagramSocket>(settings_, rails);
     Fd heap_file = shm::create_shared_file("latecomer-heap");
     Fd doorbell = create_doorbell();
+    if (so_far.self == 0 && !rejoins) trace_folder_.skip_places_of_other_processes();
     roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
                               control_socket_->safe_bytes(bootstrap::least_mtu(rails)),
                               rejoins ? wall_clock_ms() : 0, stage, ::getpid(),
                               export_fd(heap_file), export_fd(world_file_), export_fd(doorbell),
-                              recordings_in(settings_.trace_dir),
+                              trace_folder_.first_free_place(),
                               discovery.node_spans_containers() ? own_cpus() : Bytes()});
     return {std::move(transport), std::move(heap_file), std::move(doorbell)};
   } catch (const std::exception&) {
@@ -221,8 +211,7 @@ void Process::open_recordings() {
   std::string ours = rejoined_at_ms == 0 ? "" : fmt::format("rejoined-{}", rejoined_at_ms);
   paths_ = std::make_unique<shm::PathLog>(LogFolder{settings_.paths_dir, ours}, roster_.self, need);
   if (settings_.trace_dir.empty()) return;
-  if (const uint16_t earlier = earlier_recordings(); rejoined_at_ms == 0 && earlier > 0)
-    ours = fmt::format("init-{}", earlier + 1);
+  if (rejoined_at_ms == 0) ours = TraceFolder::name_of(earlier_recordings());
   trace_ = std::make_unique<Trace>(LogFolder{settings_.trace_dir, ours}, roster_, need);
 }
 
@@ -232,7 +221,7 @@ uint16_t Process::earlier_recordings() const {
 }
 
 void Process::keep_recording() const {
-  if (trace_) recordings_in(settings_.trace_dir) = earlier_recordings() + 1;
+  if (trace_) trace_folder_.keep(earlier_recordings());
 }
 
 void Process::hurry_recordings(bool on) {

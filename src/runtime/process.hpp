@@ -9,6 +9,7 @@
 #include "runtime/local_files.hpp"
 #include "runtime/progress_engine.hpp"
 #include "runtime/trace.hpp"
+#include "runtime/trace_folder.hpp"
 #include "shm/heap.hpp"
 #include "status/exit_summary.hpp"
 
@@ -100,6 +101,7 @@ class Process {
   std::shared_ptr<ForkFollower> heap_at_fork_;
   std::unique_ptr<shm::PathLog> paths_;
   std::unique_ptr<status::ExitSummary> summary_;
+  TraceFolder trace_folder_{settings_.trace_dir};
   std::unique_ptr<Trace> trace_;
   std::unique_ptr<net::DatagramSocket> control_socket_;
   std::unique_ptr<Watchdog> watchdog_;

@@ -1,12 +1,16 @@
 #include "runtime/trace.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/error.hpp"
+#include "base/hash.hpp"
 
 namespace lc::runtime {
 namespace {
@@ -36,10 +40,34 @@ const char* allreduce_name(const Request& request, bool blocking) {
   return blocking ? "allreduce" : "iallreduce";
 }
 
+std::string calls_file(size_t place) { return fmt::format("calls-{}.csv", place); }
+
+// Each rank moves the file that it is about to replace, and rank 0 those that no rank will.
+void set_aside_earlier_job(const LogFolder& folder, const bootstrap::Roster& roster) {
+  const Fd from = open_log_folder(std::filesystem::path(folder.named) / folder.ours);
+  const bootstrap::BusinessCard& first = roster.cards.front();
+  const auto id = static_cast<uint32_t>(mix(first.pid, first.heap_fd.file_id));
+  const std::string aside = folder.path_of(fmt::format("earlier-{:08x}", id));
+  const auto move = [&](const std::string& name) {
+    if (::faccessat(from.get(), name.c_str(), F_OK, 0) != 0) return false;
+    const Fd to = open_log_folder(aside);
+    if (!to ||
+        (::renameat(from.get(), name.c_str(), to.get(), name.c_str()) != 0 && errno != ENOENT))
+      throw_errno(LC_ERR_RESOURCE, "move the earlier recording to " + aside);
+    return true;
+  };
+  if (roster.self == 0) {
+    move("trace.toml");
+    for (size_t place = roster.cards.size(); move(calls_file(place));) ++place;
+  }
+  move(calls_file(place_in_workload(roster)));
+}
+
 }  // namespace
 
 Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::Need need)
     : job_ranks_(roster.cards.size()), left_at_(monotonic_now()) {
+  if (need == LogFile::Need::kRequired) set_aside_earlier_job(folder, roster);
   if (roster.self == 0) {
     LogFile keys(folder, "trace.toml",
                  fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(),
@@ -47,8 +75,7 @@ Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::
                  need);
     keys.hurry(need == LogFile::Need::kOptional);
   }
-  file_.emplace(folder, fmt::format("calls-{}.csv", place_in_workload(roster)),
-                "busy_ns,call,bytes\n", need);
+  file_.emplace(folder, calls_file(place_in_workload(roster)), "busy_ns,call,bytes\n", need);
 }
 
 void Trace::note_wait(Duration time) {

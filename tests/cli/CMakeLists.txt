@@ -1,1 +1,2 @@
 lc_program_tests(cli cli_test.py CommandLine)
+lc_program_tests(cli outputs_test.py Outputs Recordings)

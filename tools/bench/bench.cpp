@@ -2,14 +2,13 @@
 
 #include <fmt/ostream.h>
 
-#include <fstream>
-
 #include "base/error.hpp"
 #include "base/hash.hpp"
 #include "bench/results.hpp"
 #include "bench/run_record.hpp"
 #include "bench/sweep.hpp"
 #include "workload/folder.hpp"
+#include "workload/output_file.hpp"
 #include "workload/summary.hpp"
 
 namespace lc::bench {
@@ -100,29 +99,24 @@ void print_notes(std::ostream& errors, const Workload& workload, const Results& 
 void check_outputs(const Collectives& job, const Workload& workload, const BenchOptions& options) {
   refuse_if(options.recorded_step >= workload.steps,
             fmt::format("--record-step must be below {}", workload.steps));
-  for (const std::string& file : {options.times_file, options.record_file}) {
-    if (job.rank() != 0 || file.empty()) continue;
-    if (!std::ofstream(file)) throw_errno(LC_ERR_ARGUMENT, "write " + file);
-  }
+  if (job.rank() == 0) check_output_files({options.times_file, options.record_file});
 }
 
 // Collective. `summary` is needed at rank 0 only.
 bool write_outputs(Collectives& job, const Workload& workload, const BenchOptions& options,
                    const Performance& own, const Summary& summary, std::ostream& errors) {
-  std::ofstream times;
-  if (!options.times_file.empty()) {
-    if (job.rank() == 0) times.open(options.times_file);
-    write_times(job, own, times);
-  }
   std::optional<record::Record> record;
   if (!options.record_file.empty()) {
     record = make_record(job, workload, own, options.recorded_step.value_or(workload.steps - 1));
     record->summary = summary;
   }
   return succeeds_everywhere(job, errors, [&] {
-    if (job.rank() != 0) return;
-    if (!times.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + options.times_file);
-    if (record) write_record(*record, options.record_file);
+    if (!options.times_file.empty()) {
+      const auto write = [&](std::ostream& out) { write_times(job, own, out); };
+      std::ostream nowhere(nullptr);
+      job.rank() == 0 ? write_file(options.times_file, write) : write(nowhere);
+    }
+    if (record && job.rank() == 0) write_record(*record, options.record_file);
   });
 }
 

@@ -1,9 +1,8 @@
-#include <fstream>
 #include <iostream>
 
-#include "base/error.hpp"
 #include "calibrate/calibrate.hpp"
 #include "cli/commands.hpp"
+#include "workload/output_file.hpp"
 
 namespace lc::cli {
 namespace {
@@ -28,9 +27,8 @@ void run(const CalibrateOptions& options) {
       {from_seconds(options.seconds), from_seconds(options.stall_seconds), options.stack});
   if (!text) return;
   std::cout << *text << std::flush;
-  if (!options.out.empty() && !(std::ofstream(options.out) << *text << std::flush)) {
-    throw_errno(LC_ERR_RESOURCE, "write " + options.out);
-  }
+  if (!options.out.empty())
+    workload::write_file(options.out, [&](std::ostream& out) { out << *text; });
 }
 
 }  // namespace

@@ -1,12 +1,11 @@
 #include <fmt/core.h>
 
-#include <fstream>
-
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "report/digest.hpp"
 #include "report/page.hpp"
 #include "report/perfetto.hpp"
+#include "workload/output_file.hpp"
 
 namespace lc::cli {
 namespace {
@@ -18,11 +17,8 @@ struct ReportOptions {
   uint64_t run_steps = 2'400'000;
 };
 
-template <typename Writer>
-void write_file(const std::string& path, const Writer& write) {
-  std::ofstream file(path);
-  if (file) write(file);
-  if (!file.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + path);
+void write_file(const std::string& path, const workload::Writer& write) {
+  workload::write_file(path, write);
   fmt::print("wrote {}\n", path);
 }
 
@@ -35,6 +31,7 @@ void run(ReportOptions& options) {
   for (const std::filesystem::path& path : options.records) {
     const record::Record record = record::read_record(path);
     if (record.steps.empty()) throw Error(LC_ERR_ARGUMENT, path.string() + " has no finished step");
+    workload::check_output_files({options.page, options.perfetto});
     runs.push_back(report::digest_of(record));
     runs.back()["file"] = path.stem();
     if (options.perfetto.empty()) continue;

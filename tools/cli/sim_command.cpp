@@ -7,6 +7,7 @@
 #include "sim/results/summary.hpp"
 #include "sim/simulation.hpp"
 #include "workload/folder.hpp"
+#include "workload/output_file.hpp"
 #include "workload/progress_bar.hpp"
 
 namespace lc::cli {
@@ -55,6 +56,7 @@ sim::Outcome simulate_with_progress(const sim::Scenario& scenario) {
 
 void run(SimOptions& options) {
   complete_scenario(options);
+  workload::check_output_files({options.record});
   sim::Outcome outcome = simulate_with_progress(options.scenario);
   const workload::Summary summary = sim::summarise(options.scenario, outcome);
   workload::print_summary(std::cout, summary, options.scenario.play.json);

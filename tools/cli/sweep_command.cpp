@@ -1,12 +1,11 @@
-#include <fstream>
 #include <iostream>
 #include <thread>
 
 #include "base/clock.hpp"
-#include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/sim_options.hpp"
 #include "sim/sweep.hpp"
+#include "workload/output_file.hpp"
 #include "workload/progress_bar.hpp"
 
 namespace lc::cli {
@@ -50,18 +49,17 @@ void run(SweepOptions& options) {
     throw CLI::ValidationError("--vector-bytes", "must be a multiple of 8");
   }
 
-  std::ofstream file;
-  if (!options.out.empty()) file.open(options.out);
-  std::ostream& out = options.out.empty() ? std::cout : file;
-  if (!out) throw_errno(LC_ERR_ARGUMENT, "write " + options.out);
+  workload::check_output_files({options.out});
 
   const std::vector<workload::Summary> rows = run_with_progress(options);
-  if (sweep.base.play.json || options.out.ends_with(".json")) {
-    out << workload::Summary(rows) << '\n';
-  } else {
-    sim::write_csv(out, rows);
-  }
-  if (!out.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + options.out);
+  const auto write = [&](std::ostream& out) {
+    if (sweep.base.play.json || options.out.ends_with(".json")) {
+      out << workload::Summary(rows) << '\n';
+    } else {
+      sim::write_csv(out, rows);
+    }
+  };
+  options.out.empty() ? write(std::cout) : workload::write_file(options.out, write);
   if (std::ranges::any_of(rows, [](const auto& row) { return row["wrong"] != 0; })) {
     throw CLI::RuntimeError(EXIT_FAILURE);
   }

@@ -9,6 +9,7 @@
 #include "workload/folder.hpp"
 #include "workload/generate.hpp"
 #include "workload/summary.hpp"
+#include "workload/text_file.hpp"
 
 namespace lc::cli {
 namespace {
@@ -64,6 +65,9 @@ void run(const WorkloadOptions& options) {
   }
   Workload workload = make(options);
   stretch(workload, options.time_scale);
+  if (was_read(std::filesystem::path(options.out) / "workload.toml")) {
+    throw CLI::ValidationError("OUT", "is also the input: choose another folder");
+  }
   write_workload(workload, options.out);
   fmt::print("{}: {} ranks on {} nodes, {} steps, {} late arrivals, {} bursts\n", options.out,
              workload.ranks, workload.nodes(), workload.steps, workload.late.size(),

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "record/record.hpp"
+#include "workload/output_file.hpp"
 #include "workload/text_file.hpp"
 
 namespace lc::record {
@@ -119,11 +120,8 @@ Record parse(const Json& json, const std::string& file) {
   return record;
 }
 
-}  // namespace
-
 // Column by column, since a whole record as a Json value would take many times its size.
-void write_record(const Record& record, const std::filesystem::path& path) {
-  std::ofstream file(path);
+void write_json(std::ostream& file, const Record& record) {
   file << fmt::format(R"({{"format":"{}","summary":{},"chosen_step":{})", kFormat,
                       record.summary.dump(), record.chosen_step);
   tables(record, [&](const char* table, const auto& rows) {
@@ -136,7 +134,13 @@ void write_record(const Record& record, const std::filesystem::path& path) {
     });
     file << '}';
   });
-  if (!(file << "}\n").flush()) throw_errno(LC_ERR_ARGUMENT, "write " + path.string());
+  file << "}\n";
+}
+
+}  // namespace
+
+void write_record(const Record& record, const std::filesystem::path& path) {
+  workload::write_file(path, [&](std::ostream& out) { write_json(out, record); });
 }
 
 Record read_record(const std::filesystem::path& path) {

@@ -6,11 +6,11 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/error.hpp"
 #include "workload/csv_reader.hpp"
 #include "workload/key_file.hpp"
+#include "workload/output_file.hpp"
 #include "workload/trace.hpp"
 
 namespace lc::workload {
@@ -94,13 +94,6 @@ std::vector<Burst> read_bursts(const fs::path& path, const Workload& workload) {
   return rows;
 }
 
-template <typename Writer>
-void write_file(const fs::path& path, const Writer& write) {
-  std::ofstream file(path);
-  write(file);
-  if (!file.flush()) throw_errno(LC_ERR_ARGUMENT, "write " + path.string());
-}
-
 void write_keys(std::ostream& out, const Workload& workload) {
   out << "name = " << toml::json_formatter(toml::value<std::string>(workload.name)) << '\n';
   fmt::print(out, "ranks = {}\nranks_per_node = {}\nsteps = {}\ncompute_us = {}\n", workload.ranks,
@@ -111,6 +104,20 @@ void write_keys(std::ostream& out, const Workload& workload) {
   if (workload.order == Order::kBlocking) out << "order = \"blocking\"\n";
   if (workload.buffers == Buffers::kPrivate) out << "buffers = \"private\"\n";
   if (workload.leaves_out_most()) fmt::print(out, "left_out_share = {}\n", workload.left_out_share);
+}
+
+void write_lateness(std::ostream& out, const Workload& workload) {
+  out << kLateHeader << '\n';
+  for (const Lateness& row : workload.late) {
+    fmt::print(out, "{},{},{}\n", row.step, row.rank, to_us(row.late));
+  }
+}
+
+void write_bursts(std::ostream& out, const Workload& workload) {
+  out << kBurstsHeader << '\n';
+  for (const Burst& row : workload.bursts) {
+    fmt::print(out, "{},{},{},{}\n", to_us(row.start), to_us(row.duration), row.node, row.share);
+  }
 }
 
 }  // namespace
@@ -129,19 +136,9 @@ void write_workload(const Workload& workload, const fs::path& folder) {
   }
   std::error_code reported_by_the_first_write;
   fs::create_directories(folder, reported_by_the_first_write);
-  write_file(folder / "workload.toml", [&](std::ostream& out) { write_keys(out, workload); });
-  write_file(folder / "late.csv", [&](std::ostream& out) {
-    out << kLateHeader << '\n';
-    for (const Lateness& row : workload.late) {
-      fmt::print(out, "{},{},{}\n", row.step, row.rank, to_us(row.late));
-    }
-  });
-  write_file(folder / "bursts.csv", [&](std::ostream& out) {
-    out << kBurstsHeader << '\n';
-    for (const Burst& row : workload.bursts) {
-      fmt::print(out, "{},{},{},{}\n", to_us(row.start), to_us(row.duration), row.node, row.share);
-    }
-  });
+  write_files({{folder / "late.csv", [&](std::ostream& out) { write_lateness(out, workload); }},
+               {folder / "bursts.csv", [&](std::ostream& out) { write_bursts(out, workload); }},
+               {folder / "workload.toml", [&](std::ostream& out) { write_keys(out, workload); }}});
 }
 
 }  // namespace lc::workload

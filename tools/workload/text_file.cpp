@@ -2,9 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <mutex>
+#include <set>
+
 #include "base/error.hpp"
 
 namespace lc::workload {
+namespace {
+
+std::mutex read_paths_mutex;
+std::set<std::filesystem::path> read_paths;
+
+}  // namespace
 
 std::ifstream open_text_file(const std::filesystem::path& path) {
   const auto refuse = [&](std::string_view what) {
@@ -17,7 +27,17 @@ std::ifstream open_text_file(const std::filesystem::path& path) {
   const int first = file.peek();
   if (first == 0xff || first == 0xfe) refuse("encoded as UTF-16: save it as UTF-8");
   if (first == 0xef) file.ignore(3);
+  const std::lock_guard lock(read_paths_mutex);
+  read_paths.insert(path);
   return file;
+}
+
+bool was_read(const std::filesystem::path& path) {
+  const std::lock_guard lock(read_paths_mutex);
+  return std::ranges::any_of(read_paths, [&](const std::filesystem::path& read) {
+    std::error_code ignored;
+    return std::filesystem::equivalent(read, path, ignored);
+  });
 }
 
 }  // namespace lc::workload

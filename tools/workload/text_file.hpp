@@ -9,4 +9,7 @@ namespace lc::workload {
 // the path is instead, if that can be told.
 std::ifstream open_text_file(const std::filesystem::path& path);
 
+// Whether this process has opened that file in that way, by any name.
+bool was_read(const std::filesystem::path& path);
+
 }  // namespace lc::workload
