@@ -41,6 +41,20 @@ std::vector<LoadedObject> LoadedObject::all() {
   return objects;
 }
 
+std::optional<LoadedObject> LoadedObject::holding(const void* address) {
+  struct Search {
+    const void* address;
+    std::optional<LoadedObject> found;
+  } search{address};
+  const auto look = [](dl_phdr_info* info, size_t, void* context) {
+    auto& [sought, found] = *static_cast<Search*>(context);
+    if (const LoadedObject object(*info); object.holds(sought)) found = object;
+    return found ? 1 : 0;
+  };
+  dl_iterate_phdr(look, &search);
+  return search.found;
+}
+
 // The linker has turned these offsets into addresses, unless it could not write them.
 template <typename T>
 T* LoadedObject::table(int64_t tag) const {

@@ -3,6 +3,7 @@
 #include <link.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,7 @@ class LoadedObject {
   };
 
   static std::vector<LoadedObject> all();
+  static std::optional<LoadedObject> holding(const void* address);
 
   const char* path() const { return info_.dlpi_name; }
   bool holds(const void* address) const { return segment_at(address) != nullptr; }

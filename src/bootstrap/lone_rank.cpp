@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
@@ -12,14 +13,24 @@
 namespace lc::bootstrap {
 namespace {
 
-void refuse_unless_outer(const char* variable, const std::string& sign) {
-  if (comes_from_outside(variable, sign.c_str())) return;
-  throw Error(
-      LC_ERR_STARTUP,
-      fmt::format("{}={} says that this process is not alone, but other variables say that "
-                  "its job has one rank. Unset those that are left over, such as RANK and "
-                  "WORLD_SIZE. To run each process alone, start it with `latecomer run -n 1`",
-                  variable, environment_value(variable).value_or("")));
+// As NAME=VALUE, one that says that the job is larger, and has come from outside none of `signs`.
+std::optional<std::string> variable_against(std::initializer_list<const char*> signs) {
+  const auto number = [](const char* variable) {
+    return parse_number<uint32_t>(environment_value(variable).value_or("")).value_or(0);
+  };
+  std::vector<const char*> variables;
+  for (const char* variable : kSizeVariables) {
+    if (number(variable) > 1) variables.push_back(variable);
+  }
+  // These launchers need not state a size.
+  if (number("PMIX_RANK") > 0) variables.push_back("PMIX_RANK");
+  if (environment_value("PMI_PORT") && std::ranges::count(signs, std::string_view("PMI_PORT")) == 0)
+    variables.push_back("PMI_PORT");
+  for (const char* variable : variables) {
+    if (std::ranges::none_of(signs, [&](auto* sign) { return comes_from_outside(variable, sign); }))
+      return fmt::format("{}={}", variable, environment_value(variable).value_or(""));
+  }
+  return std::nullopt;
 }
 
 void require_no_cleared_environment() {
@@ -38,15 +49,18 @@ void require_no_cleared_environment() {
 
 void require_alone(const std::string& sign) {
   require_no_cleared_environment();
-  const auto number = [](const char* variable) {
-    return parse_number<uint32_t>(environment_value(variable).value_or("")).value_or(0);
-  };
-  for (const char* variable : kSizeVariables) {
-    if (number(variable) > 1) refuse_unless_outer(variable, sign);
-  }
-  // These launchers need not state a size.
-  if (number("PMIX_RANK") > 0) refuse_unless_outer("PMIX_RANK", sign);
-  if (environment_value("PMI_PORT") && sign != "PMI_PORT") refuse_unless_outer("PMI_PORT", sign);
+  const std::optional<std::string> variable = variable_against({sign.c_str()});
+  if (!variable) return;
+  throw Error(
+      LC_ERR_STARTUP,
+      fmt::format("{} says that this process is not alone, but other variables say that "
+                  "its job has one rank. Unset those that are left over, such as RANK and "
+                  "WORLD_SIZE. To run each process alone, start it with `latecomer run -n 1`",
+                  *variable));
+}
+
+std::optional<std::string> variable_against_a_lone_mpi_rank() {
+  return variable_against({"PMIX_NAMESPACE", "PMI_FD", "PMI_SIZE", "PMI_PORT"});
 }
 
 void require_no_leftover_size() {

@@ -9,6 +9,7 @@
 // "one", as in `srun -n 4 latecomer run -n 1`.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace lc::bootstrap {
@@ -25,6 +26,10 @@ constexpr uint64_t top_of_mark(bool is_alone) { return is_alone ? 4 : 5; }
 // `sign` is a variable that the launcher which says "one" sets for its ranks, or empty if there is
 // no such launcher. Throws LC_ERR_STARTUP.
 void require_alone(const std::string& sign);
+
+// The same for a process that MPI calls alone, which does not tell which launcher it has heard.
+// Gives a variable that says otherwise, as NAME=VALUE.
+std::optional<std::string> variable_against_a_lone_mpi_rank();
 
 // For a caller that brings its own allgather, for one rank. It may mean that, as over
 // MPI_COMM_SELF, so it is refused only if it may have read the size from a leftover, as PyTorch

@@ -18,6 +18,7 @@ function(lc_mpi_shim name title)
     communicator.cpp
     directory.cpp
     float_sum.cpp
+    fortran_requests.cpp
     group_calls.cpp
     intercepted_call.cpp
     interpose_collectives.cpp
@@ -39,12 +40,13 @@ function(lc_mpi_shim name title)
     reductions.cpp
     requests.cpp
     right_mpi.cpp
+    roll_call.cpp
     session.cpp
     staging.cpp
     survivors.cpp
     ulfm.cpp)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
-  target_link_libraries(latecomer-${name} PRIVATE latecomer lc_mpi_calls mpi::${name} ${CMAKE_DL_LIBS})
+  target_link_libraries(latecomer-${name} PRIVATE latecomer lc_bootstrap lc_mpi_calls mpi::${name} ${CMAKE_DL_LIBS})
   # Never unloaded, since MPI's symbols point into it.
   target_link_options(latecomer-${name} PRIVATE LINKER:-z,nodelete
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

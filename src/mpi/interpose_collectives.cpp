@@ -3,28 +3,32 @@
 #include "mpi/blocking_call.hpp"
 #include "mpi/call_bytes.hpp"
 #include "mpi/collectives.hpp"
+#include "mpi/fortran_requests.hpp"
 
 using lc::mpi::blocks_of_all;
 using lc::mpi::blocks_of_neighbours;
 using lc::mpi::bytes_of;
 
 // A collective's blocking and nonblocking forms. A null request is MPI's to refuse.
-#define LC_COLLECTIVE(Name, Iname, function, bytes, arguments, ...)                             \
-  LC_INTERPOSE(Name, __VA_ARGS__) {                                                             \
-    const auto call = [&] {                                                                     \
-      lc::mpi::Backlog::wait_for(comm);                                                         \
-      const lc::mpi::MaybeStatus code = lc::mpi::function(LC_LIST arguments, nullptr);          \
-      return code ? *code : LC_BLOCKING(LC_REAL(Name)(LC_LIST arguments));                      \
-    };                                                                                          \
-    return LC_METERED_COLLECTIVE(bytes, call());                                                \
-  }                                                                                             \
-  LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                                      \
-    const auto call = [&] {                                                                     \
-      const auto code = request ? lc::mpi::function(LC_LIST arguments, request) : std::nullopt; \
-      if (!code) lc::mpi::Backlog::flush_for(comm);                                             \
-      return code ? *code : LC_REAL(Iname)(LC_LIST arguments, request);                         \
-    };                                                                                          \
-    return LC_METERED_COLLECTIVE(bytes, call());                                                \
+#define LC_COLLECTIVE(Name, Iname, function, bytes, arguments, ...)                    \
+  LC_INTERPOSE(Name, __VA_ARGS__) {                                                    \
+    const auto call = [&] {                                                            \
+      lc::mpi::Backlog::wait_for(comm);                                                \
+      const lc::mpi::MaybeStatus code = lc::mpi::function(LC_LIST arguments, nullptr); \
+      return code ? *code : LC_BLOCKING(LC_REAL(Name)(LC_LIST arguments));             \
+    };                                                                                 \
+    return LC_METERED_COLLECTIVE(bytes, call());                                       \
+  }                                                                                    \
+  LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                             \
+    const void* caller = __builtin_return_address(0);                                  \
+    const auto call = [&] {                                                            \
+      if (const auto code =                                                            \
+              request ? lc::mpi::function(LC_LIST arguments, request) : std::nullopt)  \
+        return lc::mpi::hand_out(*code, caller, request, LC_LIST arguments);           \
+      lc::mpi::Backlog::flush_for(comm);                                               \
+      return LC_REAL(Iname)(LC_LIST arguments, request);                               \
+    };                                                                                 \
+    return LC_METERED_COLLECTIVE(bytes, call());                                       \
   }
 
 // Those with counts. MPI 4 has each a second time with wider ones, and ranks may mix the two.

@@ -4,6 +4,7 @@
 #include "mpi/forwarding.hpp"
 #include "mpi/group_calls.hpp"
 #include "mpi/newer_calls.hpp"
+#include "mpi/roll_call.hpp"
 
 // Every parameter is an integer or a pointer, and so is passed as one word.
 #define LC_WORDS_1 uintptr_t a0
@@ -24,6 +25,15 @@
   }
 #define LC_FLUSHING(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_NEWER, Name, count)
 #define LC_INIT(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Name, count)
+
+// The last parameter, for the new communicator, is not counted.
+#define LC_FIRST_MEETING(Name, count)                                   \
+  LC_INTERPOSE_NEWER(Name, LC_WORDS_##count, MPI_Comm* made) {          \
+    return lc::mpi::watch_over([&] {                                    \
+      const int code = LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count, made); \
+      return code == MPI_SUCCESS ? lc::mpi::call_roll(*made) : code;    \
+    });                                                                 \
+  }
 
 #define LC_COUNTED_CALLS(suffix)                \
   LC_INIT(Bcast_init##suffix, 7)                \
@@ -53,8 +63,8 @@ LC_FLUSHING(Comm_set_info, 2)
 LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Comm_agree, 2)
 LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Comm_iagree, 3)
 #endif
-LC_FLUSHING(Comm_create_from_group, 5)
-LC_FLUSHING(Intercomm_create_from_groups, 8)
+LC_FIRST_MEETING(Comm_create_from_group, 4)
+LC_FIRST_MEETING(Intercomm_create_from_groups, 7)
 #if MPI_VERSION >= 4
 LC_COUNTED_CALLS(_c)
 LC_FLUSHING(Comm_flush_buffer, 1)
@@ -69,5 +79,6 @@ LC_FLUSHING(Buffer_flush, 1)  // It has none, and a spare one does no harm.
 // It waits for one rank of another job, which may take its time.
 LC_WRAP(Comm_join, 2) {
   const lc::mpi::Backlog::Blocked blocked;
-  return LC_FORWARD(Comm_join, 2);
+  const int code = LC_FORWARD(Comm_join, 2);
+  return code == MPI_SUCCESS ? lc::mpi::call_roll(*a1) : code;
 }

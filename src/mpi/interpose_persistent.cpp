@@ -1,6 +1,7 @@
 // Persistent reductions, and the calls that start persistent requests.
 
 #include "mpi/backlog.hpp"
+#include "mpi/fortran_requests.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/persistent_sum.hpp"
 #include "mpi/right_mpi.hpp"
@@ -17,7 +18,7 @@ using lc::mpi::Process;
     const lc::mpi::MaybeStatus code = lc::mpi::make_persistent_sum(                           \
         {Call::call, in, out, lc::mpi::counts_of(counts), {type, op}, comm, LC_LIST root},    \
         request);                                                                             \
-    if (code) return *code;                                                                   \
+    if (code) return lc::mpi::hand_out(*code, __builtin_return_address(0), request, counts);  \
     return LC_REAL_NEWER(Name)(in, out, counts, type, op, LC_LIST root comm, hints, request); \
   }
 

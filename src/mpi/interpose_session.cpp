@@ -40,6 +40,18 @@ int destruct(MPI_Comm* comm, int (*destructor)(MPI_Comm*)) {
   return session->directory().free(comm, destructor);
 }
 
+// Our mpi.h may lack MPI_Session, but every MPI's handles are all of one size.
+int size_of_job(const void* session) {
+  MPI_Group all = MPI_GROUP_NULL;
+  int size = 0;
+  if (LC_REAL_NEWER(Group_from_session_pset)(*static_cast<const MPI_Comm*>(session), "mpi://WORLD",
+                                             &all) != MPI_SUCCESS)
+    return size;
+  PMPI_Group_size(all, &size);
+  PMPI_Group_free(&all);
+  return size;
+}
+
 }  // namespace
 
 LC_INTERPOSE(Init, int* argc, char*** argv) {
@@ -75,7 +87,9 @@ LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* s
   }
   lc::mpi::Backlog::note_threads();
   const int code = LC_REAL_NEWER(Session_init)(hints, handler, session);
-  if (code == MPI_SUCCESS) Process::instance().note_mpi_session_opened();
+  if (code != MPI_SUCCESS) return code;
+  if (size_of_job(session) == 1) lc::mpi::require_job_of_one();
+  Process::instance().note_mpi_session_opened();
   return code;
 }
 

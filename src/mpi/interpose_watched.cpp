@@ -6,6 +6,7 @@
 #include "mpi/forwarding.hpp"
 #include "mpi/group_calls.hpp"
 #include "mpi/newer_calls.hpp"
+#include "mpi/roll_call.hpp"
 
 using lc::mpi::bytes_sent;
 using lc::mpi::LossAlarm;
@@ -43,10 +44,11 @@ int on_window(MPI_Win window, Call call) {
 #define LC_ON_WINDOW(Name, count, window) LC_MOVES(Name, count, window, 0)
 
 // Survivors may take their time to start a replacement.
-#define LC_MEETS_ANOTHER_JOB(Name, count, comm)                  \
-  LC_WRAP(Name, count) {                                         \
-    const lc::mpi::GroupCall watched(lc::mpi::members_of(comm)); \
-    return LC_FORWARD(Name, count);                              \
+#define LC_MEETS_ANOTHER_JOB(Name, count, comm, made)                \
+  LC_WRAP(Name, count) {                                             \
+    const lc::mpi::GroupCall watched(lc::mpi::members_of(comm));     \
+    const int code = LC_FORWARD(Name, count);                        \
+    return code == MPI_SUCCESS ? lc::mpi::call_roll(*(made)) : code; \
   }
 
 #define LC_COUNTED_CALLS(suffix)                                     \
@@ -85,10 +87,10 @@ LC_ON_WINDOW(Win_flush_local_all, 1, a0)
 LC_ON_WINDOW(Win_sync, 1, a0)
 LC_ON_WINDOW(Fetch_and_op, 7, a6)
 LC_ON_WINDOW(Compare_and_swap, 7, a6)
-LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5)
-LC_MEETS_ANOTHER_JOB(Comm_spawn_multiple, 9, a6)
-LC_MEETS_ANOTHER_JOB(Comm_accept, 5, a3)
-LC_MEETS_ANOTHER_JOB(Comm_connect, 5, a3)
+LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5, a6)
+LC_MEETS_ANOTHER_JOB(Comm_spawn_multiple, 9, a6, a7)
+LC_MEETS_ANOTHER_JOB(Comm_accept, 5, a3, a4)
+LC_MEETS_ANOTHER_JOB(Comm_connect, 5, a3, a4)
 
 LC_WRAP(Win_free, 1) {
   return Windows::instance().free(a0, [&] { return LC_FORWARD(Win_free, 1); });

@@ -153,15 +153,18 @@ void LossAlarm::end_job_when_stuck() {
   }
 }
 
+void LossAlarm::end_job(const char* text) const {
+  abort_job(finalizing_ ? MPI_COMM_NULL : MPI_COMM_WORLD, text,
+            program_handles_errors() ? ". MPI is stuck in a call that cannot be interrupted" : "");
+}
+
 // MPI_Abort also has the launcher end the ranks that are frozen. But the program's thread may be
 // inside MPI, so it could hang.
-void LossAlarm::end_job(const char* text) const {
-  std::fprintf(
-      stderr, "latecomer: %s%s\n", text,
-      program_handles_errors() ? ". MPI is stuck in a call that cannot be interrupted" : "");
+void abort_job(MPI_Comm comm, const char* text, const char* more) {
+  std::fprintf(stderr, "latecomer: %s%s\n", text, more);
   wait_until_stderr_is_read();
   kill_self_after(kLongestAbort);
-  if (!finalizing_) PMPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
+  if (comm != MPI_COMM_NULL) PMPI_Abort(comm, EXIT_FAILURE);
   std::_Exit(EXIT_FAILURE);
 }
 

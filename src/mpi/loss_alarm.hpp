@@ -29,6 +29,9 @@
 
 namespace lc::mpi {
 
+// From any thread. `comm` is null if MPI may not be called any more.
+[[noreturn]] void abort_job(MPI_Comm comm, const char* text, const char* more = "");
+
 class LossAlarm {
  public:
   // ROMIO makes collectives and waits of its own through the shim. It ignores their errors, and

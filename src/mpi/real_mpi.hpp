@@ -4,7 +4,7 @@
 //
 // Fortran bindings convert their arguments and then call the C library, some by a function's MPI_
 // name and some by its PMPI_ name. So the shim defines both, and serves every binding without a
-// line of Fortran. It finds the real function behind itself in the dynamic linker's order.
+// line of Fortran. It finds the real function in MPI's own library.
 
 #include <dlfcn.h>
 #include <mpi.h>

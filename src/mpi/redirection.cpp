@@ -10,6 +10,7 @@
 
 #include "base/loaded_object.hpp"
 #include "base/settings.hpp"
+#include "mpi/right_mpi.hpp"
 
 namespace lc::mpi {
 
@@ -22,13 +23,15 @@ struct Function {
 
 using Functions = std::map<std::string_view, Function>;
 
+// Not by RTLD_NEXT, which may give a profiler's wrappers and so leave MPI's own symbols as they
+// are.
 Functions functions_of(const LoadedObject& shim) {
+  void* mpi = handle_of(mpi_library_in(RTLD_DEFAULT));
   Functions functions;
   for (const LoadedObject::Symbol& symbol : shim.exported_symbols()) {
     const std::string_view name = shim.name_of(symbol);
     if (!name.starts_with("MPI") && !name.starts_with("PMPI")) continue;
-    if (void* real = dlsym(RTLD_NEXT, name.data()))
-      functions[name] = {real, shim.address_of(symbol)};
+    if (void* real = dlsym(mpi, name.data())) functions[name] = {real, shim.address_of(symbol)};
   }
   return functions;
 }
@@ -66,10 +69,7 @@ void refuse_if_the_program_calls(const LoadedObject& shim) {
 }
 
 Functions redirect_everything() {
-  const std::vector<LoadedObject> objects = LoadedObject::all();
-  const LoadedObject& shim = *std::ranges::find_if(objects, [](const LoadedObject& object) {
-    return object.holds(reinterpret_cast<void*>(&redirect_everything));
-  });
+  const LoadedObject shim = shim_library();
   Functions functions = functions_of(shim);
   int started = 0;
   PMPI_Initialized(&started);
@@ -77,7 +77,7 @@ Functions redirect_everything() {
     refuse_if_the_program_calls(shim);
     return functions;
   }
-  for (const LoadedObject& object : objects) {
+  for (const LoadedObject& object : LoadedObject::all()) {
     if (redirect(object, functions) || !read_settings().mpi_plug_ins) continue;
     std::fprintf(stderr,
                  "latecomer: the system does not let the shim change the symbols of '%s', so it "

@@ -1,45 +1,74 @@
 #include "mpi/right_mpi.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
-#include <cstdio>
 #include <cstdlib>
 
-#include "base/loaded_object.hpp"
+#include "bootstrap/lone_rank.hpp"
 
 namespace lc::mpi {
 
 namespace {
 
 constexpr std::array kShimNames{"openmpi", "mpich", "abi"};
+// Neither the shim nor a profiler has a reason to define it.
+constexpr const char* kOnlyInMpi = "PMPI_Get_library_version";
 
 bool defines_mpi(const LoadedObject& object) {
   return std::ranges::any_of(object.exported_symbols(), [&](const LoadedObject::Symbol& symbol) {
-    return std::string_view(object.name_of(symbol)) == "PMPI_Init";
+    return std::string_view(object.name_of(symbol)) == kOnlyInMpi;
   });
 }
 
-// The handle is kept, as MPI is. An interpreter may not have made the symbols global.
-void* handle_of(const LoadedObject& object) {
-  return ::dlopen(object.path(), RTLD_LAZY | RTLD_NOLOAD);
+[[noreturn]] void refuse(const std::string& text) {
+  std::fprintf(stderr, "latecomer: %s\n", text.c_str());
+  std::exit(EXIT_FAILURE);
 }
 
 }  // namespace
 
+LoadedObject shim_library() {
+  return LoadedObject::holding(reinterpret_cast<void*>(&shim_library)).value();
+}
+
+LoadedObject mpi_library_in(void* handle) {
+  return LoadedObject::holding(::dlsym(handle, kOnlyInMpi)).value();
+}
+
+void* handle_of(const LoadedObject& object) {
+  return ::dlopen(object.path(), RTLD_LAZY | RTLD_NOLOAD);
+}
+
 void require_our_mpi() {
-  const std::vector<LoadedObject> objects = LoadedObject::all();
-  const auto shim = std::ranges::find_if(objects, [](const LoadedObject& object) {
-    return object.holds(reinterpret_cast<void*>(&require_our_mpi));
-  });
+  const LoadedObject shim = shim_library();
+  const std::string_view brought = mpi_library_in(handle_of(shim)).path();
+  const bool brought_serves = brought == mpi_library_in(RTLD_DEFAULT).path();
   // The standard interface may be a layer over another.
-  const std::optional<MpiKind> beneath = native_mpi_kind_of(handle_of(*shim));
-  for (const LoadedObject& object : objects) {
+  const std::optional<MpiKind> beneath = native_mpi_kind_of(handle_of(shim));
+  for (const LoadedObject& object : LoadedObject::all()) {
     const auto kind = defines_mpi(object) ? mpi_kind_of(handle_of(object)) : std::nullopt;
+    if (kind == kOurKind && brought_serves && object.path() != brought) {
+      refuse(
+          fmt::format("this program's MPI is {}, but the shim has put {} in its place. Build the "
+                      "shim against the program's MPI",
+                      object.path(), brought));
+    }
     if (!kind || kind == kOurKind || kind == beneath) continue;
-    std::fprintf(stderr, "latecomer: this program's MPI needs liblatecomer-%s.so instead of %s\n",
-                 kShimNames[static_cast<size_t>(*kind)], shim->path());
-    std::exit(EXIT_FAILURE);
+    refuse(fmt::format("this program's MPI needs liblatecomer-{}.so instead of {}",
+                       kShimNames[static_cast<size_t>(*kind)], shim.path()));
   }
+}
+
+void require_job_of_one() {
+  const std::optional<std::string> variable = bootstrap::variable_against_a_lone_mpi_rank();
+  if (!variable) return;
+  refuse(
+      fmt::format("{} says that this process is not alone, but its MPI, {}, has made it a job of "
+                  "one rank. The launcher, the program and the shim must be of the same MPI. To "
+                  "run each process alone, start it with `latecomer run -n 1`",
+                  *variable, mpi_library_in(RTLD_DEFAULT).path()));
 }
 
 }  // namespace lc::mpi

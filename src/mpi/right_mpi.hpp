@@ -2,6 +2,7 @@
 
 #include <mpi.h>
 
+#include "base/loaded_object.hpp"
 #include "base/mpi_kind.hpp"
 
 namespace lc::mpi {
@@ -14,8 +15,19 @@ inline constexpr MpiKind kOurKind = MpiKind::kOpenMpi;
 inline constexpr MpiKind kOurKind = MpiKind::kMpich;
 #endif
 
+LoadedObject shim_library();
+// MPI's own library, as a search by dlsym from `handle` finds it. There must be one.
+LoadedObject mpi_library_in(void* handle);
+// It is kept, as MPI is. An interpreter may not have made the symbols global.
+void* handle_of(const LoadedObject& object);
+
 // Ends the process, and names the shim that it needs, if it has loaded an MPI of another kind. The
-// first handle that passed between the two would crash it.
+// first handle that passed between the two would crash it. So it does if the MPI that the shim has
+// brought would serve the program in the place of its own.
 void require_our_mpi();
+
+// For a process whose MPI says that it is alone. Ends it if a launcher says otherwise: an MPI that
+// cannot talk to its launcher makes a job of each rank.
+void require_job_of_one();
 
 }  // namespace lc::mpi

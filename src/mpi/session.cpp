@@ -10,6 +10,8 @@
 #include "mpi/allocations.hpp"
 #include "mpi/loss_alarm.hpp"
 #include "mpi/newer_calls.hpp"
+#include "mpi/right_mpi.hpp"
+#include "mpi/roll_call.hpp"
 
 namespace lc::mpi {
 
@@ -19,6 +21,21 @@ lc_cause cause_of_failure(lc_comm* comm) {
   lc_failure failure{};
   lc_comm_failure(comm, &failure);
   return failure.cause;
+}
+
+void meet_ranks() {
+  int size = 0;
+  PMPI_Comm_size(MPI_COMM_WORLD, &size);
+  if (size == 1) return require_job_of_one();
+  if (call_roll_of_world() != MPI_SUCCESS)
+    throw Error(LC_ERR_STARTUP, "MPI cannot reach all ranks");
+}
+
+void meet_parents() {
+  MPI_Comm parents = MPI_COMM_NULL;
+  PMPI_Comm_get_parent(&parents);
+  if (call_roll(parents) != MPI_SUCCESS)
+    throw Error(LC_ERR_STARTUP, "MPI cannot reach the ranks that have spawned this one");
 }
 
 }  // namespace
@@ -44,7 +61,9 @@ int Session::start() {
 
 Session::Session() {
   Ulfm::detect();
+  meet_ranks();
   agree_on_settings();
+  meet_parents();
   // MPICH answers a probe of one rank without polling the network. Under ULFM, one of the world
   // would fail after a loss.
   LC_REAL(Comm_dup)(Ulfm::is_on() ? MPI_COMM_SELF : MPI_COMM_WORLD, &silent_comm_);

@@ -128,6 +128,8 @@ endforeach()
 
 if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND NOT LATECOMER_SANITIZE)
   mpi_python_tests(current_mpis_test.py EveryCall Interfaces Ulfm)
+  mpi_python_tests(misfits_test.py AnotherMpi RankWithoutTheShim)
+  mpi_python_tests(fortran_requests_test.py FortranRequests)
 endif()
 
 if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND mpif90_mpich AND NOT LATECOMER_SANITIZE)

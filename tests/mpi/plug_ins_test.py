@@ -1,5 +1,6 @@
 """Sums from plug-ins that are opened with RTLD_DEEPBIND go through the shim."""
 
+import re
 import shutil
 import tempfile
 import unittest
@@ -49,6 +50,15 @@ class PlugIns:
 
     def test_with_lazy_binding_and_a_path_from_the_openers_folder(self):
         self.assert_exact(self.launch("LAZY=1", "PLUG_IN=$ORIGIN/plug-ins/c.so"))
+
+    def test_beside_a_profiler_that_comes_behind_the_shim(self):
+        for name in "MPI", "PMPI":
+            self.build("mpicc", "profiler.c", f"{name}.so", "-shared", f"-DWRAPS_{name}")
+            self.assert_exact(self.launch(f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so {self.folder}/{name}.so"))
+
+    def test_if_mpi_comes_before_the_shim(self):
+        mpi = re.search(r"lib(mpi|mpich)\.so\S*", run("ldd", self.folder / "plain").stdout)[0]
+        self.assert_exact(self.launch(f"LD_PRELOAD={mpi}", linked=True))
 
     def test_with_a_linked_shim(self):
         self.assert_exact(self.launch(linked=True))

@@ -1,0 +1,90 @@
+"""A shim that does not fit the job, or that some rank lacks, ends the job before any sum returns."""
+
+import re
+import unittest
+
+from current_mpis_test import HERE, launch, mpicc, preload
+from prefixes import prefix
+from programs import ProgramTest, run
+
+SOURCE = HERE / "first_sum.c"
+SHORT_START = "LATECOMER_STARTUP_TIMEOUT=0.5s"
+
+
+def on_rank(rank, setting):
+    return "sh", "-c", f'[ ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}} = {rank} ] && export {setting}; exec "$@"', "sh"
+
+
+class Misfits(ProgramTest):
+    def build(self, kind):
+        self.output_of(mpicc(kind, SOURCE, "-o", self.scratch / kind))
+        return self.scratch / kind
+
+    def assert_refused(self, finished, words):
+        self.assertNotIn("total", finished.stdout)
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn(words, finished.stderr)
+
+    def assert_totals(self, finished, totals):
+        self.assertEqual(sorted(map(float, re.findall(r"total (\S+)", self.output_of(finished)))), totals)
+
+
+class AnotherMpi(Misfits):
+    def test_the_shims_mpi_may_not_stand_in_for_the_programs(self):
+        for kind, words in ("openmpi", "a job of one rank"), ("mpich", "in its place"):
+            with self.subTest(kind):
+                library, program = self.scratch / f"{kind}.so", self.scratch / kind
+                self.output_of(mpicc(kind, "-shared", "-fPIC", "-DLIBRARY", SOURCE, "-o", library))
+                self.output_of(mpicc(kind, "-DCALLER", SOURCE, "-Wl,--as-needed", library, "-o", program))
+                self.assert_refused(launch(kind, 2, 1, preload(kind), program), words)
+
+    def test_ranks_do_not_run_alone_under_another_mpis_launcher(self):
+        program = self.scratch / "program"
+        self.output_of(run("mpicc.mpich", SOURCE, "-o", program))
+        for way in "world", "session":
+            with self.subTest(way):
+                self.assert_refused(launch("openmpi", 2, 1, preload("mpich"), f"MEET={way}", program), "a job of one rank")
+
+    def test_a_job_of_one_may_run_by_itself_or_inside_a_larger_step(self):
+        for kind in "openmpi", "mpich":
+            with self.subTest(kind):
+                program = self.build(kind)
+                self.assert_totals(run("env", "UCX_TLS=self,sm", preload(kind), program), [1])
+                step = "env", "SLURM_STEP_NUM_TASKS=4", f"MPIEXEC={prefix(kind)}/bin/mpiexec"
+                self.assert_totals(run(*step, HERE / "launch", kind, 1, 1, preload(kind), program), [1])
+
+
+class RankWithoutTheShim(Misfits):
+    def test_whatever_it_calls_first_meets_no_call_of_the_shims(self):
+        for kind in "openmpi", "mpich":
+            program = self.build(kind)
+            for rank, way in enumerate(["allreduce", "iallreduce", "dup", "any_message", "session"]):
+                with self.subTest(kind, way=way):
+                    job = preload(kind), SHORT_START, f"MEET={way}", *on_rank(rank % 3, "LD_PRELOAD="), program
+                    self.assert_refused(launch(kind, 3, 1, *job), "does not answer the shim")
+
+    def test_ranks_of_sessions_must_choose_the_same_sums(self):
+        for kind in "openmpi", "mpich", "abi":
+            with self.subTest(kind):
+                job = preload(kind), "MEET=session", *on_rank(1, "LATECOMER_MPI_CALLS=$OTHER"), self.build(kind)
+                self.assert_refused(launch(kind, 3, 1, "OTHER=barrier", *job), "need the same LATECOMER_MPI_CALLS")
+                self.assert_totals(launch(kind, 3, 1, "OTHER=all", *job), [3, 3, 3])
+
+    def test_spawned_ranks_need_it_and_the_same_sums(self):
+        program = self.scratch / "program"
+        self.output_of(run("mpicc.openmpi", SOURCE, "-o", program))
+
+        def spawn(parents, children):
+            return run("mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "btl",
+                       "self,tcp", "--mca", "btl_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", 1,
+                       "-x", "LATECOMER_INTERFACE=lo", "-n", 1, "env", "MEET=spawn", *parents, program, "env", *children, program)
+
+        shim = preload("openmpi")
+        self.assert_totals(spawn([shim], [shim]), [1, 1, 2])
+        self.assert_refused(spawn([shim, SHORT_START], []), "does not answer the shim")
+        self.assert_refused(spawn([], [shim, SHORT_START]), "does not answer the shim")
+        self.assert_refused(spawn([shim], [shim, "LATECOMER_MPI_CALLS=barrier"]), "need the same LATECOMER_MPI_CALLS")
+
+
+if __name__ == "__main__":
+    unittest.main()
