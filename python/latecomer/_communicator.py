@@ -160,7 +160,8 @@ class Communicator:
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike = np.float64) -> np.ndarray:
         """As numpy.empty, but a library buffer, which a reduction reads without a copy."""
-        model = np.broadcast_to(readable(np.empty((), dtype), "the dtype"), shape)
+        element = readable(np.empty((), dtype), "the dtype")  # It may have a shape of its own.
+        model = np.broadcast_to(element, np.broadcast_shapes(shape) + element.shape)
         if model.nbytes == 0:
             return model.copy()
         job = self._handle.job

@@ -141,6 +141,9 @@ class Fields(unittest.TestCase):
             call(whole[["value", "index"]])
             self.assertEqual(whole.tolist(), [(5, 5, 3)] * comm.size)
 
+    def test_a_library_buffer_has_the_axes_of_its_dtype(self):
+        self.assertEqual(comm.empty(2, "(2,)f8").shape, (2, 2))
+
     def test_they_are_written_in_the_order_of_the_calls(self):
         whole = np.zeros(comm.size, self.WHOLE)
         comm.iallgather(np.ones(1, self.PAIR), out=whole[["value", "index"]])

@@ -1,6 +1,7 @@
 """Two ranks run this. What a program does around a collective changes neither its result nor anything else."""
 
 import itertools
+import signal
 import time
 import unittest
 from datetime import timedelta
@@ -117,6 +118,21 @@ class Results(Test):
                 dist.all_reduce(view(own), async_op=True).wait()
                 self.assert_same(own.to_dense(), torch.tensor([2, 1, 0]) * unit)
                 self.assert_same(values, unit.expand(1 + RANK))
+
+    def test_a_sparse_tensor_needs_no_dimension(self):
+        for values in (0.0, 0.0), (0.0, 2.0), (1.0, 2.0):
+            dist.all_reduce(own := torch.tensor(values[RANK]).to_sparse())
+            self.assertEqual(own.to_dense().item(), sum(values))
+
+    def test_a_signals_handler_is_not_in_inference_mode_during_a_sparse_sum(self):
+        modes = []
+        signal.signal(signal.SIGALRM, lambda *_: modes.append(torch.is_inference_mode_enabled()))
+        signal.setitimer(signal.ITIMER_REAL, 0.05)
+        time.sleep(0.4 * RANK)
+        dist.all_reduce(torch.ones(2).to_sparse())
+        while not modes:
+            time.sleep(0.01)
+        self.assertEqual(modes, [False])
 
     def test_a_copy_into_an_output_does_not_break_the_backward_pass(self):
         for call in dist.all_reduce, lambda own: dist.recv(own, 0) if RANK else dist.send(own, 1):

@@ -58,6 +58,7 @@ Origin Backend::origin_of(Collective& collective) const {
 }
 
 void Backend::run(const std::function<void(Collective&)>& plan, Milliseconds timeout) {
+  const c10::InferenceMode for_signal_handlers(false);
   const c10d::BarrierOptions options{.timeout = timeout, .asyncOp = false};
   issue(OpType::UNKNOWN, "latecomer:sparse_indices", options, [&](Collective& step) {
     plan(step);

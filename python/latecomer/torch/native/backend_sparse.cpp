@@ -66,8 +66,12 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
   for (int rank = 0; rank < size_; ++rank)
     lists.push_back(padded[rank].narrow(1, 0, count_of[rank]));
   Tensor entries = at::cat(lists, 1);
-  Tensor places = at::empty({0}, at::kLong);
-  if (most > 0) std::tie(entries, places, std::ignore) = at::unique_dim(entries, 1, true, true);
+  Tensor places = at::zeros({entries.size(1)}, at::kLong);
+  if (entries.numel() > 0) {
+    std::tie(entries, places, std::ignore) = at::unique_dim(entries, 1, true, true);
+  } else {
+    entries = entries.slice(1, 0, 1);  // Without a sparse dimension, all are the same.
+  }
 
   std::vector<int64_t> shape = values[0].sizes().vec();
   shape[0] = entries.size(1);
