@@ -269,6 +269,22 @@ TEST(Supervisor, ItsOwnShrinkMayBeginAMomentAfterTheOthersHaveAskedForIt) {
   }
 }
 
+TEST(Supervisor, ItsOwnComplaintsDoNotProlongItsWaitForAVerdict) {
+  Job job(3);
+  job.watch(1, {0, 1, 2});
+  job.run(500ms);
+  job.stopped = {0, 1};
+  job.run(2s);
+  ASSERT_FALSE(job.outcomes(2).at(1).agreed);
+  ASSERT_TRUE(job.at(2).begin_overtime(1, job.now));
+  job.run(1s);
+  job.at(2).handle_lost(0, "refused", job.now, Culprit::kOwnNode);
+  job.run_stalled(2, 1, 600ms);
+  EXPECT_TRUE(job.at(2).is_in_overtime(1));
+  job.run(150ms);
+  EXPECT_FALSE(job.at(2).is_in_overtime(1));
+}
+
 TEST(Supervisor, AWithdrawalHoldsForLaterShrinksButForNoOtherCommunicator) {
   const CommId grandchild = id_after_shrink(id_after_shrink(1));
   const CommId stranger = mix(1);

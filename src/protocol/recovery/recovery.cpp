@@ -83,10 +83,12 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   // Of a state whose results are needed but were left out, only the alarm counts.
   const bool usable =
       !gossip.state.results.empty() || gossip.state.results_end <= known_.results_end;
-  if (usable) learn(known_.merge(gossip.state, place(member_.self)));
+  const bool learned = usable && known_.merge(gossip.state, place(member_.self));
+  learn(learned);
   results_held_[from] = gossip.state.results_end;
   const NodeId node = member_.layout->node_of(from);
   if (node == member_.node()) return;
+  if (learned) board_.note_news();
   // The lag is an estimate. Added to every age, its error would grow with each exchange.
   const bool is_first_news = board_.lease() == 0;
   deadline_.note_trouble(gossip.age, is_first_news
@@ -156,12 +158,11 @@ Time Recovery::take_steps(Time now) {
     pool_with_node();
     if (known_.conclusive()) break;
     return_accusations();
-    learn(sign() || coordinator_.step(known_, is_representative_ && is_active(), now, give_up_at(),
-                                      shares_doubt()));
+    learn(sign() || advance_ballot(now));
   } while (unposted_);
 
-  if (std::exchange(version_at_news_, version_) != version_) news_at_ = now;
-  if (excerpt_.follow(known_.present, now)) version_at_news_ = ++version_;
+  if (const uint64_t news = board_.news(); std::exchange(news_seen_, news) != news) news_at_ = now;
+  if (excerpt_.follow(known_.present, now)) ++version_;
   if (!known_.conclusive() && is_active() && now >= give_up_at()) {
     give_up();
     if (is_representative_) send(ranks_to_wake(now), true);  // The alarm may have come just now.
@@ -176,6 +177,13 @@ Time Recovery::take_steps(Time now) {
   if (!active) return kNever;
   return std::min(
       {now + timing_.poll, give_up_at(), is_representative_ ? gossip_for_node(now) : kNever});
+}
+
+bool Recovery::advance_ballot(Time now) {
+  const bool stepped = coordinator_.step(known_, is_representative_ && is_active(), now,
+                                         give_up_at(), shares_doubt());
+  if (stepped) board_.note_news();
+  return stepped;
 }
 
 void Recovery::give_up() {

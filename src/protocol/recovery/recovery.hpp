@@ -11,6 +11,7 @@
 //
 // The rank's error cannot wait beyond the Deadline, but its program can. So a rank that has given
 // up takes the ballot up again if its program asks. That *overtime* lasts while news keeps coming.
+// What the node observes by itself is no news: it brings no verdict nearer.
 
 #include <set>
 
@@ -74,6 +75,7 @@ class Recovery {
   bool shares_doubt() const { return was_paused_ || gave_up(); }
   uint32_t place(Rank rank) const { return place_of(rank, *member_.layout); }
   Time take_steps(Time now);
+  bool advance_ballot(Time now);
   void learn(bool learned);
   void pool_with_node();
   void read_board();
@@ -117,8 +119,8 @@ class Recovery {
   std::set<NodeId> informed_;  // Nodes that know how it ended.
 
   Time started_at_;
-  Time news_at_{};                // When `version_` last rose,
-  uint64_t version_at_news_ = 0;  // and to what.
+  Time news_at_{};          // When the board's count of news last rose,
+  uint64_t news_seen_ = 0;  // and to what.
   Seq gossiped_commit_ = 0;
   Time commit_gossiped_since_;
   uint64_t lease_seen_ = 0;

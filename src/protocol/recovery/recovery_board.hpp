@@ -54,6 +54,10 @@ class RecoveryBoard {
   uint64_t lease() const { return header().lease.load(); }
   bool renew_lease(uint64_t seen) { return header().lease.compare_exchange_strong(seen, seen + 1); }
 
+  // Counts what the node's ranks have learned from other nodes, and their steps in the ballot.
+  uint64_t news() const { return header().news.load(); }
+  void note_news() { ++header().news; }
+
   // What has lately come over the node's link. See IngressMonitor.
   struct Link {
     std::atomic<Time> data_at;
@@ -101,6 +105,7 @@ class RecoveryBoard {
  private:
   struct alignas(kCacheLineBytes) Header {
     std::atomic<uint64_t> lease;
+    std::atomic<uint64_t> news;
     std::atomic<Seq> overdue;
     Link link;
     Onset onset;
