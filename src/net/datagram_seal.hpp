@@ -1,8 +1,12 @@
 #pragma once
 
-// Authentication of datagrams, with no I/O. A packet is a MAC, the sender's rank, a counter and the
-// payload. Each receiver has a key of its own, derived from the job's. Each pair of ranks counts
-// its packets in each direction, and a receiver takes each count once.
+// Encryption of datagrams by ChaCha20-Poly1305, with no I/O. Whoever binds a port that a rank has
+// left gets that rank's datagrams, so a signature would not be enough.
+//
+// A packet is a MAC, the sender's rank, a counter and the payload. Rank and counter are the nonce.
+// Each receiver has a key of its own, derived from the job's. Each pair of ranks counts its packets
+// in each direction, and a receiver takes each count once. Counts begin at a random number, so
+// nonces differ even between two seals that are given one rank and key.
 
 #include <bitset>
 #include <optional>
@@ -31,16 +35,18 @@ class DatagramSeal {
  public:
   static constexpr size_t kOverheadBytes = sizeof(Mac) + sizeof(JobRank) + sizeof(uint64_t);
 
-  DatagramSeal(JobRank self, const JobKey& key) : self_(self), key_(key), own_key_(key_of(self)) {}
+  DatagramSeal(JobRank self, const JobKey& key);
 
   // The packet is valid until the next seal.
   ByteView seal(JobRank to, ByteView payload);
-  // The payload is a part of `packet`. A packet that is refused leaves no trace.
+  // The payload is valid until the next open. A packet that is refused leaves no trace.
   std::optional<DatagramSocket::Datagram> open(ByteView packet);
   // To whom `packet` went, if it was sealed here.
   std::optional<JobRank> addressee(ByteView packet) const;
 
  private:
+  using Payload = std::array<std::byte, DatagramSocket::kMaxBytes>;
+
   struct Peer {
     uint64_t sent = 0;
     JobKey key{};  // Once any has been sent.
@@ -52,8 +58,10 @@ class DatagramSeal {
   JobRank self_;
   JobKey key_;
   JobKey own_key_;
+  uint64_t first_counter_;
   std::unordered_map<JobRank, Peer> peers_;
   Bytes packet_;
+  std::unique_ptr<Payload> payload_ = std::make_unique_for_overwrite<Payload>();
 };
 
 }  // namespace lc::net

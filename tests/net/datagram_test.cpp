@@ -56,6 +56,17 @@ TEST(DatagramSeal, OpensOnlyUnchangedOnceAndForItsReceiver) {
   EXPECT_FALSE(receiver.open(packet));
 }
 
+TEST(DatagramSeal, ShowsNothingOfItsPayloadEvenBesideThatOfARestartedSender) {
+  const JobKey key = random_key();
+  const Bytes payload = pattern(200, 1);
+  const Bytes first = copy_of(DatagramSeal(3, key).seal(4, payload));
+  const Bytes second = copy_of(DatagramSeal(3, key).seal(4, payload));
+  for (size_t at = 0; at + 8 <= payload.size(); ++at) {
+    EXPECT_TRUE(std::ranges::search(first, ByteView(payload).subspan(at, 8)).empty());
+    EXPECT_TRUE(std::ranges::search(first, ByteView(second).last(200).subspan(at, 8)).empty());
+  }
+}
+
 TEST(DatagramSocket, DeliversPastStrangersAndReplays) {
   const JobKey key = random_key();
   DatagramSocket sender({}, kLoopback);
