@@ -4,7 +4,7 @@ cmake_minimum_required(VERSION 3.25)
 # the programs ten times as large: for that, build as Debug.
 set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1 -DNDEBUG" CACHE STRING "Flags of the default build type")
 
-project(Latecomer VERSION 0.1.0 LANGUAGES C CXX
+project(Latecomer VERSION 0.2.0 LANGUAGES C CXX
         DESCRIPTION "Exact collectives for ranks that arrive at different times")
 
 include(CMakeDependentOption)

@@ -1,5 +1,5 @@
 """For Spack: copy this to packages/latecomer/ in a repository of your own, and in a checkout run
-`spack dev-build latecomer@0.1.0`. There is no public address to fetch from yet."""
+`spack dev-build latecomer@0.2.0`. There is no public address to fetch from yet."""
 
 from spack.package import *
 
@@ -8,7 +8,7 @@ class Latecomer(CMakePackage):
     """Exact collectives for ranks that arrive at different times."""
 
     license("Apache-2.0")
-    version("0.1.0")
+    version("0.2.0")
 
     variant("tools", default=True, description="Build the latecomer command")
     variant("mpi", default=True, description="Build the shim for unmodified MPI programs")

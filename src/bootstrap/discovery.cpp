@@ -28,9 +28,11 @@ struct Introduction {
   uint8_t rails = 0;              // Likewise.
   uint8_t rejoins = 0;
   std::vector<JobName> name;  // One if the exchange is public, and otherwise none.
+  uint8_t version = kVersion;
 
   auto fields() {
-    return std::tie(rank, identity, site, key_seed, chooses_transport, rails, rejoins, name);
+    return std::tie(rank, identity, site, key_seed, chooses_transport, rails, rejoins, name,
+                    version);
   }
 };
 
@@ -118,6 +120,7 @@ std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings
   const std::vector<Bytes> records = exchange.allgather(mine);
   std::vector<Introduction> all = decode<Introduction>(records);
   for (JobRank rank = 0; rank < all.size(); ++rank) {
+    if (all[rank].version != kVersion) throw_malformed(rank);
     if (all[rank].rank == rank) continue;
     throw Error(LC_ERR_STARTUP,
                 fmt::format("the process in the place of rank {} claims to be rank {}", rank,

@@ -16,7 +16,7 @@
 namespace lc::bootstrap {
 
 // Of everything in this file.
-inline constexpr char kVersion = '6';
+inline constexpr char kVersion = '7';
 
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
