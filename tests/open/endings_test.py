@@ -2,10 +2,9 @@
 
 import unittest
 
-from clusters import SshCluster
 from open_bugs import expected_to_fail, promise
-from programs import BIN, LATECOMER, run
-from scenes import Scene, await_set_up, comes_true
+from programs import BIN, LATECOMER
+from scenes import Scene, comes_true
 
 END_S = 6  # For a grace of 1 s.
 
@@ -31,21 +30,27 @@ sleep 0.2; kill -STOP -- -$!; sleep 3; kill -CONT -- -$!
 wait $!
 """
 
-
-class EndingsOnHosts(SshCluster):
-    @expected_to_fail
-    def test_stopped_ranks_do_not_keep_a_command_with_restarts(self):
-        output = self.scratch / "output"
-        job = self.start_job("-n", 1, "--hosts", "a,b,c", "--grace", 1, "--max-restarts", 1, "--", BIN / "example-md",
-                             "--lattice", 5, "--steps", 200, "--report-every", 20, "--late-us", 5000, "--rejoin", 1,
-                             stdout=self.enterContext(output.open("w")), stderr=None)
-        await_set_up(lambda: "step     20" in output.read_text(), "the first steps")
-        run("kill", "-STOP", *(pid for pid, name in self.processes_on("c").items() if name == "example-md"))
-        await_set_up(lambda: "final state" in output.read_text(), "the survivors to finish")
-        promise(comes_true(lambda: job.poll() is not None, END_S), f"it still runs {END_S} s after the survivors")
+# Machine 2's rank is stopped for good, and the others go on without it.
+STOPPED_RANK = """
+export LATECOMER_JOB=ours LATECOMER_SECRET=ours
+for node in 0 1 2; do
+  LATECOMER_NODE=$node "$0" run -n 1 --node $node --nodes 3 --rendezvous 127.0.0.1:29500 --bind none --grace 1 \\
+    --max-restarts 1 -- sh -c 'echo $$ >pid$RANK; exec "$@"' sh "$@" | tee -a output &
+done
+until grep -qs 'step     20' output; do sleep 0.02; done
+kill -STOP $(cat pid2)
+wait
+"""
 
 
 class Endings(Scene):
+    @expected_to_fail
+    def test_a_stopped_rank_does_not_keep_a_launcher_with_restarts_that_was_started_by_hand(self):
+        self.start("sh", "-c", STOPPED_RANK, LATECOMER, BIN / "example-md", "--lattice", 5, "--steps", 200,
+                   "--report-every", 20, "--late-us", 5000, "--rejoin", 1)
+        self.await_output("final state")
+        promise(comes_true(self.has_ended, END_S), f"it still runs {END_S} s after the survivors")
+
     @expected_to_fail
     def test_a_silent_machine_ends_a_plain_mpi_program(self):
         self.start("sh", "-c", SILENT_MACHINE, LATECOMER)

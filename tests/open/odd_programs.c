@@ -10,9 +10,9 @@
 #include <unistd.h>
 
 static lc_comm* world;
-static lc_request* polled;
+static lc_request* request;
 static atomic_int is_waiting;
-static double values[5000];
+static double values[1000];
 
 static void must(lc_status status) {
   if (status == LC_OK) return;
@@ -23,40 +23,41 @@ static void must(lc_status status) {
 static void poll_request(void* unused) {
   (void)unused;
   int done = 0;
-  if (polled) must(lc_test(&polled, &done));
+  if (request) must(lc_test(&request, &done));
 }
 
-static void* wait_for(void* request) {
+/* Holds the first thread that waits for the request, as the scheduler may do by chance. */
+static void linger(void* unused) {
+  (void)unused;
+  if (request && !atomic_exchange(&is_waiting, 1)) usleep(1000000);
+}
+
+static void* wait_for_request(void* unused) {
+  must(lc_wait(&request));
   is_waiting = 1;
-  must(lc_wait(request));
-  return NULL;
+  return unused;
 }
 
 static void free_beside_a_wait(void) {
-  for (int round = 0; round < 100; ++round) {
-    lc_comm* copy = NULL;
-    lc_request* request = NULL;
-    pthread_t thread;
-    must(lc_comm_dup(world, &copy));
-    if (lc_comm_rank(world) == 1) usleep(60000);
-    must(lc_iallreduce(copy, values, values, 5000, LC_FLOAT64, LC_SUM, &request));
-    is_waiting = 0;
-    pthread_create(&thread, NULL, wait_for, &request);
-    while (!is_waiting) usleep(100);
-    usleep(20000);
-    must(lc_comm_free(copy));
-    pthread_join(thread, NULL);
-  }
+  lc_comm* copy = NULL;
+  pthread_t thread;
+  must(lc_comm_dup(world, &copy));
+  if (lc_comm_rank(world) == 1) usleep(300000);
+  must(lc_iallreduce(copy, values, values, 1000, LC_FLOAT64, LC_SUM, &request));
+  pthread_create(&thread, NULL, wait_for_request, NULL);
+  while (!is_waiting) usleep(100);
+  must(lc_comm_free(copy));
+  pthread_join(thread, NULL);
 }
 
 static void test_while_idle(void) {
   lc_comm* copy = NULL;
   must(lc_comm_dup(world, &copy));
   if (lc_comm_rank(world) == 1) usleep(1000000);
-  must(lc_ibarrier(copy, &polled));
+  must(lc_ibarrier(copy, &request));
   must(lc_barrier(world));
-  lc_request* rest = polled;
-  polled = NULL;
+  lc_request* rest = request;
+  request = NULL;
   must(lc_wait(&rest));
   must(lc_comm_free(copy));
 }
@@ -95,6 +96,7 @@ int main(int argc, char** argv) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   lc_config config = LC_CONFIG_INIT;
   if (strcmp(argv[1], "test_while_idle") == 0) config.idle = poll_request;
+  if (strcmp(argv[1], "free_beside_a_wait") == 0) config.idle = linger;
   must(lc_init(&config, &world));
   puts("started");
   if (strcmp(argv[1], "free_beside_a_wait") == 0) free_beside_a_wait();

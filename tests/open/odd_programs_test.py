@@ -9,9 +9,8 @@ from scenes import Scene
 
 
 class OddPrograms(Scene):
-    def play_program(self, name, nodes=1, within=()):
-        code = self.play(*within, LATECOMER, "run", "-n", 2, "--emulate-nodes", nodes, "--",
-                         BIN.parent / "tests/odd_programs", name)
+    def play_program(self, name, within=()):
+        code = self.play(*within, LATECOMER, "run", "-n", 2, "--", BIN.parent / "tests/odd_programs", name)
         self.await_output("started")
         return code
 
@@ -20,7 +19,7 @@ class OddPrograms(Scene):
 
     @expected_to_fail
     def test_a_communicator_may_be_freed_beside_a_waiting_thread(self):
-        self.promise_success("free_beside_a_wait", nodes=2, within=("env", "MALLOC_PERTURB_=85"))
+        self.promise_success("free_beside_a_wait", within=("env", "MALLOC_PERTURB_=85"))
 
     @expected_to_fail
     def test_an_idle_callback_may_test_a_request(self):

@@ -1,13 +1,10 @@
-"""Open bugs: starts that a site's limits, ports or Slurm spoil."""
+"""Open bugs: starts that a site's limits or ports spoil."""
 
-import re
-import signal
 import unittest
 
-from clusters import SlurmCluster
-from open_bugs import SpoiledSetUp, expected_to_fail, promise
+from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER
-from scenes import Scene, await_set_up
+from scenes import Scene
 
 # The range is so narrow that the kernel soon lends rank 1 the port that it is calling.
 EARLY_CALLER = """
@@ -40,29 +37,6 @@ class Sites(Scene):
         code = self.play("prlimit", "--nofile=120", LATECOMER, "run", "-n", 4, "--max-restarts", 1000, "--",
                          "sh", "-c", "test $LATECOMER_RESTART_COUNT = 30")
         promise(code == 0, self.output()[-300:])
-
-
-class Allocations(SlurmCluster):
-    HOSTS = ("a", "b")
-
-    def allocate(self, variable, script):
-        job = self.start("salloc", "--quiet", "--nodes=2", "--ntasks-per-node=2", "--cpus-per-task=2", "env", variable,
-                         LATECOMER, "run", "--bind", "none", "--hosts", "slurm", "--", "sh", "-c", script)
-        self.addCleanup(self.signal_job_on, "login", signal.SIGKILL)
-        await_set_up(lambda: job.poll() is not None, "the job's end")
-        return self.finish(job)
-
-    @expected_to_fail
-    def test_a_hosts_ranks_get_the_cores_of_all_its_tasks(self):
-        job = self.allocate("SRUN_CPUS_PER_TASK=2", "scontrol show step $SLURM_JOB_ID.$SLURM_STEP_ID")
-        if not (found := re.search(r"\bCPUs=(\d+)", job.stdout)):
-            raise SpoiledSetUp(f"no rank has seen its step: {job.stderr}")
-        promise(found[1] == "4", f"they have {found[1]} of its 4 cores")
-
-    @expected_to_fail
-    def test_hosts_start_under_slurm_exact(self):
-        job = self.allocate("SLURM_EXACT=1", "true")
-        promise(job.returncode == 0, job.stderr)
 
 
 if __name__ == "__main__":

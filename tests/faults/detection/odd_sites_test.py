@@ -3,11 +3,11 @@
 import os
 import resource
 import unittest
-from time import sleep
+from time import monotonic
 
 from open_bugs import expected_to_fail, promise
 from rank import summing
-from wired_job import Job
+from wired_job import Job, wait_until
 
 START_S = 8
 
@@ -43,9 +43,9 @@ class OddSites(unittest.TestCase):
         job = self.enterContext(Job([1] * 2, summing(20000), TRANSPORT="libfabric:udp;ofi_rxd",
                                     prepare=lambda me: resource.setrlimit(resource.RLIMIT_CORE, (0, 0))))
         job.warm_up(0.3)
-        job.network.filter(1, "type filter hook input priority 0; udp length > 300 numgen inc mod 4 == 0 @th,120,8 set 0x40")
-        sleep(2)
-        end = os.waitid(os.P_PID, job.pids[1], os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        job.network.filter(1, "type filter hook input priority 0; "
+                              "udp length > 300 numgen inc mod 4 == 0 @th,120,8 set 0x40 @th,48,16 set 0")  # No checksum.
+        end = wait_until(lambda: os.waitid(os.P_PID, job.pids[1], os.WEXITED | os.WNOHANG | os.WNOWAIT), monotonic() + 3)
         job.kill(job.ranks())  # Or the job would take the crash for a failure of the test.
         promise(not end, f"rank 1 has crashed: {end}")
 
