@@ -188,6 +188,8 @@ class Handle:
             elif not (words & _NEEDS_IT).any():  # That rank waits for this one, but only after its exit handlers.
                 is_handed_over = _in_background(self._free)
         except Error as error:
+            if needed and not self._is_needed(for_buffers=False):  # A shrink of the others waits for this free.
+                needed = self.use(lib.lc_keep_buffers) != 0
             if not (was_told or (error._all_may_be_leaving and error.sequence == self.calls)):
                 raise
         except BaseException:
@@ -246,9 +248,9 @@ class Handle:
             self.settle_requests()
             time.sleep(_POLL_S)
 
-    def _is_needed(self) -> bool:
+    def _is_needed(self, for_buffers: bool = True) -> bool:
         within_a_call = threading.get_ident() in list(self._users.values())  # As a signal's handler is.
-        return bool(within_a_call or self.results or (self.job.buffers and not self.job.keepers()))
+        return bool(within_a_call or self.results or (for_buffers and self.job.buffers and not self.job.keepers()))
 
     def _stop_staying(self) -> bool:
         with _hand_over:

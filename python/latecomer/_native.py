@@ -76,6 +76,7 @@ def _load() -> CDLL:
         "ihalo_tagged": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
         "alloc": [pointer, c_uint64, pointer],
         "free": [pointer, pointer],
+        "keep_buffers": [pointer],
         "release": [pointer, pointer],
     }
     for name, arguments in signatures.items():

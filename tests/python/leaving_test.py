@@ -16,7 +16,25 @@ HELPERS = """
                 return not os.path.exists(f"/proc/{pid}")"""
 
 
+def survivor_that_frees(array, patience_s):
+    """Rank 0 holds the array, and stays until rank 1, which shrinks, has ended."""
+    return run_ranks(HELPERS + f"""
+            own = {array}
+            comm.rank == 2 and os.kill(os.getpid(), 9)
+            try:
+                comm.barrier()
+            except latecomer.Error:
+                comm.await_verdict()
+            if comm.rank == 1:
+                comm.shrink().barrier()
+            comm.free()
+            print("has ended:", comes_true(has_ended, {patience_s}), len(own.tolist()))""").stdout
+
+
 class Leaving(ProgramTest):
+    def test_a_shrink_does_not_wait_for_a_survivor_that_has_freed_and_keeps_a_buffer(self):
+        self.assertIn("has ended: True 9999", survivor_that_frees("comm.empty(9999)", 60))
+
     def test_a_communicator_is_freed_once_every_rank_has_dropped_its_result(self):
         self.output_of(run_ranks(HELPERS + """
             first, kept = mappings(), []
@@ -60,6 +78,12 @@ class Leaving(ProgramTest):
 
 
 class OpenLeaving(ProgramTest):
+    @expected_to_fail
+    def test_a_shrink_does_not_wait_for_a_survivor_that_has_freed_and_keeps_a_shared_result(self):
+        output = survivor_that_frees("comm.allreduce_shared([1.0] * 9999)", 2)
+        self.assertIn("has ended:", output)
+        promise("True" in output, "the library has not heard of the free")
+
     @expected_to_fail
     def test_a_rank_may_wait_for_the_end_of_another_before_it_frees(self):
         output = self.output_of(run_ranks(HELPERS + """
