@@ -23,3 +23,9 @@ and 1.2 to 1.5 s of processor time against 1.0 s (three runs each, three cores o
 
 **Before the ranks start, found by a second tester.** A launcher that a script had put in the background ignored INT and QUIT while it waited for other machines, and would then have run the job.
 It restores both at its start. A test in `launch.ExitCodes` failed before.
+
+**A filter's own failure, tried again.** `exec ./md > >(gzip >/dev/full)` now gives 1. The launcher looks for filters whenever the job's age has doubled, and reads a dead one's name before it collects it, so code 1 from `grep`
+and its like can be left out. To count every orphan that fails would have failed healthy jobs, whose helpers often exit with 1 when their parent goes. Test: `a_filter_that_fails_fails_the_job_but_grep_may_find_nothing`.
+
+No launcher can judge the rest. A filter that the script ends with `kill -9 $!` and one that runs out of memory leave the same status, and the kernel does not keep the sender. A subshell's code 1 may be `grep`'s or `gzip`'s.
+A status that the script has collected is one that it may have dealt with, as in `gzip || fallback`. The last has a marked test in `launch.RemainsOpenBugs`.

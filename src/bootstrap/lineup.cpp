@@ -165,6 +165,24 @@ Selection select_launchers(Launchers launchers) {
   return *best;
 }
 
+uint64_t generation_of_try(Launchers chosen) {
+  const Lineup lineup = lineup_of(chosen);
+  uint64_t generation = 1;
+  for (const Presence* each : chosen) {
+    if (each->lineups.empty()) continue;
+    const uint64_t if_unchanged = each->generation + each->lineups.size();
+    generation = std::max(generation, if_unchanged + (each->lineups.back() == lineup ? 0 : 1));
+  }
+  return generation;
+}
+
+void remember_try(Presence& launcher, const Admission& admission) {
+  std::vector<Lineup>& lineups = launcher.lineups;
+  if (lineups.empty() || lineups.back() != admission.lineup) lineups.push_back(admission.lineup);
+  while (launcher.generation > 0 && launcher.generation + lineups.size() < admission.generation)
+    lineups.push_back(admission.lineup);
+}
+
 Commands commands_of(Launchers chosen) {
   Commands commands;
   for (const Presence* each : chosen) {

@@ -66,6 +66,13 @@ std::optional<std::string> job_mismatch(const Presence& launcher, const Selectio
 // second machine may be needed yet, and one of another job is none of our business.
 Selection select_launchers(std::span<const Presence* const> launchers);
 
+// Higher than that of any try with another lineup in which one of them has been, since that may
+// have succeeded for a launcher that is being replaced.
+uint64_t generation_of_try(std::span<const Presence* const> chosen);
+// Gives the launcher a lineup for each generation up to the try's, which is how hosts learn of
+// that.
+void remember_try(Presence& launcher, const Admission& admission);
+
 Commands commands_of(std::span<const Presence* const> chosen);
 
 // Of launchers that are all numbered.

@@ -318,8 +318,7 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
 }
 
 JoinResult RejoinHost::admit_all(const Selection& selection) {
-  const Presence* newest = std::ranges::max(selection.chosen, {}, &Presence::generation);
-  admission_ = {selection.job, newest->generation + 1, lineup_of(selection.chosen)};
+  admission_ = {selection.job, generation_of_try(selection.chosen), lineup_of(selection.chosen)};
   std::ranges::fill(vacancies_.lasted, Duration::zero());
   vacancies_.claimed_until = Time(0);
   if (!listener_) return {};

@@ -111,8 +111,7 @@ void RejoinRendezvous::set_numbers(uint64_t job, Welcome welcome) {
 std::optional<JoinResult> RejoinRendezvous::meet(WaitingRanks& ranks, Duration time_limit) {
   std::optional<Answer> answer = attend(ranks, time_limit);
   if (!answer) return std::nullopt;
-  const Lineup& lineup = answer->admission.lineup;
-  if (own_.lineups.empty() || own_.lineups.back() != lineup) own_.lineups.push_back(lineup);
+  remember_try(own_, answer->admission);
   generation_tried_ = answer->admission.generation;
   return std::move(answer->joined);
 }

@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "base/fd_envelope.hpp"
 #include "bootstrap/lone_rank.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/variables.hpp"
@@ -14,19 +15,7 @@
 namespace lc::bootstrap {
 namespace {
 
-// A request and a descriptor, as sendmsg and recvmsg want them.
-struct Envelope {
-  Envelope() = default;
-  Envelope(const Envelope&) = delete;
-
-  RejoinRequest request;
-  iovec payload{&request, sizeof request};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
-  msghdr header{.msg_iov = &payload,
-                .msg_iovlen = 1,
-                .msg_control = control,
-                .msg_controllen = sizeof control};
-};
+using Envelope = FdEnvelope<RejoinRequest>;
 
 Link send_request(const RejoinRequest& request, Blame blame) {
   int ends[2];
@@ -37,10 +26,8 @@ Link send_request(const RejoinRequest& request, Blame blame) {
   const Fd theirs(ends[1]);
   ours.send(std::move(blame));
   Envelope envelope;
-  envelope.request = request;
-  cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
-  *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(rights), &ends[1], sizeof(int));
+  envelope.payload = request;
+  envelope.enclose(theirs.get());
   const Fd launcher = launcher_socket(kRejoinFdVariable);
   if (TEMP_FAILURE_RETRY(::sendmsg(launcher.get(), &envelope.header, MSG_NOSIGNAL)) < 0) {
     throw_errno(LC_ERR_STARTUP, "reach the launcher");
@@ -125,7 +112,7 @@ std::optional<std::pair<RejoinRequest, Link>> receive_rejoin_request(int socket)
   if (bytes < 0 || rights == nullptr || rights->cmsg_type != SCM_RIGHTS) return std::nullopt;
   int fd = -1;
   std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
-  return std::pair(envelope.request, Link(Fd(fd)));
+  return std::pair(envelope.payload, Link(Fd(fd)));
 }
 
 }  // namespace lc::bootstrap

@@ -156,6 +156,20 @@ TEST_F(Launchers, ASpareFoundsNoJobAndHindersNone) {
   EXPECT_EQ(select({founder(0, 2), early}).step, Step::kNumber);
 }
 
+TEST_F(Launchers, OneForWhichAloneATryHasSucceededDoesNotOustItsReplacement) {
+  Presence host = founder(0, 2);
+  Presence old = founder(1, 2);
+  Presence next = replacement(1, 2, 5);
+  old.generation = generation_of_try(select({host, old}).chosen);
+  remember_try(host, {kJob, old.generation, Lineup()});
+  const Selection second = select({host, next});
+  host.generation = next.generation = generation_of_try(second.chosen);
+  host.lineups = next.lineups = {lineup_of(second.chosen)};
+  const Selection third = select({host, old, next});
+  EXPECT_EQ(third.chosen[1], &here_[2]);
+  EXPECT_EQ(third.refused.size(), 1);
+}
+
 // Any launchers may meet, with any replacements, and any of them may miss the Admission or the news
 // of success. A world whose launchers all still stand by it must never have a successor.
 class RandomTries {

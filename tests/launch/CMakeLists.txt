@@ -64,9 +64,10 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)
   lc_program_tests(launch containers_test.py Containers NEEDS numpy)
   set_tests_properties(launch.Containers PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
+  lc_program_tests(launch remains_test.py Remains RemainsOpenBugs)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
   set_property(TEST launch.ExitCodeOpenBugs
                launch.ResetOpenBugs launch.MpirunOpenBugs launch.StageOpenBugs
-               APPEND PROPERTY LABELS open-bugs)
+               launch.RemainsOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -87,6 +87,7 @@ class Cluster {
         daemon.started_at = now_;
       }
       if (std::holds_alternative<Recall>(message) && !daemon.is_in_world) end(host, 137);
+      if (std::holds_alternative<Oust>(message)) end(host, 137);
       if (std::holds_alternative<Goodbye>(message)) daemon.launcher.reset();
     }
     if (!daemon.has_ranks && now_ - daemon.started_at >= settings_.startup_timeout) end(host, 1);

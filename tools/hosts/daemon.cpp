@@ -162,13 +162,17 @@ class Daemon {
   void handle(const Rendezvous& rendezvous) { launcher_.move_rendezvous(rendezvous.address); }
   void handle(const Peers& peers) { hearsay_.handle(peers); }
   void handle(const NodeLost&) { launcher_.tell_of_a_lost_node(); }
+  void handle(const Oust&) { launcher_.kill_ranks(); }
   void handle(const Goodbye&) { is_over_ = true; }
   void handle(const Signal& signal) { pass_on(signal.number, Route::kHead); }
   void handle(const Recall&) {
     pass_reports_on();
     if (!launcher_.has_formed()) pass_on(SIGKILL, Route::kHead);
   }
-  void handle(const Data& data) { input_.handle(data); }
+  void handle(const Data& data) {
+    if (data.bytes.empty()) launcher_.let_input_end();
+    input_.handle(data);
+  }
   void handle(const Taken& taken) {
     Output& output = outputs_.at(taken.stream);
     output.awaits_answer = false;

@@ -49,6 +49,7 @@ std::array<Fd, 3> LauncherProcess::start(const launch::Options& options) {
   reserve_standard_streams();  // Ours are closed if the head has had to call again.
   std::array<Ends, 3> streams = {launch::open_pipe(), launch::open_pipe(), launch::open_pipe()};
   std::swap(streams[STDIN_FILENO].ours, streams[STDIN_FILENO].theirs);
+  input_.keep(streams[STDIN_FILENO].ours.get());
   Ends reports = launch::open_socket_pair(SOCK_SEQPACKET);
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
@@ -61,7 +62,8 @@ std::array<Fd, 3> LauncherProcess::start(const launch::Options& options) {
     constexpr int kReportsFd = STDERR_FILENO + 1;
     ::dup2(reports.theirs.get(), kReportsFd);
     ::fcntl(kReportsFd, F_SETFD, FD_CLOEXEC);
-    ::closefrom(kReportsFd + 1);
+    ::dup2(input_.fd(), kReportsFd + 1);
+    ::closefrom(kReportsFd + 2);
     ::_exit(become_launcher(options, kReportsFd));
   }
   pid_ = child;
@@ -93,6 +95,12 @@ int LauncherProcess::become_launcher(launch::Options options, int reports) const
 void LauncherProcess::tell_of_a_lost_node() {
   news_->has_lost_a_node = true;
   if (runs()) ::kill(pid_, SIGCHLD);
+}
+
+void LauncherProcess::kill_ranks() {
+  if (runs() && has_ranks_ && !is_stopped_)
+    return launch::Signals::send(pid_, SIGKILL, launch::Route::kHead);
+  signal(SIGKILL, launch::Route::kHead);
 }
 
 void LauncherProcess::signal(int number, launch::Route route) {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "hosts/messages.hpp"
-#include "launch/child_process.hpp"
+#include "launch/pipe_keeper.hpp"
 #include "launch/signal_merger.hpp"
 
 namespace lc::hosts {
@@ -20,6 +20,10 @@ class LauncherProcess {
 
   // Returns our ends of its standard streams. It can be started again once it has ended.
   std::array<Fd, 3> start(const launch::Options& options);
+  // Until then, closing our end does not end its input.
+  void let_input_end() { input_.release(); }
+  // Unlike after SIGKILL, it passes on the output that it holds.
+  void kill_ranks();
   bool runs() const { return pid_ != 0; }
   bool is_stopped() const { return is_stopped_; }
   // By the reports that have been taken.
@@ -47,6 +51,7 @@ class LauncherProcess {
   News* news_;
   pid_t pid_ = 0;
   Fd reports_;
+  launch::PipeKeeper input_;
   bool is_stopped_ = false;
   bool has_ranks_ = false;
   bool has_formed_ = false;

@@ -99,6 +99,11 @@ struct NodeLost {
   auto fields() { return std::tie(); }
 };
 
+// Kill the ranks, whose place another host has, but send what they have written.
+struct Oust {
+  auto fields() { return std::tie(); }
+};
+
 // Kill what there is, and end.
 struct Goodbye {
   auto fields() { return std::tie(); }
@@ -130,6 +135,6 @@ struct Taken {
 };
 
 using Message = std::variant<Hello, Ready, Ended, Pulse, launch::Report, Site, Start, Rendezvous,
-                             Signal, Recall, Data, Taken, HeardOf, Peers, NodeLost, Goodbye>;
+                             Signal, Recall, Data, Taken, HeardOf, Peers, NodeLost, Oust, Goodbye>;
 
 }  // namespace lc::hosts

@@ -57,6 +57,7 @@ Places::Places(const Job& job, const Settings& settings, std::deque<Machine>& ma
       rule_(ranks_by_node(job), settings.timeout) {}
 
 void Places::handle(Machine& machine, const launch::Report& report) {
+  if (machine.state == kOusted) return;
   if (const auto* calling = std::get_if<launch::Calling>(&report)) machine.is_met = calling->is_met;
   if (const auto* started = std::get_if<launch::Started>(&report))
     handle_started(machine, started->starts);
@@ -97,6 +98,7 @@ void Places::handle_formed(Machine& machine, uint64_t generation) {
 }
 
 void Places::handle(Machine& machine, const Ended& ended) {
+  if (machine.state == kOusted) return dismiss(machine);
   const Time now = machine.heard_at;
   // A spare tires of waiting for ranks that compute for long, and must then come again.
   const bool has_tired = machine.role == kReplacement && !machine.has_started_ranks &&
@@ -135,12 +137,16 @@ void Places::recall(Machine* machine) {
 }
 
 bool Places::awaits(const Machine& machine) const {
+  if (machine.state == kOusted) return true;
   return machine.runs() &&
          (machine.state == kHolding || places_[machine.node].generation < generation_);
 }
 
 void Places::advance(Time now) {
   if (node_0() == nullptr) return begin_if_ready(now);
+  for (Machine& each : machines_) {
+    if (each.state == kOusted && (!each.is_heard(now) || each.is_stopped)) dismiss(each);
+  }
   if (is_founded_ && std::ranges::none_of(machines_, &Machine::carries_job)) {
     recall_replacements();
   } else if (job_.spares > 0) {
@@ -324,7 +330,10 @@ void Places::give_place_to(Machine& machine) {
   say_(fmt::format("{} takes the place of {} as node {}", machine.name, old.name, machine.node));
   const bool may_have_ranks = old.has_started_ranks || place.generation < generation_;
   ++old.places_lost;
-  old.runs() && !may_have_ranks ? recall(&old) : dismiss(old);
+  if (!old.runs()) return dismiss(old);
+  if (!may_have_ranks) return recall(&old);
+  old.state = kOusted;
+  old.send(Oust{});
 }
 
 // As on one machine.

@@ -18,7 +18,8 @@
 //   again
 //                   kRecalled   it is replaced before it has ranks, or it is a replacement and the
 //                               job has ended without it
-//                   kGone       it is replaced later
+//                   kOusted     it is replaced later
+//   kOusted         kGone       all its output has come, or it is unheard
 //   any             kGone       the head loses it
 
 #include <deque>
@@ -31,7 +32,7 @@
 namespace lc::hosts {
 
 struct Machine {
-  enum class State { kConnecting, kIdle, kClaiming, kRecalled, kHolding, kEnded, kGone };
+  enum class State { kConnecting, kIdle, kClaiming, kRecalled, kHolding, kOusted, kEnded, kGone };
 
   using Failure = std::pair<launch::FailureKind, Time>;
   static constexpr Failure kNoFailure{launch::FailureKind::kForced, kNever};
@@ -83,7 +84,7 @@ class Places {
   bool has_a_place(const Machine& machine) const {
     return places_[machine.node].holder == &machine;
   }
-  // Whether it runs a launcher that may be a part of the job.
+  // Whether it runs a launcher that may be a part of the job, or still has output of it.
   bool awaits(const Machine& machine) const;
   // If so, the launchers that there are would wait in vain.
   bool cannot_start() const { return failed_start_.has_value(); }

@@ -98,6 +98,14 @@ pid_t spawn(const ProcessSpec& spec) {
   return child;
 }
 
+std::optional<std::pair<pid_t, int>> peek_at_ended_child() {
+  siginfo_t child{};
+  if (::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) != 0 || child.si_pid == 0)
+    return std::nullopt;
+  const bool has_exited = child.si_code == CLD_EXITED;
+  return std::pair(child.si_pid, has_exited ? W_EXITCODE(child.si_status, 0) : child.si_status);
+}
+
 std::string describe_status(int status) {
   if (WIFEXITED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));
   const char* name = ::sigabbrev_np(WTERMSIG(status));

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <map>
+#include <optional>
 
 #include "base/error.hpp"
 #include "base/fd.hpp"
@@ -48,6 +49,9 @@ class ExecError : public Error {
 // Unless detached, the child dies with the calling thread, which must be the main one, and
 // stays in our process group, so that a terminal treats the job as it would a pipeline.
 pid_t spawn(const ProcessSpec& spec);
+
+// With the status that waitpid will give. It does not wait, and leaves the child in /proc.
+std::optional<std::pair<pid_t, int>> peek_at_ended_child();
 
 // From waitpid's status: "exited with status 3", or "killed by SIGKILL".
 std::string describe_status(int status);

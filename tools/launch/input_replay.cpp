@@ -24,6 +24,7 @@ bool InputReplay::start() {
   auto [reader, writer] = open_pipe();
   if (::fcntl(writer.get(), F_SETPIPE_SZ, PIPE_BUF) < 0 || ::dup2(reader.get(), STDIN_FILENO) < 0)
     throw_errno(LC_ERR_RESOURCE, "pass the standard input on");
+  keeper_.keep(writer.get());
   stop_ = open_pipe();
   thread_ = std::async(std::launch::async, &InputReplay::feed, this, std::move(writer));
   return true;
@@ -62,6 +63,7 @@ void InputReplay::feed(Fd pipe) {
       throw_errno(LC_ERR_RESOURCE, "pass the standard input on");
     sent_bytes_ += bytes;
   }
+  keeper_.release();
 }
 
 bool InputReplay::peek_more() {

@@ -11,7 +11,7 @@
 #include <future>
 #include <optional>
 
-#include "launch/child_process.hpp"
+#include "launch/pipe_keeper.hpp"
 
 namespace lc::launch {
 
@@ -47,6 +47,7 @@ class InputReplay {
   bool has_ended_ = false;
   std::optional<std::string> error_;
   Ends stop_;
+  PipeKeeper keeper_;
   std::future<void> thread_;  // Last, because its destructor waits for the thread.
 };
 

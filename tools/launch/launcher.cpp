@@ -78,7 +78,7 @@ class Launcher {
     while (!running_.empty() || !restarts_.empty()) await_events();
     allgather_.say_goodbye();
     rejoin_.close(welcome_.first_rank, name_ + " has no rank left");  // Its place is free at once.
-    shutdown_.handle_last_rank_ended(monotonic_now());
+    shutdown_.handle_last_rank_ended(awake_time());
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reap();
     reaper_.sweep();
@@ -176,10 +176,18 @@ class Launcher {
 
   void await_events() {
     const Time next_restart = restarts_.empty() ? kNever : restarts_.begin()->first;
+    const Time due = std::min(shutdown_.next_timer(), next_restart);
+    // Time for which we were suspended is no grace. Only short waits can show how long that was.
+    const Time before = awake_time();
+    const Time until = std::max(before, std::min({due, lost_output_.next_timer(),
+                                                  due == kNever ? kNever : before + 250ms}));
     bootstrap::await_events({signals_.fd(), reaper_.canaries().fd(), allgather_.fd(), pmi_.fd()},
-                            POLLIN, std::min(shutdown_.next_timer(), next_restart));
-    handle_events(monotonic_now());
+                            POLLIN, until + suspended_);
+    if (const Duration late = awake_time() - until; late > 500ms) suspended_ += late;
+    handle_events(awake_time());
   }
+
+  Time awake_time() const { return monotonic_now() - suspended_; }
 
   void handle_events(Time now) {
     allgather_.service();
@@ -196,6 +204,7 @@ class Launcher {
       end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
     }
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
+    lost_output_.handle_timers(now);
     shutdown_.handle_timers(now);
     advance_restarts(now);
   }
@@ -204,19 +213,21 @@ class Launcher {
   void reap() {
     pmi_.service();  // A rank's last request may explain its end.
     const size_t ranks_before = running_.size();
-    for (auto failed = collect(); !failed.empty(); failed = collect()) reaper_.kill_remains(failed);
+    for (auto failed = collect(); !failed.empty(); failed = collect())
+      reaper_.kill_remains(failed, lost_output_.ever_filters());
     if (running_.size() < ranks_before) lost_output_.handle_orphans(reaper_.processes(running_));
   }
 
   // Returns the ranks to restart, with their programs' inputs.
   std::map<JobRank, std::optional<Pipe>> collect() {
     std::map<JobRank, std::optional<Pipe>> failed;
-    int status = 0;
-    for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
+    while (const auto child = peek_at_ended_child()) {
+      const auto [pid, status] = *child;
       const auto ended = running_.extract(pid);
-      if (!ended) {
-        lost_output_.handle_orphan_ended(pid, status, !restarts_.empty());
-      } else if (const JobRank rank = ended.mapped(); handle_end(rank, pid, status)) {
+      if (!ended) lost_output_.handle_orphan_ended(pid, status, !restarts_.empty());
+      ::waitpid(pid, nullptr, 0);
+      if (ended && handle_end(ended.mapped(), pid, status)) {
+        const JobRank rank = ended.mapped();
         failed[rank] = pipe_of(bootstrap::input_of_latest_stage(slot_of(rank).stages));
       }
     }
@@ -235,13 +246,13 @@ class Launcher {
     say(fmt::format("{}; restart {} of {}", report, slot_of(rank).restarts + 1,
                     options_.max_restarts));
     bootstrap::end_stages(slot_of(rank).stages);
-    restarts_.emplace(monotonic_now() + options_.grace, end);
+    restarts_.emplace(awake_time() + options_.grace, end);
     return true;
   }
 
   void handle_final_end(const End& end) {
     const auto& [rank, status, report] = end;
-    shutdown_.handle_rank_ended_somewhere(monotonic_now());
+    shutdown_.handle_rank_ended_somewhere(awake_time());
     // Where there are other machines, their ranks would take those that leave here for missing.
     if (status == 0 || options_.launchers == 1) rejoin_.close(rank, report);
     // Once one rank has failed, the survivors' exit statuses can wait for the summary.
@@ -334,6 +345,7 @@ class Launcher {
   PmiServer pmi_;
   RunningRanks running_;
   std::multimap<Time, End> restarts_;  // By the end of their filters' grace.
+  Duration suspended_{0};
   ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
   LostOutput lost_output_;

@@ -25,6 +25,14 @@ bool is_a_crash(int signal) {
   return std::ranges::count(kCrashes, signal) > 0;
 }
 
+// By code 1, some programs give an answer, and a shell may be passing theirs on.
+bool has_failed_by_itself(pid_t pid, int code) {
+  static const std::set<std::string> kMayAnswer = {"grep", "egrep", "fgrep", "zgrep", "rg",  "diff",
+                                                   "cmp",  "sh",    "bash",  "dash",  "ksh", "zsh"};
+  if (code == 0 || code >= 128) return false;
+  return code > 1 || !(is_a_mere_fork(pid) || kMayAnswer.contains(name_of(pid)));
+}
+
 bool has_no_reader(const PipeEnd& end) {
   const Fd pipe(::open(end.path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
   if (!pipe) return errno == ENXIO;
@@ -38,9 +46,9 @@ bool has_no_reader(const PipeEnd& end) {
 // One that catches the signal may tidy up, and then die of it.
 void LostOutput::handle_signal(const std::vector<pid_t>& processes, int signal) {
   for (const pid_t pid : filters_among(processes)) {
-    const std::string& name = filters_[pid] = name_of(pid);
+    filters_.insert(pid);
     if (would_die_of(pid, signal))
-      report(fmt::format("the signal ends {}, which reads a pipe", name), kShieldIt);
+      report(fmt::format("the signal ends {}, which reads a pipe", name_of(pid)), kShieldIt);
   }
   if (!ends_the_job(signal)) look_for_traces(processes);  // The others never leave exit code 0.
 }
@@ -65,10 +73,22 @@ void LostOutput::look_for_traces(const std::vector<pid_t>& processes) {
   }
 }
 
+// Scripts start their filters early, so the looks can become ever rarer.
+void LostOutput::handle_timers(Time now) {
+  if (now < looks_at_) return;
+  looks_at_ = now + (look_period_ *= 2);
+  std::vector<pid_t> processes;
+  for (const auto& [pid, rank] : running_) processes.push_back(pid);
+  for (size_t i = 0; i < processes.size(); ++i)
+    std::ranges::copy(children_of(processes[i]), std::back_inserter(processes));
+  for (const pid_t pid : filters_among(processes)) ever_filters_.insert(identity_of(pid));
+}
+
 void LostOutput::handle_orphans(const std::vector<pid_t>& orphans) {
   for (const pid_t pid : filters_among(orphans)) {
+    ever_filters_.insert(identity_of(pid));
     // Otherwise its script has just ended it, on purpose.
-    if (!has_a_signal_pending(pid)) filters_[pid] = name_of(pid);
+    if (!has_a_signal_pending(pid)) filters_.insert(pid);
   }
 }
 
@@ -76,9 +96,12 @@ void LostOutput::handle_orphan_ended(pid_t pid, int status, bool before_a_restar
   const int signal = exit_code_of(status) - 128;  // Also if a shell says so.
   const auto filter = filters_.extract(pid);
   const bool is_passed_on = signal == SIGUSR1 || signal == SIGUSR2;
-  if (filter ? signal <= 0 : !is_passed_on && (before_a_restart || !is_a_crash(signal))) return;
-  report(fmt::format("{} (pid {}, below a rank) {}", filter ? filter.mapped() : "a process", pid,
-                     describe_status(status)),
+  const bool was_killed =
+      filter ? signal > 0 : is_passed_on || (!before_a_restart && is_a_crash(signal));
+  const bool has_failed = ever_filters_.erase(identity_of(pid)) > 0 && !before_a_restart &&
+                          has_failed_by_itself(pid, exit_code_of(status));
+  if (!was_killed && !has_failed) return;
+  report(fmt::format("{} (pid {}, below a rank) {}", name_of(pid), pid, describe_status(status)),
          is_passed_on ? kShieldIt : "");
 }
 

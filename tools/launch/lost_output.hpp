@@ -10,7 +10,7 @@
 #include <sys/types.h>
 
 #include <functional>
-#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,11 +28,16 @@ class LostOutput {
   void handle_signal(const std::vector<pid_t>& processes, int signal);
   // For what has outlived its rank.
   void handle_orphans(const std::vector<pid_t>& orphans);
-  // For a process that is no rank, and that we have collected. `status` is waitpid's. A crash
+  // For a process that is no rank, before we collect it. `status` is waitpid's. A failure
   // `before_a_restart` is taken for a part of that rank's failure.
   void handle_orphan_ended(pid_t pid, int status, bool before_a_restart);
   // For processes that have had their grace, and are about to be killed.
   void handle_leftovers(const std::vector<pid_t>& leftovers);
+
+  Time next_timer() const { return looks_at_; }
+  void handle_timers(Time now);
+  // All that we have seen read a pipe.
+  const std::set<ProcessTable::Identity>& ever_filters() const { return ever_filters_; }
 
   // If so, that has been said.
   bool any() const { return any_; }
@@ -44,7 +49,10 @@ class LostOutput {
 
   const RunningRanks& running_;
   Voice say_;
-  std::map<pid_t, std::string> filters_;  // Those that we have seen, with their names.
+  std::set<pid_t> filters_;  // Those that no script is likely to end on purpose.
+  std::set<ProcessTable::Identity> ever_filters_;
+  Time looks_at_{0};
+  Duration look_period_ = std::chrono::milliseconds(5);
   bool any_ = false;
 };
 

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 #include <sstream>
 
 #include "base/environment.hpp"
@@ -101,11 +102,22 @@ std::vector<pid_t> ProcessTable::descendants(pid_t ancestor,
   return found;
 }
 
-bool ProcessTable::stopped_within(pid_t ancestor) const {
-  const auto stopped = [&](pid_t pid) {
-    return processes_.contains(pid) && processes_.at(pid).state == 'T';
+bool ProcessTable::is_held_up_by_a_stop(pid_t rank) const {
+  if (!contains(rank)) return false;
+  if (processes_.at(rank).state == 'T') return true;
+  std::set<Identity> stopped;
+  for (const pid_t pid : descendants(rank)) {
+    if (processes_.at(pid).state != 'T') continue;
+    if (has_called_lc_init(pid)) return true;
+    stopped.insert(identity(pid));
+  }
+  const auto works = [&](pid_t pid) {
+    const char state = processes_.at(pid).state;
+    return state == 'R' || state == 'D' || has_called_lc_init(pid) ||
+           (state != 'Z' && !children_.contains(pid) && !reads_a_pipe(pid));
   };
-  return stopped(ancestor) || std::ranges::any_of(descendants(ancestor), stopped);
+  return !stopped.empty() && !works(rank) &&
+         std::ranges::none_of(descendants(rank, stopped), works);
 }
 
 std::string name_of(pid_t pid) {
@@ -157,6 +169,33 @@ std::vector<PipeEnd> inheritable_pipes_of(pid_t pid) {
       ends.push_back({std::stoi(number), path, *pipe, (flags & O_ACCMODE) != O_RDONLY});
   }
   return ends;
+}
+
+void kill_together(const std::vector<pid_t>& processes) {
+  std::map<Pipe, Fd> kept_open;
+  for (const pid_t pid : processes) {
+    for (const PipeEnd& end : inheritable_pipes_of(pid)) {
+      if (end.writes)
+        kept_open[end.pipe] = Fd(::open(end.path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    }
+  }
+  for (const pid_t pid : processes) ::kill(pid, SIGKILL);
+}
+
+std::vector<pid_t> children_of(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", pid));
+  return {std::istream_iterator<pid_t>(file), {}};
+}
+
+bool is_a_mere_fork(pid_t pid) {
+  constexpr uint64_t kForkedWithoutExec = 0x40;  // The kernel's PF_FORKNOEXEC.
+  const Stat stat(pid);
+  return stat.exists() && (stat[Stat::kFlags] & kForkedWithoutExec) != 0;
+}
+
+ProcessTable::Identity identity_of(pid_t pid) {
+  const Stat stat(pid);
+  return {pid, stat.exists() ? stat[Stat::kStart] : 0};
 }
 
 bool has_called_lc_init(pid_t pid) {

@@ -28,8 +28,9 @@ class ProcessTable {
   std::vector<pid_t> living() const;
   // Does not include `ancestor`, nor those that are `spared` and their descendants.
   std::vector<pid_t> descendants(pid_t ancestor, const std::set<Identity>& spared = {}) const;
-  // Whether it, or a descendant, has been stopped by a signal. A debugger's stop does not count.
-  bool stopped_within(pid_t ancestor) const;
+  // Whether a signal has stopped the rank, its program, or all that it can be waiting for. A
+  // debugger's stop does not count, nor that of a helper beside which it works on.
+  bool is_held_up_by_a_stop(pid_t rank) const;
 
  private:
   struct Process {
@@ -55,12 +56,19 @@ struct PipeEnd {
 };
 // Those that stay open across exec, as a shell's do. A program's private ones seldom do.
 std::vector<PipeEnd> inheritable_pipes_of(pid_t pid);
+// So that none sees the end of a pipe that another was writing.
+void kill_together(const std::vector<pid_t>& processes);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
 // Under --max-restarts. With an allgather of its own, it must be in a world.
 bool has_called_lc_init(pid_t pid);
 // For a signal that ends a process which has not prepared for it.
 bool would_die_of(pid_t pid, int signal);
+// Those of its first thread. Unlike a ProcessTable, it is cheap.
+std::vector<pid_t> children_of(pid_t pid);
+// As a subshell is.
+bool is_a_mere_fork(pid_t pid);
+ProcessTable::Identity identity_of(pid_t pid);
 bool has_a_signal_pending(pid_t pid);
 // Whether it has collected a child at some time, and has exited with 0. Ask before collecting it.
 bool has_succeeded_after_children(pid_t pid);

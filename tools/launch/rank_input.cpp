@@ -17,8 +17,14 @@ namespace {
 // By opening the file anew, since the ranks that live on share the old offset.
 bool go_back(int fd, off_t offset) {
   if (::lseek(fd, 0, SEEK_CUR) == offset) return true;
-  const Fd file(::open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd file(
+      ::open(fmt::format("/proc/self/fd/{}", fd).c_str(), ::fcntl(fd, F_GETFL) | O_CLOEXEC));
   return file && ::lseek(file.get(), offset, SEEK_SET) == offset && ::dup2(file.get(), fd) == fd;
+}
+
+std::filesystem::file_time_type time_of_last_write(int fd) {
+  std::error_code ignored;
+  return std::filesystem::last_write_time(fmt::format("/proc/self/fd/{}", fd), ignored);
 }
 
 }  // namespace
@@ -61,11 +67,14 @@ void RankInput::note_other_files() {
   for (const std::string& number : names_in("/proc/self/fd")) {
     const int fd = std::stoi(number);
     struct stat file {};
-    if (fd > STDERR_FILENO && ::fcntl(fd, F_GETFD) == 0 &&
-        (::fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDONLY && ::fstat(fd, &file) == 0 &&
-        S_ISREG(file.st_mode)) {
-      other_files_[fd] = ::lseek(fd, 0, SEEK_CUR);
-    }
+    if (fd <= STDERR_FILENO || ::fcntl(fd, F_GETFD) != 0 || ::fstat(fd, &file) != 0 ||
+        !S_ISREG(file.st_mode))
+      continue;
+    const off_t offset = ::lseek(fd, 0, SEEK_CUR);
+    const int mode = ::fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND);
+    if ((mode & O_ACCMODE) == O_WRONLY || (mode == O_RDWR && offset >= file.st_size)) continue;
+    other_files_[fd] = offset;
+    if (mode == O_RDWR) written_at_[fd] = time_of_last_write(fd);
   }
 }
 
@@ -79,6 +88,10 @@ void RankInput::prepare(JobRank rank, bool is_restart) {
   pollfd reads{reads_.get(), POLLIN, 0};
   if (is_restart && (!sees_all_reads_ || ::poll(&reads, 1, 0) != 0))
     refuse(fmt::format("the pipe {} cannot be read again", fmt::join(other_pipes_, " or ")));
+  for (const auto& [fd, time] : written_at_) {  // To go back could overwrite results.
+    if (is_restart && time_of_last_write(fd) != time)
+      refuse(fmt::format("/dev/fd/{} is open for reading, and has been written to", fd));
+  }
   for (const auto& [fd, offset] : other_files_) {
     if (is_restart && !go_back(fd, offset))
       refuse(fmt::format("/dev/fd/{} cannot be opened again", fd));

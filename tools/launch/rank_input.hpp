@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <span>
 
@@ -32,6 +33,7 @@ class RankInput {
   Fd reads_;                              // Readable once one of those has been read.
   bool sees_all_reads_ = true;
   std::map<int, off_t> other_files_;  // Their descriptors, and offsets at the start.
+  std::map<int, std::filesystem::file_time_type> written_at_;  // Of those that ranks can write to.
 };
 
 }  // namespace lc::launch

@@ -65,9 +65,12 @@ Reaper::ByRank find_marked(const ProcessTable& table, uint64_t first) {
 }
 
 // The program itself may read a pipe too, and so may a loop that runs it.
-void leave_out_filters(const ProcessTable& table, Pipe input, std::set<pid_t>& processes) {
+void leave_out_filters(const ProcessTable& table, Pipe input,
+                       const std::set<ProcessTable::Identity>& ever_filters,
+                       std::set<pid_t>& processes) {
   for (const pid_t pid : std::set(processes)) {
-    if (!reads_a_pipe(pid, {input})) continue;
+    const bool has_read_all = ever_filters.contains(table.identity(pid)) && !reads_a_pipe(pid);
+    if (!has_read_all && !reads_a_pipe(pid, {input})) continue;
     std::vector<pid_t> family = table.descendants(pid);
     family.push_back(pid);
     if (std::ranges::any_of(family, has_called_lc_init)) continue;
@@ -82,7 +85,7 @@ void kill_marked(uint64_t first, const auto& spare) {
     bool has_killed = false;
     for (auto& [rank, processes] : find_marked(table, first)) {
       spare(table, rank, processes);
-      for (const pid_t pid : processes) ::kill(pid, SIGKILL);
+      kill_together({processes.begin(), processes.end()});
       has_killed |= !processes.empty();
     }
     if (!has_killed) break;
@@ -136,13 +139,15 @@ void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
 
 Reaper::ByRank Reaper::by_rank() const { return find_marked(ProcessTable(), first_mark_); }
 
-void Reaper::kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs) const {
+void Reaper::kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs,
+                          const std::set<ProcessTable::Identity>& ever_filters) const {
   if (inputs.empty()) return;
   kill_marked(first_mark_,
               [&](const ProcessTable& table, JobRank rank, std::set<pid_t>& processes) {
                 const auto input = inputs.find(rank);
                 if (input == inputs.end()) return processes.clear();
-                if (input->second) leave_out_filters(table, *input->second, processes);
+                if (input->second)
+                  leave_out_filters(table, *input->second, ever_filters, processes);
               });
 }
 

@@ -42,8 +42,10 @@ class Reaper {
   using ByRank = std::map<JobRank, std::set<pid_t>>;
   ByRank by_rank() const;
   // Of the ranks in `inputs`. Where the program's input is given, it spares those that read another
-  // pipe, and their descendants. They end once they have read it all.
-  void kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs) const;
+  // pipe, and their descendants. They end once they have read it all. So do `ever_filters` that
+  // have closed theirs.
+  void kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs,
+                    const std::set<ProcessTable::Identity>& ever_filters = {}) const;
   // Kills and reaps them all.
   void sweep();
 

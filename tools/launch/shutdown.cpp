@@ -11,6 +11,7 @@
 namespace lc::launch {
 
 void Shutdown::handle_signal(Signals::Signal signal, Time now) {
+  if (signal.number == SIGKILL) return begin(now);
   merger_.handle(signal.number, signal.route, now);
   if (signal.route >= Route::kGroup) return;
   lost_output_.handle_signal(reaper_.processes(), signal.number);
@@ -62,7 +63,7 @@ bool Shutdown::free_filters() {
   const auto is_filter = [](pid_t pid) { return reads_a_pipe(pid); };
   if (std::erase_if(others, is_filter) == 0 || others.empty()) return false;
   lost_output_.handle_leftovers(others);
-  for (const pid_t pid : others) ::kill(pid, SIGKILL);
+  kill_together(others);
   return true;
 }
 
@@ -70,7 +71,7 @@ void Shutdown::kill() {
   if (running_.empty() && !has_killed_) lost_output_.handle_leftovers(reaper_.processes());
   kill_at_ = kNever;
   has_killed_ = true;
-  reaper_.signal(SIGKILL);
+  kill_together(reaper_.processes());
 }
 
 void Shutdown::begin(Time kill_at) {
@@ -89,7 +90,7 @@ Duration Shutdown::check_period() const {
 // ended: nobody is likely to come back for those that were left behind.
 void Shutdown::check_for_stopped_ranks(Time now) {
   const ProcessTable table;
-  const auto stopped = [&](const auto& rank) { return table.stopped_within(rank.first); };
+  const auto stopped = [&](const auto& rank) { return table.is_held_up_by_a_stop(rank.first); };
   if (running_.empty() || !std::ranges::all_of(running_, stopped)) {
     all_stopped_since_ = kNever;
     return;

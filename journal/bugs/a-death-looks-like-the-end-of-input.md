@@ -1,0 +1,22 @@
+# A death looked like the end of the input
+
+**Found by** an independent tester (a model) of the operator's tools, as were the others below. The tests are in `launch.Remains`, unless named.
+
+**Showed.** Node 0's launcher was killed while rank 0 waited for piped input. The rank read a clean end, told the others, and the job finished on a spare with the total of 40 lines of 100, and exit code 0.
+A restart did the same to `feeder | program`.
+
+**Cause.** The pipe's only writer died some milliseconds before its reader.
+
+**Fix.** A second writing end waits in a socket that the ranks inherit, until the input truly ends (`tools/launch/pipe_keeper.hpp`). The daemon does the same. While the launcher kills a rank's processes, it holds their pipes open.
+To stop them all first could have made the kernel hang up on an orphaned group.
+
+## Other losses in the launcher
+
+| Showed | Cause | Fix |
+|---|---|---|
+| A restarted rank read only the rest of `3<>input` | Only read-only files were rewound | It is rewound too. If it was written to, the restart is refused |
+| A restart killed a filter that had closed its pipe, and had yet to write | The launcher looked only at that instant | It remembers the filters of earlier looks |
+| A working rank was killed as "left stopped" | Any stopped descendant counted | Only the rank, its program, or all that it can be waiting for |
+| After a suspension, a filter was killed at once | The grace ran on | The launcher's clock leaves out the time for which it overslept |
+| A replaced host's output was dropped if the reader was behind (`launch.SparesAndFiles`) | The command hung up at once | It kills the ranks, and drains a host that it still hears |
+| A replaced machine ousted its replacement (`bootstrap.Launchers.OneForWhichAlone*`) | A try that succeeded for it alone had the next try's generation | A change of lineup raises the generation above all that were tried. The messages are unchanged |

@@ -1,0 +1,116 @@
+"""What a launcher's kills, and its own death, do to the input and output of a rank's processes."""
+
+import os
+import select
+import signal
+import subprocess
+import time
+import unittest
+from pathlib import Path
+
+from clusters import wait_until
+from open_bugs import expected_to_fail, promise
+from programs import LATECOMER, ProgramTest, run
+
+AWAIT = "await() { until [ -e $1 ]; do sleep 0.02; done; }\n"
+# The launcher has looked for filters by then, however late they were started.
+AFTER_A_LOOK = "await up; sleep $((2 * SECONDS + 2)); echo cmd=get_appnum >&$PMI_FD; read -u $PMI_FD"
+
+
+class Script(ProgramTest):
+    def start(self, script, *options):
+        job = self.enterContext(subprocess.Popen(
+            [LATECOMER, "run", *map(str, options), "--", "bash", "-c", AWAIT + script], cwd=self.scratch,
+            stdin=subprocess.PIPE, start_new_session=True))
+        self.addCleanup(job.kill)
+        return job
+
+    def number_in(self, name):
+        file = self.scratch / name
+        wait_until(lambda: file.exists() and file.read_text(), name)
+        return int(file.read_text())
+
+
+class Remains(Script):
+    def assert_no_end_of_input(self, victim, *options):
+        """The guardian is held up, as on a busy machine."""
+        self.start(f"sleep 1000 <&0 & echo $! >reader; echo {victim} >victim; pgrep -P $PPID lc-guardian >guardian; wait",
+                   *options)
+        guardian = self.number_in("guardian")
+        pipe = self.enterContext(open(f"/proc/{self.number_in('reader')}/fd/0"))
+        os.kill(guardian, signal.SIGSTOP)
+        self.addCleanup(os.kill, guardian, signal.SIGCONT)
+        os.kill(self.number_in("victim"), signal.SIGKILL)
+        self.assertEqual(select.select([pipe], [], [], 0.5)[0], [])
+
+    def test_the_launchers_death_is_no_end_of_input(self):
+        self.assert_no_end_of_input("$PPID", "-n", 1, "--max-restarts", 1)
+
+    def test_nor_is_the_daemons(self):
+        self.assert_no_end_of_input("$(ps -o ppid= $PPID)", "--hosts", "localhost")
+
+    def test_nor_does_a_restart_kill_a_feeder_before_its_reader(self):
+        job = self.start("""
+            [ $LATECOMER_RESTART_COUNT = 0 ] || exit 0
+            exec 99< <(exec sleep 1000)
+            for i in $(seq 200); do sleep 1000 & done
+            { : >up; read -u 99; : >ended; } &
+            await up; kill -9 $$""", "-n", 1, "--max-restarts", 1)
+        self.assertEqual(job.wait(60), 0)
+        self.assertFalse((self.scratch / "ended").exists())
+
+    def test_a_restart_waits_for_a_filter_that_has_closed_its_pipe(self):
+        job = self.start(f"""
+            [ $LATECOMER_RESTART_COUNT = 0 ] || exec test -e result
+            mkfifo pipe; {{ {{ : >up; read; }} <pipe; : >closed; sleep 1; : >result; }} &
+            exec 99>pipe; {AFTER_A_LOOK}; exec 99>&-; await closed; exit 1""",
+                         "-n", 1, "--max-restarts", 1, "--grace", 600)
+        self.assertEqual(job.wait(60), 0)
+
+    def test_a_filter_that_fails_fails_the_job_but_grep_may_find_nothing(self):
+        for command, code in ("gzip >/dev/full", 1), ("grep nothing", 0), ("cat | grep nothing", 0):
+            with self.subTest(command):
+                job = self.start(f"rm -f up; exec > >(: >up; exec {command}); {AFTER_A_LOOK}; exec echo result", "-n", 1)
+                self.assertEqual(job.wait(60), code)
+
+    def test_a_rank_that_works_beside_a_stopped_helper_is_not_killed(self):
+        job = self.start("[ $RANK = 0 ] || exit 0; sleep 1000 & kill -STOP $!; sleep 2; kill -9 $!; wait", "-n", 2, "--grace", 0.5)
+        self.assertEqual(job.wait(60), 0)
+
+    def test_a_suspension_uses_up_no_grace(self):
+        job = self.start("echo $$ >rank; { await go; sleep 0.2; } &", "-n", 1, "--grace", 5)
+        wait_until(lambda: not Path(f"/proc/{self.number_in('rank')}").exists(), "the rank's end")
+        time.sleep(0.3)
+        os.killpg(job.pid, signal.SIGSTOP)
+        time.sleep(5)
+        (self.scratch / "go").touch()
+        os.killpg(job.pid, signal.SIGCONT)
+        self.assertEqual(job.wait(60), 0)
+
+    def test_an_input_that_is_open_for_writing_too_is_read_again_unless_it_was_written(self):
+        for script, output in ("cat <&3", "1\n2\n" * 2), ("echo ran; echo 3 >&3", "ran\n"):
+            job = run("env", "-C", self.scratch, "sh", "-c", 'seq 2 >in; exec "$@" 3<>in', "sh",
+                      LATECOMER, "run", "-n", 1, "--max-restarts", 1, "sh", "-c", f"{script}; false")
+            self.assertEqual(job.stdout, output)
+
+
+class RemainsOpenBugs(Script):
+    @expected_to_fail
+    def test_a_failed_filter_that_its_script_has_collected_fails_the_job(self):
+        job = self.start("echo result > >(gzip >/dev/full); while [ -e /proc/$! ]; do sleep 0.02; done", "-n", 1)
+        promise(job.wait(60) != 0, "the result is lost, with exit code 0")
+
+    @expected_to_fail
+    def test_launchers_by_hand_kill_what_was_left_stopped_in_a_job_with_restarts_too(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        job = run("env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", """
+            ip link set lo up
+            node() { timeout 5 "$0" run -n 1 --node $1 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+                       --grace 0.5 sh -c '[ $RANK = 0 ] || kill -STOP $$'; }
+            node 0 & node 1""", LATECOMER)
+        promise(job.returncode == 128 + signal.SIGKILL, "the launcher went on waiting")
+
+
+if __name__ == "__main__":
+    unittest.main()
