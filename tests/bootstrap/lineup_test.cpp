@@ -47,6 +47,7 @@ class Launchers : public ::testing::Test {
   Selection select(std::initializer_list<Presence> launchers) {
     here_ = launchers;
     std::vector<const Presence*> pointers;
+    pointers.reserve(here_.size());
     for (const Presence& launcher : here_) pointers.push_back(&launcher);
     return select_launchers(pointers);
   }
