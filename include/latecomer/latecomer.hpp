@@ -391,18 +391,19 @@ class Communicator {
                  kType<Out>, op);
   }
 
-  // This and the allgather move elements of any trivially copyable type.
+  // This and the allgather move elements of any trivially copyable type. Those that have no
+  // lc_type go as LC_BYTE.
   template <detail::Array Data>
   Request ibroadcast(Data&& data, int root) {
-    return start(lc_ibroadcast, std::ranges::data(data), std::span(data).size_bytes(), LC_BYTE,
-                 root);
+    return start(lc_ibroadcast, std::ranges::data(data),
+                 count_to_move<Data>(std::ranges::size(data)), kTypeToMove<Data>, root);
   }
 
   template <detail::Array Out>
   Request iallgather(detail::LastingLike<Out> in, Out&& out) {
     const size_t count = std::max(in.size(), share_of(out));
     return start(lc_iallgather, if_sized(in, count), if_sized(out, count * size()),
-                 count * sizeof(detail::Element<Out>), LC_BYTE);
+                 count_to_move<Out>(count), kTypeToMove<Out>);
   }
 
   Request ibarrier() { return start(lc_ibarrier); }
@@ -465,6 +466,14 @@ class Communicator {
 
   template <typename Range>
   static constexpr lc_type kType = detail::type_of<detail::Element<Range>>();
+
+  template <typename Range>
+  static constexpr lc_type kTypeToMove =
+      detail::find_type<detail::Element<Range>>().value_or(LC_BYTE);
+  template <typename Range>
+  static size_t count_to_move(size_t elements) {
+    return kTypeToMove<Range> == LC_BYTE ? elements * sizeof(detail::Element<Range>) : elements;
+  }
 
   // Throwing here would let this rank skip a collective that the others enter. Handing the library
   // a null buffer instead makes the refused call take its place in the order.

@@ -180,5 +180,19 @@ TEST_F(CppApi, AnExceptionOnOneRankDoesNotLeaveTheOthersWaiting) {
   comm.barrier();
 }
 
+TEST_F(CppApi, MovesElementsAsRanksInCDo) {
+  std::vector<float> values(size, rank + 0.5F);
+  float last = rank + 0.5F;
+  if (rank % 2 == 0) {
+    comm.allgather({&values[rank], 1}, values);
+    comm.broadcast(std::span(&last, 1), size - 1);
+  } else {
+    EXPECT_EQ(lc_allgather(comm.get(), &values[rank], values.data(), 1, LC_FLOAT32), LC_OK);
+    EXPECT_EQ(lc_broadcast(comm.get(), &last, 1, LC_FLOAT32, size - 1), LC_OK);
+  }
+  EXPECT_EQ(last, size - 0.5F);
+  EXPECT_EQ(values.back(), last);
+}
+
 }  // namespace
 }  // namespace lc::test
