@@ -8,7 +8,7 @@ pkg_check_modules(SODIUM REQUIRED libsodium)
 find_library(LATECOMER_SODIUM NAMES libsodium.a sodium HINTS ${SODIUM_LIBRARY_DIRS} REQUIRED)
 pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
 
-lc_component(checksum SOURCES checksum.cpp digest.cpp
+lc_component(checksum SOURCES checksum.cpp digest.cpp fingerprint.cpp
              LINKS lc_base PkgConfig::HIGHWAY ${LATECOMER_SODIUM})
 target_include_directories(lc_checksum PRIVATE ${SODIUM_INCLUDE_DIRS})
 # Keeps our copy of libsodium out of the way of a program's own.

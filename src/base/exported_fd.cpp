@@ -12,7 +12,7 @@ namespace lc {
 
 namespace {
 
-uint32_t id_of(const struct stat& facts) { return mix(facts.st_dev, facts.st_ino); }
+uint64_t id_of(const struct stat& facts) { return mix(facts.st_dev, facts.st_ino); }
 
 std::string path_of(pid_t owner, ExportedFd exported) {
   return fmt::format("{}/fd/{}", proc_folder(owner), exported.number);

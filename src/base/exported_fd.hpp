@@ -12,8 +12,8 @@
 namespace lc {
 
 struct ExportedFd {
-  int32_t number = -1;
-  uint32_t file_id = 0;  // A hash of its device and inode.
+  int64_t number = -1;
+  uint64_t file_id = 0;  // A hash of its device and inode.
 
   auto fields() { return std::tie(number, file_id); }
   bool operator==(const ExportedFd&) const = default;

@@ -50,6 +50,8 @@ class Supervisor {
   // What `member` refers to must last until `leave`. Returns whether `advance` has work to do: the
   // round trip to a new partner is measured at once, since a queue is not outlasted without it.
   bool watch(Membership member);
+  // Whether it answers for a communicator of that id that is over.
+  bool remembers(CommId comm) const { return archive_.find(comm).has_value(); }
   // Freezes the ledger, and fails the communicator.
   void raise(CommId comm, Complaint complaint, Time real_now);
   // For when the last operation has committed, or the outcome is known. Returns whether `advance`

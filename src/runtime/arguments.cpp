@@ -5,7 +5,7 @@
 #include <memory_resource>
 
 #include "base/error.hpp"
-#include "base/hash.hpp"
+#include "base/fingerprint.hpp"
 #include "base/host_memory.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 #include "shm/mapping.hpp"
@@ -142,15 +142,15 @@ void set_allgatherv_call(Request& request, const Group& group, VectorArguments a
                          const uint64_t* counts) {
   require(counts != nullptr, "the list of counts is null");
   const size_t size = sum::element_bytes(arguments.type);
-  uint64_t hash = 0;
   for (Rank rank = 0; rank < group.members.size(); ++rank) {
     require(counts[rank] < kMostBytes / group.members.size(), "a count is too large");
     if (rank == group.info.rank) request.given = {arguments.count * size, counts[rank] * size};
     arguments.count += counts[rank];
-    hash = mix(hash, counts[rank]);
   }
   request.call = checked_call(group, arguments);
-  request.call.root = hash;
+  request.counts_hash =
+      fingerprint_of_bytes(std::as_bytes(std::span(counts, group.members.size())));
+  request.call.root = request.counts_hash;
 }
 
 void prepare_allgatherv(Request& request, const Group& group, VectorArguments arguments,

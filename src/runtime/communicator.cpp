@@ -71,16 +71,6 @@ void Communicator::start(Request& request) {
   leave_to_others();
 }
 
-void Communicator::run(Request& request) {
-  request.blocks = true;
-  {
-    const std::lock_guard lock(mutex_);
-    enqueue(request);
-  }
-  wait(request);
-  if (group_->runs_engine()) process_->engine().note_return();
-}
-
 uint64_t Communicator::refuse() {
   const std::lock_guard lock(mutex_);
   refused_.remove_if([](const Request& request) { return !request.pending(); });
@@ -156,7 +146,8 @@ bool Communicator::progress(Time now, WorkScope scope) {
 std::optional<ByteView> Communicator::small_result_of(const Posted& posted) {
   protocol::Ledger& ledger = memory_.ledger();
   const protocol::Outcome* outcome = monitor_->outcome();
-  const bool by_verdict = outcome != nullptr && posted.seq <= outcome->last_success;
+  const bool by_verdict =
+      outcome != nullptr && outcome->lets_succeed(posted.seq, ledger.promises().acked);
   if (posted.exchanged) {
     if (!exchange_.decide(posted.seq) && posted.seq > ledger.committed() && !by_verdict)
       return std::nullopt;
@@ -169,8 +160,7 @@ std::optional<ByteView> Communicator::small_result_of(const Posted& posted) {
   }
   if (posted.seq <= ledger.committed()) return ledger.result(posted.seq);
   if (!by_verdict) return std::nullopt;
-  if (posted.operation.small_result_bytes() == 0) return ByteView();
-  return outcome->results.at(outcome->results.size() - 1 - (outcome->last_success - posted.seq));
+  return outcome->small_result(posted.seq, posted.operation.small_result_bytes());
 }
 
 bool Communicator::only_exchanges() const {
@@ -233,13 +223,14 @@ bool Communicator::post_next(Time now) {
   if (!has_backlog() || raised_) return false;
   if (!stager_.slot_free(queue_.size() - unposted_) || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
+  if (request.held) return false;
   const uint32_t ranks = group_->layout().rank_count();
   if (request.next_element == 0)
     call_shapes_ = memory_.ledger().shapes_for(stager_.last_posted() + 1);
-  const Operation operation =
-      plan_operation(request.call, request.next_element, group_->layout(), process_->tuning(),
-                     group_->info.algorithm, call_shapes_,
-                     memory_.ledger().stragglers_for(stager_.last_posted() + 1));
+  Operation operation = plan_operation(request.call, request.next_element, group_->layout(),
+                                       process_->tuning(), group_->info.algorithm, call_shapes_,
+                                       memory_.ledger().stragglers_for(stager_.last_posted() + 1));
+  operation.counts_hash = request.counts_hash;
   const uint64_t vector_bytes = request.call.vector_elements(ranks) * operation.element_bytes();
   if (!engine::fits_window(bytes_in_flight_, operation.bytes(), vector_bytes,
                            most_bytes_in_flight_))

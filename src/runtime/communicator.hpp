@@ -51,6 +51,10 @@ class Communicator {
   void run(Request& request);
   void wait(Request& request, Time limit = kNever);
   void test(Request& request);
+  // For a call that takes two collectives. The first runs, and the second takes the next place in
+  // the order, whatever other threads call. It and all behind it wait for `run_held`.
+  void run_and_hold(Request& first, Request& second);
+  void run_held(Request& second);
   // As wait and test, but they also stop once the request is ready.
   void wait_local(Request& request, Time limit = kNever);
   void test_local(Request& request);
@@ -86,6 +90,7 @@ class Communicator {
 
   void enqueue(Request& request);
   bool has_backlog() const { return unposted_ < queue_.size(); }
+  void block_on(Request& request);
   void leave_to_others();
   void wake_if_all_arrived();
   void stream_backlog();

@@ -28,6 +28,39 @@ constexpr Duration kLongestSleepWithIdleHook = 500us;
 
 }  // namespace
 
+void Communicator::run(Request& request) {
+  request.blocks = true;
+  {
+    const std::lock_guard lock(mutex_);
+    enqueue(request);
+  }
+  block_on(request);
+}
+
+void Communicator::run_and_hold(Request& first, Request& second) {
+  first.blocks = second.blocks = second.held = true;
+  {
+    const std::lock_guard lock(mutex_);
+    enqueue(first);
+    retry_on_bad_alloc([&] { enqueue(second); });
+  }
+  block_on(first);
+}
+
+void Communicator::run_held(Request& second) {
+  {
+    const std::lock_guard lock(mutex_);
+    second.held = false;
+    restart_deadline(monotonic_now());
+  }
+  block_on(second);
+}
+
+void Communicator::block_on(Request& request) {
+  wait(request);
+  if (group_->runs_engine()) process_->engine().note_return();
+}
+
 void Communicator::wait(Request& request, Time limit) {
   if (request.ready) {
     const std::lock_guard lock(mutex_);

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "base/hash.hpp"
+#include "base/fingerprint.hpp"
 #include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
@@ -27,8 +27,8 @@ CreateExchange::CreateExchange(Communicator& parent, std::span<const Rank> ranks
                                const Gather& gather)
     : parent_(parent), ranks_(ranks), gather_(gather) {
   static std::atomic<uint64_t> serial = 0;
-  own_ = {parent.group().id(), ++serial, {}};
-  for (const Rank rank : ranks) own_.list_hash = mix(own_.list_hash, rank);
+  const uint64_t list = fingerprint_of_bytes(std::as_bytes(ranks));
+  own_ = {fingerprint_of(parent.group().id(), list), ++serial, {}};
 }
 
 net::Mac CreateExchange::sign(Rank sender, const Offer& offer) const {
@@ -69,7 +69,7 @@ const CreateExchange::Offer& CreateExchange::take(size_t member, std::string_vie
 }
 
 CommId CreateExchange::take_id() {
-  return parent_.group().id_of(Group::Child::kCreate, mix(own_.list_hash, take(0, "id").serial));
+  return parent_.group().id_of(Group::Child::kCreate, own_.list_hash, take(0, "id").serial);
 }
 
 ExportedFd CreateExchange::take_file(size_t member) { return take(member, "file").file; }

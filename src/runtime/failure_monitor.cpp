@@ -28,6 +28,7 @@ void copy_withdrawals(const Group& parent, const Group& child) {
 }  // namespace
 
 FailureMonitor::~FailureMonitor() {
+  if (id_is_taken_) return;
   retry_on_bad_alloc([&] { process_.watchdog().leave(group_->id()); });
   if (!has_successor() || successor_taken_) return;
   board_of(*group_).mark_withdrawn(group_->local_index());
@@ -35,7 +36,10 @@ FailureMonitor::~FailureMonitor() {
   retry_on_bad_alloc([&] { process_.watchdog().withdraw(group_->id()); });
 }
 
-void FailureMonitor::begin(bool starting) { process_.watchdog().watch(registration(starting)); }
+void FailureMonitor::begin(bool starting) {
+  id_is_taken_ = !process_.watchdog().watch(registration(starting));
+  if (id_is_taken_) throw Error(LC_ERR_RESOURCE, "the new communicator has the id of an older one");
+}
 
 void FailureMonitor::listen(Listener listener) {
   {

@@ -22,7 +22,8 @@ class FailureMonitor {
   // Withdraws from a successor that was not taken.
   ~FailureMonitor();
 
-  // Unless it has begun already. `starting` is for the job's first communicator.
+  // Unless it has begun already. `starting` is for the job's first communicator. Throws if
+  // another communicator has the id.
   void begin(bool starting);
   void note_use(Time now) {
     last_use_.ended_at.store(kNever, std::memory_order_relaxed);
@@ -62,6 +63,7 @@ class FailureMonitor {
 
   Process& process_;
   std::shared_ptr<const Group> group_;
+  bool id_is_taken_ = false;
   protocol::recovery::LastUse last_use_;
   std::atomic<Seq> succeeded_ = 0;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/hash.hpp"
+#include "base/fingerprint.hpp"
 #include "shm/comm_info.hpp"
 #include "shm/comm_memory.hpp"
 
@@ -15,10 +15,10 @@ struct Group {
   std::shared_ptr<shm::CommMemory> memory;
 
   CommId id() const { return info.id; }
-  // Every generation adds the same number of words, so no two lines of descent spell the same.
   enum class Child : uint64_t { kStripe, kSplit, kCreate };
-  CommId id_of(Child kind, uint64_t which) const {
-    return mix(id(), static_cast<uint64_t>(kind), which);
+  // `which` tells the child from all others of its kind.
+  CommId id_of(Child kind, std::integral auto... which) const {
+    return fingerprint_of(id(), static_cast<uint64_t>(kind), which...);
   }
   const protocol::Layout& layout() const { return *info.layout; }
   JobRank engine_of(NodeId node, uint32_t number = 0) const {

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
-#include "base/hash.hpp"
+#include "base/fingerprint.hpp"
 #include "base/out_of_memory.hpp"
 #include "bootstrap/rejoin_request.hpp"
 #include "bootstrap/stage.hpp"
@@ -25,8 +25,9 @@ constexpr CommId kWorldId = 1;
 status::Directory directory_of(const Process& process, const Group& group) {
   const bootstrap::Roster& roster = process.roster();
   const bootstrap::BusinessCard& first = roster.cards.front();
-  status::Directory directory{{mix(first.pid, first.control.ip, first.control.port), group.id(),
-                               monotonic_now(), static_cast<uint64_t>(roster.cards.size())}};
+  status::Directory directory{{fingerprint_of(first.pid, first.control.ip, first.control.port),
+                               group.id(), monotonic_now(),
+                               static_cast<uint64_t>(roster.cards.size())}};
   for (Rank rank = 0; rank < group.members.size(); ++rank)
     directory.members.push_back({group.members[rank], group.layout().node_of(rank)});
   for (const Rank rank : group.info.local_ranks())
@@ -64,11 +65,6 @@ std::unique_ptr<Communicator> open_successor(Communicator& parent) {
   }
 }
 
-void run_barrier(Communicator& comm, Request& request) {
-  request.internal = true;
-  comm.run(request);
-}
-
 ExportedFd offer_new_file(Fd& file) {
   file = shm::create_shared_file("latecomer-comm");
   return export_fd(file);
@@ -79,18 +75,14 @@ struct SplitRequest {
   int32_t color;
   int32_t key;
   ExportedFd file;  // For the new communicator's memory, should this rank be its node's lowest.
-  uint32_t algorithm_hash;
+  uint64_t algorithm_hash;
 };
 
-std::vector<SplitRequest> exchange_split_requests(Communicator& parent, const SplitRequest& own) {
-  std::vector<SplitRequest> requests(parent.group().members.size());
-  Request request{.call = {.count = sizeof own, .kind = Kind::kSplit},
-                  .in = reinterpret_cast<const std::byte*>(&own),
-                  .given = {parent.group().info.rank * sizeof own, sizeof own},
-                  .out = reinterpret_cast<std::byte*>(requests.data())};
-  parent.run(request);
-  check(request);
-  return requests;
+Request allgather_of(const SplitRequest& own, Rank rank, std::span<SplitRequest> all) {
+  return {.call = {.count = sizeof own, .kind = Kind::kSplit},
+          .in = reinterpret_cast<const std::byte*>(&own),
+          .given = {rank * sizeof own, sizeof own},
+          .out = reinterpret_cast<std::byte*>(all.data())};
 }
 
 // An owner that has died must get the blame, and not this rank for failing to open its file. It
@@ -128,7 +120,7 @@ std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank
   return make(parent.process(), id, std::move(members), {file}, algorithm);
 }
 
-std::unique_ptr<Communicator> make_part(Communicator& parent,
+std::unique_ptr<Communicator> make_part(Communicator& parent, uint64_t call_number,
                                         const std::vector<SplitRequest>& requests,
                                         const std::shared_ptr<Fd>& own_file, Algorithm algorithm) {
   const Group& group = parent.group();
@@ -141,7 +133,7 @@ std::unique_ptr<Communicator> make_part(Communicator& parent,
   }
   std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return requests[rank].key; });
   return make_of(
-      parent, ranks, group.id_of(Group::Child::kSplit, mix(parent.calls(), own.color)), own_file,
+      parent, ranks, group.id_of(Group::Child::kSplit, call_number, own.color), own_file,
       [&](size_t member) { return requests[ranks[member]].file; }, algorithm);
 }
 
@@ -151,7 +143,7 @@ bool has_only_met_a_farewell(Communicator& comm, const Request& barrier) {
   const auto names = [&](const char* call) {
     return barrier.error.find(call) != std::string::npos;
   };
-  return failure.cause == LC_CAUSE_MISMATCH && failure.sequence == comm.calls() &&
+  return failure.cause == LC_CAUSE_MISMATCH && failure.sequence == barrier.number &&
          names("called comm_free") && names("called allgather(1 x float32_pair)");
 }
 
@@ -199,8 +191,8 @@ std::unique_ptr<Communicator> open_world(const std::shared_ptr<Process>& process
 }
 
 void pass_first_barrier(Communicator& world) {
-  Request barrier;
-  run_barrier(world, barrier);
+  Request barrier{.internal = true};
+  world.run(barrier);
   if (barrier.state == Request::State::kFailed) throw bootstrap::Interrupted(barrier.error);
   world.process()->keep_recording();
 }
@@ -215,16 +207,20 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
     }
   };
   auto file = std::make_shared<Fd>();
-  SplitRequest own{
-      color, key, {}, static_cast<uint32_t>(std::hash<std::string_view>()(algorithm.name))};
+  const std::string_view name = algorithm.name;
+  SplitRequest own{color, key, {}, fingerprint_of_bytes(std::as_bytes(std::span(name)))};
   if (color >= 0) or_abort([&] { own.file = offer_new_file(*file); });
-  const auto requests = exchange_split_requests(parent, own);
+  std::vector<SplitRequest> requests(parent.group().members.size());
+  Request exchange = allgather_of(own, parent.group().info.rank, requests);
+  Request barrier{.call = {.kind = Kind::kSplit}, .internal = true};
 
   std::unique_ptr<Communicator> part;
-  if (color >= 0) or_abort([&] { part = make_part(parent, requests, file, algorithm); });
-  Request barrier{.call = {.kind = Kind::kSplit}};
-  run_barrier(parent, barrier);
+  parent.run_and_hold(exchange, barrier);
+  if (color >= 0 && exchange.state == Request::State::kSucceeded)
+    or_abort([&] { part = make_part(parent, exchange.number, requests, file, algorithm); });
+  parent.run_held(barrier);
   if (part && barrier.state == Request::State::kFailed) part->discard();
+  check(exchange);
   check(barrier);
   return part;
 }
@@ -280,8 +276,8 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
   std::unique_ptr<Communicator> smaller = open_successor(parent);
   if (!smaller) throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");
   // If this fails, so will the caller's first collective.
-  Request barrier;
-  run_barrier(*smaller, barrier);
+  Request barrier{.internal = true};
+  smaller->run(barrier);
   return smaller;
 }
 

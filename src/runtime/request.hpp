@@ -15,6 +15,7 @@ struct Request {
   enum class State : uint8_t { kPending, kSucceeded, kFailed };
 
   protocol::Call call;
+  uint64_t counts_hash = 0;           // As in protocol::Operation.
   const std::byte* in = nullptr;      // This rank's part of the vector...
   protocol::ElementRange given;       // ...and where in the vector that lies.
   std::vector<std::byte> kept_input;  // Holds `in` or the sends, if `keep_input` had to copy.
@@ -30,6 +31,7 @@ struct Request {
   // The rest is filled in by the communicator, which is not touched once the request has ended.
   Communicator* comm = nullptr;
   bool blocks = false;  // Its caller waits for it at once.
+  bool held = false;    // It has its place in the order, but may not be posted yet.
   uint64_t number = 0;
   uint64_t next_element = 0;  // The first that no posted operation covers.
   Seq last_seq = 0;           // Set once the last operation is posted.

@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/error.hpp"
 #include "shm/bells.hpp"
 
 namespace lc::runtime {
@@ -34,6 +35,7 @@ class Served {
 
   Driver& add(std::unique_ptr<Driver> driver) {
     const CommId id = driver->id();
+    if (by_id_.contains(id)) throw Error(LC_ERR_RESOURCE, "its engine serves that id already");
     awake_.reserve(std::bit_ceil(size() + 1));
     all_.reserve(awake_.capacity());
     auto entry = std::make_unique<Entry>(std::move(driver), id, size());

@@ -90,9 +90,9 @@ Watchdog::~Watchdog() {
   thread_.join();
 }
 
-void Watchdog::watch(Registration registration) {
+bool Watchdog::watch(Registration registration) {
   const std::scoped_lock lock(callback_mutex_);
-  begin_watch(std::move(registration));
+  return begin_watch(std::move(registration));
 }
 
 void Watchdog::withdraw(CommId id) {
@@ -167,9 +167,10 @@ void Watchdog::send(JobRank to, ByteView datagram) {
 }
 
 // With the callbacks' mutex held.
-void Watchdog::begin_watch(Registration&& given) {
+bool Watchdog::begin_watch(Registration&& given) {
+  const protocol::Ledger* ledger = given.ledger;
   const auto [entry, is_new] = registrations_.try_emplace(given.id, std::move(given));
-  if (!is_new) return;
+  if (!is_new) return entry->second.ledger == ledger;
   const Registration& registration = entry->second;
   try {
     std::vector<uint32_t> job_nodes;
@@ -177,11 +178,16 @@ void Watchdog::begin_watch(Registration&& given) {
     const auto job_node_count = static_cast<uint32_t>(roster_.hosts.size());
     const NodeId seam = recovery::find_seam(job_nodes, job_node_count);
     const std::scoped_lock lock(mutex_);
+    if (supervisor_.remembers(registration.id)) {
+      registrations_.erase(entry);
+      return false;
+    }
     const bool has_work = supervisor_.watch(
         {registration.id, registration.self, registration.layout, registration.members,
          registration.ledger, registration.shared, registration.starting, recovery::kCommitteeSeats,
          seam, std::move(job_nodes), job_node_count, registration.last_use});
     if (has_work) wake();
+    return true;
   } catch (...) {
     registrations_.erase(entry);  // Or the next attempt would take it for watched.
     throw;

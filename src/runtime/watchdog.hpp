@@ -60,8 +60,9 @@ class Watchdog : protocol::recovery::DatagramSink {
   // For a rank of this node that is in another container, where its process id may mean nothing:
   // the kernel is asked about it through its /proc/PID. It must come before any watch.
   void look_through(JobRank rank, Fd proc_folder);
-  // Does nothing if a join request has done it.
-  void watch(Registration registration);
+  // Does nothing if a join request has done it. Returns false, and must not be left, if the id is
+  // that of another communicator which is watched or remembered: the two would hear each other.
+  bool watch(Registration registration);
   // Waits until the paths on which a loss would show have opened, for as long as paths may take.
   void await_line(CommId id);
   // Fails the communicator. The ledger is frozen before this returns.
@@ -94,7 +95,7 @@ class Watchdog : protocol::recovery::DatagramSink {
  private:
   void notify(const auto& event);
   void send(JobRank to, ByteView datagram) override;
-  void begin_watch(Registration&& given);
+  bool begin_watch(Registration&& given);
   bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const);
   void wake();
   void run();

@@ -57,12 +57,13 @@ class Job {
   }
 
   // `attached` lives as long as the watch.
-  void watch(Comm& comm, Rank rank, std::shared_ptr<void> attached = nullptr) {
+  bool watch(Comm& comm, Rank rank, std::shared_ptr<void> attached = nullptr) {
     NodeMemory& node = comm.nodes[layout_->node_of(rank)];
-    dogs_[rank]->watch({comm.id, rank, layout_, members_, &node.ledger(), node.board(), false,
-                        [&comm, rank, attached = std::move(attached)](Outcome outcome) {
-                          comm.promises[rank].set_value(std::move(outcome));
-                        }});
+    return dogs_[rank]->watch({comm.id, rank, layout_, members_, &node.ledger(), node.board(),
+                               false,
+                               [&comm, rank, attached = std::move(attached)](Outcome outcome) {
+                                 comm.promises[rank].set_value(std::move(outcome));
+                               }});
   }
 
   Comm& watch_new_comm() {
@@ -110,6 +111,32 @@ TEST(Watchdog, BlamesAWholeLostNodeInTimeAndKeepsWhatWasVoted) {
     EXPECT_THAT(outcome.results, ElementsAre(kResult));
     EXPECT_THAT(outcome.complaint.blamed, ElementsAre(0, 1));
   }
+}
+
+TEST(Watchdog, RefusesAnIdThatIsInUseOrRemembered) {
+  Job job({0});
+  Job::Comm& older = job.watch_new_comm();
+  Job::Comm& twin = job.make_comm();
+  twin.id = older.id;
+  EXPECT_TRUE(job.watch(older, 0));
+  EXPECT_FALSE(job.watch(twin, 0));
+  job.dog(0).leave(older.id);
+  EXPECT_FALSE(job.watch(twin, 0));
+}
+
+TEST(Watchdog, AVerdictGivesNoSuccessWithoutItsResult) {
+  Job job({0, 1, 2});
+  Job::Comm& comm = job.watch_new_comm();
+  job.vote(comm, kResult);
+  job.dog(0).raise(comm.id, {LC_CAUSE_ABORTED, {0}});
+  const Outcome& outcome = comm.outcomes[2].get();
+  EXPECT_TRUE(outcome.lets_succeed(1, comm.nodes[2].ledger().promises().acked));
+  EXPECT_THAT(outcome.small_result(1, kResult.size()), testing::Optional(testing::SizeIs(2)));
+
+  // As if it had reached another communicator, which lags or has made another call.
+  EXPECT_FALSE(outcome.lets_succeed(1, 0));
+  EXPECT_FALSE(outcome.small_result(1, kResult.size() + 1));
+  EXPECT_FALSE(Outcome{.last_success = 1}.small_result(1, kResult.size()));
 }
 
 TEST(Watchdog, ARankWithoutAQuorumIsInDoubt) {

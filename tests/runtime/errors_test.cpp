@@ -77,6 +77,35 @@ TEST_F(Errors, RanksDivideTheSameTotalDifferently) {
   expect_mismatch(all_from(0), all_from(1));
 }
 
+// Each pair has one hash in its low 32 bits: the first by chained `mix`, the second by fingerprint.
+using CountLists = Errors;
+TEST_F(CountLists, DifferThoughTheirHashesAreAlike) {
+  const auto gather = [](std::array<uint64_t, 3> counts) {
+    return [=](latecomer::Communicator& doomed) {
+      std::vector<double> in(600);
+      std::vector<double> out(600);
+      lc_allgatherv(doomed.get(), in.data(), out.data(), counts.data(), LC_FLOAT64);
+      doomed.barrier();
+    };
+  };
+  expect_mismatch(gather({81, 400, 119}), gather({125, 443, 32}));
+  expect_mismatch(gather({97, 329, 174}), gather({125, 212, 263}));
+}
+
+TEST_F(Errors, RanksMoveDifferentTypesOfOneSize) {
+  std::vector<float> floats(size);
+  std::vector<int32_t> integers(size);
+  expect_mismatch([&](auto& doomed) { doomed.broadcast(floats, 0); },
+                  [&](auto& doomed) { doomed.broadcast(integers, 0); });
+  expect_mismatch(
+      [&](auto& doomed) {
+        doomed.allgather({&floats[rank], 1}, floats);
+      },
+      [&](auto& doomed) {
+        doomed.allgather({&integers[rank], 1}, integers);
+      });
+}
+
 TEST_F(Errors, HaloListsDoNotMatch) {
   std::array<double, 4> block{};
   const auto nothing = [](auto& doomed) { doomed.halo({}, {}); };

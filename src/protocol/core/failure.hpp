@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,19 @@ struct Outcome {
   // A quorum decided last_success and the complaint.
   bool agreed = false;
   Complaint complaint;
+
+  // No verdict of this communicator goes beyond what a node has acknowledged, or lacks a result
+  // that a node needs. These two check that, so that any other verdict ends in an error.
+  bool lets_succeed(Seq seq, Seq acknowledged) const {
+    return seq <= last_success && last_success <= acknowledged;
+  }
+  std::optional<ByteView> small_result(Seq seq, size_t bytes) const {
+    if (bytes == 0) return ByteView();
+    const Seq from_last = last_success - seq;
+    if (from_last >= results.size()) return std::nullopt;
+    const Bytes& result = results[results.size() - 1 - from_last];
+    return result.size() == bytes ? std::optional<ByteView>(result) : std::nullopt;
+  }
 };
 
 }  // namespace lc::protocol

@@ -27,7 +27,9 @@ constexpr bool kHasObservation =
 
 void write_message(const Message& message, bool more_follow, RoomWriter& writer) {
   const uint8_t number = message.topic.index() | (more_follow ? kMoreFollow : 0);
-  writer.put(message.seq, message.operation, number);
+  const auto& [call, first, count, plan, counts_hash] = message.operation;
+  writer.put(message.seq, call, first, count, plan, number);
+  if (call.kind == Kind::kAllgatherv) writer.put(counts_hash);
   with_topic(message.topic.index(), [&]<typename Topic>(std::type_identity<Topic>) {
     if constexpr (!std::is_empty_v<Topic>) writer.put(*std::get_if<Topic>(&message.topic));
     if constexpr (kHasObservation<Topic>) writer.put(message.seen());
@@ -39,7 +41,9 @@ void write_message(const Message& message, bool more_follow, RoomWriter& writer)
 // Returns whether it is well formed.
 bool read_message(WireReader& reader, Message& message, bool& more_follow, MessageParts& parts) {
   uint8_t number = 0;
-  reader.get_into(message.seq, message.operation, number);
+  auto& [call, first, count, plan, counts_hash] = message.operation;
+  reader.get_into(message.seq, call, first, count, plan, number);
+  counts_hash = call.kind == Kind::kAllgatherv ? reader.get<uint64_t>() : 0;
   more_follow = (number & kMoreFollow) != 0;
   ByteView seen;
   const auto read_topic = [&]<typename Topic>(std::type_identity<Topic>) {

@@ -25,8 +25,9 @@ enum class Kind : uint8_t {
   kRefused,  // Holds the place of a call whose arguments were wrong.
   kSplit,    // An allgather of colours and keys.
   kFree,     // A communicator's last barrier.
-  // `count` is that of all blocks together. Their lengths differ, so `root` holds a hash of them,
-  // and each rank tells its node where its own lies.
+  // `count` is that of all blocks together. Their lengths differ, so the operation has a hash of
+  // them, of which `root` holds a part for error texts. Each rank tells its node where its own
+  // lies.
   kAllgatherv,
 };
 
@@ -98,6 +99,7 @@ struct Operation {
   uint64_t first = 0;  // The part of the call's vector that this operation covers.
   uint32_t count = 0;
   Plan plan;
+  uint64_t counts_hash = 0;  // Of an allgatherv's list, and on the wire only for that.
 
   // Every message is compared so, and the bytes take a few instructions where the fields take 30.
   bool operator==(const Operation& other) const {
