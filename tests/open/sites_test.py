@@ -1,5 +1,6 @@
 """Open bugs: starts that a site's limits or ports spoil."""
 
+import shutil
 import unittest
 
 from open_bugs import expected_to_fail, promise
@@ -37,6 +38,13 @@ class Sites(Scene):
         code = self.play("prlimit", "--nofile=120", LATECOMER, "run", "-n", 4, "--max-restarts", 1000, "--",
                          "sh", "-c", "test $LATECOMER_RESTART_COUNT = 30")
         promise(code == 0, self.output()[-300:])
+
+    @unittest.skipUnless(shutil.which("mpiexec.mpich"), "needs MPICH")
+    @expected_to_fail
+    def test_machines_without_ipv4_are_told_so(self):
+        code = self.play("mpiexec.mpich", "-n", 2, "unshare", "--net", "--uts", "sh", "-c",
+                         'hostname n$PMI_RANK && ip link set lo up && exec "$0"', BIN / "example-allreduce")
+        promise(code == 0 or "IPv4" in self.output(), self.output())
 
 
 if __name__ == "__main__":
