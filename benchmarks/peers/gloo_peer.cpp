@@ -16,6 +16,7 @@
 #include "bench/bench.hpp"
 #include "latecomer/latecomer.hpp"
 #include "vector_buffers.hpp"
+#include "workload/plain_numbers.hpp"
 
 namespace lc::peers {
 namespace {
@@ -220,6 +221,7 @@ int main(int argc, char** argv) {
   app.add_option("--algorithm", algorithm, "[halving-doubling]")
       ->check(CLI::IsMember({"halving-doubling", "ring-chunked", "ring", "bcube"}));
   app.add_option("--interface", interface, "The network interface to use [lo]");
+  lc::workload::read_plain_numbers(app);
   CLI11_PARSE(app, argc, argv);
 
   lc::peers::GlooCollectives job(algorithm, interface);

@@ -12,6 +12,7 @@
 
 #include "bench/bench.hpp"
 #include "vector_buffers.hpp"
+#include "workload/plain_numbers.hpp"
 
 namespace lc::peers {
 namespace {
@@ -144,6 +145,7 @@ int main(int argc, char** argv) {
   lc::bench::add_bench_options(app, options);
   app.add_flag("--in-place", in_place, "Sum the vector with MPI_IN_PLACE");
   app.add_option("--finalize-ms", finalize_ms, "Exit if MPI_Finalize takes longer [5000]");
+  lc::workload::read_plain_numbers(app);
   CLI11_PARSE(app, argc, argv);
 
   lc::peers::MpiCollectives job(in_place);

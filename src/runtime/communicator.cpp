@@ -56,7 +56,7 @@ Communicator::~Communicator() {
   monitor_.reset();
   status::CallPattern calls = history_.pattern();
   calls.waited_elsewhere = process_->waited_elsewhere();
-  if_memory_allows([&] { process_->summary().add(memory_.place(), calls); });
+  if_memory_allows([&] { process_->summary().add(memory_.place(), calls, closed_); });
 }
 
 void Communicator::discard() noexcept {

@@ -2,15 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <map>
 #include <utility>
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
 namespace {
@@ -25,6 +28,20 @@ size_t place_in_workload(const bootstrap::Roster& roster) {
   const uint32_t own = roster.node_of[roster.self];
   return std::ranges::count_if(roster.node_of, [own](uint32_t node) { return node < own; }) +
          std::count(roster.node_of.begin(), roster.node_of.begin() + roster.self, own);
+}
+
+// `ranks_per_node` is the size of node that most ranks are on.
+std::string keys_of_ranks(const bootstrap::Roster& roster) {
+  std::vector<uint32_t> sizes(roster.hosts.size());
+  for (const uint32_t node : roster.node_of) ++sizes[node];
+  std::map<uint32_t, uint32_t, std::greater<>> ranks_by_size;
+  for (const uint32_t size : sizes) ranks_by_size[size] += size;
+  const auto ranks = [](const auto& entry) { return entry.second; };
+  const uint32_t usual = std::ranges::max_element(ranks_by_size, {}, ranks)->first;
+  const bool is_even = sizes.back() <= usual &&
+                       std::count(sizes.begin(), sizes.end() - 1, usual) == std::ssize(sizes) - 1;
+  return fmt::format("ranks = {}\nranks_per_node = {}\n", roster.cards.size(), usual) +
+         (is_even ? "" : fmt::format("node_ranks = [{}]\n", fmt::join(sizes, ", ")));
 }
 
 std::string program_name() {
@@ -70,12 +87,19 @@ Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::
   if (need == LogFile::Need::kRequired) set_aside_earlier_job(folder, roster);
   if (roster.self == 0) {
     LogFile keys(folder, "trace.toml",
-                 fmt::format("name = \"{}\"\nranks = {}\nranks_per_node = {}\n", program_name(),
-                             job_ranks_, std::ranges::count(roster.node_of, 0)),
-                 need);
+                 fmt::format("name = \"{}\"\n{}", program_name(), keys_of_ranks(roster)), need);
     keys.hurry(need == LogFile::Need::kOptional);
   }
   file_.emplace(folder, calls_file(place_in_workload(roster)), "busy_ns,call,bytes\n", need);
+}
+
+Trace::~Trace() {
+  if_memory_allows([&] { write_other_bytes(); });
+}
+
+void Trace::write_other_bytes() {
+  if (other_bytes_ > 0)
+    file_->write(fmt::format("{},other,{}\n", busy_.count(), std::exchange(other_bytes_, 0)));
 }
 
 void Trace::note_wait(Duration time) {
@@ -109,8 +133,7 @@ void Trace::note(const Request& request, size_t ranks, bool blocking) {
     return note_other_bytes(ranks > 1 ? bytes : 0);
 
   const std::lock_guard lock(mutex_);
-  if (other_bytes_ > 0)
-    file_->write(fmt::format("{},other,{}\n", busy_.count(), std::exchange(other_bytes_, 0)));
+  write_other_bytes();
   const std::string row = fmt::format("{},{},{}\n", busy_.count(),
                                       is_halo ? "halo" : allreduce_name(request, blocking), bytes);
   file_->write(row);

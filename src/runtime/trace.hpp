@@ -42,6 +42,8 @@ class Trace {
   };
 
   Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::Need need);
+  Trace(const Trace&) = delete;
+  ~Trace();
 
   // The rank has spent `time` waiting outside the library, since it last left it.
   void note_wait(Duration time);
@@ -53,6 +55,7 @@ class Trace {
   void enter(bool polling);
   void leave();
   void note(const Request& request, size_t ranks, bool blocking);
+  void write_other_bytes();
 
   const size_t job_ranks_;
   std::optional<LogFile> file_;

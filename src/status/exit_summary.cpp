@@ -16,13 +16,15 @@ ExitSummary::~ExitSummary() {
     std::fprintf(stderr, "transport between nodes: %s\n", transport_.c_str());
 }
 
-void ExitSummary::add(const shm::CommMemory::Place& place, const CallPattern& calls) {
+void ExitSummary::add(const shm::CommMemory::Place& place, const CallPattern& calls,
+                      bool passed_last_barrier) {
   if (!wanted_) return;
   const std::optional<NodeView> view = NodeView::open(place.file, place.generation);
   if (!view) return;
   const std::lock_guard lock(mutex_);
   reports_.push_back(make_report({&*view, 1}, monotonic_now()));
   reports_.back().calls = calls;
+  if (passed_last_barrier) reports_.back().failed = false;
   keep_busiest(reports_);
 }
 

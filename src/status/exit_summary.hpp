@@ -15,8 +15,8 @@ class ExitSummary {
   ExitSummary(const ExitSummary&) = delete;
   ~ExitSummary();
 
-  // Thread-safe.
-  void add(const shm::CommMemory::Place& place, const CallPattern& calls);
+  // Thread-safe. Once all have passed the last barrier, a node that leaves may freeze the ledger.
+  void add(const shm::CommMemory::Place& place, const CallPattern& calls, bool passed_last_barrier);
 
  private:
   bool wanted_;

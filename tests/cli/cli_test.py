@@ -30,6 +30,13 @@ class CommandLine(ProgramTest):
                                         "echo", "got", "-np", 3))
             self.assertEqual(output, "got -np 3\n" * 2)
 
+    def test_a_leading_zero_does_not_mean_octal(self):
+        self.assertEqual(self.output_of(run(LATECOMER, "run", "--label", "none", "-n", "010", "echo")), "\n" * 10)
+        rows = self.summary_of(run(LATECOMER, "sweep", "calm", "--machine", "karsvik", "--json", "--ranks", "008,010",
+                                   "--steps", "010", "--vector-bytes", "010K", "--halo-bytes", "00"))
+        self.assertEqual([(row["ranks"], row["steps"], row["vector_bytes"], row["halo_bytes"]) for row in rows],
+                         [(8, 10, 10240, 0), (10, 10, 10240, 0)])
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -95,7 +95,8 @@ TEST_F(Relief, ANodeHasItsShareBackOnceItHasRecovered) {
 TEST_F(Relief, SlowCoresCountToo) {
   scenario_.machine.host.cores = scenario_.workload.ranks_per_node = 2;
   scenario_.workload.ranks = 65;
-  scenario_.fuller_nodes = 1;
+  scenario_.workload.node_ranks.assign(31, 2);
+  scenario_.workload.node_ranks.push_back(3);
   EXPECT_THAT(slow_nodes(run()), ElementsAre(Pair(31, "slow cores")));
 }
 

@@ -127,7 +127,7 @@ TEST(Stack, PiecesArePackedOnceTheLinkIsKnownToBeSlow) {
 TEST(Placement, TheLastNodesTakeTheRanksThatAreLeftOver) {
   Scenario scenario = small_job("one-late", 11, 2);
   EXPECT_EQ(scenario.node_of(10), 5);
-  scenario.fuller_nodes = 3;
+  scenario.workload.node_ranks = {2, 3, 3, 3};
   EXPECT_EQ(scenario.nodes(), 4);
   EXPECT_EQ(scenario.node_of(1), 0);
   EXPECT_EQ(scenario.node_of(4), 1);

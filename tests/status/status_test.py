@@ -160,6 +160,17 @@ class Summary(StatusTest):
         self.assertEqual(finished.stderr.count("summary of a job of 4 ranks"), 1)
         self.assertEqual(re.search(r"all other ranks.*\n +rank (\d)", finished.stderr)[1], "3")
 
+    def test_calls_only_a_failed_communicator_failed(self):
+        """On one core, the other node has often left before rank 0 looks."""
+        job = ("env", "LATECOMER_SUMMARY=1", "taskset", "-c", max(os.sched_getaffinity(0)), LATECOMER, "run", "-n", 2,
+               "--bind", "none", "--emulate-nodes", 2, "--", LAGGARD, "--steps", 0)
+        for _ in range(15):
+            finished = run(*job)
+            self.assertIn("summary of a job", finished.stderr)
+            self.assertNotIn("FAILED", finished.stderr)
+        with mock.patch.dict(os.environ, LATECOMER_SUMMARY="1"):
+            self.assertIn("FAILED", run_job(3, 1, LAGGARD, "--lose-last").stderr)
+
 
 if __name__ == "__main__":
     unittest.main()

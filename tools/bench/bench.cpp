@@ -47,9 +47,13 @@ Workload read_for(const Collectives& job, const std::string& folder) {
 }
 
 int64_t fingerprint(const Workload& workload, const BenchOptions& options) {
+  uint64_t lateness = 0;
+  for (const Lateness& row : workload.late)
+    lateness = mix(lateness, row.step, row.rank, row.late.count());
   return static_cast<int64_t>(
       mix(workload.steps, workload.compute.count(), workload.halo_bytes, workload.vector_bytes,
-          static_cast<uint64_t>(workload.data), workload.seed, workload.late.size(),
+          static_cast<uint64_t>(workload.data), workload.seed, lateness,
+          static_cast<uint64_t>(workload.order), static_cast<uint64_t>(workload.buffers),
           options.warmup_steps, options.times_file.empty(), options.record_file.empty(),
           options.recorded_step.value_or(0), options.play.victim_pause.has_value(),
           static_cast<uint64_t>(options.play.completion), options.play.parts,

@@ -4,12 +4,11 @@
 #include <iostream>
 #include <system_error>
 
-#include <cmath>
-
 #include "base/edit_distance.hpp"
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "cli/commands.hpp"
+#include "workload/plain_numbers.hpp"
 
 namespace {
 
@@ -41,18 +40,6 @@ void add_help_command(CLI::App& app) {
   });
 }
 
-// NaN is outside no CLI::Range, since it fails every comparison.
-void refuse_nan(CLI::App& app) {
-  for (CLI::App* command : app.get_subcommands({})) {
-    for (CLI::Option* option : command->get_options()) {
-      if (!option->get_type_name().starts_with("FLOAT")) continue;
-      option->check([](const std::string& text) {
-        return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : "";
-      });
-    }
-  }
-}
-
 // People who know mpirun write -np, which CLI11 would take for "-n p". The program's own arguments
 // are safe from this, since `run` takes them from the original argv.
 std::vector<const char*> with_np_as_n(std::span<char*> argv) {
@@ -78,7 +65,7 @@ int run_command(int argc, char** argv) {
   lc::cli::add_workload_command(app);
   lc::cli::add_report_command(app);
   add_help_command(app);
-  refuse_nan(app);
+  lc::workload::read_plain_numbers(app);
 
   if (argc == 1) {
     fmt::print(stderr, "{}", app.help());

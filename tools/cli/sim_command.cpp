@@ -1,4 +1,5 @@
 #include <iostream>
+#include <map>
 
 #include "base/clock.hpp"
 #include "cli/commands.hpp"
@@ -23,11 +24,21 @@ struct SimOptions {
   sim::Scenario scenario;
 };
 
-void place_on(uint32_t nodes, sim::Scenario& scenario) {
-  if (scenario.workload.ranks / nodes != scenario.workload.ranks_per_node) {
+void place_on(uint32_t nodes, workload::Workload& workload) {
+  if (workload.ranks / nodes != workload.ranks_per_node) {
     throw CLI::ValidationError("--nodes", "must leave each the workload's ranks, or one more");
   }
-  scenario.fuller_nodes = scenario.workload.ranks % nodes;
+  workload.node_ranks.assign(nodes - workload.ranks % nodes, workload.ranks_per_node);
+  workload.node_ranks.resize(nodes, workload.ranks_per_node + 1);
+  // The traffic of a link that is gone moves to the last that has none, if there is one.
+  std::map<NodeId, NodeId> new_link;
+  for (const workload::Burst& burst : workload.bursts) new_link[burst.node] = burst.node;
+  auto gone = new_link.lower_bound(nodes);
+  for (NodeId node = nodes; node-- > 0 && gone != new_link.end();) {
+    if (!new_link.contains(node)) (gone++)->second = node;
+  }
+  for (workload::Burst& burst : workload.bursts) burst.node = new_link[burst.node];
+  std::erase_if(workload.bursts, [&](const auto& burst) { return burst.node >= nodes; });
 }
 
 void complete_scenario(SimOptions& options) {
@@ -35,7 +46,7 @@ void complete_scenario(SimOptions& options) {
   workload::Workload& workload = scenario.workload = workload::read_workload(options.folder);
   workload::follow_recording(scenario.play, workload);
   workload.steps = std::min(workload.steps, options.steps);
-  if (options.nodes) place_on(*options.nodes, scenario);
+  if (options.nodes) place_on(*options.nodes, workload);
   scenario.threads = options.threads.value_or(sim::useful_threads(scenario, sim::idle_cores()));
   for (const std::string& fault : options.faults) {
     scenario.faults.push_back(sim::parse_fault(fault, workload));

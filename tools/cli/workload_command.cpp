@@ -10,11 +10,14 @@
 #include "workload/generate.hpp"
 #include "workload/summary.hpp"
 #include "workload/text_file.hpp"
+#include "workload/trace.hpp"
 
 namespace lc::cli {
 namespace {
 
 using namespace workload;
+
+constexpr const char* kPublicOnly = "Public workloads only";
 
 // What is not given stays as in the public workload, or in the recording.
 struct WorkloadOptions {
@@ -34,6 +37,8 @@ struct WorkloadOptions {
 };
 
 Workload reshape(const Workload& base, const WorkloadOptions& options) {
+  const bool same_nodes =
+      options.ranks.value_or(base.ranks) == base.ranks && !options.ranks_per_node;
   return {.name = base.name,
           .ranks = options.ranks.value_or(base.ranks),
           .ranks_per_node = options.ranks_per_node.value_or(base.ranks_per_node),
@@ -45,25 +50,39 @@ Workload reshape(const Workload& base, const WorkloadOptions& options) {
           .seed = options.seed.value_or(base.seed),
           .order = base.order,
           .buffers = base.buffers,
-          .left_out_share = base.left_out_share};
+          .left_out_share = base.left_out_share,
+          .node_ranks = same_nodes ? base.node_ranks : std::vector<uint32_t>(),
+          .no_hours = base.no_hours};
 }
 
-// A public name wins over a folder of that name, which is likely to be an earlier output.
-Workload make(const WorkloadOptions& options) {
-  const bool is_public = std::ranges::count(public_workload_names(), options.source) != 0;
-  if (is_public || !std::filesystem::is_directory(options.source)) {
+// A public name wins only over a folder that is OUT, or an earlier output of that name.
+bool names_a_folder(const WorkloadOptions& options) {
+  const std::string& source = options.source;
+  if (std::ranges::count(public_workload_names(), source) == 0)
+    return std::filesystem::is_directory(source);
+  if (std::error_code ignored; std::filesystem::equivalent(source, options.out, ignored))
+    return false;
+  return holds_trace(source) || (std::filesystem::exists(source + "/workload.toml") &&
+                                 read_workload(source).name != source);
+}
+
+Workload make(const CLI::App& command, const WorkloadOptions& options) {
+  if (!names_a_folder(options))
     return generate(reshape({.name = options.source}, options), options.disturbance);
+  for (const CLI::Option* option : command.get_options()) {
+    if (*option && option->get_group() == kPublicOnly)
+      throw CLI::ValidationError(option->get_name(), "is for public workloads, not for a folder");
   }
   const Workload recording = read_workload(options.source);
   return replay(recording, reshape(recording, options),
                 options.aligned ? Phase::kAligned : Phase::kStaggered);
 }
 
-void run(const WorkloadOptions& options) {
+void run(const CLI::App& command, const WorkloadOptions& options) {
   if (options.vector_bytes.value_or(0) % sizeof(double) != 0) {
     throw CLI::ValidationError("--vector-bytes", "must be a multiple of 8");
   }
-  Workload workload = make(options);
+  Workload workload = make(command, options);
   stretch(workload, options.time_scale);
   if (was_read(std::filesystem::path(options.out) / "workload.toml")) {
     throw CLI::ValidationError("OUT", "is also the input: choose another folder");
@@ -72,7 +91,9 @@ void run(const WorkloadOptions& options) {
   fmt::print("{}: {} ranks on {} nodes, {} steps, {} late arrivals, {} bursts\n", options.out,
              workload.ranks, workload.nodes(), workload.steps, workload.late.size(),
              workload.bursts.size());
-  if (workload.leaves_out_most()) warn_of_left_out(workload.left_out_share);
+  Summary limits;
+  add_limits(limits, workload);
+  warn_of_limits(limits);
 }
 
 void add_shape_options(CLI::App& command, WorkloadOptions& options) {
@@ -92,17 +113,16 @@ void add_shape_options(CLI::App& command, WorkloadOptions& options) {
 }
 
 void add_disturbance_options(CLI::App& command, Disturbance& disturbance) {
-  const char* group = "Public workloads only";
   add_time(command, "--late-us", disturbance.late, "The most that a rank is late by [400]")
-      ->group(group);
+      ->group(kPublicOnly);
   add_time(command, "--burst-us", disturbance.burst, "How long a burst lasts [200]")
       ->check(CLI::PositiveNumber)
-      ->group(group);
+      ->group(kPublicOnly);
   add_time(command, "--burst-gap-us", disturbance.burst_gap, "The mean gap on each link [20000]")
-      ->group(group);
+      ->group(kPublicOnly);
   command.add_option("--burst-share", disturbance.burst_share, "Of the link [0.6]")
       ->check(CLI::Range(0.0, 1.0))
-      ->group(group);
+      ->group(kPublicOnly);
 }
 
 }  // namespace
@@ -120,7 +140,7 @@ void add_workload_command(CLI::App& app) {
   add_disturbance_options(command, options->disturbance);
   command.add_flag("--aligned", options->aligned, "All copies of the recording play the same step")
       ->group("Recordings only");
-  command.callback([options] { run(*options); });
+  command.callback([&command, options] { run(command, *options); });
 }
 
 }  // namespace lc::cli

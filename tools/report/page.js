@@ -95,9 +95,10 @@ function hoursBars(runs) {
 
 function showHours(runs, runSteps) {
   const hours = (us) => (us * runSteps) / US_IN_AN_HOUR;
-  const isPartial = (run) => "left_out_share" in run.summary;
+  const isPartial = (run) => "left_out_share" in run.summary || "no_hours" in run.summary;
   const bars = hoursBars(runs.filter((run) => !isPartial(run)));
   find("#left-out").textContent = runs.filter(isPartial).map(({ name, summary }) =>
+    "no_hours" in summary ? `${name} has no hours: ${summary.no_hours}.` :
     `${name} has no hours: its recording leaves out ${figure(100 * summary.left_out_share, 2)}% of the ` +
     "program's bytes, so one of its steps may be many of the program's.").join(" ");
   const part = (label, i, backgroundColor) =>

@@ -46,17 +46,8 @@ struct Scenario {
   std::optional<uint32_t> recorded_step;       // No record is kept without one.
   uint32_t threads = 1;                        // They change nothing but how long the run takes.
 
-  // The last nodes have one rank more than the workload says, as a launcher would place them.
-  uint32_t fuller_nodes = 0;
-
-  uint32_t nodes() const {
-    return ceil_div(workload.ranks - fuller_nodes, workload.ranks_per_node);
-  }
-  NodeId node_of(Rank rank) const {
-    const Rank first_on_fuller = (nodes() - fuller_nodes) * workload.ranks_per_node;
-    if (rank < first_on_fuller) return rank / workload.ranks_per_node;
-    return nodes() - fuller_nodes + (rank - first_on_fuller) / (workload.ranks_per_node + 1);
-  }
+  uint32_t nodes() const { return workload.nodes(); }
+  NodeId node_of(Rank rank) const { return workload.node_of(rank); }
   // The workload and faults count nodes in the order of their ranks. A layout need not.
   NodeId node_of(NodeId node, const protocol::Layout& layout) const {
     return node_of(layout.ranks_on(node).front());

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "workload/csv_reader.hpp"
+#include "workload/generate.hpp"
 #include "workload/key_file.hpp"
 #include "workload/output_file.hpp"
 #include "workload/trace.hpp"
@@ -20,9 +21,10 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLateHeader = "step,rank,late_us";
 constexpr std::string_view kBurstsHeader = "start_us,duration_us,node,share";
-constexpr std::array<std::string_view, 12> kKeys = {
-    "name",         "ranks", "ranks_per_node", "steps", "compute_us", "halo_bytes",
-    "vector_bytes", "data",  "seed",           "order", "buffers",    "left_out_share"};
+constexpr std::array<std::string_view, 15> kKeys = {
+    "name",       "ranks",          "ranks_per_node", "steps",      "compute_us",
+    "halo_bytes", "vector_bytes",   "data",           "seed",       "order",
+    "buffers",    "left_out_share", "no_hours",       "node_ranks", "burst_period_us"};
 
 // A key that may be left out, and then means `usual`.
 template <typename Choice>
@@ -38,8 +40,7 @@ Workload read_keys(const fs::path& path) {
   const KeyFile keys(path, kKeys);
   Workload workload;
   workload.name = keys.text("name");
-  workload.ranks = keys.integer("ranks", 1, kMaxRanks);
-  workload.ranks_per_node = keys.integer("ranks_per_node", 1, kMaxRanks);
+  read_ranks(keys, workload);
   workload.steps = keys.integer("steps", 1, kMaxSteps);
   workload.compute = keys.time("compute_us");
   workload.halo_bytes = keys.integer("halo_bytes", 0, kMaxBytes);
@@ -52,6 +53,9 @@ Workload read_keys(const fs::path& path) {
   workload.order = either(keys, "order", Order::kOverlapped, Order::kBlocking);
   workload.buffers = either(keys, "buffers", Buffers::kShared, Buffers::kPrivate);
   if (keys.has("left_out_share")) workload.left_out_share = keys.number("left_out_share", 0, 1);
+  if (keys.has("no_hours")) workload.no_hours = keys.text("no_hours");
+  workload.burst_period =
+      keys.has("burst_period_us") ? keys.time("burst_period_us") : usual_burst_period(workload);
   return workload;
 }
 
@@ -95,7 +99,10 @@ std::vector<Burst> read_bursts(const fs::path& path, const Workload& workload) {
 }
 
 void write_keys(std::ostream& out, const Workload& workload) {
-  out << "name = " << toml::json_formatter(toml::value<std::string>(workload.name)) << '\n';
+  const auto write_text = [&](const char* key, const std::string& text) {
+    out << key << " = " << toml::json_formatter(toml::value<std::string>(text)) << '\n';
+  };
+  write_text("name", workload.name);
   fmt::print(out, "ranks = {}\nranks_per_node = {}\nsteps = {}\ncompute_us = {}\n", workload.ranks,
              workload.ranks_per_node, workload.steps, to_us(workload.compute));
   fmt::print(out, "halo_bytes = {}\nvector_bytes = {}\ndata = \"{}\"\nseed = {}\n",
@@ -104,6 +111,11 @@ void write_keys(std::ostream& out, const Workload& workload) {
   if (workload.order == Order::kBlocking) out << "order = \"blocking\"\n";
   if (workload.buffers == Buffers::kPrivate) out << "buffers = \"private\"\n";
   if (workload.leaves_out_most()) fmt::print(out, "left_out_share = {}\n", workload.left_out_share);
+  if (!workload.no_hours.empty()) write_text("no_hours", workload.no_hours);
+  if (!workload.node_ranks.empty())
+    fmt::print(out, "node_ranks = [{}]\n", fmt::join(workload.node_ranks, ", "));
+  if (workload.burst_period != usual_burst_period(workload))
+    fmt::print(out, "burst_period_us = {}\n", to_us(workload.burst_period));
 }
 
 void write_lateness(std::ostream& out, const Workload& workload) {

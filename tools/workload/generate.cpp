@@ -68,41 +68,52 @@ LateShares every_rank(Random& random, const Workload& shape) {
 
 Duration scaled(Duration time, double factor) { return from_us(to_us(time) * factor); }
 
-// Other traffic goes on for ten times the compute time, so that a slow schedule does not outlast
-// it.
-Time end_of_traffic(const Workload& shape) { return 10 * shape.compute * shape.steps; }
-
-// On each link, episodes of `draw` come at random, with gaps of this mean between them.
-std::vector<Burst> episodes(Random& random, const Workload& shape, Duration mean_gap, auto draw) {
-  const auto gap = [&] { return scaled(mean_gap, random.exponential()); };
-  std::vector<Burst> bursts;
-  for (NodeId node = 0; node < shape.nodes(); ++node) {
-    for (Time start = gap(); start < end_of_traffic(shape);) {
-      const auto [duration, share] = draw();
-      bursts.push_back({start, duration, node, share});
-      start += duration + gap();
-    }
-  }
-  std::sort(bursts.begin(), bursts.end());
-  return bursts;
+Time end_of_traffic(const Workload& shape) {
+  return 10 * (shape.compute > Duration(0) ? shape.compute : Workload().compute) * shape.steps;
 }
 
-std::vector<Burst> clear(Random& /*random*/, const Workload& /*shape*/,
-                         const Disturbance& /*how*/) {
+struct Traffic {
+  std::vector<Burst> bursts;
+  Duration period{0};
+};
+
+// On each link, episodes of `draw` come at random, with gaps of this mean between them. A period
+// shorter than that would keep a few links busy for good, and spare the rest.
+Traffic episodes(Random& random, const Workload& shape, Duration mean_gap, auto draw) {
+  const auto gap = [&] { return scaled(mean_gap, random.exponential()); };
+  Traffic traffic{.period = std::max(end_of_traffic(shape), mean_gap)};
+  std::vector<Time> next;
+  // In two rounds, so that the period does not change how the traffic begins.
+  for (const Time end : {end_of_traffic(shape), traffic.period}) {
+    for (NodeId node = 0; node < shape.nodes(); ++node) {
+      if (node == next.size()) next.push_back(gap());
+      while (next[node] < end) {
+        const auto [duration, share] = draw();
+        traffic.bursts.push_back({next[node], duration, node, share});
+        next[node] += duration + gap();
+      }
+    }
+  }
+  std::sort(traffic.bursts.begin(), traffic.bursts.end());
+  return traffic;
+}
+
+Traffic clear(Random& /*random*/, const Workload& /*shape*/, const Disturbance& /*how*/) {
   return {};
 }
 
-std::vector<Burst> short_bursts(Random& random, const Workload& shape, const Disturbance& how) {
+Traffic short_bursts(Random& random, const Workload& shape, const Disturbance& how) {
   return episodes(random, shape, how.burst_gap,
                   [&] { return std::pair(how.burst, how.burst_share); });
 }
 
-std::vector<Burst> one_slow_link(Random& random, const Workload& shape, const Disturbance& how) {
-  return {{Time(0), end_of_traffic(shape), random.below(shape.nodes()), how.burst_share}};
+Traffic one_slow_link(Random& random, const Workload& shape, const Disturbance& how) {
+  const Time end = end_of_traffic(shape);
+  return {{{Time(0), end, random.below(shape.nodes()), how.burst_share}}, end};
 }
 
 // About one link in a hundred is slow at any time, for 20 to 100 ms.
-std::vector<Burst> slow_links(Random& random, const Workload& shape, const Disturbance& how) {
+Traffic slow_links(Random& random, const Workload& shape, const Disturbance& how) {
   return episodes(random, shape, std::chrono::seconds(6), [&] {
     const Duration duration = from_us(std::round(random.between(20'000, 100'000)));
     return std::pair(duration, std::round(100 * how.burst_share * random.between(0.5, 1)) / 100);
@@ -112,7 +123,7 @@ std::vector<Burst> slow_links(Random& random, const Workload& shape, const Distu
 struct Recipe {
   std::string_view name;
   LateShares (*draw_step)(Random&, const Workload&);
-  std::vector<Burst> (*draw_traffic)(Random&, const Workload&, const Disturbance&);
+  Traffic (*draw_traffic)(Random&, const Workload&, const Disturbance&);
 };
 
 constexpr Recipe kRecipes[] = {
@@ -173,18 +184,28 @@ Workload generate(Workload shape, const Disturbance& disturbance) {
       shape.late.push_back({step, rank, scaled(disturbance.late, share)});
     }
   }
-  shape.bursts = recipe->draw_traffic(random, shape, disturbance);
+  Traffic traffic = recipe->draw_traffic(random, shape, disturbance);
+  shape.bursts = std::move(traffic.bursts);
+  shape.burst_period = traffic.period;
   return shape;
+}
+
+Duration usual_burst_period(const Workload& shape) {
+  const auto* recipe = std::ranges::find(kRecipes, shape.name, &Recipe::name);
+  const bool has_traffic = recipe != std::end(kRecipes) && recipe->draw_traffic != clear;
+  return has_traffic ? end_of_traffic(shape) : Duration(0);
 }
 
 Workload replay(const Workload& recording, Workload shape, Phase phase) {
   shape.late = replay_lateness(recording, shape, phase);
   shape.bursts = replay_bursts(recording, shape);
+  shape.burst_period = recording.burst_period;
   return shape;
 }
 
 void stretch(Workload& workload, double factor) {
   workload.compute = scaled(workload.compute, factor);
+  workload.burst_period = scaled(workload.burst_period, factor);
   for (Lateness& row : workload.late) row.late = scaled(row.late, factor);
   for (Burst& burst : workload.bursts) {
     burst.start = scaled(burst.start, factor);

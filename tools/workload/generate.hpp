@@ -25,6 +25,9 @@ std::vector<std::string> public_workload_names();
 // Throws lc::Error if there is none of that name.
 Workload generate(Workload shape, const Disturbance& disturbance = {});
 
+// What a folder means if it states none: 0, unless it has a public name with other traffic.
+Duration usual_burst_period(const Workload& shape);
+
 enum class Phase : uint8_t {
   kStaggered,  // Each copy starts at a step of its own: lateness is noise, independent by region.
   kAligned,    // All copies play the same step: lateness comes from the step itself.

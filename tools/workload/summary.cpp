@@ -68,11 +68,22 @@ Summary summarise(const Workload& workload, const PlayOptions& options,
                      {"max_step_us", times.max_us},
                      {"exposed_us", exposed_us(workload, steps)},
                      {"wrong", wrong}};
-  if (workload.leaves_out_most()) summary["left_out_share"] = workload.left_out_share;
+  add_limits(summary, workload);
   return summary;
 }
 
-void warn_of_left_out(double share) {
+void add_limits(Summary& summary, const Workload& workload) {
+  if (workload.leaves_out_most()) summary["left_out_share"] = workload.left_out_share;
+  if (!workload.no_hours.empty()) summary["no_hours"] = workload.no_hours;
+}
+
+void warn_of_limits(const Summary& summary) {
+  if (summary.contains("no_hours")) {
+    fmt::print(stderr, "latecomer: warning: this recording predicts no hours: {}\n",
+               summary["no_hours"].get<std::string>());
+  }
+  if (!summary.contains("left_out_share")) return;
+  const double share = summary["left_out_share"];
   fmt::print(
       stderr,
       "latecomer: warning: this recording leaves out {:.2f}% of the program's bytes, such as MPI's "
@@ -84,7 +95,7 @@ void warn_of_left_out(double share) {
 }
 
 void print_summary(std::ostream& out, const Summary& summary, bool json) {
-  if (summary.contains("left_out_share")) warn_of_left_out(summary["left_out_share"]);
+  warn_of_limits(summary);
   if (json) {
     out << summary.dump() << std::endl;
     return;

@@ -37,7 +37,9 @@ Summary summarise(const Workload& workload, const PlayOptions& options,
                   std::span<const Duration> steps, uint64_t wrong);
 
 // On standard error, for a workload that leaves out most of its program's traffic.
-void warn_of_left_out(double share);
+// What keeps a recording from predicting its program.
+void add_limits(Summary& summary, const Workload& workload);
+void warn_of_limits(const Summary& summary);
 
 // As one line of JSON, or as a table for people. With that warning, if it applies.
 void print_summary(std::ostream& out, const Summary& summary, bool json);

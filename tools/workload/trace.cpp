@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "base/error.hpp"
 #include "workload/csv_reader.hpp"
-#include "workload/key_file.hpp"
 #include "workload/neighbour_grid.hpp"
 
 namespace lc::workload {
@@ -17,10 +17,16 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kKeyFile = "trace.toml";
-constexpr std::array<std::string_view, 3> kKeys = {"name", "ranks", "ranks_per_node"};
-// Vectors with a short gap between them belong to one step.
+constexpr std::array<std::string_view, 4> kKeys = {"name", "ranks", "ranks_per_node", "node_ranks"};
+// Vectors belong to one step if the gap between them is short, in itself and beside the others.
+constexpr Duration kBackToBack = std::chrono::microseconds(50);
 constexpr size_t kLongGapPercentile = 90;
 constexpr int kShortGapsInALongOne = 10;
+// As a share of the step. It is about a half if the step is two of the program's.
+constexpr double kLongestGapOfARhythm = 0.6;
+// Such calls cost by their number, which a workload does not hold. A halo may be made in six.
+constexpr uint64_t kSmallCallBytes = 64 * kKiB;
+constexpr int kMostSmallCalls = 9;
 constexpr uint64_t kMostOtherBytes = uint64_t{1} << 62;
 
 struct TracedCall {
@@ -64,23 +70,110 @@ uint64_t find_vector_bytes(std::span<const TracedCall> calls) {
 }
 
 // Which of the vectors, counted from 0, are the first of their step.
-std::vector<size_t> find_step_starts(std::span<const TracedCall> calls, uint64_t vector_bytes) {
-  std::vector<Duration> gaps;
-  std::optional<Duration> previous;
-  for (const TracedCall& call : calls) {
-    if (!call.is_allreduce() || call.bytes != vector_bytes) continue;
-    if (previous) gaps.push_back(call.busy - *previous);
-    previous = call.busy;
-  }
-  if (gaps.empty()) return {};
-  std::vector<Duration> sorted = gaps;
-  std::ranges::sort(sorted);
-  const Duration long_gap = sorted[(sorted.size() - 1) * kLongGapPercentile / 100];
-  std::vector<size_t> starts = {0};
+using Starts = std::vector<size_t>;
+
+Starts starts_after(std::span<const Duration> gaps, Duration least_gap) {
+  Starts starts = {0};
   for (size_t gap = 0; gap < gaps.size(); ++gap) {
-    if (gaps[gap] * kShortGapsInALongOne >= long_gap) starts.push_back(gap + 1);
+    if (gaps[gap] >= least_gap) starts.push_back(gap + 1);
   }
   return starts;
+}
+
+// Whether there are several steps, of which over three quarters have the same several vectors.
+bool makes_equal_groups(const Starts& starts) {
+  std::map<size_t, size_t> steps_with;
+  for (size_t step = 1; step < starts.size(); ++step) ++steps_with[starts[step] - starts[step - 1]];
+  return std::ranges::any_of(steps_with, [&](const auto& entry) {
+    return entry.first > 1 && entry.second > 1 && 4 * entry.second > 3 * (starts.size() - 1);
+  });
+}
+
+struct Grouping {
+  Starts starts;
+  bool fits_longer_steps = false;
+};
+
+Grouping group_into_steps(std::span<const TracedCall* const> vectors) {
+  if (vectors.size() < 2) return {};
+  std::vector<Duration> gaps;
+  for (size_t i = 1; i < vectors.size(); ++i)
+    gaps.push_back(vectors[i]->busy - vectors[i - 1]->busy);
+  std::vector<Duration> sorted = gaps;
+  std::ranges::sort(sorted);
+  const Duration short_gap =
+      sorted[(sorted.size() - 1) * kLongGapPercentile / 100] / kShortGapsInALongOne;
+  const Starts coarse = starts_after(gaps, short_gap);
+  const Starts fine = starts_after(gaps, std::min(short_gap, kBackToBack));
+  if (!makes_equal_groups(coarse))
+    return {fine, makes_equal_groups(starts_after(gaps, kBackToBack))};
+  // Noise lengthens a few of the gaps within steps.
+  if (2 * (fine.size() - 1) < 3 * (coarse.size() - 1)) return {coarse};
+  return {fine, true};
+}
+
+// From its first vector to the next step's, both included.
+using Step = std::span<const TracedCall>;
+
+// Whether the halo, or an allreduce of one size, comes again and again with compute in between.
+bool has_shorter_rhythm(Step step) {
+  std::map<uint64_t, std::vector<Duration>> times;  // The halo's are under 0.
+  for (const TracedCall& call : step.first(step.size() - 1)) {
+    if (call.kind != TracedCall::Kind::kOther)
+      times[call.is_allreduce() ? call.bytes : 0].push_back(call.busy);
+  }
+  const Duration compute = step.back().busy - step.front().busy;
+  return std::ranges::any_of(times, [&](const auto& entry) {
+    const std::vector<Duration>& at = entry.second;
+    Duration longest = compute - (at.back() - at.front());
+    for (size_t i = 1; i < at.size(); ++i) longest = std::max(longest, at[i] - at[i - 1]);
+    return longest < kLongestGapOfARhythm * compute;
+  });
+}
+
+bool has_many_small_calls(Step step) {
+  return std::ranges::count_if(step.subspan(1), [](const TracedCall& call) {
+           return call.kind != TracedCall::Kind::kOther && call.bytes < kSmallCallBytes;
+         }) > kMostSmallCalls;
+}
+
+bool has_only_vectors(Step step) {
+  return std::ranges::all_of(step, [&](const TracedCall& call) {
+    return call.is_allreduce() ? call.bytes == step.front().bytes
+                               : call.kind == TracedCall::Kind::kOther;
+  });
+}
+
+// A long set-up may well move most bytes, but it does not make most calls.
+bool is_mostly_outside(std::span<const TracedCall> calls, Step steps) {
+  const auto time_of = [](Step part) { return part.back().busy - part.front().busy; };
+  const auto bytes_of = [](Step part) {
+    return std::transform_reduce(part.begin() + 1, part.end(), 0.0, std::plus(),
+                                 [](const TracedCall& call) { return 1.0 * call.bytes; });
+  };
+  const Step rest(&steps.back(), &calls.back() + 1);
+  return time_of(calls) > 2 * time_of(steps) &&
+         (calls.size() > 2 * steps.size() || bytes_of(rest) > bytes_of(steps));
+}
+
+std::string why_no_hours(std::span<const TracedCall> calls,
+                         std::span<const TracedCall* const> vectors, const Grouping& grouping) {
+  std::vector<Step> steps;
+  for (size_t i = 1; i < grouping.starts.size(); ++i)
+    steps.emplace_back(vectors[grouping.starts[i - 1]], vectors[grouping.starts[i]] + 1);
+  const auto most_steps = [&](auto test) {
+    return 2 * std::ranges::count_if(steps, test) > std::ssize(steps);
+  };
+  if (is_mostly_outside(calls, {&steps.front().front(), &steps.back().back() + 1}))
+    return "most of the run has no main allreduce, which may belong to its set-up or output";
+  if (most_steps(has_shorter_rhythm))
+    return "other calls recur between two main allreduces, so a step may be many of the program's";
+  if (most_steps(has_many_small_calls))
+    return fmt::format("a step has over {} small calls, and only three are played",
+                       kMostSmallCalls);
+  if (grouping.fits_longer_steps && most_steps(has_only_vectors))
+    return "the main allreduces come in equal groups, each of which may be one step or several";
+  return "";
 }
 
 struct RankSteps {
@@ -118,13 +211,13 @@ RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_byte
   return steps;
 }
 
-// The call in the middle of the run, since set-up and output may make one of that size differently.
-const TracedCall& typical_vector(std::span<const TracedCall> calls, uint64_t vector_bytes) {
+std::vector<const TracedCall*> vectors_among(std::span<const TracedCall> calls,
+                                             uint64_t vector_bytes) {
   std::vector<const TracedCall*> vectors;
   for (const TracedCall& call : calls) {
     if (call.is_allreduce() && call.bytes == vector_bytes) vectors.push_back(&call);
   }
-  return *vectors[vectors.size() / 2];
+  return vectors;
 }
 
 double left_out_share_of(std::span<const RankSteps> ranks) {
@@ -155,16 +248,29 @@ void add_lateness(Workload& workload, std::span<const RankSteps> ranks) {
 
 }  // namespace
 
+void read_ranks(const KeyFile& keys, Workload& workload) {
+  workload.ranks = keys.integer("ranks", 1, kMaxRanks);
+  workload.ranks_per_node = keys.integer("ranks_per_node", 1, kMaxRanks);
+  if (!keys.has("node_ranks")) return;
+  std::vector<uint32_t>& counts = workload.node_ranks;
+  counts.resize(keys.numbers("node_ranks", 1, kMaxRanks).size());
+  for (size_t node = 0; node < counts.size(); ++node)
+    counts[node] = keys.integer(fmt::format("node_ranks[{}]", node), 1, kMaxRanks);
+  if (std::accumulate(counts.begin(), counts.end(), uint64_t{0}) != workload.ranks)
+    keys.fail("node_ranks", "numbers that add up to ranks");
+}
+
 bool holds_trace(const fs::path& folder) { return fs::exists(folder / kKeyFile); }
 
 Workload read_trace(const fs::path& folder) {
   const KeyFile keys(folder / kKeyFile, kKeys);
   Workload workload{.name = keys.text("name"), .steps = kMaxSteps};
-  workload.ranks = keys.integer("ranks", 1, kMaxRanks);
-  workload.ranks_per_node = keys.integer("ranks_per_node", 1, kMaxRanks);
+  read_ranks(keys, workload);
   const std::vector<TracedCall> first_calls = read_calls(folder, 0);
   const uint64_t vector_bytes = find_vector_bytes(first_calls);
-  const std::vector<size_t> starts = find_step_starts(first_calls, vector_bytes);
+  const std::vector<const TracedCall*> vectors = vectors_among(first_calls, vector_bytes);
+  const Grouping grouping = group_into_steps(vectors);
+  const Starts& starts = grouping.starts;
 
   std::vector<RankSteps> ranks;
   uint64_t halo_bytes_in_a_step = 0;
@@ -183,10 +289,12 @@ Workload read_trace(const fs::path& folder) {
   const uint64_t step_bytes = vector_bytes * std::lround(1.0 * starts.back() / (starts.size() - 1));
   // Every step of a workload sums one number anyway.
   workload.vector_bytes = step_bytes > sizeof(double) ? round_up(step_bytes, sizeof(double)) : 0;
-  const TracedCall& vector = typical_vector(first_calls, vector_bytes);
+  // Set-up and output may make a call of that size differently.
+  const TracedCall& vector = *vectors[vectors.size() / 2];
   workload.order = vector.order;
   workload.buffers = vector.buffers;
   workload.left_out_share = left_out_share_of(ranks);
+  workload.no_hours = why_no_hours(first_calls, vectors, grouping);
   add_lateness(workload, ranks);
   return workload;
 }

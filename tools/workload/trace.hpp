@@ -7,12 +7,17 @@
 // rank's compute time in a step is the advance of its busy clock from one vector to the next. A
 // rank is on time if it takes as long as the quickest does in the median step. The form
 // of the vector's call gives the workload its order and its buffers. Other traffic is only weighed.
+// If rank 0's calls also fit another step than this one, the workload says why it gives no hours.
 
 #include <filesystem>
 
+#include "workload/key_file.hpp"
 #include "workload/workload.hpp"
 
 namespace lc::workload {
+
+// The keys that a trace and a workload share: ranks, ranks_per_node and node_ranks.
+void read_ranks(const KeyFile& keys, Workload& workload);
 
 bool holds_trace(const std::filesystem::path& folder);
 

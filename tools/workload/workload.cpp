@@ -10,6 +10,13 @@ std::optional<DataKind> data_kind_named(std::string_view name) {
   return static_cast<DataKind>(found - kDataKindNames.begin());
 }
 
+NodeId Workload::node_of(Rank rank) const {
+  if (node_ranks.empty()) return rank / ranks_per_node;
+  NodeId node = 0;
+  while (rank >= node_ranks[node]) rank -= node_ranks[node++];
+  return node;
+}
+
 std::span<const Lateness> Workload::late_in(uint32_t step) const {
   return {std::ranges::lower_bound(late, step, {}, &Lateness::step),
           std::ranges::upper_bound(late, step, {}, &Lateness::step)};

@@ -62,8 +62,15 @@ struct Workload {
   double left_out_share = 0;   // Of a recorded program's bytes, those that no step has.
   std::vector<Lateness> late;  // Ascending by step, then by rank.
   std::vector<Burst> bursts;   // Ascending by start.
+  // Each link's bursts begin again after this, or after its last one if that is later. 0 for never.
+  Duration burst_period{0};
+  std::vector<uint32_t> node_ranks{};  // Each node's, if `ranks_per_node` does not tell them.
+  std::string no_hours{};              // Why a recorded step may not be the program's, if so.
 
-  uint32_t nodes() const { return ceil_div(ranks, ranks_per_node); }
+  uint32_t nodes() const {
+    return node_ranks.empty() ? ceil_div(ranks, ranks_per_node) : node_ranks.size();
+  }
+  NodeId node_of(Rank rank) const;
   // Then a step may be many of the program's, and its time says little about the program's own.
   bool leaves_out_most() const { return left_out_share > 0.5; }
   uint64_t vector_count() const { return vector_bytes / sizeof(double); }

@@ -1,7 +1,11 @@
 #include "sim/network/spare_capacity.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
+
+#include "base/error.hpp"
 
 namespace lc::sim {
 namespace {
@@ -10,8 +14,9 @@ using Exact = std::chrono::duration<double, std::nano>;
 constexpr double kWhole = 1e6;
 }  // namespace
 
-SpareCapacity::SpareCapacity(std::span<const workload::Burst> bursts) : quiet_until_(0) {
-  std::map<Time, int64_t> steps{{Time(0), 0}, {kNever, 0}};
+SpareCapacity::SpareCapacity(std::span<const workload::Burst> bursts, Duration period, Time origin)
+    : origin_(origin), quiet_until_(origin) {
+  std::map<Time, int64_t> steps{{Time(0), 0}};
   for (const workload::Burst& burst : bursts) {
     steps[burst.start] += static_cast<int64_t>(burst.share * kWhole);
     steps[burst.start + burst.duration] -= static_cast<int64_t>(burst.share * kWhole);
@@ -21,43 +26,55 @@ SpareCapacity::SpareCapacity(std::span<const workload::Burst> bursts) : quiet_un
     taken += step;
     changes_.push_back({at, std::max(0.0, 1 - taken / kWhole)});
   }
+  const Time end = period > Duration(0) ? period : kNever - origin;
+  if (changes_.back().at < end) changes_.push_back({end, 1});
+  if (std::all_of(changes_.begin(), changes_.end() - 1,
+                  [](Change change) { return change.spare == 0; })) {
+    throw Error(
+        LC_ERR_ARGUMENT,
+        fmt::format("other traffic takes all of node {}'s link throughout, so no step would end",
+                    bursts.front().node));
+  }
 }
 
-SpareCapacity::Iterator SpareCapacity::change_before(Time time) const {
-  const auto change = std::ranges::upper_bound(changes_, time, {}, &Change::at) - 1;
+SpareCapacity::Stretch SpareCapacity::stretch_at(Time time) const {
+  if (time < origin_) return {origin_, 1};
+  const Time round = time - (time - origin_) % changes_.back().at;
+  const auto change = std::ranges::upper_bound(changes_, time - round, {}, &Change::at) - 1;
   if (change->spare == 1) {
-    quiet_from_ = change->at;
-    quiet_until_ = change[1].at;
+    quiet_from_ = round + change->at;
+    quiet_until_ = round + change[1].at;
   }
-  return change;
+  return {round + change[1].at, change->spare};
 }
 
 Time SpareCapacity::finish_among_bursts(Time start, Duration work) const {
-  Exact left = work;
-  for (auto change = change_before(start); left > Exact::zero(); start = (++change)->at) {
-    const Exact offered = (change[1].at - start) * change->spare;
-    if (offered >= left) return start + std::chrono::ceil<Duration>(left / change->spare);
+  for (Exact left = work; left > Exact::zero();) {
+    const auto [until, spare] = stretch_at(start);
+    const Exact offered = (until - start) * spare;
+    if (offered >= left) return start + std::chrono::ceil<Duration>(left / spare);
     left -= offered;
+    start = until;
   }
   return start;
 }
 
 Duration SpareCapacity::work_among_bursts(Time start, Time end) const {
   Exact work{0};
-  for (auto change = change_before(start); start < end; start = (++change)->at) {
-    work += (std::min(end, change[1].at) - start) * change->spare;
+  while (start < end) {
+    const auto [until, spare] = stretch_at(start);
+    work += (std::min(end, until) - start) * spare;
+    start = until;
   }
   return std::chrono::floor<Duration>(work);
 }
 
 std::vector<SpareCapacity> spare_capacities(const workload::Workload& workload, Time origin) {
   std::map<NodeId, std::vector<workload::Burst>> by_node;
-  for (workload::Burst burst : workload.bursts) {
-    burst.start += origin;
-    by_node[burst.node].push_back(burst);
-  }
+  for (const workload::Burst& burst : workload.bursts) by_node[burst.node].push_back(burst);
   std::vector<SpareCapacity> capacities(workload.nodes());
-  for (const auto& [node, bursts] : by_node) capacities[node] = SpareCapacity(bursts);
+  for (const auto& [node, bursts] : by_node)
+    capacities[node] = SpareCapacity(bursts, workload.burst_period, origin);
   return capacities;
 }
 

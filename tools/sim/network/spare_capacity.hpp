@@ -11,9 +11,9 @@ namespace lc::sim {
 class SpareCapacity {
  public:
   SpareCapacity() = default;
-  explicit SpareCapacity(std::span<const workload::Burst> bursts);
+  SpareCapacity(std::span<const workload::Burst> bursts, Duration period, Time origin);
 
-  double share_at(Time time) const { return changes_.empty() ? 1 : change_before(time)->spare; }
+  double share_at(Time time) const { return changes_.empty() ? 1 : stretch_at(time).spare; }
   // When `work` is done that starts at `start`.
   Time finish(Time start, Duration work) const {
     return is_quiet(start, start + work) ? start + work : finish_among_bursts(start, work);
@@ -27,14 +27,18 @@ class SpareCapacity {
     Time at;
     double spare;  // From then on.
   };
-  using Iterator = std::vector<Change>::const_iterator;
+  struct Stretch {
+    Time until;
+    double spare;
+  };
 
   bool is_quiet(Time start, Time end) const { return quiet_from_ <= start && end <= quiet_until_; }
-  Iterator change_before(Time time) const;
+  Stretch stretch_at(Time time) const;
   Time finish_among_bursts(Time start, Duration work) const;
   Duration work_among_bursts(Time start, Time end) const;
 
-  std::vector<Change> changes_;
+  Time origin_{0};
+  std::vector<Change> changes_;  // Since the origin. At the last, they begin again.
   // The last stretch without bursts that anyone asked about, which spares most calls a search.
   mutable Time quiet_from_{0};
   mutable Time quiet_until_ = kNever;

@@ -25,7 +25,7 @@ void add_floors(Summary& summary, const Outcome& outcome) {
   summary["floor_step_us"] = floor_us;
   summary["floor_in_bursts_us"] =
       unavoidable_us + mean_us(outcome, std::mem_fn(&StepOutcome::burst_floor));
-  if (summary.contains("left_out_share"))
+  if (summary.contains("left_out_share") || summary.contains("no_hours"))
     return;  // Nobody knows how many of these steps a run has.
   summary["run_hours"] = step_us * kStepsOfARun / kUsPerHour;
   summary["floor_hours"] = floor_us * kStepsOfARun / kUsPerHour;
@@ -37,7 +37,7 @@ void add_breakdown(Summary& summary, const Outcome& outcome) {
       mean_us(outcome, [](const StepOutcome& step) { return step.end - step.last_arrival; });
   summary["after_last_arrival_us"] = after_us;
   summary["exposed_arrival_us"] = summary["exposed_us"].get<double>() - after_us;
-  for (size_t stage = 1; stage < kStageNames.size(); ++stage) {
+  for (size_t stage = 0; stage < kStageNames.size(); ++stage) {
     summary[fmt::format("exposed_{}_us", kStageNames[stage])] =
         mean_us(outcome, [&](const StepOutcome& step) { return step.path[stage]; });
   }
