@@ -78,7 +78,7 @@ class Launcher {
     while (!running_.empty() || !restarts_.empty()) await_events();
     allgather_.say_goodbye();
     rejoin_.close(welcome_.first_rank, name_ + " has no rank left");  // Its place is free at once.
-    shutdown_.handle_last_rank_ended(awake_time());
+    shutdown_.handle_last_rank_ended(now_);
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reap();
     reaper_.sweep();
@@ -178,16 +178,15 @@ class Launcher {
     const Time next_restart = restarts_.empty() ? kNever : restarts_.begin()->first;
     const Time due = std::min(shutdown_.next_timer(), next_restart);
     // Time for which we were suspended is no grace. Only short waits can show how long that was.
-    const Time before = awake_time();
-    const Time until = std::max(before, std::min({due, lost_output_.next_timer(),
-                                                  due == kNever ? kNever : before + 250ms}));
+    const Time next =
+        std::min({due, lost_output_.next_timer(), due == kNever ? kNever : now_ + 250ms});
+    const Time until = std::max(now_, next);
     bootstrap::await_events({signals_.fd(), reaper_.canaries().fd(), allgather_.fd(), pmi_.fd()},
                             POLLIN, until + suspended_);
-    if (const Duration late = awake_time() - until; late > 500ms) suspended_ += late;
-    handle_events(awake_time());
+    now_ = monotonic_now() - suspended_;
+    if (now_ - until > 500ms) suspended_ += std::exchange(now_, until) - until;
+    handle_events(now_);
   }
-
-  Time awake_time() const { return monotonic_now() - suspended_; }
 
   void handle_events(Time now) {
     allgather_.service();
@@ -246,13 +245,13 @@ class Launcher {
     say(fmt::format("{}; restart {} of {}", report, slot_of(rank).restarts + 1,
                     options_.max_restarts));
     bootstrap::end_stages(slot_of(rank).stages);
-    restarts_.emplace(awake_time() + options_.grace, end);
+    restarts_.emplace(now_ + options_.grace, end);
     return true;
   }
 
   void handle_final_end(const End& end) {
     const auto& [rank, status, report] = end;
-    shutdown_.handle_rank_ended_somewhere(awake_time());
+    shutdown_.handle_rank_ended_somewhere(now_);
     // Where there are other machines, their ranks would take those that leave here for missing.
     if (status == 0 || options_.launchers == 1) rejoin_.close(rank, report);
     // Once one rank has failed, the survivors' exit statuses can wait for the summary.
@@ -346,6 +345,7 @@ class Launcher {
   RunningRanks running_;
   std::multimap<Time, End> restarts_;  // By the end of their filters' grace.
   Duration suspended_{0};
+  Time now_ = monotonic_now();  // When we last woke, less that.
   ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
   LostOutput lost_output_;
