@@ -22,6 +22,16 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 # Exact sums depend on every rounding, so nothing may be reassociated or contracted. These come
 # after the user's flags, and override them.
 add_compile_options(-fno-fast-math -ffp-contract=off)
+# Given to the linker, such flags add code that flushes subnormals in the whole program. No later
+# flag undoes that for -Ofast.
+add_link_options($<$<LINK_LANGUAGE:C,CXX>:-fno-fast-math>
+                 $<$<LINK_LANGUAGE:C,CXX>:-fno-unsafe-math-optimizations>)
+string(TOUPPER ${CMAKE_BUILD_TYPE} build_type)
+foreach(tool C CXX EXE_LINKER MODULE_LINKER SHARED_LINKER)
+  foreach(flags CMAKE_${tool}_FLAGS CMAKE_${tool}_FLAGS_${build_type})
+    string(REPLACE -Ofast -O3 ${flags} "${${flags}}")
+  endforeach()
+endforeach()
 # Without it, a frame of over a page can step over the guard of a small stack.
 add_compile_options(-fstack-clash-protection)
 if(LATECOMER_WERROR)
@@ -48,6 +58,13 @@ if(CMAKE_C_IMPLICIT_INCLUDE_DIRECTORIES MATCHES /sysroot/)
   list(APPEND CMAKE_IGNORE_PREFIX_PATH /usr /)
   # Nor does it know where the system's loader looks, which must not get into a run path.
   list(APPEND CMAKE_PLATFORM_IMPLICIT_LINK_DIRECTORIES /usr/lib/${CMAKE_SYSTEM_PROCESSOR}-linux-gnu)
+endif()
+
+# Highway 1.0.3 stops at an -march that has these instructions, unless they are also asked for.
+include(CheckCXXSymbolExists)
+check_cxx_symbol_exists(__AVX512VBMI2__ cstddef LATECOMER_BUILDS_FOR_AVX3_DL)
+if(LATECOMER_BUILDS_FOR_AVX3_DL)
+  add_compile_definitions(HWY_WANT_AVX3_DL)
 endif()
 
 find_package(Threads REQUIRED)

@@ -6,6 +6,10 @@
 
 #include "base/check.hpp"
 
+// This inline function of Highway's depends on the list of instruction sets, and src/sum has
+// another list. Where it is not inlined, the linker would keep one copy for both.
+#define GetIndex GetIndexForDigests  // NOLINT(readability-identifier-naming)
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "base/digest.cpp"
 #include <hwy/foreach_target.h>

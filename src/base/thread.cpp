@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cfenv>
 #include <csignal>
 
 #include "base/error.hpp"
@@ -55,6 +56,8 @@ void BackgroundThread::start(const char* name, std::function<void()> body) {
     auto* self = static_cast<BackgroundThread*>(argument);
     self->id_ = static_cast<pid_t>(::syscall(SYS_gettid));
     self->id_.notify_all();
+    // A thread inherits the program's rounding, but all nodes must plan alike.
+    std::fesetenv(FE_DFL_ENV);  // NOLINT(performance-no-int-to-ptr)
     self->body_();
     return nullptr;
   };

@@ -6,6 +6,7 @@
 #include "base/float_traps.hpp"
 #include "runtime/arguments.hpp"
 #include "runtime/communicator.hpp"
+#include "runtime/float_modes.hpp"
 
 namespace lc::runtime {
 
@@ -45,6 +46,7 @@ inline void clear_upper_vector_halves() {
 template <typename Body>
 lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
   const MaskedFloatTraps masked;
+  const auto modes = FloatModes::of_library();
   try {
     body();
     clear_upper_vector_halves();

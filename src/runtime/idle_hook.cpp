@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/mpi_kind.hpp"
+#include "runtime/float_modes.hpp"
 
 namespace lc::runtime {
 
@@ -88,6 +89,7 @@ bool IdleHook::may_call_mpi() const {
 }
 
 void IdleHook::call() {
+  const auto modes = FloatModes::of_program();
   if (given_ != nullptr) return given_(context_);
   if (!has_mpi_) {
     const std::unique_lock lock(looking_, std::try_to_lock);

@@ -11,6 +11,14 @@
 #include "sum/float_environment.hpp"
 #include "sum/kernels.hpp"
 
+#if defined(__FAST_MATH__) || defined(__ASSOCIATIVE_MATH__) || defined(__RECIPROCAL_MATH__) || \
+    defined(__NO_SIGNED_ZEROS__) || __FINITE_MATH_ONLY__ || __FLT_EVAL_METHOD__ == 2 ||        \
+    __FLT_EVAL_METHOD__ < 0
+#error "Exact sums need IEEE arithmetic: build without fast math and -mfpmath=387"
+#endif
+static_assert(std::is_same_v<decltype(0.1), double>,
+              "Exact sums need IEEE arithmetic: build without -fsingle-precision-constant");
+
 namespace lc::sum {
 namespace {
 

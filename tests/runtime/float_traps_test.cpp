@@ -1,6 +1,7 @@
 // The library's own arithmetic is none of the program's business.
 
 #include <cfenv>
+#include <set>
 
 #include "runtime/job.hpp"
 
@@ -42,6 +43,35 @@ TEST(FloatTraps, TheFlagsAndTheRoundingStayAsTheyWere) {
     EXPECT_EQ(std::fegetround(), FE_UPWARD);
   }
   std::fesetround(FE_TONEAREST);
+}
+
+// These sizes put a piece's length on the edge between two choices.
+TEST(FloatTraps, NodesPlanAlikeUnderAnyRounding) {
+  latecomer::Communicator world = latecomer::Communicator::init();
+  std::fesetround(world.node(world.rank()) == 0 ? FE_TONEAREST : FE_DOWNWARD);
+  for (const size_t count : {20'480, 40'960, 81'920}) {
+    latecomer::Communicator comm = world.dup();
+    const std::vector<double> in = input_of(comm.rank(), count);
+    std::vector<double> out(count);
+    for (int step = 0; step < 120; ++step) comm.allreduce(in, out);
+    EXPECT_TRUE(out == total_of(comm.size(), count));
+  }
+  std::fesetround(FE_TONEAREST);
+}
+
+TEST(FloatTraps, TheIdleHookHasTheProgramsRounding) {
+  std::set<int> seen{FE_UPWARD};
+  lc_config config = LC_CONFIG_INIT;
+  config.idle = [](void* modes) { static_cast<std::set<int>*>(modes)->insert(std::fegetround()); };
+  config.idle_context = &seen;
+  std::fesetround(FE_UPWARD);
+  {
+    latecomer::Communicator comm = latecomer::Communicator::init(config);
+    if (comm.rank() == 0) std::this_thread::sleep_for(50ms);
+    comm.barrier();
+  }
+  std::fesetround(FE_TONEAREST);
+  EXPECT_THAT(seen, testing::ElementsAre(FE_UPWARD));
 }
 
 }  // namespace
