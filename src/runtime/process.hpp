@@ -49,8 +49,10 @@ class Process {
   }
   const std::string& host_of(JobRank rank) const { return roster_.hosts[roster_.node_of[rank]]; }
 
-  // A rejoin has made a later world, or may have. Nothing of this one may be shrunk any more.
-  std::atomic<bool>& superseded() { return superseded_; }
+  // Worlds are counted by the rejoins that led to them. Once a rejoin has made a later world, or
+  // may have, nothing of an earlier one may be shrunk any more, whichever lc_init it came of.
+  static inline std::atomic<uint32_t> latest_generation = 0;
+  uint32_t& generation() { return generation_; }
 
   // See lc_keep_buffers.
   void keep_heap_until_exit() const;
@@ -88,7 +90,7 @@ class Process {
   Settings given_settings_;
   Settings settings_;
   std::string transport_text_;
-  std::atomic<bool> superseded_ = false;
+  uint32_t generation_ = latest_generation;
   std::atomic<Duration::rep> waited_elsewhere_ = 0;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;

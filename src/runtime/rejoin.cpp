@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "bootstrap/lineup.hpp"
 #include "bootstrap/rejoin_request.hpp"
 #include "bootstrap/stage.hpp"
@@ -11,18 +12,20 @@
 namespace lc::runtime {
 namespace {
 
-// `superseded` is set if some rank may hold the new world, even though this one does not.
+// Its generation counts if some rank may hold the new world, even though this one does not.
 std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& settings,
                                        bootstrap::RejoinTry attempt, bool rejoins,
-                                       bootstrap::Stage stage, std::atomic<bool>& superseded) {
+                                       bootstrap::Stage stage, uint32_t generation) {
   const auto connect = [&] { return std::move(attempt.exchange); };
   auto world = open_world(
       std::make_shared<Process>(config, settings, attempt.time_limit, rejoins, stage, connect));
-  const bool was_superseded = superseded.exchange(true);
+  world->process()->generation() = generation;
+  const uint32_t latest = Process::latest_generation;
+  Process::latest_generation = std::max(latest, generation);
   try {
     pass_first_barrier(*world);
   } catch (const bootstrap::Interrupted&) {
-    superseded = was_superseded || world->failure().in_doubt != 0;
+    if (world->failure().in_doubt == 0) Process::latest_generation = latest;
     throw;
   }
   return world;
@@ -30,8 +33,7 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
 
 std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
                                         const Time deadline, bool rejoins, bootstrap::Stage stage,
-                                        std::atomic<bool>& superseded,
-                                        std::vector<JobRank> blamed = {}) {
+                                        uint32_t generation, std::vector<JobRank> blamed = {}) {
   uint32_t slow_tries = 0;
   for (Time wait_until = deadline;;) {
     const bool is_last = monotonic_now() >= deadline;
@@ -41,7 +43,7 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
     const Time slow_from = monotonic_now() + attempt.time_limit / 2;
     std::unique_ptr<Communicator> world;
     try {
-      world = try_once(config, settings, std::move(attempt), rejoins, stage, superseded);
+      world = try_once(config, settings, std::move(attempt), rejoins, stage, generation);
     } catch (const bootstrap::Interrupted&) {
       if (is_last) throw;
     }
@@ -65,9 +67,8 @@ std::vector<JobRank> blamed_in(Communicator& failed) {
 std::unique_ptr<Communicator> join_restartable_job(const lc_config& config) {
   const Settings settings = load_settings(config);
   const bootstrap::Stage stage = bootstrap::begin_stage(config, settings);
-  std::atomic<bool> nothing_to_supersede = false;
   auto world = try_until(config, settings, monotonic_now() + settings.startup_timeout,
-                         bootstrap::was_restarted(), stage, nothing_to_supersede);
+                         bootstrap::was_restarted(), stage, Process::latest_generation);
   bootstrap::note_stage_joined(stage);
   return world;
 }
@@ -86,7 +87,7 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   if (time_limit == Duration(0)) time_limit = settings.startup_timeout;
   try {
     return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
-                     old.stage(), old.superseded(), blamed_in(failed));
+                     old.stage(), old.generation() + 1, blamed_in(failed));
   } catch (const bootstrap::RanksMissing& missing) {
     failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
     throw;
@@ -94,12 +95,17 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
 }
 
 void require_no_rival(Process& process, std::span<const JobRank> survivors) {
-  if (process.superseded()) {
+  if (process.generation() < Process::latest_generation) {
     throw Error(LC_ERR_NO_QUORUM, "the ranks have rejoined, or some may believe so");
   }
-  const bool with_rank_zero = std::ranges::count(survivors, 0U) > 0;
-  if (bootstrap::takes_replacements() && process.config().allgather == nullptr &&
-      !bootstrap::is_majority(survivors.size(), process.roster().cards.size(), with_rank_zero)) {
+  if (!bootstrap::takes_replacements()) return;
+  // A world from the caller's allgather may be a part of the job, and in another order.
+  const bool with_rank_zero =
+      process.config().allgather == nullptr && std::ranges::count(survivors, 0U) > 0;
+  const size_t job_ranks =
+      parse_number<size_t>(environment_value("WORLD_SIZE").value_or("")).value_or(0);
+  if (!bootstrap::is_majority(survivors.size(), std::max(job_ranks, process.roster().cards.size()),
+                              with_rank_zero)) {
     throw Error(LC_ERR_NO_QUORUM,
                 "under --max-restarts most of the job's ranks must survive a shrink, or the rest "
                 "could go on as well, with replacements");

@@ -130,10 +130,10 @@ TEST_P(RandomFamilies, KeepTheirIdsAndSumsApart) {
   std::mt19937 random(GetParam());
   Family family;
   for (int step = 0; step < 24 && family.count() > 0; ++step) {
-    // The larger of two, so that lines of descent grow long.
-    const size_t one = random() % family.count();
-    const size_t other = random() % family.count();
-    const size_t index = family.members(one).size() >= family.members(other).size() ? one : other;
+    // Mostly the largest, as in programs.
+    const size_t largest = std::ranges::max(std::views::iota(size_t{0}, family.count()), {},
+                                            [&](size_t at) { return family.members(at).size(); });
+    const size_t index = random() % 3 == 0 ? random() % family.count() : largest;
     const uint32_t action = random() % 8;
     if (action < 4) {
       family.split(index, static_cast<int>(1 + random() % 3));

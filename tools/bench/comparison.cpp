@@ -6,6 +6,9 @@
 
 #include "base/hash.hpp"
 
+// As in base/digest.cpp, since this file too has a list of instruction sets of its own.
+#define GetIndex GetIndexForComparisons  // NOLINT(readability-identifier-naming)
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "bench/comparison.cpp"
 #include <hwy/foreach_target.h>
