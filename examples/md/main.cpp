@@ -137,11 +137,19 @@ void run_through_failures(const Options& options) {
       if (failed.failure().cause != LC_CAUSE_LOST) throw;
       std::optional<Communicator> world = try_to_rejoin(comm, options);
       if (!world && progress.finished && !failed.failure().agreed) return;  // The rest have left.
-      // A shrink throws on a rank that the others have given up.
+      // The verdict may come after the error. A rank that the others have given up throws here.
+      if (!world) comm.await_verdict();
       comm = world ? std::move(*world) : comm.shrink();
       if (comm.rank() == 0) std::printf("%s\n", failed.what());
     }
   }
+}
+
+// CLI11 would take a leading zero for octal.
+std::string as_decimal(std::string number) {
+  while (number.starts_with('0') && std::isdigit(static_cast<unsigned char>(number[1])) != 0)
+    number.erase(0, 1);
+  return number;
 }
 
 void add_options(CLI::App& app, Options& options) {
@@ -160,6 +168,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag("--local-completion", options.local_completion, "Compute before confirming a step");
   app.add_option("--late-us", options.late_us, "Ranks dawdle at random for up to this long");
   app.add_option("--crash", options.crashes, "RANK@STEP: that rank kills itself there");
+  for (CLI::Option* option : app.get_options()) {
+    if (option->get_type_name().starts_with("UINT")) option->transform(as_decimal);
+  }
 }
 
 }  // namespace

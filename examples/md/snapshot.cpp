@@ -85,6 +85,13 @@ bool try_to_save(const Snapshot& snapshot, const Model& model, const std::filesy
   return true;
 }
 
+// Where the file really is, or is to be. A rename would replace a link, and leave its target stale.
+std::filesystem::path behind_links(std::filesystem::path file) {
+  file = weakly_canonical(absolute(file));
+  while (is_symlink(file)) file = weakly_canonical(file.parent_path() / read_symlink(file));
+  return file;
+}
+
 }  // namespace
 
 double Model::box_edge() const { return lattice_cells * kLatticeConstant; }
@@ -115,15 +122,13 @@ Snapshot crystal(const Model& model) {
 }
 
 void save(const Snapshot& snapshot, const Model& model, const std::filesystem::path& file) {
-  const std::filesystem::path folder = std::filesystem::canonical(absolute(file).parent_path());
-  while (!try_to_save(snapshot, model, folder / file.filename())) {
+  const std::filesystem::path target = behind_links(file);
+  while (!try_to_save(snapshot, model, target)) {
   }
-  OpenFile(folder, O_RDONLY).sync();
+  OpenFile(target.parent_path(), O_RDONLY).sync();
 }
 
-void remove_drafts(const std::filesystem::path& file) {
-  remove_drafts_but(canonical(absolute(file).parent_path()) / file.filename(), "");
-}
+void remove_drafts(const std::filesystem::path& file) { remove_drafts_but(behind_links(file), ""); }
 
 std::optional<Snapshot> load(const Model& model, const std::filesystem::path& file) {
   if (!std::filesystem::exists(file)) return std::nullopt;

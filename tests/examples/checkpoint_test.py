@@ -9,7 +9,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from programs import BIN, ProgramTest, run
+from programs import BIN, ProgramTest, run, run_job
 
 
 class Checkpoint(ProgramTest):
@@ -88,6 +88,14 @@ class Checkpoint(ProgramTest):
         run(*self.md(2, "FAULT_AT=0", file=f"{self.file.parent}//{self.file.name}"))
         self.assert_no_draft_is_left()
 
+    def test_is_saved_where_a_link_leads(self):
+        for target in self.file, self.file.with_name("not-yet-there"):
+            link = self.scratch / f"to-{target.name}"
+            link.symlink_to(target.relative_to(self.scratch))
+            self.output_of(run(*self.md("010", file=link)))
+            self.assertTrue(link.is_symlink())
+            self.assertIn("from step 10", self.output_of(run(*self.md(10, file=target))))
+
     def test_survives_a_full_disk(self):
         for command, step in self.each_fault():
             finished = run(*command)
@@ -111,6 +119,16 @@ class Checkpoint(ProgramTest):
         self.resume(earlier)
         self.resume(later)
         self.assertEqual(self.saved_step(), 3)
+
+
+class LateVerdict(ProgramTest):
+    def test_the_survivors_await_it_and_go_on(self):
+        hook = self.scratch / "late.so"
+        self.output_of(run("cc", "-shared", "-fPIC", f"-I{Path(__file__).resolve().parents[2]}/include",
+                           Path(__file__).with_name("late_verdict.c"), "-o", hook))
+        finished = run_job(3, 1, "env", f"LD_PRELOAD={hook}", BIN / "example-md", "--lattice", 4, "--steps", 4,
+                           "--crash", "2@2")
+        self.assertIn("final state", finished.stdout, finished.stderr)
 
 
 if __name__ == "__main__":

@@ -43,6 +43,23 @@ class Packages(InstallingTest):
         self.assert_runs_the_md_step(self.package("CPackConfig.cmake"))
 
 
+class Upgrade(ProgramTest):
+    def install(self, *options, network):
+        """With a stand-in for micromamba, which empties its prefix first as the real one does. The build then fails."""
+        for name, script in ("micromamba", f'rm -rf "$4"; mkdir -p "$4"; {network} && touch "$4/library"'), ("cmake", "false"):
+            (self.scratch / name).write_text(f"#!/bin/sh\n{script}\n")
+            (self.scratch / name).chmod(0o755)
+        finished = run("env", f"PATH={self.scratch}:{os.environ['PATH']}", ROOT / "scripts/install", *options, self.scratch)
+        self.assertNotEqual(finished.returncode, 0)
+        return {folder.name: (folder / "library").exists() for folder in self.scratch.glob("libexec/latecomer/*")}
+
+    def test_one_that_fails_leaves_the_environment_as_it_was(self):
+        self.assertEqual(self.install(network="true"), {"environment": True})
+        self.assertEqual(self.install(network="false"), {"environment": True})
+        self.assertEqual(self.install("--clang", network="false"), {"environment": True})
+        self.assertEqual(self.install("--clang", network="true"), {"environment": True, "environment-2": True})
+
+
 @unittest.skipUnless(all(map(shutil.which, ["micromamba", "ccache", "git"])), "needs micromamba, ccache and git")
 class FromTheSources(InstallingTest):
     def setUp(self):
