@@ -32,12 +32,16 @@ bool write_all(int fd, std::string_view text) {
   return true;
 }
 
+// A rank of another user or process namespace has only the descriptor that it has inherited, and
+// one whose wrapper closes descriptors has only the launcher's.
 Fd open_launchers_losses() {
   std::istringstream address(environment_value(LogLosses::kVariable).value_or(""));
   pid_t launcher = 0;
   ExportedFd file;
   address >> launcher >> file.number >> file.file_id;
-  return address && still_exports(launcher, file) ? import_fd(launcher, file) : Fd();
+  if (!address) return {};
+  if (still_exports(::getpid(), file)) return import_fd(::getpid(), file);
+  return still_exports(launcher, file) ? import_fd(launcher, file) : Fd();
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ class LogLosses {
 
   LogLosses();
   std::string address() const;  // The variable's value.
+  int ranks_fd() const { return file_.get(); }
   bool any() const;
 
  private:

@@ -1,5 +1,6 @@
 """No command destroys an earlier result before its own is complete, or overwrites its input."""
 
+import os
 import shutil
 import subprocess
 import unittest
@@ -95,6 +96,13 @@ class Recordings(ShellTest):
             table.write("step,rank,late_us\n")
         self.assertEqual(first.wait(), 0)
         self.assertEqual((self.vectors_in("t"), self.vectors_in("t/init-2")), ([3], [4, 4]))
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_the_launcher_hears_of_a_full_disk_in_another_process_namespace(self):
+        job = run(*self.command("mkdir t; LATECOMER_TRACE=t latecomer run -n 1 -- unshare --pid --fork --mount-proc sh -c "
+                                "'mount -t tmpfs -o nr_blocks=2 none t && example-md --lattice 4 --steps 300; true'"))
+        self.assertIn("is cut short", job.stderr)
+        self.assertEqual(job.returncode, 1)
 
     def test_bench_does_not_record_over_what_it_plays(self):
         self.succeeds(f"LATECOMER_TRACE=t {BENCH} w")

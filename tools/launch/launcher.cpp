@@ -137,6 +137,7 @@ class Launcher {
     spec.variables[bootstrap::kLauncherFdVariable] = std::to_string(link.theirs.get());
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables[LogLosses::kVariable] = log_losses_.address();
+    spec.inherited_fds.push_back(log_losses_.ranks_fd());
     const uint32_t earlier_starts = options_.earlier_starts + slot.restarts;
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(earlier_starts);
     Fd stages = bootstrap::create_stages_file();

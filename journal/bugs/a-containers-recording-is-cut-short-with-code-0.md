@@ -1,0 +1,13 @@
+# A container's recording was cut short, with exit code 0
+
+**Found by** a reviewer (a model) of the manual, which admitted it.
+
+**Showed.** `latecomer run` exited with 0 when the disk filled under the recording of a rank in another process namespace.
+
+**Cause.** The rank marked the launcher's file through `/proc`, where it could not reach the launcher. Nor can a rank of another user.
+
+**Fix.** Ranks also inherit that file.
+
+**Test.** `cli.Recordings`.
+
+**Still open.** Other launchers hear only a rank's exit code, and end the job on any but 0, while other ranks may be saving results. See [the attempt](launcher-loses-output.md).
