@@ -8,6 +8,6 @@ The rescue's handler is renewed with each input, under the C library's lock on e
 
 **Fix.** The owner asks before and after each fold whether the input has been rescued, and if so reads the copy. A fork waits for a renewal, but only for 0.2 s: we believe that before glibc 2.36 the renewal can be waiting for the fork. Only 2.36 was tried.
 
-**Left.** No handler runs before the destructor of a `thread_local`, which was seen to give the same wrong sum, nor before that of a local in `main`. [The setting](../../docs/settings.md#direct-reads) names both. Staging is not affected.
+**Left.** No handler runs before the destructor of a `thread_local`, which was seen to give the same wrong sum, nor before that of a local in `main`. So [direct reads were deleted](direct-reads-deleted.md), and these tests with them.
 
 **Tests.** `runtime.direct_reads.owner_folds_at_exit` and `runtime.direct_reads.owner_forks`.

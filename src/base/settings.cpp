@@ -50,7 +50,6 @@ constexpr Row kRows[] = {
     {"LATECOMER_ROW_NODES", &Settings::row_nodes},
     {"LATECOMER_ENGINES", &Settings::engines},
     {"LATECOMER_TREE_RADIX", &Settings::tree_radix},
-    {"LATECOMER_DIRECT_READS", &Settings::direct_reads},
     {"LATECOMER_DISABLE", &Settings::disable},
     {"LATECOMER_PATHS", &Settings::paths_dir},
     {"LATECOMER_TRACE", &Settings::trace_dir},

@@ -27,11 +27,6 @@ struct Settings {
   // interface is often a slow or an outside network, and short calls took about a fifth longer. Set
   // it where nodes have several like cards. See journal/several-cards.md.
   uint64_t rails = 1;
-  // LATECOMER_DIRECT_READS: a node's ranks may read each other's long private inputs where they
-  // lie. Measured with all cores at work, a calm step between nodes took up to a fifth less. Off
-  // because an input that is freed in flight spoils the others' sum, and a paused rank may read one
-  // that has been given back. Try it where memory is the limit. See journal/direct-reads.md.
-  bool direct_reads = false;
   std::string pacing = "auto";  // LATECOMER_PACING
   // LATECOMER_TIMEOUT: a lost rank is reported within this long.
   Duration timeout = std::chrono::seconds(2);

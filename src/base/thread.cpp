@@ -54,8 +54,6 @@ void BackgroundThread::start(const char* name, std::function<void()> body) {
   body_ = std::move(body);
   const auto run = [](void* argument) -> void* {
     auto* self = static_cast<BackgroundThread*>(argument);
-    self->id_ = static_cast<pid_t>(::syscall(SYS_gettid));
-    self->id_.notify_all();
     // A thread inherits the program's rounding, but all nodes must plan alike.
     std::fesetenv(FE_DFL_ENV);  // NOLINT(performance-no-int-to-ptr)
     self->body_();

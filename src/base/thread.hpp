@@ -18,8 +18,6 @@ class BackgroundThread {
   // Throws lc::Error if the system refuses.
   void start(const char* name, std::function<void()> body);
   bool joinable() const { return thread_.has_value(); }
-  // The kernel's number for it. Waits until it runs.
-  pid_t id() const { return id_.wait(0), id_.load(); }
   void join() { ::pthread_join(*std::exchange(thread_, std::nullopt), nullptr); }
   // The object must still last as long as the thread.
   void detach() { ::pthread_detach(*std::exchange(thread_, std::nullopt)); }
@@ -27,7 +25,6 @@ class BackgroundThread {
  private:
   std::function<void()> body_;
   std::optional<pthread_t> thread_;
-  std::atomic<pid_t> id_ = 0;
 };
 
 // Asks Linux, from 6.12 on, to give the calling thread its share of a busy core in short slices and

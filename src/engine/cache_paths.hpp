@@ -24,12 +24,10 @@ constexpr CachePath path_to_other_cores(uint64_t bytes, uint32_t local_ranks,
 
 // For a rank's whole output. Plain stores first read the lines that they overwrite, which makes a
 // long copy half as slow again. They pay if the output is still in a cache, having been the input,
-// or will stay there for the user to find. It will not where memory is so busy that the input has
-// been read directly.
-constexpr CachePath path_to_user(uint64_t bytes, uint32_t local_ranks, bool in_place,
-                                 bool read_directly) {
+// or will stay there for the user to find.
+constexpr CachePath path_to_user(uint64_t bytes, uint32_t local_ranks, bool in_place) {
   const bool vast = bytes * local_ranks >= 64 * kMiB;
-  const bool is_long = bytes >= 2 * kMiB && (bytes * local_ranks >= 32 * kMiB || read_directly);
+  const bool is_long = bytes >= 2 * kMiB && bytes * local_ranks >= 32 * kMiB;
   return vast || (is_long && !in_place) ? CachePath::kToMemory : CachePath::kThroughCache;
 }
 

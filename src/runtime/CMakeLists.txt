@@ -19,7 +19,6 @@ add_library(latecomer SHARED
   communicator_failure.cpp
   communicator_waiting.cpp
   create_exchange.cpp
-  direct_reads.cpp
   failure_monitor.cpp
   fork.cpp
   fortran/api.cpp
@@ -32,7 +31,6 @@ add_library(latecomer SHARED
   input_stager.cpp
   io_thread.cpp
   landings.cpp
-  lent_inputs.cpp
   lifecycle.cpp
   link_survey.cpp
   local_files.cpp

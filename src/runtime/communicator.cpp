@@ -31,7 +31,7 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       most_bytes_in_flight_(
           shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       exchange_(memory_, group_->info),
-      reducer_(memory_, group_->info, process_->paths(), group_->local_index()),
+      reducer_(memory_, group_->info, process_->paths()),
       stager_(*process_, *group_, exchange_, reducer_),
       copier_(*group_, exchange_) {
   keep_memory_reserve();
@@ -181,7 +181,6 @@ bool Communicator::complete_next(Time now) {
   } else {
     deliver(posted, *small_result);
   }
-  stager_.note_success(posted);
   copier_.complete(posted);
 
   Request& request = *posted.request;
@@ -204,7 +203,6 @@ void Communicator::deliver(const Posted& posted, ByteView small_result) {
   if (group_->runs_engine() &&
       engine::hands_back_to_copy(copier_.bytes_to_copy(posted), memory_.ledger(), posted.seq))
     process_->engine().hand_back();
-  stager_.take_back(posted.seq);
   copier_.deliver(posted, small_result);
 }
 

@@ -55,7 +55,6 @@ void Communicator::fail_all(Time now) noexcept {
     return request.last_seq != 0 &&
            request.last_seq <= std::max(outcome.last_in_doubt, outcome.last_success);
   };
-  stager_.take_back(UINT64_MAX);
   succeed_up_to(outcome.given_up_after);
   if (!failure_) {
     if (process_->settings().dump_on_error)

@@ -86,8 +86,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
   Address input{Address::kHeap, local_index_, 0};
-  if (!shm::fits_entry(operation) && !source.empty())
-    input = place_input(seq, request, operation, source);
+  if (!shm::fits_entry(operation) && !source.empty()) input = place_input(seq, operation, source);
   const bool staged = input.area == Address::kBlocks;
   uint64_t halo_balance = 0;
   if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
@@ -129,19 +128,12 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   return {seq, operation, &request, ticket};
 }
 
-Address InputStager::place_input(Seq seq, const Request& request, const Operation& operation,
-                                 ByteView input) {
-  const bool may_stay = may_read_in_place(group_.info, operation);
-  if (may_stay) {
-    direct_reads_.note_entry(operation);
+Address InputStager::place_input(Seq seq, const Operation& operation, ByteView input) {
+  if (may_read_in_place(group_.info, operation)) {
     if (const std::optional<uint64_t> offset = process_.heap().offset_of(input))
       return {Address::kHeap, local_index_, *offset};
   }
-  const Seq over = over_for_engine();
-  direct_reads_.take_back(over);
-  const Address block = made(staging_).lend(memory_.file(), input.size(), seq, over).address;
-  if (!may_stay || request.input_may_go) return block;
-  return direct_reads_.offer(seq, operation, input, block).value_or(block);
+  return made(staging_).lend(memory_.file(), input.size(), seq, over_for_engine()).address;
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,
@@ -185,8 +177,6 @@ void InputStager::open(Seq seq, const Operation& operation, Address own_input) {
   slot.partials =
       header.partials.lend(memory_.file(), partial_bytes, seq, over_for_engine()).address;
   if (!scheduled) return;
-  slot.is_timed = own_input.area != Address::kHeap && direct_reads_.wants_timing(operation);
-  if (slot.is_timed) slot.work_ns = 0;
   if (const uint64_t bytes =
           2 * pieces * compact_stride_bytes(memory_.file(), group_.info, operation);
       bytes > 0)
@@ -275,7 +265,6 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
   engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
                              seq >= direct_folds_resume_ && memory_.ledger().mechanisms().allows(
                                                                 protocol::Mechanism::kDirectFolds));
-  Duration timed{0};
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
     // If the opener's call differs, so do its pieces.
@@ -288,13 +277,9 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
       direct_folds_resume_ = seq + engine::pause_after_direct_fold(part.count, bytes);
     } else if (part.count > 0) {
       const ByteView bytes(source + offset, part.count * size);
-      const bool is_timed = open != nullptr && open->scheduled() && memory_.slot(seq).is_timed;
-      const Time start = is_timed ? monotonic_now() : Time();
       copy_lines(staging + offset, bytes, cache_path);
-      if (is_timed) timed += monotonic_now() - start;
       if (is_last) seal_if_sent(open, position, order.piece_at(position), bytes);
     }
-    if (steps.done() && timed > Duration(0)) memory_.slot(seq).work_ns += timed.count();
     entry.passed_pieces.store(steps.passed(), std::memory_order_release);
     entry.ready_pieces.store(steps.ready());
     announce(operation);

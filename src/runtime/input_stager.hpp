@@ -3,7 +3,6 @@
 #include <bitset>
 
 #include "base/clock.hpp"
-#include "runtime/direct_reads.hpp"
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 #include "runtime/request.hpp"
@@ -23,9 +22,6 @@ class InputStager {
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
   bool slot_free(size_t queued_requests);
   Posted post(Request& request, const protocol::Operation& operation, Time now);
-  // Before the inputs of the operations up to `last` go back to the program.
-  void take_back(Seq last) noexcept { direct_reads_.take_back(last); }
-  void note_success(const Posted& posted) { direct_reads_.note_success(posted); }
 
  private:
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
@@ -33,8 +29,7 @@ class InputStager {
   Seq over_for_all(Seq enough = UINT64_MAX) const;
   // Where the others will find an input that does not fit its entry. It is yet to be staged if that
   // is a block.
-  shm::Address place_input(Seq seq, const Request& request, const protocol::Operation& operation,
-                           ByteView input);
+  shm::Address place_input(Seq seq, const protocol::Operation& operation, ByteView input);
   Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
   // See protocol/core/arrivals.hpp.
   struct Interval {
@@ -59,8 +54,6 @@ class InputStager {
   shm::SmallExchange& exchange_;
   shm::LocalReducer& reducer_;
   uint32_t local_index_;
-  DirectReads direct_reads_{group_, process_.settings().direct_reads,
-                            process_.core_budget().own_core};
   Seq last_posted_ = 0;
   Seq direct_folds_resume_ = 0;
   Time last_entered_ = monotonic_now();

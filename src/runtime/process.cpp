@@ -12,7 +12,6 @@
 #include "bootstrap/interface.hpp"
 #include "bootstrap/stage.hpp"
 #include "bootstrap/transport_choice.hpp"
-#include "net/auth.hpp"
 #include "net/socket.hpp"
 #include "runtime/domains.hpp"
 #include "shm/memory_budget.hpp"
@@ -110,7 +109,6 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
           .safe_datagram_bytes);
   watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
   const auto self = std::make_shared<shm::LocalProcess>(std::move(heap_file), std::move(doorbell));
-  self->private_memory().offer(watchdog_->thread_id(), checksum_of(net::random_nonce()));
   local_processes_.emplace(roster_.self, self);
   open_local_processes();
   assign_domains();

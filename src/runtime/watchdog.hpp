@@ -90,7 +90,6 @@ class Watchdog : protocol::recovery::DatagramSink {
   // Leaves out this process's pauses and quarantines.
   Time running_time(Time now) const { return running_time_.at(now); }
   const protocol::recovery::Timing& timing() const { return timing_; }
-  pid_t thread_id() const { return thread_.id(); }
 
  private:
   void notify(const auto& event);

@@ -16,7 +16,6 @@ lc_component(shm
     operand_list.cpp
     path_log.cpp
     payload_writer.cpp
-    private_memory.cpp
     region.cpp
     slot_memory.cpp
     small_exchange.cpp

@@ -10,12 +10,10 @@ struct Address {
     kControl,  // The structures of comm_memory.hpp.
     kBlocks,   // Staged inputs, sums, results and what has been received: an offset in the file.
     kHeap,     // One rank's library buffers.
-    kPrivate,  // An address in one rank's own process. Only an OperandList can read it.
   };
-  static constexpr uint64_t kMostOffset = (uint64_t{1} << 48) - 1;
 
   Area area : 4;
-  uint64_t owner : 12;  // The local rank, for the last two.
+  uint64_t owner : 12;  // The local rank, for the heap.
   uint64_t offset : 48;
 
   bool operator==(const Address&) const = default;

@@ -70,7 +70,7 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> l
   const uint64_t operation_bytes =
       slot_bytes_ + 2 * small_partial_bytes_ + posting_ranks_ * (sizeof(Post) + long_input_bytes_);
   const uint64_t bytes = sizeof(SharedHeader) + teams * sizeof(Team) +
-                         local_ranks() * (sizeof(RankState) + sizeof(LateCopies)) + recovery_bytes +
+                         local_ranks() * sizeof(RankState) + recovery_bytes +
                          kWindow * operation_bytes + kPageBytes;
   control_offset_ = file_.control_offset(bytes);
   control_ = Mapping(place_.file->get(), control_offset_, bytes);
@@ -83,7 +83,6 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> l
   small_partials_ = allocator.take<std::byte>(kWindow * 2 * small_partial_bytes_);
   posts_ = allocator.take<Post>(kWindow * posting_ranks_);
   long_inputs_ = allocator.take<std::byte>(kWindow * posting_ranks_ * long_input_bytes_);
-  late_copies_ = allocator.take<LateCopies>(local_ranks());
 }
 
 // A paused thread may put an older figure back, which is still true.

@@ -20,23 +20,12 @@
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
 #include "shm/block_pool.hpp"
-#include "shm/late_copies.hpp"
 #include "shm/local_process.hpp"
 #include "shm/piece_flags.hpp"
 #include "shm/task_board.hpp"
 #include "shm/wait_queue.hpp"
 
 namespace lc::shm {
-
-// See runtime/direct_reads.hpp.
-struct alignas(kCacheLineBytes) DirectReadHints {
-  static constexpr size_t kLengthClasses = 2;
-
-  std::atomic<uint32_t> readers;  // Ranks that can read all the others.
-  std::array<std::atomic<bool>, kLengthClasses> wanted;
-  std::atomic<bool> refused;  // For these two, see runtime/lent_inputs.hpp.
-  WaitQueue lenders;
-};
 
 // What every call touches comes last, and so shares a page with the teams and the ranks' states.
 struct SharedHeader {
@@ -59,7 +48,6 @@ struct SharedHeader {
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
   // By engine: zero, or one more than the bell to ring while it does not look (bells.hpp).
   alignas(kCacheLineBytes) std::array<std::atomic<uint32_t>, protocol::kMostEngines> bells;
-  DirectReadHints direct_reads;
 };
 
 // See engine/teams.hpp.
@@ -105,7 +93,6 @@ struct alignas(2 * kCacheLineBytes) Slot {
   Address partials;
   Address domain_sums;
   Address compact_partials;                    // See op_state.hpp.
-  bool is_timed;                               // For a trial of direct reads.
   alignas(kCacheLineBytes) PieceFlags stored;  // Pieces of the result.
 
   // All that a small operation changes lies in this cache line.
@@ -114,8 +101,8 @@ struct alignas(2 * kCacheLineBytes) Slot {
   protocol::FoldBoard::Counters counters;
   std::array<protocol::FoldBoard::Cell, protocol::kMaxPieces> cells;
 
-  alignas(kCacheLineBytes) std::atomic<uint64_t> work_ns;  // Of staging and folds, if timed.
-  std::array<Seal, protocol::kMaxPieces> input_seals;      // Of the last input, by piece.
+  // Of the last input, by piece.
+  alignas(kCacheLineBytes) std::array<Seal, protocol::kMaxPieces> input_seals;
   // Of the folds that lack one input at most, by position and side.
   std::array<std::array<Seal, 2>, protocol::kMaxPieces> fold_seals;
   engine::DomainBoard domain_board;
@@ -190,7 +177,6 @@ class CommMemory {
   SharedHeader& header() { return *header_; }
   protocol::Ledger& ledger() { return header_->ledger; }
   std::span<std::byte> recovery() { return recovery_; }
-  LateCopies& late_copies(uint32_t local_index) { return late_copies_[local_index]; }
   RankState& rank_state(uint32_t local_index) { return rank_states_[local_index]; }
   // Every local rank has completed the operations up to here.
   // It reads all their states, unless somebody has already found `enough`.
@@ -239,16 +225,13 @@ class CommMemory {
   uint64_t small_partial_bytes() const { return small_partial_bytes_; }
 
   CommFile& file() { return file_; }
-  // For a private address it has only a length.
   std::span<std::byte> at(Address address, uint64_t bytes) {
     if (address.area == Address::kControl) return {control_.data() + address.offset, bytes};
-    if (address.area == Address::kPrivate) return {static_cast<std::byte*>(nullptr), bytes};
     return region_of(address).at(address.offset, bytes);
   }
   // As Region's. A few ranks soon meet every piece, and have no memory to spare for unused pages.
   void map_pages(Address address, uint64_t bytes, Nearby nearby = Nearby::kUnused) {
-    if (address.area != Address::kControl && address.area != Address::kPrivate &&
-        local_ranks() >= kLeastMappingRanks)
+    if (address.area != Address::kControl && local_ranks() >= kLeastMappingRanks)
       region_of(address).map_pages(address.offset, bytes, nearby);
   }
   // Of a block. It does not fail for lack of address space.
@@ -296,7 +279,6 @@ class CommMemory {
   std::span<std::byte> small_partials_;
   std::span<Post> posts_;
   std::span<std::byte> long_inputs_;
-  std::span<LateCopies> late_copies_;
 };
 
 }  // namespace lc::shm

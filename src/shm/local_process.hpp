@@ -2,7 +2,6 @@
 
 #include "shm/bells.hpp"
 #include "shm/core_loan.hpp"
-#include "shm/private_memory.hpp"
 #include "shm/slot_memory.hpp"
 
 namespace lc::shm {
@@ -20,7 +19,6 @@ class LocalProcess {
 
   Region& heap() { return heap_; }
   SlotMemory& slots() { return slots_; }
-  PrivateMemory& private_memory() { return private_memory_; }
   int doorbell_fd() const { return doorbell_.get(); }
 
   // Call after storing the change. Costs one load while the engine is awake.
@@ -40,7 +38,6 @@ class LocalProcess {
     std::atomic<uint32_t> domain;
     CoreLoan core_loan;
     Bells bells;
-    alignas(kCacheLineBytes) PrivateMemory::Offer offer;
   };
   static_assert(sizeof(Flags) <= kPageBytes);
 
@@ -50,7 +47,6 @@ class LocalProcess {
   SlotMemory slots_;
   Mapping first_page_;
   Flags* flags_;
-  PrivateMemory private_memory_{flags_->offer};
 };
 
 }  // namespace lc::shm

@@ -1,6 +1,5 @@
 #include "shm/local_reducer.hpp"
 
-#include "base/clock.hpp"
 #include "sum/packing.hpp"
 #include "sum/work_timer.hpp"
 
@@ -40,7 +39,6 @@ void LocalReducer::run_claimed_task(TaskBoard& board, uint32_t place) {
   TaskBoard::ReduceTask& task = board.at(place);
   if (task.kind != TaskKind::kUnpack) {
     run_sum(task);
-    if (workspace_.operands.lacks_input()) return;
   } else if (!sum::unpack(memory_.at(task.inputs[0].address, task.inputs[0].bytes),
                           memory_.at(task.output.address, task.output.bytes))) {
     task.output.bytes = TaskBoard::kFailed;
@@ -138,12 +136,8 @@ uint32_t LocalReducer::run(OpState& op_state, Fold fold, OpState::OwnInput own) 
     memory_.header().wait_queue.wake(engine::wakes_all_domains(fold.position) ? INT_MAX : 1);
     return 0;
   }
-  Slot& slot = memory_.slot(op_state.seq());
-  const bool is_timed = op_state.scheduled() && slot.is_timed;
-  const Time start = is_timed ? monotonic_now() : Time();
   const std::optional<uint32_t> bytes = op_state.run(fold, own, workspace_);
   if (!bytes) return 0;
-  if (is_timed) slot.work_ns += (monotonic_now() - start).count();
   if (!fold.is_domain_sum()) {
     paths_.record({info_.id, op_state.seq(), fold.final ? "fold_final" : "fold_early",
                    op_state.order().piece_at(fold.position), -1, fold.inputs - fold.before.inputs,

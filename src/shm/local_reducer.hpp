@@ -13,13 +13,11 @@ namespace lc::shm {
 // posted: it has then not completed the ones that it works on, so their slots cannot be reused.
 class LocalReducer {
  public:
-  // For `own`, see OperandList.
-  LocalReducer(CommMemory& memory, const CommInfo& info, PathLog& paths,
-               std::optional<uint32_t> own = {})
+  LocalReducer(CommMemory& memory, const CommInfo& info, PathLog& paths)
       : memory_(memory),
         info_(info),
         paths_(paths),
-        workspace_{{memory, own}, PayloadWriter(memory)} {}
+        workspace_{OperandList(memory), PayloadWriter(memory)} {}
 
   // Nothing if the operation is not open yet.
   OpState* op_state(Seq seq);

@@ -122,7 +122,7 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& 
     return 0;
   }
   map_pages(fold);
-  if (fold.before.ahead) return copy_last_input(fold, workspace.operands);
+  if (fold.before.ahead) return copy_last_input(fold);
   std::optional<uint32_t> bytes;
   if (operation().call.gathers()) {
     const std::span out = output_of(fold, piece_bytes(piece));
@@ -184,18 +184,14 @@ std::span<std::byte> OpState::output_of(const Fold& fold, uint64_t bytes) {
                     bytes);
 }
 
-std::optional<uint32_t> OpState::copy_last_input(const Fold& fold, OperandList& operands) {
+uint32_t OpState::copy_last_input(const Fold& fold) {
   const uint32_t piece = order().piece_at(fold.position);
-  operands.clear();
-  operands.add(sum::Form::kRaw, input(fold.inputs - 1, piece), piece_bytes(piece));
-  const std::optional<ByteView> read = operands.read_only_operand();
-  if (!read) return std::nullopt;
-  const ByteView last = *read;
+  const ByteView last = memory_.at(input(fold.inputs - 1, piece), piece_bytes(piece));
   std::byte* out = output_of(fold, last.size()).data();
   const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
   copy_lines(out, last, path_to_other_cores(last.size(), local_ranks()));
   if (Seal* seal = seal_of(fold)) *seal = memory_.seal(last);
-  return operands.follow_rescued_input() ? copy_last_input(fold, operands) : last.size();
+  return last.size();
 }
 
 void OpState::list_operands(const Fold& fold, OwnInput own, OperandList& operands) {
@@ -217,7 +213,7 @@ void OpState::list_operands(const Fold& fold, OwnInput own, OperandList& operand
     if (fold.direct && ticket == own.ticket) {
       operands.add(sum::Form::kRaw, {own.elements + offset_of(piece), piece_bytes(piece)});
     } else if (stays_unmapped(ticket)) {
-      operands.add_unmapped(input(ticket, piece), piece_bytes(piece));
+      operands.add_unmapped(input(ticket, piece));
     } else {
       operands.add(sum::Form::kRaw, input(ticket, piece), piece_bytes(piece));
     }
@@ -240,7 +236,7 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspac
                              : writer.scratch(most_bytes);
   const auto bytes = operands.combine(sum::TimedWork::kFold, reduction,
                                       operation().piece(piece).count, form, room);
-  if (!bytes) return operands.lacks_input() ? std::nullopt : fail_fold();
+  if (!bytes) return fail_fold();
   if (fold.is_domain_sum()) return put_domain_sum(fold, room.first(*bytes), writer);
   const std::span out = output_of(fold, *bytes);
   if (Seal* seal = seal_of(fold)) {

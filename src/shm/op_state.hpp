@@ -74,7 +74,7 @@ class OpState final : public engine::OpView {
   void map_pages(const protocol::Fold& fold);
   void list_operands(const protocol::Fold& fold, OwnInput own, OperandList& operands);
   std::span<std::byte> output_of(const protocol::Fold& fold, uint64_t bytes);
-  std::optional<uint32_t> copy_last_input(const protocol::Fold& fold, OperandList& operands);
+  uint32_t copy_last_input(const protocol::Fold& fold);
   std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, Workspace& workspace);
   std::nullopt_t fail_fold();
   uint32_t gather(uint32_t piece, std::span<std::byte> out);

@@ -19,9 +19,6 @@ target_link_libraries(pause_test PRIVATE latecomer lc_baselines lc_checksum CLI1
 add_test(NAME pauses.seeds COMMAND pause_test --seeds 140 --jobs 24)
 add_test(NAME pauses.stripes COMMAND pause_test --first 140 --seeds 48 --jobs 24)
 set_tests_properties(pauses.stripes PROPERTIES ENVIRONMENT LATECOMER_ENGINES=3)
-add_test(NAME pauses.direct_reads COMMAND pause_test --first 300 --seeds 36 --jobs 24)
-set_tests_properties(pauses.direct_reads PROPERTIES LABELS pauses PROCESSORS 8
-                     ENVIRONMENT "LATECOMER_DIRECT_READS=1;LATECOMER_DISABLE=read-trials")
 add_test(NAME pauses.planted_bugs
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
 set_tests_properties(pauses.seeds pauses.stripes pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)

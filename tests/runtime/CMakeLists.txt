@@ -1,5 +1,5 @@
 add_executable(runtime_test altered_create_test.cpp brief_calls_test.cpp collectives_test.cpp cpp_api_test.cpp
-                            deadline_test.cpp direct_reads_test.cpp errors_test.cpp fork_test.cpp job.cpp
+                            deadline_test.cpp errors_test.cpp fork_test.cpp job.cpp
                             float_traps_test.cpp io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             reused_buffers_test.cpp shared_work_test.cpp straggler_test.cpp)
@@ -8,7 +8,7 @@ target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tool
                                            lc_workload GTest::gmock GTest::gtest_main)
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
-lc_test(shm SOURCES payloads_test.cpp private_memory_test.cpp read_trial_test.cpp LINKS lc_shm)
+lc_test(shm SOURCES payloads_test.cpp LINKS lc_shm)
 lc_test(domains SOURCES domains_test.cpp LINKS lc_domains lc_test_support)
 lc_test(served SOURCES served_test.cpp LINKS lc_shm)
 lc_test(driver_lease SOURCES driver_lease_test.cpp
@@ -106,14 +106,6 @@ job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
 job_test(packing_by_ranks 12 3 "Packing.*")
 job_test(packing_by_engines 3 3 "Packing.*")
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)
-set(direct LATECOMER_DIRECT_READS=1 LATECOMER_DISABLE=read-trials)
-job_test(direct_reads.one_node 4 1 "DirectReads.*:Collectives.*:LocalCompletion.*" ${direct})
-job_test(direct_reads.ragged_nodes 7 3 "DirectReads.*:Collectives.*:LocalCompletion.*" ${direct})
-job_test(direct_reads.long_pieces 6 2 "DirectReads.*" ${direct} LATECOMER_PIECE_BYTES=500000)
-job_test(direct_reads.owner_lost 4 2 "DirectReadsOwner.IsLost*" ${direct})
-job_test(direct_reads.owner_exits 4 2 "DirectReadsOwner.MayExit*" ${direct})
-job_test(direct_reads.owner_folds_at_exit 2 1 "DirectReadsOwner.MayComplete*" ${direct})
-job_test(direct_reads.trials 2 1 "ReadTrials.*" LATECOMER_DIRECT_READS=1)
 foreach(nodes 1 2)
   math(EXPR ranks "33 * ${nodes}")
   add_test(NAME runtime.domain_folds_${nodes}
@@ -149,9 +141,6 @@ if(NOT LATECOMER_SANITIZE)
   job_test(fork 4 2 "Fork.*")
   # A fold whose result is thrown away may race with the reuse of its input.
   job_test(reused_buffers 4 3 "ReusedBuffers.*")
-  job_test(direct_reads.reader_refused 5 2 "DirectReadsReader.*" ${direct})
-  job_test(direct_reads.owner_forks 2 1 "DirectReadsOwner.HasChildren*" ${direct})
-  job_test(direct_reads.given_back 6 2 "DirectReadsGivenBack.*" ${direct})
   if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
     job_test(reused_buffers_over_libfabric 3 3 "ReusedBuffers.*" LATECOMER_TRANSPORT=libfabric:net)
   endif()

@@ -79,8 +79,6 @@ TEST_P(EachMechanism, IsUsedUnlessDisabledAndChangesNoBit) {
   const size_t index = GetParam();
   const auto mechanism = static_cast<Mechanism>(index);
   if (mechanism == Mechanism::kIoThreads) GTEST_SKIP() << "not modelled: see runtime.io_threads";
-  if (mechanism == Mechanism::kDirectReads || mechanism == Mechanism::kReadTrials)
-    GTEST_SKIP() << "not modelled: see runtime.direct_reads";
   Scenario scenario = job_for(mechanism);
   const Outcome with = simulate(scenario);
   scenario.choices.tuning.disabled = protocol::parse_mechanisms(protocol::kMechanismNames[index]);

@@ -31,16 +31,28 @@ enum class Mechanism : uint8_t {
   kIoThreads,
   kStripes,
   kRankTakes,
-  kDirectReads,
-  kReadTrials,
 };
 
 // In the same order.
 inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
-    "early-folds",       "direct-folds", "late-relief",       "slow-relief",      "sums-ahead",
-    "joining-at-root",   "butterfly",    "straggler-as-root", "straggler-claims", "truncation",
-    "slow-link-packing", "zero-packing", "straight-reports",  "merged-messages",  "domain-folds",
-    "io-threads",        "stripes",      "rank-takes",        "direct-reads",     "read-trials",
+    "early-folds",
+    "direct-folds",
+    "late-relief",
+    "slow-relief",
+    "sums-ahead",
+    "joining-at-root",
+    "butterfly",
+    "straggler-as-root",
+    "straggler-claims",
+    "truncation",
+    "slow-link-packing",
+    "zero-packing",
+    "straight-reports",
+    "merged-messages",
+    "domain-folds",
+    "io-threads",
+    "stripes",
+    "rank-takes",
 });
 
 // A bit for each Mechanism.
