@@ -13,6 +13,7 @@ add_library(latecomer SHARED
   api_local.cpp
   arena.cpp
   arguments.cpp
+  buffer_table.cpp
   comm_driver.cpp
   communicator.cpp
   communicator_buffers.cpp
@@ -40,6 +41,7 @@ add_library(latecomer SHARED
   progress_engine_naps.cpp
   progress_engine_receiving.cpp
   progress_engine_sending.cpp
+  queued_input.cpp
   rejoin.cpp
   request.cpp
   result_copier.cpp

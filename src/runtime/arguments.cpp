@@ -120,6 +120,7 @@ void set_buffers(Request& request, const Group& group, const VectorArguments& ar
   const protocol::ElementRange wanted = call.output_of(group.info.rank, group.members.size());
   const Extent in(request.in, given.count * size);
   const Extent out(request.out, wanted.count * size);
+  request.out_bytes = out.bytes;
   require_buffer(request.in, in.bytes, "the input buffer");
   if (!in.vouches_for(out)) require_buffer(request.out, out.bytes, "the output buffer");
   const bool same_elements = in.first + wanted.first * size == out.first + given.first * size;

@@ -90,8 +90,12 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   void wake_ranks(uint32_t count) override;
   void wake_engine(uint32_t number) override { memory_.wake_engine(number); }
   Time running_time(Time now) override { return services_.watchdog.running_time(now); }
-  bool run_task() override { return reducer_.run_task_of(role_.index); }
-  bool fold_final(Seq last) override { return reducer_.fold_final(last); }
+  bool run_task() override {
+    return memory_.run_engines_sum([&] { return reducer_.run_task_of(role_.index); });
+  }
+  bool fold_final(Seq last) override {
+    return memory_.run_engines_sum([&] { return reducer_.fold_final(last); });
+  }
   protocol::Payload pack(const protocol::Payload& doubles) override;
   bool seem_mostly_zeros(const protocol::Payload& doubles) override;
 

@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "engine/rules.hpp"
+#include "runtime/buffer_table.hpp"
 #include "runtime/failure_text.hpp"
 #include "shm/memory_budget.hpp"
 #include "sum/work_timer.hpp"
@@ -85,13 +84,20 @@ void Communicator::enqueue(Request& request) {
   const Time now = monotonic_now();
   memory_.file().sweep(now);
   monitor_->note_use(now);
-  queue_.push(&request);
-  if (queue_.size() == completed_ + 1) restart_deadline(now);
   request.comm = this;
+  try {
+    take_buffers(request);
+    queue_.push(&request);
+  } catch (const std::bad_alloc&) {
+    buffer_table::remove(request);
+    throw;
+  }
+  if (queue_.size() == completed_ + 1) restart_deadline(now);
   request.number = request.internal ? calls_ : ++calls_;
   if (!request.internal) history_.note_entered(request.number, request.call, now);
   while (has_backlog() && progress(now, WorkScope::kOwnRequests)) {
   }
+  protect_unread_input(request);
   if (!process_->settings().summary || !History::is_long_sum(request.call)) return;
   const bool shared = process_->heap().offset_of({request.in, 1}).has_value();
   history_.note_long_sum(shared ? Duration(0) : monotonic_now() - now);
@@ -204,6 +210,7 @@ void Communicator::deliver(const Posted& posted, ByteView small_result) {
       engine::hands_back_to_copy(copier_.bytes_to_copy(posted), memory_.ledger(), posted.seq))
     process_->engine().hand_back();
   copier_.deliver(posted, small_result);
+  if (posted.seq == posted.request->last_seq) buffer_table::remove(*posted.request);
 }
 
 bool Communicator::deliver_next() {
@@ -223,8 +230,10 @@ bool Communicator::post_next(Time now) {
   Request& request = *queue_[unposted_];
   if (request.held) return false;
   const uint32_t ranks = group_->layout().rank_count();
-  if (request.next_element == 0)
+  if (request.next_element == 0) {
+    if (request.reads_earlier_output && delivered_ < in_flight_.size()) return false;
     call_shapes_ = memory_.ledger().shapes_for(stager_.last_posted() + 1);
+  }
   Operation operation = plan_operation(request.call, request.next_element, group_->layout(),
                                        process_->tuning(), group_->info.algorithm, call_shapes_,
                                        memory_.ledger().stragglers_for(stager_.last_posted() + 1));
@@ -253,14 +262,10 @@ bool Communicator::post_next(Time now) {
   if (request.next_element == request.call.vector_elements(ranks)) {
     request.last_seq = stager_.last_posted();
     ++unposted_;
+    if (!request.read_in_place) buffer_table::remove_inputs(request);
+    request.kept_input = std::vector<std::byte>();
   }
   return true;
-}
-
-bool Communicator::copy_ahead() {
-  return std::ranges::any_of(std::views::drop(in_flight_, delivered_), [&](Posted& posted) {
-    return !posted.request->output_may_move && copier_.copy_ahead(posted);
-  });
 }
 
 bool Communicator::help(Time now, WorkScope scope) {

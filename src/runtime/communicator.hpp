@@ -37,14 +37,14 @@ class Communicator {
   const Group& group() const { return *group_; }
   FailureMonitor& monitor() { return *monitor_; }
 
+  // Throws LC_ERR_ARGUMENT if another communicator's use of its buffers rules `request` out.
+  void check_buffers(const Request& request) const;
   // `request` must stay where it is until it has ended. It advances even if nobody waits for it.
   // Only a request that has not been queued is ever left by an exception: from then on, whatever
   // goes wrong fails the communicator, and so ends the request.
   void start(Request& request);
-  // Copies what has yet to be read of a private input, so that the input may vanish. Without the
-  // memory for that, the request fails.
-  void keep_input(Request& request) noexcept;
-  // Has the output that would go to `from` go to `to`, unless some of it has been written already.
+  // Has the output that would go to `from` go to `to`, unless some of it has been written already,
+  // or another request uses that memory.
   bool move_output(Request& request, const std::byte* from, std::span<std::byte> to);
   // These three return once the request has ended, at `limit`, or as soon as there is nothing to
   // do.
@@ -89,6 +89,8 @@ class Communicator {
   static constexpr Duration kLongestSleep = std::chrono::milliseconds(100);
 
   void enqueue(Request& request);
+  void take_buffers(Request& request);
+  void protect_unread_input(Request& request) noexcept;
   bool has_backlog() const { return unposted_ < queue_.size(); }
   void block_on(Request& request);
   void leave_to_others();

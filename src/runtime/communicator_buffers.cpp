@@ -1,45 +1,56 @@
-// For callers whose buffers last only as long as one call: a started request changes its own.
+// The rule for the program's memory: where one open request writes what another reads or writes,
+// the result is that of the order of issue. Requests are posted and delivered in that order. So it
+// is enough that one which reads an earlier one's output is not posted, and one which writes into
+// an earlier one's buffer copies nothing ahead, until all before it have been delivered.
+//
+// Communicators have no order among them, and a rank that waited for one might never get to the
+// other. So there such a call is refused.
 
+#include "runtime/arguments.hpp"
+#include "runtime/buffer_table.hpp"
 #include "runtime/communicator.hpp"
+#include "runtime/queued_input.hpp"
 
 namespace lc::runtime {
 
-namespace {
-
-ByteView input_of(const Request& request) {
-  return {request.in, request.given.count * sum::element_bytes(request.call.reduction().type)};
+void Communicator::check_buffers(const Request& request) const {
+  require(!buffer_table::uses_of_inputs(request, this).others.written,
+          "an open request of another communicator writes the input: wait for that one first");
+  require(!buffer_table::uses_of_outputs(request, this).others,
+          "an open request of another communicator reads or writes the output: wait for that one "
+          "first");
 }
 
-bool overlap(ByteView a, ByteView b) {
-  return std::less()(a.data(), b.data() + b.size()) && std::less()(b.data(), a.data() + a.size());
+void Communicator::take_buffers(Request& request) {
+  request.reads_earlier_output = buffer_table::uses_of_inputs(request, this).own.written;
+  request.overwrites_earlier = static_cast<bool>(buffer_table::uses_of_outputs(request, this).own);
+  buffer_table::add_outputs(request);
 }
 
-void copy_private_input(Request& request, const shm::Heap& heap) {
-  std::vector<std::byte>& kept = request.kept_input;
-  const auto keep = [&](ByteView bytes) {
-    if (heap.offset_of(bytes)) return bytes.data();
-    kept.insert(kept.end(), bytes.begin(), bytes.end());
-    return std::as_const(kept).data() + kept.size() - bytes.size();
-  };
-  uint64_t sent_bytes = 0;
-  for (const lc_tagged_send& send : request.sends) sent_bytes += send.bytes;
-  kept.reserve(sent_bytes);  // So that no block moves once it is kept.
-  for (lc_tagged_send& send : request.sends)
-    send.data = keep({static_cast<const std::byte*>(send.data), send.bytes});
-  if (request.in) request.in = keep(input_of(request));
-}
-
-}  // namespace
-
-// Posting reads a private input that may go to its end, so only the backlog needs a copy.
-void Communicator::keep_input(Request& request) noexcept {
+// Whatever this rank may do next, what it gives is the input that the start was given. The
+// exception is a library buffer, which the program has chosen to have read where it lies.
+void Communicator::protect_unread_input(Request& request) noexcept {
+  if (!request.pending() || (request.last_seq != 0 && !request.read_in_place)) return;
   try {
-    const std::lock_guard lock(mutex_);
-    if (request.pending() && request.last_seq == 0) copy_private_input(request, process_->heap());
+    if (!request.blocks && !request.reads_earlier_output &&
+        !process_->heap().offset_of(request.input())) {
+      if (request.input_may_go || request.call.kind == protocol::Kind::kHalo)
+        return keep_input(request);
+      guard_input(request, group_->members.size());
+    }
+    buffer_table::add_inputs(request);
   } catch (const std::bad_alloc& error) {
-    abort(error);
-    wait(request);
+    abort(error);  // Nothing more is posted.
   }
+}
+
+bool Communicator::copy_ahead() {
+  for (size_t i = delivered_; i < in_flight_.size(); ++i) {
+    const Request& request = *in_flight_[i].request;
+    const bool too_early = request.overwrites_earlier && &request != in_flight_[delivered_].request;
+    if (!too_early && !request.output_may_move && copier_.copy_ahead(in_flight_[i])) return true;
+  }
+  return false;
 }
 
 bool Communicator::move_output(Request& request, const std::byte* from, std::span<std::byte> to) {
@@ -55,17 +66,12 @@ bool Communicator::move_output(Request& request, const std::byte* from, std::spa
   }
   if (unwritten_elements < request.next_element) return false;
 
-  // Of the inputs that may go, only library buffers are still read where the program has them.
-  const auto reads_there = [&](const Request* other) {
-    const bool in_place = other == &request && request.in == to.data() &&
-                          request.call.kind == protocol::Kind::kAllreduce;
-    return other->in && !in_place && overlap(input_of(*other), to) &&
-           (!other->input_may_go || process_->heap().offset_of(input_of(*other)));
-  };
-  for (size_t i = 0; i < queue_.size(); ++i) {
-    if (reads_there(queue_[i])) return false;
-  }
+  const bool in_place = request.in == to.data() && request.call.kind == protocol::Kind::kAllreduce;
+  const buffer_table::Use use = buffer_table::uses_of(to, nullptr).others;
+  if (use.written || use.readers > (in_place ? request.listed_inputs : 0)) return false;
 
+  // The caller stays until the output is whole, so no later call need know of it.
+  buffer_table::remove_outputs(request);
   if (request.out) request.out = to.data();
   for (lc_tagged_receive& receive : request.receives)
     receive.data = to.data() + (static_cast<const std::byte*>(receive.data) - from);

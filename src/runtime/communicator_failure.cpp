@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "base/spool.hpp"
+#include "runtime/buffer_table.hpp"
 #include "runtime/communicator.hpp"
 #include "runtime/failure_text.hpp"
 
@@ -75,6 +76,8 @@ void Communicator::fail_all(Time now) noexcept {
   completed_ = unposted_ = delivered_ = 0;
   while (!queue_.empty()) {
     Request* request = queue_.pop();
+    if (request->read_in_place) memory_.await_engines_sum();
+    buffer_table::remove(*request);
     if_memory_allows([&] {
       request->error = describe_failure(*process_, *group_, *request, outcome, in_doubt(*request));
       if (first_error_.empty()) first_error_ = request->error;

@@ -9,6 +9,7 @@
 #include "engine/cache_paths.hpp"
 #include "engine/rules.hpp"
 #include "engine/staging_order.hpp"
+#include "runtime/queued_input.hpp"
 #include "runtime/staging_breaks.hpp"
 #include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
@@ -72,12 +73,8 @@ bool InputStager::slot_free(size_t queued_requests) {
 Posted InputStager::post(Request& request, const Operation& operation, Time now) {
   const Seq seq = last_posted_ + 1;
   const protocol::Call& call = operation.call;
-  const ElementRange own = request.given;
-  const ElementRange given = own & operation.elements();
-  const size_t size = operation.element_bytes();
-  const ByteView source = given.count == 0 ? ByteView()
-                                           : ByteView(request.in + (given.first - own.first) * size,
-                                                      given.count * size);
+  const ElementRange given = request.given & operation.elements();
+  const ByteView source = next_input(request, operation);
 
   // First, since it may throw, and the others may succeed as soon as the entry is published.
   process_.paths().record({group_.id(), seq, "entered"});
@@ -86,7 +83,8 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
   Address input{Address::kHeap, local_index_, 0};
-  if (!shm::fits_entry(operation) && !source.empty()) input = place_input(seq, operation, source);
+  if (!shm::fits_entry(operation) && !source.empty())
+    input = place_input(seq, request, operation, source);
   const bool staged = input.area == Address::kBlocks;
   uint64_t halo_balance = 0;
   if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
@@ -128,10 +126,13 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   return {seq, operation, &request, ticket};
 }
 
-Address InputStager::place_input(Seq seq, const Operation& operation, ByteView input) {
+Address InputStager::place_input(Seq seq, Request& request, const Operation& operation,
+                                 ByteView input) {
   if (may_read_in_place(group_.info, operation)) {
-    if (const std::optional<uint64_t> offset = process_.heap().offset_of(input))
-      return {Address::kHeap, local_index_, *offset};
+    if (const std::optional<uint64_t> offset = process_.heap().offset_of(request.input())) {
+      request.read_in_place = true;
+      return {Address::kHeap, local_index_, *offset + (input.data() - request.in)};
+    }
   }
   return made(staging_).lend(memory_.file(), input.size(), seq, over_for_engine()).address;
 }

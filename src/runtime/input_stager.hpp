@@ -29,7 +29,8 @@ class InputStager {
   Seq over_for_all(Seq enough = UINT64_MAX) const;
   // Where the others will find an input that does not fit its entry. It is yet to be staged if that
   // is a block.
-  shm::Address place_input(Seq seq, const protocol::Operation& operation, ByteView input);
+  shm::Address place_input(Seq seq, Request& request, const protocol::Operation& operation,
+                           ByteView input);
   Posted exchange(Request& request, const protocol::Operation& operation, ByteView input, Time now);
   // See protocol/core/arrivals.hpp.
   struct Interval {

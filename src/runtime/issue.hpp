@@ -13,7 +13,10 @@ lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
   return guarded_collective(function, handle, [&](Communicator& comm) {
     const OwnedRequest owned = new_request();
     Request& request = *owned;
-    check_or_refuse(comm, [&] { prepare(request, comm.group()); });
+    check_or_refuse(comm, [&] {
+      prepare(request, comm.group());
+      comm.check_buffers(request);
+    });
     const Trace::InLibrary in_library(comm.process()->trace());
     in_library.note(request, comm.group().members.size(), /*blocking=*/true);
     comm.run(request);
@@ -29,6 +32,7 @@ lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_reque
     check_or_refuse(comm, [&] {
       require(started != nullptr, "the pointer for the request is null");
       prepare(*request, comm.group());
+      comm.check_buffers(*request);
     });
     const Trace::InLibrary in_library(comm.process()->trace());
     in_library.note(*request, comm.group().members.size(), /*blocking=*/false);

@@ -13,6 +13,7 @@
 #include "bootstrap/stage.hpp"
 #include "bootstrap/transport_choice.hpp"
 #include "net/socket.hpp"
+#include "runtime/buffer_table.hpp"
 #include "runtime/domains.hpp"
 #include "shm/memory_budget.hpp"
 
@@ -113,7 +114,8 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   open_local_processes();
   assign_domains();
   core_budget_ = CoreBudget::of(roster_);
-  heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks));
+  heap_ = std::make_shared<shm::Heap>(*self, shm::most_heap_bytes_shared(local_ranks),
+                                      buffer_table::is_in_use);
   heap_at_fork_ = std::make_shared<ForkFollower>(*heap_);
   open_recordings();
   summary_ = std::make_unique<status::ExitSummary>(settings_.summary && roster_.self == 0,

@@ -4,6 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "base/checksum.hpp"
+#include "base/fifo.hpp"
 #include "protocol/core/operation.hpp"
 
 namespace lc::runtime {
@@ -15,12 +17,12 @@ struct Request {
   enum class State : uint8_t { kPending, kSucceeded, kFailed };
 
   protocol::Call call;
-  uint64_t counts_hash = 0;           // As in protocol::Operation.
-  const std::byte* in = nullptr;      // This rank's part of the vector...
-  protocol::ElementRange given;       // ...and where in the vector that lies.
-  std::vector<std::byte> kept_input;  // Holds `in` or the sends, if `keep_input` had to copy.
-  bool input_may_go = false;          // It is not read once it has been posted: see `keep_input`.
+  uint64_t counts_hash = 0;       // As in protocol::Operation.
+  const std::byte* in = nullptr;  // This rank's part of the vector...
+  protocol::ElementRange given;   // ...and where in the vector that lies.
+  bool input_may_go = false;  // Unless it is a library buffer, it lasts only as long as the start.
   std::byte* out = nullptr;
+  uint64_t out_bytes = 0;
   bool output_may_move = false;  // Nothing is copied out ahead: see `move_output`.
   const void** shared_result = nullptr;
   std::vector<lc_tagged_send> sends;
@@ -35,6 +37,13 @@ struct Request {
   uint64_t number = 0;
   uint64_t next_element = 0;  // The first that no posted operation covers.
   Seq last_seq = 0;           // Set once the last operation is posted.
+  size_t listed_inputs = 0;   // So many of its buffers are in the table of buffer_table.hpp.
+  size_t listed_outputs = 0;
+  bool read_in_place = false;         // The node reads its input from a library buffer.
+  bool reads_earlier_output = false;  // For these two, see communicator_buffers.cpp.
+  bool overwrites_earlier = false;
+  std::vector<std::byte> kept_input;  // For these two, see queued_input.hpp.
+  Fifo<Checksum> input_checksums;
   std::atomic<State> state = State::kPending;
   std::atomic<bool> ready = false;  // The rank has its whole output, which is not yet success.
   std::string error;
@@ -42,6 +51,7 @@ struct Request {
   std::shared_ptr<std::atomic<bool>> failure_told;
 
   bool pending() const { return state.load(std::memory_order_acquire) == State::kPending; }
+  ByteView input() const { return {in, given.count * sum::element_bytes(call.reduction().type)}; }
 };
 
 // Requests that have ended are used again, with the room of their lists. Thread-safe.

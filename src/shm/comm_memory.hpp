@@ -8,6 +8,7 @@
 // entries are in order of arrival. The first, the *opener*, also prepares the slot.
 
 #include <memory>
+#include <mutex>
 
 #include "base/digest.hpp"
 #include "engine/domain_board.hpp"
@@ -213,6 +214,16 @@ class CommMemory {
   }
   uint64_t long_input_bytes() const { return long_input_bytes_; }
 
+  // A sum may read a library buffer, which its rank gets back with its error. So an engine begins
+  // none once the ledger is frozen, and the rank waits for one that its own process has begun.
+  // Another process may be paused for any time, but has a mapping of its own, and its sum is void.
+  template <typename Sum>
+  bool run_engines_sum(Sum sum) {
+    const std::lock_guard lock(engines_sum_);
+    return !ledger().frozen() && sum();
+  }
+  void await_engines_sum() { const std::lock_guard lock(engines_sum_); }
+
   // Asks at once for all the lines that folding and committing a small operation will miss.
   void prefetch_for_folding(Seq seq, uint32_t small_bytes);
 
@@ -269,6 +280,7 @@ class CommMemory {
   uint64_t small_partial_bytes_;
   uint32_t posting_ranks_;
   uint64_t long_input_bytes_;
+  std::mutex engines_sum_;
 
   SharedHeader* header_;
   std::span<Team> teams_;

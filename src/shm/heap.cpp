@@ -9,10 +9,11 @@
 
 namespace lc::shm {
 
-Heap::Heap(LocalProcess& self, uint64_t shared_bytes)
+Heap::Heap(LocalProcess& self, uint64_t shared_bytes, bool (*is_in_use)(ByteView))
     : region_(self.heap()),
       shared_bytes_(shared_bytes),
       capacity_bytes_(self.slots().start()),
+      is_in_use_(is_in_use),
       gaps_{{LocalProcess::kHeapStartBytes, capacity_bytes_ - LocalProcess::kHeapStartBytes}} {}
 
 void* Heap::allocate(uint64_t bytes) {
@@ -20,6 +21,7 @@ void* Heap::allocate(uint64_t bytes) {
   const uint64_t machine_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
   const uint64_t length = round_up(std::max<uint64_t>(bytes, 1), ::sysconf(_SC_PAGESIZE));
   const std::lock_guard lock(mutex_);
+  std::erase_if(freed_, [&](std::byte* data) { return reclaim_unless_in_use(data); });
   const auto gap = find_gap(length);
   if (bytes > machine_bytes || gap == gaps_.end()) {
     const bool limited = bytes <= machine_bytes && file_bytes(region_.fd()) < kLargestFileBytes;
@@ -50,13 +52,20 @@ void Heap::take_from(Gaps::iterator gap, uint64_t bytes) noexcept {
 
 bool Heap::free(void* buffer) {
   const std::lock_guard lock(mutex_);
-  const auto entry = buffers_.extract(static_cast<std::byte*>(buffer));
-  if (!entry) return false;
-  const uint64_t offset = entry.mapped().offset;
-  uint64_t bytes = entry.mapped().bytes;
+  auto* data = static_cast<std::byte*>(buffer);
+  if (!buffers_.contains(data) || freed_.contains(data)) return false;
+  if (!reclaim_unless_in_use(data)) freed_.insert(data);
+  return true;
+}
 
+bool Heap::reclaim_unless_in_use(std::byte* data) {
+  const auto entry = buffers_.find(data);
+  if (is_in_use_({data, entry->second.bytes})) return false;
+  const auto gap = gaps_.emplace(entry->second.offset, entry->second.bytes).first;
+  buffers_.erase(entry);
+
+  auto& [offset, bytes] = *gap;
   if (const auto next = gaps_.extract(offset + bytes)) bytes += next.mapped();
-  const auto gap = gaps_.emplace(offset, bytes).first;
   if (gap == gaps_.begin()) return true;
   const auto previous = std::prev(gap);
   if (previous->first + previous->second == offset) {

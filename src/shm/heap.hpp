@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "shm/copied_at_fork.hpp"
 #include "shm/local_process.hpp"
@@ -11,8 +12,9 @@ namespace lc::shm {
 // This process's library buffers. Thread-safe.
 class Heap final : public CopiedAtFork {
  public:
-  // Other ranks are only asked to read the first `shared_bytes`.
-  Heap(LocalProcess& self, uint64_t shared_bytes);
+  // Other ranks are only asked to read the first `shared_bytes`. A buffer that has been freed stays
+  // as it is for as long as it `is_in_use`.
+  Heap(LocalProcess& self, uint64_t shared_bytes, bool (*is_in_use)(ByteView));
 
   void* allocate(uint64_t bytes);
   // Returns false if `buffer` did not come from allocate. Its pages stay for the next one: any
@@ -34,6 +36,7 @@ class Heap final : public CopiedAtFork {
 
   using Gaps = std::map<uint64_t, uint64_t>;  // Bytes by offset.
 
+  bool reclaim_unless_in_use(std::byte* data);
   Gaps::iterator find_gap(uint64_t bytes);
   void take_from(Gaps::iterator gap, uint64_t bytes) noexcept;
   Mapping copy_of(const std::byte* data, const Buffer& buffer) const;
@@ -41,8 +44,10 @@ class Heap final : public CopiedAtFork {
   Region& region_;
   uint64_t shared_bytes_;
   uint64_t capacity_bytes_;
+  bool (*is_in_use_)(ByteView);
   mutable std::mutex mutex_;
   std::map<std::byte*, Buffer, std::less<>> buffers_;
+  std::set<std::byte*> freed_;  // Those of the buffers that were in use then.
   Gaps gaps_;
 };
 

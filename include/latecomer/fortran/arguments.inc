@@ -134,11 +134,11 @@ contains
   integer(c_int) function finish_shared(given, request, result, done)
     type(arguments), intent(in) :: given
     type(lc_request), intent(inout) :: request
-    type(c_ptr), intent(out), optional :: result
+    type(c_ptr), intent(inout), optional :: result
     integer(c_int), intent(out), optional :: done
     type(c_ptr) :: results(1)
     if (present(result)) then
-      results = c_null_ptr
+      results = result
       finish_shared = finish(given, request, results, done)
       result = results(1)
     else

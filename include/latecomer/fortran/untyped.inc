@@ -136,14 +136,14 @@ contains
 
   integer(c_int) function wait(request, result)
     type(lc_request), intent(inout) :: request
-    type(c_ptr), intent(out), optional :: result
+    type(c_ptr), intent(inout), optional :: result
     wait = finish_shared(arguments(CALL_WAIT, pointer), request, result)
   end function
 
   integer(c_int) function test(request, done, result)
     type(lc_request), intent(inout) :: request
     integer(c_int), intent(out) :: done
-    type(c_ptr), intent(out), optional :: result
+    type(c_ptr), intent(inout), optional :: result
     test = finish_shared(arguments(CALL_TEST, pointer), request, result, done)
   end function
 
@@ -151,27 +151,27 @@ contains
     type(lc_request), intent(inout) :: request
     real(c_double), intent(in) :: timeout_s
     integer(c_int), intent(out) :: done
-    type(c_ptr), intent(out), optional :: result
+    type(c_ptr), intent(inout), optional :: result
     wait_for = finish_shared(arguments(CALL_WAIT_FOR, pointer, timeout_s=timeout_s), &
         request, result, done)
   end function
 
   integer(c_int) function wait_local(request, result)
     type(lc_request), intent(inout) :: request
-    type(c_ptr), intent(out), optional :: result
+    type(c_ptr), intent(inout), optional :: result
     wait_local = finish_shared(arguments(CALL_WAIT_LOCAL, pointer), request, result)
   end function
 
   integer(c_int) function test_local(request, result)
     type(lc_request), intent(inout) :: request
-    type(c_ptr), intent(out), optional :: result
+    type(c_ptr), intent(inout), optional :: result
     test_local = finish_shared(arguments(CALL_TEST_LOCAL, pointer), request, result)
   end function
 
   integer(c_int) function wait_local_for(request, timeout_s, result)
     type(lc_request), intent(inout) :: request
     real(c_double), intent(in) :: timeout_s
-    type(c_ptr), intent(out), optional :: result
+    type(c_ptr), intent(inout), optional :: result
     wait_local_for = finish_shared(arguments(CALL_WAIT_LOCAL_FOR, pointer, timeout_s=timeout_s), &
         request, result)
   end function

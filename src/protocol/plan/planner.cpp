@@ -16,15 +16,6 @@ constexpr uint64_t kSmallestLocalPieceBytes = 2 * kKiB;
 constexpr uint64_t kPieceUnitElements = 64;
 constexpr uint64_t kLargePieceUnitElements = 256;
 
-// An equal share of what is left of the vector, so that rounding never adds up to a sliver at the
-// end. Every operation of a long call must be bulk: a shared result is put together from pieces.
-uint64_t operation_elements(uint64_t elements_left, size_t element_bytes) {
-  static_assert(kOperationBytes >= 4 * kLongestSmallBytes);
-  const uint64_t operations = ceil_div(elements_left, kOperationBytes / element_bytes);
-  return operations <= 1 ? elements_left
-                         : round_up(ceil_div(elements_left, operations), kPieceUnitElements);
-}
-
 // An owner in a short row has more to receive, so rows of equal length are preferred.
 uint32_t row_nodes(uint32_t nodes, uint32_t limit) {
   for (uint32_t row = std::min(nodes, limit); row >= 2 && 4 * row >= 3 * std::min(nodes, limit);
@@ -148,6 +139,15 @@ uint32_t small_bytes_for(uint32_t datagram_bytes) {
   constexpr uint32_t kRestOfVerdictBytes = 512;
   return std::clamp(datagram_bytes - std::min(datagram_bytes, kRestOfVerdictBytes),
                     kLargestWindowShare, kLongestSmallBytes);
+}
+
+// An equal share of what is left of the vector, so that rounding never adds up to a sliver at the
+// end. Every operation of a long call must be bulk: a shared result is put together from pieces.
+uint64_t operation_elements(uint64_t elements_left, size_t element_bytes) {
+  static_assert(kOperationBytes >= 4 * kLongestSmallBytes);
+  const uint64_t operations = ceil_div(elements_left, kOperationBytes / element_bytes);
+  return operations <= 1 ? elements_left
+                         : round_up(ceil_div(elements_left, operations), kPieceUnitElements);
 }
 
 Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,

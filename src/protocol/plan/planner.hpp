@@ -33,6 +33,8 @@ uint32_t small_bytes_for(uint32_t datagram_bytes);
 
 // The most that one operation covers. It bounds the library's memory for a vector of any length.
 inline constexpr uint64_t kOperationBytes = scaled(4 * kMiB);
+// What the next operation covers.
+uint64_t operation_elements(uint64_t elements_left, size_t element_bytes);
 
 // The operation of `call` that starts at element `first` of its vector. `shapes` are those that
 // were in force for the call's first operation, so that a call has one shape.

@@ -43,8 +43,8 @@ lc_status run_collective(const Arguments& arguments, const Views& views) {
     prepare_collective(request, unwrap(arguments.comm), arguments, views, buffers);
   };
   const lc_status status = run(name_of(arguments), arguments.comm, prepare);
-  if (status == LC_OK) buffers.output.hand_over(views.outs[0]);
-  return status;
+  if (status != LC_OK) return status;
+  return guarded(name_of(arguments), nullptr, [&] { buffers.output.hand_over(views.outs[0]); });
 }
 
 lc_status start_collective(const Arguments& arguments, const Views& views, OpenRequest*& started) {
@@ -59,7 +59,8 @@ lc_status start_collective(const Arguments& arguments, const Views& views, OpenR
       start(name_of(arguments, /*starts=*/true), arguments.comm, prepare, &request);
   if (status != LC_OK) return status;
   open->request = request;
-  if (!open->buffers.input) unwrap(arguments.comm).keep_input(request_of(*open));
+  static std::atomic<uint64_t> starts;
+  open->order = ++starts;
   started = open.release();
   return LC_OK;
 }
@@ -82,20 +83,68 @@ lc_status advance(Arguments& arguments, lc_request*& request) {
   }
 }
 
-lc_status wait_for_one(Arguments& arguments, OpenRequest*& open, const View& out) {
+// If that fails, the request stays open and keeps its output.
+lc_status hand_over(Arguments& arguments, OpenRequest*& open, const View& out) {
+  const lc_status status =
+      guarded(name_of(arguments), nullptr, [&] { open->buffers.output.hand_over(out); });
+  if (status != LC_OK) arguments.done = 0;
+  if (status == LC_OK && !open->request) delete std::exchange(open, nullptr);
+  return status;
+}
+
+// Without handing over. A request that has failed is freed.
+lc_status advance(Arguments& arguments, OpenRequest*& open) {
   lc_request* none = nullptr;
   const lc_status status = advance(arguments, open ? open->request : none);
-  if (!open) return status;
-  if (status == LC_READY || (status == LC_OK && !open->request)) {
-    const lc_status handed =
-        guarded(name_of(arguments), nullptr, [&] { open->buffers.output.hand_over(out); });
-    if (handed != LC_OK) {
-      arguments.done = 0;
-      return handed;
-    }
-  }
-  if (!open->request && status != LC_READY) delete std::exchange(open, nullptr);
+  if (open && !open->request && status != LC_OK && status != LC_READY)
+    delete std::exchange(open, nullptr);
   return status;
+}
+
+lc_status wait_for_one(Arguments& arguments, OpenRequest*& open, const View& out) {
+  using enum Function;
+  // Only a call that stays until the output is whole can let the request write into its array.
+  const Function function = arguments.function;
+  const bool stays = function == kWait || function == kWaitAll || function == kWaitLocal;
+  if (stays && out.given && open->request) open->buffers.output.move_into(out, request_of(*open));
+
+  const lc_status status = advance(arguments, open);
+  if (!open || (status != LC_READY && open->request)) return status;
+  const lc_status handed = hand_over(arguments, open, out);
+  return handed == LC_OK ? status : handed;
+}
+
+// No output is written until every input has been read, and then they are in the order of issue.
+lc_status wait_for_several(Arguments& arguments, const Views& views,
+                           std::span<OpenRequest*> requests) {
+  lc_status first = LC_OK;
+  ErrorText first_text;
+  // An output that is not named must not hide a failure.
+  const auto note = [&](lc_status status) {
+    if (status == LC_OK || (first == LC_ERR_FAILED && status != first)) return;
+    first = status;
+    first_text = last_error();
+  };
+  // Backwards, as lc_wait_all does.
+  static constexpr View kUnnamed{};
+  for (size_t i = requests.size(); i-- > 0;) {
+    note(advance(arguments, requests[i]));
+    const bool named = i < views.outs.size() && views.outs[i].given;
+    if (!named && requests[i] && !requests[i]->request)
+      note(hand_over(arguments, requests[i], kUnnamed));
+  }
+
+  std::array<std::pair<uint64_t, size_t>, std::tuple_size_v<decltype(views.outs)>> named{};
+  for (size_t i = 0; i < views.outs.size(); ++i) {
+    if (views.outs[i].given && requests[i] && !requests[i]->request)
+      named[i] = {requests[i]->order, i};
+  }
+  std::ranges::sort(named);
+  for (const auto& [order, i] : named) {
+    if (order > 0) note(hand_over(arguments, requests[i], views.outs[i]));
+  }
+  if (first != LC_OK) last_error() = first_text;
+  return first;
 }
 
 void check_outputs(const Arguments& arguments, const Views& views,
@@ -114,35 +163,12 @@ void check_outputs(const Arguments& arguments, const Views& views,
   }
 }
 
-// Only a call that stays until the output is whole can let the request write into its array.
-void move_outputs(Function function, const Views& views, std::span<OpenRequest*> requests) {
-  using enum Function;
-  if (function != kWait && function != kWaitAll && function != kWaitLocal) return;
-  for (size_t i = 0; i < views.outs.size(); ++i) {
-    if (views.outs[i].given && requests[i]->request)
-      requests[i]->buffers.output.move_into(views.outs[i], request_of(*requests[i]));
-  }
-}
-
 lc_status wait_for_all(Arguments& arguments, const Views& views, std::span<OpenRequest*> requests) {
-  static constexpr View kUnnamed{};
-  lc_status first =
+  const lc_status checked =
       guarded(name_of(arguments), nullptr, [&] { check_outputs(arguments, views, requests); });
-  if (first != LC_OK) return first;
-  move_outputs(arguments.function, views, requests);
-  if (requests.size() == 1) return wait_for_one(arguments, requests[0], views.outs[0]);
-
-  ErrorText first_text;
-  // Backwards, as lc_wait_all does. An output that is not named must not hide a failure.
-  for (size_t i = requests.size(); i-- > 0;) {
-    const lc_status status =
-        wait_for_one(arguments, requests[i], i < views.outs.size() ? views.outs[i] : kUnnamed);
-    if (status == LC_OK || (first == LC_ERR_FAILED && status != first)) continue;
-    first = status;
-    first_text = last_error();
-  }
-  if (first != LC_OK) last_error() = first_text;
-  return first;
+  if (checked != LC_OK) return checked;
+  return requests.size() == 1 ? wait_for_one(arguments, requests[0], views.outs[0])
+                              : wait_for_several(arguments, views, requests);
 }
 
 }  // namespace

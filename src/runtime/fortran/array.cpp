@@ -117,6 +117,25 @@ void Array::unpack(const Footprint& footprint, const std::byte* packed) const {
   }
 }
 
+ByteView Array::with_gaps() const {
+  const std::byte* first = address();
+  const std::byte* end = address() + run_bytes_;
+  for (const Axis& axis : gapped_axes_)
+    (axis.stride_bytes < 0 ? first : end) += (axis.extent - 1) * axis.stride_bytes;
+  return {first, end};
+}
+
+buffer_table::Uses Array::uses(const Footprint& footprint, const Communicator* comm) const {
+  buffer_table::Uses uses;
+  if (!is_contiguous() && !buffer_table::is_in_use(with_gaps())) return uses;
+  for (const ByteRange part : footprint.parts) {
+    for_each_run(part, [&](const std::byte* run, uint64_t, uint64_t bytes) {
+      uses = buffer_table::uses_of({run, bytes}, comm, uses);
+    });
+  }
+  return uses;
+}
+
 std::string describe(Element element) {
   using enum Element::Category;
   if (element.category == kPointer) return "type(c_ptr)";

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/buffer_table.hpp"
 #include "runtime/fortran/arguments.hpp"
 
 namespace lc::runtime::fortran {
@@ -36,9 +37,11 @@ class Array {
   // `packed` is laid out as the array would be without its gaps.
   void pack(const Footprint& footprint, std::byte* packed) const;
   void unpack(const Footprint& footprint, const std::byte* packed) const;
+  buffer_table::Uses uses(const Footprint& footprint, const Communicator* comm) const;
 
  private:
   uint64_t bytes() const { return view_.count * element_bytes_; }
+  ByteView with_gaps() const;
   bool may_stand_for_its_part(const Footprint& footprint) const;
   template <typename Visit>
   void for_each_run(ByteRange range, Visit visit) const;

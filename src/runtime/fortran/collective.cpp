@@ -115,8 +115,11 @@ struct Preparation {
   // Where the request reads its input. If `lasting`, it may do so after this call.
   const std::byte* input(const Footprint& footprint, bool lasting = false) {
     in.require_fit(footprint);
-    if (in.is_contiguous() &&
-        (!lasting || comm.process()->heap().offset_of({in.address(), footprint.bytes}))) {
+    if (!blocking || !in.is_contiguous()) {
+      require(!in.uses(footprint, nullptr).others.written,
+              "an open request of C or MPI writes the input: wait for that one first");
+    }
+    if (in.is_contiguous() && !lasting) {
       request.input_may_go = !blocking;
       return in.address();
     }
@@ -132,6 +135,8 @@ struct Preparation {
       const Array out(views.outs[0], element, "the output");
       out.require_fit(footprint);
       if (out.is_contiguous()) return out.address();
+      require(!out.uses(footprint, &comm).others,
+              "an open request of another communicator uses the output: wait for that one first");
     }
     return buffers.output.make_room(element, std::move(footprint));
   }

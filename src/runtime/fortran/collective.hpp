@@ -15,6 +15,7 @@ struct OwnBuffers {
 struct OpenRequest {
   lc_request* request = nullptr;  // Null once it has succeeded, while its output is not yet named.
   OwnBuffers buffers;
+  uint64_t order = 0;  // Of its start, among those of all communicators.
 };
 
 // Turns a Fortran call into `request`, or throws LC_ERR_ARGUMENT.

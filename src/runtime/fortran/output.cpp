@@ -50,10 +50,10 @@ void Output::hand_over(const View& out) {
   if (state_ == State::kHeld && footprint_.bytes > 0) {
     require(out.given, "the request holds its output until you name it: lc_wait(request, x)");
     const Array array = array_of(out);
-    // Without room, the output lies in the input. That may be the same array in another order.
-    std::vector<std::byte> copy;
-    if (!room_ && !array.is_contiguous()) copy.assign(data_, data_ + footprint_.bytes);
-    array.unpack(footprint_, copy.empty() ? data_ : copy.data());
+    require(!array.uses(footprint_, nullptr).others,
+            "another open request still uses the output: wait for that one first, or for both "
+            "with lc_wait_all");
+    array.unpack(footprint_, data_);
   }
   state_ = State::kHandedOver;
 }

@@ -22,7 +22,8 @@ class Output {
   void check(const View& out, Element element) const;
   // If it still can, has `request` write straight into `out`. The caller must then wait for it.
   void move_into(const View& out, Request& request);
-  // Once the output is there. Throws LC_ERR_ARGUMENT if that needs an `out`, and none is given.
+  // Once the output is there. Throws LC_ERR_ARGUMENT if that needs an `out`, and none is given,
+  // or an open request still uses it.
   void hand_over(const View& out);
 
  private:

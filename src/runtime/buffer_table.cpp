@@ -1,0 +1,149 @@
+// Ranges are sorted by the width of their length in bits, and then by address. Of each width, only
+// those that start less than 2^width bytes before some memory can reach it. So a search takes a few
+// steps, even among very many requests or halo blocks. Equal ranges are counted, not repeated.
+
+#include "runtime/buffer_table.hpp"
+
+#include <pthread.h>
+
+#include <bit>
+#include <map>
+#include <memory_resource>
+#include <mutex>
+
+namespace lc::runtime::buffer_table {
+
+namespace {
+
+enum class Access : uint8_t { kRead, kWrite };
+
+struct Range {
+  uint64_t width;
+  uintptr_t first = 0;
+  uintptr_t end = 0;
+  uintptr_t comm = 0;
+  Access access = Access::kRead;
+
+  auto operator<=>(const Range&) const = default;
+};
+
+Range range_of(ByteView bytes, const Communicator* comm, Access access = Access::kRead) {
+  const auto first = reinterpret_cast<uintptr_t>(bytes.data());
+  return {static_cast<uint64_t>(std::bit_width(bytes.size())), first, first + bytes.size(),
+          reinterpret_cast<uintptr_t>(comm), access};
+}
+
+struct Table {
+  std::mutex mutex;
+  std::pmr::unsynchronized_pool_resource nodes;  // So that a steady step allocates nothing.
+  std::pmr::map<Range, uint64_t> counts{&nodes};
+  std::atomic<bool> empty = true;
+
+  void find_uses(const Range& wanted, Uses& uses) const {
+    for (auto next = counts.begin(); next != counts.end();) {
+      const uint64_t width = next->first.width;
+      const uintptr_t from = wanted.first - std::min(wanted.first, uintptr_t{1} << width);
+      for (next = counts.lower_bound({width, from});
+           next != counts.end() && next->first < Range{width, wanted.end}; ++next) {
+        const Range& range = next->first;
+        if (range.end <= wanted.first) continue;
+        Use& use = range.comm == wanted.comm ? uses.own : uses.others;
+        use.readers += range.access == Access::kRead ? next->second : 0;
+        use.written |= range.access == Access::kWrite;
+      }
+      next = counts.lower_bound({width + 1});
+    }
+  }
+};
+
+// Never destroyed, because a program may make calls as it exits. A child starts a new one, since
+// another thread may have been changing its parent's.
+Table& table() {
+  static Table* const instance = [] {
+    static std::atomic<Table*> made;
+    auto fresh = std::make_unique<Table>();
+    made = fresh.get();
+    if (::pthread_atfork(nullptr, nullptr, [] { std::construct_at(made.load()); }) != 0)
+      throw std::bad_alloc();
+    return fresh.release();
+  }();
+  return *instance;
+}
+
+template <typename Visit>
+void for_each_buffer(const Request& request, Access access, Visit visit) {
+  const auto unless_empty = [&](const void* data, uint64_t bytes) {
+    if (bytes > 0) visit(ByteView(static_cast<const std::byte*>(data), bytes));
+  };
+  if (access == Access::kRead) {
+    unless_empty(request.in, request.input().size());
+    for (const lc_tagged_send& send : request.sends) unless_empty(send.data, send.bytes);
+  } else {
+    unless_empty(request.out, request.out_bytes);
+    for (const lc_tagged_receive& block : request.receives) unless_empty(block.data, block.bytes);
+  }
+}
+
+Uses uses_of(const Request& request, Access access, const Communicator* comm) {
+  Table& all = table();
+  Uses uses;
+  if (all.empty) return uses;
+  const std::lock_guard lock(all.mutex);
+  for_each_buffer(request, access,
+                  [&](ByteView bytes) { all.find_uses(range_of(bytes, comm), uses); });
+  return uses;
+}
+
+void add(const Request& request, Access access, size_t& listed) {
+  Table& all = table();
+  const std::lock_guard lock(all.mutex);
+  for_each_buffer(request, access, [&](ByteView bytes) {
+    ++all.counts[range_of(bytes, request.comm, access)];
+    ++listed;
+    all.empty.store(false, std::memory_order_relaxed);
+  });
+}
+
+void remove(const Request& request, Access access, size_t& listed) {
+  if (listed == 0) return;
+  Table& all = table();
+  const std::lock_guard lock(all.mutex);
+  for_each_buffer(request, access, [&](ByteView bytes) {
+    if (listed == 0) return;
+    const auto entry = all.counts.find(range_of(bytes, request.comm, access));
+    if (--entry->second == 0) all.counts.erase(entry);
+    --listed;
+  });
+  all.empty.store(all.counts.empty(), std::memory_order_release);
+}
+
+}  // namespace
+
+Uses uses_of(ByteView bytes, const Communicator* comm, Uses uses) {
+  Table& all = table();
+  if (all.empty || bytes.empty()) return uses;
+  const std::lock_guard lock(all.mutex);
+  all.find_uses(range_of(bytes, comm), uses);
+  return uses;
+}
+
+Uses uses_of_inputs(const Request& request, const Communicator* comm) {
+  return uses_of(request, Access::kRead, comm);
+}
+
+Uses uses_of_outputs(const Request& request, const Communicator* comm) {
+  return uses_of(request, Access::kWrite, comm);
+}
+
+void add_inputs(Request& request) { add(request, Access::kRead, request.listed_inputs); }
+void add_outputs(Request& request) { add(request, Access::kWrite, request.listed_outputs); }
+
+void remove_inputs(Request& request) noexcept {
+  remove(request, Access::kRead, request.listed_inputs);
+}
+
+void remove_outputs(Request& request) noexcept {
+  remove(request, Access::kWrite, request.listed_outputs);
+}
+
+}  // namespace lc::runtime::buffer_table
