@@ -4,14 +4,13 @@
 #include "base/check.hpp"
 #include "sum/block_sum.hpp"
 #include "sum/quotient.hpp"
+#include "sum/scratch.hpp"
 #include "sum/two_term_sum.hpp"
 
 namespace lc::sum {
 namespace {
 
 constexpr size_t kMostTwoTermElements = 7;
-// Enough for 64 operands of ordinary data. Beyond that the heap is used.
-constexpr size_t kStackBytes = 32 * kKiB;
 
 template <typename T>
 size_t block_capacity_bytes(size_t count, uint64_t ranks, int spread) {
@@ -32,14 +31,13 @@ size_t capacity_bytes(size_t count, uint64_t ranks, int spread) {
          block_capacity_bytes<T>(count % kBlockElements, ranks, spread);
 }
 
-// Not inlined, so that small sums do without its large stack frame.
+// Not inlined, so that small sums do without its stack frame.
 template <typename T>
 [[gnu::noinline]] std::optional<size_t> sum_blocks(Rounding rounding, size_t count,
                                                    std::span<const Operand> operands, Form out_form,
                                                    std::span<std::byte> out) {
-  alignas(Limb) std::byte stack[kStackBytes];
-  std::pmr::monotonic_buffer_resource memory(stack, sizeof stack);
-  BlockSum<T> blocks(count, operands, rounding, &memory);
+  Scratch scratch;
+  BlockSum<T> blocks(count, operands, rounding, scratch.memory());
   size_t written = 0;
   size_t expected_bytes = std::min(count, kBlockElements) * sizeof(T);
   for (size_t first = 0; first < count; first += kBlockElements) {
