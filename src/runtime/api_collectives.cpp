@@ -47,7 +47,9 @@ lc::Time limit_after(double timeout_s) {
 // In these three, `advance` waits for a pending request, or only tests it if `polling`.
 template <typename Advance>
 void advance_if_pending(Request* request, bool polling, Advance advance) {
-  if (!request || !request->pending()) return;
+  if (!request) return;
+  const auto keeper = request->keeper.lock();
+  if (!request->pending()) return;
   const Trace::InLibrary in_library(unless_inherited(*request->comm).process()->trace(), polling);
   advance(*request);
 }

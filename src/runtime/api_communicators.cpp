@@ -53,7 +53,10 @@ lc_status lc_init(const lc_config* config, lc_comm** world) {
 
 lc_status lc_comm_free(lc_comm* comm) {
   if (!comm || unwrap_inherited(comm).process()->inherited()) return LC_OK;
-  return guarded(__func__, nullptr, [&] { close(std::unique_ptr<Communicator>(&unwrap(comm))); });
+  return guarded(__func__, nullptr, [&] {
+    const auto keeper = Communicator::give_to_keeper(std::unique_ptr<Communicator>(&unwrap(comm)));
+    close(**keeper);
+  });
 }
 
 int lc_comm_rank(const lc_comm* comm) {
@@ -188,6 +191,7 @@ lc_status lc_declare_overdue(lc_request* request) {
   return guarded(__func__, nullptr, [&] {
     require(request != nullptr, "the request is null");
     const auto& own = *reinterpret_cast<Request*>(request);
+    const auto keeper = own.keeper.lock();
     if (own.pending()) unless_inherited(*own.comm).declare_overdue(own);
   });
 }

@@ -47,6 +47,7 @@ template <typename Body>
 lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
   const MaskedFloatTraps masked;
   const auto modes = FloatModes::of_library();
+  const auto keeper = comm ? reinterpret_cast<Communicator*>(comm)->keeper().lock() : nullptr;
   try {
     body();
     clear_upper_vector_halves();

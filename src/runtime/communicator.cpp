@@ -65,6 +65,7 @@ void Communicator::discard() noexcept {
 
 void Communicator::start(Request& request) {
   request.blocks = false;
+  request.keeper = keeper_;
   const std::lock_guard lock(mutex_);
   enqueue(request);
   leave_to_others();

@@ -32,6 +32,13 @@ class Communicator {
   ~Communicator();
   // Aborts one that was never handed out. Its end then waits for no verdict: nothing is in flight.
   void discard() noexcept;
+  const std::weak_ptr<Keeper>& keeper() const { return keeper_; }
+  // From now on `comm` lasts only as long as somebody holds its keeper.
+  static std::shared_ptr<Keeper> give_to_keeper(std::unique_ptr<Communicator> comm) {
+    std::shared_ptr<Keeper> keeper = std::move(comm->own_keeper_);
+    *keeper = std::move(comm);
+    return keeper;
+  }
 
   const std::shared_ptr<Process>& process() const { return process_; }
   const Group& group() const { return *group_; }
@@ -146,6 +153,8 @@ class Communicator {
   Duration time_to_sleep(Time now);
   Duration fold_delay() const;
 
+  std::shared_ptr<Keeper> own_keeper_ = std::make_shared<Keeper>();
+  const std::weak_ptr<Keeper> keeper_ = own_keeper_;
   std::shared_ptr<Process> process_;
   std::shared_ptr<FailureMonitor> monitor_;
   std::shared_ptr<const Group> group_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <string_view>
+#include <utility>
 
 #include "base/mpi_kind.hpp"
 #include "runtime/float_modes.hpp"
@@ -90,6 +91,12 @@ bool IdleHook::may_call_mpi() const {
 
 void IdleHook::call() {
   const auto modes = FloatModes::of_program();
+  // The hook may itself test or wait.
+  thread_local bool is_running = false;
+  if (std::exchange(is_running, true)) return;
+  struct Return {
+    ~Return() { is_running = false; }
+  } on_return;
   if (given_ != nullptr) return given_(context_);
   if (!has_mpi_) {
     const std::unique_lock lock(looking_, std::try_to_lock);

@@ -281,14 +281,14 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
   return smaller;
 }
 
-void close(std::unique_ptr<Communicator> comm) {
-  comm->monitor().listen({});  // From here on, an outcome may be an orderly end.
+void close(Communicator& comm) {
+  comm.monitor().listen({});  // From here on, an outcome may be an orderly end.
   Request barrier{.call = {.kind = Kind::kFree}};
   // Nothing else would end the requests that are still open.
-  retry_on_bad_alloc([&] { comm->run(barrier); });
+  retry_on_bad_alloc([&] { comm.run(barrier); });
   // The rank may now exit at once, while its peers still lack a vote or the commit.
-  if (barrier.state == Request::State::kSucceeded) comm->process()->engine().flush();
-  if (!comm->failure_told() && !has_only_met_a_farewell(*comm, barrier)) check(barrier);
+  if (barrier.state == Request::State::kSucceeded) comm.process()->engine().flush();
+  if (!comm.failure_told() && !has_only_met_a_farewell(comm, barrier)) check(barrier);
 }
 
 }  // namespace lc::runtime

@@ -25,7 +25,7 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
                                      const Gather& gather);
 std::unique_ptr<Communicator> shrink(Communicator& parent);
 void await_verdict(Communicator& failed);
-void close(std::unique_ptr<Communicator> comm);
+void close(Communicator& comm);
 
 // Throws the request's error, if it has failed.
 void check(const Request& request);

@@ -12,6 +12,10 @@ namespace lc::runtime {
 
 class Communicator;
 
+// Owns a communicator once the program has freed it. Every call holds this, so a communicator
+// outlasts the threads that are still on their way out of it.
+using Keeper = std::unique_ptr<Communicator>;
+
 // One call of a collective, from its issue until the user has seen how it ended.
 struct Request {
   enum class State : uint8_t { kPending, kSucceeded, kFailed };
@@ -32,8 +36,9 @@ struct Request {
 
   // The rest is filled in by the communicator, which is not touched once the request has ended.
   Communicator* comm = nullptr;
-  bool blocks = false;  // Its caller waits for it at once.
-  bool held = false;    // It has its place in the order, but may not be posted yet.
+  std::weak_ptr<Keeper> keeper;  // Unless it blocks.
+  bool blocks = false;           // Its caller waits for it at once.
+  bool held = false;             // It has its place in the order, but may not be posted yet.
   uint64_t number = 0;
   uint64_t next_element = 0;  // The first that no posted operation covers.
   Seq last_seq = 0;           // Set once the last operation is posted.

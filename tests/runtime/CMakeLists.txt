@@ -3,6 +3,7 @@ add_executable(runtime_test altered_create_test.cpp brief_calls_test.cpp collect
                             float_traps_test.cpp io_threads_test.cpp limits_test.cpp local_completion_test.cpp
                             lost_owner_test.cpp packing_test.cpp paths_test.cpp resources_test.cpp
                             reused_buffers_test.cpp shared_work_test.cpp straggler_test.cpp)
+target_sources(runtime_test PRIVATE buffer_order_test.cpp callers_test.cpp)
 set_target_properties(runtime_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tools lc_test_support
                                            lc_workload GTest::gmock GTest::gtest_main)
@@ -87,6 +88,10 @@ job_test(deadline_one_node 4 1 "Deadline.*")
 job_test(deadline_two_nodes 4 2 "Deadline.*")
 job_test(deadline_stopped 4 2 "StoppedPastDeadline.*" LATECOMER_WAIT_FOR_STOPPED=1 LATECOMER_TIMEOUT=4s)
 job_test(float_traps 4 3 "FloatTraps.*")
+foreach(nodes 1 2)
+  job_test(buffer_order_${nodes} 4 ${nodes} "BufferOrder.*:VanishingInputs.*")
+  job_test(callers_${nodes} 2 ${nodes} "Callers.*")
+endforeach()
 job_test(shared_work 2 1 "SharedWork.*")
 job_test(fallback_to_tcp 14 2 "Fallback.*" LATECOMER_TRANSPORT=auto ASAN_OPTIONS=detect_leaks=0)
 job_test(altered_create 4 2 "AlteredCreate.*")
@@ -138,6 +143,7 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(runtime.long_backlog PROPERTIES LABELS "runtime;serial" TIMEOUT 120 RUN_SERIAL ON)
   job_test(too_many_ranks_to_exchange 129 1 "CppApi.*")
   job_test(long_halo_lists 3 2 "LongHaloLists.*")
+  job_test(small_stack 3 2 "SmallStack.*")
   job_test(fork 4 2 "Fork.*")
   # A fold whose result is thrown away may race with the reuse of its input.
   job_test(reused_buffers 4 3 "ReusedBuffers.*")
