@@ -27,7 +27,7 @@ LC_API lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count);
 LC_API lc_status lc_declare_overdue(lc_request* request);
 
 /* Reduces `rows` vectors of `count` elements, which follow each other at `in`, as an allreduce of
- * as many ranks would. `out` overlaps none of them. */
+ * as many ranks would. `out` may overlap them. */
 LC_API lc_status lc_reduce_rows(const void* in, uint32_t rows, void* out, uint64_t count,
                                 lc_type type, lc_op op);
 

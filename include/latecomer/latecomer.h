@@ -3,10 +3,11 @@
  * Every rank of a communicator issues the same collectives in the same order. Each has a blocking
  * form and a request form (lc_i...). A result exists only once the call, or the wait, has returned
  * LC_OK; until then both buffers belong to the library, unless lc_wait_local has given them back.
- * docs/guarantees.md has the contract.
+ * Where one open request writes what another reads or writes, the result is that of the order of
+ * issue; between communicators, the later call is refused. docs/guarantees.md has the contract.
  *
  * Threads may use different communicators at once. Calls on one communicator are serialised, and
- * their order must be the same on every rank.
+ * their order must be the same on every rank. A call needs 64 KiB of stack.
  *
  * A forked child is no part of the job. It has its own copy of the library buffers and shared
  * results. Freeing what it has inherited does nothing, and any collective is LC_ERR_ARGUMENT. */
@@ -342,7 +343,8 @@ LC_API lc_status lc_ihalo_tagged(lc_comm* comm, const lc_tagged_send* sends, siz
 
 /* Memory that the node's other ranks can read, so that a reduction takes its input from there
  * without a copy. Not collective. It serves every communicator that descends from the same
- * lc_init, and lasts until lc_free or until the last of those is freed. */
+ * lc_init, and lasts until lc_free or until the last of those is freed. Requests that are open at
+ * lc_free keep it until they end. */
 LC_API lc_status lc_alloc(lc_comm* comm, uint64_t bytes, void** buffer);
 LC_API lc_status lc_free(lc_comm* comm, void* buffer);
 

@@ -90,7 +90,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
-  if (ticket == 0) open(seq, operation, input);
+  if (ticket == 0) open(seq, operation);
   if (call.shared_result) map_shared_result(seq, ticket, operation);
   if (group_.info.single_node() && ticket + 1 == memory_.local_ranks() &&
       operation.piece_count() == 1) {
@@ -163,7 +163,7 @@ Seq InputStager::over_for_all(Seq enough) const {
   return memory_.reusable(memory_.completed_by_all(enough));
 }
 
-void InputStager::open(Seq seq, const Operation& operation, Address own_input) {
+void InputStager::open(Seq seq, const Operation& operation) {
   shm::Slot& slot = memory_.slot(seq);
   const uint32_t pieces = operation.piece_count();
   const uint32_t ranks = memory_.local_ranks();

@@ -38,7 +38,7 @@ class InputStager {
     Duration excused;
   };
   Interval since_last_entry(const protocol::Call& call, Time now);
-  void open(Seq seq, const protocol::Operation& operation, shm::Address own_input);
+  void open(Seq seq, const protocol::Operation& operation);
   shm::Address lend_domain_sums(Seq seq, const protocol::Operation& operation);
   void map_shared_result(Seq seq, uint32_t ticket, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
