@@ -88,7 +88,8 @@ lc_status hand_over(Arguments& arguments, OpenRequest*& open, const View& out) {
   const lc_status status =
       guarded(name_of(arguments), nullptr, [&] { open->buffers.output.hand_over(out); });
   if (status != LC_OK) arguments.done = 0;
-  if (status == LC_OK && !open->request) delete std::exchange(open, nullptr);
+  const bool ends = arguments.function < Function::kWaitLocal && !open->request;
+  if (status == LC_OK && ends) delete std::exchange(open, nullptr);
   return status;
 }
 
