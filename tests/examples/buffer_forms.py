@@ -11,6 +11,7 @@ CONTIGUOUS = [
     ("a", "real(8) :: a(0:5)", ""),
     ("a", "real(8), allocatable :: a(:, :)", "allocate(a(-1:0, 0:2))"),
     ("a", "real(8), allocatable :: a(:), b(:)", "b = 2 * six; call move_alloc(b, a)"),
+    ("a", "real(8), allocatable, save :: a(:)", "a = pack(six + rank, six + rank > 0)"),
     ("a", "real(8), pointer :: a(:)", "a(0:) => table(:, 2)"),
     ("a", "real(8), pointer :: a(:, :)", "a(0:1, 0:2) => table(:, 2)"),
     ("a", "real(8), pointer :: a(:)",
@@ -206,8 +207,10 @@ def uses(form, transposed, collectives):
             yield "broadcast", fill(form, "six + rank"), text, form, "six + 2"
 
 
-def program():
-    kinds = {"contiguous": CONTIGUOUS, "copied": COPIED, "with gaps": WITH_GAPS, "transposed": TRANSPOSED,
+def program(refuses_pointers):
+    # A reduce that only its root refuses would fail the communicator.
+    with_gaps = sorted(WITH_GAPS, key=lambda form: refuses_pointers and "point(" in form[2])
+    kinds = {"contiguous": CONTIGUOUS, "copied": COPIED, "with gaps": with_gaps, "transposed": TRANSPOSED,
              "transposed part": TRANSPOSED_PARTS}
     procedures = []
     for kind, forms in kinds.items():

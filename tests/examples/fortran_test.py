@@ -58,7 +58,8 @@ class WithCompiler:
 
     flags = ("-ffree-line-length-none", "-ffp-contract=off")
     strict = ("-std=f2018", "-Wall", "-Werror")
-    verdicts = (("right", 165), ("refused", 14), ("miscompiled", 3))
+    verdicts = (("right", 171), ("refused", 14), ("miscompiled", 3))
+    refuses_pointers = False  # Those to a component that the compiler does not copy.
 
     @classmethod
     def setUpClass(cls):
@@ -93,11 +94,13 @@ class WithCompiler:
 
     def test_each_form_is_right_or_refused(self):
         source = self.scratch / "forms.f90"
-        source.write_text(buffer_forms.program())
+        source.write_text(buffer_forms.program(self.refuses_pointers))
         for output in self.play(source):
             uses = re.findall(r"(\w+)\|(\w+)\|(.*?)\|(.*)", output)
             excused = [("refused", "transposed part"), ("miscompiled", "with gaps")]
-            self.assertEqual({use for use in uses if use[0] != "right" and (use[0], use[2]) not in excused}, set())
+            pointers = {use for use in uses
+                        if self.refuses_pointers and use[0] == "refused" and re.search(r"point\(|=> b%charge", use[3])}
+            self.assertEqual({use for use in uses if use[0] != "right" and (use[0], use[2]) not in excused}, pointers)
             self.assertEqual(Counter(verdict for verdict, group, _, _ in uses if group == "allreduce"),
                              {verdict: 3 * count for verdict, count in self.verdicts})
 
@@ -139,6 +142,8 @@ class GFortran(WithCompiler, ProgramTest):
 
 class CurrentGFortran(WithCompiler, ProgramTest):
     levels = ("-O2", "-O0")
+    verdicts = (("right", 155), ("refused", 30), ("miscompiled", 3))
+    refuses_pointers = True
 
     @classmethod
     def setUpClass(cls):
@@ -151,7 +156,7 @@ class Flang(WithCompiler, ProgramTest):
     levels = ("-O2",)
     flags = ("-ffp-contract=off",)
     strict = ("-std=f2018", "-Werror")
-    verdicts = (("right", 182),)
+    verdicts = (("right", 188),)
 
 
 if __name__ == "__main__":

@@ -17,6 +17,8 @@ program lifetimes_test
   call queued_inputs()
   call long_expression()
   call library_buffers()
+  call outputs_over_open_inputs()
+  call pending_keeps_a_shared_result()
   call failure()
   call ok(lc_comm_free(gate))
   call ok(lc_comm_free(world))
@@ -205,6 +207,55 @@ contains
     call ok(lc_wait(requests(1), grid(:, 2:1:-1)))
     call expect(all(grid(:, 1) == 21 .and. grid(:, 2) == 3), "a root's output over its input")
     call ok(lc_free(world, buffer))
+  end subroutine
+
+  subroutine outputs_over_open_inputs()
+    integer, parameter :: n = 100000
+    real(c_double), pointer :: grid(:, :)
+    type(c_ptr) :: buffer
+    type(lc_request) :: requests(2)
+    real(c_double) :: x
+    call ok(lc_alloc(world, 2 * n * 8, buffer))
+    call c_f_pointer(buffer, grid, [n, 2])
+    grid(:, 1) = 7
+    grid(:, 2) = 1
+    call ok(lc_iallreduce(world, grid(:, 1), LC_SUM, requests(1)))
+    call ok(lc_iallreduce(gate, grid(:, 2), LC_SUM, requests(2)))
+    call ok(lc_wait_all(requests, grid(:, 2), grid(:, 1)))
+    call expect(all(grid(:, 2) == 21 .and. grid(:, 1) == 3), "inputs of two communicators")
+
+    ! Rank 1 shares its node, so its input is read in place.
+    call ok(lc_iallreduce(world, 1d0, LC_SUM, requests(1)))
+    if (rank /= 1) call ok(lc_barrier(gate))
+    call ok(lc_iallreduce(world, grid(:, 2), LC_SUM, requests(2)))
+    if (rank == 1) then
+      call expect(lc_wait(requests(1), grid(n, 2)) == LC_ERR_ARGUMENT, "an input still in use")
+      call ok(lc_barrier(gate))
+    end if
+    call ok(lc_wait_all(requests, x, grid(:, 1)))
+    call expect(x == 3 .and. all(grid(:, 1) == 63), "the sums after a refused output")
+    call ok(lc_free(world, buffer))
+  end subroutine
+
+  subroutine pending_keeps_a_shared_result()
+    type(c_ptr) :: held, result
+    type(lc_request) :: request
+    integer :: done
+    call ok(lc_allreduce_shared(world, 1d0, held, LC_SUM))
+    result = held
+    if (rank /= 0) call ok(lc_barrier(gate))
+    call ok(lc_iallreduce_shared(world, 1d0, LC_SUM, request))
+    if (rank == 0) then
+      call ok(lc_test(request, done, result))
+      call ok(lc_wait_for(request, 1d-3, done, result))
+      call expect(lc_test_local(request, result) == LC_PENDING, "test_local")
+      call expect(lc_wait_local_for(request, 1d-3, result) == LC_PENDING, "wait_local_for")
+      call expect(c_associated(result, held), "a pending request changed the pointer")
+      call ok(lc_barrier(gate))
+    end if
+    call ok(lc_wait(request, result))
+    call ok(lc_release(world, held))
+    call ok(lc_release(world, result))
   end subroutine
 
   ! A failure frees its request, named or not, and takes nothing from one that had succeeded.

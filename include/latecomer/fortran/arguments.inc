@@ -50,6 +50,8 @@ module latecomer_arguments
 
   ! GFortran's description of an array, since version 8. Fortran itself does not show enough of it.
   logical, parameter :: is_gfortran = index(compiler_version(), "GCC") == 1
+  ! Later versions leave the span unset in an array that is allocated by `x = matmul(a, b)`.
+  logical, parameter :: sets_every_span = llt(compiler_version(), "GCC version 13")
   type, bind(c) :: descriptor_axis
     integer(c_intptr_t) :: stride, lower, upper
   end type
@@ -74,6 +76,14 @@ module latecomer_arguments
       import
       type(c_ptr), value :: to, from
       integer(c_size_t), value :: bytes
+    end function
+    integer(c_int) function c_msync(address, bytes, flags) bind(c, name="msync")
+      import
+      integer(c_intptr_t), value :: address, bytes
+      integer(c_int), value :: flags
+    end function
+    integer(c_int) function c_page_bytes() bind(c, name="getpagesize")
+      import
     end function
   end interface
 
@@ -222,7 +232,9 @@ contains
     type(array_descriptor), intent(in) :: descriptor
     type(array_view), intent(inout) :: view
     integer, parameter :: last_plain_type = 3  ! GFortran's integer, logical and real come first.
+    integer(c_intptr_t) :: span_bytes
     integer :: i
+    span_bytes = span_of(descriptor)
     view%rank = descriptor%rank
     view%address = descriptor%address
     view%element_bytes = descriptor%element_bytes
@@ -232,14 +244,41 @@ contains
     do i = 1, view%rank
       associate (axis => descriptor%axes(i))
         view%axes(i)%extent = max(axis%upper - axis%lower + 1, 0_c_intptr_t)
-        view%axes(i)%stride_bytes = axis%stride * descriptor%span_bytes
+        view%axes(i)%stride_bytes = axis%stride * span_bytes
       end associate
       if (view%axes(i)%stride_bytes /= view%count * view%element_bytes) &
           view%may_be_unsized = .false.
       view%count = view%count * view%axes(i)%extent
     end do
     if (view%may_be_unsized) view%count = 0
+    if (span_bytes /= view%element_bytes .and. .not. sets_every_span) view%count = -1
   end subroutine
+
+  ! Only a pointer to a part has a span other than its element's size. If that would make the
+  ! elements overlap, or lie in unmapped memory, the span was never set.
+  integer(c_intptr_t) function span_of(descriptor) result(bytes)
+    type(array_descriptor), intent(in) :: descriptor
+    integer(c_int), parameter :: only_check = 1  ! MS_ASYNC
+    integer(c_intptr_t) :: reach, below, above, first, last
+    integer :: i
+    bytes = descriptor%element_bytes
+    if (sets_every_span) bytes = descriptor%span_bytes
+    if (descriptor%span_bytes <= bytes) return
+    below = 0
+    above = 0
+    do i = 1, descriptor%rank
+      associate (axis => descriptor%axes(i))
+        reach = max(axis%upper - axis%lower, 0_c_intptr_t) * axis%stride
+      end associate
+      below = below + min(reach, 0_c_intptr_t)
+      above = above + max(reach, 0_c_intptr_t)
+    end do
+    if (above == below .or. above - below > 2_c_intptr_t**56 / descriptor%span_bytes) return
+    first = transfer(descriptor%address, first) + below * descriptor%span_bytes
+    last = first + (above - below) * descriptor%span_bytes
+    first = first - modulo(first, int(c_page_bytes(), c_intptr_t))
+    if (c_msync(first, last - first + 1, only_check) == 0) bytes = descriptor%span_bytes
+  end function
 
   ! GFortran passes an array as the address of its descriptor, so that is what memcpy copies.
   type(array_descriptor) function descriptor_of(array) result(descriptor)

@@ -54,7 +54,7 @@ struct View {
   bool has_parts;       // Its elements are complex, strings, or of a derived type.
   int rank;             // 0 if it is simply contiguous. The last two fields are then not set.
   std::byte* address;
-  int64_t count;
+  int64_t count;  // Negative if the strides cannot be trusted.
   int64_t element_bytes;
   std::array<Axis, kMostAxes> axes;
 };
