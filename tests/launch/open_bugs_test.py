@@ -1,5 +1,6 @@
 """Bugs of start-up that are still open."""
 
+import os
 import unittest
 
 from open_bugs import expected_to_fail, promise
@@ -17,6 +18,14 @@ class ExitCodeOpenBugs(ProgramTest):
         job = run(*inside, BIN / "example-md", "--lattice", 4, "--steps", 300)
         self.assertIn("final state", job.stdout)
         promise("cut short" not in job.stderr or job.returncode != 0, "there was only a message")
+
+    @expected_to_fail
+    def test_a_restart_skips_nothing_of_a_pipe_that_the_rank_opens_itself(self):
+        os.mkfifo(self.scratch / "pipe")
+        self.enterContext(open(self.scratch / "pipe", "r+b", buffering=0)).write(b"first\nsecond\n")
+        rank = 'read line <"$0"; [ $LATECOMER_RESTART_COUNT = 1 ] || kill -9 $$; echo $line'
+        job = run(LATECOMER, "run", "-n", 1, "--max-restarts", 1, "--", "sh", "-c", rank, self.scratch / "pipe")
+        promise("first" in job.stdout or job.returncode != 0, f"it succeeded with {job.stdout}")
 
 
 if __name__ == "__main__":
