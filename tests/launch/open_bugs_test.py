@@ -21,10 +21,11 @@ class ExitCodeOpenBugs(ProgramTest):
 
     @expected_to_fail
     def test_a_restart_skips_nothing_of_a_pipe_that_the_rank_opens_itself(self):
+        """The launcher refuses the restart only if it knows of the pipe, as from an argument."""
         os.mkfifo(self.scratch / "pipe")
         self.enterContext(open(self.scratch / "pipe", "r+b", buffering=0)).write(b"first\nsecond\n")
-        rank = 'read line <"$0"; [ $LATECOMER_RESTART_COUNT = 1 ] || kill -9 $$; echo $line'
-        job = run(LATECOMER, "run", "-n", 1, "--max-restarts", 1, "--", "sh", "-c", rank, self.scratch / "pipe")
+        rank = f"read line <{self.scratch}/pipe; [ $LATECOMER_RESTART_COUNT = 1 ] || kill -9 $$; echo $line"
+        job = run(LATECOMER, "run", "-n", 1, "--max-restarts", 1, "--", "sh", "-c", rank)
         promise("first" in job.stdout or job.returncode != 0, f"it succeeded with {job.stdout}")
 
 
