@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import buffer_forms
+from open_bugs import expected_to_fail, promise
 from prefixes import prefix
 from programs import BIN, ProgramTest, run, run_job
 
@@ -138,6 +139,12 @@ class WithCompiler:
 class GFortran(WithCompiler, ProgramTest):
     compiler = "gfortran"
     levels = ("-O2", "-O0 -fcheck=bounds,pointer", "-O3 -flto")
+
+    @expected_to_fail
+    def test_one_wait_gives_two_halos_to_one_component(self):
+        program = self.build(self.levels[0], HERE / "checks.f90", HERE / "two_halos.f90")
+        ghosts = self.output_of(run_job(1, 1, program)).split()
+        promise(ghosts == ["7", "7"], f"the ghost cells are {ghosts}")
 
 
 class CurrentGFortran(WithCompiler, ProgramTest):
