@@ -162,12 +162,12 @@ class SparesAndFiles(JobWithSpares):
 
     def test_a_replaced_host_still_delivers_what_its_ranks_have_written(self):
         script = """case $(hostname)$LATECOMER_RESTART_COUNT in
-                      b0) seq -f 'result %.0f' 15000; exit 7;; b1) exit 7;; spare*) touch replaced;; esac; exec "$0" """
+                      b0) seq -f 'result %.0f' 20000; exit 7;; b1) exit 7;; spare*) touch replaced;; esac; exec "$0" """
         job = self.start_job("--hosts", "a,b,c,spare1", "--spares", 1, "--", "sh", "-c", script, BIN.parent / "tests/meet")
         deadline = time.monotonic() + 10  # Or the pipes have not held it all, and the rank waits for us.
         wait_until(lambda: (self.scratch / "replaced").exists() or time.monotonic() > deadline, "the spare")
         time.sleep(0.5)
-        self.assertEqual(self.output_of(self.finish(job)).count("result"), 15000)
+        self.assertEqual(self.output_of(self.finish(job)).count("result"), 20000)
 
 
 class SparesLeavePlaces(JobWithSpares):
