@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <atomic>
 #include <climits>
+#include <csignal>
+#include <cstdlib>
 #include <cstring>
 
 #include "base/environment.hpp"
@@ -22,7 +24,6 @@ namespace lc::bootstrap {
 namespace {
 
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file of the user's.
-constexpr uint64_t kNameless = 0;
 // Set while the PyTorch back end makes the world in which its ranks agree on a store.
 constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
 
@@ -30,7 +31,10 @@ constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
 struct Header {
   bool has_ended = false;  // The only field that the launcher writes.
   bool has_joined = false;
-  struct stat input {};  // The latest program's.
+  uint8_t early_failures = 0;  // Of programs that had loaded the library, before any stage.
+  bool owes_a_stage = false;   // `program` has neither begun one nor ended well.
+  pid_t program = 0;           // The latest to load the library while no other ran.
+  struct stat input {};        // The latest program's.
 };
 
 // What a rank has done under one name.
@@ -51,6 +55,9 @@ int stages_fd() {
                           kStagesFdVariable, fd));
 }
 
+// A digest is odd. A nameless stage has twice the rank's early failures in its place.
+bool is_nameless(uint64_t name) { return name % 2 == 0; }
+
 // Holds the file's lock, since a script may run programs side by side.
 class StagesFile {
  public:
@@ -65,6 +72,17 @@ class StagesFile {
     if (::pwrite(fd_, &value, sizeof value, offset) != sizeof value) {
       throw_errno(LC_ERR_RESOURCE, "note the stage");
     }
+  }
+
+  // Counts the latest program among the early failures if it has turned out to be one.
+  Header settled_header() const {
+    Header header;
+    if (::pread(fd_, &header, sizeof header, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
+    if (header.program == 0 || ::kill(header.program, 0) == 0 || errno != ESRCH) return header;
+    if (header.owes_a_stage) write(offsetof(Header, early_failures), ++header.early_failures);
+    header.program = 0;
+    write(offsetof(Header, program), header.program);
+    return header;
   }
 
   // The name's Use and its offset. If it has none, a blank one at the end of the list.
@@ -132,10 +150,52 @@ bool is_an_mpi_program() {
          (!is_restartable() && calls_mpi_init(objects.front()));
 }
 
-uint64_t own_name(const lc_config& config, const Settings& settings) {
+// Nameless stages are paired in the order in which they come, which a program upsets if it fails
+// before its own. So the file counts those, and ranks meet only if their counts are equal.
+//
+// A rank's programs may have been started without the file, and only some of them need it.
+template <typename Body>
+void if_the_file_is_there(Body body) {
+  try {
+    if (environment_value(kStagesFdVariable)) body(StagesFile());
+  } catch (const std::exception&) {
+    return;
+  }
+}
+
+void note_exit(int code, void* /*unused*/) {
+  if (code != 0) return;
+  if_the_file_is_there([](const StagesFile& file) {
+    if (file.settled_header().program == ::getpid())
+      file.write(offsetof(Header, owes_a_stage), false);
+  });
+}
+
+// Not for a program's workers, which it may kill, nor for the shell and its tools under the shim.
+[[gnu::constructor]] void note_program() {
+  const int programs_errno = errno;
+  if_the_file_is_there([](const StagesFile& file) {
+    const bool is_preloaded =
+        environment_value("LD_PRELOAD").value_or("").find("liblatecomer") != std::string::npos;
+    if (is_preloaded && !calls_mpi_init(LoadedObject::all().front())) return;
+    if (const pid_t other = file.settled_header().program; other != 0 && other != ::getpid())
+      return;
+    file.write(offsetof(Header, owes_a_stage), true);
+    file.write(offsetof(Header, program), ::getpid());
+    ::on_exit(note_exit, nullptr);
+  });
+  errno = programs_errno;
+}
+
+uint64_t take_name(const lc_config& config, const Settings& settings) {
+  uint64_t early_failures = 0;
+  if_the_file_is_there([&](const StagesFile& file) {
+    early_failures = file.settled_header().early_failures;
+    file.write(offsetof(Header, owes_a_stage), false);
+  });
   if (!settings.stage.empty()) return digest("stage", settings.stage);
   if (config.allgather != nullptr || environment_value(kPyTorchVariable) || is_an_mpi_program()) {
-    return kNameless;
+    return 2 * early_failures;
   }
   return digest("command", own_command());
 }
@@ -149,9 +209,9 @@ uint64_t own_process() {
 // Nameless stages have only their number, so they may follow each other while that can be trusted.
 void require_distinct_from(const Use& earlier, const Settings& settings) {
   if (environment_value("WORLD_SIZE") == "1") return;
-  if (earlier.name == kNameless && (earlier.is_joining == 0 || !is_restartable())) return;
+  if (is_nameless(earlier.name) && (earlier.is_joining == 0 || !is_restartable())) return;
   std::string what = "the same program and arguments";
-  if (earlier.name == kNameless) what = "no name for its stage either, and failed to join";
+  if (is_nameless(earlier.name)) what = "no name for its stage either, and failed to join";
   if (!settings.stage.empty()) what = fmt::format("LATECOMER_STAGE={} too", settings.stage);
   throw Error(LC_ERR_STARTUP,
               fmt::format("an earlier process of this rank had {}, so other ranks could take one "
@@ -201,7 +261,7 @@ void end_stages(const Fd& file) {
 }
 
 Stage begin_stage(const lc_config& config, const Settings& settings) {
-  const uint64_t name = own_name(config, settings);
+  const uint64_t name = take_name(config, settings);
   if (config.allgather != nullptr || !environment_value(kLauncherFdVariable)) return {name};
   if (is_restartable()) require_living_rank();
   const StagesFile file;
@@ -218,9 +278,11 @@ Stage common_stage(const Roster& roster) {
   const Stage own = roster.cards[roster.self].stage;
   std::vector<JobRank> elsewhere;
   bool names_differ = false;
+  bool all_nameless = true;
   for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
     if (roster.cards[rank].stage != own) elsewhere.push_back(rank);
     names_differ |= roster.cards[rank].stage.name != own.name;
+    all_nameless &= is_nameless(roster.cards[rank].stage.name);
   }
   if (elsewhere.empty()) return own;
   const char* reason =
@@ -229,6 +291,11 @@ Stage common_stage(const Roster& roster) {
                    : "they have not called lc_init equally often since they were last started. Let "
                      "all ranks exit and be restarted, or set another LATECOMER_STAGE for each "
                      "lc_init and have a restarted rank skip to that of the others";
+  if (names_differ && all_nameless) {
+    reason =
+        "an earlier program has failed on only some ranks, before it met the others. If these "
+        "are meant to meet, give all of them one name, as in `LATECOMER_STAGE=md ./program`";
+  }
   const std::string text =
       fmt::format("this rank is at another stage of its script or program than {}: {}",
                   name_all("rank", elsewhere), reason);

@@ -1,0 +1,24 @@
+# After an early crash, a script's next MPI or PyTorch program joined the others' earlier one
+
+**Found by** a reader (a model) of the manual, where it stood as a rule of use.
+
+**Showed.** In `./first; ./second`, rank 1's first program died before it had met anybody. Its second then summed with rank 0's first.
+
+**Cause.** Ranks may run different MPI or PyTorch programs, so [their commands are not compared](equal-counts-join-two-stages.md).
+
+**Fix.** Under `latecomer run`, a program notes itself in the rank's file as it loads the library. If it is later found dead, and has neither begun a stage nor exited with 0, it counts as an early failure.
+That count stands in for the name of a nameless stage, so ranks meet only if they have had equally many. Workers of a running program do not count, and nor do shell tools under a preloaded shim.
+
+**Test.** `mpi.NamelessStages`.
+
+**Cost.** If a tool that loads the library fails on some ranks only, or leaves by `_exit`, their later nameless stages need a name.
+
+## What is left
+
+Each has a marked test in `mpi.NamelessOpenBugs`.
+
+- **A failure that none of our code sees:** before the library is loaded, in a script's interpreter under a preloaded shim, or under another launcher, which gives a rank no file. Only the script learns how its child has ended.
+  The launcher could trace the script, which excludes debuggers. It could also see in `/proc` that the script has had a child, but so has any that calls `mkdir`, and those must start without a name. Neither was built.
+- **Two jobs of one name.** Node 0 of one and node 1 of the other have the same commands, environments and packets as one right job with those two commands. No rule can refuse the first and start the second.
+  [Two attempts](next-job-takes-a-place.md) were undone for that reason.
+- **A plain MPI program whose environment was cleared.** None of our code runs in it, and it never calls the launcher. From outside it is a script's serial tool, for which clearing the environment is the usual way.

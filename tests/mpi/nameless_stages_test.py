@@ -1,0 +1,95 @@
+"""Scripts of programs whose commands are not compared, such as MPI's and PyTorch's."""
+
+import socket
+import subprocess
+import sys
+import unittest
+
+from open_bugs import expected_to_fail, promise
+from programs import BIN, LATECOMER, ProgramTest, run
+
+MISMATCH = "an earlier program has failed on only some ranks"
+
+# Takes the place of `stages`. It joins as the PyTorch back end does, or ends before that as it is told.
+PROGRAM = """
+import ctypes, os, subprocess, sys
+library, world = ctypes.CDLL(os.environ["LIBRARY"]), ctypes.c_void_p()
+if os.environ["RANK"] in os.environ.get("ON", ""):
+    exec(os.environ["DO"])
+os.environ["LATECOMER_INTERNAL_FOR_PYTORCH"] = "1"
+library.lc_last_error.restype = ctypes.c_char_p
+if library.lc_init(None, ctypes.byref(world)) or library.lc_comm_free(world):
+    sys.exit(library.lc_last_error().decode())
+os.write(1, f"{sys.argv[1]} ".encode())
+"""
+KILL = "DO='os.kill(os.getpid(), 9)'"
+
+
+class Nameless(ProgramTest):
+    def met(self, script, restarts=0):
+        (self.scratch / "program.py").write_text(PROGRAM)
+        self.job = run("env", "-C", self.scratch, f"LIBRARY={BIN.parent}/lib/liblatecomer.so", LATECOMER, "run", "-n", 2,
+                       "--max-restarts", restarts, "--", "bash", "-c",
+                       f'meet() {{ "$0" program.py "$@"; }}; {script}; true', sys.executable)
+        return sorted(word for word in self.job.stdout.split() if word != "[1]")  # The launcher's label.
+
+
+class NamelessStages(Nameless):
+    def test_after_an_early_failure_the_next_program_joins_no_earlier_one(self):
+        for restarts in 0, 1:
+            for failure in KILL, "DO=1/0":
+                self.assertEqual(self.met(f"ON=1 {failure} meet a; [ $RANK = 0 ] || meet b", restarts), [])
+                self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
+
+    def test_nor_do_later_ones_until_they_have_a_name(self):
+        script = f"ON=1 {KILL} meet a; meet b; [ $RANK = 0 ] || meet c; LATECOMER_STAGE=d meet d"
+        self.assertEqual(self.met(script), ["d", "d"], self.job.stderr)
+
+    def test_ranks_go_on_if_all_have_failed(self):
+        self.assertEqual(self.met(f"ON=01 {KILL} meet a; meet b$RANK"), ["b0", "b1"], self.job.stderr)
+
+    def test_one_ranks_tool_that_succeeds_is_no_failure_and_nor_is_a_worker_that_was_killed(self):
+        worker = "import ctypes, os; ctypes.CDLL(os.environ['LIBRARY']); os.kill(os.getpid(), 9)"
+        script = f'''[ $RANK = 1 ] || ON=0 DO='sys.exit(0)' meet tool
+                     WORKER="{worker}" ON=1 DO='subprocess.run([sys.executable, "-c", os.environ["WORKER"]], close_fds=False)' meet a
+                     meet b'''
+        self.assertEqual(self.met(script), ["a", "a", "b", "b"], self.job.stderr)
+
+    def test_so_it_is_for_mpi_programs_under_the_shim(self):
+        start = f'export LD_PRELOAD="{BIN.parent}/lib/liblatecomer-mpich.so"; md="{BIN.parent}/tests/mpi_program_mpich"\n'
+        failure = f'LD_PRELOAD="{BIN.parent}/lib/liblatecomer-openmpi.so" "$md"'
+        self.assertEqual(self.met(start + f'[ $RANK = 0 ] || {failure}; "$md"'), [], self.job.stderr)
+        self.assertIn(MISMATCH, self.job.stderr)
+        self.assertEqual(self.met(start + '[ $RANK = 0 ] || /bin/false; "$md"').count("rank"), 2, self.job.stderr)
+
+
+class NamelessOpenBugs(Nameless):
+    @expected_to_fail
+    def test_a_program_that_fails_before_it_loads_the_library_is_not_replaced_by_the_next(self):
+        met = self.met("if [ $RANK = 0 ]; then meet a; else LIBRARY=missing meet a; meet b; fi")
+        promise(met == [], f"{met} have met")
+
+    @expected_to_fail
+    def test_two_jobs_that_were_given_one_name_do_not_mix(self):
+        with socket.socket() as kept:  # So that nobody else is given the port.
+            kept.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            kept.bind(("127.0.0.1", 0))
+
+            def machine(node, number):
+                return ["env", "-C", str(self.scratch), "LATECOMER_JOB=melt", "LATECOMER_STAGE=md",
+                        "LATECOMER_SECRET=the-same-long-one-for-both-jobs", str(LATECOMER), "run", "-n", "1", "--nodes", "2",
+                        "--node", node, "--rendezvous", f"127.0.0.1:{kept.getsockname()[1]}", "--",
+                        str(BIN.parent / "tests/stages"), number]
+
+            with subprocess.Popen(machine("1", "10"), stdin=subprocess.DEVNULL):
+                total = run(*machine("0", "1")).stdout.strip()
+        promise(total != "11", "one job's sum has the other's input")
+
+    @expected_to_fail
+    def test_a_plain_mpi_program_without_its_environment_does_not_run_alone(self):
+        met = self.met(f'env -i UCX_TLS=self,sm "{BIN.parent}/tests/mpi_program_mpich"')
+        promise("0/1" not in met, "each rank was a job of its own")
+
+
+if __name__ == "__main__":
+    unittest.main()
