@@ -47,7 +47,7 @@ enum class Disposition : uint8_t {
   kNotChosen,
   kOtherCollective,
   kOperation,
-  kDatatype,
+  kDatatype,  // A sum of a floating type is carried instead.
   kEmpty,
   kInvalid,
   kOneRank,

@@ -13,13 +13,20 @@ constexpr uint64_t kRoundBytes = kMiB;
 // Below this, the widest slots cost less than another collective.
 constexpr uint64_t kLeastBytesToMeasure = 32 * kKiB;
 
+std::unique_ptr<SlotLayout> slots_for(const FloatSum& sum, std::optional<Exponents> exponents) {
+  if (sum.format) return std::make_unique<DigitSlots>(*sum.format, sum.count, sum.ranks, exponents);
+  if (exponents) return std::make_unique<Slots>(sum.type, sum.count, sum.ranks, *exponents);
+  return std::make_unique<Slots>(sum.type, sum.count, sum.ranks);
+}
+
+template <typename Layout>
 void add_slots(void* terms, void* sums, int* count, MPI_Datatype* slot_type) {
   int size = 0;
   PMPI_Type_size(*slot_type, &size);
   const size_t bytes = size;
   for (int i = 0; i < *count; ++i) {
-    Slots::add({static_cast<const std::byte*>(terms) + i * bytes, bytes},
-               {static_cast<std::byte*>(sums) + i * bytes, bytes});
+    Layout::add({static_cast<const std::byte*>(terms) + i * bytes, bytes},
+                {static_cast<std::byte*>(sums) + i * bytes, bytes});
   }
 }
 
@@ -46,13 +53,14 @@ std::string text_of(int code) {
 
 int CarriedSum::run(const FloatSum& sum) {
   sum.require_host_buffers();
-  Slots slots(sum.type, sum.count, sum.ranks);
-  if (slots.size() * slots.bytes_each() >= kLeastBytesToMeasure && !sum.has_bystanders) {
-    Exponents exponents = exponents_of(sum.type, sum.in);
+  std::unique_ptr<SlotLayout> slots = slots_for(sum, std::nullopt);
+  if (slots->size() * slots->bytes_each() >= kLeastBytesToMeasure && !sum.has_bystanders) {
+    Exponents exponents =
+        sum.format ? exponents_of(*sum.format, sum.in) : exponents_of(sum.type, sum.in);
     if (const int code = agree_on(exponents, sum); code != MPI_SUCCESS) return code;
-    slots = Slots(sum.type, sum.count, sum.ranks, exponents);
+    slots = slots_for(sum, exponents);
   }
-  CarriedSum self(sum, slots);
+  CarriedSum self(sum, std::move(slots));
   while (!self.has_started_all()) {
     Round& round = self.lay_out_next();
     self.fill(round);
@@ -65,17 +73,17 @@ int CarriedSum::run(const FloatSum& sum) {
 }
 
 // A bystander does nothing in a blocking call, but must count the nonblocking ones as the rest do.
-CarriedSum::CarriedSum(const FloatSum& sum) : CarriedSum(sum, {sum.type, sum.count, sum.ranks}) {
+CarriedSum::CarriedSum(const FloatSum& sum) : CarriedSum(sum, slots_for(sum, std::nullopt)) {
   sum.require_host_buffers();
-  if (sum.has_bystanders) slots_in_round_ = slots_.size();
+  if (sum.has_bystanders) slots_in_round_ = slots_->size();
 }
 
 // The handles are not kept for the next sum, because the end of a session may end them.
-CarriedSum::CarriedSum(const FloatSum& sum, Slots slots)
-    : sum_(sum), slots_(slots), slots_in_round_(kRoundBytes / slots.bytes_each()) {
-  PMPI_Type_contiguous(slots.bytes_each(), MPI_BYTE, &slot_type_);
+CarriedSum::CarriedSum(const FloatSum& sum, std::unique_ptr<SlotLayout> slots)
+    : sum_(sum), slots_(std::move(slots)), slots_in_round_(kRoundBytes / slots_->bytes_each()) {
+  PMPI_Type_contiguous(slots_->bytes_each(), MPI_BYTE, &slot_type_);
   PMPI_Type_commit(&slot_type_);
-  PMPI_Op_create(add_slots, /*commute=*/1, &add_);
+  PMPI_Op_create(sum.format ? add_slots<DigitSlots> : add_slots<Slots>, /*commute=*/1, &add_);
 }
 
 CarriedSum::~CarriedSum() {
@@ -117,9 +125,9 @@ void CarriedSum::rewind() {
 CarriedSum::Round& CarriedSum::lay_out_next() {
   Round& round = idle_.empty() ? idle_.emplace_back() : idle_.front();
   round.first_slot = next_slot_;
-  round.slots = std::min(slots_in_round_, slots_.size() - next_slot_);
+  round.slots = std::min(slots_in_round_, slots_->size() - next_slot_);
   // MPI refuses two null buffers, even where it uses neither.
-  const size_t bytes = round.slots * slots_.bytes_each();
+  const size_t bytes = round.slots * slots_->bytes_each();
   round.in.resize(sum_.in.empty() ? 1 : bytes);
   round.out.resize(is_in_place() || (sum_.root && sum_.out.empty()) ? 1 : bytes);
   next_slot_ += round.slots;
@@ -128,13 +136,13 @@ CarriedSum::Round& CarriedSum::lay_out_next() {
 
 void CarriedSum::fill(Round& round) const {
   for (int i = 0; i < round.slots && !sum_.in.empty(); ++i)
-    slots_.fill(round.first_slot + i, sum_.in.data(), &round.in[i * slots_.bytes_each()]);
+    slots_->fill(round.first_slot + i, sum_.in.data(), &round.in[i * slots_->bytes_each()]);
 }
 
 void CarriedSum::deliver(const Round& round) {
   for (int i = 0; i < round.slots && !sum_.out.empty() && !error_; ++i) {
-    const std::byte* slot = &(is_in_place() ? round.in : round.out)[i * slots_.bytes_each()];
-    if (slots_.round(round.first_slot + i, slot, sum_.out_offset, sum_.out)) continue;
+    const std::byte* slot = &(is_in_place() ? round.in : round.out)[i * slots_->bytes_each()];
+    if (slots_->round(round.first_slot + i, slot, sum_.out_offset, sum_.out)) continue;
     error_ =
         "the ranks of a floating-point sum disagree. All need the same count and datatype, the "
         "shim, and the same LATECOMER_MPI_CALLS, also those that were spawned or connected";
@@ -155,7 +163,7 @@ void CarriedSum::start_next() {
 void CarriedSum::give_up(int mpi_code) {
   mpi_code_ = Ulfm::code_for_round(mpi_code);
   error_ = text_of(mpi_code_);
-  next_slot_ = slots_.size();
+  next_slot_ = slots_->size();
   idle_.splice(idle_.end(), under_way_);
 }
 
@@ -172,7 +180,7 @@ void CarriedSum::advance(size_t most) {
     while (!has_started_all() && under_way_.size() < most) start_next();
   } catch (const std::exception& error) {
     error_ = error.what();
-    next_slot_ = slots_.size();
+    next_slot_ = slots_->size();
   }
 }
 

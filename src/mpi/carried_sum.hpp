@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <list>
+#include <memory>
 #include <string>
 
 #include "mpi/float_sum.hpp"
@@ -28,7 +29,7 @@ class CarriedSum {
   ~CarriedSum();
 
   MPI_Comm comm() const { return sum_.comm; }
-  bool has_one_round() const { return slots_in_round_ >= slots_.size(); }
+  bool has_one_round() const { return slots_in_round_ >= slots_->size(); }
 
   // Collective, and only with one round, which becomes a persistent request of MPI's. Returns MPI's
   // code. The sum can then be rewound whenever it has ended.
@@ -38,7 +39,7 @@ class CarriedSum {
 
   // Collects the rounds that have ended, and starts more until `most` are under way.
   void advance(size_t most);
-  bool has_started_all() const { return next_slot_ == slots_.size(); }
+  bool has_started_all() const { return next_slot_ == slots_->size(); }
   bool has_ended() const { return has_started_all() && under_way_.empty(); }
   const std::optional<std::string>& error() const { return error_; }
   // MPI's code, if the error is one that it has given to the handler itself.
@@ -56,7 +57,7 @@ class CarriedSum {
     MPI_Request request = MPI_REQUEST_NULL;
   };
 
-  CarriedSum(const FloatSum& sum, Slots slots);
+  CarriedSum(const FloatSum& sum, std::unique_ptr<SlotLayout> slots);
 
   bool is_in_place() const { return !sum_.root && !sum_.inter; }
   // In the first idle round.
@@ -69,7 +70,7 @@ class CarriedSum {
   int call_mpi(Reduce reduce, Allreduce allreduce, Round& round, More... more) const;
 
   FloatSum sum_;
-  Slots slots_;
+  std::unique_ptr<SlotLayout> slots_;
   uint64_t slots_in_round_;
   MPI_Datatype slot_type_ = MPI_DATATYPE_NULL;
   MPI_Op add_ = MPI_OP_NULL;

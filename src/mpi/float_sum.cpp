@@ -72,7 +72,8 @@ bool has_valid_buffers(const ReductionCall& call, const Groups& groups, const Sh
 std::optional<FloatSum> FloatSum::of(const ReductionCall& call) {
   if (call.type_and_op.op != MPI_SUM) return std::nullopt;
   const std::optional<Reduction> reduction = reduction_of(call.type_and_op.datatype, LC_SUM);
-  if (!reduction || !reduction->adds_floats()) return std::nullopt;
+  const auto format = reduction ? std::nullopt : other_format_of(call.type_and_op.datatype);
+  if (reduction ? !reduction->adds_floats() : !format) return std::nullopt;
   const std::optional<Groups> groups = groups_of(call.comm);
   if (!groups || (!groups->inter && groups->own_size == 1)) return std::nullopt;
   const Share share = share_of(call, *groups);
@@ -82,13 +83,16 @@ std::optional<FloatSum> FloatSum::of(const ReductionCall& call) {
                call.root};
   sum.has_bystanders =
       sum.inter && call.root && (share.adds ? groups->other_size : groups->own_size) > 1;
-  sum.type = reduction->type;
-  sum.count = share.total * reduction->lanes;
+  int element_bytes = 0;
+  PMPI_Type_size(call.type_and_op.datatype, &element_bytes);
+  if (reduction) sum.type = reduction->type;
+  sum.format = format;
+  sum.count = share.total * (reduction ? reduction->lanes : element_bytes / format->bytes);
+  if (sum.count == 0) return std::nullopt;  // MPI names the type, but lacks it.
   sum.chosen_bytes = sum.bytes() / (is_scatter(call.call) ? sum.ranks : 1);
-  const uint64_t element_bytes = sum.bytes() / share.total;
   const void* in = call.in == MPI_IN_PLACE ? call.out : call.in;
   if (share.adds) sum.in = {static_cast<const std::byte*>(in), sum.bytes()};
-  sum.out = {static_cast<std::byte*>(call.out), share.kept * element_bytes};
+  sum.out = {static_cast<std::byte*>(call.out), static_cast<size_t>(share.kept * element_bytes)};
   sum.out_offset = share.before_kept * element_bytes;
   return sum;
 }

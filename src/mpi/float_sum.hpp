@@ -36,7 +36,7 @@ struct FloatSum {
   // Nothing for any other reduction, and for one that is invalid, is empty or has one rank.
   static std::optional<FloatSum> of(const ReductionCall& call);
 
-  uint64_t bytes() const { return count * lc_type_bytes(type); }
+  uint64_t bytes() const { return count * (format ? format->bytes : lc_type_bytes(type)); }
   // Throws unless the processor can read the buffers.
   void require_host_buffers() const;
 
@@ -49,6 +49,8 @@ struct FloatSum {
   bool has_bystanders = false;
 
   lc_type type = LC_FLOAT64;
+  // In the place of `type`, if the library lacks it. Such a sum is always carried.
+  std::optional<FloatFormat> format;
   uint64_t count = 0;        // Of real numbers in the whole vector.
   int64_t chosen_bytes = 0;  // What the choice by size looks at.
   ByteView in;               // Empty on a rank that adds nothing.

@@ -65,7 +65,9 @@ class InterceptedCall {
   }
 
   // Whether it was declined for a reason for which a floating-point sum is carried.
-  bool may_be_carried() const { return disposition_ >= Disposition::kHuge; }
+  bool may_be_carried() const {
+    return disposition_ == Disposition::kDatatype || disposition_ >= Disposition::kHuge;
+  }
   // Unless the choice leaves it out. `restarted` is null, or the sum as a persistent request.
   MaybeStatus carry(const FloatSum& sum, const std::shared_ptr<CarriedSum>& restarted = nullptr);
 

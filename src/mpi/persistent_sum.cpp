@@ -46,6 +46,7 @@ class PersistentSum : public Persistent {
   }
 
   Disposition lease() {
+    if (sum_.format) return Disposition::kDatatype;
     Session* session = Session::current();
     // A session's request may outlive MPI_Finalize, which ends the library's communicators.
     if (!session || is_of_a_session()) return Disposition::kNoWorld;

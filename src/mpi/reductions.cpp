@@ -1,6 +1,8 @@
 #include "mpi/reductions.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cfloat>
 
 namespace lc::mpi {
 
@@ -109,6 +111,17 @@ const Family* family_of(MPI_Datatype datatype) {
   return nullptr;
 }
 
+// Below 19 digits, compilers differ on whether 16 bytes have extended or quadruple precision.
+bool is_selected_quadruple(MPI_Datatype datatype) {
+  const int combiner = combiner_of(datatype);
+  if (combiner != MPI_COMBINER_F90_REAL && combiner != MPI_COMBINER_F90_COMPLEX) return false;
+  std::array<int, 2> digits_and_range{};
+  MPI_Aint no_address = 0;
+  MPI_Datatype no_datatype = MPI_DATATYPE_NULL;
+  PMPI_Type_get_contents(datatype, 2, 0, 0, digits_and_range.data(), &no_address, &no_datatype);
+  return digits_and_range[0] >= 19;
+}
+
 std::string name_of(MPI_Datatype datatype) {
   if (datatype == MPI_DATATYPE_NULL) return "MPI_DATATYPE_NULL";
   if (combiner_of(datatype) != MPI_COMBINER_NAMED) return "a derived datatype";
@@ -139,6 +152,29 @@ std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op) {
     if (size == bytes) return Reduction{type, op, family->lanes, layout_of(type)};
   }
   return std::nullopt;
+}
+
+std::optional<FloatFormat> other_format_of(MPI_Datatype datatype) {
+  if (datatype == MPI_DATATYPE_NULL) return std::nullopt;
+  if (datatype == MPI_LONG_DOUBLE || datatype == MPI_C_LONG_DOUBLE_COMPLEX ||
+      datatype == MPI_CXX_LONG_DOUBLE_COMPLEX) {
+    for (const FloatFormat format : {kExtended, kQuadruple}) {
+      if (format.fraction_bits == LDBL_MANT_DIG - 1) return format;
+    }
+  }
+#if defined(MPI_REAL16) && defined(MPI_COMPLEX32)
+  if (datatype == MPI_REAL16 || datatype == MPI_COMPLEX32) return kQuadruple;
+#endif
+#if defined(MPI_REAL2) && defined(MPI_COMPLEX4)
+  if (datatype == MPI_REAL2 || datatype == MPI_COMPLEX4) return kHalf;
+#endif
+#ifdef MPIX_C_FLOAT16
+  if (datatype == MPIX_C_FLOAT16) return kHalf;
+#endif
+#ifdef MPIX_BFLOAT16
+  if (datatype == MPIX_BFLOAT16) return kBfloat;
+#endif
+  return is_selected_quadruple(datatype) ? std::optional(kQuadruple) : std::nullopt;
 }
 
 }  // namespace lc::mpi

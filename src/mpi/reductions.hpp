@@ -4,6 +4,7 @@
 #include <string>
 
 #include "latecomer/latecomer.h"
+#include "mpi/digit_slots.hpp"
 #include "mpi/staging.hpp"
 
 namespace lc::mpi {
@@ -29,5 +30,7 @@ struct Reduction {
 // MPI requires the same datatype and operation on every rank, so all get the same answers.
 std::optional<lc_op> operation_of(MPI_Op op);
 std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op);
+// Of a floating type that the library lacks, or of each half of such a complex one.
+std::optional<FloatFormat> other_format_of(MPI_Datatype datatype);
 
 }  // namespace lc::mpi

@@ -20,24 +20,36 @@ struct Exponents {
 
 Exponents exponents_of(lc_type type, ByteView numbers);
 
-class Slots {
+// How a vector lies in slots.
+class SlotLayout {
+ public:
+  virtual ~SlotLayout() = default;
+
+  virtual uint64_t size() const = 0;
+  virtual size_t bytes_each() const = 0;
+
+  // Puts a block of the whole vector `in` into its slot.
+  virtual void fill(uint64_t index, const std::byte* in, std::byte* slot) const = 0;
+  // `out` stands for the result's bytes from `offset` on, and gets those that are in this slot.
+  // False if the slot is spoilt.
+  virtual bool round(uint64_t index, const std::byte* slot, uint64_t offset,
+                     std::span<std::byte> out) const = 0;
+};
+
+class Slots : public SlotLayout {
  public:
   // For the sum of `ranks` vectors of `count` numbers, which may be any...
   Slots(lc_type type, uint64_t count, int ranks);
   // ...or have only these exponents.
   Slots(lc_type type, uint64_t count, int ranks, Exponents exponents);
 
-  uint64_t size() const;
-  size_t bytes_each() const { return bytes_each_; }
-
-  // Puts a block of the whole vector `in` into its slot.
-  void fill(uint64_t index, const std::byte* in, std::byte* slot) const;
+  uint64_t size() const override;
+  size_t bytes_each() const override { return bytes_each_; }
+  void fill(uint64_t index, const std::byte* in, std::byte* slot) const override;
   // Spoils `sum` if `term` is not a slot for the same block of a like vector.
   static void add(ByteView term, std::span<std::byte> sum);
-  // `out` stands for the result's bytes from `offset` on, and gets those that are in this slot.
-  // False if the slot is spoilt.
   bool round(uint64_t index, const std::byte* slot, uint64_t offset,
-             std::span<std::byte> out) const;
+             std::span<std::byte> out) const override;
 
  private:
   uint32_t seal_of(uint64_t index) const;

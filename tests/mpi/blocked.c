@@ -172,6 +172,9 @@ static int block_on(int victim, const char* call) {
   double one = 1;
   if (strstr(call, "first_sum"))
     return MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_DOUBLE, MPI_SUM, side);
+  if (!strcmp(call, "gather")) return MPI_Gather(&out, 1, MPI_INT, NULL, 1, MPI_INT, victim, world);
+  if (!strcmp(call, "intercomm_sum"))
+    return MPI_Reduce(&one, NULL, 1, MPI_DOUBLE, MPI_SUM, 0, bridge);
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
   if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);

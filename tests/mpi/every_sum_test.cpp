@@ -156,6 +156,37 @@ TEST(Crowd, SumsAreExactOnMoreCommunicatorsThanCanBeSetUp) {
   for (MPI_Comm& copy : copies) MPI_Comm_free(&copy);
 }
 
+// Each exact sum is the least term, which any order of additions loses in some of them.
+template <typename T>
+void expect_exact_in_every_form(MPI_Datatype type, int lanes) {
+  const MPI_Comm comm = everyone;
+  const int rank = rank_in(comm);
+  const T terms[] = {T{1e300}, T{1} / 3, -T{1e300}, 0};
+  std::vector<T> in(16);
+  for (size_t i = 0; i < in.size(); ++i) in[i] = terms[(rank + i) % 4] * (1 << i / 4);
+  for (const Form form : {kBlocking, kNonblocking, kPersistent}) {
+    std::vector<T> out(4);
+    MPI_Request request = MPI_REQUEST_NULL;
+    IN_FORM(ONE_WIDTH, Reduce_scatter_block, Ireduce_scatter_block, in.data(), out.data(),
+            4 / lanes, type, MPI_SUM);
+    if (form == kPersistent) MPI_Start(&request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (form == kPersistent) MPI_Request_free(&request);
+    EXPECT_TRUE(out == std::vector<T>(4, terms[1] * (1 << rank))) << form;
+  }
+  MPI_Allreduce(MPI_IN_PLACE, in.data(), 4 / lanes, type, MPI_SUM, comm);
+  EXPECT_EQ(std::count(in.begin(), in.begin() + 4, terms[1]), 4);
+}
+
+TEST(OtherFloatingTypes, HaveExactSumsToo) {
+  expect_exact_in_every_form<long double>(MPI_LONG_DOUBLE, 1);
+  expect_exact_in_every_form<long double>(MPI_C_LONG_DOUBLE_COMPLEX, 2);
+#ifdef __SIZEOF_FLOAT128__
+  expect_exact_in_every_form<__float128>(MPI_REAL16, 1);
+  expect_exact_in_every_form<__float128>(MPI_COMPLEX32, 2);
+#endif
+}
+
 // Three ranks start the fourth, which runs this test too.
 TEST(Spawned, RanksHaveExactSumsWithTheirParents) {
   MPI_Comm bridge = MPI_COMM_NULL;

@@ -46,6 +46,19 @@ class OpenBugs(FrozenJob, ProgramTest):
         (_, first), *_ = self.await_lines("returned 0 .*|cannot be interrupted", 1)
         promise("waited in vain" in first[0], f"the sum outlasted the deadline: {first[0]}")
 
+    def promise_no_success(self, call):
+        self.freeze(3, 3, "return", f"{call},{call},nothing", [2])
+        (_, first), *_ = self.await_lines("returned .*|cannot be interrupted", 1)
+        promise("MPI_SUCCESS" not in first[0], "it succeeded without the lost rank")
+
+    @expected_to_fail
+    def test_a_call_that_is_passed_on_succeeds_on_all_ranks_or_none(self):
+        self.promise_no_success("gather")
+
+    @expected_to_fail
+    def test_a_carried_sum_succeeds_on_all_ranks_or_none(self):
+        self.promise_no_success("intercomm_sum")
+
     @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):
         program = BIN.parent / "tests/serialized_openmpi"

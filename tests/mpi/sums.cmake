@@ -1,6 +1,6 @@
 # That sums are exact everywhere: under Debian's MPIs, and with the same shims under current ones.
 
-lc_test(mpi_slots SOURCES slots_test.cpp LINKS lc_mpi_calls)
+lc_test(mpi_slots SOURCES digit_slots_test.cpp slots_test.cpp LINKS lc_mpi_calls PkgConfig::MPFR)
 
 function(sums_program name)
   add_executable(${name} every_sum_test.cpp long_sums_test.cpp persistent_test.cpp sums_main.cpp)

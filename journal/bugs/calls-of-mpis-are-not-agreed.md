@@ -1,0 +1,17 @@
+# Calls that MPI does succeed on only some ranks after a loss (open)
+
+**Found by** a reader (a model) of the guarantees.
+
+**Shows.** The root of an `MPI_Gather`, or of a carried `MPI_Reduce`, is frozen before the call. The others get `MPI_SUCCESS`. No value is wrong.
+
+**Cause.** MPI lets a rank leave once its own part is done.
+
+**Tried.** A wrapper followed each gather with a sum that is taken. In three runs of three, the first survivor to return then had the error, after 1.3 s. It was not kept, since it cannot close the bug:
+
+- It needs a library communicator of the same ranks. Most sums are carried just because there is none: across jobs, in sessions, or after a failed set-up. More calls of MPI's cannot replace it, since the last one can again end on some ranks only.
+- A nonblocking call's agreement could begin only when MPI has ended the call, which ranks see in different orders.
+- A blocking collective of MPI's cannot be interrupted, so a rank that waits in one for the lost rank can only be ended.
+
+It would serve blocking calls on communicators that are set up, and make each wait for all ranks. `LATECOMER_MPI_CALLS=all` does that for the calls that can be taken; [its cost](../shim-default-choice.md) is why it is not the default.
+
+**Test.** Marked, in `mpi.OpenBugs`: `test_a_call_that_is_passed_on_succeeds_on_all_ranks_or_none` and `test_a_carried_sum_succeeds_on_all_ranks_or_none`.
