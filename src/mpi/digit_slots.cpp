@@ -77,10 +77,12 @@ class Total {
  public:
   explicit Total(const std::vector<Digit>& digits) {
     if (digits.empty()) return;
-    const auto [first, last] =
-        std::ranges::minmax(digits, {}, [](Digit one) { return +one.place; });
-    first_place_ = first.place;
-    words_.resize(last.place - first.place + 2);
+    int last_place = first_place_ = digits.front().place;
+    for (const Digit digit : digits) {
+      first_place_ = std::min<int>(first_place_, digit.place);
+      last_place = std::max<int>(last_place, digit.place);
+    }
+    words_.resize(last_place - first_place_ + 2);
     for (const Digit digit : digits) words_[digit.place - first_place_] += digit.value;
     negative_ = carry_through() < 0;
     if (!negative_) return;
