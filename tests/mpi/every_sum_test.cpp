@@ -183,7 +183,9 @@ TEST(OtherFloatingTypes, HaveExactSumsToo) {
   expect_exact_in_every_form<long double>(MPI_C_LONG_DOUBLE_COMPLEX, 2);
 #ifdef __SIZEOF_FLOAT128__
   expect_exact_in_every_form<__float128>(MPI_REAL16, 1);
-  expect_exact_in_every_form<__float128>(MPI_COMPLEX32, 2);
+  int bytes = 0;
+  MPI_Type_size(MPI_COMPLEX32, &bytes);  // Open MPI may name the type, and lack it.
+  if (bytes != 0) expect_exact_in_every_form<__float128>(MPI_COMPLEX32, 2);
 #endif
 }
 
