@@ -10,6 +10,6 @@ rejoined with replacements. Sums of 2 and of 6 succeeded side by side. And after
 **Fix.** The rule holds for every world, and counts the launcher's ranks. A caller's world may be in any order, so exactly half of it is not enough.
 Worlds have a generation, and the process knows the latest.
 
-**Left.** Two rejoins from one failed world make two worlds of one generation, and either may be shrunk.
+**Left,** and [mended later](two-rejoins-through-one-handle.md): two rejoins from one failed world made two worlds of one generation.
 
 **Test.** `runtime.rivals`.

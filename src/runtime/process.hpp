@@ -52,7 +52,12 @@ class Process {
   // Worlds are counted by the rejoins that led to them. Once a rejoin has made a later world, or
   // may have, nothing of an earlier one may be shrunk any more, whichever lc_init it came of.
   static inline std::atomic<uint32_t> latest_generation = 0;
-  uint32_t& generation() { return generation_; }
+  struct Generation {
+    uint32_t own = latest_generation;
+    // The latest of all worlds that came of the same lc_init.
+    std::shared_ptr<std::atomic<uint32_t>> of_line = std::make_shared<std::atomic<uint32_t>>(own);
+  };
+  Generation& generation() { return generation_; }
 
   // See lc_keep_buffers.
   void keep_heap_until_exit() const;
@@ -90,7 +95,7 @@ class Process {
   Settings given_settings_;
   Settings settings_;
   std::string transport_text_;
-  uint32_t generation_ = latest_generation;
+  Generation generation_;
   std::atomic<Duration::rep> waited_elsewhere_ = 0;
   protocol::Tuning tuning_;
   bootstrap::Roster roster_;

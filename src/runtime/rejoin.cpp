@@ -15,17 +15,21 @@ namespace {
 // Its generation counts if some rank may hold the new world, even though this one does not.
 std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& settings,
                                        bootstrap::RejoinTry attempt, bool rejoins,
-                                       bootstrap::Stage stage, uint32_t generation) {
+                                       bootstrap::Stage stage,
+                                       const Process::Generation& generation) {
   const auto connect = [&] { return std::move(attempt.exchange); };
   auto world = open_world(
       std::make_shared<Process>(config, settings, attempt.time_limit, rejoins, stage, connect));
   world->process()->generation() = generation;
   const uint32_t latest = Process::latest_generation;
-  Process::latest_generation = std::max(latest, generation);
+  Process::latest_generation = std::max(latest, generation.own);
+  const uint32_t latest_of_line = generation.of_line->exchange(generation.own);
   try {
     pass_first_barrier(*world);
   } catch (const bootstrap::Interrupted&) {
-    if (world->failure().in_doubt == 0) Process::latest_generation = latest;
+    if (world->failure().in_doubt != 0) throw;
+    Process::latest_generation = latest;
+    *generation.of_line = latest_of_line;
     throw;
   }
   return world;
@@ -33,7 +37,8 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
 
 std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
                                         const Time deadline, bool rejoins, bootstrap::Stage stage,
-                                        uint32_t generation, std::vector<JobRank> blamed = {}) {
+                                        const Process::Generation& generation,
+                                        std::vector<JobRank> blamed = {}) {
   uint32_t slow_tries = 0;
   for (Time wait_until = deadline;;) {
     const bool is_last = monotonic_now() >= deadline;
@@ -68,7 +73,7 @@ std::unique_ptr<Communicator> join_restartable_job(const lc_config& config) {
   const Settings settings = load_settings(config);
   const bootstrap::Stage stage = bootstrap::begin_stage(config, settings);
   auto world = try_until(config, settings, monotonic_now() + settings.startup_timeout,
-                         bootstrap::was_restarted(), stage, Process::latest_generation);
+                         bootstrap::was_restarted(), stage, {});
   bootstrap::note_stage_joined(stage);
   return world;
 }
@@ -85,9 +90,12 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   }
   const Settings& settings = old.given_settings();
   if (time_limit == Duration(0)) time_limit = settings.startup_timeout;
+  // Through whichever of its worlds a line rejoins, the new one supersedes them all.
+  Process::Generation next = old.generation();
+  next.own = std::max(*next.of_line + 1, Process::latest_generation.load());
   try {
     return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
-                     old.stage(), old.generation() + 1, blamed_in(failed));
+                     old.stage(), next, blamed_in(failed));
   } catch (const bootstrap::RanksMissing& missing) {
     failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
     throw;
@@ -95,7 +103,7 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
 }
 
 void require_no_rival(Process& process, std::span<const JobRank> survivors) {
-  if (process.generation() < Process::latest_generation) {
+  if (process.generation().own < Process::latest_generation) {
     throw Error(LC_ERR_NO_QUORUM, "the ranks have rejoined, or some may believe so");
   }
   if (!bootstrap::takes_replacements()) return;

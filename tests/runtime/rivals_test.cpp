@@ -38,6 +38,25 @@ TEST(Rivals, ARejoinSupersedesEveryOlderWorld) {
   new_second.barrier();
 }
 
+TEST(Rivals, ARejoinThroughAnOldHandleSupersedesTheLatestWorld) {
+  Communicator first = Communicator::init();
+  Communicator beside = Communicator::init();
+  fail_by_rank_1(beside);
+  fail_by_rank_1(first);
+  Communicator second = first.rejoin();
+  fail_by_rank_1(second);
+  Communicator third = first.rejoin();
+  expect_no_shrink(second);
+
+  // A world that has missed those rejoins is not born superseded.
+  Communicator new_beside = beside.rejoin();
+  fail_by_rank_1(new_beside);
+  if (new_beside.rank() != 1) {
+    EXPECT_EQ(new_beside.shrink().allreduce(1), first.size() - 1);
+  }
+  third.barrier();
+}
+
 TEST(Rivals, AMinorityMayNotShrinkAWorldFromTheCallersAllgather) {
   Communicator world = Communicator::init();
   lc_config config = LC_CONFIG_INIT;
