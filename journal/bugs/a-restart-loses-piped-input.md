@@ -22,4 +22,4 @@ Other inherited pipes, as from `<(gunzip input)`, belong to no one rank, so they
 **Two more ways in, found by a second tester.** With `3<input`, a restart read on from the old offset. With a named pipe as an argument, it got what a slow writer had left. Both gave exit code 0.
 A file that is inherited for reading is opened anew at its first offset. To rewind it lost, since living ranks share the offset, and so did a refusal, since the error for pipes says to use a file.
 A named pipe in the command refuses the restart once a reader has closed it. Watching its reads lost, since that would refuse a pipe for output too. Each has a test in the same class that failed before.
-The cost is one `statx` for each word of the command. A pipe that only the program knows of cannot be seen.
+The cost is one `statx` for each word of the command. Pipes that only the program knows of have [their own page](a-restart-skips-a-ranks-own-pipe.md).

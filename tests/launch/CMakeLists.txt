@@ -46,7 +46,7 @@ endforeach()
 
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs)
+  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs InputOpenBugs)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
   lc_program_tests(launch hosts_test.py HostsOnOneMachine HostsBySsh HostsThatFail HostsOfSlurm)
@@ -67,7 +67,7 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch remains_test.py Remains RemainsOpenBugs)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
-  set_property(TEST launch.ExitCodeOpenBugs
+  set_property(TEST launch.ExitCodeOpenBugs launch.InputOpenBugs
                launch.ResetOpenBugs launch.MpirunOpenBugs launch.StageOpenBugs
                launch.RemainsOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -11,6 +11,7 @@ from programs import LATECOMER, ProgramTest, run
 
 KEPT_BYTES = 64 << 20
 FIRST = "[ $LATECOMER_RESTART_COUNT = 0 ]"
+AFTER_A_LOOK = "sleep $((SECONDS + 1)).1; for i in 1 2; do echo cmd=get_appnum >&$PMI_FD; read -u $PMI_FD; done"
 CRASHES_AFTER_A_LINE = f"if {FIRST}; then read line; kill -9 $$; fi; cat"
 
 
@@ -104,6 +105,33 @@ class RestartsAndInput(ProgramTest):
                         f"echo 1 >$0; until [ -e read ]; do sleep 0.01; done; ! {FIRST}")
         self.assertEqual(self.output_of(job), "1\n")
         self.assertEqual(self.output_of(self.play("seq 1 | job /dev/stdin", f"cat $0; ! {FIRST}")), "1\n1\n")
+
+    def test_nor_does_a_pipe_that_the_rank_finds_by_itself(self):
+        (self.scratch / "far").mkdir()
+        os.mkfifo(self.scratch / "near")
+        os.mkfifo(self.scratch / "far/in")
+        (self.scratch / "script").write_text("read line <far/in\n")
+        for job, reads in (("job", "read line <near"), ("job", "read line <far/in"), ("job ./script", ". $0"),
+                           ("IN=far/in job", "read line <$IN"), ("job", f"exec 99<f*/in; read -u 99; {AFTER_A_LOOK}"),
+                           ("job", f"exec 99<>f*/in; read -u 99; {AFTER_A_LOOK}")):
+            with self.subTest(reads):
+                ended = self.play(f"exec 3<>near 4<>far/in; seq 3 >&3; seq 3 >&4; {job} 3>&- 4>&-",
+                                  f"{reads}; {FIRST} && exit 7; echo $line")
+                self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+                self.assertIn("cannot be read again", ended.stderr)
+
+    def test_unless_its_own_script_feeds_that(self):
+        script = f"{{ seq 3; exec sleep 1000; }} >in & read line <in; {FIRST} && exit 7; kill $!; echo $line"
+        self.assertEqual(self.output_of(self.play("mkfifo in; job", script)), "1\n")
+
+    def test_or_another_rank_reads_it(self):
+        os.mkfifo(self.scratch / "in")
+        self.enterContext(open(self.scratch / "in", "r+b", buffering=0))
+        script = f"""await() {{ until [ -e $1 ]; do sleep 0.02; done; }}
+                     if [ $RANK = 0 ]; then : <in; exec 99<in; {AFTER_A_LOOK}; : >seen; else await seen; ! {FIRST}; fi"""
+        job = run("env", "-C", self.scratch, LATECOMER, "run", "-n", 2, "--max-restarts", 1, "bash", "-c",
+                  script + " && : >end$RANK && await end1")
+        self.output_of(job)
 
     def test_another_inherited_file_is_read_again_from_where_the_job_got_it(self):
         job = self.play("seq 3 >in; exec 3<in; rm in; read -u 3; job",

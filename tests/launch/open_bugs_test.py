@@ -19,13 +19,14 @@ class ExitCodeOpenBugs(ProgramTest):
         self.assertIn("final state", job.stdout)
         promise("cut short" not in job.stderr or job.returncode != 0, "there was only a message")
 
+
+class InputOpenBugs(ProgramTest):
     @expected_to_fail
-    def test_a_restart_skips_nothing_of_a_pipe_that_the_rank_opens_itself(self):
-        """The launcher refuses the restart only if it knows of the pipe, as from an argument."""
+    def test_a_restart_skips_nothing_of_a_pipe_that_was_open_only_between_two_looks(self):
         os.mkfifo(self.scratch / "pipe")
         self.enterContext(open(self.scratch / "pipe", "r+b", buffering=0)).write(b"first\nsecond\n")
-        rank = f"read line <{self.scratch}/pipe; [ $LATECOMER_RESTART_COUNT = 1 ] || kill -9 $$; echo $line"
-        job = run(LATECOMER, "run", "-n", 1, "--max-restarts", 1, "--", "sh", "-c", rank)
+        rank = "read line <$0/pipe; [ $LATECOMER_RESTART_COUNT = 1 ] || kill -9 $$; echo $line"
+        job = run(LATECOMER, "run", "-n", 1, "--max-restarts", 1, "--", "sh", "-c", rank, self.scratch)
         promise("first" in job.stdout or job.returncode != 0, f"it succeeded with {job.stdout}")
 
 

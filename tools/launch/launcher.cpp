@@ -13,8 +13,6 @@
 #include "bootstrap/allgather_tree.hpp"
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/identity.hpp"
-#include "bootstrap/lone_rank.hpp"
-#include "bootstrap/secret.hpp"
 #include "bootstrap/stage.hpp"
 #include "launch/meeting.hpp"
 #include "launch/mpi_variables.hpp"
@@ -25,6 +23,7 @@
 #include "launch/reaper.hpp"
 #include "launch/rejoin_server.hpp"
 #include "launch/shutdown.hpp"
+#include "launch/survey.hpp"
 #include "net/socket.hpp"
 
 namespace lc::launch {
@@ -179,8 +178,7 @@ class Launcher {
     const Time next_restart = restarts_.empty() ? kNever : restarts_.begin()->first;
     const Time due = std::min(shutdown_.next_timer(), next_restart);
     // Time for which we were suspended is no grace. Only short waits can show how long that was.
-    const Time next =
-        std::min({due, lost_output_.next_timer(), due == kNever ? kNever : now_ + 250ms});
+    const Time next = std::min({due, survey_.next_timer(), due == kNever ? kNever : now_ + 250ms});
     const Time until = std::max(now_, next);
     bootstrap::await_events({signals_.fd(), reaper_.canaries().fd(), allgather_.fd(), pmi_.fd()},
                             POLLIN, until + suspended_);
@@ -204,9 +202,14 @@ class Launcher {
       end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
     }
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
-    lost_output_.handle_timers(now);
+    survey_.handle_timers(now);
     shutdown_.handle_timers(now);
     advance_restarts(now);
+  }
+
+  void observe(JobRank rank, const std::vector<pid_t>& processes) {
+    input_.observe(rank, processes);
+    lost_output_.observe(processes);
   }
 
   // Ranks that end while we look for the remains of others are restarted together with those.
@@ -351,6 +354,7 @@ class Launcher {
   size_t failures_told_ = 0;
   LostOutput lost_output_;
   Shutdown shutdown_;
+  Survey survey_{running_, std::bind_front(&Launcher::observe, this)};
 };
 
 }  // namespace
@@ -361,20 +365,7 @@ int run_job(const Options& options, const Settings& settings, const Overseer& ov
   const sigset_t warnings = signal_set(kWarningSignals);  // They are kept for the ranks.
   ::sigprocmask(SIG_BLOCK, &warnings, nullptr);
   const bootstrap::Rendezvous rendezvous = rendezvous_of(options, settings);
-  ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
-  ::unsetenv("PMIX_NAMESPACE");
-  ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
-  // A lone rank would have to find out whose these are, and from a container it cannot.
-  if (options.launchers == 1 && options.ranks == 1) {
-    for (const char* variable : bootstrap::kSizeVariables) ::unsetenv(variable);
-    ::unsetenv("PMI_PORT");
-  }
-  // The ranks may meet again by another way than ours, such as PyTorch's store, which has a port.
-  if (settings.secret.empty()) {
-    const std::string secret =
-        options.launchers == 1 ? bootstrap::random_secret() : bootstrap::shared_secret(settings);
-    ::setenv("LATECOMER_SECRET", secret.c_str(), 1);
-  }
+  prepare_environment(options, settings);
   rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();

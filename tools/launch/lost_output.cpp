@@ -73,14 +73,8 @@ void LostOutput::look_for_traces(const std::vector<pid_t>& processes) {
   }
 }
 
-// Scripts start their filters early, so the looks can become ever rarer.
-void LostOutput::handle_timers(Time now) {
-  if (now < looks_at_) return;
-  looks_at_ = now + (look_period_ *= 2);
-  std::vector<pid_t> processes;
-  for (const auto& [pid, rank] : running_) processes.push_back(pid);
-  for (size_t i = 0; i < processes.size(); ++i)
-    std::ranges::copy(children_of(processes[i]), std::back_inserter(processes));
+void LostOutput::observe(const std::vector<pid_t>& processes) {
+  if (processes.size() == 1) return;
   for (const pid_t pid : filters_among(processes)) ever_filters_.insert(identity_of(pid));
 }
 

@@ -34,8 +34,8 @@ class LostOutput {
   // For processes that have had their grace, and are about to be killed.
   void handle_leftovers(const std::vector<pid_t>& leftovers);
 
-  Time next_timer() const { return looks_at_; }
-  void handle_timers(Time now);
+  // From a Survey.
+  void observe(const std::vector<pid_t>& processes);
   // All that we have seen read a pipe.
   const std::set<ProcessTable::Identity>& ever_filters() const { return ever_filters_; }
 
@@ -51,8 +51,6 @@ class LostOutput {
   Voice say_;
   std::set<pid_t> filters_;  // Those that no script is likely to end on purpose.
   std::set<ProcessTable::Identity> ever_filters_;
-  Time looks_at_{0};
-  Duration look_period_ = std::chrono::milliseconds(5);
   bool any_ = false;
 };
 

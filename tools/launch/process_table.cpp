@@ -141,6 +141,21 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
   });
 }
 
+std::set<std::string> named_pipes_read_by(pid_t pid) {
+  const std::string folder = proc_folder(pid) + "/fd/";
+  std::set<std::string> paths;
+  for (const std::string& number : names_in(folder)) {
+    const std::string link = folder + number;
+    struct stat file {};
+    if (!pipe_at(link) || ::lstat(link.c_str(), &file) != 0 || (file.st_mode & S_IRUSR) == 0)
+      continue;
+    std::error_code gone;
+    if (const auto path = std::filesystem::read_symlink(link, gone); path.is_absolute())
+      paths.insert(path);
+  }
+  return paths;
+}
+
 Pipe pipe_of(const struct stat& file) {
   return {major(file.st_dev), minor(file.st_dev), file.st_ino};
 }

@@ -2,9 +2,29 @@
 
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/interface.hpp"
+#include "bootstrap/lone_rank.hpp"
+#include "bootstrap/rejoin_request.hpp"
+#include "bootstrap/secret.hpp"
 #include "bootstrap/variables.hpp"
 
 namespace lc::launch {
+
+void prepare_environment(const Options& options, const Settings& settings) {
+  ::unsetenv("PMIX_RANK");  // If srun started us, its offer was to us and not to our ranks.
+  ::unsetenv("PMIX_NAMESPACE");
+  ::unsetenv(bootstrap::kRestartableVariable);  // Nor was that of a launcher above us.
+  // A lone rank would have to find out whose these are, and from a container it cannot.
+  if (options.launchers == 1 && options.ranks == 1) {
+    for (const char* variable : bootstrap::kSizeVariables) ::unsetenv(variable);
+    ::unsetenv("PMI_PORT");
+  }
+  // The ranks may meet again by another way than ours, such as PyTorch's store, which has a port.
+  if (settings.secret.empty()) {
+    const std::string secret =
+        options.launchers == 1 ? bootstrap::random_secret() : bootstrap::shared_secret(settings);
+    ::setenv("LATECOMER_SECRET", secret.c_str(), 1);
+  }
+}
 
 std::vector<RankPlacement> place_ranks(const Options& options, const bootstrap::Welcome& welcome) {
   std::vector<RankPlacement> placements;

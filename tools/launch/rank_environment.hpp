@@ -2,10 +2,14 @@
 
 // Each local rank's place in the job, and the environment variables that pass it on.
 
+#include "base/settings.hpp"
 #include "bootstrap/messages.hpp"
 #include "launch/child_process.hpp"
 
 namespace lc::launch {
+
+// Our own, which all ranks inherit. Before there are threads.
+void prepare_environment(const Options& options, const Settings& settings);
 
 struct RankPlacement {
   JobRank rank = 0;

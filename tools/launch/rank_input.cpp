@@ -32,6 +32,7 @@ std::filesystem::file_time_type time_of_last_write(int fd) {
 RankInput::RankInput(bool may_restart, std::span<const std::string> command) {
   if (!may_restart) return;
   watch_other_pipes(command);
+  named_pipes_.emplace(command);
   note_other_files();
   struct stat input {};
   ::fstat(STDIN_FILENO, &input);
@@ -88,6 +89,10 @@ void RankInput::prepare(JobRank rank, bool is_restart) {
   pollfd reads{reads_.get(), POLLIN, 0};
   if (is_restart && (!sees_all_reads_ || ::poll(&reads, 1, 0) != 0))
     refuse(fmt::format("the pipe {} cannot be read again", fmt::join(other_pipes_, " or ")));
+  if (is_restart && named_pipes_) {
+    if (const auto pipe = named_pipes_->half_read_by(rank))
+      refuse(fmt::format("the pipe {} cannot be read again", *pipe));
+  }
   for (const auto& [fd, time] : written_at_) {  // To go back could overwrite results.
     if (is_restart && time_of_last_write(fd) != time)
       refuse(fmt::format("/dev/fd/{} is open for reading, and has been written to", fd));

@@ -1,0 +1,19 @@
+# A restarted rank got only the rest of a pipe that it had opened
+
+**Found by** a reader (a model) of the journal, where it stood as a limit of [an earlier fix](a-restart-loses-piped-input.md).
+
+**Showed.** A rank read a line from a named pipe and was killed. Its restart took the second line for the first, and the exit code was 0.
+
+**Cause.** The launcher knew only of pipes that it had inherited, or that were a whole word of the command.
+
+**Fix.** It notes the named pipes that a rank has open whenever it looks at the rank, and inotify tells it of readers of those in the working folder, the environment, the command and its script.
+If such a pipe still has data or a writer once the rank's processes are gone, the restart is refused. A pipe that the script feeds itself has neither, and its rank is restarted.
+The looks used to become ever rarer. They now level off at four a second, or at a thousandth of a core.
+
+**Options that lost** (reasoned). A seccomp filter or `ptrace` would see every `open`, but both disable setuid programs such as container starters, and the latter also debuggers. fanotify names the process only to root.
+
+**Tests.** `nor_does_a_pipe_that_the_rank_finds_by_itself` and the two after it, in `launch.RestartsAndInput`.
+
+**Cost.** Those looks. With restarts, one listing of the working folder, and a `statx` for each word with a slash. A writer that serves the whole input again to each reader cannot be told from one that goes on, so its rank is refused too.
+
+**What is left.** A pipe that is named in none of those places, or is opened for writing too, and that is open only between two looks. `launch.InputOpenBugs` has a marked test.

@@ -1,0 +1,39 @@
+#pragma once
+
+// Finds the named pipes that ranks open by themselves, and of which a restarted rank would get only
+// the rest: those that it has read, and that still hold data or have a writer when it has ended. A
+// pipe that the rank's own script feeds has neither.
+//
+// The kernel does not say who opens a pipe. So we note those that a rank is seen to have open, and
+// watch those that it is likely to know: in the working folder, or named in the environment, the
+// command or a script in the command.
+
+#include <span>
+
+#include "base/fd.hpp"
+#include "base/types.hpp"
+#include "launch/process_table.hpp"
+
+namespace lc::launch {
+
+class NamedPipes {
+ public:
+  explicit NamedPipes(std::span<const std::string> command);
+
+  void observe(JobRank rank, const std::vector<pid_t>& processes);
+  // Once all of the rank's processes have ended.
+  std::optional<std::string> half_read_by(JobRank rank);
+
+ private:
+  void watch(const std::string& path);
+  void watch_those_named_in(std::string_view text);
+  bool is_a_ranks_own(const std::string& path) const;
+
+  std::set<Pipe> inherited_;
+  Fd closings_;
+  std::map<int, std::string> watched_;  // By inotify's number.
+  std::set<std::string> closed_;        // By a reader.
+  std::map<JobRank, std::set<std::string>> seen_;
+};
+
+}  // namespace lc::launch
