@@ -16,6 +16,9 @@ LC_API lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version,
 
 /* Every collective and wait of the Fortran module. fortran/arguments.inc has the three types. */
 LC_API lc_status lc_fortran_call(void* arguments, const void* views, void* requests);
+/* The true unit of an array's strides, if GFortran may have left that *span* unset, or -1 if there
+ * is no telling. The strides in `view` count in that unit. */
+LC_API int64_t lc_fortran_span(const void* view, int64_t span_bytes);
 
 /* Frees these communicators when the process exits. If its exit status is not 0, they are aborted
  * first, so that it waits for nobody. Python's own exit handlers are not told the status, and run

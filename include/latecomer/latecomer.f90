@@ -87,12 +87,12 @@ module latecomer
   use latecomer_int8
   use latecomer_logical
   implicit none
-  private :: count_of, string_at, c_alloc, c_strlen
+  private :: count_of, read_string, c_alloc, c_strlen
   private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_comm_transport
 
 contains
 
-  integer(c_int) function lc_init(world, config)
+  recursive integer(c_int) function lc_init(world, config)
     type(c_ptr), intent(out) :: world
     type(lc_config), intent(in), optional, target :: config
     type(lc_config) :: given
@@ -110,42 +110,48 @@ contains
   end function
 
   function lc_last_error() result(text)
-    character(:), allocatable :: text
-    text = string_at(c_last_error())
+    character(length_at(c_last_error())) :: text
+    call read_string(c_last_error(), text)
   end function
 
   function lc_version() result(text)
-    character(:), allocatable :: text
-    text = string_at(c_version())
+    character(length_at(c_version())) :: text
+    call read_string(c_version(), text)
   end function
 
   function lc_status_name(status) result(text)
     integer(c_int), intent(in) :: status
-    character(:), allocatable :: text
-    text = string_at(c_status_name(status))
+    character(length_at(c_status_name(status))) :: text
+    call read_string(c_status_name(status), text)
   end function
 
   function lc_comm_host(comm, rank) result(text)
     type(c_ptr), intent(in) :: comm
     integer(c_int), intent(in) :: rank
-    character(:), allocatable :: text
-    text = string_at(c_comm_host(comm, rank))
+    character(length_at(c_comm_host(comm, rank))) :: text
+    call read_string(c_comm_host(comm, rank), text)
   end function
 
   function lc_comm_transport(comm) result(text)
     type(c_ptr), intent(in) :: comm
-    character(:), allocatable :: text
-    text = string_at(c_comm_transport(comm))
+    character(length_at(c_comm_transport(comm))) :: text
+    call read_string(c_comm_transport(comm), text)
   end function
 
-  function string_at(address) result(text)
+  ! Under -fno-automatic, GFortran 12 loses the length of a result that is allocatable.
+  pure integer function length_at(address)
     type(c_ptr), intent(in) :: address
-    character(:), allocatable :: text
-    character(kind=c_char), pointer :: letters(:)
-    text = ""
-    if (.not. c_associated(address)) return
-    call c_f_pointer(address, letters, [c_strlen(address)])
-    text = transfer(letters, repeat(" ", size(letters)))
+    length_at = 0
+    if (c_associated(address)) length_at = int(c_strlen(address))
   end function
+
+  recursive subroutine read_string(address, text)
+    type(c_ptr), intent(in) :: address
+    character(*), intent(out) :: text
+    character(kind=c_char), pointer :: letters(:)
+    if (len(text) == 0) return
+    call c_f_pointer(address, letters, [len(text)])
+    text = transfer(letters, text)
+  end subroutine
 
 end module

@@ -6,10 +6,26 @@
 
 **Cause.** That compiler leaves the descriptor's *span*, the unit of its strides, unset. In a local array it is whatever the stack held.
 
-**Fix.** A span that would make the elements overlap, or lie in unmapped memory, is taken for the element's size. Any other that differs from that size is refused.
-With 40 left on the stack, such a descriptor equalled that of a pointer to a component, field for field. So it did through `type(*)` and `bind(c)`. Only a `contiguous` argument without `target` told them apart,
-but GFortran 12 copies library buffers for those. Versions 13 to 15 were not tried, and are treated like 16.
+**First fix.** A span that would make the elements overlap, or lie in unmapped memory, was taken for the element's size, and any other that differed from that size was refused.
+That refused every pointer to a component that the compiler does not copy, 16 uses in the test of forms, and by chance a local array from an intrinsic. Versions 13, 14 and 15 have the fault too.
 
-**Test.** The form with `pack` in `tests/examples/buffer_forms.py`.
+**Fix.** The library asks where the array lies (`src/runtime/fortran/span.cpp`). An intrinsic's result comes from `malloc`. So an array on the stack or among static variables is a pointer,
+and one that exactly fills a block of glibc's is none. GFortran 16 also leaves the span unset for a program's own `contiguous, target :: x(..)`, which may lie anywhere. Its first
+descriptor is then still on the stack, and the call is refused.
 
-**Cost.** From GFortran 13 on, a pointer to a component that the compiler does not copy is refused, where it used to work. A right program with such a local array is refused by chance, where it used to be wrong.
+**What cannot be told apart.** With 40 left on the stack, `x(2:5)` of an intrinsic's result equals a pointer to a component of four allocated atoms, field for field, and both lie inside a block. Both are refused.
+These declarations of our argument were tried under GFortran 16:
+
+| Declaration | What the caller passes |
+|---|---|
+| plain, `target`, `type(*)`, `bind(c)` | the same for both |
+| `class(*)` | the same, and a component as a copy that it never writes back |
+| `contiguous, target` | the pointer without its span |
+| `contiguous` | the right numbers, but a copy of every pointer and section, library buffers too. Two halos into one such field would then undo each other, and the source cannot declare this for some versions only. |
+
+**The risk that is left.** The word before an allocated array's component may happen to hold the size of just such a block. The pointer is then read as a plain array. That takes a program
+whose same call is refused for any other value of that word.
+
+**Tests.** `tests/examples/spans_test.f90`, and the test of forms with its 14 refusals again. `test_no_pointer_to_a_component_is_refused` is marked.
+
+**Cost.** Such a pointer takes a system call and a search of the callers' frames.

@@ -38,6 +38,11 @@ Addresses stack_of_thread() {
   return {end - std::min(bytes, kMostBytes), end};
 }
 
+const Addresses& own_stack() {
+  thread_local const Addresses stack = stack_of_thread();
+  return stack;
+}
+
 // The heap follows the program, unless that has no loader or was started as the loader's argument.
 // The C library knows the heap's end without a system call.
 Addresses program_and_heap() {
@@ -56,10 +61,15 @@ bool is_readable(uintptr_t address) {
 
 }  // namespace
 
+size_t stack_bytes_above(const void* frame) {
+  const auto number = reinterpret_cast<uintptr_t>(frame);
+  return own_stack().contain(number) ? own_stack().end - number : 0;
+}
+
 void require_host_memory(const void* address, const char* what) {
-  thread_local const Addresses stack = stack_of_thread();
   const auto number = reinterpret_cast<uintptr_t>(address);
-  if (stack.contain(number) || program_and_heap().contain(number) || is_readable(number)) return;
+  if (own_stack().contain(number) || program_and_heap().contain(number) || is_readable(number))
+    return;
   throw Error(LC_ERR_ARGUMENT,
               fmt::format("{} at {} is not in the host's memory; if it is on a GPU, copy it to "
                           "the host first, or keep this call from Latecomer",

@@ -26,6 +26,7 @@ add_library(latecomer SHARED
   fortran/array.cpp
   fortran/collective.cpp
   fortran/output.cpp
+  fortran/span.cpp
   group.cpp
   history.cpp
   idle_hook.cpp

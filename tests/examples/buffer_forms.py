@@ -207,10 +207,8 @@ def uses(form, transposed, collectives):
             yield "broadcast", fill(form, "six + rank"), text, form, "six + 2"
 
 
-def program(refuses_pointers):
-    # A reduce that only its root refuses would fail the communicator.
-    with_gaps = sorted(WITH_GAPS, key=lambda form: refuses_pointers and "point(" in form[2])
-    kinds = {"contiguous": CONTIGUOUS, "copied": COPIED, "with gaps": with_gaps, "transposed": TRANSPOSED,
+def program():
+    kinds = {"contiguous": CONTIGUOUS, "copied": COPIED, "with gaps": WITH_GAPS, "transposed": TRANSPOSED,
              "transposed part": TRANSPOSED_PARTS}
     procedures = []
     for kind, forms in kinds.items():

@@ -60,7 +60,7 @@ class WithCompiler:
     flags = ("-ffree-line-length-none", "-ffp-contract=off")
     strict = ("-std=f2018", "-Wall", "-Werror")
     verdicts = (("right", 171), ("refused", 14), ("miscompiled", 3))
-    refuses_pointers = False  # Those to a component that the compiler does not copy.
+    copies_components = True
 
     @classmethod
     def setUpClass(cls):
@@ -95,13 +95,11 @@ class WithCompiler:
 
     def test_each_form_is_right_or_refused(self):
         source = self.scratch / "forms.f90"
-        source.write_text(buffer_forms.program(self.refuses_pointers))
+        source.write_text(buffer_forms.program())
         for output in self.play(source):
             uses = re.findall(r"(\w+)\|(\w+)\|(.*?)\|(.*)", output)
             excused = [("refused", "transposed part"), ("miscompiled", "with gaps")]
-            pointers = {use for use in uses
-                        if self.refuses_pointers and use[0] == "refused" and re.search(r"point\(|=> b%charge", use[3])}
-            self.assertEqual({use for use in uses if use[0] != "right" and (use[0], use[2]) not in excused}, pointers)
+            self.assertEqual({use for use in uses if use[0] != "right" and (use[0], use[2]) not in excused}, set())
             self.assertEqual(Counter(verdict for verdict, group, _, _ in uses if group == "allreduce"),
                              {verdict: 3 * count for verdict, count in self.verdicts})
 
@@ -116,6 +114,13 @@ class WithCompiler:
 
     def test_a_part_of_a_matrix_is_told_from_the_whole(self):
         self.output_of(run_job(3, 2, self.build(self.levels[0], HERE / "parts_test.f90")))
+
+    def test_one_wait_loses_no_halo_of_a_field(self):
+        for output in self.play(HERE / "checks.f90", HERE / "two_halos.f90"):
+            self.assertEqual(output.count("refused"), 6 * self.copies_components)
+
+    def test_an_array_is_right_whatever_the_stack_has_left_in_its_descriptor(self):
+        self.play(HERE / "checks.f90", HERE / "spans_test.f90")
 
     def test_the_md_step_gives_the_bits_that_it_does_in_c(self):
         program = self.build(self.levels[0], *self.strict, ROOT / "examples/md_loop.f90")
@@ -140,22 +145,25 @@ class GFortran(WithCompiler, ProgramTest):
     compiler = "gfortran"
     levels = ("-O2", "-O0 -fcheck=bounds,pointer", "-O3 -flto")
 
-    @expected_to_fail
-    def test_one_wait_gives_two_halos_to_one_component(self):
-        program = self.build(self.levels[0], HERE / "checks.f90", HERE / "two_halos.f90")
-        ghosts = self.output_of(run_job(1, 1, program)).split()
-        promise(ghosts == ["7", "7"], f"the ghost cells are {ghosts}")
+    def test_under_fno_automatic_the_module_has_no_static_variables(self):
+        level = "-O0 -fno-automatic"
+        module = self.compile(level, "module.o", "-c", INCLUDE / "latecomer.f90")
+        self.assertEqual(re.findall(r" b .*", self.output_of(run("nm", module))), [])
+        self.output_of(run_job(3, 2, self.build(level, HERE / "checks.f90", HERE / "types_test.f90")))
 
 
 class CurrentGFortran(WithCompiler, ProgramTest):
     levels = ("-O2", "-O0")
-    verdicts = (("right", 155), ("refused", 30), ("miscompiled", 3))
-    refuses_pointers = True
 
     @classmethod
     def setUpClass(cls):
         cls.compiler = prefix("gfortran") / "bin/gfortran"
         super().setUpClass()
+
+    @expected_to_fail
+    def test_no_pointer_to_a_component_is_refused(self):
+        output = self.output_of(run_job(3, 2, self.build("-O0", HERE / "checks.f90", HERE / "spans_test.f90")))
+        promise("refused" not in output, sorted(set(output.splitlines())))
 
 
 class Flang(WithCompiler, ProgramTest):
@@ -164,6 +172,7 @@ class Flang(WithCompiler, ProgramTest):
     flags = ("-ffp-contract=off",)
     strict = ("-std=f2018", "-Werror")
     verdicts = (("right", 188),)
+    copies_components = False
 
 
 if __name__ == "__main__":

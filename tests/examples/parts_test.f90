@@ -1,6 +1,5 @@
 ! Matrices that GFortran passes just as it does their transposed parts. For three ranks.
 program parts_test
-  use, intrinsic :: iso_fortran_env, only: compiler_version
   use latecomer
   use latecomer_arguments, only: is_gfortran
   implicit none
@@ -49,11 +48,7 @@ contains
     call gives([1, 3, 5, 2], lc_allreduce(world, transpose(ghosts), got, 4, LC_FLOAT64, LC_MAX))
     call gives([1, 3, 5, 2, 4, 6], lc_allreduce(world, transpose(ghosts), got, LC_MAX))
     call of_assumed_size(ghosts)
-    if (is_gfortran .and. lge(compiler_version(), "GCC version 13")) then
-      call refused(lc_allreduce(world, charges_of(atoms(:, 1)), got, 2, LC_FLOAT64, LC_MAX))
-    else
-      call gives([2, 2], lc_allreduce(world, charges_of(atoms(:, 1)), got, 2, LC_FLOAT64, LC_MAX))
-    end if
+    call gives([2, 2], lc_allreduce(world, charges_of(atoms(:, 1)), got, 2, LC_FLOAT64, LC_MAX))
     if (.not. is_gfortran) return
     call refused(lc_allreduce(world, transpose(atoms%charge), got, 6, LC_FLOAT64, LC_SUM))
     call refused(lc_allreduce(world, transpose(edge%im), got, 3, LC_FLOAT64, LC_SUM))

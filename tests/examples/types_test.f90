@@ -62,6 +62,18 @@ contains
     call expect(all(numbers(:2) == 6 * rank + [3, 6]), "reduce_scatter")
     call ok(lc_allgatherv(world, [(rank, i = 0, rank)], numbers, int([1, 2, 3], c_int64_t)))
     call expect(all(numbers == [0, 1, 1, 2, 2, 2]), "allgatherv")
+    block
+      integer(c_int64_t), parameter :: counts(3) = [1, 2, 3]
+      complex(c_double) :: waves(6)
+      integer(c_int16_t) :: shorts(6)
+      call ok(lc_iallgatherv(world, [(cmplx(rank, -1, c_double), i = 0, rank)], counts, request))
+      call ok(lc_wait(request, waves))
+      call ok(lc_allgatherv(world, [(int(rank, c_int16_t), i = 0, rank)], shorts, counts))
+      call expect(all(waves == cmplx(numbers, -1)) .and. all(shorts == numbers), "types that C lacks")
+      do i = 1, 2
+        call ok(lc_allgatherv(world, [rank, rank, rank], numbers, counts, LC_INT32))
+      end do
+    end block
     call ok(lc_allreduce_shared(world, numbers, result, LC_SUM))
     call c_f_pointer(result, shared, [6])
     call expect(all(shared == 3 * numbers), "allreduce_shared")
@@ -124,6 +136,8 @@ contains
     real(c_double) :: out(2)
     allocate(none(0))
     call ok(lc_allreduce(world, none, out(2:1), LC_SUM))
+    call ok(lc_allreduce(world, 2 * none, none, LC_SUM))
+    call ok(lc_allgather(world, out(2:size(none)), none))
     call ok(lc_iallgatherv(world, [real(c_double) ::], int([0, 0, 0], c_int64_t), request))
     call ok(lc_wait(request, none))
     call ok(lc_iallreduce(world, none, LC_SUM, request))

@@ -19,7 +19,6 @@ function(open_tests file)
 endfunction()
 
 open_tests(endings_test.py Endings)
-open_tests(fortran_gathers_test.py FortranGathers)
 open_tests(idle_spares_test.py IdleSpares IdleSparesOfSlurm)
 open_tests(long_runs_test.py LongRuns)
 open_tests(odd_programs_test.py OddPrograms)

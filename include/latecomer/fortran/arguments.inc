@@ -1,5 +1,7 @@
 ! Describes a call and its arrays to the library, which checks, packs and unpacks them.
 ! src/runtime/fortran/arguments.hpp has the same layouts, and explains their fields.
+!
+! Every procedure with variables is `recursive`, or under -fno-automatic threads would share them.
 module latecomer_arguments
   use, intrinsic :: iso_fortran_env, only: compiler_version
   use latecomer_c
@@ -64,6 +66,17 @@ module latecomer_arguments
     type(descriptor_axis) :: axes(15)
   end type
 
+  ! LLVM flang's is its CFI_cdesc_t.
+  logical, parameter :: is_flang = index(compiler_version(), "flang version") > 0
+  type, bind(c) :: flang_axis
+    integer(c_intptr_t) :: lower, extent, stride_bytes
+  end type
+  type, bind(c) :: flang_descriptor
+    type(c_ptr) :: address
+    integer(c_intptr_t) :: element_bytes, version_rank_and_type
+    type(flang_axis) :: axes(15)
+  end type
+
   interface
     ! No intent(in): GFortran would conclude that nothing is written where a view points.
     integer(c_int) function c_call(given, views, requests) bind(c, name="lc_fortran_call")
@@ -77,27 +90,24 @@ module latecomer_arguments
       type(c_ptr), value :: to, from
       integer(c_size_t), value :: bytes
     end function
-    integer(c_int) function c_msync(address, bytes, flags) bind(c, name="msync")
+    integer(c_int64_t) function c_span(view, span_bytes) bind(c, name="lc_fortran_span")
       import
-      integer(c_intptr_t), value :: address, bytes
-      integer(c_int), value :: flags
-    end function
-    integer(c_int) function c_page_bytes() bind(c, name="getpagesize")
-      import
+      type(array_view), intent(in) :: view
+      integer(c_int64_t), value :: span_bytes
     end function
   end interface
 
   ! Other compilers close an array's gaps themselves, for a `contiguous` argument. GFortran 16 does
-  ! that wrongly, and GFortran 12 even copies a library buffer, so there the library does it.
+  ! that wrongly, and a copy that is written back undoes what else has changed in the array.
   ! GFortran crashes on the other call even in a dead branch, so the kind of an argument chooses.
-  integer, parameter :: kind_of_choice = merge(c_int64_t, c_int32_t, is_gfortran)
+  integer, parameter :: kind_of_choice = merge(c_int64_t, c_int32_t, is_gfortran .or. is_flang)
   interface pass_arrays
     module procedure as_they_lie, without_gaps
   end interface
 
 contains
 
-  integer(c_int) function run(given, in, out, list, receives)
+  recursive integer(c_int) function run(given, in, out, list, receives)
     type(arguments), intent(in) :: given
     type(*), intent(in), target :: in(..)
     type(*), intent(inout), target :: out(..)
@@ -106,7 +116,7 @@ contains
     run = perform(given, none, out, in=in, list=list, receives=receives)
   end function
 
-  integer(c_int) function start(given, request, in, list, receives, type)
+  recursive integer(c_int) function start(given, request, in, list, receives, type)
     type(arguments), intent(in) :: given
     type(lc_request), intent(out) :: request
     type(*), intent(in), target, optional :: in(..), list(..), receives(..)
@@ -119,7 +129,7 @@ contains
     request = started(1)
   end function
 
-  integer(c_int) function finish(given, request, out, done)
+  recursive integer(c_int) function finish(given, request, out, done)
     type(arguments), intent(in) :: given
     type(lc_request), intent(inout) :: request
     type(*), intent(inout), target, optional :: out(..)
@@ -131,7 +141,7 @@ contains
   end function
 
   ! These two pass the result as an array: GFortran may take a scalar c_ptr for its own address.
-  integer(c_int) function run_shared(given, in, result)
+  recursive integer(c_int) function run_shared(given, in, result)
     type(arguments), intent(in) :: given
     type(*), intent(in), target :: in(..)
     type(c_ptr), intent(out) :: result
@@ -141,7 +151,7 @@ contains
     result = results(1)
   end function
 
-  integer(c_int) function finish_shared(given, request, result, done)
+  recursive integer(c_int) function finish_shared(given, request, result, done)
     type(arguments), intent(in) :: given
     type(lc_request), intent(inout) :: request
     type(c_ptr), intent(inout), optional :: result
@@ -156,8 +166,8 @@ contains
     end if
   end function
 
-  integer(c_int) function perform(given, requests, out1, out2, out3, out4, out5, out6, out7, &
-      out8, in, list, receives, done)
+  recursive integer(c_int) function perform(given, requests, out1, out2, out3, out4, out5, out6, &
+      out7, out8, in, list, receives, done)
     type(arguments), intent(in) :: given
     type(lc_request), intent(inout) :: requests(:)
     type(*), intent(inout), target, optional, dimension(..) :: out1, out2, out3, out4, out5, &
@@ -166,9 +176,27 @@ contains
     integer(c_int), intent(out), optional :: done
     type(arguments) :: whole
     whole = given
+    if (given%function == CALL_WAIT_ALL) whole%count = sum([1, 2, 4, 8, 16, 32, 64, 128], &
+        [is_copied(out1), is_copied(out2), is_copied(out3), is_copied(out4), is_copied(out5), &
+        is_copied(out6), is_copied(out7), is_copied(out8)])
     perform = pass_arrays(size(requests, kind=kind_of_choice), whole, requests, &
         in, list, receives, out1, out2, out3, out4, out5, out6, out7, out8)
     if (present(done)) done = whole%done
+  end function
+
+  ! Whether the library may get a copy. GFortran numbers its copies from 0, and variables from 1.
+  recursive logical function is_copied(array)
+    type(*), intent(in), target, optional :: array(..)
+    type(array_descriptor), target :: descriptor
+    is_copied = .false.
+    if (is_flang .or. .not. present(array)) return
+    if (rank(array) == 0) return
+    if (is_gfortran) then
+      call copy_descriptor(array, c_loc(descriptor), c_sizeof(descriptor))
+      is_copied = descriptor%axes(1)%lower == 0
+    else
+      is_copied = .not. is_contiguous(array)
+    end if
   end function
 
   integer(c_int) function without_gaps(request_count, given, requests, &
@@ -183,7 +211,7 @@ contains
         i1, i2, i3, o1, o2, o3, o4, o5, o6, o7, o8)
   end function
 
-  integer(c_int) function as_they_lie(request_count, given, requests, &
+  recursive integer(c_int) function as_they_lie(request_count, given, requests, &
       i1, i2, i3, o1, o2, o3, o4, o5, o6, o7, o8)
     integer(c_int64_t), intent(in) :: request_count
     type(arguments), intent(inout) :: given
@@ -218,75 +246,73 @@ contains
     view%count = 0
     if (.not. present(array)) return
     if (is_gfortran .and. rank(array) > 0) then
-      call read_descriptor(descriptor_of(array), view)
+      call read_descriptor(array, view)
     else
       view%address = c_loc(array)
       view%may_be_unsized = size(array, kind=c_int64_t) < 0
       view%count = max(size(array, kind=c_int64_t), 0_c_int64_t)
+      if (is_flang .and. view%count > 1) call read_flangs_gaps(array, view)
     end if
+  end subroutine
+
+  recursive subroutine read_flangs_gaps(array, view)
+    type(*), intent(in), target :: array(..)
+    type(array_view), intent(inout) :: view
+    type(flang_descriptor), target :: descriptor
+    if (is_contiguous(array)) return
+    call copy_descriptor(array, c_loc(descriptor), c_sizeof(descriptor))
+    view%rank = rank(array)
+    view%element_bytes = descriptor%element_bytes
+    view%has_parts = .false.
+    view%axes(:view%rank)%extent = descriptor%axes(:view%rank)%extent
+    view%axes(:view%rank)%stride_bytes = descriptor%axes(:view%rank)%stride_bytes
   end subroutine
 
   ! An array of assumed size ends at -1, as some empty ones do. So may a transposed one, which
   ! keeps its bounds, but its strides tell it apart.
-  subroutine read_descriptor(descriptor, view)
-    type(array_descriptor), intent(in) :: descriptor
+  recursive subroutine read_descriptor(array, view)
+    type(*), intent(in), target :: array(..)
     type(array_view), intent(inout) :: view
     integer, parameter :: last_plain_type = 3  ! GFortran's integer, logical and real come first.
+    type(array_descriptor), target :: descriptor
     integer(c_intptr_t) :: span_bytes
     integer :: i
-    span_bytes = span_of(descriptor)
+    call copy_descriptor(array, c_loc(descriptor), c_sizeof(descriptor))
     view%rank = descriptor%rank
     view%address = descriptor%address
     view%element_bytes = descriptor%element_bytes
     view%has_parts = descriptor%type > last_plain_type
+    do i = 1, view%rank
+      associate (axis => descriptor%axes(i))
+        view%axes(i) = view_axis(max(axis%upper - axis%lower + 1, 0_c_intptr_t), axis%stride)
+      end associate
+    end do
+    span_bytes = descriptor%span_bytes
+    if (span_bytes /= view%element_bytes .and. .not. sets_every_span) &
+        span_bytes = c_span(view, span_bytes)
+
     view%may_be_unsized = descriptor%axes(view%rank)%upper == -1
     view%count = 1
     do i = 1, view%rank
-      associate (axis => descriptor%axes(i))
-        view%axes(i)%extent = max(axis%upper - axis%lower + 1, 0_c_intptr_t)
-        view%axes(i)%stride_bytes = axis%stride * span_bytes
-      end associate
+      view%axes(i)%stride_bytes = descriptor%axes(i)%stride * span_bytes
       if (view%axes(i)%stride_bytes /= view%count * view%element_bytes) &
           view%may_be_unsized = .false.
       view%count = view%count * view%axes(i)%extent
     end do
     if (view%may_be_unsized) view%count = 0
-    if (span_bytes /= view%element_bytes .and. .not. sets_every_span) view%count = -1
+    if (span_bytes < 0) view%count = -1
   end subroutine
 
-  ! Only a pointer to a part has a span other than its element's size. If that would make the
-  ! elements overlap, or lie in unmapped memory, the span was never set.
-  integer(c_intptr_t) function span_of(descriptor) result(bytes)
-    type(array_descriptor), intent(in) :: descriptor
-    integer(c_int), parameter :: only_check = 1  ! MS_ASYNC
-    integer(c_intptr_t) :: reach, below, above, first, last
-    integer :: i
-    bytes = descriptor%element_bytes
-    if (sets_every_span) bytes = descriptor%span_bytes
-    if (descriptor%span_bytes <= bytes) return
-    below = 0
-    above = 0
-    do i = 1, descriptor%rank
-      associate (axis => descriptor%axes(i))
-        reach = max(axis%upper - axis%lower, 0_c_intptr_t) * axis%stride
-      end associate
-      below = below + min(reach, 0_c_intptr_t)
-      above = above + max(reach, 0_c_intptr_t)
-    end do
-    if (above == below .or. above - below > 2_c_intptr_t**56 / descriptor%span_bytes) return
-    first = transfer(descriptor%address, first) + below * descriptor%span_bytes
-    last = first + (above - below) * descriptor%span_bytes
-    first = first - modulo(first, int(c_page_bytes(), c_intptr_t))
-    if (c_msync(first, last - first + 1, only_check) == 0) bytes = descriptor%span_bytes
-  end function
-
-  ! GFortran passes an array as the address of its descriptor, so that is what memcpy copies.
-  type(array_descriptor) function descriptor_of(array) result(descriptor)
+  ! An array is passed as the address of its descriptor, so that is what memcpy copies.
+  recursive subroutine copy_descriptor(array, descriptor, bytes_with_15_axes)
     type(*), intent(in), target :: array(..)
+    type(c_ptr), value :: descriptor
+    integer(c_size_t), value :: bytes_with_15_axes
+    integer, parameter :: axis_bytes = 24
     abstract interface
       type(c_ptr) function copy_of_descriptor(to, from, bytes)
         import
-        type(array_descriptor), intent(inout), target :: to
+        type(c_ptr), value :: to
         type(*), intent(in), target :: from(..)
         integer(c_size_t), value :: bytes
       end function
@@ -294,12 +320,11 @@ contains
     procedure(copy_of_descriptor), pointer :: copy
     type(c_ptr) :: ignored
     call c_f_procpointer(c_funloc(c_memcpy), copy)
-    ignored = copy(descriptor, array, c_sizeof(descriptor) - &
-        (size(descriptor%axes) - rank(array)) * c_sizeof(descriptor%axes(1)))
-  end function
+    ignored = copy(descriptor, array, bytes_with_15_axes - (15 - rank(array)) * axis_bytes)
+  end subroutine
 
   ! What is no integer becomes a count that the library refuses.
-  integer(c_int64_t) function count_of(count)
+  recursive integer(c_int64_t) function count_of(count)
     class(*), intent(in) :: count
     count_of = -1
     select type (count)

@@ -177,26 +177,26 @@ module latecomer_c
       type(lc_config), intent(in), target :: config
       type(c_ptr), intent(out) :: world
     end function
-    type(c_ptr) function c_last_error() bind(c, name="lc_last_error")
+    pure type(c_ptr) function c_last_error() bind(c, name="lc_last_error")
       import
     end function
-    type(c_ptr) function c_version() bind(c, name="lc_version")
+    pure type(c_ptr) function c_version() bind(c, name="lc_version")
       import
     end function
-    type(c_ptr) function c_status_name(status) bind(c, name="lc_status_name")
+    pure type(c_ptr) function c_status_name(status) bind(c, name="lc_status_name")
       import
       integer(c_int), value :: status
     end function
-    type(c_ptr) function c_comm_host(comm, rank) bind(c, name="lc_comm_host")
+    pure type(c_ptr) function c_comm_host(comm, rank) bind(c, name="lc_comm_host")
       import
       type(c_ptr), value :: comm
       integer(c_int), value :: rank
     end function
-    type(c_ptr) function c_comm_transport(comm) bind(c, name="lc_comm_transport")
+    pure type(c_ptr) function c_comm_transport(comm) bind(c, name="lc_comm_transport")
       import
       type(c_ptr), value :: comm
     end function
-    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+    pure integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
     end function

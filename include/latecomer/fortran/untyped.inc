@@ -117,7 +117,7 @@ contains
         in, out)
   end function
 
-  integer(c_int) function allgatherv(comm, in, out, counts, type)
+  recursive integer(c_int) function allgatherv(comm, in, out, counts, type)
     type(c_ptr), intent(in) :: comm
     type(*), intent(in), target :: in(..)
     type(*), intent(inout), target :: out(..)

@@ -86,7 +86,7 @@ struct Arguments {
   lc_op op;
   int root;
   int type;
-  int64_t count;  // Only for Category::kAny.
+  int64_t count;  // For Category::kAny. In kWaitAll, a bit for each output that may be a copy.
   double timeout_s;
   int done;
   int64_t request_count;  // 0 for a blocking collective.

@@ -31,10 +31,9 @@ Array::Array(const View& view, Element element, const char* role)
       element_bytes_(element.bytes == 0 && view.rank > 0 ? view.element_bytes : element.bytes),
       run_bytes_(element_bytes_),
       gapped_axes_(view.axes.data(), bytes() > 0 ? view.rank : 0) {
-  require(
-      view.count >= 0,
-      "this GFortran passes a pointer to a component as it may an array that was allocated by "
-      "an assignment, such as x = matmul(a, b). Pass the component itself, or allocate x first");
+  require(view.count >= 0,
+          "this GFortran passes a pointer to a component of an allocated array as it may a section "
+          "of x = matmul(a, b). Pass the component itself, or allocate x first");
   for (; !gapped_axes_.empty(); gapped_axes_ = gapped_axes_.subspan(1)) {
     const Axis& axis = gapped_axes_.front();
     if (axis.extent > 1 && axis.stride_bytes != run_bytes_) break;

@@ -143,6 +143,10 @@ struct Preparation {
 
   uint64_t count_of(lc_type type) const {
     if (counted) return arguments.count;
+    // Only an empty input fits an empty output, however much it looks like one of assumed size.
+    const View& out = views.outs[0];
+    const bool sizes_agree = blocking && arguments.function != Function::kReduce;
+    if (views.in.may_be_unsized && sizes_agree && out.count == 0 && !out.may_be_unsized) return 0;
     const uint64_t blocks =
         arguments.function == Function::kReduceScatter ? group.members.size() : 1;
     const uint64_t unit_bytes = sum::element_bytes(type) * blocks;
@@ -161,8 +165,15 @@ struct Preparation {
                            .op = arguments.op,
                            .root = arguments.root};
     if (vector.kind == Kind::kAllgatherv) {
-      const auto counts = items_of<uint64_t>(views.list);
+      auto counts = items_of<uint64_t>(views.list);
       require(counts.size() == group.members.size(), "there must be one count for each rank");
+      // Some elements travel as two of C's.
+      const uint64_t parts =
+          counted ? 1 : arguments.element.bytes / sum::element_bytes(vector.type);
+      for (uint64_t& count : counts) {
+        require(count < kMostElements, "a count is too large");
+        count *= parts;
+      }
       set_allgatherv_call(request, group, vector, counts.data());
     } else {
       vector.count = count_of(vector.type);

@@ -1,0 +1,105 @@
+! For three ranks. GFortran leaves the span of some arrays as it finds it on the stack, where they
+! then look like pointers to a component. Those that nothing tells apart may print "refused".
+module spans
+  use checks
+  implicit none
+  type atom
+    real(c_double) :: mass = -1, charge = 1, force(3) = -1
+  end type
+  type(c_ptr) :: world
+  type(atom), target :: saved(4)
+
+contains
+
+  subroutine fill_stack(word)
+    integer(c_int64_t), intent(in) :: word
+    integer(c_int64_t), volatile :: stack(2000)
+    stack = word
+  end subroutine
+
+  logical function succeeded(status, what)
+    integer, intent(in) :: status
+    character(*), intent(in) :: what
+    succeeded = status == LC_OK
+    if (.not. succeeded) call refused(status, "Pass the component itself")
+    if (.not. succeeded) print *, "refused: ", what
+  end function
+
+  subroutine of_an_intrinsic(numbers)
+    real(c_double), intent(in), target :: numbers(:)
+    real(c_double), allocatable :: x(:)
+    x = cshift(numbers, 1)
+    call ok(lc_allreduce(world, x, x, LC_SUM))
+    call expect(all(x == 3 * cshift(numbers, 1)), "an intrinsic's result")
+    if (succeeded(lc_allreduce(world, x(2:), x(2:), LC_SUM), "a section")) &
+        call expect(x(2) == 9 * numbers(3) .and. x(size(x)) == 9 * numbers(1), "a section of one")
+  end subroutine
+
+  subroutine of_any_rank(numbers)
+    real(c_double), intent(in), target :: numbers(:)
+    call without_gaps(numbers)
+  end subroutine
+
+  subroutine without_gaps(x)
+    real(c_double), intent(in), contiguous, target :: x(..)
+    real(c_double) :: total(size(x))
+    if (succeeded(lc_allreduce(world, x, total, LC_SUM), "any rank")) &
+        call expect(all(total(:3) == [3, 6, 9]), "an argument of any rank")
+  end subroutine
+
+  integer function sum_through_a_pointer(atoms) result(status)
+    type(atom), target :: atoms(:)
+    real(c_double), pointer :: charges(:)
+    call point(charges, atoms)
+    status = lc_allreduce(world, charges, charges, LC_SUM)
+    call expect(all(atoms%charge == merge(3, 1, status == LC_OK) .and. atoms%mass == -1), "a pointer")
+  end function
+
+  subroutine point(charges, atoms)
+    real(c_double), pointer, intent(out) :: charges(:)
+    type(atom), target :: atoms(:)
+    charges => atoms%charge
+  end subroutine
+
+end module
+
+program spans_test
+  use spans
+  implicit none
+  integer(c_int64_t), parameter :: words(*) = [0_8, 1_8, 16_8, 40_8, -8_8, 2_8**46]
+  integer, parameter :: counts(*) = [3, 4, 100, 50000]
+  procedure(fill_stack), pointer :: fill
+  procedure(of_any_rank), pointer :: use
+  real(c_double), target :: numbers(50000)
+  type(atom), allocatable, target :: on_heap(:)
+  integer :: i, j
+  call ok(lc_init(world))
+  do i = 1, size(numbers)
+    numbers(i) = i
+  end do
+  fill => fill_stack
+  do i = 1, size(words)
+    use => of_an_intrinsic
+    do j = 1, size(counts)
+      call fill(words(i))
+      call use(numbers(:counts(j)))
+    end do
+    use => of_any_rank
+    call fill(words(i))
+    call use(numbers(:3))
+  end do
+
+  call ok(sum_through_a_pointer(saved))
+  call on_the_stack()
+  allocate(on_heap(4))
+  if (succeeded(sum_through_a_pointer(on_heap), "a pointer into the heap")) continue
+  call ok(lc_comm_free(world))
+
+contains
+
+  subroutine on_the_stack()
+    type(atom), target :: atoms(4)
+    call ok(sum_through_a_pointer(atoms))
+  end subroutine
+
+end program
