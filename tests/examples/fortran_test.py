@@ -145,6 +145,11 @@ class GFortran(WithCompiler, ProgramTest):
     compiler = "gfortran"
     levels = ("-O2", "-O0 -fcheck=bounds,pointer", "-O3 -flto")
 
+    @expected_to_fail
+    def test_a_halo_undoes_no_output_in_a_part_of_a_component(self):
+        program = self.build(self.levels[0], HERE / "checks.f90", HERE / "two_halos.f90")
+        promise("undone" not in self.output_of(run_job(1, 1, program)), "the compiler's copy has overwritten it")
+
     def test_under_fno_automatic_the_module_has_no_static_variables(self):
         level = "-O0 -fno-automatic"
         module = self.compile(level, "module.o", "-c", INCLUDE / "latecomer.f90")

@@ -33,6 +33,11 @@ program two_halos
   call start(3, 1, 4, 1)
   call ok(lc_wait_all(requests, cells%density, cells%energy))
   call expect(all(cells%density == [3, 0, 0] .and. cells%energy == [4, 0, 0]), "two equal ones")
+
+  call start(5, 1, 6, 3)
+  if (lc_wait_all(requests, cells(1)%energy, cells%energy) == LC_OK) then
+    if (cells(1)%energy /= 5) print *, "a part was undone"
+  end if
   call ok(lc_comm_free(world))
 
 contains
