@@ -37,6 +37,15 @@ LC_API lc_status lc_reduce_rows(const void* in, uint32_t rows, void* out, uint64
 /* Makes the buffers from lc_alloc last until the process ends, whatever communicators are freed. */
 LC_API lc_status lc_keep_buffers(lc_comm* comm);
 
+/* For a failed communicator that cannot be freed yet: as after a free, the other ranks' shrink does
+ * not wait for this one. */
+LC_API lc_status lc_comm_withdraw(lc_comm* comm);
+
+/* For a binding that copies a call's buffer: whether an open request writes any of these bytes, and
+ * whether one of another communicator than `comm` reads or writes any. */
+LC_API lc_status lc_buffer_uses(lc_comm* comm, const void* data, uint64_t bytes, int* written,
+                                int* used_by_others);
+
 /* Waits until all that this process has recorded for LATECOMER_PATHS is in its file. */
 LC_API lc_status lc_flush_paths(lc_comm* comm);
 

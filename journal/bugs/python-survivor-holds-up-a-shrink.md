@@ -8,6 +8,6 @@
 
 **Fix.** After a failure, the package has the library keep the buffers, and frees at once.
 
-**Still open** if the rank holds a shared result, which lies in the communicator's own memory. That needs a call which withdraws from the successor without freeing.
+A shared result lies in the communicator's own memory. So the package also calls `lc_comm_withdraw`, which tells the others as a free does.
 
-**Test.** `python.Leaving`, and the marked `python.OpenLeaving`.
+**Test.** `python.Leaving`.

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from ._arrays import Op, c_integer, label_of, movement, name_of, output, readable, reduction, writable
 from ._errors import ArgumentError, Error
-from ._fields import Outputs
+from ._fields import Outputs, steady
 from ._labels import Block, halo_arguments
 from ._lifetime import Handle, adopt
 from ._loan import Loan
@@ -207,14 +207,14 @@ class Communicator:
     @_collective
     def iallreduce(self, array: ArrayLike, op: Op = "sum", *,
                    out: np.ndarray | None = None) -> Request[Any]:
-        given, outputs = readable(array), Outputs(self._handle)
+        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
         result = output(out, given.shape, given.dtype)
         arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_reduction(given, op))
         return self._start(lib.lc_iallreduce, arguments, given, _like(array, result, out), outputs)
 
     @_collective
     def iallreduce_shared(self, array: ArrayLike, op: Op = "sum") -> Request[np.ndarray]:
-        given, handle = readable(array), self._handle
+        given, handle = steady(self._handle, readable(array)), self._handle
         loan = Loan(given.nbytes, True, handle.release_result)
 
         def finish() -> np.ndarray:
@@ -229,7 +229,7 @@ class Communicator:
     @_collective
     def ireduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
                 out: np.ndarray | None = None) -> Request[Any]:
-        given = readable(array)
+        given = steady(self._handle, readable(array))
         how = (*_reduction(given, op), c_integer(root, "root"))
         if root != self.rank:
             return self._start(lib.lc_ireduce, (given.ctypes.data, None, *how), given, lambda: None)
@@ -240,7 +240,7 @@ class Communicator:
     @_collective
     def ireduce_scatter(self, array: ArrayLike, op: Op = "sum", *,
                         out: np.ndarray | None = None) -> Request[np.ndarray]:
-        given, outputs = readable(array), Outputs(self._handle)
+        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
         if given.ndim == 0 or len(given) % self.size != 0:
             raise ArgumentError(f"cannot cut shape {given.shape} into {self.size} equal blocks")
         result = output(out, (len(given) // self.size, *given.shape[1:]), given.dtype)
@@ -251,7 +251,7 @@ class Communicator:
     def ibroadcast(self, array: np.ndarray | float, root: int = 0) -> Request[Any]:
         is_number = isinstance(array, _NUMBERS)
         data: Any = np.array(array) if is_number else array
-        data = readable(data) if root == self.rank else writable(data, "the array")
+        data = steady(self._handle, readable(data)) if root == self.rank else writable(data, "the array")
         outputs = Outputs(self._handle)
         moved = data if root == self.rank else outputs.add(data)
         arguments = (moved.ctypes.data, *_movement(data), c_integer(root, "root"))
@@ -259,7 +259,7 @@ class Communicator:
 
     @_collective
     def iallgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> Request[np.ndarray]:
-        given, outputs = readable(array), Outputs(self._handle)
+        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
         result = output(out, (self.size, *given.shape), given.dtype)
         arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_movement(given))
         return self._start(lib.lc_iallgather, arguments, given, lambda: result, outputs)

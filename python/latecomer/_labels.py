@@ -49,7 +49,7 @@ def _labelled(blocks: Sequence[Block]) -> tuple[Any, int]:
 
 @functools.lru_cache(maxsize=1024)
 def _spelled(label: str, rank: int) -> tuple[tuple[int, int, int, int], ...]:
-    words = struct.unpack_from("<3H", hashlib.sha256(label.encode()).digest())
+    words = struct.unpack_from("<6H", hashlib.sha256(label.encode()).digest())  # In any order, that is 74 bits.
     return tuple((rank, _TAGS[word % len(_TAGS)], 0, 0) for word in words)
 
 

@@ -188,7 +188,8 @@ class Handle:
             elif not (words & _NEEDS_IT).any():  # That rank waits for this one, but only after its exit handlers.
                 is_handed_over = _in_background(self._free)
         except Error as error:
-            if needed and not self._is_needed(for_buffers=False):  # A shrink of the others waits for this free.
+            self.use(lib.lc_comm_withdraw)
+            if needed and not self._is_needed(for_buffers=False):
                 needed = self.use(lib.lc_keep_buffers) != 0
             if not (was_told or (error._all_may_be_leaving and error.sequence == self.calls)):
                 raise

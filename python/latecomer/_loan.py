@@ -12,6 +12,7 @@ class Loan:
 
     def __init__(self, size_bytes: int, read_only: bool, give_back: Callable[[c_void_p], None]) -> None:
         self.address = c_void_p()  # For the library to set.
+        self.dtype: np.dtype[Any] | None = None  # That of the whole array.
         self._size_bytes, self._read_only = size_bytes, read_only
         finalizer: Any = weakref.finalize(self, give_back, self.address)
         finalizer.atexit = False
@@ -22,4 +23,5 @@ class Loan:
                 "data": (self.address.value, self._read_only)}
 
     def view(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+        self.dtype = dtype
         return np.asarray(self).view(dtype).reshape(shape)

@@ -77,6 +77,8 @@ def _load() -> CDLL:
         "alloc": [pointer, c_uint64, pointer],
         "free": [pointer, pointer],
         "keep_buffers": [pointer],
+        "comm_withdraw": [pointer],
+        "buffer_uses": [pointer, pointer, c_uint64, pointer, pointer],
         "release": [pointer, pointer],
     }
     for name, arguments in signatures.items():

@@ -4,6 +4,7 @@
 #include "latecomer/extension.h"
 #include "net/auth.hpp"
 #include "runtime/api_support.hpp"
+#include "runtime/buffer_table.hpp"
 #include "runtime/lifecycle.hpp"
 #include "runtime/rejoin.hpp"
 
@@ -208,6 +209,10 @@ lc_status lc_comm_shrink(lc_comm* comm, lc_comm** survivors) {
   });
 }
 
+lc_status lc_comm_withdraw(lc_comm* comm) {
+  return guarded(__func__, comm, [&] { unwrap(comm).monitor().withdraw(); });
+}
+
 lc_status lc_comm_rejoin(lc_comm* comm, double timeout_s, lc_comm** world) {
   return guarded(__func__, comm, [&] {
     require(world != nullptr, "the pointer for the new communicator is null");
@@ -248,6 +253,16 @@ lc_status lc_free(lc_comm* comm, void* buffer) {
 
 lc_status lc_keep_buffers(lc_comm* comm) {
   return guarded(__func__, comm, [&] { unwrap(comm).process()->keep_heap_until_exit(); });
+}
+
+lc_status lc_buffer_uses(lc_comm* comm, const void* data, uint64_t bytes, int* written,
+                         int* used_by_others) {
+  return guarded(__func__, comm, [&] {
+    const auto [own, others] =
+        buffer_table::uses_of({static_cast<const std::byte*>(data), bytes}, &unwrap(comm));
+    *written = own.written || others.written ? 1 : 0;
+    *used_by_others = others ? 1 : 0;
+  });
 }
 
 lc_status lc_release(lc_comm* comm, const void* result) {

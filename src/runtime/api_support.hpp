@@ -2,6 +2,8 @@
 
 // What the functions of the C API have in common. The opaque handles are the objects themselves.
 
+#include <pthread.h>
+
 #include "base/error.hpp"
 #include "base/float_traps.hpp"
 #include "runtime/arguments.hpp"
@@ -42,9 +44,21 @@ inline void clear_upper_vector_halves() {
 #endif
 }
 
+// A cancellation would unwind a call whose request is still queued. It acts after the call instead.
+class DeferredCancellation {
+ public:
+  DeferredCancellation() { ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  DeferredCancellation(const DeferredCancellation&) = delete;
+  ~DeferredCancellation() { ::pthread_setcancelstate(before_, nullptr); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
 // No exception crosses the C API, and no floating-point exception either.
 template <typename Body>
 lc_status guarded(const char* function, lc_comm* comm, Body body) noexcept {
+  const DeferredCancellation deferred;
   const MaskedFloatTraps masked;
   const auto modes = FloatModes::of_library();
   const auto keeper = comm ? reinterpret_cast<Communicator*>(comm)->keeper().lock() : nullptr;

@@ -111,7 +111,7 @@ class Communicator {
   bool confirm_at_once(Done done);
   Spinner make_spinner() const;
   void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due);
-  void call_idle_hook();
+  void call_idle_hook(std::atomic<bool>* in_test = nullptr);
   void let_others_advance();
   bool takes_over_engine();
   bool engine_carries_pieces() const;
@@ -161,6 +161,7 @@ class Communicator {
   shm::CommMemory& memory_;
   uint64_t most_bytes_in_flight_;
   std::atomic<bool> raised_ = false;
+  std::atomic<bool> test_is_in_idle_hook_ = false;
 
   mutable PoliteMutex mutex_;
   shm::SmallExchange exchange_;

@@ -80,14 +80,14 @@ void Communicator::test(Request& request) {
 
 // The caller may do nothing but test, which is then a wait like any other.
 void Communicator::let_others_advance() {
-  call_idle_hook();
+  call_idle_hook(&test_is_in_idle_hook_);
   if (!process_->core_budget().own_core) std::this_thread::yield();
 }
 
 // An exception from the program's hook must not end a wait: the request would stay in the queue.
-void Communicator::call_idle_hook() {
+void Communicator::call_idle_hook(std::atomic<bool>* in_test) {
   try {
-    process_->idle_hook().call();
+    process_->idle_hook().call(in_test);
   } catch (const std::exception& error) {
     abort(error);
   }

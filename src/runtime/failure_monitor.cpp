@@ -30,7 +30,13 @@ void copy_withdrawals(const Group& parent, const Group& child) {
 FailureMonitor::~FailureMonitor() {
   if (id_is_taken_) return;
   retry_on_bad_alloc([&] { process_.watchdog().leave(group_->id()); });
-  if (!has_successor() || successor_taken_) return;
+  withdraw();
+}
+
+void FailureMonitor::withdraw() {
+  if (!has_successor()) return;
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(successor_taken_, true)) return;
   board_of(*group_).mark_withdrawn(group_->local_index());
   if (successor_) copy_withdrawals(*group_, *successor_->group_);
   retry_on_bad_alloc([&] { process_.watchdog().withdraw(group_->id()); });

@@ -51,6 +51,8 @@ class FailureMonitor {
   // Returns null the second time.
   std::shared_ptr<FailureMonitor> take_successor();
   bool successor_taken();
+  // From the successor, unless that was taken. It cannot be taken afterwards.
+  void withdraw();
   // The job ranks that the verdict does not blame.
   std::vector<JobRank> survivors() const;
 

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <string_view>
-#include <utility>
 
+#include "base/host_memory.hpp"
 #include "base/mpi_kind.hpp"
 #include "runtime/float_modes.hpp"
 
@@ -89,14 +89,23 @@ bool IdleHook::may_call_mpi() const {
   return level == abi_.multiple || (level <= abi_.funneled && answer_of(is_main_thread_));
 }
 
-void IdleHook::call() {
-  const auto modes = FloatModes::of_program();
-  // The hook may itself test or wait.
-  thread_local bool is_running = false;
-  if (std::exchange(is_running, true)) return;
+// The hook may itself test or wait, and is then not called again. But on a fibre it may be the
+// scheduler's yield, and the thread's other fibres need it meanwhile.
+void IdleHook::call(std::atomic<bool>* in_test) {
+  thread_local std::atomic<bool> on_own_stack = false;
+  std::atomic<bool>* is_running =
+      stack_bytes_above(__builtin_frame_address(0)) > 0 ? &on_own_stack : in_test;
+  if (is_running == nullptr) return run();
+  if (is_running->exchange(true)) return;
   struct Return {
+    std::atomic<bool>& is_running;
     ~Return() { is_running = false; }
-  } on_return;
+  } const on_return{*is_running};
+  run();
+}
+
+void IdleHook::run() {
+  const auto modes = FloatModes::of_program();
   if (given_ != nullptr) return given_(context_);
   if (!has_mpi_) {
     const std::unique_lock lock(looking_, std::try_to_lock);

@@ -26,7 +26,8 @@ class IdleHook {
 
   // Whether the calling thread has anything to keep moving.
   bool is_wanted() const { return given_ != nullptr || (has_mpi_ && may_call_mpi()); }
-  void call();
+  // A test passes its communicator's flag, which says that the hook is running for one.
+  void call(std::atomic<bool>* in_test);
 
  private:
   // The constants that differ between MPIs. A handle is an int or a pointer, and either travels in
@@ -40,6 +41,7 @@ class IdleHook {
   };
   using Query = int (*)(int* answer);
 
+  void run();
   void look_for_mpi();
   bool find_mpi(void* library);
   bool may_call_mpi() const;

@@ -17,11 +17,9 @@ class OddPrograms(Scene):
     def promise_success(self, name, **how):
         promise(self.play_program(name, **how) == 0, self.output())
 
-    @expected_to_fail
     def test_a_communicator_may_be_freed_beside_a_waiting_thread(self):
         self.promise_success("free_beside_a_wait", within=("env", "MALLOC_PERTURB_=85"))
 
-    @expected_to_fail
     def test_an_idle_callback_may_test_a_request(self):
         self.promise_success("test_while_idle", within=("prlimit", f"--stack={1 << 21}"))
 

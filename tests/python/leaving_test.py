@@ -35,6 +35,9 @@ class Leaving(ProgramTest):
     def test_a_shrink_does_not_wait_for_a_survivor_that_has_freed_and_keeps_a_buffer(self):
         self.assertIn("has ended: True 9999", survivor_that_frees("comm.empty(9999)", 60))
 
+    def test_a_shrink_does_not_wait_for_a_survivor_that_has_freed_and_keeps_a_shared_result(self):
+        self.assertIn("has ended: True 9999", survivor_that_frees("comm.allreduce_shared([1.0] * 9999)", 60))
+
     def test_a_communicator_is_freed_once_every_rank_has_dropped_its_result(self):
         self.output_of(run_ranks(HELPERS + """
             first, kept = mappings(), []
@@ -78,12 +81,6 @@ class Leaving(ProgramTest):
 
 
 class OpenLeaving(ProgramTest):
-    @expected_to_fail
-    def test_a_shrink_does_not_wait_for_a_survivor_that_has_freed_and_keeps_a_shared_result(self):
-        output = survivor_that_frees("comm.allreduce_shared([1.0] * 9999)", 2)
-        self.assertIn("has ended:", output)
-        promise("True" in output, "the library has not heard of the free")
-
     @expected_to_fail
     def test_a_rank_may_wait_for_the_end_of_another_before_it_frees(self):
         output = self.output_of(run_ranks(HELPERS + """

@@ -1,5 +1,6 @@
 """Tests that all ranks of a job run together. jobs_test.py starts them."""
 
+import contextlib
 import gc
 import itertools
 import math
@@ -151,12 +152,63 @@ class Fields(unittest.TestCase):
         comm.barrier()
         self.assertEqual(comm.allgather(whole)[0].tolist(), [(1, 1, 0)] * comm.size)
 
+    def test_they_are_written_once_a_later_request_is_ready(self):
+        whole, own = np.zeros(100, self.WHOLE), np.zeros(100, self.PAIR)
+        own["value"] = 7
+        halo = comm.ihalo([(comm.rank, own)], [(comm.rank, whole[["value", "index"]])])
+        with mock.patch.object(halo, "_settle"):  # As when it is ready, but not yet agreed.
+            comm.ibarrier().wait_local()
+        assert_array_equal(whole["value"], 7)
+        halo.wait()
+
+    def test_they_do_not_overwrite_the_input_of_another_communicator(self):
+        whole = comm.empty(10_000, self.WHOLE)
+        whole[:] = 0
+        with self.rank_0_first() as is_early:
+            total = comm.iallreduce(whole.view("i8"))
+            if is_early:
+                self.assertRaisesRegex(latecomer.ArgumentError, "another communicator", self.alone.allreduce,
+                                       np.ones(10_000, self.PAIR), "minloc", out=whole[["value", "index"]])
+        assert_array_equal(total.wait(), 0)
+
+    def test_a_request_that_has_failed_lets_go_of_them(self):
+        whole = np.zeros(comm.size, self.WHOLE)
+        with comm.dup() as doomed:
+            doomed.abort()
+            self.assertRaises(latecomer.Error, doomed.barrier)
+            doomed.iallgather(np.ones(1, self.PAIR), out=whole[["value", "index"]])
+            comm.allgather(np.ones(1, self.PAIR), out=whole[["value", "index"]])
+        self.assertEqual(whole.tolist(), [(1, 1, 0)] * comm.size)
+
+    def test_the_others_may_change_while_they_are_sent(self):
+        whole = np.ones(600_000, self.WHOLE)
+        with self.rank_0_first():
+            least = comm.iallreduce(whole[["value", "index"]], "minloc")
+            whole["other"] += 1
+        assert_array_equal(least.wait()["value"], 1)
+
+    def test_a_whole_library_buffer_has_none_in_its_padding(self):
+        pairs = comm.empty(3, self.PAIR)
+        pairs[:] = comm.rank
+        with self.rank_0_first():
+            requests = [comm.iallreduce(pairs, op, out=pairs) for op in ("maxloc", "minloc")]
+        assert_array_equal(latecomer.wait_all(requests)[1]["value"], comm.size - 1)
+
+    @contextlib.contextmanager
+    def rank_0_first(self):
+        """Yields whether this rank's requests cannot end within the block."""
+        with comm.dup() as gate, comm.split(comm.rank) as self.alone:
+            comm.rank == 0 or gate.barrier()
+            yield comm.rank == 0 and comm.size > 1
+            comm.rank == 0 and gate.barrier()
+
 
 @unittest.skipIf(comm.size == 1, "takes two")
 class Types(unittest.TestCase):
     ALIKE_IN_SIZE = [("f8", "i8"), ("i4", "u4"), ("<f8", ">f8"), ("i2", "u2"), ("?", "u1"), ("c8", "f8"),
                      ("M8[s]", "M8[ms]"), ("S4", "U1"), ("f4,i4", "i4,f4"), ("<i2,u1", ">i2,u1"),
-                     ([("x", "f4"), ("y", "f4")], [("y", "f4"), ("x", "f4")])]
+                     ([("x", "f4"), ("y", "f4")], [("y", "f4"), ("x", "f4")]),
+                     ([("f322717", "f4")], [("f582092", "f4")])]  # Their hashes begin with the same three tags.
 
     def assert_mismatch(self, call, own):
         with comm.dup() as doomed, self.assertRaises(latecomer.Error, msg=own.dtype) as caught:

@@ -143,6 +143,7 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(runtime.long_backlog PROPERTIES LABELS "runtime;serial" TIMEOUT 120 RUN_SERIAL ON)
   job_test(too_many_ranks_to_exchange 129 1 "CppApi.*")
   job_test(long_halo_lists 3 2 "LongHaloLists.*")
+  job_test(fibres 2 1 "Fibres.*")
   job_test(small_stack 3 2 "SmallStack.*")
   job_test(fork 4 2 "Fork.*")
   # A fold whose result is thrown away may race with the reuse of its input.

@@ -68,6 +68,64 @@ TEST_F(Callers, MayTestARequestInTheIdleHook) {
   EXPECT_EQ(lc_comm_free(hooked), LC_OK);
 }
 
+TEST_F(Callers, AreCancelledOnlyOnceTheirCallHasReturned) {
+  static lc_comm* hooked = join_with_hook();
+  static lc_status status = LC_PENDING;
+  if (rank == 0) {
+    std::once_flag once;
+    on_idle = [&] {
+      std::call_once(once, [&] {
+        ::pthread_cancel(::pthread_self());
+        ::pthread_testcancel();
+        comm.barrier();
+      });
+    };
+    std::thread([] { status = lc_barrier(hooked); }).join();
+    on_idle = [] {};
+  } else {
+    comm.barrier();
+    status = lc_barrier(hooked);
+  }
+  EXPECT_EQ(status, LC_OK);
+  EXPECT_EQ(lc_comm_free(hooked), LC_OK);
+}
+
+using Fibres = Callers;
+
+// The ranks start their two fibres in opposite orders, and switch between them only in the hook.
+TEST_F(Fibres, MayYieldInTheIdleHook) {
+  std::array<lc_comm*, 2> comms{join_with_hook()};
+  EXPECT_EQ(lc_comm_dup(comms[0], &comms[1]), LC_OK);
+  int current = rank % 2;
+  std::array<bool, 2> ended{};
+  static std::function<void()> work = [&] {
+    const int own = current;
+    for (int step = 0; step < 20; ++step) {
+      lc_request* request = nullptr;
+      EXPECT_EQ(lc_barrier(comms[own]), LC_OK);
+      EXPECT_EQ(lc_ibarrier(comms[own], &request), LC_OK);
+      for (int done = 0; done == 0;) EXPECT_EQ(lc_test(&request, &done), LC_OK);
+    }
+    ended[own] = true;
+  };
+  ucontext_t home{};
+  std::array<ucontext_t, 2> fibres{};
+  std::vector stacks(2, std::vector<char>(1 << 20));
+  for (int own = 0; own < 2; ++own) {
+    getcontext(&fibres[own]);
+    fibres[own].uc_stack = {stacks[own].data(), 0, stacks[own].size()};
+    fibres[own].uc_link = &home;
+    makecontext(
+        &fibres[own], [] { work(); }, 0);
+  }
+  on_idle = [&] { swapcontext(&fibres[current], &home); };
+  for (; !ended[0] || !ended[1]; current = 1 - current) {
+    if (!ended[current]) swapcontext(&home, &fibres[current]);
+  }
+  on_idle = [] {};
+  for (lc_comm* each : comms) EXPECT_EQ(lc_comm_free(each), LC_OK);
+}
+
 using SmallStack = Job;
 
 // The manual asks for twice as much, for the sake of other compilers and transports.

@@ -1,0 +1,11 @@
+# `pthread_cancel` of a waiting thread aborted the rank, and fibres lost the idle hook
+
+**Found by** independent testers (models), of the promises and of the interfaces.
+
+**The cancellation** acted at a system call within the wait, and unwound into a function that lets no exception out. Every call now puts it off until it returns.
+To act on it would leave a request in the queue whose buffers are gone. That costs two atomic operations a call.
+
+**The hook.** Since the fix for a hook that tests a request, it was not called while it was running in that thread. A hook that yields to another fibre is running for as long as its fibre is parked, so the
+others never yielded, and the job hung. That rule now holds only on the thread's own stack. On a fibre every wait calls the hook, and so does a test, unless another test of its communicator is in it.
+
+**Tests.** `Callers.AreCancelledOnlyOnceTheirCallHasReturned`, `runtime.fibres`.
