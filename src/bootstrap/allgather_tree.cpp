@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "bootstrap/interface.hpp"
 #include "bootstrap/rank_list.hpp"
 
 namespace lc::bootstrap {
@@ -17,18 +21,40 @@ namespace {
 // and a neighbour that has been cut off should not hold us up for that.
 constexpr Duration kTableTimeout = std::chrono::seconds(20);
 constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
+// After a loss that has taken most of the timeout to find.
+constexpr Duration kHastyFarewell = std::chrono::milliseconds(100);
+// An lc_init that fails between rounds does not say so, and its ranks may live on.
+constexpr Duration kVigilBetweenRounds = std::chrono::seconds(2);
+
+// Who has written what waits on a socket with SO_PASSCRED, as this process knows it.
+std::optional<pid_t> next_writer(int socket) {
+  char byte = 0;
+  iovec first{&byte, 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(ucred))];
+  msghdr message{
+      .msg_iov = &first, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  if (::recvmsg(socket, &message, MSG_PEEK | MSG_DONTWAIT) <= 0) return std::nullopt;
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (header == nullptr || header->cmsg_type != SCM_CREDENTIALS) return std::nullopt;
+  ucred writer{};
+  std::memcpy(&writer, CMSG_DATA(header), sizeof writer);
+  return writer.pid;
+}
 
 }  // namespace
 
 AllgatherTree::AllgatherTree(Tree tree, uint32_t ranks, std::string self, Time deadline)
-    : ranks_(ranks), self_(std::move(self)), root_(!tree.parent), deadline_(deadline) {
+    : ranks_(ranks),
+      self_(std::move(self)),
+      root_(!tree.parent),
+      deadline_(deadline),
+      vigil_(std::move(tree.vigil)) {
   if (tree.parent) add(std::move(*tree.parent), Kind::kParent);
   for (Link& child : tree.children) add(std::move(child), Kind::kChild);
 }
 
 AllgatherTree::~AllgatherTree() {
-  const Time deadline =
-      std::min(deadline_, std::max(table_due_, monotonic_now() + kFarewellTimeout));
+  const Time deadline = farewell_deadline();
   // All in turn, or each peer would wait until those before it had had a core to read with.
   if_memory_allows([&] {
     while (!peers_.empty()) {
@@ -39,18 +65,19 @@ AllgatherTree::~AllgatherTree() {
   });
 }
 
-void AllgatherTree::Peer::send(const std::shared_ptr<const Bytes>& encoded) {
-  if (mender) {
-    mender->hurry();
-  } else {
-    link.send_encoded(*encoded);
-  }
-  if (!ends) return;
-  unconfirmed.push_back(encoded);
-  ++ends->sent;
+void AllgatherTree::send(Peer& to, const std::shared_ptr<const Bytes>& encoded) {
+  if (to.mender) to.mender->hurry(vigil_->patience());
+  to.link.send_encoded(encoded);
 }
 
-void AllgatherTree::add_leaf(Link link) { add(std::move(link), Kind::kLeaf); }
+void AllgatherTree::send(Peer& to, const Message& message) {
+  send(to, std::make_shared<const Bytes>(to_bytes(message)));
+}
+
+void AllgatherTree::add_leaf(Link link) {
+  net::try_socket_option(link.fd(), SOL_SOCKET, SO_PASSCRED, 1);
+  add(std::move(link), Kind::kLeaf);
+}
 
 size_t AllgatherTree::leaves() const {
   return std::ranges::count_if(peers_,
@@ -65,6 +92,52 @@ void AllgatherTree::add(Link link, Kind kind) {
 
 void AllgatherTree::service() {
   for (const int fd : watcher_.take_changed()) listen_to(fd);
+  uint64_t ticks = 0;
+  if (ticker_ && ::read(ticker_.get(), &ticks, sizeof ticks) > 0) keep_vigil();
+}
+
+void AllgatherTree::begin_vigil(const Record& record, pid_t leaf) {
+  if (!vigil_ || record.timeout_ms == 0 || failure_) return;
+  vigil_->set_timeout(std::chrono::milliseconds(record.timeout_ms));
+  if (leaf != 0 && record.may_stop == 0) vigil_->watch(record.rank, leaf);
+  if (ticker_) return;
+  ticker_ = Fd(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
+  if (!ticker_) throw_errno(LC_ERR_RESOURCE, "create a timer");
+  const itimerspec period{net::to_timespec(Vigil::kPeriod), net::to_timespec(Vigil::kPeriod)};
+  ::timerfd_settime(ticker_.get(), 0, &period, nullptr);
+  watcher_.watch(ticker_.get());
+}
+
+void AllgatherTree::end_vigil() {
+  ticker_ = {};
+  if (vigil_) vigil_->forget_ranks();
+}
+
+void AllgatherTree::keep_vigil() {
+  if (failure_ || (!in_round_ && monotonic_now() - round_ended_at_ > kVigilBetweenRounds))
+    return end_vigil();
+  look_for_cuts();
+  if (const auto stop = vigil_->find_stopped(); stop && in_round_) fail(*stop);
+}
+
+void AllgatherTree::look_for_cuts() {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind != Kind::kLeaf && !peer.mender && vigil_->is_cut(peer.link)) {
+      return give_up_on(fd, fmt::format("{} has been cut off from {}", self_,
+                                        ip_to_string(peer.link.ends().remote.ip)));
+    }
+  }
+}
+
+void AllgatherTree::give_up_on(int fd, const std::string& reason) {
+  peers_.erase(fd);
+  if (!is_leaving_) fail(reason);
+}
+
+void AllgatherTree::hurry_menders() {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.mender) peer.mender->hurry(vigil_->patience());
+  }
 }
 
 void AllgatherTree::listen_to(int fd) {
@@ -72,12 +145,10 @@ void AllgatherTree::listen_to(int fd) {
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   if (peer.mender) return end_mending(fd);
-  while (auto message = peer.link.receive()) {
-    if (peer.ends) ++peer.ends->received;
-    handle(peer, std::move(*message));
-  }
+  if (peer.kind == Kind::kLeaf && vigil_) peer.pid = next_writer(fd).value_or(peer.pid);
+  while (auto message = peer.link.receive()) handle(peer, std::move(*message));
   if (peer.link.state() == Link::State::kOpen) return;
-  if (peer.ends && peer.link.was_reset() && !peer.said_goodbye) return begin_mending(fd);
+  if (vigil_ && peer.link.needs_mending() && !peer.said_goodbye) return begin_mending(fd);
 
   const Kind kind = peer.kind;
   if (kind == Kind::kLeaf && peer.link.state() == Link::State::kGarbled) {
@@ -88,63 +159,67 @@ void AllgatherTree::listen_to(int fd) {
     has_lost_a_neighbour_ = true;
   peers_.erase(found);
   // The launcher reports a leaf's end itself, and knows better how it came about.
-  if (kind == Kind::kLeaf) return;
+  if (kind == Kind::kLeaf || is_leaving_) return;
   fail(fmt::format("a process that {} was connected to has ended", self_));
 }
 
-void AllgatherTree::mend_resets() {
-  for (auto& [fd, peer] : peers_) {
-    if (peer.kind == Kind::kLeaf || peer.ends) continue;
-    peer.ends = Mender::ends_of(peer.link);
-    peer.link.keep_alive();
-  }
+// After a failure the rank's error is due, and the other links may have been cut too.
+Time AllgatherTree::farewell_deadline() const {
+  const Time now = monotonic_now();
+  if (failure_ && waiting_) return now + kHastyFarewell;
+  return std::min(deadline_, std::max(table_due_, now + kFarewellTimeout));
 }
 
 void AllgatherTree::await_delivery() {
+  is_leaving_ = true;
+  hurry_menders();
   const auto is_behind = [](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.ends && !peer.said_goodbye && (peer.mender || !peer.link.is_drained());
+    return !peer.said_goodbye && !peer.link.is_confirmed() && !peer.link.is_drained();
   };
-  const Time deadline = std::max(table_due_, monotonic_now() + kFarewellTimeout);
-  for (service(); monotonic_now() < deadline && std::ranges::any_of(peers_, is_behind); service())
+  const Time deadline = farewell_deadline();
+  for (Time due_at{0}; monotonic_now() < deadline && std::ranges::any_of(peers_, is_behind);) {
     await_events({fd()}, POLLIN, monotonic_now() + std::chrono::milliseconds(1));
+    service();
+    if (monotonic_now() < due_at) continue;
+    look_for_cuts();
+    due_at = monotonic_now() + Vigil::kPeriod;
+  }
 }
 
 void AllgatherTree::begin_mending(int fd) {
   auto entry = peers_.extract(fd);
   Peer& peer = entry.mapped();
-  peer.mender = std::make_unique<Mender>(*peer.ends);
-  peer.link = Link(Fd());
-  if (in_round_ || failure_ || abort_) peer.mender->hurry();
+  peer.mender = std::make_unique<Mender>(peer.link.ends());
+  if (in_round_ || failure_ || abort_ || is_leaving_) peer.mender->hurry(vigil_->patience());
   entry.key() = peer.mender->fd();
   watcher_.watch(entry.key());
   peers_.insert(std::move(entry));
 }
 
 void AllgatherTree::end_mending(int fd) {
-  if (!peers_.at(fd).mender->has_ended()) return;
+  Peer& peer = peers_.at(fd);
+  if (!peer.mender->has_ended()) return;
+  if (!peer.mender->mend(peer.link)) {
+    return give_up_on(
+        fd, fmt::format("a connection of {} was reset, and could not be made again", self_));
+  }
+  peer.mender.reset();
   auto entry = peers_.extract(fd);
-  Peer& peer = entry.mapped();
-  std::optional<Mender::Mended> mended = std::exchange(peer.mender, nullptr)->take();
-  const uint64_t missed = peer.ends->sent - (mended ? mended->delivered : 0);
-  if (!mended || missed > peer.unconfirmed.size())
-    return fail(fmt::format("a connection of {} was reset, and could not be made again", self_));
-  peer.link = std::move(mended->link);
-  for (const auto& message : std::span(peer.unconfirmed).last(missed))
-    peer.link.send_encoded(*message);
-  entry.key() = peer.link.fd();
+  entry.key() = entry.mapped().link.fd();
   watcher_.watch(entry.key());  // A new socket is writable, so it is listened to next.
   peers_.insert(std::move(entry));
 }
 
 void AllgatherTree::handle(Peer& from, Message message) {
   if (auto* record = std::get_if<Record>(&message); record && from.kind != Kind::kParent) {
-    if (!failure_ && !abort_) from.unconfirmed.clear();  // It has had the last table.
+    if (!failure_ && !abort_) from.link.confirm();  // It has had the last table.
+    begin_vigil(*record, from.pid);
     from.waiting = !failure_;
     if (failure_ && from.kind == Kind::kLeaf) from.link.send(*failure_);
     collect(std::move(*record));
   } else if (auto* table = std::get_if<Table>(&message); table && from.kind == Kind::kParent) {
-    if (!failure_ && !abort_) from.unconfirmed.clear();
+    if (!failure_ && !abort_) from.link.confirm();
     end_round(std::move(*table));
   } else if (std::holds_alternative<GiveUp>(message) && from.kind != Kind::kParent) {
     if (from.waiting) give_up();
@@ -154,29 +229,27 @@ void AllgatherTree::handle(Peer& from, Message message) {
     abort(*order);
   } else if (std::holds_alternative<Goodbye>(message)) {
     from.said_goodbye = true;
-  } else if (!std::holds_alternative<Presence>(message)) {  // That may have crossed the Welcome.
+  } else if (!std::holds_alternative<Presence>(message) &&  // That may have crossed the Welcome,
+             !std::holds_alternative<Welcome>(message)) {   // and this is repeated after a reset.
     fail(self_ + " received a message that has no place in start-up");
   }
 }
 
 void AllgatherTree::send_up(const Message& message) {
   for (auto& [fd, peer] : peers_) {
-    if (peer.kind == Kind::kParent) peer.send(message);
+    if (peer.kind == Kind::kParent) send(peer, message);
   }
 }
 
 void AllgatherTree::contribute(Record record) {
   waiting_ = true;
+  begin_vigil(record, 0);
   collect(std::move(record));
 }
 
 void AllgatherTree::collect(Record record) {
   if (failure_) return;
-  if (!std::exchange(in_round_, true)) {
-    for (auto& [fd, peer] : peers_) {
-      if (peer.mender) peer.mender->hurry();
-    }
-  }
+  if (!std::exchange(in_round_, true)) hurry_menders();
   in_last_round_ = record.is_last != 0;
   if (!root_) return send_up(std::move(record));
   if (record.rank >= ranks_) {
@@ -198,12 +271,14 @@ void AllgatherTree::end_round(Table table) {
   }
   in_round_ = false;
   finished_ = in_last_round_;
+  if (finished_) end_vigil();
+  round_ended_at_ = monotonic_now();
   table_due_ = monotonic_now() + kTableTimeout;
   std::shared_ptr<const Bytes> encoded;  // Once, for a launcher may have hundreds of leaves.
   for (auto& [fd, peer] : peers_) {
     if (!std::exchange(peer.waiting, false)) continue;
     if (!encoded) encoded = std::make_shared<const Bytes>(to_bytes(Message(table)));
-    peer.send(encoded);
+    send(peer, encoded);
   }
   if (std::exchange(waiting_, false)) table_ = std::move(table);
 }
@@ -221,7 +296,7 @@ void AllgatherTree::fail(const std::string& reason) {
   failure_ = Failure{reason};
   for (auto& [fd, peer] : peers_) {
     if (peer.kind == Kind::kLeaf && !std::exchange(peer.waiting, false)) continue;
-    peer.send(*failure_);
+    send(peer, *failure_);
   }
 }
 
@@ -229,13 +304,13 @@ void AllgatherTree::abort(const Abort& abort) {
   if (abort_) return;
   abort_ = abort;
   for (auto& [fd, peer] : peers_) {
-    if (peer.kind != Kind::kLeaf) peer.send(abort);
+    if (peer.kind != Kind::kLeaf) send(peer, abort);
   }
 }
 
 void AllgatherTree::say_goodbye() {
   for (auto& [fd, peer] : peers_) {
-    if (peer.kind != Kind::kLeaf) peer.send(Goodbye{});
+    if (peer.kind != Kind::kLeaf) send(peer, Goodbye{});
   }
 }
 

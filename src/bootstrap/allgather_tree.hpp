@@ -9,6 +9,9 @@
 //
 // A launcher's ranks hang below it in the tree as *leaves*. They read their link only while they
 // wait for a table, so they are sent nothing at other times.
+//
+// A tree with a Vigil mends links that the network resets. While ranks are in lc_init, it also
+// fails if a neighbour is cut off, or if a rank that has taken part stays stopped.
 
 #include <map>
 #include <memory>
@@ -51,10 +54,7 @@ class AllgatherTree {
   void abort(const Abort& abort);
   const std::optional<Abort>& aborted() const { return abort_; }
 
-  // For a tree that is needed again after hours. From now on, a link that the network resets is
-  // made again, and what it has lost is repeated.
-  void mend_resets();
-  // Before leaving: waits for a while until those links have delivered all that was sent.
+  // Before leaving: waits for a while until its lasting links have delivered all that was sent.
   void await_delivery();
 
   void say_goodbye();
@@ -69,17 +69,21 @@ class AllgatherTree {
     Kind kind;
     bool waiting = false;  // Has contributed to the current round.
     bool said_goodbye = false;
-    std::optional<Mender::Ends> ends;  // If it is to be mended.
+    pid_t pid = 0;  // Of a leaf's latest message.
     std::unique_ptr<Mender> mender;
-    // What it may not have got yet, if it is to be mended. Children share a table.
-    std::vector<std::shared_ptr<const Bytes>> unconfirmed;
-
-    void send(const std::shared_ptr<const Bytes>& encoded);
-    void send(const Message& message) { send(std::make_shared<const Bytes>(to_bytes(message))); }
   };
 
+  void send(Peer& to, const std::shared_ptr<const Bytes>& encoded);
+  void send(Peer& to, const Message& message);
   void add(Link link, Kind kind);
   void listen_to(int fd);
+  void begin_vigil(const Record& record, pid_t leaf);
+  void keep_vigil();
+  void end_vigil();
+  void look_for_cuts();
+  void hurry_menders();
+  Time farewell_deadline() const;
+  void give_up_on(int fd, const std::string& reason);
   void begin_mending(int fd);
   void end_mending(int fd);
   void handle(Peer& from, Message message);
@@ -95,6 +99,10 @@ class AllgatherTree {
   bool in_last_round_ = false;
   bool finished_ = false;
   bool has_lost_a_neighbour_ = false;
+  bool is_leaving_ = false;
+  std::optional<Vigil> vigil_;
+  Fd ticker_;  // While the vigil is kept.
+  Time round_ended_at_{0};
   ChangeWatcher watcher_;
   std::map<int, Peer> peers_;         // By descriptor: the link's, or its Mender's.
   std::map<JobRank, Bytes> records_;  // At the root: the current round so far.

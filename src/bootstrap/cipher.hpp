@@ -27,9 +27,6 @@ class Cipher {
   // For a connection that takes this one's place. Only the two ends know it.
   net::JobKey next_key() const;
 
-  uint64_t sealed() const { return sending_.messages; }
-  uint64_t opened() const { return receiving_.messages; }
-
   Bytes seal(ByteView plain);
   std::optional<Bytes> open(ByteView sealed);
 

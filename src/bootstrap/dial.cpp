@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 // After this the kernel's own retries come too seldom to notice a machine that has just come up.
 constexpr Duration kConnectTimeout = 4s;
 constexpr Duration kLongestPause = 500ms;
+constexpr Duration kSlice = 50ms;
 constexpr Duration kLookupPeriod = 2s;
 constexpr size_t kMostQuickAttempts = 10;
 
@@ -27,8 +28,9 @@ constexpr size_t kMostQuickAttempts = 10;
 net::Connecting outcome_of(Fd socket, net::Endpoint to) {
   if (const int error = net::take_socket_error(socket.get())) return {.error = error};
   // While nobody listens on a local port, the kernel may lend us that very port to call from.
-  if (net::local_endpoint(socket.get()) == to) return {.error = ECONNREFUSED};
-  return {std::move(socket)};
+  if (net::local_endpoint(socket.get()) != to) return {std::move(socket)};
+  net::reset_on_close(socket.get());  // Or the port would stay taken for a minute.
+  return {.error = ECONNREFUSED};
 }
 
 }  // namespace
@@ -92,23 +94,31 @@ Link dial(const HostPort& to, const net::JobKey& key, Time deadline, const std::
 }
 
 Link dial(const net::Endpoint& to, const net::JobKey& key, Time deadline, const std::string& whom,
-          const std::function<void()>& between_tries) {
+          const std::function<void()>& meanwhile) {
+  const auto goes_on = [&](Time limit) {
+    if (meanwhile) meanwhile();
+    return monotonic_now() < limit;
+  };
   for (Duration pause = 2ms;; pause = std::min(2 * pause, kLongestPause)) {
     std::string obstacle = "what listens there is not a Latecomer job of this version";
-    net::Connecting attempt = connect_once(to, monotonic_now() + kConnectTimeout);
+    const Time limit = monotonic_now() + kConnectTimeout;
+    net::Connecting attempt =
+        connect_patiently(to, kConnectTimeout, [&] { return goes_on(limit); });
     if (attempt.error != 0) {
       obstacle = std::generic_category().message(attempt.error);
-    } else if (Link link(std::move(attempt.socket), Cipher::Role::kCaller, key);
-               link.await_greeting(deadline)) {
-      return link;
+    } else {
+      Link link(std::move(attempt.socket), Cipher::Role::kCaller, key);
+      do {
+        if (link.await_greeting(std::min(deadline, monotonic_now() + kSlice))) return link;
+      } while (link.state() == Link::State::kOpen && goes_on(deadline));
     }
     if (monotonic_now() + pause >= deadline) {
       throw Error(LC_ERR_STARTUP,
                   fmt::format("cannot reach {} at {} within the start-up timeout: {}", whom,
                               net::to_string(to), obstacle));
     }
-    std::this_thread::sleep_for(pause);
-    if (between_tries) between_tries();
+    for (const Time next = monotonic_now() + pause; goes_on(next);)
+      std::this_thread::sleep_for(std::min(pause, kSlice));
   }
 }
 

@@ -24,10 +24,10 @@ net::Connecting connect_patiently(net::Endpoint to, Duration period,
                                   const std::function<bool()>& goes_on);
 
 // Calls `to` again and again until a Listener greets us: it may not be listening yet. At the
-// deadline it throws, saying that `whom` cannot be reached and why. `between_tries` may change
-// `to`.
+// deadline it throws, saying that `whom` cannot be reached and why. `meanwhile` is called often,
+// and may throw, or change `to`.
 Link dial(const net::Endpoint& to, const net::JobKey& key, Time deadline, const std::string& whom,
-          const std::function<void()>& between_tries = {});
+          const std::function<void()>& meanwhile = {});
 // The same for a name, which the name service may learn only later, or may still have wrong.
 Link dial(const HostPort& to, const net::JobKey& key, Time deadline, const std::string& whom);
 

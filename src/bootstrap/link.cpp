@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -17,16 +18,45 @@ namespace {
 
 constexpr size_t kMaxStrangerFrameBytes = 256;
 constexpr size_t kMaxFrameBytes = 2048 * kMiB;
+// No message is encoded as this.
+constexpr std::array<std::byte, 1> kPulse{};
 
 }  // namespace
 
 Link::Link(Fd socket, Cipher::Role role, const net::JobKey& key)
-    : socket_(std::move(socket)), cipher_(std::in_place, role, key), trusted_(false) {
+    : socket_(std::move(socket)),
+      cipher_(std::in_place, role, key),
+      trusted_(false),
+      ends_{net::local_endpoint(fd()), net::remote_endpoint(fd()), role} {
   if (role == Cipher::Role::kCaller) send_frame(cipher_->greeting());
 }
 
 // The limit is beyond any outage that a job outlasts.
 void Link::keep_alive() const { net::limit_silence(fd(), std::chrono::days(7)); }
+
+void Link::make_lasting() {
+  is_lasting_ = true;
+  keep_alive();
+}
+
+bool Link::continue_on(Link fresh, uint64_t delivered) {
+  const uint64_t missed = ends_.sent - delivered;
+  if (missed > unconfirmed_.size()) return false;
+  fresh.make_lasting();
+  for (const auto& message : std::span(unconfirmed_).last(missed)) fresh.send_encoded(message);
+  fresh.ends_ = ends_;
+  *this = std::move(fresh);
+  return true;
+}
+
+void Link::pulse() { send_frame(cipher_->seal(kPulse)); }
+
+// Asking clears a reset too, which the next read would then take for an orderly end.
+bool Link::take_rejection() {
+  const int error = net::take_socket_error(fd());
+  was_reset_ |= error != 0 && error != EPIPE && net::is_over(fd());
+  return error == ECONNREFUSED;
+}
 
 bool Link::await_greeting(Time deadline) {
   // No message is dropped here, because an answerer never speaks first.
@@ -36,11 +66,15 @@ bool Link::await_greeting(Time deadline) {
   return cipher_->greeted();
 }
 
-void Link::send(const Message& message) { send_encoded(to_bytes(message)); }
+void Link::send(const Message& message) {
+  send_encoded(std::make_shared<const Bytes>(to_bytes(message)));
+}
 
-void Link::send_encoded(ByteView message) {
-  if (cipher_) return send_frame(cipher_->seal(message));
-  send_frame(message);
+void Link::send_encoded(const std::shared_ptr<const Bytes>& message) {
+  if (is_lasting_) unconfirmed_.push_back(message);
+  ++ends_.sent;
+  if (cipher_) return send_frame(cipher_->seal(*message));
+  send_frame(*message);
 }
 
 void Link::send_frame(ByteView frame) {
@@ -52,8 +86,10 @@ void Link::write_some() {
   while (written_bytes_ < outgoing_.size()) {
     const ssize_t count = net::send_some(fd(), ByteView(outgoing_).subspan(written_bytes_));
     if (count < 0 && errno == EAGAIN) return;
-    // The next read sees the error too, and first gets the other end's last messages.
-    was_reset_ |= count < 0;
+    // The next read sees the end too, and first gets the other end's last messages. As the first
+    // error, EPIPE says that the other end had closed in good order.
+    was_reset_ |= count < 0 && errno != EPIPE;
+    has_dropped_output_ |= count < 0;
     if (count < 0) break;
     written_bytes_ += count;
   }
@@ -63,6 +99,7 @@ void Link::write_some() {
 
 std::optional<Message> Link::receive() {
   write_some();
+  if (put_back_) return std::move(*std::exchange(put_back_, nullptr));
   while (state_ == State::kOpen) {
     if (const auto frame = take_frame()) {
       if (auto message = handle_frame(*frame)) return message;
@@ -101,9 +138,10 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
   if (cipher_ && !cipher_->greeted()) {
     if (!cipher_->accept_greeting(frame)) {
       state_ = State::kGarbled;
-    } else if (cipher_->role() == Cipher::Role::kAnswerer) {
-      send_frame(cipher_->greeting());
+      return std::nullopt;
     }
+    ends_.key = cipher_->next_key();
+    if (ends_.role == Cipher::Role::kAnswerer) send_frame(cipher_->greeting());
     return std::nullopt;
   }
   const std::optional<Bytes> opened = cipher_ ? cipher_->open(frame) : std::nullopt;
@@ -112,12 +150,11 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
     send_frame({});
     return std::nullopt;
   }
-  if (!std::exchange(trusted_, true)) {
-    if (cipher_->role() == Cipher::Role::kCaller) return std::nullopt;  // That was the proof.
-    send_frame(cipher_->seal(Bytes(1)));
-  }
+  if (!std::exchange(trusted_, true) && ends_.role == Cipher::Role::kAnswerer) pulse();
+  if (opened && std::ranges::equal(*opened, kPulse)) return std::nullopt;
   auto message = from_bytes<Message>(opened ? *opened : frame);
   if (!message) state_ = State::kGarbled;
+  ++ends_.received;
   return message;
 }
 
@@ -135,7 +172,7 @@ bool Link::await_socket(Time deadline) const {
 bool Link::is_drained() const {
   int unacknowledged_bytes = 0;
   if (cipher_) ::ioctl(fd(), SIOCOUTQ, &unacknowledged_bytes);
-  return outgoing_.empty() && unacknowledged_bytes == 0;
+  return outgoing_.empty() && unacknowledged_bytes == 0 && !has_dropped_output_;
 }
 
 bool Link::try_to_drain(Time deadline) {

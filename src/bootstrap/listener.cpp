@@ -66,12 +66,12 @@ std::optional<Listener::Event> Listener::listen_to(int fd) {
   if (!message && link.state() == Link::State::kOpen) return std::nullopt;
 
   const bool was_stranger = strangers_.erase(arrival) > 0;
-  if (!message) {
-    if (link.state() == Link::State::kRefused) ++refusals_;
-    callers_.erase(found);
-    if (was_stranger) return std::nullopt;
-  }
-  return Event{fd, std::move(message)};
+  if (message) return Event{fd, std::move(message)};
+  if (link.state() == Link::State::kRefused) ++refusals_;
+  const bool was_reset = link.was_reset();
+  callers_.erase(found);
+  if (was_stranger) return std::nullopt;
+  return Event{fd, std::nullopt, was_reset};
 }
 
 Link Listener::release(ClientId client) {

@@ -18,6 +18,7 @@ class Listener {
   struct Event {
     ClientId client;
     std::optional<Message> message;  // Nothing if the client has hung up, and is forgotten.
+    bool was_reset = false;          // Or that may have been the network.
   };
 
   Listener(Fd listener, const net::JobKey& key, size_t expected_clients);

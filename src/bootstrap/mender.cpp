@@ -16,8 +16,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPause = 20ms;
 constexpr Duration kConnectTimeout = 500ms;
-// The other end may have died, and that must be an error within 2 s.
-constexpr Duration kLongestWait = 1400ms;
 
 // The port is shared with the KeptPort, and with the Menders of other children. A call that
 // reaches the wrong one is refused, and is made again.
@@ -35,22 +33,14 @@ Fd listen_beside_others(net::Endpoint at) {
 
 }  // namespace
 
-Mender::Ends Mender::ends_of(const Link& first) {
-  const Cipher& cipher = first.cipher();
-  return {net::local_endpoint(first.fd()),
-          net::remote_endpoint(first.fd()),
-          cipher.role(),
-          cipher.next_key(),
-          cipher.sealed(),
-          cipher.opened()};
-}
-
-Mender::Mender(const Ends& ends) : ends_(ends), event_(::eventfd(0, EFD_CLOEXEC)) {
+Mender::Mender(const Link::Ends& ends) : ends_(ends), event_(::eventfd(0, EFD_CLOEXEC)) {
   if (!event_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
   thread_ = std::jthread([this] { run(); });
 }
 
-void Mender::hurry() { deadline_ = std::min(deadline_.load(), monotonic_now() + kLongestWait); }
+void Mender::hurry(Duration time_limit) {
+  deadline_ = std::min(deadline_.load(), monotonic_now() + time_limit);
+}
 
 bool Mender::goes_on() const { return monotonic_now() < deadline_.load(); }
 

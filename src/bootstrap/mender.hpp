@@ -12,43 +12,32 @@ namespace lc::bootstrap {
 
 class Mender {
  public:
-  // What outlasts each reset. One end may take a mending for done that the other must repeat, so
-  // none of it depends on how many there have been.
-  struct Ends {
-    net::Endpoint local;
-    net::Endpoint remote;
-    Cipher::Role role;
-    net::JobKey key;
-    uint64_t sent;  // Messages, counted on from the first link's.
-    uint64_t received;
-  };
+  // Begins at once, on a thread of its own, and tries until `hurry` sets a limit.
+  explicit Mender(const Link::Ends& ends);
+  ~Mender() { deadline_ = Time(0); }
 
-  static Ends ends_of(const Link& first);
+  // The link is needed now.
+  void hurry(Duration time_limit);
+  // Becomes readable when it has ended.
+  int fd() const { return event_.get(); }
+  bool has_ended() const { return has_ended_; }
+  // Once it has ended. False if it has failed.
+  bool mend(Link& link) {
+    return mended_ && link.continue_on(std::move(mended_->link), mended_->delivered);
+  }
 
+ private:
   struct Mended {
     Link link;
     uint64_t delivered = 0;  // So many of our messages.
   };
 
-  // Begins at once, on a thread of its own, and tries until `hurry` sets a limit.
-  explicit Mender(const Ends& ends);
-  ~Mender() { deadline_ = Time(0); }
-
-  // The link is needed now.
-  void hurry();
-  // Becomes readable when it has ended.
-  int fd() const { return event_.get(); }
-  bool has_ended() const { return has_ended_; }
-  // Once it has ended. Nothing if it has failed.
-  std::optional<Mended> take() { return std::move(mended_); }
-
- private:
   void run();
   bool goes_on() const;
   std::optional<Mended> call() const;
   std::optional<Mended> answer() const;
 
-  Ends ends_;
+  Link::Ends ends_;
   Fd event_;
   std::atomic<Time> deadline_ = kNever;
   std::optional<Mended> mended_;

@@ -29,8 +29,22 @@ struct Join {
   uint32_t nodes = 0;  // and the nodes that they make up.
   uint16_t port = 0;   // Where its children should attach, if it has any.
   JobName name;
+  uint64_t caller = 0;  // Random, and the same if it calls again.
+  // If a Vigil of another member with this `pid_space` is to report its stop. Otherwise zero.
+  uint64_t pid_space = 0;
+  int32_t pid = 0;
 
-  auto fields() { return std::tie(member, members, ranks, nodes, port, name); }
+  auto fields() {
+    return std::tie(member, members, ranks, nodes, port, name, caller, pid_space, pid);
+  }
+};
+
+// From the rendezvous: a rank on the receiver's machine, which it is to watch.
+struct Neighbour {
+  JobRank rank = 0;
+  int32_t pid = 0;
+
+  auto fields() { return std::tie(rank, pid); }
 };
 
 // Consecutive nodes with the same number of ranks.
@@ -73,8 +87,11 @@ struct Record {
   JobRank rank = 0;
   Bytes bytes;
   uint8_t is_last = 0;  // The round ends a start-up. Only the ranks know how many one takes.
+  // The rank's settings, for its launcher's Vigil. Zero in a round that is MPI's, and not watched.
+  uint32_t timeout_ms = 0;
+  uint8_t may_stop = 0;
 
-  auto fields() { return std::tie(rank, bytes, is_last); }
+  auto fields() { return std::tie(rank, bytes, is_last, timeout_ms, may_stop); }
 };
 
 // From the root: the end of a round.
@@ -212,7 +229,8 @@ struct Resume {
   auto fields() { return std::tie(received); }
 };
 
-using Message = std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence,
-                             Attendance, Admission, Proceed, Goodbye, Resume, Tether, Blame>;
+using Message =
+    std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence, Attendance,
+                 Admission, Proceed, Goodbye, Resume, Tether, Blame, Neighbour>;
 
 }  // namespace lc::bootstrap

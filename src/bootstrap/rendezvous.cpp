@@ -6,6 +6,9 @@
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
+#include "base/hash.hpp"
+#include "bootstrap/call.hpp"
+#include "bootstrap/identity.hpp"
 #include "bootstrap/interface.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/rendezvous_host.hpp"
@@ -15,8 +18,6 @@
 
 namespace lc::bootstrap {
 namespace {
-
-constexpr Duration kHostCheckPeriod = std::chrono::milliseconds(100);
 
 // A name may stand for loopback here and for a real address elsewhere, so it rules nothing out.
 uint32_t listening_ip(const std::string& host) {
@@ -33,73 +34,154 @@ std::set<uint32_t> children_of(const Rendezvous& rendezvous) {
   return children;
 }
 
-[[noreturn]] void throw_hosts_failure(const Link& host, const std::optional<Message>& answer,
-                                      const Rendezvous& rendezvous) {
-  if (answer && std::holds_alternative<Failure>(*answer)) {
-    throw Error(LC_ERR_STARTUP, std::get<Failure>(*answer).reason);
+// A launcher is not watched for stops: its ranks may have other settings than it has.
+Join first_join_of(const Rendezvous& rendezvous, const Settings& settings) {
+  Join join = join_of(rendezvous);
+  join.caller = WireReader(net::bytes_of(net::random_key())).get<uint64_t>() | 1;
+  if (rendezvous.noun == std::string_view("rank") && !settings.wait_for_stopped) {
+    const Identity own = own_identity(settings);
+    join.pid_space = mix(own.network, own.unnamed, own.container) | 1;
+    join.pid = ::getpid();
   }
-  std::string what = "has stopped answering";
-  if (host.state() == Link::State::kClosed) what = "ended before the job had formed";
-  if (host.state() == Link::State::kRefused) {
-    what =
-        fmt::format("refused us: its LATECOMER_SECRET differs ({}), or it belongs to another job",
-                    kHowToShareASecret);
-  }
-  throw Error(LC_ERR_STARTUP, fmt::format("{} 0, the rendezvous at {}:{}, {}", rendezvous.noun,
-                                          rendezvous.address.host, rendezvous.address.port, what));
+  return join;
 }
 
-Welcome await_welcome(Link& host, const Rendezvous& rendezvous, Time deadline) {
-  auto answer = host.await_message(deadline);
-  if (!answer && host.state() == Link::State::kOpen) {
-    host.send(GiveUp{});
-    answer = host.await_message(monotonic_now() + kAnswerTimeout);
-  }
-  if (answer && std::holds_alternative<Welcome>(*answer)) return std::get<Welcome>(*answer);
-  throw_hosts_failure(host, answer, rendezvous);
-}
+// A member other than the host.
+class Visitor {
+ public:
+  Visitor(const Rendezvous& rendezvous, Link host, const net::JobKey& key,
+          const std::optional<Vigil>& vigil)
+      : rendezvous_(rendezvous), host_(std::move(host), key, vigil), vigil_(vigil) {}
 
-// Only the host can tell that a neighbour has ended before it could be connected to.
-void check_host(Link* host, const Rendezvous& rendezvous) {
-  if (host == nullptr) return;
-  const std::optional<Message> message = host->receive();
-  if (message || host->state() != Link::State::kOpen)
-    throw_hosts_failure(*host, message, rendezvous);
-}
-
-void accept_children(Fd listening, const Rendezvous& rendezvous, Time deadline, JoinResult& mine,
-                     Link* host) {
-  Listener listener(std::move(listening), mine.welcome.tree_key, kFanout);
-  for (std::set<uint32_t> absent = children_of(rendezvous); !absent.empty();) {
-    check_host(host, rendezvous);
-    const auto event = listener.await_event(std::min(deadline, monotonic_now() + kHostCheckPeriod));
-    if (!event && monotonic_now() < deadline) continue;
-    if (!event) {
-      const Failure failure{
-          fmt::format("{} could not connect to {} {} at {} within the start-up timeout",
-                      name_all(rendezvous.noun, std::vector(absent.begin(), absent.end())),
-                      rendezvous.noun, rendezvous.member, ip_to_string(mine.welcome.route_ip))};
-      mine.tree.parent->send(failure);
-      if (host != nullptr) host->send(failure);
-      for (Link& child : mine.tree.children) child.send(failure);
-      throw Error(LC_ERR_STARTUP, failure.reason);
+  Welcome join(const Join& own, Time deadline) {
+    host_.send(own);
+    auto welcome = await_welcome(deadline);
+    if (!welcome) {
+      host_.send(GiveUp{});
+      welcome = await_welcome(monotonic_now() + kAnswerTimeout);
     }
-    const auto* attach = event->message ? std::get_if<Attach>(&*event->message) : nullptr;
-    if (attach != nullptr && absent.erase(attach->member) > 0) {
-      mine.tree.children.push_back(listener.release(event->client));
-    }
+    if (!welcome) throw_hosts_failure();
+    return *welcome;
   }
-}
+
+  // If `host_waits`, it meanwhile passes on the news of a loss, and is sent an Attach at the end.
+  JoinResult attach(Welcome welcome, Fd listening, Duration time_limit, bool host_waits) {
+    host_waits_ = host_waits;
+    JoinResult mine{.welcome = std::move(welcome)};
+    const Time deadline = monotonic_now() + time_limit;
+    std::optional<Call> other;
+    if (const uint32_t parent = (rendezvous_.member - 1) / kFanout; parent != 0)
+      other = call_parent(parent, mine.welcome, deadline);
+    Call& parent = other ? *other : host_;
+    if (listening)
+      mine.tree.children = accept_children(std::move(listening), mine.welcome, parent, deadline);
+    if (host_waits) {
+      host_.send(Attach{rendezvous_.member});
+      host_.await_delivery(deadline);
+    }
+    mine.tree.parent = std::move(parent.link());
+    mine.tree.vigil = std::move(vigil_);
+    return mine;
+  }
+
+ private:
+  [[noreturn]] void throw_hosts_failure() {
+    const Link& link = host_.link();
+    std::string what = "has stopped answering";
+    if (link.state() == Link::State::kClosed) what = describe_early_end(link.was_reset());
+    if (link.state() == Link::State::kRefused) {
+      what =
+          fmt::format("refused us: its LATECOMER_SECRET differs ({}), or it belongs to another job",
+                      kHowToShareASecret);
+    }
+    throw Error(LC_ERR_STARTUP,
+                fmt::format("{} 0, the rendezvous at {}:{}, {}", rendezvous_.noun,
+                            rendezvous_.address.host, rendezvous_.address.port, what));
+  }
+
+  std::optional<Welcome> await_welcome(Time deadline) {
+    do {
+      const std::optional<Message> message = host_.await_message(deadline);
+      if (!message) {
+        if (!host_.goes_on()) throw_hosts_failure();
+        if (const auto stop = vigil_ ? vigil_->find_stopped() : std::nullopt) fail(*stop);
+      } else if (const auto* welcome = std::get_if<Welcome>(&*message)) {
+        return *welcome;
+      } else if (const auto* failure = std::get_if<Failure>(&*message)) {
+        throw Error(LC_ERR_STARTUP, failure->reason);
+      } else if (const auto* beside = std::get_if<Neighbour>(&*message); beside && vigil_) {
+        vigil_->watch(beside->rank, beside->pid);
+      } else {
+        throw_hosts_failure();
+      }
+    } while (monotonic_now() < deadline);
+    return std::nullopt;
+  }
+
+  // Only the host can tell that a neighbour has ended before it could be connected to.
+  void check_host() {
+    if (host_waits_) await_welcome(Time(0));
+  }
+
+  [[noreturn]] void fail(const std::string& reason) {
+    host_.send(Failure{reason});
+    throw Error(LC_ERR_STARTUP, reason);
+  }
+
+  Call call_parent(uint32_t parent, const Welcome& welcome, Time deadline) {
+    const std::string whom =
+        fmt::format("{} {} from {}", rendezvous_.noun, parent, ip_to_string(welcome.route_ip));
+    Call call(dial(welcome.parent, welcome.tree_key, deadline, whom, [&] { check_host(); }),
+              welcome.tree_key, vigil_);
+    call.send(Attach{rendezvous_.member});
+    while (!call.await_delivery(monotonic_now() + Vigil::kPeriod) && monotonic_now() < deadline)
+      check_host();
+    return call;
+  }
+
+  std::vector<Link> accept_children(Fd listening, const Welcome& welcome, Call& parent,
+                                    Time deadline) {
+    Listener listener(std::move(listening), welcome.tree_key, kFanout);
+    std::map<uint32_t, Link> children;
+    for (std::set<uint32_t> absent = children_of(rendezvous_); !absent.empty();) {
+      check_host();
+      const auto event = listener.await_event(std::min(deadline, monotonic_now() + Vigil::kPeriod));
+      if (!event && monotonic_now() < deadline) continue;
+      if (!event) {
+        const Failure failure{
+            fmt::format("{} could not connect to {} {} at {} within the start-up timeout",
+                        name_all(rendezvous_.noun, std::vector(absent.begin(), absent.end())),
+                        rendezvous_.noun, rendezvous_.member, ip_to_string(welcome.route_ip))};
+        parent.send(failure);
+        for (auto& [member, child] : children) child.send(failure);
+        fail(failure.reason);
+      }
+      const auto* attach = event->message ? std::get_if<Attach>(&*event->message) : nullptr;
+      if (attach && (absent.erase(attach->member) > 0 || children.contains(attach->member)))
+        children.insert_or_assign(attach->member, listener.release(event->client));
+    }
+    std::vector<Link> links;
+    for (auto& [member, child] : children) {
+      if (vigil_) child.make_lasting();
+      links.push_back(std::move(child));
+    }
+    return links;
+  }
+
+  const Rendezvous& rendezvous_;
+  Call host_;
+  std::optional<Vigil> vigil_;
+  bool host_waits_ = false;
+};
 
 JoinResult visit_host(const Rendezvous& rendezvous, const Settings& settings,
                       const net::JobKey& key, Time deadline) {
-  Link host = dial(rendezvous.address, key, deadline, "the rendezvous");
+  Visitor visitor(rendezvous, dial(rendezvous.address, key, deadline, "the rendezvous"), key,
+                  Vigil(settings));
   Fd listening = listen_for_children(rendezvous, settings);
-  Join join = join_of(rendezvous);
+  Join join = first_join_of(rendezvous, settings);
   join.port = net::local_endpoint(listening.get()).port;
-  host.send(join);
-  Welcome welcome = await_welcome(host, rendezvous, deadline);
-  return attach_to_tree(rendezvous, std::move(welcome), std::move(host), std::move(listening),
+  return visitor.attach(visitor.join(join, deadline), std::move(listening),
                         settings.startup_timeout, is_deep(rendezvous));
 }
 
@@ -127,23 +209,9 @@ Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings) {
 }
 
 JoinResult attach_to_tree(const Rendezvous& rendezvous, Welcome welcome, Link host, Fd listening,
-                          Duration time_limit, bool host_waits) {
-  JoinResult mine{.welcome = std::move(welcome)};
-  const Time deadline = monotonic_now() + time_limit;
-  Link* waiting_host = host_waits ? &host : nullptr;
-  if (const uint32_t parent = (rendezvous.member - 1) / kFanout; parent == 0) {
-    mine.tree.parent = std::move(host);
-    if (host_waits) waiting_host = &*mine.tree.parent;
-  } else {
-    mine.tree.parent = dial(
-        mine.welcome.parent, mine.welcome.tree_key, deadline,
-        fmt::format("{} {} from {}", rendezvous.noun, parent, ip_to_string(mine.welcome.route_ip)),
-        [&] { check_host(waiting_host, rendezvous); });
-    mine.tree.parent->send(Attach{rendezvous.member});
-  }
-  if (listening) accept_children(std::move(listening), rendezvous, deadline, mine, waiting_host);
-  if (host_waits) waiting_host->send(Attach{rendezvous.member});
-  return mine;
+                          Duration time_limit) {
+  return Visitor(rendezvous, std::move(host), {}, std::nullopt)
+      .attach(std::move(welcome), std::move(listening), time_limit, /*host_waits=*/false);
 }
 
 JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
@@ -151,15 +219,16 @@ JoinResult form_tree(const Rendezvous& rendezvous, const Settings& settings) {
     const Join alone{.ranks = rendezvous.ranks, .nodes = rendezvous.nodes};
     Welcome welcome = RendezvousHost::number_ranks({&alone, 1}).front();
     welcome.tree_key = net::random_key();  // The job's id is made from it.
-    return {.welcome = std::move(welcome)};
+    return {.welcome = std::move(welcome), .tree = {.vigil = Vigil(settings)}};
   }
   const Time deadline = monotonic_now() + settings.startup_timeout;
   const net::JobKey key = rendezvous_key(rendezvous, settings);
   if (rendezvous.member != 0) return visit_host(rendezvous, settings, key, deadline);
 
   KeptPort port = take_hosts_port(rendezvous);
-  JoinResult mine =
-      RendezvousHost(rendezvous, port.listen(), key).run(deadline, settings.startup_timeout);
+  JoinResult mine = RendezvousHost(rendezvous, first_join_of(rendezvous, settings), port.listen(),
+                                   key, Vigil(settings))
+                        .run(deadline, settings.startup_timeout);
   port.stop_listening();
   mine.port = std::move(port);
   return mine;

@@ -11,6 +11,7 @@
 #include "base/settings.hpp"
 #include "bootstrap/dial.hpp"
 #include "bootstrap/kept_port.hpp"
+#include "bootstrap/vigil.hpp"
 
 namespace lc::bootstrap {
 
@@ -38,6 +39,7 @@ constexpr bool is_deep(const Rendezvous& rendezvous) { return rendezvous.members
 struct Tree {
   std::optional<Link> parent;
   std::vector<Link> children;
+  std::optional<Vigil> vigil;  // From `form_tree`, whose links are all lasting.
 };
 
 struct JoinResult {
@@ -58,10 +60,9 @@ KeptPort take_hosts_port(const Rendezvous& rendezvous);
 net::JobKey rendezvous_key(const Rendezvous& rendezvous, const Settings& settings);
 // Nothing if the member has no children.
 Fd listen_for_children(const Rendezvous& rendezvous, const Settings& settings);
-// Connects a member other than the host to its parent and its children. If `host_waits`, it
-// meanwhile passes on the news of a loss, and is sent an Attach at the end.
+// Connects a member other than the host to its parent and its children.
 JoinResult attach_to_tree(const Rendezvous& rendezvous, Welcome welcome, Link host, Fd listening,
-                          Duration time_limit, bool host_waits = false);
+                          Duration time_limit);
 
 // Divides ranks into blocks, of which the first ones may be larger by one.
 constexpr uint32_t ranks_on_node(uint32_t ranks, uint32_t nodes, uint32_t node) {

@@ -11,19 +11,27 @@ namespace {
 
 class TreeExchange : public Exchange {
  public:
-  TreeExchange(Place place, Tree tree, Duration timeout)
+  TreeExchange(Place place, Tree tree, const Settings& settings)
       : place_(place),
-        timeout_(timeout),
+        timeout_(settings.startup_timeout),
+        loss_timeout_ms_(
+            std::clamp<int64_t>(settings.timeout / std::chrono::milliseconds(1), 1, INT32_MAX)),
+        may_stop_(settings.wait_for_stopped),
         allgather_(std::move(tree), place.size, fmt::format("rank {}", place.rank)) {}
 
   Place place() const override { return place_; }
 
   std::vector<Bytes> allgather(ByteView mine) override { return round(mine, false); }
-  std::vector<Bytes> last_allgather(ByteView mine) override { return round(mine, true); }
+  std::vector<Bytes> last_allgather(ByteView mine) override {
+    std::vector<Bytes> records = round(mine, true);
+    allgather_.await_delivery();
+    return records;
+  }
 
  private:
   std::vector<Bytes> round(ByteView mine, bool is_last) {
-    allgather_.contribute({place_.rank, Bytes(mine.begin(), mine.end()), is_last});
+    allgather_.contribute(
+        {place_.rank, Bytes(mine.begin(), mine.end()), is_last, loss_timeout_ms_, may_stop_});
     auto table = await_table(timeout_);
     if (!table) {
       allgather_.give_up();
@@ -47,13 +55,15 @@ class TreeExchange : public Exchange {
 
   Place place_;
   Duration timeout_;
+  uint32_t loss_timeout_ms_;
+  bool may_stop_;
   AllgatherTree allgather_;
 };
 
 }  // namespace
 
 std::unique_ptr<Exchange> open_tree_exchange(Place place, Tree tree, const Settings& settings) {
-  return std::make_unique<TreeExchange>(place, std::move(tree), settings.startup_timeout);
+  return std::make_unique<TreeExchange>(place, std::move(tree), settings);
 }
 
 }  // namespace lc::bootstrap

@@ -103,6 +103,13 @@ Endpoint query_endpoint(int socket, Query query) {
   return from_sockaddr(address);
 }
 
+tcp_info info_of(int socket) {
+  tcp_info info{.tcpi_state = TCP_CLOSE};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 PortRange parse_port_range(std::string_view text) {
@@ -165,6 +172,12 @@ Fd accept_tcp(int listener) {
   return socket;
 }
 
+// Of a listener, the kernel gives the queue's length and its limit under these names.
+int callers_beyond_half(int listener) {
+  const tcp_info info = info_of(listener);
+  return static_cast<int>(info.tcpi_unacked) - static_cast<int>(info.tcpi_sacked / 2);
+}
+
 ssize_t send_some(int socket, ByteView bytes) {
   return ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
 }
@@ -194,12 +207,14 @@ uint64_t queued_in_kernel(int socket, unsigned long which) {
 
 bool is_established(int socket) { return remote_endpoint(socket).port != 0; }
 
-Duration round_trip_of(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_rtt);
+bool is_over(int socket) { return info_of(socket).tcpi_state == TCP_CLOSE; }
+
+bool waits_for_reader(int socket) {
+  const tcp_info info = info_of(socket);
+  return info.tcpi_unacked == 0 && info.tcpi_probes <= 1 && queued_in_kernel(socket, TIOCOUTQ) > 0;
 }
+
+Duration round_trip_of(int socket) { return std::chrono::microseconds(info_of(socket).tcpi_rtt); }
 
 WindowScales window_scales(int socket) {
   tcp_info info{};
@@ -209,10 +224,12 @@ WindowScales window_scales(int socket) {
 }
 
 Duration time_since_last_send(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(info.tcpi_last_data_sent);
+  return std::chrono::milliseconds(info_of(socket).tcpi_last_data_sent);
+}
+
+Duration time_since_heard(int socket) {
+  const tcp_info info = info_of(socket);
+  return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv));
 }
 
 Fd connect_udp(Endpoint to) {

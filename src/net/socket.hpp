@@ -40,6 +40,8 @@ int take_socket_error(int socket);
 
 // A waiting connection, with Nagle's algorithm off. If there is none, errno says why.
 Fd accept_tcp(int listener);
+// By how many its waiting connections exceed half of what its queue holds.
+int callers_beyond_half(int listener);
 
 // Like send(2), but never blocks and never raises SIGPIPE.
 ssize_t send_some(int socket, ByteView bytes);
@@ -52,10 +54,14 @@ void reset_on_close(int socket);
 // The kernel drops all that arrives for a deaf connection. Without acknowledgements it sends no
 // more than a packet at each timeout. False if the kernel cannot do that.
 bool set_deaf(int socket, bool deaf);
-// Whether a connect has succeeded, and the connection has not ended since.
 // `which` is SIOCINQ or one of its kind.
 uint64_t queued_in_kernel(int socket, unsigned long which);
+// Whether a connect has succeeded, and the connection has not ended since.
 bool is_established(int socket);
+// Whether it has been refused or reset, or has timed out.
+bool is_over(int socket);
+// Whether bytes wait only because the peer's kernel has said that it has no room.
+bool waits_for_reader(int socket);
 // The powers of two by which one end of a TCP connection multiplies its own window and its peer's.
 // If they are not known, they are those that no other end could object to.
 struct WindowScales {
@@ -65,11 +71,12 @@ struct WindowScales {
 WindowScales window_scales(int socket);
 // If nothing has been sent yet, since the connection was made.
 Duration time_since_last_send(int socket);
+// Since the peer's kernel last sent data or an acknowledgement.
+Duration time_since_heard(int socket);
 // As TCP has measured it. Zero until the connection is established.
 Duration round_trip_of(int socket);
 
-// A datagram socket that sends to `to`. If nothing is bound there, and ICMP gets through,
-// `take_socket_error` says ECONNREFUSED a round trip after a send.
+// A datagram socket that sends to `to`.
 Fd connect_udp(Endpoint to);
 
 // Zero if the socket has no such address.

@@ -62,11 +62,23 @@ TcpConnector::TcpConnector(const Settings& settings, const Rails& rails,
     : client_(client),
       dead_path_timeout_(dead_path_timeout(settings)),
       rails_(rails),
-      listeners_(rails.open_on_each(listen_tcp, parse_port_range(settings.ports))),
-      endpoint_(local_endpoint(listeners_[0].get())),
-      congestion_control_(choose_congestion_control(listeners_[0].get(), congestion_control)) {
-  for (size_t tag = 0; tag < listeners_.size(); ++tag)
-    poller_.add(listeners_[tag].get(), EPOLLIN, tag);
+      door_(new Door{rails.open_on_each(listen_tcp, parse_port_range(settings.ports))}),
+      endpoint_(local_endpoint(door_->listeners[0].get())),
+      congestion_control_(
+          choose_congestion_control(door_->listeners[0].get(), congestion_control)) {
+  for (size_t tag = 0; tag < door_->listeners.size(); ++tag)
+    poller_.add(door_->listeners[tag].get(), EPOLLIN, tag);
+}
+
+std::function<void()> TcpConnector::doorkeeper() const {
+  return [weak = std::weak_ptr(door_)] {
+    const std::shared_ptr<Door> door = weak.lock();
+    if (!door || door->is_attended) return;
+    for (const Fd& listener : door->listeners) {
+      const int excess = std::min(callers_beyond_half(listener.get()), int{kMaxCallers});
+      for (int i = 0; i < excess; ++i) reset_on_close(accept_tcp(listener.get()).get());
+    }
+  };
 }
 
 void TcpConnector::start(JobRank self, DatagramSocket::Directory directory, const JobKey& key) {
@@ -186,8 +198,8 @@ std::vector<uint64_t> TcpConnector::dials_with_hello(ChannelId channel) const {
 void TcpConnector::advance(Time now) {
   for (const epoll_event& event : poller_.wait(Duration::zero())) {
     const uint64_t tag = event.data.u64;
-    if (tag < listeners_.size()) {
-      accept_callers(listeners_[tag].get(), now);
+    if (tag < door_->listeners.size()) {
+      accept_callers(door_->listeners[tag].get(), now);
     } else if (dials_.contains(tag)) {
       advance_dial(tag);
     } else {
@@ -263,6 +275,7 @@ void TcpConnector::report_failure(Route route, Rail rail, int error, const std::
 }
 
 void TcpConnector::accept_callers(int listener, Time now) {
+  door_->is_attended = true;
   for (int i = 0; i < kMaxAcceptsPerAdvance; ++i) {
     if (callers_.size() >= kMaxCallers && !evict_caller(now)) return;
     Fd socket = accept_tcp(listener);
@@ -336,8 +349,8 @@ void TcpConnector::settle(Route route, Fd socket) {
 
 void TcpConnector::set_accepting(bool accepting) {
   if (std::exchange(accepting_, accepting) == accepting) return;
-  for (size_t tag = 0; tag < listeners_.size(); ++tag)
-    poller_.change(listeners_[tag].get(), accepting ? uint32_t{EPOLLIN} : 0, tag);
+  for (size_t tag = 0; tag < door_->listeners.size(); ++tag)
+    poller_.change(door_->listeners[tag].get(), accepting ? uint32_t{EPOLLIN} : 0, tag);
 }
 
 }  // namespace lc::net

@@ -14,6 +14,7 @@
 // bounded in number instead: the oldest unproven caller makes room for a new one. If that was a
 // rank of the job, it dials again.
 
+#include <atomic>
 #include <bitset>
 #include <map>
 #include <unordered_map>
@@ -56,6 +57,7 @@ class TcpConnector {
                Client& client);
 
   Endpoint endpoint() const { return endpoint_; }
+  std::function<void()> doorkeeper() const;  // As in Transport.
   void start(JobRank self, DatagramSocket::Directory directory, const JobKey& key);
   // Without a handshake.
   Connecting connect(JobRank peer, Rail rail);
@@ -86,6 +88,10 @@ class TcpConnector {
  private:
   using RailSet = std::bitset<kMaxRails>;
 
+  struct Door {
+    std::vector<Fd> listeners;  // Their tags are their places here.
+    std::atomic<bool> is_attended = false;
+  };
   // A connection that we are making.
   struct Dial {
     Route route;
@@ -128,7 +134,7 @@ class TcpConnector {
   Duration dead_path_timeout_;
   Poller poller_;
   Rails rails_;
-  std::vector<Fd> listeners_;  // Their tags are their places here.
+  std::shared_ptr<Door> door_;
   Endpoint endpoint_;
   std::string congestion_control_;
   bool accepting_ = true;

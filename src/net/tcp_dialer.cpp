@@ -325,22 +325,21 @@ void TcpDialer::on_dial_failed(Route route, int error, std::string why) {
     throw Error(LC_ERR_RESOURCE, "cannot open a connection: " + why);
   // An earlier answer says more than that the port has since been closed.
   if (outage->failure.empty() || error != ECONNREFUSED) outage->failure = std::move(why);
-  if (error == ECONNREFUSED && !outage->relayed && has_exited(route.channel.peer, *outage)) {
-    report_loss(route.channel, *outage, outage->failure, Culprit::kPeer);
-  } else if (error != ETIMEDOUT && error != EHOSTUNREACH) {
-    outage->test.handle_refusal();
-  }
+  if (error == ECONNREFUSED) return handle_refusal(route.channel, *outage, now);
+  if (error != ETIMEDOUT && error != EHOSTUNREACH) outage->test.handle_refusal();
 }
 
-// A firewall's reset looks like a closed port. But only an exit also closes a connection in good
-// order, or the datagram port. Either may be missed: a process that exits with bytes unread resets
-// its connections, and ICMP is rationed. Then the heartbeats find the loss.
-bool TcpDialer::has_exited(JobRank peer, Outage& outage) {
-  if (outage.cause.closed) return true;
-  if (!outage.exit_probe)
-    outage.exit_probe = connect_udp(decode_tcp_address(directory_(peer)).express);
-  const int probe = outage.exit_probe.get();
-  return (send_some(probe, bytes_of('?')) < 0 ? errno : take_socket_error(probe)) == ECONNREFUSED;
+// A firewall refuses just as a closed port does. Only an exit also closes a connection in good
+// order, and only a peer that lives answers a ping. One that exits with bytes unread resets its
+// connections, and so gives neither sign: then the heartbeats find the loss, as after a cut.
+void TcpDialer::handle_refusal(ChannelId channel, Outage& outage, Time now) {
+  if (outage.relayed) return;
+  outage.refused_since = std::min(outage.refused_since, now);
+  if (outage.cause.closed || now - std::max(outage.refused_since, outage.ponged_at) >= timeout_) {
+    report_loss(channel, outage, outage.failure, Culprit::kPeer);
+  } else if (outage.ponged_at > outage.refused_since) {
+    outage.test.handle_refusal();
+  }
 }
 
 void TcpDialer::on_relay_reached(ChannelId channel) {

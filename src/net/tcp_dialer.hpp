@@ -12,7 +12,8 @@
 // other paths work. A relayed connection serves until a direct one can be made.
 //
 // The peer is lost
-// - at once, if it refuses a dial and has evidently exited;
+// - at once, if it has closed its connection in good order and refuses a dial;
+// - after the timeout, if it has refused all dials and answered no ping;
 // - within the timeout, if the pings show that the path blocks TCP (PathTest);
 // - otherwise only if data has been held up for long, and never while its machine holds our dial.
 
@@ -44,6 +45,7 @@ class TcpDialer final : TcpConnector::Client {
             ExpressLane& express, Client& client);
 
   Endpoint endpoint() const { return connector_.endpoint(); }
+  std::function<void()> doorkeeper() const { return connector_.doorkeeper(); }
   void start(JobRank self, Transport::Directory directory, const JobKey& key);
 
   struct Cause {
@@ -91,7 +93,7 @@ class TcpDialer final : TcpConnector::Client {
     uint32_t abandoned_handshakes = 0;
     uint32_t failures = 0;
     std::string failure;
-    Fd exit_probe;
+    Time refused_since = kNever;
 
     Time ping_at{};
     Time time_rails_at{};
@@ -119,7 +121,7 @@ class TcpDialer final : TcpConnector::Client {
   void dial_directly(ChannelId channel, Outage& outage, Time now);
   void dial_through_relay(ChannelId channel, Outage& outage, Time now);
   std::vector<JobRank> healthy_peers() const;
-  bool has_exited(JobRank peer, Outage& outage);
+  void handle_refusal(ChannelId channel, Outage& outage, Time now);
   void judge(ChannelId channel, const Outage& outage, Time now);
   Duration time_to_open(const Outage& outage) const;
   Culprit cut_off_node(JobRank peer, const Outage& outage) const;

@@ -21,6 +21,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   TransportAddress address() const override {
     return encode_tcp_address({dialer_.endpoint(), express_.endpoint()});
   }
+  std::function<void()> doorkeeper() const override { return dialer_.doorkeeper(); }
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
   void flush() override { write_all(monotonic_now()); }

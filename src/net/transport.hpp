@@ -118,6 +118,12 @@ class Transport {
 
   virtual ~Transport() = default;
   virtual TransportAddress address() const = 0;
+  // Until the first poll nobody takes calls, so strangers can fill the kernel's queue of them, and
+  // it then answers no more. This makes room. Any thread may run it, also after the transport's
+  // end.
+  virtual std::function<void()> doorkeeper() const {
+    return [] {};
+  }
   // Must precede every call below. `wake_fd` ends a poll when it is readable; the caller drains it.
   virtual void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) = 0;
 

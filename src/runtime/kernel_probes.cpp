@@ -3,8 +3,6 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
-#include <algorithm>
-
 #include "net/socket.hpp"
 #include "net/tcp_transport.hpp"
 
@@ -19,32 +17,31 @@ std::optional<Time> KernelProbes::poll(uint32_t node, Time now) {
   return answered ? std::optional(before) : std::nullopt;
 }
 
-bool KernelProbes::probe(uint32_t node, net::Rail rail, std::vector<Fd>& sockets) const {
-  const auto has_answered = [](const Fd& socket) {
-    return net::is_established(socket.get()) && net::queued_in_kernel(socket.get(), SIOCOUTQ) == 0;
-  };
+bool KernelProbes::probe(uint32_t node, net::Rail rail, Sockets& sockets) const {
   if (sockets.empty()) {
-    sockets = connect_to(node, rail);
-    return false;
+    Sockets all;
+    for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
+      if (roster_.node_of[rank] == node) all.try_emplace(rank);
+    }
+    sockets = std::move(all);
   }
-  if (!std::ranges::all_of(sockets, has_answered)) return false;
+  bool answered = true;
+  for (auto& [rank, socket] : sockets) {
+    answered &=
+        net::is_established(socket.get()) && net::queued_in_kernel(socket.get(), SIOCOUTQ) == 0;
+    if (net::is_over(socket.get())) socket = connect_to(rank, rail);
+  }
+  if (!answered) return false;
   constexpr std::array<std::byte, 1> kProbe{};
-  for (const Fd& socket : sockets) net::send_some(socket.get(), kProbe);
+  for (const auto& [rank, socket] : sockets) net::send_some(socket.get(), kProbe);
   return true;
 }
 
-std::vector<Fd> KernelProbes::connect_to(uint32_t node, net::Rail rail) const {
+Fd KernelProbes::connect_to(JobRank rank, net::Rail rail) const {
   const net::Rails& rails = roster_.rails;
-  std::vector<Fd> sockets;
-  for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
-    if (roster_.node_of[rank] != node) continue;
-    const net::Endpoint listener = net::decode_tcp_address(roster_.cards[rank].transport).stream;
-    sockets.push_back(
-        rails.reaches(rank, rail)
-            ? net::connect_tcp(rails.locate(rank, rail, listener), {}, rails.ip(rail)).socket
-            : Fd());
-  }
-  return sockets;
+  if (!rails.reaches(rank, rail)) return {};
+  const net::Endpoint listener = net::decode_tcp_address(roster_.cards[rank].transport).stream;
+  return net::connect_tcp(rails.locate(rank, rail, listener), {}, rails.ip(rail)).socket;
 }
 
 }  // namespace lc::runtime

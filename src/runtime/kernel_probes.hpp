@@ -2,8 +2,9 @@
 
 // Finds out whether the processes of another node exist and can be reached, though none of them
 // runs. Each listens for TCP, and its kernel takes a connection and acknowledges bytes for it. The
-// kernel of one that has died resets the connection. One connection serves for all probes, since a
-// stopped process's queue of them is short.
+// kernel of one that has died resets the connection, but so can a firewall: it is made again, and
+// only the dead go on refusing. Otherwise one serves for all probes, since a stopped process's
+// queue of them is short.
 
 #include <map>
 #include <optional>
@@ -23,13 +24,14 @@ class KernelProbes {
   void close(uint32_t node) { nodes_.erase(node); }
 
  private:
+  using Sockets = std::map<JobRank, Fd>;
   struct Node {
-    std::array<std::vector<Fd>, net::kMaxRails> sockets;  // By rail. Answers on any one will do.
+    std::array<Sockets, net::kMaxRails> sockets;  // By rail. Answers on any one will do.
     Time polled_at{0};
   };
 
-  bool probe(uint32_t node, net::Rail rail, std::vector<Fd>& sockets) const;
-  std::vector<Fd> connect_to(uint32_t node, net::Rail rail) const;
+  bool probe(uint32_t node, net::Rail rail, Sockets& sockets) const;
+  Fd connect_to(JobRank rank, net::Rail rail) const;
 
   const bootstrap::Roster& roster_;
   std::map<uint32_t, Node> nodes_;

@@ -108,7 +108,8 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   tuning_.small_bytes = protocol::small_bytes_for(
       std::ranges::min(roster_.cards, {}, &bootstrap::BusinessCard::safe_datagram_bytes)
           .safe_datagram_bytes);
-  watchdog_ = std::make_unique<Watchdog>(roster_, *control_socket_, settings_);
+  watchdog_ =
+      std::make_unique<Watchdog>(roster_, *control_socket_, settings_, transport->doorkeeper());
   const auto self = std::make_shared<shm::LocalProcess>(std::move(heap_file), std::move(doorbell));
   local_processes_.emplace(roster_.self, self);
   open_local_processes();

@@ -56,9 +56,10 @@ void Watchdog::notify(const auto& event) {
 }
 
 Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
-                   const Settings& settings)
+                   const Settings& settings, std::function<void()> doorkeeper)
     : socket_(socket),
       roster_(roster),
+      doorkeeper_(std::move(doorkeeper)),
       timing_(settings.timeout, settings.startup_timeout, settings.path_setup),
       wake_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       supervisor_(
@@ -262,6 +263,7 @@ std::optional<Time> Watchdog::work() {
   receive();
   take_reports();
   if (monotonic_now() >= next_tick_) {
+    doorkeeper_();
     supervisor_.start_round_early();
     const Duration wait = time_to_common_tick(timing_.heartbeat);
     next_tick_ = monotonic_now() + wait;  // Read second, so that it is never before the tick.

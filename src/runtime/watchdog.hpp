@@ -52,8 +52,11 @@ class Watchdog : protocol::recovery::DatagramSink {
     const protocol::recovery::LastUse* last_use = nullptr;
   };
 
-  // Starts `socket` and the thread. The first two arguments must outlive the watchdog.
-  Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket, const Settings& settings);
+  // Starts `socket` and the thread. The first two arguments must outlive the watchdog. It runs
+  // the transport's `doorkeeper`, so that other nodes' KernelProbes can get in.
+  Watchdog(
+      const bootstrap::Roster& roster, net::DatagramSocket& socket, const Settings& settings,
+      std::function<void()> doorkeeper = [] {});
   // Lingers, for a third of the timeout at most, until the peers no longer need this process.
   ~Watchdog() override;
 
@@ -109,6 +112,7 @@ class Watchdog : protocol::recovery::DatagramSink {
 
   net::DatagramSocket& socket_;
   const bootstrap::Roster& roster_;
+  const std::function<void()> doorkeeper_;
   const protocol::recovery::Timing timing_;
   RunningTime running_time_{timing_, monotonic_now()};
   std::atomic<Time> read_at_ = monotonic_now();  // All that had come by then has been acted on.

@@ -39,13 +39,16 @@ class MpiJob(ProgramTest):
 
 
 class Resets(MpiJob):
-    def assert_ends_well(self, steps):
-        job = self.play(steps)
+    def assert_ends_well(self, steps, *variables):
+        job = self.play(steps, *variables)
         self.assertEqual(job.stdout.count("finished"), 2, job.stderr)
         self.assertEqual(job.stdout.count("exit 0"), 2, job.stderr)
 
     def test_while_it_is_idle(self):
         self.assert_ends_well("reset 'dport = :29500'; enter 0; enter 1")
+
+    def test_one_before_mpi_init_costs_only_time(self):
+        self.assert_ends_well("reset 'dport = :29500'; touch go0 go1", "FIRST=", "LATER=ask init")
 
     def test_while_a_rank_waits_in_the_barrier(self):
         self.assert_ends_well("enter 1; reset 'dport = :29500'; enter 0")
@@ -83,11 +86,6 @@ class ResetOpenBugs(MpiJob):
         job = self.play("ip link set lo down; reset; kill -9 $(cat up1); ip link set lo up; "
                         "sleep 5; [ -d /proc/$(cat up0)/task ] && grep -qv ') Z' /proc/$(cat up0)/stat && echo still there; touch go0")
         promise("still there" not in job.stdout, "the survivor went on for 5 s")
-
-    @expected_to_fail
-    def test_one_before_mpi_init_costs_only_time(self):
-        job = self.play("reset 'dport = :29500'; touch go0 go1", "FIRST=", "LATER=ask init")
-        promise(job.stdout.count("exit 0") == 2, "the job has failed")
 
 
 if __name__ == "__main__":

@@ -148,14 +148,13 @@ class Launcher {
       spec.variables[bootstrap::kAfterAWorldVariable] = fmt::format("{:d}", slot.was_in_a_world);
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
     }
+    allgather_.add_leaf(bootstrap::Link(std::move(link.ours)));  // Before the rank can write.
     running_[spawn(spec)] = placement.rank;
     if (slot.restarts > 0 || slots_.size() == 1) overseer_.tell(Started{earlier_starts + 1});
-    allgather_.add_leaf(bootstrap::Link(std::move(link.ours)));
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
   }
 
   void prepare_for_mpi() {
-    allgather_.mend_resets();  // MPI_Finalize has a barrier.
     for (uint32_t node = 0; node < options_.emulated_nodes; ++node) {
       mpi_folders_.make(welcome_.first_node + node);
     }

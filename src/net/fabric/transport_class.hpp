@@ -18,6 +18,7 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
   ~FabricTransport() override;
 
   TransportAddress address() const override;
+  std::function<void()> doorkeeper() const override { return tcp().doorkeeper(); }
   void start(JobRank self, Directory directory, const JobKey& key, int wake_fd) override;
   void send(JobRank to, Lane lane, ByteView head, Body body) override;
   void prefetch_path(JobRank to, bool with_body) const override {

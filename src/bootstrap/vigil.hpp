@@ -1,0 +1,54 @@
+#pragma once
+
+// Finds losses while a job starts, before there are heartbeats.
+//
+// A starting process may get no core for seconds, so its silence says nothing. Only kernels are
+// believed, which answer however busy the cores are:
+// - A process has *ended* if its kernel has closed its link in good order.
+// - It is *stopped* if /proc says so to its launcher, or to another rank on its machine.
+// - It is *cut off* if its kernel answers neither the pulses on its link nor new calls, or if that
+//   link has been reset and cannot be made again. A firewall resets and refuses just as the kernel
+//   of a dead process does, so neither counts until it has lasted.
+
+#include <map>
+
+#include "base/settings.hpp"
+#include "bootstrap/link.hpp"
+
+namespace lc::bootstrap {
+
+class Vigil {
+ public:
+  // Of the calls of `is_cut` and `find_stopped`. Longer gaps are pauses, and count for little.
+  static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+
+  explicit Vigil(const Settings& settings) : path_setup_(settings.path_setup) {
+    set_timeout(settings.timeout);
+  }
+
+  // TCP's own timers allow for none below the default.
+  void set_timeout(Duration timeout) { timeout_ = std::max(timeout, Settings().timeout); }
+  // For a stop, and for the mending of a link.
+  Duration patience() const { return timeout_ * 7 / 10; }
+
+  bool is_cut(Link& link) const;
+
+  void watch(JobRank rank, pid_t pid) { neighbours_[rank].pid = pid; }
+  void forget_ranks() { neighbours_.clear(); }
+  // The text of the error, if one of those has been stopped for too long.
+  std::optional<std::string> find_stopped();
+
+ private:
+  struct Process {
+    pid_t pid = 0;
+    std::string stop;  // Tells one stop from the next. Empty while it runs.
+    Duration stopped_for{0};
+  };
+
+  Duration timeout_{0};
+  Duration path_setup_;
+  std::map<JobRank, Process> neighbours_;
+  Time checked_at_{0};
+};
+
+}  // namespace lc::bootstrap
