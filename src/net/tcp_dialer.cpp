@@ -48,6 +48,13 @@ bool is_shortage(int error) {
   return error == EMFILE || error == ENFILE || error == ENOMEM || error == EADDRINUSE;
 }
 
+// Of a peer with our own address, the kernel can be asked, and no firewall is in between.
+bool has_left_port(Endpoint datagrams, uint32_t own_ip) try {
+  return datagrams.ip == own_ip && bind_udp(own_ip, {datagrams.port, datagrams.port});
+} catch (const Error&) {
+  return false;
+}
+
 Duration doubled(Duration first, uint32_t times, Duration most) {
   return std::min(first * (int64_t{1} << std::min(times, 20U)), most);
 }
@@ -335,7 +342,9 @@ void TcpDialer::on_dial_failed(Route route, int error, std::string why) {
 void TcpDialer::handle_refusal(ChannelId channel, Outage& outage, Time now) {
   if (outage.relayed) return;
   outage.refused_since = std::min(outage.refused_since, now);
-  if (outage.cause.closed || now - std::max(outage.refused_since, outage.ponged_at) >= timeout_) {
+  if (outage.cause.closed ||
+      has_left_port(decode_tcp_address(directory_(channel.peer)).express, endpoint().ip) ||
+      now - std::max(outage.refused_since, outage.ponged_at) >= timeout_) {
     report_loss(channel, outage, outage.failure, Culprit::kPeer);
   } else if (outage.ponged_at > outage.refused_since) {
     outage.test.handle_refusal();

@@ -65,6 +65,8 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch containers_test.py Containers NEEDS numpy)
   set_tests_properties(launch.Containers PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch remains_test.py Remains RemainsOpenBugs)
+  lc_program_tests(launch early_losses_test.py LossesInInit)
+  set_tests_properties(launch.LossesInInit PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
   set_property(TEST launch.ExitCodeOpenBugs launch.InputOpenBugs
