@@ -8,4 +8,6 @@ To act on it would leave a request in the queue whose buffers are gone. That cos
 **The hook.** Since the fix for a hook that tests a request, it was not called while it was running in that thread. A hook that yields to another fibre is running for as long as its fibre is parked, so the
 others never yielded, and the job hung. That rule now holds only on the thread's own stack. On a fibre every wait calls the hook, and so does a test, unless another test of its communicator is in it.
 
-**Tests.** `Callers.AreCancelledOnlyOnceTheirCallHasReturned`, `runtime.fibres`.
+**A hook that ended the awaited request** freed it under the outer wait, which then hung. A request now lasts until the last call that was given it has returned.
+
+**Tests.** `Callers.MayEndTheAwaitedRequestInTheIdleHook`, `Callers.AreCancelledOnlyOnceTheirCallHasReturned`, `runtime.fibres`.

@@ -15,8 +15,8 @@ from __future__ import annotations
 
 import atexit
 import collections
-import concurrent.futures.thread  # Its exit handler, which waits for its threads, must run after ours.
 import contextlib
+import importlib
 import os
 import sys
 import threading
@@ -368,6 +368,7 @@ def abort_after_uncaught_exception() -> None:
 
 # Before its exit handlers, Python waits for threads that may be waiting for the other ranks.
 with contextlib.suppress(RuntimeError):  # It has begun to.
+    importlib.import_module("concurrent.futures.thread")  # Its handler waits too, so it must run after ours.
     threading._register_atexit(abort_after_uncaught_exception)
 
 

@@ -44,6 +44,19 @@ lc::Time limit_after(double timeout_s) {
   return lc::monotonic_now() + std::chrono::duration_cast<lc::Duration>(timeout);
 }
 
+// The idle hook may end a request while a call further out is still waiting for it.
+struct LetGo {
+  void operator()(Request* request) const noexcept {
+    if (--request->holders == 0) RecycleRequest()(request);
+  }
+};
+using HeldRequest = std::unique_ptr<Request, LetGo>;
+
+HeldRequest hold(Request* request) {
+  if (request) ++request->holders;
+  return HeldRequest(request);
+}
+
 // In these three, `advance` waits for a pending request, or only tests it if `polling`.
 template <typename Advance>
 void advance_if_pending(Request* request, bool polling, Advance advance) {
@@ -59,13 +72,13 @@ lc_status complete(const char* function, lc_request** handle, int* done, bool po
                    Advance advance) {
   return guarded(function, nullptr, [&] {
     require(done != nullptr, "the pointer for the flag is null");
-    Request* request = request_at(handle);
-    advance_if_pending(request, polling, advance);
+    const HeldRequest request = hold(request_at(handle));
+    advance_if_pending(request.get(), polling, advance);
     *done = !request || !request->pending();
     if (!*done || !request) return;
-    const OwnedRequest ended(request);
-    *handle = nullptr;
-    check(*ended);
+    if (request_at(handle) == request.get()) *handle = nullptr;
+    if (!std::exchange(request->is_collected, true)) --request->holders;
+    check(*request);
   });
 }
 
@@ -76,6 +89,7 @@ lc_status complete_locally(const char* function, lc_request* handle, bool pollin
   if (!request) return LC_READY;
   bool ready = false;
   const lc_status status = guarded(function, nullptr, [&] {
+    const HeldRequest held = hold(request);
     advance_if_pending(request, polling, advance);
     const bool ended = !request->pending();
     if (ended) check(*request);

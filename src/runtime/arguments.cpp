@@ -179,7 +179,7 @@ void prepare_halo(Request& request, const Group& group, const Send* sends, size_
 
   // Blocks to send are copied before any is received, so only those received may not overlap.
   alignas(Extent) std::byte room[kUsualHaloBlocks * sizeof(Extent)];
-  std::pmr::monotonic_buffer_resource memory(room, sizeof room);
+  std::pmr::monotonic_buffer_resource memory(room, sizeof room, std::pmr::new_delete_resource());
   std::pmr::vector<Extent> extents(&memory);
   extents.reserve(request.receives.size());
   for (const lc_tagged_receive& receive : request.receives) {

@@ -33,26 +33,37 @@ Range range_of(ByteView bytes, const Communicator* comm, Access access = Access:
           reinterpret_cast<uintptr_t>(comm), access};
 }
 
+struct Users {
+  uint64_t count = 0;
+  uint64_t latest_call = 0;
+};
+
 struct Table {
   std::mutex mutex;
-  std::pmr::unsynchronized_pool_resource nodes;  // So that a steady step allocates nothing.
-  std::pmr::map<Range, uint64_t> counts{&nodes};
+  // So that a steady step allocates nothing. The default resource is the program's to set.
+  std::pmr::unsynchronized_pool_resource nodes{std::pmr::new_delete_resource()};
+  std::pmr::map<Range, Users> counts{&nodes};
   std::atomic<bool> empty = true;
 
-  void find_uses(const Range& wanted, Uses& uses) const {
+  template <typename Visit>
+  void for_each_overlap(const Range& wanted, Visit visit) const {
     for (auto next = counts.begin(); next != counts.end();) {
       const uint64_t width = next->first.width;
       const uintptr_t from = wanted.first - std::min(wanted.first, uintptr_t{1} << width);
       for (next = counts.lower_bound({width, from});
            next != counts.end() && next->first < Range{width, wanted.end}; ++next) {
-        const Range& range = next->first;
-        if (range.end <= wanted.first) continue;
-        Use& use = range.comm == wanted.comm ? uses.own : uses.others;
-        use.readers += range.access == Access::kRead ? next->second : 0;
-        use.written |= range.access == Access::kWrite;
+        if (next->first.end > wanted.first) visit(next->first, next->second);
       }
       next = counts.lower_bound({width + 1});
     }
+  }
+
+  void find_uses(const Range& wanted, Uses& uses) const {
+    for_each_overlap(wanted, [&](const Range& range, Users users) {
+      Use& use = range.comm == wanted.comm ? uses.own : uses.others;
+      use.readers += range.access == Access::kRead ? users.count : 0;
+      use.written |= range.access == Access::kWrite;
+    });
   }
 };
 
@@ -98,7 +109,8 @@ void add(const Request& request, Access access, size_t& listed) {
   Table& all = table();
   const std::lock_guard lock(all.mutex);
   for_each_buffer(request, access, [&](ByteView bytes) {
-    ++all.counts[range_of(bytes, request.comm, access)];
+    Users& users = all.counts[range_of(bytes, request.comm, access)];
+    users = {users.count + 1, request.number};
     ++listed;
     all.empty.store(false, std::memory_order_relaxed);
   });
@@ -111,7 +123,7 @@ void remove(const Request& request, Access access, size_t& listed) {
   for_each_buffer(request, access, [&](ByteView bytes) {
     if (listed == 0) return;
     const auto entry = all.counts.find(range_of(bytes, request.comm, access));
-    if (--entry->second == 0) all.counts.erase(entry);
+    if (--entry->second.count == 0) all.counts.erase(entry);
     --listed;
   });
   all.empty.store(all.counts.empty(), std::memory_order_release);
@@ -133,6 +145,24 @@ Uses uses_of_inputs(const Request& request, const Communicator* comm) {
 
 Uses uses_of_outputs(const Request& request, const Communicator* comm) {
   return uses_of(request, Access::kWrite, comm);
+}
+
+std::map<uint64_t, uint64_t> last_writers(ByteView bytes, const Communicator* comm) {
+  Table& all = table();
+  const Range wanted = range_of(bytes, comm);
+  std::map<uint64_t, uint64_t> writers{{bytes.size(), 0}};
+  const auto cut_at = [&](uintptr_t address) {
+    const uint64_t end = std::clamp(address, wanted.first, wanted.end) - wanted.first;
+    return writers.emplace(end, writers.lower_bound(end)->second).first;
+  };
+  const std::lock_guard lock(all.mutex);
+  all.for_each_overlap(wanted, [&](const Range& range, Users users) {
+    if (range.comm != wanted.comm || range.access != Access::kWrite) return;
+    const auto before = cut_at(range.first);
+    for (auto part = cut_at(range.end); part != before; --part)
+      part->second = std::max(part->second, users.latest_call);
+  });
+  return writers;
 }
 
 void add_inputs(Request& request) { add(request, Access::kRead, request.listed_inputs); }

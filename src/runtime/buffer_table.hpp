@@ -6,6 +6,8 @@
 // A request's outputs are listed until it has been delivered or has failed. So is an input that the
 // node reads in place. Any other input is listed only until it has been staged.
 
+#include <map>
+
 #include "runtime/request.hpp"
 
 namespace lc::runtime::buffer_table {
@@ -27,6 +29,9 @@ Uses uses_of(ByteView bytes, const Communicator* comm, Uses uses = {});
 Uses uses_of_inputs(const Request& request, const Communicator* comm);
 Uses uses_of_outputs(const Request& request, const Communicator* comm);
 inline bool is_in_use(ByteView bytes) { return static_cast<bool>(uses_of(bytes, nullptr).others); }
+// Cuts `bytes` into parts, each with the last call of `comm` that has yet to write it, or 0. They
+// are listed by the offsets of their ends.
+std::map<uint64_t, uint64_t> last_writers(ByteView bytes, const Communicator* comm);
 
 // Under the lock of the request's communicator. Buffers may not be changed while they are listed.
 // If there is no memory for all, some may have been added.

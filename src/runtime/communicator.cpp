@@ -86,15 +86,17 @@ void Communicator::enqueue(Request& request) {
   memory_.file().sweep(now);
   monitor_->note_use(now);
   request.comm = this;
+  request.number = request.internal ? calls_ : calls_ + 1;
   try {
     take_buffers(request);
     queue_.push(&request);
   } catch (const std::bad_alloc&) {
     buffer_table::remove(request);
+    input_guard_.forget(request);
     throw;
   }
   if (queue_.size() == completed_ + 1) restart_deadline(now);
-  request.number = request.internal ? calls_ : ++calls_;
+  calls_ = request.number;
   if (!request.internal) history_.note_entered(request.number, request.call, now);
   while (has_backlog() && progress(now, WorkScope::kOwnRequests)) {
   }
@@ -211,7 +213,9 @@ void Communicator::deliver(const Posted& posted, ByteView small_result) {
       engine::hands_back_to_copy(copier_.bytes_to_copy(posted), memory_.ledger(), posted.seq))
     process_->engine().hand_back();
   copier_.deliver(posted, small_result);
-  if (posted.seq == posted.request->last_seq) buffer_table::remove(*posted.request);
+  if (posted.seq != posted.request->last_seq) return;
+  buffer_table::remove(*posted.request);
+  input_guard_.note_delivered(posted.request->number);
 }
 
 bool Communicator::deliver_next() {

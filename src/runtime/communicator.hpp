@@ -19,6 +19,7 @@
 #include "runtime/failure_monitor.hpp"
 #include "runtime/history.hpp"
 #include "runtime/input_stager.hpp"
+#include "runtime/queued_input.hpp"
 #include "runtime/result_copier.hpp"
 
 namespace lc::runtime {
@@ -97,6 +98,7 @@ class Communicator {
 
   void enqueue(Request& request);
   void take_buffers(Request& request);
+  bool is_left_in_private_memory(const Request& request) const;
   void protect_unread_input(Request& request) noexcept;
   bool has_backlog() const { return unposted_ < queue_.size(); }
   void block_on(Request& request);
@@ -167,6 +169,7 @@ class Communicator {
   shm::SmallExchange exchange_;
   shm::LocalReducer reducer_;
   InputStager stager_;
+  InputGuard input_guard_;
   ResultCopier copier_;
   History history_;
   uint64_t calls_ = 0;

@@ -24,7 +24,13 @@ void Communicator::check_buffers(const Request& request) const {
 void Communicator::take_buffers(Request& request) {
   request.reads_earlier_output = buffer_table::uses_of_inputs(request, this).own.written;
   request.overwrites_earlier = static_cast<bool>(buffer_table::uses_of_outputs(request, this).own);
+  if (request.reads_earlier_output && is_left_in_private_memory(request))
+    input_guard_.guard(request, group_->members.size());
   buffer_table::add_outputs(request);
+}
+
+bool Communicator::is_left_in_private_memory(const Request& request) const {
+  return !request.blocks && !process_->heap().offset_of(request.input());
 }
 
 // Whatever this rank may do next, what it gives is the input that the start was given. The
@@ -32,11 +38,10 @@ void Communicator::take_buffers(Request& request) {
 void Communicator::protect_unread_input(Request& request) noexcept {
   if (!request.pending() || (request.last_seq != 0 && !request.read_in_place)) return;
   try {
-    if (!request.blocks && !request.reads_earlier_output &&
-        !process_->heap().offset_of(request.input())) {
+    if (!request.reads_earlier_output && is_left_in_private_memory(request)) {
       if (request.input_may_go || request.call.kind == protocol::Kind::kHalo)
         return keep_input(request);
-      guard_input(request, group_->members.size());
+      input_guard_.guard(request, group_->members.size());
     }
     buffer_table::add_inputs(request);
   } catch (const std::bad_alloc& error) {

@@ -73,6 +73,7 @@ void Communicator::fail_all(Time now) noexcept {
             : lc_failure{LC_CAUSE_LOST, first, doubt};
   }
   in_flight_.clear();
+  input_guard_.forget_all();
   completed_ = unposted_ = delivered_ = 0;
   while (!queue_.empty()) {
     Request* request = queue_.pop();

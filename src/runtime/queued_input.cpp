@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "protocol/plan/planner.hpp"
+#include "runtime/buffer_table.hpp"
 
 namespace lc::runtime {
 
@@ -32,25 +33,60 @@ void keep_input(Request& request) {
   if (request.in) request.in = keep(request.input());
 }
 
-void guard_input(Request& request, uint32_t ranks) {
+void InputGuard::guard(Request& request, uint32_t ranks) {
+  PartsByWriter unwritten;
+  Fifo<GuardedPart>& parts = request.guarded_parts;
+  const auto add = [&](ByteView bytes, uint64_t writer) {
+    if (bytes.empty()) return;
+    if (writer != 0) unwritten.insert({writer, {&request, parts.size()}});
+    parts.push({bytes, writer == 0 ? checksum_of(bytes) : kNoChecksum});
+  };
+  const auto cut_and_add = [&](ByteView bytes) {
+    if (!request.reads_earlier_output) return add(bytes, 0);
+    uint64_t first = 0;
+    for (const auto& [end, writer] : buffer_table::last_writers(bytes, request.comm)) {
+      add(bytes.subspan(first, end - first), writer);
+      first = end;
+    }
+  };
+  for (const lc_tagged_send& send : request.sends)
+    cut_and_add({static_cast<const std::byte*>(send.data), send.bytes});
   const uint64_t total = request.call.vector_elements(ranks);
   const size_t size = sum::element_bytes(request.call.reduction().type);
   for (uint64_t first = request.next_element; first < total;) {
     const uint64_t count = protocol::operation_elements(total - first, size);
-    request.input_checksums.push(checksum_of(part_of_input(request, {first, count})));
+    cut_and_add(part_of_input(request, {first, count}));
     first += count;
+  }
+  unwritten_.merge(unwritten);
+}
+
+void InputGuard::note_delivered(uint64_t call) {
+  while (const auto written = unwritten_.extract(call)) {
+    GuardedPart& part = written.mapped().request->guarded_parts[written.mapped().index];
+    part.checksum = checksum_of(part.bytes);
   }
 }
 
 ByteView next_input(Request& request, const protocol::Operation& operation) {
-  const ByteView part = part_of_input(request, operation.elements());
-  if (request.input_checksums.empty()) return part;
-  request.kept_input.assign(part.begin(), part.end());
-  if (checksum_of(request.kept_input) == request.input_checksums.pop()) return request.kept_input;
-  throw Error(LC_ERR_ARGUMENT,
-              fmt::format("the input of collective #{} was changed or freed while its request "
-                          "was open",
-                          request.number));
+  const ByteView input = part_of_input(request, operation.elements());
+  if (request.guarded_parts.empty()) return input;
+  request.kept_input.assign(input.begin(), input.end());
+  if (!request.sends.empty()) {
+    buffer_table::remove_inputs(request);
+    keep_input(request);
+  }
+  for (ByteView rest = request.kept_input; !rest.empty();) {
+    const GuardedPart part = request.guarded_parts.pop();
+    if (checksum_of(rest.first(part.bytes.size())) != part.checksum) {
+      throw Error(LC_ERR_ARGUMENT,
+                  fmt::format("the input of collective #{} was changed or freed while its request "
+                              "was open",
+                              request.number));
+    }
+    rest = rest.subspan(part.bytes.size());
+  }
+  return ByteView(request.kept_input).first(input.size());
 }
 
 }  // namespace lc::runtime

@@ -16,6 +16,11 @@ class Communicator;
 // outlasts the threads that are still on their way out of it.
 using Keeper = std::unique_ptr<Communicator>;
 
+struct GuardedPart {
+  ByteView bytes;
+  Checksum checksum;
+};
+
 // One call of a collective, from its issue until the user has seen how it ended.
 struct Request {
   enum class State : uint8_t { kPending, kSucceeded, kFailed };
@@ -48,7 +53,9 @@ struct Request {
   bool reads_earlier_output = false;  // For these two, see communicator_buffers.cpp.
   bool overwrites_earlier = false;
   std::vector<std::byte> kept_input;  // For these two, see queued_input.hpp.
-  Fifo<Checksum> input_checksums;
+  Fifo<GuardedPart> guarded_parts;
+  std::atomic<uint32_t> holders = 1;  // The program's handle, and the calls that were given it.
+  bool is_collected = false;          // The handle is gone.
   std::atomic<State> state = State::kPending;
   std::atomic<bool> ready = false;  // The rank has its whole output, which is not yet success.
   std::string error;

@@ -42,7 +42,8 @@ class Scratch {
 
   Room* room_ = take_room();
   std::pmr::monotonic_buffer_resource memory_{room_ ? room_->bytes : nullptr,
-                                              room_ ? sizeof room_->bytes : 0};
+                                              room_ ? sizeof room_->bytes : 0,
+                                              std::pmr::new_delete_resource()};
 };
 
 }  // namespace lc::sum

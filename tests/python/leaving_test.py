@@ -2,9 +2,9 @@
 
 import unittest
 
-from jobs_test import run_ranks, setUpModule  # noqa: F401
+from jobs_test import PYTHON, run_ranks, setUpModule  # noqa: F401
 from open_bugs import expected_to_fail, promise
-from programs import ProgramTest
+from programs import ProgramTest, run
 
 HELPERS = """
             import threading, time
@@ -64,6 +64,11 @@ class Leaving(ProgramTest):
             if comm.rank != 1:
                 comm.free()
                 assert comes_true(has_ended)"""))
+
+    def test_a_thread_that_has_outlived_the_main_one_may_import_the_package(self):
+        script = """import threading as t; t.Thread(
+            target=lambda: (t.main_thread().join(), print(__import__("latecomer").__name__))).start()"""
+        self.assertEqual(self.output_of(run(*PYTHON, "-c", script)), "latecomer\n")
 
     def test_an_uncaught_exception_reaches_the_others_while_python_waits_for_a_thread(self):
         for start in "threading.Thread(target=side.barrier).start()", "ThreadPoolExecutor().submit(side.barrier)":

@@ -46,6 +46,12 @@ class BufferOrder : public Job {
     return comm.ihalo(sends, receives);
   }
 
+  // Only a call on the communicator shows ThreadSanitizer that its thread reads this afterwards.
+  void overwrite(double& input_of_second) {
+    input_of_second = 1000;
+    EXPECT_FALSE(second.test());
+  }
+
   latecomer::Communicator gate = comm.dup();
   Request first, second;
 };
@@ -60,6 +66,25 @@ TEST_F(BufferOrder, ASumReadsAnEarlierOnesOutput) {
     EXPECT_TRUE(all_are(x.first(x.size() - 2), size * size));
     EXPECT_TRUE(all_are(x.last(2), size * size * size));
   });
+}
+
+TEST_F(BufferOrder, SumsOfAnyOverlappingPartsFollowEachOther) {
+  std::minstd_rand random(7);
+  for (const size_t count : {size_t{40}, size_t{20'000}, kLong / 2}) {
+    std::vector<double> x(count, 1);
+    std::vector<double> expected = x;
+    std::vector<Request> requests(8);
+    rank_0_first([&] {
+      for (Request& request : requests) {
+        const size_t start = random() % (count / 4);
+        const size_t length = random() % (count - start);
+        request = comm.iallreduce(std::span(&x[start], length), std::span(&x[start], length));
+        for (double& value : std::span(&expected[start], length)) value *= size;
+      }
+    });
+    requests.back().wait();
+    EXPECT_TRUE(x == expected);
+  }
 }
 
 TEST_F(BufferOrder, AHaloPassesOnWhatAnEarlierOneReceives) {
@@ -192,6 +217,39 @@ TEST_F(VanishingInputs, ThatAreLongFailTheCommunicator) {
   const latecomer::Failed failed = failure_of([&] { first.wait(); });
   EXPECT_THAT(failed.what(), HasSubstr("was changed or freed"));
   EXPECT_THAT(failed.failure().ranks, ::testing::ElementsAre(0));
+}
+
+TEST_F(VanishingInputs, BesideAnEarlierOutputFailTheCommunicator) {
+  for (const bool halo : {false, true}) {
+    std::vector<double> x(6, 1);
+    std::vector<double> out(x.size());
+    rank_0_first([&] {
+      first = comm.iallreduce(std::span(x).subspan(2, 2), std::span(x).subspan(2, 2));
+      second = halo ? pass_right(x, out) : comm.iallreduce(x, out);
+      if (rank == 0) overwrite(x.back());
+    });
+    EXPECT_THAT(failure_of([&] { second.wait(); }).what(), HasSubstr("was changed or freed"));
+    first = {};
+    second = {};
+    comm = gate.dup();
+  }
+}
+
+TEST_F(VanishingInputs, ThatAnEarlierRequestHasWrittenFailTheCommunicator) {
+  std::vector<double> x(6, 1);
+  std::vector<double> out(x.size());
+  Request between;
+  const auto start_the_rest = [&] {
+    between = comm.ibarrier();
+    second = comm.iallreduce(x, out);
+  };
+  rank_0_first([&] {
+    first = comm.iallreduce(x, x);
+    if (rank == 0) start_the_rest();
+  });
+  first.wait();
+  rank_0_first([&] { rank == 0 ? overwrite(x.back()) : start_the_rest(); });
+  EXPECT_THAT(failure_of([&] { second.wait(); }).what(), HasSubstr("was changed or freed"));
 }
 
 TEST_F(VanishingInputs, OfAQueuedHaloHaveBeenCopied) {

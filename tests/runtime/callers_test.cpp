@@ -3,6 +3,7 @@
 #include <ucontext.h>
 
 #include <latch>
+#include <memory_resource>
 
 #include "runtime/job.hpp"
 
@@ -66,6 +67,37 @@ TEST_F(Callers, MayTestARequestInTheIdleHook) {
   }
   EXPECT_EQ(lc_wait_all(requests.size(), requests.data()), LC_OK);
   EXPECT_EQ(lc_comm_free(hooked), LC_OK);
+}
+
+TEST_F(Callers, MayEndTheAwaitedRequestInTheIdleHook) {
+  lc_comm* hooked = join_with_hook();
+  lc_request* request = nullptr;
+  if (rank != 0) comm.barrier();
+  EXPECT_EQ(lc_ibarrier(hooked, &request), LC_OK);
+  on_idle = [&] {
+    if (rank != 0 || request == nullptr) return;
+    comm.barrier();
+    for (int done = 0; done == 0;) EXPECT_EQ(lc_test(&request, &done), LC_OK);
+  };
+  int done = 0;
+  EXPECT_EQ(lc_wait_for(&request, 60, &done), LC_OK);
+  EXPECT_EQ(done, 1);
+  EXPECT_EQ(lc_comm_free(hooked), LC_OK);
+}
+
+TEST_F(Callers, KeepTheirDefaultMemoryResourceToThemselves) {
+  std::pmr::set_default_resource(std::pmr::null_memory_resource());
+  std::vector<double> values(5000, rank);
+  std::vector<lc_halo_send> sends;
+  std::vector<lc_halo_receive> receives;
+  for (double& value : values) {
+    sends.push_back({(rank + 1) % size, &value, sizeof value});
+    receives.push_back({(rank + size - 1) % size, &value, sizeof value});
+  }
+  EXPECT_EQ(lc_halo(comm.get(), sends.data(), sends.size(), receives.data(), receives.size()),
+            LC_OK);
+  EXPECT_EQ(values.back(), (rank + size - 1) % size);
+  std::pmr::set_default_resource(nullptr);
 }
 
 TEST_F(Callers, AreCancelledOnlyOnceTheirCallHasReturned) {
