@@ -7,6 +7,8 @@ namespace lc::protocol::recovery {
 
 namespace {
 
+constexpr int kNewsAtOnce = 4;
+constexpr int kRepeatsAtOnce = 2;
 constexpr uint32_t kMaxUnanswered = 4;
 // Were every node isolated, the committee would get about this many datagrams in each interval.
 constexpr uint32_t kCommitteeBudget = 1024;
@@ -21,7 +23,8 @@ Gossip::Gossip(const Membership& member, const Timing& timing)
       stranded_turn_(member.node()) {
   const Overlay overlay = member.overlay();
   const auto link_to = [&](NodeId node) {
-    return Link{node, static_cast<uint16_t>(mix(member.self, node))};
+    return Link{node, static_cast<uint16_t>(mix(member.self, node)),
+                overlay.seat_of(member.node()) != 0 && overlay.seat_of(node) != 0};
   };
   for (const NodeId node : overlay.links(member.node())) links_.push_back(link_to(node));
   for (uint32_t seat = 0; seat < overlay.seat_count(); ++seat) {
@@ -65,20 +68,46 @@ std::vector<Rank> Gossip::contacts() const {
   return ranks;
 }
 
-Time Gossip::collect_due(uint64_t version, bool isolated, Time now, std::vector<Rank>& due) {
-  Time next = kNever;
-  for (Link& link : links_) {
-    if (due_at(link, version) <= now) {
-      address(link, now, due);
-      link.sent_version = version;
-    }
-    next = std::min(next, due_at(link, version));
-  }
+void Gossip::note_change(const RecoveryState& known) {
+  RecoveryState rest = known;
+  rest.ballot = rest.proposed = 0;
+  rest.promised = rest.accepted = 0;
+  const bool is_for_all = besides_ballot_.merge(rest, place_of(member_.self, *member_.layout));
+  for (Link& link : links_) link.has_news |= is_for_all || link.joins_seats;
+}
+
+void Gossip::tell_all_again() {
+  for (Link& link : links_) link.has_news = true;
+}
+
+Time Gossip::collect_due(bool isolated, Time now, std::vector<Rank>& due) {
+  // The turns are scattered, so that the nodes do not all begin with the same few.
+  std::ranges::sort(links_, {},
+                    [](const Link& link) { return std::tie(link.sent_at, link.turn, link.node); });
+  if (news_due_at_ <= now)
+    news_due_at_ = now + timing_.gossip_gap(address_links(true, kNewsAtOnce, now, due));
+  if (repeats_due_at_ <= now && address_links(false, kRepeatsAtOnce, now, due) > 0)
+    repeats_due_at_ = now + timing_.poll;
   if (committee_due_at_ <= now) {
     address_committee(isolated, now, due);
     committee_due_at_ = now + timing_.repeat_gap(link_count());
   }
+  Time next = kNever;
+  for (const Link& link : links_)
+    next = std::min(next, std::max(due_at(link), link.has_news ? news_due_at_ : repeats_due_at_));
   return next;
+}
+
+// Returns how many were due.
+int Gossip::address_links(bool with_news, int most, Time now, std::vector<Rank>& due) {
+  int count = 0;
+  for (Link& link : links_) {
+    if (link.has_news != with_news || due_at(link) > now) continue;
+    address(link, now, due);
+    link.has_news = false;
+    if (++count == most) break;
+  }
+  return count;
 }
 
 void Gossip::collect_stranded(const RankSet& present, Time now, std::vector<Rank>& due) {
@@ -96,11 +125,10 @@ void Gossip::collect_stranded(const RankSet& present, Time now, std::vector<Rank
   }
 }
 
-Time Gossip::due_at(const Link& link, uint64_t version) const {
+Time Gossip::due_at(const Link& link) const {
   if (!link.sent_at) return Time::min();
   if (link.unanswered >= kMaxUnanswered) return *link.sent_at + timing_.slow_gap(link_count());
-  return *link.sent_at + (link.sent_version != version ? timing_.gossip_gap(link_count())
-                                                       : timing_.repeat_gap(link_count()));
+  return *link.sent_at + (link.has_news ? gap() : timing_.repeat_gap(link_count()));
 }
 
 void Gossip::address(Link& link, Time now, std::vector<Rank>& due) const {

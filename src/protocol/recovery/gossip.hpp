@@ -1,8 +1,12 @@
 #pragma once
 
 // Decides when a node's representative sends its RecoveryState, and to which ranks. Each link gets
-// a change soon after it is learned, and again periodically in case it was lost. The intervals grow
-// with the number of links, which bounds the datagrams that a node sends and receives in a second.
+// a change soon after it is learned, and again now and then in case it was lost. The ballot is news
+// only between seats. Other nodes relay it with whatever else they send.
+//
+// Only a few links are told at once, those that have waited longest. So a node sends its links at
+// most 2,000 changes and 200 repeats in a second, however many they are. One that is short of a
+// core sends fewer, and reads in between, so that each of its datagrams carries more news.
 //
 // A link that stops answering is sent to only rarely, because a paused process must have room left
 // in its socket's buffer for the verdict. Its ranks are then tried in turn, since any one of them
@@ -27,9 +31,13 @@ class Gossip {
   // The rank of each linked node that is most likely to answer.
   std::vector<Rank> contacts() const;
 
-  // Adds the ranks that are due to be told. `version` rises with every change of the RecoveryState.
-  // A node that is `isolated` goes beyond its links, to the committee. Returns when to ask again.
-  Time collect_due(uint64_t version, bool isolated, Time now, std::vector<Rank>& due);
+  // For every change of the RecoveryState.
+  void note_change(const RecoveryState& known);
+  void tell_all_again();
+
+  // Adds the ranks that are due to be told. A node that is `isolated` goes beyond its links, to the
+  // committee. Returns when to ask again.
+  Time collect_due(bool isolated, Time now, std::vector<Rank>& due);
   // Adds a few of the absent nodes whose links are all absent too, since gossip cannot reach those.
   void collect_stranded(const RankSet& present, Time now, std::vector<Rank>& due);
 
@@ -37,15 +45,17 @@ class Gossip {
   struct Link {
     NodeId node;
     uint32_t turn;  // Counts through the node's ranks.
+    bool joins_seats;
     std::optional<Rank> contact;
     std::optional<Time> sent_at;
-    uint64_t sent_version = 0;
+    bool has_news = true;
     uint32_t unanswered = 0;
     bool declined = false;
   };
 
   int link_count() const { return static_cast<int>(links_.size()); }
-  Time due_at(const Link& link, uint64_t version) const;
+  Time due_at(const Link& link) const;
+  int address_links(bool with_news, int most, Time now, std::vector<Rank>& due);
   void address(Link& link, Time now, std::vector<Rank>& due) const;
   Link* find(NodeId node);
   void address_committee(bool isolated, Time now, std::vector<Rank>& due);
@@ -53,7 +63,10 @@ class Gossip {
   const Membership& member_;
   const Timing& timing_;
   std::vector<Link> links_;
-  std::vector<Link> far_seats_;  // The committee nodes that are not linked to this one.
+  std::vector<Link> far_seats_;   // The committee nodes that are not linked to this one.
+  RecoveryState besides_ballot_;  // As of the last change.
+  Time news_due_at_{0};
+  Time repeats_due_at_{0};
   Time committee_due_at_{0};
   uint32_t committee_turn_;
   Time stranded_due_at_{0};

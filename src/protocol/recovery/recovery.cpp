@@ -162,7 +162,7 @@ Time Recovery::take_steps(Time now) {
   } while (unposted_);
 
   if (const uint64_t news = board_.news(); std::exchange(news_seen_, news) != news) news_at_ = now;
-  if (excerpt_.follow(known_.present, now)) ++version_;
+  if (excerpt_.follow(known_.present, now)) gossip_.tell_all_again();
   if (!known_.conclusive() && is_active() && now >= give_up_at()) {
     give_up();
     if (is_representative_) send(ranks_to_wake(now), true);  // The alarm may have come just now.
@@ -215,7 +215,7 @@ std::vector<Rank> Recovery::ranks_to_tell() const {
 }
 
 void Recovery::learn(bool learned) {
-  version_ += learned ? 1 : 0;
+  changed_ |= learned;
   unposted_ |= learned;
 }
 
@@ -254,7 +254,7 @@ void Recovery::read_answers() {
 
 bool Recovery::learn_from_board(const RecoveryState& state) {
   const bool learned = known_.merge(state, place(member_.self));
-  version_ += learned ? 1 : 0;
+  changed_ |= learned;
   on_board_.merge(state, place(member_.self));
   return learned;
 }

@@ -103,7 +103,7 @@ class Recovery {
   Deadline deadline_;
 
   RecoveryState known_;
-  uint64_t version_ = 1;                 // Rises whenever `known_` changes.
+  bool changed_ = true;                  // `known_` has, since `gossip_` was last told.
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.
   uint32_t answers_read_ = 0;

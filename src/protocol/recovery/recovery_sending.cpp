@@ -21,7 +21,9 @@ Time Recovery::gossip_for_node(Time now) {
   const Duration age = now - started_at_;
   const bool isolated =
       heard_majority() ? give_up_at() - now < timing_.roll_call : age >= timing_.isolation;
-  const Time next = gossip_.collect_due(version_, isolated, now, due);
+  if (changed_) gossip_.note_change(known_);
+  changed_ = false;
+  const Time next = gossip_.collect_due(isolated, now, due);
   const bool has_seat = own_seat() != 0;
   if (has_seat && known_.present.contains(place(member_.self)) && age >= timing_.isolation)
     gossip_.collect_stranded(known_.present, now, due);
