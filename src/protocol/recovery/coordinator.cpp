@@ -55,6 +55,10 @@ bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Ti
   const Overlay overlay = member_.overlay();
   if (!roll_call_timed_from_ && known.urgent && overlay.is_majority(known.awake))
     roll_call_timed_from_ = now;
+  if (known.present.size() > answers_) {
+    answers_ = known.present.size();
+    answered_at_ = now;
+  }
   if (may_start_ballot && may_open_early(known)) return open_ballot(known, member_.self);
   if (!ready(known, now, deadline)) return false;
 
@@ -111,7 +115,10 @@ bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) con
   const Duration lasts = deadline - now <= timing_.shortest_roll_call
                              ? timing_.shortest_roll_call
                              : std::max(timing_.roll_call, slow);
-  return roll_is_complete(known) || now - roll_call_timed_from_.value_or(now) >= lasts;
+  const bool still_coming =
+      now - answered_at_ < (known.abandoned() ? timing_.silence : timing_.heartbeat);
+  return roll_is_complete(known) ||
+         (now - roll_call_timed_from_.value_or(now) >= lasts && !still_coming);
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last

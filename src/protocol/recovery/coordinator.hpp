@@ -8,7 +8,9 @@
 // first ballot collects its promises during the roll call, and may be used only if that completes.
 // If the roll call times out instead, the ballot's owner starts a new one, and builds its proposal
 // only after the new promises are in. They carry a majority's view of who has answered, so a
-// coordinator that was cut off for a while does not blame everyone it failed to hear.
+// coordinator that was cut off for a while does not blame everyone it failed to hear. Nor does the
+// roll call time out while answers keep coming, as they do on overloaded cores: a late verdict is
+// better than one that blames healthy ranks.
 
 #include <map>
 
@@ -42,6 +44,8 @@ class Coordinator {
   const Membership& member_;
   const Timing& timing_;
   std::optional<Time> roll_call_timed_from_;  // Once it is urgent and a majority is awake.
+  uint32_t answers_ = 0;                      // To the roll call,
+  Time answered_at_{};                        // and when the last of them came.
   std::map<NodeId, Duration> round_trips_;
   Duration first_round_trip_{0};
   std::optional<Ballot> awaited_ballot_;
