@@ -83,7 +83,7 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   // Of a state whose results are needed but were left out, only the alarm counts.
   const bool usable =
       !gossip.state.results.empty() || gossip.state.results_end <= known_.results_end;
-  const bool learned = usable && known_.merge(gossip.state, place(member_.self));
+  const bool learned = usable && take_in(gossip.state);
   learn(learned);
   results_held_[from] = gossip.state.results_end;
   const NodeId node = member_.layout->node_of(from);
@@ -102,6 +102,19 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
   if (gossip.state.conclusive()) informed_.insert(node);
   if ((gossip.state.awake & own_seat()) != 0) echoes_.push_back(node);
   if (gossip.wants_reply) awaiting_reply_.insert(from);
+}
+
+// A rank that cannot hear the majority gives up early, and may still be heard. It is absent from
+// the roll and will be blamed, just as if it were cut off both ways, so its word must not keep the
+// verdict from binding. That is set aside, as the network might have delayed it, until this rank
+// has to share the doubt. If the sender comes to hear the majority, it says the same again.
+bool Recovery::take_in(const RecoveryState& state) {
+  const bool gave_up_alone =
+      state.abandoned() && !state.conclusive() && !member_.overlay().is_majority(state.awake);
+  if (!gave_up_alone || !heard_majority() || shares_doubt())
+    return known_.merge(state, place(member_.self));
+  set_aside_.merge(state, place(member_.self));
+  return false;
 }
 
 // A rank that is merely late in joining is not lost.
@@ -143,6 +156,7 @@ Time Recovery::advance(Time now) {
 }
 
 Time Recovery::take_steps(Time now) {
+  take_back_set_aside();
   if (member_.ledger->committed() > known_.committed) {
     learn(known_.merge(read_commits(*member_.ledger)));
   }
@@ -179,6 +193,12 @@ Time Recovery::take_steps(Time now) {
       {now + timing_.poll, give_up_at(), is_representative_ ? gossip_for_node(now) : kNever});
 }
 
+void Recovery::take_back_set_aside() {
+  if (!shares_doubt() || !set_aside_.abandoned()) return;
+  learn(known_.merge(set_aside_, place(member_.self)));
+  set_aside_ = {};
+}
+
 bool Recovery::advance_ballot(Time now) {
   const bool stepped = coordinator_.step(known_, is_representative_ && is_active(), now,
                                          give_up_at(), shares_doubt());
@@ -190,6 +210,7 @@ void Recovery::give_up() {
   stage_ = Stage::kOnlyAnswers;
   // The representative may be lost with no time left to replace it, and a paused quorum must hear.
   first_to_know_ |= !known_.abandoned();
+  take_back_set_aside();
   learn(known_.committed < known_.abandoned_after);
   known_.abandoned_after = std::min(known_.abandoned_after, known_.committed);
   pool_with_node();

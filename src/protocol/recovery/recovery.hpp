@@ -74,6 +74,8 @@ class Recovery {
   Seats own_seat() const { return member_.overlay().seat_of(member_.node()); }
   bool shares_doubt() const { return was_paused_ || gave_up(); }
   uint32_t place(Rank rank) const { return place_of(rank, *member_.layout); }
+  bool take_in(const RecoveryState& state);
+  void take_back_set_aside();
   Time take_steps(Time now);
   bool advance_ballot(Time now);
   void learn(bool learned);
@@ -107,7 +109,8 @@ class Recovery {
   bool unposted_ = true;                 // `known_` holds something that may not be on the board.
   std::vector<uint64_t> versions_read_;  // By local index.
   uint32_t answers_read_ = 0;
-  RecoveryState on_board_;  // All that this rank has read there, or put there.
+  RecoveryState on_board_;   // All that this rank has read there, or put there.
+  RecoveryState set_aside_;  // See `take_in`.
   RankSet awaiting_reply_;
   // From answering the roll call: they have not joined yet, have no core, or are behind a queue.
   RankSet excused_;
