@@ -41,7 +41,9 @@ class NarrowJob {
   // Processes wake up to a few milliseconds late, so that communicators fall out of step.
   void run(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += 1ms) {
-      for (Process& process : processes_) {
+      const uint64_t before = datagrams;
+      for (size_t i = 0; i < processes_.size() && datagrams - before < most_datagrams_in_a_ms; ++i) {
+        Process& process = processes_[turn_++ % processes_.size()];
         if (!stopped.contains(process.self) && random_() % 2 == 0) process.step();
       }
     }
@@ -56,6 +58,7 @@ class NarrowJob {
     });
   }
 
+  const Outcome& outcome_at(JobRank rank) const { return processes_[rank].outcomes.at(mix(0)); }
   Supervisor& at(JobRank rank) { return processes_[rank].supervisor; }
   Ledger& ledger_of(JobRank rank, size_t comm = 0) {
     return memories_[comm * members_.size() + rank].ledger();
@@ -66,6 +69,7 @@ class NarrowJob {
     return false;
   };
   uint64_t datagrams = 0;
+  uint64_t most_datagrams_in_a_ms = UINT64_MAX;  // What the cores can do, which all nodes share.
 
  private:
   static constexpr size_t kHeaderBytes = 56;
@@ -115,6 +119,7 @@ class NarrowJob {
   std::map<CommId, Bytes> results_;
   std::deque<NodeMemory> memories_;
   std::deque<Process> processes_;
+  size_t turn_ = 0;
   Time now_{0};
 };
 

@@ -176,6 +176,24 @@ TEST(Watchdog, AThreadThatIsHeldUpWithItsLockRaisesNoAlarm) {
   for (NodeMemory& node : healthy.nodes) EXPECT_FALSE(node.ledger().frozen());
 }
 
+// As between a verdict and the shrink.
+TEST(Watchdog, NorIfItsProcessWatchesNobodyAsOthersBeginToWatchIt) {
+  Job job({0, 1, 2});
+  Job::Comm& failed = job.make_comm();
+  Job::Comm& next = job.make_comm();
+  const auto hold_up = [&](void*) {
+    for (const Rank rank : {0, 1}) job.watch(next, rank);
+    std::this_thread::sleep_for(1500ms);
+  };
+  for (const Rank rank : {0, 1}) job.watch(failed, rank);
+  job.watch(failed, 2, {nullptr, hold_up});
+  job.dog(0).raise(failed.id, {LC_CAUSE_ABORTED, {0}});
+  for (const auto& outcome : failed.outcomes) outcome.wait();
+  std::this_thread::sleep_for(300ms);
+  job.dog(2).leave(failed.id);
+  for (NodeMemory& node : next.nodes) EXPECT_FALSE(node.ledger().frozen());
+}
+
 TEST(Watchdog, ARankThatIsLateInJoiningIsNotBlamedAndLearnsTheVerdict) {
   Job job({0, 1, 2, 3, 3, 4});
   Job::Comm& comm = job.make_comm();

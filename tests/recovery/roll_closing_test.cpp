@@ -1,0 +1,51 @@
+// A roll call that runs to its end.
+
+#include <gmock/gmock.h>
+
+#include "recovery/narrow_job.hpp"
+
+namespace lc::protocol::recovery {
+namespace {
+
+// No healthy node accuses the middle one, and all three give up just as the roll call ends.
+TEST(RollClosing, DeafNodesThatGiveUpAreBlamedLikeAnyThatAreCutOff) {
+  NarrowJob job(9, 1);
+  job.drops = [](JobRank /*from*/, JobRank to, size_t /*bytes*/) { return to >= 3 && to <= 5; };
+  job.run(1900ms);
+  for (const JobRank rank : {0, 1, 2, 6, 7, 8}) {
+    EXPECT_TRUE(job.outcome_at(rank).agreed);
+    EXPECT_THAT(job.outcome_at(rank).complaint.blamed, testing::ElementsAre(3, 4, 5));
+  }
+  for (const JobRank rank : {3, 4, 5}) EXPECT_FALSE(job.outcome_at(rank).agreed);
+}
+
+TEST(RollClosing, AQuorumThatIsPausedMeanwhileSharesTheirError) {
+  NarrowJob job(9, 1);
+  job.drops = [](JobRank /*from*/, JobRank to, size_t /*bytes*/) { return to >= 3 && to <= 5; };
+  job.run(1500ms);
+  job.stopped = {0, 1, 2, 6, 7, 8};
+  job.run(1s);
+  job.stopped = {};
+  job.run(1s);
+  for (JobRank rank = 0; rank < 9; ++rank) EXPECT_FALSE(job.outcome_at(rank).agreed);
+}
+
+TEST(RollClosing, NobodyIsBlamedWhileAnswersKeepComing) {
+  constexpr uint32_t kNodes = 20;
+  constexpr Seats kAll = (1 << kNodes) - 1;
+  std::vector<uint32_t> labels(kNodes);
+  std::iota(labels.begin(), labels.end(), 0);
+  const Membership member{1, 0, std::make_shared<Layout>(labels)};
+  const Timing timing(2s, 60s);
+  Coordinator coordinator(member, timing);
+  RecoveryState known{.ceiling = 0, .urgent = true, .awake = kAll, .ballot = ballot_after(0, 0)};
+  for (uint32_t step = 0; step < 2 * kNodes && known.proposed == 0; ++step) {
+    known.present.insert(std::min(step, kNodes - 2));
+    known.promised = kAll;
+    coordinator.step(known, true, step * 50ms);
+  }
+  EXPECT_THAT(known.proposal.complaint.blamed, testing::ElementsAre(kNodes - 1));
+}
+
+}  // namespace
+}  // namespace lc::protocol::recovery
