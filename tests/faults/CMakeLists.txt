@@ -38,8 +38,6 @@ endfunction()
 
 if(NOT LATECOMER_SANITIZE)
   add_subdirectory(detection)
-  lc_program_tests(faults open_scenarios_test.py OpenScenarios)
-  set_property(TEST faults.OpenScenarios APPEND PROPERTY LABELS open-bugs)
 
   set(on_request during_create bypassed_link)
   get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
@@ -52,6 +50,7 @@ if(NOT LATECOMER_SANITIZE)
   drive_test(on_request --faults 9 --only ${on_request})
   drive_test(tcp_alone --only tcp_damaged_bytes tcp_one_reset tcp_all_reset tcp_silent_connections
              tcp_node_cut_off tcp_resets_and_a_kill tcp_node_cut_off_in_any_job)
+  drive_test(deaf_neighbours --only false_accusers --seed 6)
   drive_test(paused_quorum --faults 20 --only paused_quorum)
   drive_test(bypassed_wide_link --faults 4 --only bypassed_wide_link)
   drive_test(paused_quorum_awaiting_a_rank --faults 8 --only paused_quorum_awaiting_a_rank)

@@ -42,7 +42,8 @@ class NarrowJob {
   void run(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += 1ms) {
       const uint64_t before = datagrams;
-      for (size_t i = 0; i < processes_.size() && datagrams - before < most_datagrams_in_a_ms; ++i) {
+      for (size_t i = 0; i < processes_.size() && datagrams - before < most_datagrams_in_a_ms;
+           ++i) {
         Process& process = processes_[turn_++ % processes_.size()];
         if (!stopped.contains(process.self) && random_() % 2 == 0) process.step();
       }

@@ -7,11 +7,21 @@
 namespace lc::protocol::recovery {
 namespace {
 
-// No healthy node accuses the middle one, and all three give up just as the roll call ends.
+bool is_deaf(JobRank rank) { return rank >= 3 && rank <= 5; }
+
+// No healthy node accuses the middle one. Their first alarms are lost, so all three give up before
+// the roll call ends.
 TEST(RollClosing, DeafNodesThatGiveUpAreBlamedLikeAnyThatAreCutOff) {
   NarrowJob job(9, 1);
-  job.drops = [](JobRank /*from*/, JobRank to, size_t /*bytes*/) { return to >= 3 && to <= 5; };
-  job.run(1900ms);
+  bool mute = false;
+  job.drops = [&](JobRank from, JobRank to, size_t /*bytes*/) {
+    return is_deaf(to) || (mute && is_deaf(from));
+  };
+  job.run(1200ms);
+  mute = true;
+  job.run(80ms);
+  mute = false;
+  job.run(620ms);
   for (const JobRank rank : {0, 1, 2, 6, 7, 8}) {
     EXPECT_TRUE(job.outcome_at(rank).agreed);
     EXPECT_THAT(job.outcome_at(rank).complaint.blamed, testing::ElementsAre(3, 4, 5));
@@ -21,7 +31,7 @@ TEST(RollClosing, DeafNodesThatGiveUpAreBlamedLikeAnyThatAreCutOff) {
 
 TEST(RollClosing, AQuorumThatIsPausedMeanwhileSharesTheirError) {
   NarrowJob job(9, 1);
-  job.drops = [](JobRank /*from*/, JobRank to, size_t /*bytes*/) { return to >= 3 && to <= 5; };
+  job.drops = [](JobRank /*from*/, JobRank to, size_t /*bytes*/) { return is_deaf(to); };
   job.run(1500ms);
   job.stopped = {0, 1, 2, 6, 7, 8};
   job.run(1s);
