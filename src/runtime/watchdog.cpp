@@ -132,9 +132,12 @@ void Watchdog::raise(CommId id, protocol::Complaint complaint) {
 }
 
 void Watchdog::leave(CommId id) {
-  const std::scoped_lock lock(callback_mutex_, mutex_);
-  registrations_.erase(id);
-  if (supervisor_.leave(id, monotonic_now())) wake();
+  {
+    const std::scoped_lock lock(callback_mutex_, mutex_);
+    registrations_.erase(id);
+    if (!supervisor_.leave(id, monotonic_now())) return;
+  }
+  wake();
 }
 
 // The transport reports often on a congested link, so it must not take the mutex: an engine that
@@ -178,7 +181,7 @@ bool Watchdog::begin_watch(Registration&& given) {
     if (timing_.path_setup > Duration(0)) job_nodes = job_nodes_of(registration, roster_);
     const auto job_node_count = static_cast<uint32_t>(roster_.hosts.size());
     const NodeId seam = recovery::find_seam(job_nodes, job_node_count);
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (supervisor_.remembers(registration.id)) {
       registrations_.erase(entry);
       return false;
@@ -187,6 +190,7 @@ bool Watchdog::begin_watch(Registration&& given) {
         {registration.id, registration.self, registration.layout, registration.members,
          registration.ledger, registration.shared, registration.starting, recovery::kCommitteeSeats,
          seam, std::move(job_nodes), job_node_count, registration.last_use});
+    lock.unlock();
     if (has_work) wake();
     return true;
   } catch (...) {
@@ -241,17 +245,33 @@ void Watchdog::run() {
   }
 }
 
-// The holder may have lost its core, so this thread is meanwhile its own proxy. No other thread
-// uses the socket. ThreadSanitizer knows a timed lock only by the system's clock.
+// The holder may have lost its core. ThreadSanitizer knows a timed lock only by the system's clock.
 std::unique_lock<std::timed_mutex> Watchdog::lock_without_falling_silent(std::timed_mutex& mutex) {
   std::unique_lock lock(mutex, std::try_to_lock);
-  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + timing_.probe)) {
-    if_memory_allows([&] {
-      const Bytes heartbeat = encode(recovery::ProxyHeartbeat{roster_.self, monotonic_now()});
-      for (const JobRank peer : peers_) send(peer, heartbeat);
-    });
-  }
+  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + timing_.probe))
+    if_memory_allows([&] { show_life_without_the_supervisor(); });
   return lock;
+}
+
+// This thread is its own proxy, also to those who have begun to watch it since its last round, as
+// all do in a shrink. They show by what they send. No other thread uses the socket.
+void Watchdog::show_life_without_the_supervisor() {
+  std::set<JobRank> watchers(peers_.begin(), peers_.end());
+  while (unhandled_.size() < kMaxDatagramsAtOnce) {
+    const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
+    if (!datagram) break;
+    unhandled_.emplace_back(datagram->from, Bytes(datagram->bytes.begin(), datagram->bytes.end()));
+    wake();
+    std::optional<recovery::Message> message = recovery::decode_message(datagram->bytes);
+    if (!message) continue;
+    if (std::holds_alternative<recovery::Heartbeat>(*message)) watchers.insert(datagram->from);
+    auto* probe = std::get_if<recovery::IndirectProbe>(&*message);
+    if (probe == nullptr || probe->leg == recovery::IndirectProbe::Leg::kBackHome) continue;
+    const JobRank next = recovery::take_next_leg(*probe, datagram->from);
+    send(next, encode(*probe));
+  }
+  const Bytes heartbeat = encode(recovery::ProxyHeartbeat{roster_.self, monotonic_now()});
+  for (const JobRank peer : watchers) send(peer, heartbeat);
 }
 
 // Returns when to come again, unless the process may exit.
@@ -299,6 +319,10 @@ void Watchdog::look_for_closed_peers() {
 }
 
 void Watchdog::receive() {
+  for (; !unhandled_.empty(); unhandled_.pop_front()) {
+    const auto& [from, datagram] = unhandled_.front();
+    supervisor_.handle_datagram(from, datagram, monotonic_now());
+  }
   for (int i = 0; i < kMaxDatagramsAtOnce; ++i) {
     const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
     if (!datagram) return;

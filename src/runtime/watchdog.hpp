@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <unordered_map>
@@ -102,6 +103,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   void wake();
   void run();
   std::unique_lock<std::timed_mutex> lock_without_falling_silent(std::timed_mutex& mutex);
+  void show_life_without_the_supervisor();
   std::optional<Time> work();
   void look_for_closed_peers();
   void receive();
@@ -127,6 +129,7 @@ class Watchdog : protocol::recovery::DatagramSink {
 
   std::vector<JobRank> peers_;  // The thread's copy of Supervisor::watched_peers.
   Time next_tick_{};            // A round begins then, in all the job's processes.
+  std::deque<std::pair<JobRank, Bytes>> unhandled_;  // Received while it waited for a mutex.
 
   std::timed_mutex mutex_;
   KernelProbes kernel_probes_{roster_};

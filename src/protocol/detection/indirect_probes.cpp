@@ -29,11 +29,11 @@ Duration IndirectProbes::unvouched(Rank peer, Time now) {
   return now - (found == peers_.end() ? *began_at_ : found->second.vouched_at);
 }
 
-void pass_on(IndirectProbe indirect, JobRank from, Courier& courier) {
+JobRank take_next_leg(IndirectProbe& indirect, JobRank from) {
   const bool turns_back = indirect.leg == IndirectProbe::Leg::kToPeer;
   const JobRank to = turns_back ? from : std::exchange(indirect.far_end, from);
   indirect.leg = static_cast<IndirectProbe::Leg>(static_cast<uint8_t>(indirect.leg) + 1);
-  courier.send(to, indirect.comm, encode(indirect));
+  return to;
 }
 
 }  // namespace lc::protocol::recovery

@@ -32,7 +32,7 @@ class IndirectProbes {
   std::map<Rank, Peer> peers_;  // Those that have been probed.
 };
 
-// Forwards a probe along the next leg of its way.
-void pass_on(IndirectProbe indirect, JobRank from, Courier& courier);
+// Readies a probe for the next leg of its way, and returns where that leads.
+JobRank take_next_leg(IndirectProbe& indirect, JobRank from);
 
 }  // namespace lc::protocol::recovery
