@@ -1,9 +1,17 @@
-# A shrink with two narrow gaps blamed a healthy rank (open)
+# A watchdog that waited for its mutex was silent in a shrink
 
-**Found by** CI: `faults.a_shrink_that_leaves_two_narrow_gaps_blames_nobody` failed once there, and in 1 run of 50 by itself.
+**Found by** CI: `faults.a_shrink_that_leaves_two_narrow_gaps_blames_nobody` failed once there, and in 1 run of 50 by itself. The shrunken job blamed its healthy rank 8, of which rank 9 had heard nothing for 1,268 ms.
 
-**Not reproduced.** On four cores it passed 80 runs of 80, and 60 of 60 with the library of 0bf2be43. In 40 of those, a build logged every long silence: none in the shrunken job came near its limit. So the cause is probably a rare event, and no thin margin.
+**It did not come again by itself,** in 140 runs on four cores. In 40 of those, a build logged every long silence, and none came near its limit. So the cause below was forced, and we cannot prove that it was CI's.
 
-Beside eight compilers on the same cores, 10 runs of 12 failed in another way: the first loss had no verdict. One process of ordinary priority carries all the test's packets, and was probably starved.
+**Cause.** A watchdog that [waits for its mutex](watchdog-asleep-on-a-lock.md) spoke only to the peers of its last round. Between a verdict and the shrink it has none.
+And the shrink woke it while holding that mutex, so the watchdog, which has the higher priority, took the holder's core just then. When a patched rank 8 slept there for 1.6 s, 3 runs of 3 blamed it, two of them in CI's words.
 
-**Untested guess.** A watchdog that waits for its mutex speaks only to the peers of its last round. Between a verdict and the shrink it has none, so a holder without a core would silence it.
+**Fix.** While it waits, the watchdog reads its socket, and keeps the datagrams for later. Whoever has sent a heartbeat gets a proxy heartbeat, and indirect probes are passed on. It is also woken only after the mutex is released. With the same patch, 3 runs of 3 passed.
+
+**A second way to fail.** Beside eight compilers on the same cores, the first loss had no verdict in 10 runs of 12. One process of ordinary priority carries all the test's packets, and [the gossip](gossip-overloads-shared-cores.md) swamped it.
+Round trips of 0.14 s in that recovery also left the shrunken job only 0.78 s of patience.
+
+**Test.** `Watchdog.NorIfItsProcessWatchesNobodyAsOthersBeginToWatchIt`. The test that found it is unchanged.
+
+**Cost.** None, until a watchdog has waited for 50 ms.
