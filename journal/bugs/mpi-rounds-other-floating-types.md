@@ -12,4 +12,4 @@
 
 **Cost.** An allreduce of 100,000 `long double` on three ranks took 179 to 186 ms, against 29 to 33 ms: three runs each, Open MPI 4.1, on three busy cores.
 
-**Left.** A type from `MPI_Type_create_f90_real` that is wider than a double and has under 19 digits is still passed on, since the format of its 16 bytes depends on a compiler that the shim cannot see.
+**Later.** This fix [misread `MPI_REAL16` under Open MPI 4](real16-read-in-another-format.md).

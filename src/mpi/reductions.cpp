@@ -4,6 +4,8 @@
 #include <array>
 #include <cfloat>
 
+#include "mpi/right_mpi.hpp"
+
 namespace lc::mpi {
 
 namespace {
@@ -111,15 +113,28 @@ const Family* family_of(MPI_Datatype datatype) {
   return nullptr;
 }
 
-// Below 19 digits, compilers differ on whether 16 bytes have extended or quadruple precision.
-bool is_selected_quadruple(MPI_Datatype datatype) {
+// Whether it is one of Fortran's floating types, with 16 bytes to each part.
+bool is_fortrans_widest(MPI_Datatype datatype) {
   const int combiner = combiner_of(datatype);
-  if (combiner != MPI_COMBINER_F90_REAL && combiner != MPI_COMBINER_F90_COMPLEX) return false;
-  std::array<int, 2> digits_and_range{};
-  MPI_Aint no_address = 0;
-  MPI_Datatype no_datatype = MPI_DATATYPE_NULL;
-  PMPI_Type_get_contents(datatype, 2, 0, 0, digits_and_range.data(), &no_address, &no_datatype);
-  return digits_and_range[0] >= 19;
+  bool is_real = combiner == MPI_COMBINER_F90_REAL;
+  bool is_complex = combiner == MPI_COMBINER_F90_COMPLEX;
+#if defined(MPI_REAL16) && defined(MPI_COMPLEX32)
+  is_real |= datatype == MPI_REAL16;
+  is_complex |= datatype == MPI_COMPLEX32;
+#endif
+  int bytes = 0;
+  if (is_real || is_complex) PMPI_Type_size(datatype, &bytes);
+  return bytes == (is_real ? 1 : 2) * kQuadruple.bytes;
+}
+
+// Such a type is long double under one MPI, and has quadruple precision under another.
+bool mpi_sums_as_long_double(MPI_Datatype datatype) {
+  // MPICH's named types never are, and it may end the job if it is asked for their sum.
+  if (kOurKind != MpiKind::kOpenMpi && combiner_of(datatype) == MPI_COMBINER_NAMED) return false;
+  static const std::array<long double, 2> term{1.5};
+  std::array<long double, 2> sum = term;
+  PMPI_Reduce_local(term.data(), sum.data(), 1, datatype, MPI_SUM);
+  return sum[0] == 3;
 }
 
 std::string name_of(MPI_Datatype datatype) {
@@ -156,15 +171,14 @@ std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op) {
 
 std::optional<FloatFormat> other_format_of(MPI_Datatype datatype) {
   if (datatype == MPI_DATATYPE_NULL) return std::nullopt;
-  if (datatype == MPI_LONG_DOUBLE || datatype == MPI_C_LONG_DOUBLE_COMPLEX ||
+  const bool is_widest = is_fortrans_widest(datatype);
+  if (is_widest && !mpi_sums_as_long_double(datatype)) return kQuadruple;
+  if (is_widest || datatype == MPI_LONG_DOUBLE || datatype == MPI_C_LONG_DOUBLE_COMPLEX ||
       datatype == MPI_CXX_LONG_DOUBLE_COMPLEX) {
     for (const FloatFormat format : {kExtended, kQuadruple}) {
       if (format.fraction_bits == LDBL_MANT_DIG - 1) return format;
     }
   }
-#if defined(MPI_REAL16) && defined(MPI_COMPLEX32)
-  if (datatype == MPI_REAL16 || datatype == MPI_COMPLEX32) return kQuadruple;
-#endif
 #if defined(MPI_REAL2) && defined(MPI_COMPLEX4)
   if (datatype == MPI_REAL2 || datatype == MPI_COMPLEX4) return kHalf;
 #endif
@@ -174,7 +188,7 @@ std::optional<FloatFormat> other_format_of(MPI_Datatype datatype) {
 #ifdef MPIX_BFLOAT16
   if (datatype == MPIX_BFLOAT16) return kBfloat;
 #endif
-  return is_selected_quadruple(datatype) ? std::optional(kQuadruple) : std::nullopt;
+  return std::nullopt;
 }
 
 }  // namespace lc::mpi

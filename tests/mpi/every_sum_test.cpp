@@ -181,13 +181,33 @@ void expect_exact_in_every_form(MPI_Datatype type, int lanes) {
 TEST(OtherFloatingTypes, HaveExactSumsToo) {
   expect_exact_in_every_form<long double>(MPI_LONG_DOUBLE, 1);
   expect_exact_in_every_form<long double>(MPI_C_LONG_DOUBLE_COMPLEX, 2);
-#ifdef __SIZEOF_FLOAT128__
-  expect_exact_in_every_form<__float128>(MPI_REAL16, 1);
+}
+
+template <typename T>
+void expect_real16_to_be() {
+  expect_exact_in_every_form<T>(MPI_REAL16, 1);
   int bytes = 0;
   MPI_Type_size(MPI_COMPLEX32, &bytes);  // Open MPI may name the type, and lack it.
-  if (bytes != 0) expect_exact_in_every_form<__float128>(MPI_COMPLEX32, 2);
+  if (bytes != 0) expect_exact_in_every_form<T>(MPI_COMPLEX32, 2);
+}
+
+#ifdef __SIZEOF_FLOAT128__
+TEST(OtherFloatingTypes, OfFortranAreWhatMpiTakesThemFor) {
+  char version[MPI_MAX_LIBRARY_VERSION_STRING] = {};
+  int length = 0;
+  MPI_Get_library_version(version, &length);
+  if (std::string_view(version).starts_with("Open MPI v4")) {
+    expect_real16_to_be<long double>();
+  } else {
+    expect_real16_to_be<__float128>();
+  }
+#ifdef OPEN_MPI
+  MPI_Datatype selected = MPI_DATATYPE_NULL;
+  MPI_Type_create_f90_real(18, MPI_UNDEFINED, &selected);
+  expect_exact_in_every_form<long double>(selected, 1);
 #endif
 }
+#endif
 
 // Three ranks start the fourth, which runs this test too.
 TEST(Spawned, RanksHaveExactSumsWithTheirParents) {
