@@ -2,6 +2,9 @@
 
 #ifdef OPEN_MPI
 
+#include <dlfcn.h>
+#include <execinfo.h>
+
 #include <array>
 #include <cstring>
 
@@ -20,11 +23,24 @@ MPI_Request stand_in() {
   return static_cast<MPI_Request>(filled);
 }
 
+// A profiler's wrappers may lie between that library and the shim. They may also make calls of
+// their own within any other of its procedures.
+bool fortran_library_is_in(const char* call) {
+  std::array<void*, 32> frames{};
+  for (const void* frame : std::span(frames).first(::backtrace(frames.data(), frames.size()))) {
+    const std::optional<lc::LoadedObject> library = lc::LoadedObject::holding(frame);
+    if (!library || std::strstr(::basename(library->path()), "_mpifh") == nullptr) continue;
+    Dl_info procedure{};
+    ::dladdr(frame, &procedure);
+    return procedure.dli_sname != nullptr && ::strcasestr(procedure.dli_sname, call) != nullptr;
+  }
+  return false;
+}
+
 }  // namespace
 
-void lc::mpi::give_fortran_a_stand_in(const void* caller, MPI_Request* request) {
-  const std::optional<LoadedObject> library = LoadedObject::holding(caller);
-  if (!library || std::strstr(::basename(library->path()), "_mpifh") == nullptr) return;
+void lc::mpi::give_fortran_a_stand_in(const char* call, MPI_Request* request) {
+  if (!fortran_library_is_in(call)) return;
   stood_for = *request;
   *request = stand_in();
 }

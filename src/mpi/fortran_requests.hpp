@@ -15,17 +15,17 @@
 
 namespace lc::mpi {
 
-void give_fortran_a_stand_in(const void* caller, MPI_Request* request);
+void give_fortran_a_stand_in(const char* call, MPI_Request* request);
 
-// For a call that the shim has made itself, with its return address and `arguments`.
+// For a call that the shim has made itself, with its name and `arguments`.
 template <typename... Arguments>
-int hand_out(int code, const void* caller, MPI_Request* request, Arguments... /*arguments*/) {
+int hand_out(int code, const char* call, MPI_Request* request, Arguments... /*arguments*/) {
   // That library reads the request even after an error.
   if (code != MPI_SUCCESS) {
     *request = MPI_REQUEST_NULL;
   } else if constexpr (kOurKind == MpiKind::kOpenMpi &&
                        (std::is_same_v<Arguments, const int*> || ...)) {
-    give_fortran_a_stand_in(caller, request);
+    give_fortran_a_stand_in(call, request);
   }
   return code;
 }

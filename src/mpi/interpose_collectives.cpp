@@ -20,11 +20,10 @@ using lc::mpi::bytes_of;
     return LC_METERED_COLLECTIVE(bytes, call());                                       \
   }                                                                                    \
   LC_INTERPOSE(Iname, __VA_ARGS__, MPI_Request* request) {                             \
-    const void* caller = __builtin_return_address(0);                                  \
     const auto call = [&] {                                                            \
       if (const auto code =                                                            \
               request ? lc::mpi::function(LC_LIST arguments, request) : std::nullopt)  \
-        return lc::mpi::hand_out(*code, caller, request, LC_LIST arguments);           \
+        return lc::mpi::hand_out(*code, #Iname, request, LC_LIST arguments);           \
       lc::mpi::Backlog::flush_for(comm);                                               \
       return LC_REAL(Iname)(LC_LIST arguments, request);                               \
     };                                                                                 \

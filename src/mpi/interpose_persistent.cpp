@@ -18,7 +18,7 @@ using lc::mpi::Process;
     const lc::mpi::MaybeStatus code = lc::mpi::make_persistent_sum(                           \
         {Call::call, in, out, lc::mpi::counts_of(counts), {type, op}, comm, LC_LIST root},    \
         request);                                                                             \
-    if (code) return lc::mpi::hand_out(*code, __builtin_return_address(0), request, counts);  \
+    if (code) return lc::mpi::hand_out(*code, #Name, request, counts);                        \
     return LC_REAL_NEWER(Name)(in, out, counts, type, op, LC_LIST root comm, hints, request); \
   }
 

@@ -2,7 +2,7 @@
 
 import unittest
 
-from current_mpis_test import HERE, launch, preload
+from current_mpis_test import HERE, LIB, launch, mpicc, preload
 from prefixes import prefix
 from programs import ProgramTest, run
 
@@ -22,14 +22,22 @@ class FortranRequests(ProgramTest):
                 with self.subTest(kind, binding=job[-1].name):
                     self.output_of(run(HERE / "launch", kind, 2, 1, *job))
 
+    def play_under_current(self, kind, profiler=""):
+        lib = prefix(kind) / "lib"
+        compiler = "env", "OMPI_FC=gfortran", f"MPICH_FC={prefix('gfortran')}/bin/gfortran", lib / "../bin/mpif90"
+        for job in self.jobs(compiler, f"LD_PRELOAD={profiler} {LIB}/liblatecomer-{kind}.so {lib}/libmpi.so",
+                             "-DPERSISTENT", f"-Wl,-rpath,{lib},--allow-shlib-undefined"):
+            with self.subTest(kind, binding=job[-1].name):
+                self.output_of(launch(kind, 2, 1, *job))
+
     def test_the_heap_stays_whole_under_current_mpis(self):
         for kind in "openmpi", "mpich":
-            lib = prefix(kind) / "lib"
-            compiler = "env", "OMPI_FC=gfortran", f"MPICH_FC={prefix('gfortran')}/bin/gfortran", lib / "../bin/mpif90"
-            for job in self.jobs(compiler, f"{preload(kind)} {lib}/libmpi.so", "-DPERSISTENT",
-                                 f"-Wl,-rpath,{lib},--allow-shlib-undefined"):
-                with self.subTest(kind, binding=job[-1].name):
-                    self.output_of(launch(kind, 2, 1, *job))
+            self.play_under_current(kind)
+
+    def test_the_heap_stays_whole_behind_a_profiler(self):
+        profiler = self.scratch / "profiler.so"
+        self.output_of(mpicc("openmpi", "-shared", "-fPIC", HERE / "timing_profiler.c", "-o", profiler))
+        self.play_under_current("openmpi", profiler)
 
 
 if __name__ == "__main__":
