@@ -4,6 +4,7 @@ lc_component(shm
     comm_file.cpp
     comm_memory.cpp
     core_loan.cpp
+    gaps.cpp
     halo_digests.cpp
     halo_table.cpp
     heap.cpp

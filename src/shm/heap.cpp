@@ -14,7 +14,7 @@ Heap::Heap(LocalProcess& self, uint64_t shared_bytes, bool (*is_in_use)(ByteView
       shared_bytes_(shared_bytes),
       capacity_bytes_(self.slots().start()),
       is_in_use_(is_in_use),
-      gaps_{{LocalProcess::kHeapStartBytes, capacity_bytes_ - LocalProcess::kHeapStartBytes}} {}
+      gaps_(LocalProcess::kHeapStartBytes, capacity_bytes_ - LocalProcess::kHeapStartBytes) {}
 
 void* Heap::allocate(uint64_t bytes) {
   // Pages are found only when touched, so without this an absurd size would succeed here.
@@ -22,32 +22,21 @@ void* Heap::allocate(uint64_t bytes) {
   const uint64_t length = round_up(std::max<uint64_t>(bytes, 1), ::sysconf(_SC_PAGESIZE));
   const std::lock_guard lock(mutex_);
   std::erase_if(freed_, [&](std::byte* data) { return reclaim_unless_in_use(data); });
-  const auto gap = find_gap(length);
-  if (bytes > machine_bytes || gap == gaps_.end()) {
+  const std::optional<uint64_t> gap = gaps_.find(length);
+  if (bytes > machine_bytes || !gap) {
     const bool limited = bytes <= machine_bytes && file_bytes(region_.fd()) < kLargestFileBytes;
     throw Error(LC_ERR_RESOURCE,
                 fmt::format("there is no room for a buffer of {} bytes{}", bytes,
                             limited ? " within the limit on file size (ulimit -f)" : ""));
   }
-  const uint64_t offset = gap->first;
+  const uint64_t offset = *gap;
   Buffer buffer{offset, length};
   if (length > region_.window_bytes()) buffer.own_mapping = Mapping(region_.fd(), offset, length);
   std::byte* data =
       buffer.own_mapping.size() > 0 ? buffer.own_mapping.data() : region_.at(offset, length).data();
   buffers_.emplace(data, std::move(buffer));
-  take_from(gap, length);
+  gaps_.take(offset, length);
   return data;
-}
-
-Heap::Gaps::iterator Heap::find_gap(uint64_t bytes) {
-  return std::ranges::find_if(gaps_, [&](auto& some) { return some.second >= bytes; });
-}
-
-void Heap::take_from(Gaps::iterator gap, uint64_t bytes) noexcept {
-  auto rest = gaps_.extract(gap);
-  rest.key() += bytes;
-  rest.mapped() -= bytes;
-  if (rest.mapped() > 0) gaps_.insert(std::move(rest));
 }
 
 bool Heap::free(void* buffer) {
@@ -61,17 +50,8 @@ bool Heap::free(void* buffer) {
 bool Heap::reclaim_unless_in_use(std::byte* data) {
   const auto entry = buffers_.find(data);
   if (is_in_use_({data, entry->second.bytes})) return false;
-  const auto gap = gaps_.emplace(entry->second.offset, entry->second.bytes).first;
+  gaps_.add(entry->second.offset, entry->second.bytes);
   buffers_.erase(entry);
-
-  auto& [offset, bytes] = *gap;
-  if (const auto next = gaps_.extract(offset + bytes)) bytes += next.mapped();
-  if (gap == gaps_.begin()) return true;
-  const auto previous = std::prev(gap);
-  if (previous->first + previous->second == offset) {
-    previous->second += bytes;
-    gaps_.erase(gap);
-  }
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "shm/copied_at_fork.hpp"
+#include "shm/gaps.hpp"
 #include "shm/local_process.hpp"
 
 namespace lc::shm {
@@ -34,11 +35,7 @@ class Heap final : public CopiedAtFork {
     Mapping copy_for_child;
   };
 
-  using Gaps = std::map<uint64_t, uint64_t>;  // Bytes by offset.
-
   bool reclaim_unless_in_use(std::byte* data);
-  Gaps::iterator find_gap(uint64_t bytes);
-  void take_from(Gaps::iterator gap, uint64_t bytes) noexcept;
   Mapping copy_of(const std::byte* data, const Buffer& buffer) const;
 
   Region& region_;
