@@ -89,6 +89,8 @@ bool LoadedObject::redefine(Symbol& symbol, void* address) const {
   return write(&symbol.st_value, offset_of(address));
 }
 
+bool LoadedObject::hide(Symbol& symbol) const { return write(&symbol.st_value, 0); }
+
 bool LoadedObject::rebind(const Reference& reference, void* address) const {
   return write(&reference.target, reinterpret_cast<uintptr_t>(address));
 }

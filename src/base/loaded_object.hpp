@@ -33,6 +33,7 @@ class LoadedObject {
 
   // These return false if the system forbids the change. `address` may be in any object.
   bool redefine(Symbol& symbol, void* address) const;
+  bool hide(Symbol& symbol) const;  // From all later searches.
   bool rebind(const Reference& reference, void* address) const;
 
  private:

@@ -58,7 +58,7 @@ lc_comm* CommPool::fill_in(Ballot& ballot, const std::vector<int>& members, size
 }
 
 lc_comm* CommPool::create(MPI_Comm comm, const std::vector<int>& members, int64_t serial) {
-  while (lc_comm* oldest = evict()) drop(oldest);
+  drop_parked_beyond(kMostParked - 1);
   lc_comm* created = nullptr;
   const lc_status status =
       lc_comm_create(world_, members.data(), members.size(), allgather_over_mpi, &comm, &created);
@@ -67,10 +67,14 @@ lc_comm* CommPool::create(MPI_Comm comm, const std::vector<int>& members, int64_
   return entries_.emplace_back(Entry{members, serial, created, false}).comm;
 }
 
-lc_comm* CommPool::evict() {
+void CommPool::drop_parked_beyond(size_t kept) {
+  while (lc_comm* oldest = evict_beyond(kept)) drop(oldest);
+}
+
+lc_comm* CommPool::evict_beyond(size_t kept) {
   const std::lock_guard lock(mutex_);
   const size_t parked = std::ranges::count(entries_, true, &Entry::parked);
-  if (parked < kMostParked) return nullptr;
+  if (parked <= kept) return nullptr;
   const auto oldest = std::ranges::find(entries_, true, &Entry::parked);
   lc_comm* comm = oldest->comm;
   entries_.erase(oldest);

@@ -31,6 +31,8 @@ class CommPool {
   lc_comm* lease(MPI_Comm comm, const std::vector<int>& members, size_t limit);
   // One that is not `usable`, or has failed, is freed instead.
   void park(lc_comm* comm, bool usable = true);
+  // Frees all that are parked, which ends the wait of any member that still uses one.
+  void drop_parked() { drop_parked_beyond(0); }
   // Collective over the world. Frees every communicator, parked or not.
   void close();
 
@@ -52,7 +54,8 @@ class CommPool {
 
   lc_comm* fill_in(Ballot& ballot, const std::vector<int>& members, size_t limit);
   lc_comm* create(MPI_Comm comm, const std::vector<int>& members, int64_t serial);
-  lc_comm* evict();
+  void drop_parked_beyond(size_t kept);
+  lc_comm* evict_beyond(size_t kept);
 
   lc_comm* world_;
   std::mutex mutex_;

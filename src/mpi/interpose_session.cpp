@@ -133,8 +133,10 @@ LC_INTERPOSE(Comm_disconnect, MPI_Comm* comm) {
 LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
   const int code = LC_REAL_NEWER(Comm_revoke)(comm);
   Session* session = Session::current();
-  if (code == MPI_SUCCESS && session && lc::mpi::Ulfm::is_on())
+  if (code == MPI_SUCCESS && session && lc::mpi::Ulfm::is_on()) {
     session->directory().find(comm)->revoke();
+    session->request_pool()->drop_parked();  // Others may wait for a sum that this rank has freed.
+  }
   return code;
 }
 

@@ -2,6 +2,7 @@
 
 // A shim may run under a newer MPI than it was built with. So it defines some calls whether or not
 // its mpi.h declares them: by their symbols alone, which cannot clash with a declaration.
+// Those that the real MPI lacks are hidden as the shim is loaded (redirection.cpp).
 
 #include "mpi/real_mpi.hpp"
 

@@ -4,9 +4,12 @@
 #include <mpi.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <cstdlib>
 #include <map>
+#include <set>
+#include <string>
 
 #include "base/loaded_object.hpp"
 #include "base/settings.hpp"
@@ -23,6 +26,10 @@ struct Function {
 
 using Functions = std::map<std::string_view, Function>;
 
+bool is_of_mpi(std::string_view name) {
+  return name.starts_with("MPI") || name.starts_with("PMPI");
+}
+
 // Not by RTLD_NEXT, which may give a profiler's wrappers and so leave MPI's own symbols as they
 // are.
 Functions functions_of(const LoadedObject& shim) {
@@ -30,7 +37,7 @@ Functions functions_of(const LoadedObject& shim) {
   Functions functions;
   for (const LoadedObject::Symbol& symbol : shim.exported_symbols()) {
     const std::string_view name = shim.name_of(symbol);
-    if (!name.starts_with("MPI") && !name.starts_with("PMPI")) continue;
+    if (!is_of_mpi(name)) continue;
     if (void* real = dlsym(mpi, name.data())) functions[name] = {real, shim.address_of(symbol)};
   }
   return functions;
@@ -55,6 +62,30 @@ bool redirect(const LoadedObject& object, const Functions& functions) {
       allowed &= object.rebind(reference, ours);
   }
   return allowed;
+}
+
+// By its standard name, or by the one that it had as an extension.
+bool mpi_has(std::string_view name, const Functions& functions) {
+  const std::string call(name.substr(name.find('_')));
+  return std::ranges::any_of(std::array{"PMPI" + call, "PMPIX" + call}, [&](const auto& some) {
+    return functions.contains(some) || dlsym(RTLD_NEXT, some.c_str()) != nullptr;
+  });
+}
+
+// A program may look for a call, by dlsym or a weak symbol, and take an older way if there is none.
+void hide_what_mpi_lacks(const LoadedObject& shim, const Functions& functions) {
+  std::set<const void*> hidden;
+  for (LoadedObject::Symbol& symbol : shim.exported_symbols()) {
+    if (!is_of_mpi(shim.name_of(symbol)) || mpi_has(shim.name_of(symbol), functions)) continue;
+    hidden.insert(shim.address_of(symbol));
+    shim.hide(symbol);
+  }
+  for (const LoadedObject& object : LoadedObject::all()) {
+    for (const LoadedObject::Reference& reference : object.references()) {
+      if (ELF64_ST_BIND(reference.symbol.st_info) == STB_WEAK && hidden.contains(reference.target))
+        object.rebind(reference, nullptr);
+    }
+  }
 }
 
 // MPI has been started behind the shim's back. That is as it should be if the shim has merely come
@@ -86,6 +117,7 @@ Functions redirect_everything() {
                  object.path());
     std::exit(EXIT_FAILURE);
   }
+  hide_what_mpi_lacks(shim, functions);
   return functions;
 }
 

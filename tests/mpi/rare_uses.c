@@ -1,4 +1,5 @@
 /* `rare_uses NAME`: correct programs for the less used parts of MPI. */
+#include <dlfcn.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -63,8 +64,9 @@ static void look_for_a_newer_call(void) {
   MPI_Request request;
   int done = 0;
   MPI_Ibarrier(MPI_COMM_WORLD, &request);
-  if (MPI_Request_get_status_all)
-    MPI_Request_get_status_all(1, &request, &done, MPI_STATUSES_IGNORE);
+  __typeof__(&MPI_Request_get_status_all) call = MPI_Request_get_status_all;
+  if (!call) call = dlsym(dlopen(NULL, RTLD_LAZY), "MPI_Request_get_status_all");
+  if (call) call(1, &request, &done, MPI_STATUSES_IGNORE);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 #endif

@@ -1,0 +1,37 @@
+"""The programs of rare_uses.c under the shim."""
+
+import re
+import unittest
+
+from current_mpis_test import HERE, launch, mpicc, preload
+from open_bugs import expected_to_fail, promise
+from programs import ProgramTest
+
+
+class RareCalls(ProgramTest):
+    def play(self, ranks, name, options=""):
+        program = self.scratch / "rare_uses"
+        self.output_of(mpicc("openmpi", HERE / "rare_uses.c", "-o", program))
+        return launch("openmpi", ranks, 1, preload("openmpi"), program, name, options=options)
+
+    def test_a_revocation_ends_a_persistent_sum_that_the_revoker_has_freed(self):
+        job = self.play(3, "revoke_after_a_free", "--with-ft ulfm --mca async_mpi_finalize 1")
+        self.assertEqual(job.stdout.count("shrunk"), 2, job.stderr)
+
+    def test_the_shim_offers_no_call_that_mpi_lacks(self):
+        self.output_of(self.play(2, "look_for_a_newer_call"))
+
+    def test_holes_do_not_slow_mpi_alloc_mem(self):
+        output = self.output_of(self.play(1, "allocate_among_holes"))
+        fitting_s, longer_s = map(float, re.findall(r"took (\S+) s", output))
+        self.assertLess(longer_s, 5 * fitting_s + 0.1)  # A walk through all holes takes a second or more.
+
+    @expected_to_fail
+    def test_a_sessions_sum_may_start_on_either_side_of_mpi_finalize(self):
+        job = self.play(2, "sum_across_finalize")
+        self.assertIn("started", job.stdout)
+        promise(job.returncode == 0, job.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
