@@ -135,6 +135,15 @@ def victims(fault, node_of):
     return {rank for rank, node in node_of.items() if node in fault.senders}
 
 
+def may_be_blamed(fault, situation):
+    """If a cut leaves a majority on one side and all other nodes on the other, the majority are bystanders."""
+    sides = [fault.senders & situation.nodes, fault.receivers & situation.nodes]
+    if sides[0] | sides[1] != situation.nodes:
+        return fault.ranks
+    spared = set().union(*filter(situation.are_a_majority, sides))
+    return {rank for rank in fault.ranks if situation.history.node_of[rank] not in spared}
+
+
 def blame(situations):
     """Stricter than `identity`, for which a cut at any time of the job excuses blaming anybody."""
     for situation in situations:
@@ -143,7 +152,7 @@ def blame(situations):
             last = max((member for member in comm.members if member.agreed and member.first_error
                         and member.rank not in comm.verdict.blamed), default=comm.verdict,
                        key=lambda member: member.first_error.returned)
-            hit = set().union(*(fault.ranks for fault in
+            hit = set().union(*(may_be_blamed(fault, situation) for fault in
                                 situation.faults_behind_error(last, situation.faults)))
             if wronged := {comm.world_ranks[rank] for rank in comm.verdict.blamed} - hit:
                 yield f"the verdict on {comm.name} blames {sorted(wronged)}, which nothing had hit"

@@ -12,6 +12,7 @@ from unittest import mock
 
 from actions import Kill, Pause, Trap
 from check import check, check_worlds
+from check_machines import blame, situations_in
 from fault_log import Fault, parse_fault, read_faults
 from history import ERR_FAILED, ERR_NO_QUORUM, ERR_STARTUP, NEVER, OK, Call, History
 from job import HANG_S, wait_until
@@ -501,6 +502,15 @@ class AfterAPause(Doctoring):
         for rank in range(6):
             self.member(rank).failure["blamed"] = [[2, 4]]
         self.assert_breaks("blame_is_exact")
+
+    def test_blame_for_a_bystander_of_one_cut_among_several(self):
+        cut = {"kind": "cut", "nodes": [1], "start": self.faults[0].start, "end": self.faults[0].end}
+        later = {"kind": "cut", "nodes": [2], "start": cut["end"] + 100}
+        faults = [parse_fault(each, self.history.node_of) for each in (cut, later)]
+        self.assertEqual(list(blame(situations_in(self.history, faults, self.limits))), [])
+        for rank in range(6):
+            self.member(rank).failure["blamed"] = [[2, 4]]
+        self.assertIn("blames [4]", "".join(blame(situations_in(self.history, faults, self.limits))))
 
 
 class AfterAQuorumWasPaused(Doctoring):
