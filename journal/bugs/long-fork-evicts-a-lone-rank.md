@@ -1,16 +1,21 @@
-# A long `fork` evicts a rank that is alone on its node
+# A long `fork` evicted a rank that is alone on its node
 
 **Showed.** An independent tester of the core had one of three single-rank nodes fork between two sums. With the page tables of 56 GiB, all ranks had an error. With two ranks a node, the neighbour is its proxy, and forks of 2.7 s did no harm.
 
 **Cause.** `fork` takes about 25 ms for each GiB of small pages, and write-protects the process's memory as it goes. The watchdog's next write faults, and waits for the lock that `fork` holds.
 
-**Fix.** None: this is open. Raise `LATECOMER_TIMEOUT`, or use `posix_spawn`.
+**Fix.** Before a fork whose page tables will take over 0.1 s, the watchdog seals 300 rounds of heartbeats. It sends them itself, by bare system calls, and writes only to three pages of its stack that `MADV_WIPEONFORK` keeps out of the fork.
+Those lie well below the C library's list of threads, which the child needs. It also gives up restartable sequences, for which the kernel would write to its thread's variables.
 
-**Test.** `faults.a_long_fork_of_a_rank_alone_on_its_node_evicts_nobody`, expected to fail.
+Proxy heartbeats were not enough: with vectors of 8 MiB, data stalled at the forking rank, and its unanswered probes evicted it. So the heartbeats are replies, and go to other nodes' first ranks too, as from behind a queue.
+With a timeout of 0.5 s, a stop, a kill and a cut during the fork were each reported after 0.32 s.
 
-**Cost.** None.
+**Tests.** `faults.a_long_fork_*` and `faults.the_child_of_a_long_fork_may_start_threads_and_fork_again`.
 
-**What failed.** Before each fork, we held the watchdog off its socket, sealed 200 rounds of `ProxyHeartbeat`s, and started a thread to send them from memory that `fork` does not copy.
+**Cost.** Every fork reads a file of `/proc`. One of over about 4 GiB waits for the watchdog, for 0.5 s at most, so no lock can deadlock them. A cut that only keeps the forking rank from receiving is reported after the fork.
+With `LATECOMER_PATH_SETUP`, only its partners get replies, so stalled data from other nodes can still evict it.
+
+**What failed earlier.** Before each fork, we held the watchdog off its socket, sealed 200 rounds of `ProxyHeartbeat`s, and started a thread to send them from memory that `fork` does not copy.
 With a timeout of 0.5 s, all three versions kept the rank in the job. None was plainly safe:
 
 | The thread | What went wrong |

@@ -35,6 +35,14 @@ struct DatagramSocket::State {
     }
     return count;
   }
+  void for_each_way(JobRank to, std::optional<Rail> only_on, const auto& use) const {
+    const Endpoint endpoint = directory(to);
+    for (size_t i = 0; i < sockets.size(); ++i) {
+      const Rail rail = rails.own()[i];
+      if (rail == only_on.value_or(rail) && rails.reaches(to, rail))
+        use(sockets[i].get(), to_sockaddr(rails.locate(to, rail, endpoint)));
+    }
+  }
 
   Rails rails;
   std::vector<Fd> sockets;      // As `rails.own()`.
@@ -84,16 +92,19 @@ void DatagramSocket::send(JobRank to, ByteView bytes, std::optional<Rail> only_o
   LC_CHECK(state_->seal);
   LC_CHECK(bytes.size() <= kMaxBytes);
   const ByteView packet = state_->seal->seal(to, bytes);
-  const Rails& rails = state_->rails;
-  const Endpoint first = state_->directory(to);
-  for (size_t i = 0; i < state_->sockets.size(); ++i) {
-    const Rail rail = rails.own()[i];
-    if (rail != only_on.value_or(rail) || !rails.reaches(to, rail)) continue;
-    const sockaddr_in address = to_sockaddr(rails.locate(to, rail, first));
+  state_->for_each_way(to, only_on, [&](int socket, const sockaddr_in& address) {
     // An error here is one more way of losing a datagram.
-    ::sendto(state_->sockets[i].get(), packet.data(), packet.size(), 0,
-             reinterpret_cast<const sockaddr*>(&address), sizeof address);
-  }
+    ::sendto(socket, packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+             sizeof address);
+  });
+}
+
+void DatagramSocket::seal_for_later(JobRank to, ByteView bytes, std::vector<Sealed>& packets) {
+  LC_CHECK(state_->seal);
+  const ByteView packet = state_->seal->seal(to, bytes);
+  state_->for_each_way(to, std::nullopt, [&](int socket, const sockaddr_in& address) {
+    packets.push_back({socket, address, {packet.begin(), packet.end()}});
+  });
 }
 
 std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <netinet/in.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -26,6 +28,13 @@ class DatagramSocket {
     ByteView bytes;  // Valid until the next receive.
   };
 
+  // The arguments of a sendto(2).
+  struct Sealed {
+    int socket;
+    sockaddr_in address;
+    Bytes packet;
+  };
+
   // Binds to each rail, at a port that the settings allow.
   DatagramSocket(const Settings& settings, const Rails& rails);
   ~DatagramSocket();
@@ -43,6 +52,8 @@ class DatagramSocket {
   // Must precede send and receive.
   void start(JobRank self, Directory directory, const JobKey& key);
   void send(JobRank to, ByteView bytes, std::optional<Rail> only_on = std::nullopt);
+  // For the caller to send, before any later datagram or never.
+  void seal_for_later(JobRank to, ByteView bytes, std::vector<Sealed>& packets);
   std::optional<Datagram> receive();
 
   // While this is on, the kernel keeps the datagrams that ICMP returns, and each of them fails one

@@ -234,6 +234,7 @@ void Watchdog::run() {
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;
+      fork_heartbeats_.send_while_forking(socket_, roster_, peers_);
       priority_.follow_rank(monotonic_now());
       sleep_until(*due_at);
     } catch (const std::exception&) {

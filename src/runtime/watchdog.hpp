@@ -14,6 +14,7 @@
 #include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
 #include "protocol/supervisor.hpp"
+#include "runtime/fork_heartbeats.hpp"
 #include "runtime/kernel_probes.hpp"
 #include "runtime/process_state.hpp"
 #include "runtime/running_time.hpp"
@@ -124,6 +125,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   std::atomic<Time> data_at_{};
   WatchdogPriority priority_;
   Fd wake_fd_;
+  ForkHeartbeats fork_heartbeats_{timing_, [this] { wake(); }};
   Mailbox<JobRank> stalled_;
   Mailbox<std::tuple<JobRank, std::string, Culprit>> lost_;
 

@@ -174,37 +174,6 @@ class HugeHalo(unittest.TestCase):
             job.promise_errors([0], job.kill([1]))
 
 
-_MADV_POPULATE_READ = 22
-
-
-def map_page_tables(length, piece=32 << 20):
-    """Makes the process as slow to fork as a large one, by mapping the same pages again and again."""
-    with open(os.memfd_create("piece"), "wb") as file:
-        file.truncate(piece)
-        libc.mmap.restype = ctypes.c_void_p
-        for _ in range(length // piece):
-            address = ctypes.c_void_p(libc.mmap(None, ctypes.c_size_t(piece), mmap.PROT_READ | mmap.PROT_WRITE,
-                                                mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0)))
-            libc.madvise(address, ctypes.c_size_t(piece), _MADV_POPULATE_READ)
-            ctypes.memset(address, 1, 1)  # Or `fork` would leave the tables to be filled again.
-
-
-class LongFork(unittest.TestCase):
-    @expected_to_fail
-    def test_a_long_fork_of_a_rank_alone_on_its_node_evicts_nobody(self):
-        def program(me):
-            me.say("step")
-            me.await_go()
-            if me.rank == 2 and os.fork() == 0:
-                os._exit(0)
-            me.sums()
-
-        with Job([1] * 3, program, lambda me: me.rank == 2 and map_page_tables(32 << 30), TIMEOUT="0.5s") as job:
-            job.warm_up(0.3)
-            job.go()
-            job.promise_progress()
-
-
 class BeforeTheFirstHeartbeat(unittest.TestCase):
     @contextlib.contextmanager
     def job_with_rank_2_stopped(self):

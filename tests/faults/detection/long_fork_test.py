@@ -1,0 +1,73 @@
+"""A rank that is alone on its node forks for longer than the timeout."""
+
+import ctypes
+import mmap
+import os
+import threading
+import unittest
+
+from rank import libc
+from wired_job import Job
+
+_MADV_POPULATE_READ = 22
+
+
+def map_page_tables(length, piece=32 << 20):
+    """Makes the process as slow to fork as a large one, by mapping the same pages again and again."""
+    with open(os.memfd_create("piece"), "wb") as file:
+        file.truncate(piece)
+        libc.mmap.restype = ctypes.c_void_p
+        for _ in range(length // piece):
+            address = ctypes.c_void_p(libc.mmap(None, ctypes.c_size_t(piece), mmap.PROT_READ | mmap.PROT_WRITE,
+                                                mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0)))
+            libc.madvise(address, ctypes.c_size_t(piece), _MADV_POPULATE_READ)
+            ctypes.memset(address, 1, 1)  # Or `fork` would leave the tables to be filled again.
+
+
+class LongFork(unittest.TestCase):
+    def fork_and_sum(self, count):
+        def program(me):
+            me.say("step")
+            me.await_go()
+            if me.rank == 2 and os.fork() == 0:
+                os._exit(0)
+            me.sums(count=count)
+
+        with Job([1] * 3, program, lambda me: me.rank == 2 and map_page_tables(32 << 30), TIMEOUT="0.5s") as job:
+            job.warm_up(0.3)
+            job.go()
+            job.promise_progress()
+
+    def test_a_long_fork_of_a_rank_alone_on_its_node_evicts_nobody(self):
+        self.fork_and_sum(1)
+
+    def test_a_long_fork_that_stalls_the_others_vectors_evicts_nobody(self):
+        self.fork_and_sum(1 << 20)
+
+    def test_the_child_of_a_long_fork_may_start_threads_and_fork_again(self):
+        def in_a_child(function):
+            if (child := os.fork()) == 0:
+                os._exit(0 if function() else 1)
+            return os.waitpid(child, 0)[1] == 0
+
+        def fork_from_threads():
+            succeeded = []
+            threads = [threading.Thread(target=lambda: succeeded.append(in_a_child(os.getpid))) for _ in range(4)]
+            for thread in threads:
+                thread.start()
+                thread.join()
+            return succeeded == [True] * 4
+
+        def program(me):
+            if me.rank == 1:
+                map_page_tables(5 << 30)
+                assert in_a_child(fork_from_threads) and in_a_child(fork_from_threads)
+            me.sums()
+
+        with Job([1] * 2, program) as job:
+            job.warm_up(0)
+            job.promise_progress()
+
+
+if __name__ == "__main__":
+    unittest.main()
