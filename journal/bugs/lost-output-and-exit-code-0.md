@@ -28,4 +28,4 @@ It restores both at its start. A test in `launch.ExitCodes` failed before.
 and its like can be left out. To count every orphan that fails would have failed healthy jobs, whose helpers often exit with 1 when their parent goes. Test: `a_filter_that_fails_fails_the_job_but_grep_may_find_nothing`.
 
 No launcher can judge the rest. A filter that the script ends with `kill -9 $!` and one that runs out of memory leave the same status, and the kernel does not keep the sender. A subshell's code 1 may be `grep`'s or `gzip`'s.
-A status that the script has collected is one that it may have dealt with, as in `gzip || fallback`. The last has a marked test in `launch.RemainsOpenBugs`.
+A status that the script has collected is one that it may have dealt with, as in `gzip || fallback`. [A later fix](a-collected-filters-failure.md) found ways to judge most of these after all.

@@ -73,6 +73,10 @@ class Remains(Script):
                 job = self.start(f"rm -f up; exec > >(: >up; exec {command}); {AFTER_A_LOOK}; exec echo result", "-n", 1)
                 self.assertEqual(job.wait(60), code)
 
+    def test_so_does_one_that_is_killed_while_its_rank_runs(self):
+        job = self.start(f"exec > >(: >up; exec tac); {AFTER_A_LOOK}; echo result; exec kill -9 $!", "-n", 1)
+        self.assertEqual(job.wait(60), 1)
+
     def test_a_rank_that_works_beside_a_stopped_helper_is_not_killed(self):
         job = self.start("[ $RANK = 0 ] || exit 0; sleep 1000 & kill -STOP $!; sleep 2; kill -9 $!; wait", "-n", 2, "--grace", 0.5)
         self.assertEqual(job.wait(60), 0)
@@ -94,9 +98,37 @@ class Remains(Script):
             self.assertEqual(job.stdout, output)
 
 
+@unittest.skipIf(tuple(map(int, os.uname().release.split(".")[:2])) < (6, 15), "needs Linux 6.15")
+class CollectedFilters(Script):
+    def assert_codes(self, *cases):
+        """Each script starts a filter, which makes `up`, and ends once `last` has run."""
+        jobs = [self.start(f"""mkdir {number}; cd {number}; mkfifo pipe; {first}
+                               {AFTER_A_LOOK}; {last}; while [ -e /proc/$! ]; do sleep 0.02; done""", "-n", 1)
+                for number, (first, last, _) in enumerate(cases)]
+        self.assertEqual([job.wait(60) for job in jobs], [code for _, _, code in cases])
+
+    def test_a_failure_counts_though_the_script_has_dropped_the_status(self):
+        self.assert_codes(
+            ("exec 99> >(: >up; exec gzip >/dev/full)", "exec 99>&-", 1),
+            ("exec 99> >(cat | { : >up; exec gzip >/dev/full; })", "exec 99>&-", 1),
+            ("exec 99> >(cat | { : >up; exec gzip >/dev/full; })", "exec true", 1),
+            ("gzip <pipe >/dev/full & exec 99>pipe; : >up", "exec 99>&-; wait", 1),
+            ("await go | gzip >/dev/full 2>up &", ": >go; wait", 1),
+            ("exec 99> >(: >up; exec tac)", "kill -9 $!", 1))
+
+    def test_an_answer_does_not_nor_a_failure_that_the_script_has_dealt_with(self):
+        self.assert_codes(
+            ("exec 99> >(: >up; exec grep nothing)", "exec 99>&-", 0),
+            ("exec 99> >(: >up; cat | grep nothing)", "exec 99>&-", 0),
+            ("exec 99> >(: >up; gzip >/dev/full || true)", "exec 99>&-", 0),
+            ("{ await go | gzip >/dev/full 2>up || true; } &", ": >go", 0),
+            ("exec 99> >(: >up; exec cat)", "kill $!", 0),
+            ("true | sleep 1000 >up &", "kill -9 $!", 0))
+
+
 class RemainsOpenBugs(Script):
     @expected_to_fail
-    def test_a_failed_filter_that_its_script_has_collected_fails_the_job(self):
+    def test_a_filter_that_fails_before_the_launcher_has_seen_it_fails_the_job(self):
         job = self.start("echo result > >(gzip >/dev/full); while [ -e /proc/$! ]; do sleep 0.02; done", "-n", 1)
         promise(job.wait(60) != 0, "the result is lost, with exit code 0")
 

@@ -81,6 +81,7 @@ class Launcher {
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reap();
     reaper_.sweep();
+    if (!shutdown_.begun()) lost_output_.handle_job_ended();
     allgather_.await_delivery();
     return conclude();
   }
@@ -208,7 +209,7 @@ class Launcher {
 
   void observe(JobRank rank, const std::vector<pid_t>& processes) {
     input_.observe(rank, processes);
-    lost_output_.observe(processes);
+    lost_output_.observe(rank, processes);
   }
 
   // Ranks that end while we look for the remains of others are restarted together with those.
@@ -316,6 +317,7 @@ class Launcher {
 
   void restart(const End& end) {
     ++slot_of(end.rank).restarts;
+    lost_output_.handle_restart(end.rank);
     try {
       start_rank(slot_of(end.rank));
     } catch (const Error& error) {

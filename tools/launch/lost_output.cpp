@@ -18,19 +18,12 @@ constexpr const char* kShieldIt =
     ". Let filters and background writers ignore signals, as in "
     ">(trap '' INT TERM HUP QUIT USR1 USR2; gzip)";
 
-// Not TERM, KILL and the like: by those a script ends the helpers that it is done with.
-bool is_a_crash(int signal) {
-  constexpr std::array kCrashes = {SIGILL,  SIGTRAP, SIGABRT, SIGBUS, SIGFPE,
-                                   SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS};
-  return std::ranges::count(kCrashes, signal) > 0;
-}
-
-// By code 1, some programs give an answer, and a shell may be passing theirs on.
-bool has_failed_by_itself(pid_t pid, int code) {
-  static const std::set<std::string> kMayAnswer = {"grep", "egrep", "fgrep", "zgrep", "rg",  "diff",
-                                                   "cmp",  "sh",    "bash",  "dash",  "ksh", "zsh"};
-  if (code == 0 || code >= 128) return false;
-  return code > 1 || !(is_a_mere_fork(pid) || kMayAnswer.contains(name_of(pid)));
+// The first process is the rank's own.
+std::vector<pid_t> filters_of(const std::vector<pid_t>& processes) {
+  const std::set<Pipe> input = {input_pipe_of(processes.front()).value_or(Pipe())};
+  std::vector<pid_t> filters(processes.begin() + 1, processes.end());
+  std::erase_if(filters, [&](pid_t pid) { return !reads_a_pipe(pid, input); });
+  return filters;
 }
 
 bool has_no_reader(const PipeEnd& end) {
@@ -73,9 +66,17 @@ void LostOutput::look_for_traces(const std::vector<pid_t>& processes) {
   }
 }
 
-void LostOutput::observe(const std::vector<pid_t>& processes) {
-  if (processes.size() == 1) return;
-  for (const pid_t pid : filters_among(processes)) ever_filters_.insert(identity_of(pid));
+void LostOutput::observe(JobRank rank, const std::vector<pid_t>& processes) {
+  const std::vector<pid_t> filters = filters_of(processes);
+  for (const pid_t pid : filters) {
+    ever_filters_.insert(identity_of(pid));
+    if (feeds(parent_of(pid), pid)) fed_by_parents_.insert(identity_of(pid));
+  }
+  unwaited_.observe(rank, filters);
+}
+
+void LostOutput::handle_job_ended() {
+  if (const auto failure = unwaited_.poll_failure()) report(*failure, "");
 }
 
 void LostOutput::handle_orphans(const std::vector<pid_t>& orphans) {
@@ -92,8 +93,10 @@ void LostOutput::handle_orphan_ended(pid_t pid, int status, bool before_a_restar
   const bool is_passed_on = signal == SIGUSR1 || signal == SIGUSR2;
   const bool was_killed =
       filter ? signal > 0 : is_passed_on || (!before_a_restart && is_a_crash(signal));
+  const bool was_fed = fed_by_parents_.erase(identity_of(pid)) > 0;
   const bool has_failed = ever_filters_.erase(identity_of(pid)) > 0 && !before_a_restart &&
-                          has_failed_by_itself(pid, exit_code_of(status));
+                          (has_failed_by_itself(exit_code_of(status), may_answer_by_1(pid)) ||
+                           (was_fed && signal == SIGKILL));
   if (!was_killed && !has_failed) return;
   report(fmt::format("{} (pid {}, below a rank) {}", name_of(pid), pid, describe_status(status)),
          is_passed_on ? kShieldIt : "");

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "launch/reaper.hpp"
+#include "launch/unwaited_filters.hpp"
 
 namespace lc::launch {
 
@@ -35,7 +36,10 @@ class LostOutput {
   void handle_leftovers(const std::vector<pid_t>& leftovers);
 
   // From a Survey.
-  void observe(const std::vector<pid_t>& processes);
+  void observe(JobRank rank, const std::vector<pid_t>& processes);
+  void handle_restart(JobRank rank) { unwaited_.forget(rank); }
+  // Once all of its processes have been collected.
+  void handle_job_ended();
   // All that we have seen read a pipe.
   const std::set<ProcessTable::Identity>& ever_filters() const { return ever_filters_; }
 
@@ -51,6 +55,8 @@ class LostOutput {
   Voice say_;
   std::set<pid_t> filters_;  // Those that no script is likely to end on purpose.
   std::set<ProcessTable::Identity> ever_filters_;
+  std::set<ProcessTable::Identity> fed_by_parents_;  // Among those.
+  UnwaitedFilters unwaited_;
   bool any_ = false;
 };
 

@@ -126,6 +126,20 @@ std::string name_of(pid_t pid) {
   return name;
 }
 
+std::string program_of(pid_t pid) {
+  std::error_code gone;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), gone).filename();
+}
+
+pid_t parent_of(pid_t pid) {
+  const Stat stat(pid);
+  return stat.exists() ? static_cast<pid_t>(stat[Stat::kParent]) : 0;
+}
+
+bool ignores(pid_t pid, int signal) {
+  return (bits_after({"SigIgn:"}, proc_folder(pid) + "/status", 16) >> (signal - 1) & 1) != 0;
+}
+
 // Beside its input, only named pipes count: programs use the others for their own ends.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
   const std::optional<Pipe> ours = input_pipe_of(::getpid());
@@ -184,6 +198,12 @@ std::vector<PipeEnd> inheritable_pipes_of(pid_t pid) {
       ends.push_back({std::stoi(number), path, *pipe, (flags & O_ACCMODE) != O_RDONLY});
   }
   return ends;
+}
+
+bool feeds(pid_t parent, pid_t child) {
+  const std::optional<Pipe> input = input_pipe_of(child);
+  return std::ranges::any_of(inheritable_pipes_of(parent),
+                             [&](const PipeEnd& end) { return end.writes && end.pipe == input; });
 }
 
 void kill_together(const std::vector<pid_t>& processes) {

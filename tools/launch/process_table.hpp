@@ -43,6 +43,10 @@ class ProcessTable {
 };
 
 std::string name_of(pid_t pid);
+// The name of its executable, which for a script is the interpreter.
+std::string program_of(pid_t pid);
+pid_t parent_of(pid_t pid);
+bool ignores(pid_t pid, int signal);
 // Its device's two numbers, and its inode.
 using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
 Pipe pipe_of(const struct stat& file);
@@ -56,6 +60,8 @@ struct PipeEnd {
 };
 // Those that stay open across exec, as a shell's do. A program's private ones seldom do.
 std::vector<PipeEnd> inheritable_pipes_of(pid_t pid);
+// Whether the one writes to the other's input, as for `>(...)`.
+bool feeds(pid_t parent, pid_t child);
 // So that none sees the end of a pipe that another was writing.
 void kill_together(const std::vector<pid_t>& processes);
 // Whether it reads a pipe that is not our own input.

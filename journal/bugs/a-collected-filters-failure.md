@@ -1,0 +1,19 @@
+# A filter's failure was lost when its script collected it
+
+**Found by** a reader (a model) of [an earlier fix's limits](lost-output-and-exit-code-0.md).
+
+**Showed.** `exec > >(gzip >/dev/full)` or `gzip <pipe >/dev/full & ...; wait` gave exit code 0. So did `>(sort | gzip >/dev/full)`, and a filter that got SIGKILL while its rank ran.
+
+**Cause.** A shell collects such children in passing and drops their status. A subshell's code 1 might have been `grep`'s, and a kill the script's own.
+
+**Fix.** The launcher keeps a pidfd for each filter that a shell feeds itself or has put in the background, and for the filters below those. From Linux 6.15 on, that gives the status after anybody has collected it.
+A subshell's code 1 counts if a filter below it has failed. SIGKILL counts for a filter that its parent feeds, since a script ends that by closing the pipe.
+
+**Tests.** `launch.CollectedFilters`, and `so_does_one_that_is_killed_while_its_rank_runs` in `launch.Remains`.
+
+**Cost.** `filter & wait $! || fallback` gives 1. Write `{ filter || fallback; } &`.
+
+**What is left.**
+- A filter that lives only between two looks (marked in `launch.RemainsOpenBugs`), and older kernels. Only tracing the script would see those, and that disables setuid programs and debuggers.
+- A command in the foreground. Its status goes to the script, and `a | b; true` makes the same system calls as `a | b || true`.
+- TERM from outside, which the kernel does not tell from the script's own `kill $!`.
