@@ -79,14 +79,19 @@ Selection choose(Launchers launchers, uint64_t job) {
     if (launcher->job != job) continue;
     if (launcher->generation > newest->generation) newest = launcher;
     if (selection.commands.empty()) selection.commands = launcher->job_commands;
-    if (job != 0) selection.name = launcher->join.name;
+    if (job == 0) continue;
+    selection.name = launcher->join.name;
+    merge_grants(selection.grants, launcher->grants);
   }
+  if (job != 0) merge_grants(selection.grants, launchers.front()->grants);  // It may be new.
   selection.has_had_a_world = newest->generation > 1;
   for (const Presence* launcher : launchers) {
     if (job_mismatch(*launcher, selection)) continue;
     if (!is_numbered(*launcher) && !newest->replaceable) continue;
     const Presence*& place = selection.chosen[launcher->join.member];
-    if (was_replaced(*launcher, *newest)) {
+    if (was_replaced(*launcher, *newest) ||
+        (is_numbered(*launcher) &&
+         is_ousted(selection.grants, launcher->join.member, launcher->launcher))) {
       selection.refused.emplace_back(launcher, replaced_text(launcher->join.member));
     } else if (place == nullptr || precedence(*launcher) > precedence(*place)) {
       place = launcher;
@@ -127,6 +132,27 @@ Selection select_for(Launchers launchers, uint64_t job) {
 uint64_t launcher_in(const Lineup& lineup, uint32_t member) {
   const auto found = std::ranges::lower_bound(lineup, member, {}, &Replacement::member);
   return found != lineup.end() && found->member == member ? found->launcher : 0;
+}
+
+const Grant* grant_of(const Grants& grants, uint32_t member) {
+  const auto found = std::ranges::lower_bound(grants, member, {}, &Grant::member);
+  return found != grants.end() && found->member == member ? &*found : nullptr;
+}
+
+bool is_ousted(const Grants& grants, uint32_t member, uint64_t launcher) {
+  const Grant* grant = grant_of(grants, member);
+  return grant != nullptr && grant->launcher != launcher;
+}
+
+void merge_grants(Grants& known, const Grants& heard) {
+  for (const Grant& grant : heard) {
+    const auto at = std::ranges::lower_bound(known, grant.member, {}, &Grant::member);
+    if (at == known.end() || at->member != grant.member) {
+      known.insert(at, grant);
+    } else if (grant.number > at->number) {
+      *at = grant;
+    }
+  }
 }
 
 std::string replaced_text(uint32_t member) {

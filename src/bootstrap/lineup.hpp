@@ -50,11 +50,17 @@ struct Selection {
   uint64_t job = 0;                                              // Zero if it is a new one.
   Commands commands;                                             // These two are...
   JobName name;                                                  // ...the job's.
+  Grants grants{};                                               // All that its launchers know of.
   bool has_had_a_world = false;
   bool lacks_majority = false;
 };
 
 uint64_t launcher_in(const Lineup& lineup, uint32_t member);
+
+// Null if there is none.
+const Grant* grant_of(const Grants& grants, uint32_t member);
+bool is_ousted(const Grants& grants, uint32_t member, uint64_t launcher);
+void merge_grants(Grants& known, const Grants& heard);
 
 // What a launcher is told that has lost its place.
 std::string replaced_text(uint32_t member);

@@ -134,6 +134,18 @@ struct Replacement {
 // By member. See lineup.hpp.
 using Lineup = std::vector<Replacement>;
 
+// A place that has been promised to a newcomer, so that no earlier launcher gets it back.
+struct Grant {
+  uint64_t launcher = 0;
+  uint32_t member = 0;
+  uint32_t number = 0;  // Among that place's.
+
+  bool operator==(const Grant&) const = default;
+  auto fields() { return std::tie(launcher, member, number); }
+};
+
+using Grants = std::vector<Grant>;  // By member, the latest of each.
+
 // The members from `first_member` up to the next run's have this Presence::command.
 struct CommandRun {
   uint64_t command = 0;
@@ -161,11 +173,12 @@ struct Presence {
   std::vector<JobRank> waiting;  // Its ranks that have asked to rejoin.
   std::vector<JobRank> blamed;   // By the verdicts that they have brought, ascending.
   uint8_t in_a_hurry = 0;        // One of them will soon give up.
+  Grants grants;                 // Those that it has heard of.
 
   auto fields() {
     return std::tie(join, launcher, replaceable, only_replaces, lost_an_answer, command, job,
                     first_rank, job_ranks, job_commands, generation, lineups, waiting, blamed,
-                    in_a_hurry);
+                    in_a_hurry, grants);
   }
 };
 
@@ -186,8 +199,9 @@ struct Attendance {
   std::string obstacle;       // What else is known, for an error's text.
   uint8_t from_host = 0;      // Otherwise it is a launcher's guess, and more may be missing.
   uint8_t holds_a_place = 0;  // For a machine that may come back, though a replacement is there.
+  Grants grants{};
 
-  auto fields() { return std::tie(missing, obstacle, from_host, holds_a_place); }
+  auto fields() { return std::tie(missing, obstacle, from_host, holds_a_place, grants); }
 };
 
 // From a rank to its launcher, with a request to rejoin.

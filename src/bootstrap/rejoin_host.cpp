@@ -67,7 +67,7 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     ranks.note(Reach::kMet, note_vacancies(selection));
     if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
     if (selection.step == Selection::Step::kTry) return admit_all(selection);
-    if (selection.step == Selection::Step::kNumber) {
+    if (selection.step == Selection::Step::kNumber && grant_places(selection)) {
       if (auto joined = number_newcomers(selection)) return joined;
       continue;
     }
@@ -110,9 +110,6 @@ void RejoinHost::note(Listener::ClientId client, Presence presence) {
   if (std::string objection = objection_to(presence, own_); !objection.empty()) {
     return dismiss(client, {Failure{std::move(objection)}});
   }
-  const uint32_t member = presence.join.member;
-  if (presence.job == own_.job && is_ousted(member, presence.launcher))
-    return dismiss(client, {Failure{replaced_text(member)}});
   const auto name = [](const Presence& of) {
     return std::tie(of.job, of.join.member, of.launcher);
   };
@@ -148,6 +145,7 @@ Selection RejoinHost::select() {
   std::vector<const Presence*> launchers{&own_};
   for (const auto& [client, visitor] : visitors_) launchers.push_back(&visitor.presence);
   Selection selection = select_launchers(launchers);
+  if (is_numbered(own_)) own_.grants = selection.grants;
   if (selection.refused.empty()) return selection;
   const auto& [launcher, reason] = selection.refused.front();
   if (launcher == &own_) throw Refused(reason);
@@ -155,9 +153,21 @@ Selection RejoinHost::select() {
   return select();
 }
 
-bool RejoinHost::is_ousted(uint32_t member, uint64_t launcher) const {
-  const auto grantee = vacancies_.grantees.find(member);
-  return grantee != vacancies_.grantees.end() && grantee->second != launcher;
+// Nobody starts ranks before all others know of the grant, since our successor learns it from them.
+bool RejoinHost::grant_places(Selection& selection) {
+  if (selection.job == 0) return true;
+  const auto others = std::span(selection.chosen).subspan(1);
+  for (const Presence* each : others) {
+    const Grant* latest = grant_of(selection.grants, each->join.member);
+    if (is_numbered(*each) || (latest != nullptr && latest->launcher == each->launcher)) continue;
+    const uint32_t number = latest == nullptr ? 0 : latest->number + 1;
+    merge_grants(selection.grants, {{each->launcher, each->join.member, number}});
+    for (auto& [client, visitor] : visitors_) visitor.answered = false;
+  }
+  own_.grants = selection.grants;
+  return std::ranges::all_of(others, [&](const Presence* each) {
+    return !is_numbered(*each) || each->grants == selection.grants;
+  });
 }
 
 std::vector<uint32_t> RejoinHost::note_vacancies(const Selection& selection) {
@@ -186,6 +196,8 @@ std::vector<uint32_t> RejoinHost::note_vacancies(const Selection& selection) {
       vacancies_.lasted[member] += listened;
       vacancies_.claimed_until = now + shortest_vacancy(own_.join.members);
     }
+    const Grant* grant = grant_of(selection.grants, member);
+    if (grant != nullptr && grant->launcher == visitor.presence.launcher) continue;
     claims_.push_back(
         {member, fate_of_old_launcher(visitor.presence, is_heard ? listened : Duration::zero()),
          is_blamed(selection, visitor.presence)});
@@ -199,10 +211,11 @@ Fate RejoinHost::fate_of_old_launcher(const Presence& newcomer, Duration listene
   const uint32_t members = own_.join.members;
   std::set<uint64_t> launchers;
   for (const Lineup& lineup : own_.lineups) launchers.insert(launcher_in(lineup, member));
-  std::erase_if(launchers, [&](uint64_t launcher) { return is_ousted(member, launcher); });
+  std::erase_if(launchers,
+                [&](uint64_t launcher) { return is_ousted(own_.grants, member, launcher); });
   // A host that is new itself has never met them.
-  Fate fate = own_.generation == 0 && !vacancies_.grantees.contains(member) ? Fate::kMayBeAlive
-                                                                            : Fate::kEnded;
+  Fate fate = own_.generation == 0 && !vacancies_.granted.contains(member) ? Fate::kMayBeAlive
+                                                                           : Fate::kEnded;
   for (const uint64_t launcher : launchers) {
     // Before the first world, a founder may never have got as far as to leave a tether.
     if (own_.generation == 1 && !vacancies_.tethers.has(member, launcher)) continue;
@@ -216,7 +229,8 @@ Fate RejoinHost::fate_of_old_launcher(const Presence& newcomer, Duration listene
 bool RejoinHost::is_blamed(const Selection& selection, const Presence& newcomer) const {
   // No verdict is about ranks that have been in no world.
   const uint32_t member = newcomer.join.member;
-  if (is_ousted(member, own_.generation > 0 ? launcher_in(own_.lineups.front(), member) : 0))
+  if (is_ousted(own_.grants, member,
+                own_.generation > 0 ? launcher_in(own_.lineups.front(), member) : 0))
     return false;
   JobRank first = 0;
   for (const Presence* before : std::span(selection.chosen).first(member)) {
@@ -268,7 +282,8 @@ bool RejoinHost::is_too_soon(const Selection& selection) const {
 
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
   Attendance attendance{.from_host = 1,
-                        .holds_a_place = claims_have_lasted() && holds_a_place(selection)};
+                        .holds_a_place = claims_have_lasted() && holds_a_place(selection),
+                        .grants = selection.grants};
   uint32_t job_ranks = 0;
   std::vector<uint32_t> absent;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
@@ -301,6 +316,7 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
 
 std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selection) {
   const bool is_new_job = selection.job == 0;
+  if (is_new_job) own_.grants.clear();
   admission_ = {.job = is_new_job ? random_id() : selection.job,
                 .generation = is_new_job ? 1U : 0,
                 .job_commands = commands_of(selection.chosen),
@@ -309,7 +325,7 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
   for (const auto& [client, member] : clients_of(selection.chosen)) {
     const Presence& visitor = visitors_.at(client).presence;
     if (is_numbered(visitor)) continue;
-    if (!is_new_job) vacancies_.grantees[member] = visitor.launcher;
+    if (!is_new_job) vacancies_.granted.insert(member);
     vacancies_.lasted[member] = Duration::zero();
     dismiss(client, {admission_, welcomes[member]});
   }

@@ -22,6 +22,7 @@ class RejoinHost {
   std::optional<JoinResult> run(WaitingRanks& ranks);
   // The host's own, once `run` has returned a result.
   const Admission& admission() const { return admission_; }
+  const Grants& grants() const { return own_.grants; }
 
  private:
   struct Visitor {
@@ -42,7 +43,8 @@ class RejoinHost {
   void note(Listener::ClientId client, const Tether& tether);
   void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
-  bool is_ousted(uint32_t member, uint64_t launcher) const;
+  // To the newcomers. Returns whether they may have their numbers now.
+  bool grant_places(Selection& selection);
   // Returns the members whose own machines have not come.
   std::vector<uint32_t> note_vacancies(const Selection& selection);
   Fate fate_of_old_launcher(const Presence& newcomer, Duration listened);

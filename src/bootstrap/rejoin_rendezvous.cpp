@@ -150,6 +150,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::attend(WaitingRanks& r
   for (Duration& each : vacancies_.lasted) each = std::min(each, still_vacant);
   RejoinHost host(port_, vacancies_, key_, settings_, own_);
   std::optional<JoinResult> joined = host.run(ranks);
+  own_.grants = host.grants();
   closed_at_ = monotonic_now();
   if (!joined) return std::nullopt;
   return Answer{host.admission(), std::move(*joined)};
@@ -243,6 +244,10 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
     heard_at = monotonic_now();
     if (const auto* attendance = std::get_if<Attendance>(&*message)) {
       may_be_our_job = attendance->from_host != 0;
+      // The host's include ours.
+      if (may_be_our_job && is_numbered(own_) &&
+          std::exchange(own_.grants, attendance->grants) != attendance->grants)
+        due_at = heard_at;
       ranks.inform(may_be_our_job ? *attendance : attendance_without_host(attendance->obstacle));
     }
     if (const auto* refusal = std::get_if<Failure>(&*message)) throw Refused(refusal->reason);

@@ -20,6 +20,8 @@
 // that has ended (tethers.hpp), and a silent machine that a verdict has blamed, if no other is
 // being replaced. All this only picks among lineups that keep the job in one piece: see lineup.hpp.
 
+#include <set>
+
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
 #include "bootstrap/tethers.hpp"
@@ -77,8 +79,8 @@ struct Vacancies {
   // By member: for how long we have heard a newcomer for the place, and not the machine that has
   // it.
   std::vector<Duration> lasted;
-  std::map<uint32_t, uint64_t> grantees;  // By member: the launcher that we granted it last.
-  Time claimed_until{0};                  // Until then some newcomer may still be waiting for one.
+  std::set<uint32_t> granted;  // The members for which we have numbered a newcomer.
+  Time claimed_until{0};       // Until then some newcomer may still be waiting for one.
   Tethers tethers;
 };
 
