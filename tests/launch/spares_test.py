@@ -139,6 +139,38 @@ class SparesAtTheStart(JobWithSpares):
                                                        check=False).stderr, "a port to be kept")
 
 
+class SparesAtAHurriedStart(JobWithSpares):
+    """The founders' launchers tire just as the spare is due."""
+
+    def setUp(self):
+        super().setUp()
+        self.environment["LATECOMER_STARTUP_TIMEOUT"] = "5"
+
+    def await_daemons(self, *names):
+        wait_until(lambda: all("latecomer" in self.processes_on(name).values() for name in names), "the daemons")
+
+    def assert_spare_stands_in_for(self, rank):
+        began_at = time.monotonic()
+        self.assert_next_world_has_spares(rank)
+        self.assertLess(time.monotonic() - began_at, 2 * POWER_LOSS_S)
+
+    def test_one_replaces_a_host_that_cannot_reach_node_0(self):
+        self.lab.cut([self.names.index("b")], [self.names.index("a")])
+        self.launch("a,b,c,spare1")
+        self.await_daemons("spare1")
+        self.assert_spare_stands_in_for(1)
+
+    def test_and_one_that_is_lost_before_its_ranks_start(self):
+        ssh = self.scratch / "ssh"
+        ssh.write_text(ssh.read_text().replace("exec", 'case "$*" in *" b sh") until [ -e go ]; do sleep 0.05; done; esac; exec'))
+        self.launch("a,b,c,spare1")
+        self.await_daemons("c", "spare1")
+        self.lose_power("c")
+        time.sleep(2)
+        (self.scratch / "go").touch()
+        self.assert_spare_stands_in_for(2)
+
+
 class SparesAndFiles(JobWithSpares):
     NOTE = "echo $(hostname) $LATECOMER_RESTART_COUNT >>starts.$RANK;"
 

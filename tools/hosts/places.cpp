@@ -100,11 +100,17 @@ void Places::handle_formed(Machine& machine, uint64_t generation) {
 void Places::handle(Machine& machine, const Ended& ended) {
   if (machine.state == kOusted) return dismiss(machine);
   const Time now = machine.heard_at;
-  // A spare tires of waiting for ranks that compute for long, and must then come again.
-  const bool has_tired = machine.role == kReplacement && !machine.has_started_ranks &&
-                         now - machine.started_at >= settings_.startup_timeout;
-  if (has_tired && machine.state == kHolding && input_.can_rewind())
-    return start(machine, machine.node, kReplacement, now);
+  // A spare tires of waiting for ranks that compute for long, and a founder of waiting for a spare.
+  // They must then come again.
+  const bool has_tired =
+      (machine.role == kReplacement || (!is_founded_ && awaits_a_stand_in(now))) &&
+      !machine.has_started_ranks && now - machine.started_at >= settings_.startup_timeout;
+  if (has_tired && machine.state == kHolding && input_.can_rewind()) {
+    const Time in_touch_at = machine.in_touch_at;
+    start(machine, machine.node, machine.role, now);
+    machine.in_touch_at = in_touch_at;
+    return;
+  }
   if (machine.state == kHolding && WIFSIGNALED(ended.status)) {
     say_(fmt::format("the launcher of node {} ({}) was {}", machine.node, machine.name,
                      launch::describe_status(ended.status)));
@@ -165,6 +171,14 @@ void Places::recall_replacements() {
   }
 }
 
+// Each host has the start-up timeout once, from when it is first used.
+bool Places::awaits_a_stand_in(Time now) const {
+  const Machine* spare = next_spare(now);
+  const bool is_untried = spare != nullptr && spare->started_at == Time(0);
+  return now - latest_debut_ <
+         settings_.startup_timeout + (is_untried ? 2 * kTimeToMeet : Duration(0));
+}
+
 void Places::note_final_losses(Time now) {
   const size_t spares = std::ranges::count_if(machines_, [&](const Machine& each) {
     return each.state == kConnecting || (each.state < kHolding && each.is_connected);
@@ -175,7 +189,7 @@ void Places::note_final_losses(Time now) {
     if (place.holder->runs()) continue;
     ++vacant;
     has_finished |= place.holder->exit_code == 0;
-    const bool is_hopeless = vacant > spares || now - began_at_ >= settings_.startup_timeout;
+    const bool is_hopeless = vacant > spares || !awaits_a_stand_in(now);
     if (place.starts == 0 && is_hopeless && !failed_start_) failed_start_ = place.holder->exit_code;
   }
   const bool is_final = has_finished || vacant > spares || 2 * vacant > places_.size() ||
@@ -203,7 +217,6 @@ void Places::begin_if_ready(Time now) {
     places_[node].holder = machine;
     start(*machine, node++, kFounder, now);
   }
-  began_at_ = now;
 }
 
 void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time now) {
@@ -217,6 +230,7 @@ void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time n
   machine.state = places_[node].holder == &machine ? kHolding : kClaiming;
   machine.node = node;
   machine.role = role;
+  if (machine.started_at == Time(0)) latest_debut_ = now;
   machine.started_at = machine.in_touch_at = now;
   machine.is_met = machine.has_started_ranks = false;
   machine.is_in_job = role == kFounder;

@@ -8,14 +8,13 @@
 //                   kClaiming   another place is in need. Spares take turns
 //   kClaiming       kHolding    its ranks start, since node 0 has granted it the place
 //                   kRecalled   the holder is back; another place needs it more; or it is unheard
-//                   or
-//                               cannot reach node 0, and another spare is idle
+//                               or cannot reach node 0, and another spare is idle
 //                   kIdle       its launcher tires of waiting
 //                   kEnded      its launcher fails
 //   kRecalled       kIdle       its launcher has ended
 //                   kHolding    it was in a world before the Recall came
-//   kHolding        kEnded      its launcher ends, but for a new node 0 that tires: that starts
-//   again
+//   kHolding        kEnded      its launcher ends. If it has tired as a new node 0, or while a
+//                               spare may yet stand in, it starts again instead
 //                   kRecalled   it is replaced before it has ranks, or it is a replacement and the
 //                               job has ended without it
 //                   kOusted     it is replaced later
@@ -113,6 +112,7 @@ class Places {
   void send_spares(Time now);
   void send_spare(Machine& spare, uint32_t node, Time now);
   void give_place_to(Machine& machine);
+  bool awaits_a_stand_in(Time now) const;
   void note_final_losses(Time now);
 
   const Job& job_;
@@ -122,7 +122,7 @@ class Places {
   launch::Voice say_;
   std::vector<Place> places_;
   SpareRule rule_;
-  Time began_at_{0};
+  Time latest_debut_{0};     // When a host last got its first launcher.
   bool is_founded_ = false;  // Ranks have started somewhere.
   uint64_t generation_ = 0;  // Of the latest world.
   bool is_node_0_out_of_reach_ = false;
