@@ -14,4 +14,4 @@ The guardian could not serve: `pkill -f` and `pidof` find it with the launcher, 
 
 **Cost.** A signal to the launcher alone arrives 0.2 s later, and each launcher has two more processes.
 
-**What is left.** A TERM that does reach `srun` still kills its step. A sender that takes over 0.2 s between a launcher and its ranks can cause a second copy.
+**What is left.** A TERM that does reach `srun` has [its own page](term-to-srun-gives-no-grace.md). A sender that takes over 0.2 s between a launcher and its ranks can cause a second copy.

@@ -98,6 +98,16 @@ class WarningsOfSlurm(Counting, SlurmCluster):
             self.expect(number)
         self.assertEqual(sum(name.startswith("python") for name in self.leftovers().values()), 2)
 
+    def test_to_srun_too_as_where_slurm_signals_a_control_group(self):
+        job = self.start("salloc", "--quiet", "--nodes=2", LATECOMER, "run", "--hosts", "slurm", "--grace", 600, "--",
+                         "sh", "-c", '[ -z "${LD_PRELOAD+set}" ] && exec "$@"', "sh", *RANK)
+        self.await_ranks()
+        for number in signal.SIGUSR1, signal.SIGTERM:
+            kill_all([pid for pid, name in self.processes_on("login").items() if name in ("srun", "latecomer")], number)
+            self.expect(number)
+        self.assertEqual(sum(name.startswith("python") for name in self.leftovers().values()), 2)
+        self.assertEqual(self.end(job), 128 + signal.SIGTERM)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -121,7 +121,7 @@ class Installed(PackageTest):
     def test_every_library_is_there_and_finds_the_installed_one(self):
         built = {path.name for path in (BIN.parent / "lib").glob("liblatecomer-*.so")}
         self.assertEqual({path.name for path in self.lib.glob("liblatecomer-*.so")}, built)
-        for path in self.latecomer, *(self.lib / name for name in built - {"liblatecomer-pmi.so"}):
+        for path in self.latecomer, *(self.lib / name for name in built - {"liblatecomer-pmi.so", "liblatecomer-srun.so"}):
             self.assertIn(f"liblatecomer.so.0 => {self.prefix}", self.output_of(run("ldd", path)))
         environment = self.output_of(run(self.latecomer, "run", "-n", 1, "--", "env"))
         self.assertIn(f"FLUX_PMI_LIBRARY_PATH={self.prefix}", environment)

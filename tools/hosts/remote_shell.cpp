@@ -7,6 +7,7 @@
 
 #include "base/environment.hpp"
 #include "bootstrap/identity.hpp"
+#include "launch/own_files.hpp"
 
 namespace lc::hosts {
 namespace {
@@ -30,11 +31,14 @@ RemoteShell RemoteShell::usual() {
 
 // The options outvote whatever the allocation's variables say about tasks, cores and streams.
 RemoteShell RemoteShell::slurm() {
+  const std::string library = in_quotes(launch::own_file("liblatecomer-srun.so"));
   return {Kind::kSlurm,
-          fmt::format("-u {} ", fmt::join(kStepVariables, " -u ")) +
+          fmt::format(R"(-u {} LD_PRELOAD="$LD_PRELOAD "{} )", fmt::join(kStepVariables, " -u "),
+                      library) +
               "srun --nodelist={} --nodes=1 --ntasks=1 "
               "--ntasks-per-node=1 --whole --overlap --cpu-bind=none --mpi=none --export=ALL "
-              "--input=all --output=all --error=all --job-name=latecomer --quiet"};
+              "--input=all --output=all --error=all --job-name=latecomer --quiet "
+              R"(env -u LD_PRELOAD ${LD_PRELOAD+"LD_PRELOAD=$LD_PRELOAD"})"};
 }
 
 RemoteShell RemoteShell::named(std::string command) {
@@ -46,8 +50,8 @@ std::vector<std::string> RemoteShell::command_for(const std::string& host) const
   if (kind_ == Kind::kUsual && (host == "localhost" || host == bootstrap::host_name()))
     return {"/bin/sh"};
   const std::string line = "exec env " + replaced(command_, "{}", host) + " sh";
-  // At a SIGTERM srun kills its step, whatever it has inherited. As an orphan, it gets none of
-  // those that Slurm sends to our descendants.
+  // As an orphan, srun gets none of the signals that Slurm sends to our descendants. That holds
+  // for SIGQUIT too, and if a site's wrapper has dropped our library.
   return {"/bin/sh", "-c", is_slurm() ? "exec 9<&0; " + line + " <&9 9<&- &" : line};
 }
 

@@ -57,7 +57,7 @@ void ShellProcess::end_sentinel() {
 
 void ShellProcess::let_go() { ::waitpid(std::exchange(pid_, 0), nullptr, WNOHANG); }
 
-void ShellProcess::terminate() const { ::kill(-pid_, SIGTERM); }
+void ShellProcess::terminate() const { ::kill(-pid_, SIGQUIT); }
 
 bool ShellProcess::has_ended() const {
   siginfo_t ended{};

@@ -5,6 +5,7 @@
 
 #include "base/environment.hpp"
 #include "bootstrap/rejoin_host.hpp"
+#include "launch/own_files.hpp"
 
 namespace lc::launch {
 namespace {
@@ -20,15 +21,6 @@ constexpr const char* kFolderVariables[] = {"OMPI_MCA_btl_vader_backing_director
 void make_private_folder(const std::filesystem::path& folder) {
   std::filesystem::path so_far;
   for (const auto& part : folder) ::mkdir((so_far /= part).c_str(), S_IRWXU);
-}
-
-// Relative to this program, as built or as installed.
-std::filesystem::path find_pmi_library() {
-  std::error_code ignored;
-  const auto folder = std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path();
-  const auto installed = folder / LATECOMER_BIN_TO_LIB / "liblatecomer-pmi.so";
-  return std::filesystem::exists(installed, ignored) ? installed
-                                                     : folder / "../lib" / installed.filename();
 }
 
 // An MPI that finds no launcher of its own kind runs each process as a job of one rank. Open MPI 5,
@@ -77,7 +69,7 @@ Variables MpiFolders::variables(uint32_t node) const {
 
 Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t job_ranks,
                         int pmi_fd, bool oversubscribed) {
-  static const std::string library = find_pmi_library();
+  static const std::string library = own_file("liblatecomer-pmi.so");
   Variables variables = {
       {"PMI_FD", std::to_string(pmi_fd)},
       {"PMI_RANK", std::to_string(placement.rank)},
