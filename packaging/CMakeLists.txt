@@ -46,6 +46,7 @@ if(LATECOMER_BUILD_TOOLS)
   set_property(TARGET latecomer_cli latecomer-pmi APPEND PROPERTY LINK_OPTIONS -gz)
   set_property(TARGET latecomer_cli PROPERTY INSTALL_RPATH_USE_LINK_PATH ON)
   install(TARGETS latecomer_cli latecomer-pmi latecomer-srun LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
+  install(FILES ../tools/launch/latecomer-openmpi.conf DESTINATION ${CMAKE_INSTALL_LIBDIR})
   install(DIRECTORY ../machines ../workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/latecomer)
   install(FILES completion.bash RENAME latecomer
           DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

@@ -68,8 +68,8 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(launch.LossesInInit PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch remains_test.py Remains CollectedFilters RemainsOpenBugs)
   lc_program_tests(launch input_test.py RestartsAndInput)
-  lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunOpenBugs)
+  lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunInARank)
   set_property(TEST launch.ExitCodeOpenBugs launch.InputOpenBugs
-               launch.ResetOpenBugs launch.MpirunOpenBugs launch.StageOpenBugs
+               launch.ResetOpenBugs launch.StageOpenBugs
                launch.RemainsOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -8,7 +8,6 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from open_bugs import expected_to_fail, promise
 from prefixes import prefix
 from programs import BIN, LATECOMER, ProgramTest, run
 
@@ -133,19 +132,21 @@ class OpenMpi4(Jobs):
         self.assertIn("pass the environment on", job.stderr)
 
 
-class MpirunOpenBugs(Jobs):
-    @expected_to_fail
-    def test_a_rank_may_run_the_mpirun_of_open_mpi_4(self):
-        command = ("mpirun.openmpi", *MPIRUN_OPTIONS, self.build_with_open_mpi_4())
+class MpirunInARank(Jobs):
+    def test_that_of_open_mpi_4_starts_a_job_of_its_own(self):
+        command = ("mpirun.openmpi", *MPIRUN_OPTIONS, "-x", "HOME", self.build_with_open_mpi_4())
+        for ranks in 1, 2:
+            self.assert_sizes(launch("-n", ranks, *ON_RANK_0, *command), [3] * 3)
         self.assert_sizes(launch("-n", 2, *ON_RANK_0, "env", "-u", "FLUX_JOB_ID", *command), [3] * 3)
-        promise(sizes_in(launch("-n", 2, *ON_RANK_0, *command)) == [3] * 3, "it took itself for a rank")
 
-    @expected_to_fail
+    def test_a_sites_choice_of_clients_still_leaves_its_programs_to_us(self):
+        self.assert_sizes(run("env", *SETTINGS, "OMPI_MCA_pmix=^cray", LATECOMER, "run", "-n", 2, self.build_with_open_mpi_4()), [2, 2])
+
     def test_that_of_open_mpi_5_can_share_memory(self):
         mpi = prefix("openmpi")
         job = launch("-n", 1, mpi / "bin/mpirun", *MPIRUN_OPTIONS, self.build_with(mpi))
         self.assert_sizes(job, [3] * 3)
-        promise("shmem: mmap" not in job.stderr, "the folder that we name for it does not exist")
+        self.assertNotIn("shmem: mmap", job.stderr)
 
 
 if __name__ == "__main__":

@@ -11,3 +11,4 @@ target_compile_definitions(lc_launch PRIVATE LATECOMER_BIN_TO_LIB="${bin_to_lib}
 add_library(latecomer-pmi MODULE pmi_library.cpp)
 target_link_libraries(latecomer-pmi PRIVATE lc_bootstrap)
 add_dependencies(lc_launch latecomer-pmi)
+configure_file(latecomer-openmpi.conf ${PROJECT_BINARY_DIR}/lib/latecomer-openmpi.conf COPYONLY)

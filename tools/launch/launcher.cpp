@@ -61,7 +61,7 @@ class Launcher {
         reaper_(bootstrap::count_ranks(welcome_.nodes), mpi_folders_.tops()),
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
         rejoin_(std::move(met.rejoin), settings, overseer, name_),
-        pmi_(allgather_, job_, welcome_.nodes, [this] { prepare_for_mpi(); }),
+        pmi_(allgather_, job_, welcome_.nodes),
         lost_output_(running_, [this](const auto& text) { say(text); }),
         shutdown_(reaper_, running_, lost_output_, options.grace,
                   [this](const auto& text) { say(text); }) {}
@@ -102,6 +102,7 @@ class Launcher {
   }
 
   void start_ranks() {
+    mpi_folders_.make(welcome_.first_node, options_.emulated_nodes);
     const std::vector<Cpus> cpus = plan_binding(options_.ranks, options_.binding);
     for (const RankPlacement& placement : place_ranks(options_, welcome_)) {
       const JobRank rank = placement.rank;
@@ -153,12 +154,6 @@ class Launcher {
     running_[spawn(spec)] = placement.rank;
     if (slot.restarts > 0 || slots_.size() == 1) overseer_.tell(Started{earlier_starts + 1});
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
-  }
-
-  void prepare_for_mpi() {
-    for (uint32_t node = 0; node < options_.emulated_nodes; ++node) {
-      mpi_folders_.make(welcome_.first_node + node);
-    }
   }
 
   // Rank 0 has a terminal to itself if it needs no label, so that prompts and progress bars work.

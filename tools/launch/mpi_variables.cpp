@@ -17,7 +17,7 @@ constexpr const char* kFolderVariables[] = {"OMPI_MCA_btl_vader_backing_director
                                             "OMPI_MCA_orte_tmpdir_base",
                                             "LATECOMER_INTERNAL_FOLDER"};
 
-// With its parents, which may be the folders of a launcher above us that has not needed them.
+// With its parents.
 void make_private_folder(const std::filesystem::path& folder) {
   std::filesystem::path so_far;
   for (const auto& part : folder) ::mkdir((so_far /= part).c_str(), S_IRWXU);
@@ -30,12 +30,24 @@ void make_private_folder(const std::filesystem::path& folder) {
 Variables variables_against_running_alone() {
   return {
       {"PMIX_NAMESPACE", "start-this-program-with-mpirun"},
-      // These two speak PMI-1 too, and must not take the namespace for an offer of PMIx.
+      // MPICH speaks PMI-1 too, and must not take the namespace for an offer of PMIx.
       {"MPIR_CVAR_PMI_VERSION", "1"},
-      {"OMPI_MCA_pmix_flux_priority", "101"},
       // Open MPI 4 opens this only if it is about to run alone, and then shows the name.
       {"OMPI_MCA_ess_singleton_server", "file:/dev/null/start-this-program-with-mpirun"},
   };
+}
+
+// Open MPI 4's programs must choose its client for Flux, but its mpirun crashes if it does. That
+// overrules a file's choice, and then goes by priority. Some settings would overrule our file too.
+Variables variables_that_choose_flux() {
+  constexpr const char* kFile = "OMPI_MCA_mca_base_envar_file_prefix";
+  constexpr const char* kPriority = "OMPI_MCA_pmix_flux_priority";
+  static const std::string file = own_file("latecomer-openmpi.conf");
+  if (environment_value(kFile).value_or(file) != file || environment_value("OMPI_MCA_pmix") ||
+      environment_value("OMPI_MCA_mca_base_param_files") == "none") {
+    return {{kPriority, "101"}};
+  }
+  return {{kPriority, "1"}, {kFile, file}};
 }
 
 }  // namespace
@@ -57,8 +69,10 @@ std::vector<std::filesystem::path> MpiFolders::tops() const {
   return tops;
 }
 
-void MpiFolders::make(uint32_t node) const {
-  for (const auto& [variable, folder] : variables(node)) make_private_folder(folder);
+void MpiFolders::make(uint32_t first_node, uint32_t nodes) const {
+  for (uint32_t node = first_node; node < first_node + nodes; ++node) {
+    for (const auto& [variable, folder] : variables(node)) make_private_folder(folder);
+  }
 }
 
 Variables MpiFolders::variables(uint32_t node) const {
@@ -81,6 +95,7 @@ Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t j
       // By this PSM and libfabric tell jobs apart. Open MPI would make it from that id.
       {"OMPI_MCA_orte_precondition_transports", fmt::format("{0:016x}-{0:016x}", job)},
   };
+  variables.merge(variables_that_choose_flux());
   if (job_ranks > 1) variables.merge(variables_against_running_alone());
   constexpr const char* kYield = "OMPI_MCA_mpi_yield_when_idle";
   if (oversubscribed && !environment_value(kYield)) variables.emplace(kYield, "1");

@@ -16,7 +16,7 @@ class MpiFolders {
 
   // Those that hold all the others. None exists until `make` is called.
   std::vector<std::filesystem::path> tops() const;
-  void make(uint32_t node) const;
+  void make(uint32_t first_node, uint32_t nodes) const;
   Variables variables(uint32_t node) const;
 
  private:

@@ -23,9 +23,8 @@ std::string process_mapping(std::span<const NodeRun> nodes) {
 
 }  // namespace
 
-PmiServer::PmiServer(AllgatherTree& allgather, uint64_t job, std::span<const NodeRun> nodes,
-                     std::function<void()> on_init)
-    : allgather_(allgather), job_(job), ranks_(count_ranks(nodes)), on_init_(std::move(on_init)) {
+PmiServer::PmiServer(AllgatherTree& allgather, uint64_t job, std::span<const NodeRun> nodes)
+    : allgather_(allgather), job_(job), ranks_(count_ranks(nodes)) {
   // Without it MPICH goes by host names, which is slower but right for real machines.
   if (std::string mapping = process_mapping(nodes);
       mapping.size() < kPmiValueBytes - kPmiKeyBytes) {
@@ -65,7 +64,6 @@ std::optional<std::string> PmiServer::answer(Client& client, const PmiLine& requ
                        kPmiKeyBytes, kPmiValueBytes);
   }
   if (command == "init") {
-    on_init_();
     sessions_.insert(client.rank);
     return "cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=0";
   }

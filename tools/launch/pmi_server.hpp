@@ -4,7 +4,6 @@
 // launchers' AllgatherTree, in which each rank's record holds the keys that it has put since the
 // last one. So every launcher has every key, and answers each of the many gets by itself.
 
-#include <functional>
 #include <set>
 #include <unordered_map>
 
@@ -15,9 +14,8 @@ namespace lc::launch {
 
 class PmiServer {
  public:
-  // `on_init` is called before a rank's session begins.
   PmiServer(bootstrap::AllgatherTree& allgather, uint64_t job,
-            std::span<const bootstrap::NodeRun> nodes, std::function<void()> on_init);
+            std::span<const bootstrap::NodeRun> nodes);
 
   void add_rank(JobRank rank, Fd socket);
 
@@ -51,7 +49,6 @@ class PmiServer {
   bootstrap::AllgatherTree& allgather_;
   uint64_t job_;  // Names the store, and MPICH takes that name for the job's identity.
   uint32_t ranks_;
-  std::function<void()> on_init_;
   bootstrap::ChangeWatcher watcher_;
   std::map<int, Client> clients_;  // By descriptor.
   std::set<JobRank> sessions_;
