@@ -21,23 +21,10 @@ RANK=0 "$0" && wait $!
 
 class Sites(Scene):
     @expected_to_fail
-    def test_the_limit_of_the_stack_may_exceed_that_of_memory(self):
-        code = self.play("sh", "-c", 'ulimit -s 16000000 && ulimit -v 8000000 && echo limited && exec "$@"', "sh",
-                         LATECOMER, "run", "-n", 2, "--", BIN / "example-allreduce")
-        self.await_output("limited")
-        promise(code == 0, self.output())
-
-    @expected_to_fail
     def test_an_early_caller_does_not_take_the_port_of_the_rendezvous(self):
         code = self.play("sh", "-c", EARLY_CALLER, BIN / "example-allreduce")
         self.await_output("narrowed")
         promise(code == 0, self.output())
-
-    @expected_to_fail
-    def test_restarts_do_not_use_up_the_launchers_descriptors(self):
-        code = self.play("prlimit", "--nofile=120", LATECOMER, "run", "-n", 4, "--max-restarts", 1000, "--",
-                         "sh", "-c", "test $LATECOMER_RESTART_COUNT = 30")
-        promise(code == 0, self.output()[-300:])
 
     @unittest.skipUnless(shutil.which("mpiexec.mpich"), "needs MPICH")
     @expected_to_fail

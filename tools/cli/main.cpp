@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -91,10 +92,21 @@ bool is_output_written() {
   return copy < 0 || ::close(copy) == 0;
 }
 
+// Otherwise each takes `ulimit -s`, which sites raise to gigabytes for their Fortran programs.
+void limit_threads_stacks() {
+  constexpr size_t kStackBytes = size_t{8} << 20;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   lc::reserve_standard_streams();
+  limit_threads_stacks();
   const int code = run_command(argc, argv);
   if (is_output_written()) return code;
   // The reason is lost if it was an earlier write that failed.

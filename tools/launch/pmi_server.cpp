@@ -40,10 +40,12 @@ void PmiServer::add_rank(JobRank rank, Fd socket) {
 
 void PmiServer::service() {
   for (const int fd : watcher_.take_changed()) {
+    if (!clients_.contains(fd)) continue;  // A child of ours had a copy for a moment.
     Client& client = clients_.at(fd);
     while (const auto request = client.socket.receive()) {
       if (auto reply = answer(client, *request)) client.socket.send(std::move(*reply));
     }
+    if (!client.socket.is_open()) clients_.erase(fd);
   }
   if (const auto table = allgather_.take_table()) end_barrier(*table);
   // PMI-1 cannot say that a barrier has failed.

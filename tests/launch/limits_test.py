@@ -1,0 +1,20 @@
+"""The launcher under a site's limits."""
+
+import unittest
+
+from programs import BIN, LATECOMER, ProgramTest, run
+
+
+class Limits(ProgramTest):
+    def test_that_of_the_stack_may_exceed_that_of_memory(self):
+        for where in ("-n", 2), ("--hosts", "localhost:2"):
+            self.output_of(run("sh", "-c", 'ulimit -s 16000000 && ulimit -v 8000000 && exec "$@"', "sh",
+                               LATECOMER, "run", *where, "--", BIN / "example-allreduce"))
+
+    def test_restarts_do_not_use_up_its_descriptors(self):
+        self.output_of(run("prlimit", "--nofile=60", LATECOMER, "run", "-n", 1, "--max-restarts", 1000, "--",
+                           "sh", "-c", "test $LATECOMER_RESTART_COUNT = 60"))
+
+
+if __name__ == "__main__":
+    unittest.main()
