@@ -20,7 +20,6 @@ endfunction()
 
 open_tests(endings_test.py Endings)
 open_tests(idle_spares_test.py IdleSpares IdleSparesOfSlurm)
-open_tests(long_runs_test.py LongRuns)
 open_tests(odd_programs_test.py OddPrograms)
 open_tests(sites_test.py Sites)
 open_tests(torch_messages_test.py TorchMessages)

@@ -59,7 +59,7 @@ void complete_scenario(SimOptions& options) {
 }
 
 sim::Outcome simulate_with_progress(const sim::Scenario& scenario) {
-  sim::refuse_if_too_large(scenario, sim::available_memory_bytes());
+  sim::refuse_if_too_large(scenario, workload::available_memory_bytes());
   sim::prefer_huge_pages(sim::footprint_bytes(scenario));
   workload::ProgressBar progress(scenario.turns());
   return sim::simulate(scenario, [&](uint32_t done) { progress.update(done, monotonic_now()); });

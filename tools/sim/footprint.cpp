@@ -3,14 +3,13 @@
 #include <fmt/format.h>
 #include <malloc.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 
 #include <cmath>
-#include <fstream>
 
 #include "base/error.hpp"
 #include "baselines/baselines.hpp"
 #include "protocol/recovery/rank_set.hpp"
+#include "sim/results/outcome.hpp"
 
 namespace lc::sim {
 namespace {
@@ -26,6 +25,7 @@ constexpr double kRankBytesForEachLost = 24;  // Every rank has several copies o
 constexpr double kMessageBytes = 400;
 constexpr double kRecordedMessageBytes = 800;
 constexpr double kTrainBytes = 64;
+constexpr double kStepBytes = 3 * sizeof(StepOutcome);  // While their list is moved to grow.
 
 constexpr double kGiB = 1024.0 * kMiB;
 
@@ -46,29 +46,6 @@ double rank_bytes_for_faults(const Scenario& scenario) {
          std::min<double>(lost, scenario.workload.ranks) * kRankBytesForEachLost;
 }
 
-uint64_t machine_available_bytes() {
-  std::ifstream file("/proc/meminfo");
-  for (std::string word; file >> word;) {
-    if (uint64_t kib = 0; word == "MemAvailable:" && file >> kib) return kib * kKiB;
-  }
-  return UINT64_MAX;
-}
-
-// The lowest limit of this process's group and those above it. A file that says "max" has none.
-uint64_t group_limit_bytes() {
-  uint64_t least = UINT64_MAX;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    if (!line.starts_with("0::/")) continue;
-    for (std::filesystem::path group = line.substr(4);; group = group.parent_path()) {
-      std::ifstream file("/sys/fs/cgroup" / group / "memory.max");
-      if (uint64_t limit = 0; file >> limit) least = std::min(least, limit);
-      if (group.empty()) break;
-    }
-  }
-  return least;
-}
-
 }  // namespace
 
 uint64_t footprint_bytes(const Scenario& scenario) {
@@ -83,15 +60,9 @@ uint64_t footprint_bytes(const Scenario& scenario) {
                             rank_bytes_for_faults(scenario) +
                             (scenario.recorded_step ? 8 * kRecordedMessageBytes : 0);
   const double total = kProcessBytes + (scenario.threads - 1) * kThreadBytes +
-                       workload.nodes() * node_bytes + workload.ranks * rank_bytes;
+                       workload.nodes() * node_bytes + workload.ranks * rank_bytes +
+                       scenario.turns() * kStepBytes;
   return std::min(total, 0x1p63);
-}
-
-uint64_t available_memory_bytes() {
-  rlimit address_space{};
-  getrlimit(RLIMIT_AS, &address_space);
-  return std::min<uint64_t>(
-      {machine_available_bytes(), group_limit_bytes(), address_space.rlim_cur});
 }
 
 void prefer_huge_pages(uint64_t bytes) {
@@ -116,9 +87,9 @@ void refuse_if_too_large(const Scenario& scenario, uint64_t available_bytes) {
   if (needed <= available_bytes) return;
   throw Error(LC_ERR_RESOURCE,
               fmt::format("simulating {} ranks with a vector of {} bytes takes about {:.1f} GiB of "
-                          "memory, and {:.1f} GiB are available",
+                          "memory for {} steps, and {:.1f} GiB are available",
                           scenario.workload.ranks, scenario.workload.vector_bytes, needed / kGiB,
-                          available_bytes / kGiB));
+                          scenario.turns(), available_bytes / kGiB));
 }
 
 }  // namespace lc::sim

@@ -1,14 +1,12 @@
 #pragma once
 
 #include "sim/scenario.hpp"
+#include "workload/available_memory.hpp"
 
 namespace lc::sim {
 
 // About how much memory a simulation takes; rather more than less.
 uint64_t footprint_bytes(const Scenario& scenario);
-
-// What this process may still take, by the machine's, its control group's and its own limits.
-uint64_t available_memory_bytes();
 
 // A simulation touches memory all over, and spends much of its time finding the pages. This makes
 // the main thread's next allocations, up to `bytes`, come from huge pages where the system has

@@ -219,7 +219,7 @@ uint32_t useful_threads(const Scenario& scenario, uint32_t available) {
 
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step) {
   check(scenario.play, scenario.workload);
-  refuse_if_too_large(scenario, available_memory_bytes());
+  refuse_if_too_large(scenario, workload::available_memory_bytes());
   const auto simulation = std::make_unique<Simulation>(scenario);
   for (uint32_t turn = 0; turn < scenario.turns(); ++turn) {
     if (turn == scenario.warmup_steps) simulation->start_clock();

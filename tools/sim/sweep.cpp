@@ -56,7 +56,7 @@ Summary run_point(Point point, const std::function<void(uint32_t)>& on_step) {
 }
 
 uint32_t affordable_threads(const Sweep& sweep) {
-  const uint64_t available = available_memory_bytes();
+  const uint64_t available = workload::available_memory_bytes();
   uint64_t largest = 1;
   for (size_t index = 0; index < sweep.size(); ++index) {
     const Scenario scenario = point_at(sweep, index).scenario;

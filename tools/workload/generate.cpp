@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "workload/available_memory.hpp"
 
 namespace lc::workload {
 namespace {
@@ -69,7 +70,23 @@ LateShares every_rank(Random& random, const Workload& shape) {
 Duration scaled(Duration time, double factor) { return from_us(to_us(time) * factor); }
 
 Time end_of_traffic(const Workload& shape) {
-  return 10 * (shape.compute > Duration(0) ? shape.compute : Workload().compute) * shape.steps;
+  const Duration compute = shape.compute > Duration(0) ? shape.compute : Workload().compute;
+  return from_us(std::min(10 * to_us(compute) * shape.steps, kMaxTimeUs));
+}
+
+// A list that is moved to grow takes three times its length.
+template <typename Row>
+void require_room(double rows, std::string_view what, std::string_view remedy) {
+  const uint64_t most = available_memory_bytes() / (3 * sizeof(Row));
+  if (rows <= static_cast<double>(most)) return;
+  throw Error(
+      LC_ERR_RESOURCE,
+      fmt::format("the workload would have about {:.0f} {}, and there is memory for {}: ask for {}",
+                  rows, what, most, remedy));
+}
+
+void require_room_for_lateness(double rows_in_a_step, const Workload& shape) {
+  require_room<Lateness>(rows_in_a_step * shape.steps, "late arrivals", "fewer --steps or --ranks");
 }
 
 struct Traffic {
@@ -77,14 +94,28 @@ struct Traffic {
   Duration period{0};
 };
 
+// The table is played again and again, so a run that is longer than usual needs no longer one.
+Time end_of_table(const Workload& shape, Duration mean_spacing) {
+  constexpr double kEnoughBursts = 1 << 22;
+  const double bursts_in_a_us = shape.nodes() / to_us(std::max(mean_spacing, Duration(1)));
+  const Time whole_run = end_of_traffic(shape);
+  const double share = std::max(kEnoughBursts / (bursts_in_a_us * to_us(whole_run)),
+                                1.0 * Workload().steps / shape.steps);
+  const Time end = share < 1 ? scaled(whole_run, share) : whole_run;
+  require_room<Burst>(bursts_in_a_us * to_us(end), "bursts", "fewer --ranks, or longer gaps");
+  return end;
+}
+
 // On each link, episodes of `draw` come at random, with gaps of this mean between them. A period
 // shorter than that would keep a few links busy for good, and spare the rest.
-Traffic episodes(Random& random, const Workload& shape, Duration mean_gap, auto draw) {
+Traffic episodes(Random& random, const Workload& shape, Duration mean_gap, Duration mean_duration,
+                 auto draw) {
   const auto gap = [&] { return scaled(mean_gap, random.exponential()); };
-  Traffic traffic{.period = std::max(end_of_traffic(shape), mean_gap)};
+  const Time drawn_until = end_of_table(shape, mean_gap + mean_duration);
+  Traffic traffic{.period = std::max(drawn_until, mean_gap)};
   std::vector<Time> next;
   // In two rounds, so that the period does not change how the traffic begins.
-  for (const Time end : {end_of_traffic(shape), traffic.period}) {
+  for (const Time end : {drawn_until, traffic.period}) {
     for (NodeId node = 0; node < shape.nodes(); ++node) {
       if (node == next.size()) next.push_back(gap());
       while (next[node] < end) {
@@ -103,7 +134,7 @@ Traffic clear(Random& /*random*/, const Workload& /*shape*/, const Disturbance& 
 }
 
 Traffic short_bursts(Random& random, const Workload& shape, const Disturbance& how) {
-  return episodes(random, shape, how.burst_gap,
+  return episodes(random, shape, how.burst_gap, how.burst,
                   [&] { return std::pair(how.burst, how.burst_share); });
 }
 
@@ -114,7 +145,7 @@ Traffic one_slow_link(Random& random, const Workload& shape, const Disturbance& 
 
 // About one link in a hundred is slow at any time, for 20 to 100 ms.
 Traffic slow_links(Random& random, const Workload& shape, const Disturbance& how) {
-  return episodes(random, shape, std::chrono::seconds(6), [&] {
+  return episodes(random, shape, std::chrono::seconds(6), std::chrono::milliseconds(60), [&] {
     const Duration duration = from_us(std::round(random.between(20'000, 100'000)));
     return std::pair(duration, std::round(100 * how.burst_share * random.between(0.5, 1)) / 100);
   });
@@ -141,6 +172,8 @@ constexpr Recipe kRecipes[] = {
 
 std::vector<Lateness> replay_lateness(const Workload& recording, const Workload& shape,
                                       Phase phase) {
+  require_room_for_lateness(
+      1.0 * recording.late.size() / recording.steps * shape.ranks / recording.ranks, shape);
   std::vector<Lateness> rows;
   for (uint32_t step = 0; step < shape.steps; ++step) {
     for (Rank first = 0; first < shape.ranks; first += recording.ranks) {
@@ -155,6 +188,8 @@ std::vector<Lateness> replay_lateness(const Workload& recording, const Workload&
 }
 
 std::vector<Burst> replay_bursts(const Workload& recording, const Workload& shape) {
+  require_room<Burst>(1.0 * recording.bursts.size() * shape.nodes() / recording.nodes(), "bursts",
+                      "fewer --ranks");
   std::vector<Burst> rows;
   for (Burst burst : recording.bursts) {
     for (; burst.node < shape.nodes(); burst.node += recording.nodes()) rows.push_back(burst);
@@ -183,6 +218,7 @@ Workload generate(Workload shape, const Disturbance& disturbance) {
     for (const auto& [rank, share] : recipe->draw_step(random, shape)) {
       shape.late.push_back({step, rank, scaled(disturbance.late, share)});
     }
+    if (step == 0) require_room_for_lateness(1.0 * shape.late.size(), shape);
   }
   Traffic traffic = recipe->draw_traffic(random, shape, disturbance);
   shape.bursts = std::move(traffic.bursts);
