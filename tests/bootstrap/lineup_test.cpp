@@ -171,6 +171,17 @@ TEST_F(Launchers, OneForWhichAloneATryHasSucceededDoesNotOustItsReplacement) {
   EXPECT_EQ(third.refused.size(), 1);
 }
 
+TEST_F(Launchers, ANewHostLearnsFromTheOthersThatAPlaceWasGranted) {
+  Presence witness = founder(2, 5);
+  witness.grants = {{.launcher = 4, .member = 1}};
+  Presence later = founder(3, 5);
+  later.grants = {{.launcher = 5, .member = 1, .number = 1}};
+  const Selection selection = select(
+      {spare(0, 5, 6), founder(1, 5), replacement(1, 5, 4), replacement(1, 5, 5), later, witness});
+  EXPECT_EQ(selection.chosen[1], &here_[3]);
+  EXPECT_EQ(selection.refused.size(), 2);
+}
+
 // Any launchers may meet, with any replacements, and any of them may miss the Admission or the news
 // of success. A world whose launchers all still stand by it must never have a successor.
 class RandomTries {

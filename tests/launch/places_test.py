@@ -117,6 +117,23 @@ class LostPlaces(JobWithSpares):
         self.assert_next_world_has_spares(1)
         self.assertGreater(time.monotonic() - frozen_at, 4.5)
 
+    def test_a_new_node_0_gives_no_granted_place_back(self):
+        self.start()
+        self.launchers[1].send_signal(signal.SIGSTOP)
+        cut = self.cut_off(1)
+        self.await_line("failed")
+        # Its ranks are at another stage, so the job can have no world with it.
+        spare = self.launch(NODES + 1, 1, "--replacement", prefix=("env", "SPARE=1", "LATECOMER_STAGE=other"))
+        spare.wait(HANG_S)
+        self.launchers[0].kill()
+        self.launchers[0].wait()
+        self.lab.heal(cut)
+        self.launchers[1].send_signal(signal.SIGCONT)
+        host = self.launch(0, 0, "--replacement")
+        threading.Thread(target=lambda: [self.lines.put(line.split()) for line in host.stdout], daemon=True).start()
+        self.launch_spares(1)
+        self.assert_next_world_has_spares(1)
+
 
 class KeptPlaces(JobWithSpares):
     def test_of_a_silent_machine_that_the_verdict_does_not_blame(self):
