@@ -13,11 +13,17 @@ That count stands in for the name of a nameless stage, so ranks meet only if the
 
 **Cost.** If a tool that loads the library fails on some ranks only, or leaves by `_exit`, their later nameless stages need a name.
 
+## Before the library is loaded
+
+A Python program may import for seconds before it loads ours, and fail there. The launcher writes the commands that it sees below a rank into that file. Each rank tells the others of its own command, and of its latest three that ended without a stage.
+If one rank has run in vain the very command at which another now is, all are refused. To count every failed child lost: a script may run `test` or `grep` on some ranks only.
+It costs 16 bytes for each rank at start-up. The test is `nor_if_the_launcher_has_seen_one`.
+
 ## What is left
 
 Each has a marked test in `mpi.NamelessOpenBugs`.
 
-- **A failure that none of our code sees:** before the library is loaded, in a script's interpreter under a preloaded shim, or under another launcher, which gives a rank no file. Only the script learns how its child has ended.
+- **A failure that none of our code sees:** before the library is loaded, if it is over between two of the launcher's looks or the ranks' arguments differ, or under another launcher, which gives a rank no file. Only the script learns how its child has ended.
   The launcher could trace the script, which excludes debuggers. It could also see in `/proc` that the script has had a child, but so has any that calls `mkdir`, and those must start without a name. Neither was built.
 - **Two jobs of one name.** Node 0 of one and node 1 of the other have the same commands, environments and packets as one right job with those two commands. No rule can refuse the first and start the second.
   [Two attempts](next-job-takes-a-place.md) were undone for that reason.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -13,9 +14,12 @@ namespace lc::bootstrap {
 struct Stage {
   uint64_t name = 0;    // A hash, or zero if it has none.
   uint16_t number = 0;  // Of earlier worlds with that name. Counted only under --max-restarts.
+  // These two are hashes, and only for a stage without a name.
+  uint32_t command = 0;
+  std::array<uint32_t, 3> skipped{};  // The rank's latest commands that ended without a stage.
 
-  bool operator==(const Stage&) const = default;
-  auto fields() { return std::tie(name, number); }
+  bool operator==(const Stage& other) const { return name == other.name && number == other.number; }
+  auto fields() { return std::tie(name, number, command, skipped); }
 };
 
 // What a process tells the others about itself at start.

@@ -13,6 +13,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
+#include <set>
 
 #include "base/environment.hpp"
 #include "base/loaded_object.hpp"
@@ -27,9 +28,16 @@ constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file
 // Set while the PyTorch back end makes the world in which its ranks agree on a store.
 constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
 
+struct Sighting {
+  uint64_t command = 0;
+  int64_t pid = 0;
+};
+using Sightings = std::array<Sighting, 8>;  // The latest first.
+
 // The file is a Header and then a list of Uses. It begins empty, which stands for zeros.
 struct Header {
-  bool has_ended = false;  // The only field that the launcher writes.
+  Sightings sightings{};   // The launcher writes only this field...
+  bool has_ended = false;  // ...and this one.
   bool has_joined = false;
   uint8_t early_failures = 0;  // Of programs that had loaded the library, before any stage.
   bool owes_a_stage = false;   // `program` has neither begun one nor ended well.
@@ -58,6 +66,8 @@ int stages_fd() {
 // A digest is odd. A nameless stage has twice the rank's early failures in its place.
 bool is_nameless(uint64_t name) { return name % 2 == 0; }
 
+bool has_ended(pid_t pid) { return pid != 0 && ::kill(pid, 0) != 0 && errno == ESRCH; }
+
 // Holds the file's lock, since a script may run programs side by side.
 class StagesFile {
  public:
@@ -78,7 +88,7 @@ class StagesFile {
   Header settled_header() const {
     Header header;
     if (::pread(fd_, &header, sizeof header, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
-    if (header.program == 0 || ::kill(header.program, 0) == 0 || errno != ESRCH) return header;
+    if (!has_ended(header.program)) return header;
     if (header.owes_a_stage) write(offsetof(Header, early_failures), ++header.early_failures);
     header.program = 0;
     write(offsetof(Header, program), header.program);
@@ -110,16 +120,22 @@ uint64_t digest(std::string_view purpose, std::string_view text) {
   return WireReader(hash).get<uint64_t>() | 1;
 }
 
-std::string own_command() {
-  const Fd file(::open("/proc/thread-self/cmdline", O_RDONLY | O_CLOEXEC));
+// By the name that the process has in /proc.
+std::optional<std::string> command_of(const std::string& process) {
+  const Fd file(::open(fmt::format("/proc/{}/cmdline", process).c_str(), O_RDONLY | O_CLOEXEC));
   std::string command;
   std::array<char, 512> chunk{};
   ssize_t bytes = -1;
   while (file && (bytes = ::read(file.get(), chunk.data(), chunk.size())) > 0) {
     command.append(chunk.data(), bytes);
   }
-  if (bytes < 0) throw_errno(LC_ERR_RESOURCE, "read this process's command");
-  return command;
+  return bytes < 0 ? std::nullopt : std::optional(command);
+}
+
+std::string own_command() {
+  std::optional<std::string> command = command_of("thread-self");
+  if (!command) throw_errno(LC_ERR_RESOURCE, "read this process's command");
+  return std::move(*command);
 }
 
 bool has_started_mpi(void* library) {
@@ -206,6 +222,37 @@ uint64_t own_process() {
   return (kRandom + ::getpid()) << 1 | 1;
 }
 
+// A program that fails before it has loaded the library is not counted, but the launcher may have
+// seen it. The file has a Use for each command that did get as far as a nameless stage.
+Stage with_commands(Stage stage) {
+  if (!is_nameless(stage.name)) return stage;
+  if_the_file_is_there([&](const StagesFile& file) {
+    const uint64_t command = digest("sighting", own_command());
+    file.write(file.find(command).second, Use{command, own_process()});
+    stage.command = static_cast<uint32_t>(command);
+    size_t count = 0;
+    for (const Sighting& each : file.settled_header().sightings) {
+      if (count < stage.skipped.size() && has_ended(static_cast<pid_t>(each.pid)) &&
+          file.find(each.command).first.process == 0)
+        stage.skipped[count++] = static_cast<uint32_t>(each.command);
+    }
+  });
+  return stage;
+}
+
+// Those that have run a command in vain at which another rank is now.
+std::vector<JobRank> ranks_ahead(const Roster& roster) {
+  std::set<uint32_t> commands;
+  for (const BusinessCard& card : roster.cards) commands.insert(card.stage.command);
+  commands.erase(0);
+  std::vector<JobRank> ahead;
+  for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
+    const auto is_anothers = [&](uint32_t command) { return commands.contains(command); };
+    if (std::ranges::any_of(roster.cards[rank].stage.skipped, is_anothers)) ahead.push_back(rank);
+  }
+  return ahead;
+}
+
 // Nameless stages have only their number, so they may follow each other while that can be trusted.
 void require_distinct_from(const Use& earlier, const Settings& settings) {
   if (environment_value("WORLD_SIZE") == "1") return;
@@ -255,6 +302,19 @@ struct stat input_of_latest_stage(const Fd& file) {
   return header.input;
 }
 
+void note_sighting(const Fd& file, pid_t pid) {
+  const std::string command = command_of(std::to_string(pid)).value_or("");
+  Sightings all{};
+  if (command.empty() || ::pread(file.get(), &all, sizeof all, 0) < 0) return;
+  const Sighting latest{digest("sighting", command), pid};
+  auto* replaced = std::find_if(all.begin(), all.end() - 1, [&](const Sighting& each) {
+    return each.command == latest.command || each.pid == pid;
+  });
+  *replaced = latest;
+  std::rotate(all.begin(), replaced, replaced + 1);
+  std::ignore = ::pwrite(file.get(), &all, sizeof all, 0);
+}
+
 void end_stages(const Fd& file) {
   const bool has_ended = true;
   std::ignore = ::pwrite(file.get(), &has_ended, sizeof has_ended, offsetof(Header, has_ended));
@@ -262,7 +322,8 @@ void end_stages(const Fd& file) {
 
 Stage begin_stage(const lc_config& config, const Settings& settings) {
   const uint64_t name = take_name(config, settings);
-  if (config.allgather != nullptr || !environment_value(kLauncherFdVariable)) return {name};
+  Stage stage = with_commands({name});
+  if (config.allgather != nullptr || !environment_value(kLauncherFdVariable)) return stage;
   if (is_restartable()) require_living_rank();
   const StagesFile file;
   const auto [use, offset] = file.find(name);
@@ -271,7 +332,8 @@ Stage begin_stage(const lc_config& config, const Settings& settings) {
   struct stat input {};
   ::fstat(STDIN_FILENO, &input);
   file.write(offsetof(Header, input), input);
-  return {name, static_cast<uint16_t>(use.worlds)};
+  stage.number = static_cast<uint16_t>(use.worlds);
+  return stage;
 }
 
 Stage common_stage(const Roster& roster) {
@@ -283,6 +345,10 @@ Stage common_stage(const Roster& roster) {
     if (roster.cards[rank].stage != own) elsewhere.push_back(rank);
     names_differ |= roster.cards[rank].stage.name != own.name;
     all_nameless &= is_nameless(roster.cards[rank].stage.name);
+  }
+  if (elsewhere.empty()) {
+    elsewhere = ranks_ahead(roster);
+    names_differ = true;
   }
   if (elsewhere.empty()) return own;
   const char* reason =

@@ -13,7 +13,8 @@
 // Where ranks are restarted, the file also numbers the worlds that were made under each name.
 //
 // MPI and PyTorch pair processes whatever their commands are. So unless it is declared, their stage
-// has no name, and any number of processes may have it in turn.
+// has no name, and any number of processes may have it in turn. They are refused only if one rank
+// is known to have gone past another's program.
 
 #include <sys/stat.h>
 
@@ -32,6 +33,8 @@ Fd create_stages_file();
 bool has_joined_a_stage(const Fd& file);
 // The standard input of the program that last called lc_init, or zeros.
 struct stat input_of_latest_stage(const Fd& file);
+// A process below the rank, which may yet fail before it has loaded the library.
+void note_sighting(const Fd& file, pid_t pid);
 // The rank has ended. What it has left running can begin no stage.
 void end_stages(const Fd& file);
 

@@ -13,6 +13,7 @@ MISMATCH = "an earlier program has failed on only some ranks"
 # Takes the place of `stages`. It joins as the PyTorch back end does, or ends before that as it is told.
 PROGRAM = """
 import ctypes, os, subprocess, sys
+exec(os.environ.get("FIRST", ""))
 library, world = ctypes.CDLL(os.environ["LIBRARY"]), ctypes.c_void_p()
 if os.environ["RANK"] in os.environ.get("ON", ""):
     exec(os.environ["DO"])
@@ -45,6 +46,12 @@ class NamelessStages(Nameless):
         script = f"ON=1 {KILL} meet a; meet b; [ $RANK = 0 ] || meet c; LATECOMER_STAGE=d meet d"
         self.assertEqual(self.met(script), ["d", "d"], self.job.stderr)
 
+    def test_nor_if_the_launcher_has_seen_one_that_failed_before_it_loaded_the_library(self):
+        slow = 'FIRST="import time; time.sleep($((2 * SECONDS + 2)))'
+        self.assertEqual(self.met(f'if [ $RANK = 0 ]; then meet a; else {slow}; 1/0" meet a; meet b; fi'), [])
+        self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
+        self.assertEqual(self.met(f'{slow}" meet $RANK; meet $((1 - RANK))'), ["0", "0", "1", "1"], self.job.stderr)
+
     def test_ranks_go_on_if_all_have_failed(self):
         self.assertEqual(self.met(f"ON=01 {KILL} meet a; meet b$RANK"), ["b0", "b1"], self.job.stderr)
 
@@ -65,8 +72,8 @@ class NamelessStages(Nameless):
 
 class NamelessOpenBugs(Nameless):
     @expected_to_fail
-    def test_a_program_that_fails_before_it_loads_the_library_is_not_replaced_by_the_next(self):
-        met = self.met("if [ $RANK = 0 ]; then meet a; else LIBRARY=missing meet a; meet b; fi")
+    def test_a_program_that_fails_unseen_before_it_loads_the_library_is_not_replaced_by_the_next(self):
+        met = self.met("if [ $RANK = 0 ]; then meet a; else ./missing a; meet b; fi")
         promise(met == [], f"{met} have met")
 
     @expected_to_fail

@@ -141,12 +141,11 @@ class Launcher {
     spec.inherited_fds.push_back(log_losses_.ranks_fd());
     const uint32_t earlier_starts = options_.earlier_starts + slot.restarts;
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(earlier_starts);
-    Fd stages = bootstrap::create_stages_file();
+    slot.was_in_a_world |= slot.stages && bootstrap::has_joined_a_stage(slot.stages);
+    const Fd& stages = slot.stages = bootstrap::create_stages_file();
     spec.inherited_fds.push_back(stages.get());
     spec.variables[bootstrap::kStagesFdVariable] = std::to_string(stages.get());
     if (options_.max_restarts > 0) {
-      slot.was_in_a_world |= slot.stages && bootstrap::has_joined_a_stage(slot.stages);
-      slot.stages = std::move(stages);
       spec.variables[bootstrap::kAfterAWorldVariable] = fmt::format("{:d}", slot.was_in_a_world);
       spec.variables[bootstrap::kRestartableVariable] = std::to_string(options_.launchers);
     }
@@ -205,6 +204,9 @@ class Launcher {
   void observe(JobRank rank, const std::vector<pid_t>& processes) {
     input_.observe(rank, processes);
     lost_output_.observe(rank, processes);
+    for (const pid_t pid : std::span(processes).subspan(1)) {
+      if (!is_a_mere_fork(pid)) bootstrap::note_sighting(slot_of(rank).stages, pid);
+    }
   }
 
   // Ranks that end while we look for the remains of others are restarted together with those.
