@@ -122,17 +122,14 @@ class LostPlaces(JobWithSpares):
         self.launchers[1].send_signal(signal.SIGSTOP)
         cut = self.cut_off(1)
         self.await_line("failed")
-        # Its ranks are at another stage, so the job can have no world with it.
-        spare = self.launch(NODES + 1, 1, "--replacement", prefix=("env", "SPARE=1", "LATECOMER_STAGE=other"))
+        spare = self.launch(NODES + 1, 1, "--replacement", prefix=("env", "FAILS_AT_ONCE=1"))
         spare.wait(HANG_S)
         self.launchers[0].kill()
         self.launchers[0].wait()
         self.lab.heal(cut)
         self.launchers[1].send_signal(signal.SIGCONT)
-        host = self.launch(0, 0, "--replacement")
-        threading.Thread(target=lambda: [self.lines.put(line.split()) for line in host.stdout], daemon=True).start()
-        self.launch_spares(1)
-        self.assert_next_world_has_spares(1)
+        self.launch(0, 0, "--replacement")
+        self.assertEqual(self.launchers[1].wait(HANG_S), 1)
 
 
 class KeptPlaces(JobWithSpares):

@@ -31,6 +31,7 @@ void play(latecomer::Communicator& world) {
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
+  if (std::getenv("FAILS_AT_ONCE") != nullptr) return EXIT_FAILURE;
   try {
     const double limit_s = std::stod(argv[1]);
     for (auto world = latecomer::Communicator::init();; world = world.rejoin(limit_s)) {

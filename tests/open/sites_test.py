@@ -4,7 +4,7 @@ import shutil
 import unittest
 
 from open_bugs import expected_to_fail, promise
-from programs import BIN, LATECOMER
+from programs import BIN
 from scenes import Scene
 
 # The range is so narrow that the kernel soon lends rank 1 the port that it is calling.
