@@ -9,6 +9,8 @@
 **Fix.** The launcher keeps a pidfd for each filter that a shell feeds itself or has put in the background, and for the filters below those. From Linux 6.15 on, that gives the status after anybody has collected it.
 A subshell's code 1 counts if a filter below it has failed. SIGKILL counts for a filter that its parent feeds, since a script ends that by closing the pipe.
 
+An independent tester (a model) of the operator's tools then found that code 255, as from `ssh`, was taken for a signal. It counts too (`and_one_that_gives_255_meanwhile`).
+
 **Tests.** `launch.CollectedFilters`, and `so_does_one_that_is_killed_while_its_rank_runs` in `launch.Remains`.
 
 **Cost.** `filter & wait $! || fallback` gives 1. Write `{ filter || fallback; } &`.

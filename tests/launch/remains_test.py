@@ -4,6 +4,7 @@ import os
 import select
 import signal
 import subprocess
+import sys
 import time
 import unittest
 from pathlib import Path
@@ -15,6 +16,7 @@ from programs import LATECOMER, ProgramTest, run
 AWAIT = "await() { until [ -e $1 ]; do sleep 0.02; done; }\n"
 # The launcher has looked for filters by then, however late they were started.
 AFTER_A_LOOK = "await up; sleep $((2 * SECONDS + 2)); echo cmd=get_appnum >&$PMI_FD; read -u $PMI_FD"
+FEEDS = 'import subprocess; subprocess.Popen("echo $$ >reader; read x; : >ended", shell=True, stdin=subprocess.PIPE).wait()'
 
 
 class Script(ProgramTest):
@@ -49,6 +51,32 @@ class Remains(Script):
     def test_nor_is_the_daemons(self):
         self.assert_no_end_of_input("$(ps -o ppid= $PPID)", "--hosts", "localhost")
 
+    def test_nor_for_a_program_that_its_rank_feeds(self):
+        job = self.start(f"pgrep -P $PPID lc-guardian >guardian; exec {sys.executable} -c '{FEEDS}'", "-n", 1)
+        guardian, reader = self.number_in("guardian"), self.number_in("reader")
+        os.kill(guardian, signal.SIGSTOP)
+        job.kill()
+        time.sleep(0.5)
+        os.kill(guardian, signal.SIGCONT)
+        wait_until(lambda: not Path(f"/proc/{reader}/fd/0").exists(), "the reader's end")
+        self.assertFalse((self.scratch / "ended").exists())
+
+    def test_a_rank_still_dies_with_its_launcher_and_the_guardian(self):
+        job = self.start("pgrep -P $PPID lc-guardian >guardian; echo $$ >rank; exec sleep 1000", "-n", 1)
+        rank = self.number_in("rank")
+        os.kill(self.number_in("guardian"), signal.SIGKILL)
+        job.kill()
+        wait_until(lambda: not Path(f"/proc/{rank}/fd/0").exists(), "the rank's end")
+
+    def test_a_term_reaches_a_reader_before_the_end_of_its_feeder(self):
+        job = self.start("""
+            exec 99< <(exec sleep 1000)
+            for i in $(seq 200); do sleep 1000 & done
+            { : >up; read -u 99; : >ended; } &
+            await up; kill $PPID; wait""", "-n", 1)
+        self.assertEqual(job.wait(60), 128 + signal.SIGTERM)
+        self.assertFalse((self.scratch / "ended").exists())
+
     def test_nor_does_a_restart_kill_a_feeder_before_its_reader(self):
         job = self.start("""
             [ $LATECOMER_RESTART_COUNT = 0 ] || exit 0
@@ -75,6 +103,10 @@ class Remains(Script):
 
     def test_so_does_one_that_is_killed_while_its_rank_runs(self):
         job = self.start(f"exec > >(: >up; exec tac); {AFTER_A_LOOK}; echo result; exec kill -9 $!", "-n", 1)
+        self.assertEqual(job.wait(60), 1)
+
+    def test_and_one_that_gives_255_meanwhile(self):
+        job = self.start(f"exec > >(: >up; read; sleep 0.1; exit 255); {AFTER_A_LOOK}; echo; exec sleep 1", "-n", 1)
         self.assertEqual(job.wait(60), 1)
 
     def test_a_rank_that_works_beside_a_stopped_helper_is_not_killed(self):

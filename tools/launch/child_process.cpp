@@ -38,6 +38,11 @@ void become(const ProcessSpec& spec, pid_t parent, char* const* arguments,
   if (spec.is_detached) {
     ::setsid();
     for (const int number : kRanksSignals) std::signal(number, SIG_IGN);
+  } else if (spec.fuse) {
+    ::fcntl(spec.fuse.get(), F_SETFD, 0);
+    ::fcntl(spec.fuse.get(), F_SETOWN, ::getpid());
+    ::fcntl(spec.fuse.get(), F_SETSIG, SIGKILL);
+    ::fcntl(spec.fuse.get(), F_SETFL, O_ASYNC);
   } else {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   }

@@ -34,6 +34,8 @@ struct ProcessSpec {
   rlimit file_locks{};
   // It has a session of its own, outlives us, and is deaf to the signals that are meant for ranks.
   bool is_detached = false;
+  // A pipe's reading end, opened for it alone. It dies with that's last writer, and not with us.
+  Fd fuse{};
 };
 
 // The program could not be run. Carries the exit code that a shell would give.
@@ -46,7 +48,7 @@ class ExecError : public Error {
   int exit_code_;
 };
 
-// Unless detached, the child dies with the calling thread, which must be the main one, and
+// By default, the child dies with the calling thread, which must be the main one, and
 // stays in our process group, so that a terminal treats the job as it would a pipeline.
 pid_t spawn(const ProcessSpec& spec);
 

@@ -194,7 +194,7 @@ std::vector<PipeEnd> inheritable_pipes_of(pid_t pid) {
     const std::optional<Pipe> pipe = pipe_at(path);
     if (!pipe) continue;
     const uint64_t flags = bits_after({"flags:"}, fmt::format("{}/fdinfo/{}", folder, number), 8);
-    if ((flags & O_CLOEXEC) == 0)
+    if ((flags & (O_CLOEXEC | O_ASYNC)) == 0)
       ends.push_back({std::stoi(number), path, *pipe, (flags & O_ACCMODE) != O_RDONLY});
   }
   return ends;
@@ -206,15 +206,18 @@ bool feeds(pid_t parent, pid_t child) {
                              [&](const PipeEnd& end) { return end.writes && end.pipe == input; });
 }
 
-void kill_together(const std::vector<pid_t>& processes) {
+// The reader's end counts too, since the writer's may be closed on exec.
+void signal_together(const std::vector<pid_t>& processes, int number) {
   std::map<Pipe, Fd> kept_open;
   for (const pid_t pid : processes) {
     for (const PipeEnd& end : inheritable_pipes_of(pid)) {
-      if (end.writes)
+      // A named pipe's reader may be waiting for its first writer.
+      std::error_code gone;
+      if (end.writes || !std::filesystem::read_symlink(end.path, gone).is_absolute())
         kept_open[end.pipe] = Fd(::open(end.path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
     }
   }
-  for (const pid_t pid : processes) ::kill(pid, SIGKILL);
+  for (const pid_t pid : processes) ::kill(pid, number);
 }
 
 std::vector<pid_t> children_of(pid_t pid) {

@@ -59,11 +59,12 @@ struct PipeEnd {
   bool writes;
 };
 // Those that stay open across exec, as a shell's do. A program's private ones seldom do.
+// It leaves out a rank's fuse.
 std::vector<PipeEnd> inheritable_pipes_of(pid_t pid);
 // Whether the one writes to the other's input, as for `>(...)`.
 bool feeds(pid_t parent, pid_t child);
-// So that none sees the end of a pipe that another was writing.
-void kill_together(const std::vector<pid_t>& processes);
+// So that none sees the end of a pipe that another was writing before it has the signal itself.
+void signal_together(const std::vector<pid_t>& processes, int number);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
 // The paths of those that it has open for reading, or for both.

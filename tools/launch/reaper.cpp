@@ -85,7 +85,7 @@ void kill_marked(uint64_t first, const auto& spare) {
     bool has_killed = false;
     for (auto& [rank, processes] : find_marked(table, first)) {
       spare(table, rank, processes);
-      kill_together({processes.begin(), processes.end()});
+      signal_together({processes.begin(), processes.end()}, SIGKILL);
       has_killed |= !processes.empty();
     }
     if (!has_killed) break;
@@ -135,6 +135,8 @@ void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
   spec.variables[kMarkVariable] = std::to_string(first_mark_ + rank);
   ::getrlimit(RLIMIT_LOCKS, &spec.file_locks);
   spec.file_locks.rlim_cur = std::min<rlim_t>(first_mark_ + rank, spec.file_locks.rlim_max);
+  const std::string path = "/proc/self/fd/" + std::to_string(fuse_.get());
+  spec.fuse = Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 Reaper::ByRank Reaper::by_rank() const { return find_marked(ProcessTable(), first_mark_); }
@@ -154,7 +156,8 @@ void Reaper::kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs,
 void Reaper::watch_launcher(int lifeline, int canaries) const {
   ::dup2(lifeline, STDIN_FILENO);
   ::dup2(canaries, STDOUT_FILENO);
-  ::closefrom(STDOUT_FILENO + 1);
+  ::dup3(fuse_.get(), STDERR_FILENO, O_CLOEXEC);
+  ::closefrom(STDERR_FILENO + 1);
   shed_mark();
   ::prctl(PR_SET_NAME, kGuardianName);
   sigset_t all;

@@ -6,10 +6,12 @@
 // those that it had before the job began: a shell that becomes the launcher leaves it its children,
 // such as the reader of its output.
 //
-// If the launcher is killed itself, the kernel kills the ranks (see `spawn`), but not their
-// children. For those, a second process waits for the launcher's end, and finds them by a number
-// that they inherit. That is in their environment, which they may clear or overwrite, and also in
-// their limit on file locks, which Linux keeps but has not enforced since 2.4.
+// If the launcher is killed itself, a second process, the *guardian*, kills them all. It finds them
+// by a number that they inherit. That is in their environment, which they may clear or overwrite,
+// and also in their limit on file locks, which Linux keeps but has not enforced since 2.4.
+//
+// The kernel kills the ranks only once the guardian is gone too. If it did so sooner, their
+// children would take that for the end of their input.
 
 #include <filesystem>
 
@@ -57,6 +59,7 @@ class Reaper {
   std::vector<std::filesystem::path> folders_;
   std::set<ProcessTable::Identity> spared_;
   Fd lifeline_;
+  Fd fuse_ = open_pipe().theirs;  // The guardian has it too.
   Canaries canaries_;
   pid_t pid_ = -1;
 };

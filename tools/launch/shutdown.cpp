@@ -21,10 +21,11 @@ void Shutdown::handle_signal(Signals::Signal signal, Time now) {
 }
 
 void Shutdown::pass_on(SignalMerger::Due signal) const {
-  for (const pid_t pid : reaper_.processes()) {
-    // Not all are in our group: `timeout`, for one, makes its own.
-    if (!signal.group_has_it || ::getpgid(pid) != ::getpgrp()) ::kill(pid, signal.number);
-  }
+  std::vector<pid_t> processes = reaper_.processes();
+  // Not all are in our group: `timeout`, for one, makes its own.
+  if (signal.group_has_it)
+    std::erase_if(processes, [](pid_t pid) { return ::getpgid(pid) == ::getpgrp(); });
+  signal_together(processes, signal.number);
 }
 
 void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {
@@ -42,7 +43,7 @@ void Shutdown::handle_timers(Time now) {
   if (now >= abort_at_) {
     say_("ending the job: " + abort_->reason);
     abort_code_ = abort_->exit_code;
-    reaper_.signal(SIGTERM);
+    signal_together(reaper_.processes(), SIGTERM);
     begin(now + grace_);
   }
   if (now >= check_at_) {
@@ -63,7 +64,7 @@ bool Shutdown::free_filters() {
   const auto is_filter = [](pid_t pid) { return reads_a_pipe(pid); };
   if (std::erase_if(others, is_filter) == 0 || others.empty()) return false;
   lost_output_.handle_leftovers(others);
-  kill_together(others);
+  signal_together(others, SIGKILL);
   return true;
 }
 
@@ -71,7 +72,7 @@ void Shutdown::kill() {
   if (running_.empty() && !has_killed_) lost_output_.handle_leftovers(reaper_.processes());
   kill_at_ = kNever;
   has_killed_ = true;
-  kill_together(reaper_.processes());
+  signal_together(reaper_.processes(), SIGKILL);
 }
 
 void Shutdown::begin(Time kill_at) {

@@ -4,6 +4,8 @@
 // the background. A shell collects them in passing, and drops their status. From Linux 6.15 on, a
 // pidfd keeps that for us, whoever has collected the process.
 
+#include <csignal>
+
 #include "base/fd.hpp"
 #include "base/types.hpp"
 #include "launch/process_table.hpp"
@@ -14,8 +16,9 @@ namespace lc::launch {
 bool is_a_crash(int signal);
 // Whether code 1 from this process may be an answer, such as grep's, or a shell's copy of that.
 bool may_answer_by_1(pid_t pid);
+// Codes just above 128 are a shell's word for a signal.
 constexpr bool has_failed_by_itself(int exit_code, bool may_answer) {
-  return exit_code > (may_answer ? 1 : 0) && exit_code < 128;
+  return exit_code > (may_answer ? 1 : 0) && (exit_code <= 128 || exit_code >= 128 + NSIG);
 }
 
 class UnwaitedFilters {
