@@ -108,7 +108,8 @@ void RejoinHost::listen_until(Time deadline) {
 
 void RejoinHost::note(Listener::ClientId client, Presence presence) {
   if (std::string objection = objection_to(presence, own_); !objection.empty()) {
-    return dismiss(client, {Failure{std::move(objection)}});
+    dismiss(client, {Failure{std::move(objection)}});
+    return;
   }
   const auto name = [](const Presence& of) {
     return std::tie(of.job, of.join.member, of.launcher);
@@ -134,11 +135,12 @@ void RejoinHost::note(Listener::ClientId client, const Tether& tether) {
 }
 
 // If the last words are lost, the visitor calls again.
-void RejoinHost::dismiss(Listener::ClientId client, std::initializer_list<Message> last_words) {
+Link RejoinHost::dismiss(Listener::ClientId client, std::initializer_list<Message> last_words) {
   Link link = listener_->release(client);
   for (const Message& message : last_words) link.send(message);
   while (link.receive()) continue;  // Closing with unread input would discard what we sent.
   visitors_.erase(client);
+  return link;
 }
 
 Selection RejoinHost::select() {
@@ -327,7 +329,9 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
     if (is_numbered(visitor)) continue;
     if (!is_new_job) vacancies_.granted.insert(member);
     vacancies_.lasted[member] = Duration::zero();
-    dismiss(client, {admission_, welcomes[member]});
+    Link link = dismiss(client, {admission_, welcomes[member]});
+    if (is_new_job && has_room_for_tethers(own_.join))
+      vacancies_.tethers.add_founder(member, std::move(link));
   }
   if (is_numbered(own_)) return std::nullopt;
   return JoinResult{.welcome = std::move(welcomes.front())};

@@ -41,7 +41,7 @@ class RejoinHost {
   void listen_until(Time deadline);
   void note(Listener::ClientId client, Presence presence);
   void note(Listener::ClientId client, const Tether& tether);
-  void dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
+  Link dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
   Selection select();
   // To the newcomers. Returns whether they may have their numbers now.
   bool grant_places(Selection& selection);

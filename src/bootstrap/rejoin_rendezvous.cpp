@@ -124,14 +124,24 @@ uint64_t RejoinRendezvous::note_success() {
 
 Time RejoinRendezvous::next_look_in() const {
   if (monotonic_now() < vacancies_.claimed_until) return monotonic_now() + kRejoinPollPeriod;
-  const bool has_a_place = own_.replaceable != 0 && rendezvous_.member != 0;
-  return has_a_place ? monotonic_now() + look_in_period(rendezvous_.members) : kNever;
+  return own_.replaceable != 0 ? monotonic_now() + look_in_period(rendezvous_.members) : kNever;
+}
+
+bool RejoinRendezvous::share_end(bool is_over) {
+  if (has_shared_end_) return true;
+  if (!is_over && std::ranges::none_of(tethers_, has_brought_end) &&
+      !vacancies_.tethers.have_brought_end())
+    return false;
+  std::ranges::for_each(tethers_, announce_end);
+  vacancies_.tethers.announce_end_to_all();
+  has_shared_end_ = true;
+  return true;
 }
 
 void RejoinRendezvous::keep_place(WaitingRanks& nobody) {
   try {
     if (rendezvous_.member == 0) {
-      attend(nobody, Duration::zero());
+      if (monotonic_now() < vacancies_.claimed_until) attend(nobody, Duration::zero());
       return;
     }
     Link host = call_host(nobody, shortest_vacancy(rendezvous_.members));
@@ -174,6 +184,8 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
     if (is_numbered(own_)) {
       answer->joined = attach_to_tree(rendezvous_, std::move(answer->joined.welcome),
                                       std::move(*host), std::move(listener), time_limit);
+    } else if (answer->admission.generation > 0) {
+      tethers_.push_back(std::move(*host));
     }
     return answer;
   }

@@ -120,6 +120,9 @@ class RejoinRendezvous {
   // If the rendezvous is open, stays there until it closes, or `nobody` leaves. The host keeps
   // it open while a newcomer waits, since its ranks' tries may be too short to see a vacancy out.
   void keep_place(WaitingRanks& nobody);
+  // Tells the other launchers, by way of the host, if the job `is_over` for good. Returns whether
+  // we or any of them have said so.
+  bool share_end(bool is_over);
   // This launcher will never rejoin, so nobody should wait for it.
   void leave_place() { tethers_.clear(); }
 
@@ -151,6 +154,7 @@ class RejoinRendezvous {
   Presence own_;
   std::vector<Link> tethers_;  // The latest that the host has confirmed, and any since.
   uint64_t tethers_made_ = 0;
+  bool has_shared_end_ = false;
   uint64_t generation_tried_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "bootstrap/tethers.hpp"
 
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -12,6 +13,9 @@
 
 namespace lc::bootstrap {
 namespace {
+
+// Beside it there are only probes and the host's sealed answer.
+constexpr std::string_view kEndMark = "the job is over";
 
 // A reset that answers no probe may be hours old, and the work of a firewall.
 std::optional<Fate> fate_after(int error, bool was_probed) {
@@ -38,7 +42,32 @@ bool has_room_for_tethers(const Join& host) {
   return 2 * (2 * rlim_t{host.members} + 8 * rlim_t{host.ranks} + 32) <= open_files.rlim_cur;
 }
 
+void announce_end(const Link& tether) {
+  net::send_some(tether.fd(), std::as_bytes(std::span(kEndMark)));
+}
+
+// It reads only what is there, so as to leave the connection's error for `read_fate`.
+bool has_brought_end(const Link& tether) {
+  int bytes = 0;
+  ::ioctl(tether.fd(), FIONREAD, &bytes);
+  std::string text(bytes, '\0');
+  return bytes > 0 && ::recv(tether.fd(), text.data(), bytes, MSG_DONTWAIT) > 0 &&
+         text.find(kEndMark) != std::string::npos;
+}
+
+bool Tethers::have_brought_end() {
+  for (const auto& [member, link] : founders_) have_brought_end_ |= has_brought_end(link);
+  for (const auto& [whose, end] : ends_) have_brought_end_ |= has_brought_end(end.link);
+  return have_brought_end_;
+}
+
+void Tethers::announce_end_to_all() const {
+  for (const auto& [member, link] : founders_) announce_end(link);
+  for (const auto& [whose, end] : ends_) announce_end(end.link);
+}
+
 void Tethers::add(const Tether& whose, Link link) {
+  founders_.erase(whose.member);
   const auto known = ends_.find({whose.member, whose.launcher});
   if (known != ends_.end() && known->second.number > whose.number) return;
   // Often enough for a firewall to remember it.
@@ -63,10 +92,11 @@ Fate Tethers::probe(uint32_t member, uint64_t launcher, Duration period, Duratio
   if (found == ends_.end()) return Fate::kMayBeAlive;
   End& end = found->second;
   const bool was_probed = end.probed_at != Time(0);
+  have_brought_end_ |= has_brought_end(end.link);
   if (!end.fate) end.fate = read_fate(end.link.fd(), was_probed);
   const Time now = monotonic_now();
   if (!end.fate && now - end.probed_at >= period && end.link.is_drained()) {
-    // A bare byte, since nobody reads them: the other end's buffer then lasts for hours.
+    // A bare byte, so that a frozen launcher's buffer lasts for hours.
     if (::send(end.link.fd(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT) < 0) {
       end.fate = fate_after(errno, was_probed);
     }

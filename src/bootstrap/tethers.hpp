@@ -7,6 +7,9 @@
 // a byte to it now and then. The kernel of a frozen launcher acknowledges those. That of a killed
 // one closes the connection, and a new machine at its address resets it. Unlike a port, a
 // connection cannot pass to another process, and only a holder of the key can have made it.
+//
+// Either end also says on it when the job is over, so that nobody waits for ranks that were left
+// stopped. Until a founder has made one, the connection of its founding serves for that.
 
 #include <map>
 
@@ -16,6 +19,9 @@ namespace lc::bootstrap {
 
 // They must never take descriptors without which the job cannot run.
 bool has_room_for_tethers(const Join& host);
+
+void announce_end(const Link& tether);
+bool has_brought_end(const Link& tether);
 
 // What has become of a launcher. The later, the more reason to wait for it.
 enum class Fate {
@@ -29,6 +35,9 @@ class Tethers {
  public:
   // Takes the place of that launcher's earlier one.
   void add(const Tether& whose, Link link);
+  void add_founder(uint32_t member, Link link) { founders_.emplace(member, std::move(link)); }
+  bool have_brought_end();
+  void announce_end_to_all() const;
   bool has(uint32_t member, uint64_t launcher) const { return ends_.contains({member, launcher}); }
   // Closes those of launchers that are in none of these.
   void keep_only(std::span<const Lineup> lineups);
@@ -49,6 +58,8 @@ class Tethers {
   };
 
   std::map<std::pair<uint32_t, uint64_t>, End> ends_;  // By member and launcher.
+  std::map<uint32_t, Link> founders_;
+  bool have_brought_end_ = false;
 };
 
 }  // namespace lc::bootstrap

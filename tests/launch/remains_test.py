@@ -11,7 +11,7 @@ from pathlib import Path
 
 from clusters import wait_until
 from open_bugs import expected_to_fail, promise
-from programs import LATECOMER, ProgramTest, run
+from programs import BIN, LATECOMER, ProgramTest, run
 
 AWAIT = "await() { until [ -e $1 ]; do sleep 0.02; done; }\n"
 # The launcher has looked for filters by then, however late they were started.
@@ -113,6 +113,18 @@ class Remains(Script):
         job = self.start("[ $RANK = 0 ] || exit 0; sleep 1000 & kill -STOP $!; sleep 2; kill -9 $!; wait", "-n", 2, "--grace", 0.5)
         self.assertEqual(job.wait(60), 0)
 
+    def test_launchers_by_hand_kill_what_was_left_stopped_in_a_job_with_restarts_too(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        for first in "true", BIN.parent / "tests/meet":
+            for finisher in 0, 1:
+                job = run("env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", f"""
+                    ip link set lo up
+                    node() {{ timeout 30 "$0" run -n 1 --node $1 --nodes 3 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+                                --grace 0.5 sh -c '{first} >&2; [ $RANK = {finisher} ] || kill -STOP $$'; echo $?; }}
+                    node 0 & node 1 & node 2; wait""", LATECOMER)
+                self.assertEqual(sorted(job.stdout.split()), ["0", "137", "137"], job.stderr)
+
     def test_a_suspension_uses_up_no_grace(self):
         job = self.start("echo $$ >rank; { await go; sleep 0.2; } &", "-n", 1, "--grace", 5)
         wait_until(lambda: not Path(f"/proc/{self.number_in('rank')}").exists(), "the rank's end")
@@ -163,17 +175,6 @@ class RemainsOpenBugs(Script):
     def test_a_filter_that_fails_before_the_launcher_has_seen_it_fails_the_job(self):
         job = self.start("echo result > >(gzip >/dev/full); while [ -e /proc/$! ]; do sleep 0.02; done", "-n", 1)
         promise(job.wait(60) != 0, "the result is lost, with exit code 0")
-
-    @expected_to_fail
-    def test_launchers_by_hand_kill_what_was_left_stopped_in_a_job_with_restarts_too(self):
-        if run("unshare", "--net", "true").returncode != 0:
-            self.skipTest("needs root")
-        job = run("env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", """
-            ip link set lo up
-            node() { timeout 5 "$0" run -n 1 --node $1 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
-                       --grace 0.5 sh -c '[ $RANK = 0 ] || kill -STOP $$'; }
-            node 0 & node 1""", LATECOMER)
-        promise(job.returncode == 128 + signal.SIGKILL, "the launcher went on waiting")
 
 
 if __name__ == "__main__":

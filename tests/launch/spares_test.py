@@ -192,6 +192,13 @@ class SparesAndFiles(JobWithSpares):
         self.assert_next_world_has_spares(1)
         self.assertEqual(self.starts_of(1), ["b 0", "b 1", "spare1 2"])
 
+    def test_a_node_on_which_a_rank_has_finished_gets_no_spare(self):
+        script = f"""{self.NOTE} LATECOMER_STARTUP_TIMEOUT=$((60 - 56 * LATECOMER_RESTART_COUNT)) "$0" || {{ : >gave-up; exit 7; }}
+                     case $RANK in 1) until [ -e finished ]; do sleep 0.05; done; sleep 1; exit 7;;
+                                   2) : >finished;; *) until [ -e gave-up ]; do sleep 0.05; done;; esac"""
+        job = self.job("--hosts", "a,b,spare1", "-n", 2, "--spares", 1, "--", "sh", "-c", script, BIN.parent / "tests/meet")
+        self.assertEqual((job.returncode, self.starts_of(2), self.starts_of(3)), (7, ["b 0"], ["b 0"]), job.stderr)
+
     def test_a_replaced_host_still_delivers_what_its_ranks_have_written(self):
         script = """case $(hostname)$LATECOMER_RESTART_COUNT in
                       b0) seq -f 'result %.0f' 20000; exit 7;; b1) exit 7;; spare*) touch replaced;; esac; exec "$0" """

@@ -28,11 +28,13 @@ bool is_stranded(const Machine& machine, Time now) {
 
 // A replacement one of whose ranks has ended for good. Its launcher would keep the place.
 bool is_spoiled(const Machine& holder) {
-  return holder.runs() && !holder.is_in_job && holder.failure != Machine::kNoFailure;
+  return holder.runs() && !holder.is_in_job && !holder.has_finished_a_rank &&
+         holder.failure != Machine::kNoFailure;
 }
 
 SpareRule::Sign sign_of(const Machine& holder, Time now) {
   using enum SpareRule::Sign;
+  if (holder.has_finished_a_rank) return kFinished;
   if (!holder.runs()) return holder.exit_code == 0 ? kFinished : kFailed;
   if (holder.is_heard(now) && !holder.is_stopped) return kRuns;
   // One that has no state yet is not worth waiting for.
@@ -63,6 +65,10 @@ void Places::handle(Machine& machine, const launch::Report& report) {
     handle_started(machine, started->starts);
   if (const auto* failed = std::get_if<launch::Failed>(&report))
     machine.failure = std::min(machine.failure, {failed->kind, machine.heard_at});
+  if (std::holds_alternative<launch::Finished>(report) && machine.state == kHolding) {
+    machine.has_finished_a_rank = true;
+    recall(places_[machine.node].claimant);
+  }
   if (const auto* formed = std::get_if<launch::Formed>(&report))
     handle_formed(machine, formed->generation);
   const auto* rejoining = std::get_if<launch::Rejoining>(&report);
@@ -188,7 +194,7 @@ void Places::note_final_losses(Time now) {
   for (const Place& place : places_) {
     if (place.holder->runs()) continue;
     ++vacant;
-    has_finished |= place.holder->exit_code == 0;
+    has_finished |= place.holder->has_finished_a_rank;
     const bool is_hopeless = vacant > spares || !awaits_a_stand_in(now);
     if (place.starts == 0 && is_hopeless && !failed_start_) failed_start_ = place.holder->exit_code;
   }

@@ -76,7 +76,8 @@ class Launcher {
     }
     while (!running_.empty() || !restarts_.empty()) await_events();
     allgather_.say_goodbye();
-    rejoin_.close(welcome_.first_rank, name_ + " has no rank left");  // Its place is free at once.
+    rejoin_.close(welcome_.first_rank, name_ + " has no rank left");
+    rejoin_.leave(is_job_over_ && !shutdown_.begun());
     shutdown_.handle_last_rank_ended(now_);
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reap();
@@ -190,7 +191,8 @@ class Launcher {
     if (signal) reap();
     while (const auto seen = reaper_.canaries().take()) shutdown_.handle_signal(*seen, now);
     pmi_.service();
-    if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node())
+    if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node() ||
+        rejoin_.is_job_over())
       shutdown_.handle_rank_ended_somewhere(now);
     if (allgather_.has_lost_a_neighbour() && pmi_.any_in_session()) {
       end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
@@ -262,7 +264,8 @@ class Launcher {
       ++failures_told_;
     }
     const FailureKind kind = kind_of_failure(status, shutdown_.begun());
-    if (status != 0) overseer_.tell(Failed{kind});
+    overseer_.tell(status == 0 ? Report(Finished{}) : Failed{kind});
+    is_job_over_ |= status == 0 || (exit_code_of(status) <= 128 && rejoin_.waited_in_vain(rank));
     exit_statuses_.record(rank, status, kind);
     allgather_.fail(report);
     if (pmi_.in_session(rank)) end_mpi_job(std::max(exit_code_of(status), EXIT_FAILURE), report);
@@ -350,6 +353,7 @@ class Launcher {
   Time now_ = monotonic_now();  // When we last woke, less that.
   ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
+  bool is_job_over_ = false;  // A rank has finished, or has given up on the others.
   LostOutput lost_output_;
   Shutdown shutdown_;
   Survey survey_{running_, std::bind_front(&Launcher::observe, this)};

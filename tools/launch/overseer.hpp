@@ -31,6 +31,11 @@ struct Failed {
   auto fields() { return std::tie(kind); }
 };
 
+// One of them has exited with 0, so the job can never be whole again.
+struct Finished {
+  auto fields() { return std::tie(); }
+};
+
 // They have all that they need for a new world.
 struct Formed {
   uint64_t generation = 0;
@@ -49,7 +54,7 @@ struct Rejoining {
   auto fields() { return std::tie(host, vacant, blamed, in_a_hurry); }
 };
 
-using Report = std::variant<Calling, Started, Failed, Formed, Rejoining>;
+using Report = std::variant<Calling, Started, Failed, Formed, Rejoining, Finished>;
 
 struct Overseer {
   // Called from any thread. It must not wait.

@@ -65,6 +65,11 @@ bool RejoinServer::closed() const {
   return closure_.has_value();
 }
 
+void RejoinServer::leave(bool is_over) {
+  if (is_over) is_job_over_ = true;
+  has_left_ = true;
+}
+
 void RejoinServer::run() {
   while (!stopping_) {
     try {
@@ -80,19 +85,23 @@ void RejoinServer::run() {
     } catch (const Refused& refusal) {
       const std::lock_guard lock(mutex_);
       closure_ = {std::nullopt, refusal.what()};
+      has_left_ = true;
     } catch (const std::exception& error) {
       inform({.obstacle = error.what()});
       std::this_thread::sleep_for(kPauseAfterError);
     }
   }
+  rendezvous_.share_end(is_job_over_);
 }
 
 // May return sooner.
 void RejoinServer::await_request() {
-  if (closed()) rendezvous_.leave_place();
+  const bool has_left = has_left_;
+  if (rendezvous_.share_end(is_job_over_)) is_job_over_ = true;
+  if (has_left) rendezvous_.leave_place();
   if (await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, rendezvous_.next_look_in()))
     return;
-  NobodyWhile busy([this] { return !stopping_ && !closed() && !poll(); });
+  NobodyWhile busy([this] { return !stopping_ && !has_left_ && !poll(); });
   if (busy.poll()) rendezvous_.keep_place(busy);
 }
 

@@ -32,6 +32,10 @@ class RejoinServer : bootstrap::WaitingRanks {
   // The rank has ended for good, so all requests fail from now on.
   void close(JobRank rank, const std::string& reason);
   bool closed() const;
+  // No rank is left, so our place is free. If the job `is_over`, the other launchers are told.
+  void leave(bool is_over);
+  // Whether any launcher has said so.
+  bool is_job_over() const { return is_job_over_; }
 
  private:
   struct Closure {
@@ -61,6 +65,8 @@ class RejoinServer : bootstrap::WaitingRanks {
   Ends requests_ = open_socket_pair(SOCK_SEQPACKET);
   Ends stop_ = open_pipe();
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> has_left_ = false;
+  std::atomic<bool> is_job_over_ = false;
 
   std::map<JobRank, bootstrap::Link> waiting_;
   std::map<JobRank, Time> patient_until_;  // By each rank's latest request.

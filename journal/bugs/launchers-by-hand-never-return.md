@@ -1,0 +1,18 @@
+# Launchers that were started by hand never returned
+
+**Found by** independent testers (models) of the tools and of recovery.
+
+**Showed.** With `--max-restarts`, a stopped rank kept its launcher for ever after the others had ended. An MPI program without our library did the same if another machine fell silent, or its launcher's death showed as a reset.
+
+**Cause.** A job with restarts had no connection that told of its end. In an MPI job, only an orderly close counted.
+
+**Fix.** A launcher whose ranks have finished, or have given up on the others, says so on its tether, and node 0 passes that on. An MPI job ends when a neighbour has been silent, or reset and not mended, for 15 times `LATECOMER_TIMEOUT`.
+Jobs that have called `lc_init` are exempt, since their survivors hear of the loss and may go on.
+
+**Why not sooner.** MPI's own connections outlast outages, and [two shorter rules](lost-launcher-hangs-mpi.md) ended healthy jobs. So the test that asks for 5 s stays marked.
+
+**Tests.** `launchers_by_hand_kill` in `launch.Remains`, and `launch.LongOutages`.
+
+**Cost.** A plain MPI job no longer outlasts an outage of over 30 s between its launchers, unless the timeout is raised.
+
+**What is left.** If node 0 itself is lost for good, nobody tells a launcher whose ranks are all stopped.
