@@ -60,7 +60,7 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart
                        launch.WarningsOnOneMachine launch.WarningsBySsh launch.WarningsOfSlurm
                        PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
-  lc_program_tests(launch resets_test.py Resets ResetOpenBugs)
+  lc_program_tests(launch resets_test.py Resets LongOutages ResetOpenBugs)
   lc_program_tests(launch signals_test.py HungFileServer SignalsAndFilters ExitCodes)
   lc_program_tests(launch containers_test.py Containers NEEDS numpy)
   set_tests_properties(launch.Containers PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)

@@ -194,6 +194,8 @@ class Launcher {
     if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node() ||
         rejoin_.is_job_over())
       shutdown_.handle_rank_ended_somewhere(now);
+    if (pmi_.any_in_session())
+      allgather_.limit_outages(15 * std::min<Duration>(settings_.timeout, 24h), now);
     if (allgather_.has_lost_a_neighbour() && pmi_.any_in_session()) {
       end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
     }
