@@ -51,13 +51,14 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
   lc_program_tests(launch hosts_test.py HostsOnOneMachine HostsBySsh HostsThatFail HostsOfSlurm)
   lc_program_tests(launch spares_test.py SparesInTime SparesTakePlaces SparesLeavePlaces SparesAndFiles
-                   SparesAtTheStart SparesAtAHurriedStart)
+                   SparesAtTheStart SparesAtAHurriedStart SparesAndTheCommandsLink)
   set_tests_properties(launch.KeptPlaces launch.KeptSpares launch.LostPlaces launch.HostsThatFail
                        launch.SparesTakePlaces PROPERTIES PROCESSORS 1)  # They mostly wait.
-  lc_program_tests(launch outages_test.py Outages ResetsOfSsh)
+  lc_program_tests(launch outages_test.py Outages ResetsOfSsh LateResetsOfSsh)
   lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart
+                       launch.LateResetsOfSsh launch.SparesAndTheCommandsLink
                        launch.WarningsOnOneMachine launch.WarningsBySsh launch.WarningsOfSlurm
                        PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch resets_test.py Resets LongOutages ResetOpenBugs)

@@ -7,6 +7,7 @@ import time
 import unittest
 
 from clusters import SshCluster, wait_until
+from programs import BIN, LATECOMER, run
 
 AWAIT = "await() { until [ -e $1 ]; do sleep 0.05; done; }; "
 
@@ -87,6 +88,35 @@ class ResetsOfSsh(Job):
         job.send_signal(signal.SIGKILL)
         wait_until(lambda: not self.leftovers(), "the job's processes to end")
         self.assertFalse((self.scratch / "warned").exists())
+
+    def test_so_does_a_kill_of_its_process_group(self):
+        job = self.begin("trap 'touch warned' TERM; touch up$RANK; await never", "--grace", 1, process_group=0)
+        os.killpg(job.pid, signal.SIGKILL)
+        wait_until(lambda: not self.leftovers(), "the job's processes to end")
+        self.assertFalse((self.scratch / "warned").exists())
+
+    def test_one_after_a_new_installation_costs_nothing(self):
+        program = self.scratch / "bin/latecomer"
+        (self.scratch / "lib").symlink_to(BIN.parent / "lib")
+        self.output_of(run("install", "-D", LATECOMER, program))
+        job = self.start(program, "run", "--hosts", "a", "--", "sh", "-c", AWAIT + "echo up; await go")
+        self.assertEqual(job.stdout.readline(), "up\n")
+        self.output_of(run("install", LATECOMER, program))
+        self.reset()
+        self.go()
+        self.output_of(self.finish(job))
+
+
+class LateResetsOfSsh(Job):
+    def test_a_host_waits_for_a_command_whose_tcp_has_backed_off(self):
+        job = self.begin("touch up$RANK; await go")
+        cut = self.cut_from_command("a")
+        self.node["a"].run("ss", "--kill", "sport", "=", 22)
+        time.sleep(9.5)
+        self.lab.heal(cut)
+        time.sleep(3)
+        self.go()
+        self.output_of(self.finish(job))
 
 
 if __name__ == "__main__":

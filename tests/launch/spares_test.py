@@ -206,7 +206,44 @@ class SparesAndFiles(JobWithSpares):
         deadline = time.monotonic() + 10  # Or the pipes have not held it all, and the rank waits for us.
         wait_until(lambda: (self.scratch / "replaced").exists() or time.monotonic() > deadline, "the spare")
         time.sleep(0.5)
+        self.node["login"].run("ss", "--kill", "dport", "=", 22)
+        time.sleep(0.5)
         self.assertEqual(self.output_of(self.finish(job)).count("result"), 20000)
+
+
+class SparesAndTheCommandsLink(JobWithSpares):
+    HOSTS = ("a", "b", "c", "spare1", "spare2")
+
+    def starts(self):
+        return sorted(line for file in self.scratch.glob("starts.*") for line in file.read_text().splitlines())
+
+    def test_a_reset_ousts_no_node_0_for_which_the_others_wait(self):
+        self.launch("a,b,c,spare1", before=SparesAndFiles.NOTE + "until [ $RANK != 0 -o -e go ]; do sleep 0.05; done;")
+        wait_until(lambda: len(self.starts()) == 3, "the ranks")
+        time.sleep(1)
+        self.node["login"].run("ss", "--kill", "dst", self.node["a"].address)
+        time.sleep(1)
+        (self.scratch / "go").touch()
+        self.assert_next_world_has_spares()
+
+    def test_spares_found_no_second_job_beside_founders_that_it_does_not_hear(self):
+        apart = self.lab.cut([0], [1])
+        self.launch("a,b,spare1,spare2", before=SparesAndFiles.NOTE)
+        wait_until(lambda: list(self.processes_on("a", "b").values()).count("latecomer") >= 4, "the launchers")
+        self.lab.cut([0, 1], [self.names.index("login")])
+        self.lab.heal(apart)
+        time.sleep(14)  # Spares are sent after 5 s, and have failed after as long again.
+        self.assertEqual(self.starts(), ["a 0", "b 0"])
+
+    def test_a_waiting_spare_keeps_no_warning_for_its_ranks(self):
+        self.begin("a,b,c,spare1", before=SparesAndFiles.NOTE + "sleep 0.5; trap '' USR1;")
+        self.signal_job_on("c", signal.SIGSTOP)
+        wait_until(lambda: list(self.processes_on("spare1").values()).count("latecomer") == 2, "the spare's launcher")
+        self.head.send_signal(signal.SIGUSR1)
+        time.sleep(1)
+        self.signal_job_on("c", signal.SIGKILL)
+        self.assert_next_world_has_spares(2)
+        self.assertEqual(self.starts(), ["a 0", "b 0", "c 0", "spare1 1"])
 
 
 class SparesLeavePlaces(JobWithSpares):

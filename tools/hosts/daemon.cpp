@@ -92,7 +92,9 @@ class Daemon {
     }
     if (head_.is_open() && head_.out().has_reader()) return;
     head_.disconnect();
-    gives_up_at_ = std::min(gives_up_at_, now + time_to_redial(now - heard_at_));
+    // The head may learn of the reset only when its TCP tries again, which can double an outage.
+    const Duration silence = now - heard_at_;
+    gives_up_at_ = std::min(gives_up_at_, heard_at_ + 2 * (silence + time_to_redial(silence)));
     if (now < gives_up_at_ && address_.port != 0) return;
     if (std::exchange(redials_, Fd()) && !is_ending_) pass_on(SIGTERM, Route::kHead);
     is_over_ |= !launcher_.runs();

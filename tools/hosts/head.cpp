@@ -60,7 +60,7 @@ class Head {
       for (auto& [fd, link] : links_) {
         if (link.machine.state >= kEnded && link.remote.is_drained()) link.remote.close_outputs();
       }
-      if (const std::optional<Data> data = input_.poll_data()) places_.node_0()->send(*data);
+      if (const std::optional<Data> data = input_.poll_data()) places_.reader()->send(*data);
     }
     return conclude();
   }
@@ -137,7 +137,7 @@ class Head {
     }
   }
   void handle(Machine& machine, const Taken& taken) {
-    if (&machine == places_.node_0()) input_.handle(taken);
+    if (&machine == places_.reader()) input_.handle(taken);
   }
   void handle(Machine& machine, const launch::Report& report) { places_.handle(machine, report); }
   void handle(Machine& machine, const Ended& ended) { places_.handle(machine, ended); }

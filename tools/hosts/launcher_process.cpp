@@ -69,7 +69,8 @@ std::array<Fd, 3> LauncherProcess::start(const launch::Options& options) {
   pid_ = child;
   has_ranks_ = false;
   has_formed_ = false;
-  if (options.replacement) kept_signals_.clear();
+  is_replacement_ = options.replacement;
+  if (is_replacement_) kept_signals_.clear();
   reports_ = without_blocking(std::move(reports.ours));
   return {std::move(streams[0].ours), std::move(streams[1].ours), std::move(streams[2].ours)};
 }
@@ -107,7 +108,7 @@ void LauncherProcess::signal(int number, launch::Route route) {
   if (runs() && has_ranks_ && number != SIGKILL) {
     launch::Signals::send(pid_, number, route);
   } else if (number != SIGKILL && !launch::ends_the_job(number)) {
-    kept_signals_.emplace(number, route);
+    if (!runs() || !is_replacement_) kept_signals_.emplace(number, route);
   } else if (runs()) {
     ::kill(pid_, number);
   }

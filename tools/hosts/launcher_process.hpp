@@ -31,7 +31,7 @@ class LauncherProcess {
 
   void move_rendezvous(net::Endpoint address) { news_->rendezvous = address; }
   void tell_of_a_lost_node();
-  // One that does not end the job is kept until there are ranks.
+  // One that does not end the job is kept until there are ranks, unless those replace others.
   void signal(int number, launch::Route route);
 
   int reports_fd() const { return reports_.get(); }
@@ -53,6 +53,7 @@ class LauncherProcess {
   Fd reports_;
   launch::PipeKeeper input_;
   bool is_stopped_ = false;
+  bool is_replacement_ = false;
   bool has_ranks_ = false;
   bool has_formed_ = false;
   std::set<std::pair<int, launch::Route>> kept_signals_;

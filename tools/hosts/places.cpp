@@ -36,9 +36,10 @@ SpareRule::Sign sign_of(const Machine& holder, Time now) {
   using enum SpareRule::Sign;
   if (holder.has_finished_a_rank) return kFinished;
   if (!holder.runs()) return holder.exit_code == 0 ? kFinished : kFailed;
-  if (holder.is_heard(now) && !holder.is_stopped) return kRuns;
+  // The end of its connection says nothing, since the head calls again.
+  if (now - holder.heard_at < kUnheardAfter && !holder.is_stopped) return kRuns;
   // One that has no state yet is not worth waiting for.
-  return holder.is_connected && holder.is_in_job ? kUnheard : kFailed;
+  return holder.is_in_job ? kUnheard : kFailed;
 }
 
 void dismiss(Machine& machine) {
@@ -82,6 +83,7 @@ void Places::handle_started(Machine& machine, uint32_t starts) {
   is_founded_ = true;
   if (std::exchange(machine.has_started_ranks, true) || machine.state == kRecalled) return;
   machine.is_in_job = machine.role != kReplacement;
+  if (machine.node == 0 && machine.role == kStandIn) feed(machine);
   rule_.handle_formed(machine.node, machine.heard_at);
   give_place_to(machine);
 }
@@ -156,9 +158,6 @@ bool Places::awaits(const Machine& machine) const {
 
 void Places::advance(Time now) {
   if (node_0() == nullptr) return begin_if_ready(now);
-  for (Machine& each : machines_) {
-    if (each.state == kOusted && (!each.is_heard(now) || each.is_stopped)) dismiss(each);
-  }
   if (is_founded_ && std::ranges::none_of(machines_, &Machine::carries_job)) {
     recall_replacements();
   } else if (job_.spares > 0) {
@@ -186,9 +185,8 @@ bool Places::awaits_a_stand_in(Time now) const {
 }
 
 void Places::note_final_losses(Time now) {
-  const size_t spares = std::ranges::count_if(machines_, [&](const Machine& each) {
-    return each.state == kConnecting || (each.state < kHolding && each.is_connected);
-  });
+  const size_t spares =
+      std::ranges::count_if(machines_, [&](const Machine& each) { return each.state < kHolding; });
   size_t vacant = 0;
   bool has_finished = false;
   for (const Place& place : places_) {
@@ -243,24 +241,31 @@ void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time n
   machine.failure = Machine::kNoFailure;
   machine.send(Rendezvous{node_0()->rendezvous});
   machine.send(Start{std::move(options)});
-  if (node == 0) {
-    input_.rewind();
-  } else {
-    machine.send(Data{STDIN_FILENO, ""});
-  }
+  if (node != 0) return machine.send(Data{STDIN_FILENO, ""});
+  // The founder may turn out to have kept its place, and must then have missed no input.
+  if (role != kStandIn) feed(machine);
 }
 
-// Before the founding. If a single caller fails, that may as well be its own fault.
+void Places::feed(Machine& machine) {
+  reader_ = &machine;
+  input_.rewind();
+}
+
+// Before the founding. If a single caller fails, that may as well be its own fault. Spares
+// also fail if the job has been founded while we heard nothing, so a founder must bear them out.
 bool Places::nobody_reaches_node_0(Time now) {
   size_t callers = 0;
   bool all_are_stranded = true;
+  bool is_a_founder_heard = node_0()->is_heard(now) || !node_0()->runs();
   for (const Machine& each : machines_) {
     if (!each.runs() || each.state == kRecalled || &each == node_0()) continue;
     if (is_founded_ || (each.is_met && each.is_heard(now))) return is_node_0_out_of_reach_ = false;
     if (each.is_heard(now)) ++callers;
+    is_a_founder_heard |= each.state == kHolding && each.is_heard(now);
     all_are_stranded &= is_stranded(each, now);
   }
-  is_node_0_out_of_reach_ |= all_are_stranded && callers >= (is_stranded(*node_0(), now) ? 1 : 2);
+  is_node_0_out_of_reach_ |=
+      is_a_founder_heard && all_are_stranded && callers >= (is_stranded(*node_0(), now) ? 1 : 2);
   return is_node_0_out_of_reach_;
 }
 
@@ -332,10 +337,7 @@ void Places::send_spare(Machine& spare, uint32_t node, Time now) {
   spare.node = 0;
   give_place_to(spare);
   start(spare, 0, role, now);
-  for (Machine& machine : machines_) {
-    if (machine.runs()) machine.send(Rendezvous{spare.rendezvous});
-    machine.in_touch_at = now;
-  }
+  for (Machine& machine : machines_) machine.in_touch_at = now;
   is_node_0_out_of_reach_ = false;
   if (is_founded_) rule_.forget_all();
 }
@@ -348,10 +350,14 @@ void Places::give_place_to(Machine& machine) {
   Machine& old = *std::exchange(place.holder, &machine);
   if (&old == &machine) return;
   say_(fmt::format("{} takes the place of {} as node {}", machine.name, old.name, machine.node));
+  for (const Machine& each : machines_) {
+    if (machine.node == 0 && each.runs()) each.send(Rendezvous{machine.rendezvous});
+  }
   const bool may_have_ranks = old.has_started_ranks || place.generation < generation_;
   ++old.places_lost;
   if (!old.runs()) return dismiss(old);
   if (!may_have_ranks) return recall(&old);
+  if (old.is_stopped || machine.heard_at - old.heard_at >= kUnheardAfter) return dismiss(old);
   old.state = kOusted;
   old.send(Oust{});
 }

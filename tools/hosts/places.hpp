@@ -17,8 +17,8 @@
 //                               spare may yet stand in, it starts again instead
 //                   kRecalled   it is replaced before it has ranks, or it is a replacement and the
 //                               job has ended without it
-//                   kOusted     it is replaced later
-//   kOusted         kGone       all its output has come, or it is unheard
+//                   kOusted     it is replaced later, and is heard. Otherwise it is kGone
+//   kOusted         kGone       all its output has come
 //   any             kGone       the head loses it
 
 #include <deque>
@@ -81,6 +81,8 @@ class Places {
 
   // Null until the launchers have been started.
   Machine* node_0() const { return places_[0].holder; }
+  // Of the input. Null until then too.
+  Machine* reader() const { return reader_; }
   bool has_a_place(const Machine& machine) const {
     return places_[machine.node].holder == &machine;
   }
@@ -105,6 +107,7 @@ class Places {
   void recall_replacements();
   void begin_if_ready(Time now);
   void start(Machine& machine, uint32_t node, bootstrap::Role role, Time now);
+  void feed(Machine& machine);
   bool nobody_reaches_node_0(Time now);
   std::vector<uint32_t> poll_needy(Time now);
   // Returns whether they are all back.
@@ -120,6 +123,7 @@ class Places {
   const Settings& settings_;
   std::deque<Machine>& machines_;
   InputFeed& input_;
+  Machine* reader_ = nullptr;
   launch::Voice say_;
   std::vector<Place> places_;
   SpareRule rule_;

@@ -57,10 +57,12 @@ std::vector<std::string> RemoteShell::command_for(const std::string& host) const
 
 // The program may need the libraries of a module that the user has loaded.
 std::string daemon_script(const char* variable, uint64_t name) {
+  // Once only: after a new installation the link says "(deleted)".
+  static const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   const auto libraries = environment_value("LD_LIBRARY_PATH");
   return fmt::format("export {}={}; {}exec {} daemon\n", variable, name,
                      libraries ? "export LD_LIBRARY_PATH=" + in_quotes(*libraries) + "; " : "",
-                     in_quotes(std::filesystem::read_symlink("/proc/self/exe")));
+                     in_quotes(program));
 }
 
 }  // namespace lc::hosts

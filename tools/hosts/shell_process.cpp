@@ -14,6 +14,7 @@ namespace {
 [[noreturn]] void keep_watch(pid_t head, pid_t shell, int input, const std::string& goodbye) {
   ::dup2(input, STDIN_FILENO);
   ::closefrom(STDIN_FILENO + 1);
+  ::setsid();  // Out of reach of what is sent to the head's group.
   ::prctl(PR_SET_NAME, "lc-sentinel");
   sigset_t all;
   sigfillset(&all);
