@@ -59,12 +59,15 @@ const char* allreduce_name(const Request& request, bool blocking) {
 
 std::string calls_file(size_t place) { return fmt::format("calls-{}.csv", place); }
 
+std::string id_of(const bootstrap::Roster& roster) {
+  const bootstrap::BusinessCard& first = roster.cards.front();
+  return fmt::format("{:08x}", static_cast<uint32_t>(mix(first.pid, first.heap_fd.file_id)));
+}
+
 // Each rank moves the file that it is about to replace, and rank 0 those that no rank will.
 void set_aside_earlier_job(const LogFolder& folder, const bootstrap::Roster& roster) {
   const Fd from = open_log_folder(std::filesystem::path(folder.named) / folder.ours);
-  const bootstrap::BusinessCard& first = roster.cards.front();
-  const auto id = static_cast<uint32_t>(mix(first.pid, first.heap_fd.file_id));
-  const std::string aside = folder.path_of(fmt::format("earlier-{:08x}", id));
+  const std::string aside = folder.path_of("earlier-" + id_of(roster));
   const auto move = [&](const std::string& name) {
     if (::faccessat(from.get(), name.c_str(), F_OK, 0) != 0) return false;
     const Fd to = open_log_folder(aside);
@@ -90,7 +93,9 @@ Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::
                  fmt::format("name = \"{}\"\n{}", program_name(), keys_of_ranks(roster)), need);
     keys.hurry(need == LogFile::Need::kOptional);
   }
-  file_.emplace(folder, calls_file(place_in_workload(roster)), "busy_ns,call,bytes\n", need);
+  // Machines with disks of their own may still have an earlier job's files for other places.
+  file_.emplace(folder, calls_file(place_in_workload(roster)),
+                fmt::format("busy_ns,call,bytes\n0,job-{},0\n", id_of(roster)), need);
 }
 
 Trace::~Trace() {

@@ -86,6 +86,10 @@ class Recordings(ShellTest):
         (aside,) = self.scratch.glob("t/earlier-*")
         self.assertEqual(self.files(aside), recorded)
 
+    def test_files_of_two_jobs_are_not_played_as_one(self):
+        self.succeeds(f"LATECOMER_TRACE=old {BENCH} w; LATECOMER_TRACE=t {BENCH} w; latecomer workload t whole")
+        self.assertIn("calls-1.csv is of another job", self.succeeds("cp old/calls-1.csv t; ! latecomer workload t mixed 2>&1"))
+
     def test_a_job_that_is_still_recording_keeps_its_place(self):
         """As when it has spawned the second. The first waits for its workload's table, after lc_init."""
         self.succeeds("cp -r w slow; rm slow/late.csv; mkfifo slow/late.csv; sed -i 's/^ranks =.*/ranks = 1/' slow/*.toml")

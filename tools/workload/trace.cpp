@@ -41,7 +41,9 @@ struct TracedCall {
   uint64_t bytes;
 };
 
-std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
+// Rank 0's file sets `job`, which is empty in recordings of version 0.1.
+std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank, std::string& job) {
+  std::string own_job;
   std::vector<TracedCall> calls;
   for (CsvReader csv(folder / fmt::format("calls-{}.csv", rank), "busy_ns,call,bytes",
                      CsvReader::Source::kRecording);
@@ -49,6 +51,10 @@ std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
     const Duration busy(static_cast<int64_t>(csv.number(0, kMaxTimeUs * 1000)));
     if (!calls.empty() && busy < calls.back().busy) csv.fail("busy_ns must not fall");
     const std::string_view name = csv.text(1);
+    if (name.starts_with("job-")) {
+      own_job = name;
+      continue;
+    }
     using enum TracedCall::Kind;
     const auto kind = name == "halo" ? kHalo : name == "other" ? kOther : kAllreduce;
     calls.push_back(
@@ -56,7 +62,12 @@ std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank) {
          name.ends_with("_shared") ? Buffers::kShared : Buffers::kPrivate,
          static_cast<uint64_t>(csv.number(2, kind == kOther ? kMostOtherBytes : kMaxBytes))});
   }
-  return calls;
+  if (rank == 0) job = own_job;
+  if (own_job == job) return calls;
+  throw Error(LC_ERR_ARGUMENT,
+              fmt::format("{}: calls-{}.csv is of another job than calls-0.csv. Where machines "
+                          "have files of one name, take the newest, as by `cp -pu`",
+                          folder.string(), rank));
 }
 
 uint64_t find_vector_bytes(std::span<const TracedCall> calls) {
@@ -266,7 +277,8 @@ Workload read_trace(const fs::path& folder) {
   const KeyFile keys(folder / kKeyFile, kKeys);
   Workload workload{.name = keys.text("name"), .steps = kMaxSteps};
   read_ranks(keys, workload);
-  const std::vector<TracedCall> first_calls = read_calls(folder, 0);
+  std::string job;
+  const std::vector<TracedCall> first_calls = read_calls(folder, 0, job);
   const uint64_t vector_bytes = find_vector_bytes(first_calls);
   const std::vector<const TracedCall*> vectors = vectors_among(first_calls, vector_bytes);
   const Grouping grouping = group_into_steps(vectors);
@@ -276,7 +288,7 @@ Workload read_trace(const fs::path& folder) {
   uint64_t halo_bytes_in_a_step = 0;
   for (Rank rank = 0; rank < workload.ranks; ++rank) {
     const auto& steps =
-        ranks.emplace_back(cut_into_steps(read_calls(folder, rank), vector_bytes, starts));
+        ranks.emplace_back(cut_into_steps(read_calls(folder, rank, job), vector_bytes, starts));
     if (steps.compute.empty()) {
       throw Error(LC_ERR_ARGUMENT,
                   fmt::format("{}: rank {} has no step: it repeated no allreduce over all ranks",

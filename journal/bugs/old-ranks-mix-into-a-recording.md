@@ -1,0 +1,11 @@
+# An earlier job's ranks were played as part of a recording
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Showed.** Hosts recorded on their own disks, first with two ranks each and then with four. Copied together, old files replaced new ones, and the simulator's hours were wrong.
+
+**Cause.** A rank sets aside only the file of its own place, and nothing in a file named its job.
+
+**Fix.** Each file's first row names the job, and a mix is refused. The manual's way of copying keeps the newest. To have each node set aside other places' files lost: on a shared disk it would race with their owners.
+
+**Test.** `files_of_two_jobs_are_not_played_as_one` in `cli.Recordings`.
