@@ -142,9 +142,8 @@ class SignalsAndFilters(Script):
         self.assert_cut_short(self.play(FILTER + TO_THE_GROUP.replace("kill -CONT $PPID", later)))
 
     def test_also_if_it_goes_on_and_the_filter_had_another_descriptor(self):
-        until_passed_on = "trap 'exit 0' USR1; kill -CONT $PPID; while :; do sleep 0.01; done"
         script = FILTER.replace("exec >", "exec 7>") + TO_THE_GROUP.replace("result", "result >&7")
-        self.assert_cut_short(self.play(script.replace("kill -CONT $PPID", until_passed_on)))
+        self.assert_cut_short(self.play(script + AFTER_A_LOOK))
 
     def test_a_signal_to_the_group_fails_no_plain_program_however_soon_it_ends(self):
         self.output_of(self.play("""
