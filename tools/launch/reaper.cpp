@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/environment.hpp"
+#include "base/fd_envelope.hpp"
 #include "bootstrap/lone_rank.hpp"
 #include "bootstrap/rejoin_host.hpp"
 #include "bootstrap/variables.hpp"
@@ -103,6 +104,19 @@ void shed_mark() {
   if (char* mark = std::getenv(kMarkVariable)) *mark = '\0';  // NOLINT(concurrency-mt-unsafe)
 }
 
+// Until the launcher's end.
+std::map<JobRank, Fd> receive_fuses(int lifeline) {
+  std::map<JobRank, Fd> fuses;
+  while (true) {
+    FdEnvelope<JobRank> envelope;
+    if (::recvmsg(lifeline, &envelope.header, 0) <= 0) return fuses;
+    int fd = -1;
+    if (const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header))
+      std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+    fuses[envelope.payload] = Fd(fd);
+  }
+}
+
 // Reaps those that have ended.
 bool have_children() {
   pid_t reaped = 0;
@@ -121,7 +135,7 @@ Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
     const ProcessTable table;
     for (const pid_t pid : table.descendants(::getpid())) spared_.insert(table.identity(pid));
   }
-  Ends lifeline = open_socket_pair();
+  Ends lifeline = open_socket_pair(SOCK_SEQPACKET);
   Ends canaries = open_socket_pair(SOCK_SEQPACKET);
   pid_ = ::fork();
   if (pid_ < 0) throw_errno(LC_ERR_RESOURCE, "start a process");
@@ -131,12 +145,18 @@ Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
   canaries_ = Canaries(std::move(canaries.ours));
 }
 
-void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
+void Reaper::mark(JobRank rank, ProcessSpec& spec) {
   spec.variables[kMarkVariable] = std::to_string(first_mark_ + rank);
   ::getrlimit(RLIMIT_LOCKS, &spec.file_locks);
   spec.file_locks.rlim_cur = std::min<rlim_t>(first_mark_ + rank, spec.file_locks.rlim_max);
-  const std::string path = "/proc/self/fd/" + std::to_string(fuse_.get());
-  spec.fuse = Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // A pipe for each, since before Linux 5.6 any reader's end would set off all the others' fuses.
+  auto [reader, writer] = open_pipe();
+  FdEnvelope<JobRank> envelope;
+  envelope.payload = rank;
+  envelope.enclose(writer.get());
+  ::sendmsg(lifeline_.get(), &envelope.header, MSG_NOSIGNAL);
+  spec.fuse = std::move(reader);
+  fuses_[rank] = std::move(writer);
 }
 
 Reaper::ByRank Reaper::by_rank() const { return find_marked(ProcessTable(), first_mark_); }
@@ -156,8 +176,7 @@ void Reaper::kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs,
 void Reaper::watch_launcher(int lifeline, int canaries) const {
   ::dup2(lifeline, STDIN_FILENO);
   ::dup2(canaries, STDOUT_FILENO);
-  ::dup3(fuse_.get(), STDERR_FILENO, O_CLOEXEC);
-  ::closefrom(STDERR_FILENO + 1);
+  ::closefrom(STDOUT_FILENO + 1);
   shed_mark();
   ::prctl(PR_SET_NAME, kGuardianName);
   sigset_t all;
@@ -170,8 +189,7 @@ void Reaper::watch_launcher(int lifeline, int canaries) const {
   start_canary(Route::kEveryone);
   ::close(STDOUT_FILENO);
 
-  char nothing = 0;
-  std::ignore = ::read(STDIN_FILENO, &nothing, 1);
+  const std::map<JobRank, Fd> fuses = receive_fuses(STDIN_FILENO);
   kill_marked(first_mark_, [](const auto&... /*nobody*/) {});
   remove_folders();
   ::_exit(EXIT_SUCCESS);

@@ -32,7 +32,7 @@ class Reaper {
   Canaries& canaries() { return canaries_; }
 
   // Every rank must start so.
-  void mark(JobRank rank, ProcessSpec& spec) const;
+  void mark(JobRank rank, ProcessSpec& spec);
 
   // The job's, `apart_from` some ranks and their descendants. The last of all to end is our child
   // by then, so a SIGCHLD tells of it.
@@ -59,7 +59,7 @@ class Reaper {
   std::vector<std::filesystem::path> folders_;
   std::set<ProcessTable::Identity> spared_;
   Fd lifeline_;
-  Fd fuse_ = open_pipe().theirs;  // The guardian has it too.
+  std::map<JobRank, Fd> fuses_;  // Their writing ends, which the guardian has too.
   Canaries canaries_;
   pid_t pid_ = -1;
 };
