@@ -11,8 +11,8 @@ A restart did the same to `feeder | program`.
 To stop them all first could have made the kernel hang up on an orphaned group.
 
 **Two more ways, found by a second such tester.** A TERM that the launcher passed on ended `cat` before its reader had the signal. Every signal that is passed on now holds the pipes open, also by their readers' ends.
-And the kernel killed a rank that fed its program at the launcher's death, before the guardian came for the program. A rank's life now hangs on a pipe that both of those hold, so the guardian kills all at once.
-That costs each rank a descriptor, and it outlives a killed launcher by the guardian's look at `/proc`. A rank that closes the descriptor outlives both if both are killed.
+And the kernel killed a rank that fed its program at the launcher's death, before the guardian came for the program. A rank's life now hangs on a pipe that the guardian holds, so that kills all at once.
+That costs each rank a descriptor, and it outlives a killed launcher by the guardian's look at `/proc`. To kill the guardian now kills the ranks, but for one that has closed the descriptor.
 The tests are `nor_for_a_program_that_its_rank_feeds` and the two after it. A signal that somebody else sends to the feeder first is beyond the launcher.
 
 ## Other losses in the launcher

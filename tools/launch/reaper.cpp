@@ -145,7 +145,7 @@ Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
   canaries_ = Canaries(std::move(canaries.ours));
 }
 
-void Reaper::mark(JobRank rank, ProcessSpec& spec) {
+void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
   spec.variables[kMarkVariable] = std::to_string(first_mark_ + rank);
   ::getrlimit(RLIMIT_LOCKS, &spec.file_locks);
   spec.file_locks.rlim_cur = std::min<rlim_t>(first_mark_ + rank, spec.file_locks.rlim_max);
@@ -154,9 +154,7 @@ void Reaper::mark(JobRank rank, ProcessSpec& spec) {
   FdEnvelope<JobRank> envelope;
   envelope.payload = rank;
   envelope.enclose(writer.get());
-  ::sendmsg(lifeline_.get(), &envelope.header, MSG_NOSIGNAL);
-  spec.fuse = std::move(reader);
-  fuses_[rank] = std::move(writer);
+  if (::sendmsg(lifeline_.get(), &envelope.header, MSG_NOSIGNAL) > 0) spec.fuse = std::move(reader);
 }
 
 Reaper::ByRank Reaper::by_rank() const { return find_marked(ProcessTable(), first_mark_); }

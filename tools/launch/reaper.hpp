@@ -10,8 +10,8 @@
 // by a number that they inherit. That is in their environment, which they may clear or overwrite,
 // and also in their limit on file locks, which Linux keeps but has not enforced since 2.4.
 //
-// The kernel kills the ranks only once the guardian is gone too. If it did so sooner, their
-// children would take that for the end of their input.
+// The kernel kills the ranks only once the guardian is gone. If it did so at the launcher's death,
+// their children would take that for the end of their input.
 
 #include <filesystem>
 
@@ -32,7 +32,7 @@ class Reaper {
   Canaries& canaries() { return canaries_; }
 
   // Every rank must start so.
-  void mark(JobRank rank, ProcessSpec& spec);
+  void mark(JobRank rank, ProcessSpec& spec) const;
 
   // The job's, `apart_from` some ranks and their descendants. The last of all to end is our child
   // by then, so a SIGCHLD tells of it.
@@ -59,7 +59,6 @@ class Reaper {
   std::vector<std::filesystem::path> folders_;
   std::set<ProcessTable::Identity> spared_;
   Fd lifeline_;
-  std::map<JobRank, Fd> fuses_;  // Their writing ends, which the guardian has too.
   Canaries canaries_;
   pid_t pid_ = -1;
 };
