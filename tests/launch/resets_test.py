@@ -76,11 +76,16 @@ class Resets(MpiJob):
 
 
 class LongOutages(MpiJob):
-    def test_a_silent_machine_ends_the_job_and_so_does_a_death_that_shows_as_a_reset(self):
-        for steps in "ss -Htn", "reset; kill -9 $(cat up1); ip link set lo up":
-            job = self.play(f"ip link set lo down; {steps}", "LATECOMER_TIMEOUT=0.2")
-            self.assertIn("has lost another machine's launcher", job.stderr)
-            self.assertNotIn("exit 0", job.stdout)
+    def assert_is_ended(self, steps):
+        job = self.play(f"ip link set lo down; {steps}", "LATECOMER_TIMEOUT=0.2")
+        self.assertIn("has lost another machine's launcher", job.stderr)
+        self.assertNotIn("exit 0", job.stdout)
+
+    def test_a_silent_machine_ends_the_job(self):
+        self.assert_is_ended("ss -Htn")
+
+    def test_so_does_a_death_that_shows_as_a_reset(self):
+        self.assert_is_ended("reset; kill -9 $(cat up1); ip link set lo up")
 
     def test_one_that_ends_in_time_does_not(self):
         job = self.play("ip link set lo down; ss -Htn; sleep 5; ip link set lo up; enter 0; enter 1")
