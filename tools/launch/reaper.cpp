@@ -187,7 +187,7 @@ void Reaper::watch_launcher(int lifeline, int canaries) const {
   start_canary(Route::kEveryone);
   ::close(STDOUT_FILENO);
 
-  const std::map<JobRank, Fd> fuses = receive_fuses(STDIN_FILENO);
+  [[maybe_unused]] const auto kept_open = receive_fuses(STDIN_FILENO);
   kill_marked(first_mark_, [](const auto&... /*nobody*/) {});
   remove_folders();
   ::_exit(EXIT_SUCCESS);
