@@ -15,6 +15,8 @@ And the kernel killed a rank that fed its program at the launcher's death, befor
 That costs each rank a descriptor, and it outlives a killed launcher by the guardian's look at `/proc`. To kill the guardian now kills the ranks, but for one that has closed the descriptor.
 The tests are `nor_for_a_program_that_its_rank_feeds` and the two after it. A signal that somebody else sends to the feeder first is beyond the launcher.
 
+The same tester's Ctrl-C on `feeder | latecomer run --hosts` showed rank 0 the end 0.2 s before the signal. The daemon now holds an end of input back until 1 s after a signal (`so_does_a_signal_that_ends_the_feeder`).
+
 ## Other losses in the launcher
 
 | Showed | Cause | Fix |

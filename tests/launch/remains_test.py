@@ -77,6 +77,14 @@ class Remains(Script):
         self.assertEqual(job.wait(60), 128 + signal.SIGTERM)
         self.assertFalse((self.scratch / "ended").exists())
 
+    def test_so_does_a_signal_that_ends_the_feeder_of_the_hosts_command(self):
+        job = self.start("echo $$ >rank; read; : >ended", "--hosts", "localhost")
+        self.number_in("rank")
+        job.send_signal(signal.SIGTERM)
+        job.stdin.close()
+        self.assertEqual(job.wait(60), 128 + signal.SIGTERM)
+        self.assertFalse((self.scratch / "ended").exists())
+
     def test_nor_does_a_restart_kill_a_feeder_before_its_reader(self):
         job = self.start("""
             [ $LATECOMER_RESTART_COUNT = 0 ] || exit 0
@@ -175,6 +183,17 @@ class RemainsOpenBugs(Script):
     def test_a_filter_that_fails_before_the_launcher_has_seen_it_fails_the_job(self):
         job = self.start("echo result > >(gzip >/dev/full); while [ -e /proc/$! ]; do sleep 0.02; done", "-n", 1)
         promise(job.wait(60) != 0, "the result is lost, with exit code 0")
+
+    @expected_to_fail
+    def test_launchers_by_hand_kill_what_was_left_stopped_after_node_0_was_killed(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        job = run("env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", """
+            ip link set lo up
+            node() { timeout 5 "$0" run -n 1 --node $1 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+                       --grace 0.5 sh -c "$2"; }
+            node 0 'kill -9 $PPID' & node 1 'kill -STOP $$'""", LATECOMER)
+        promise(job.returncode == 128 + signal.SIGKILL, "the launcher went on waiting")
 
 
 if __name__ == "__main__":

@@ -59,6 +59,7 @@ class Daemon {
     for (Time pulse_at{0}; !is_over_; watcher_.take_changed()) {
       const Time now = monotonic_now();
       listen_to_head(now);
+      if (now >= input_ends_at_) launcher_.let_input_end();
       service();
       if (now >= pulse_at) {
         pulse(now);
@@ -153,6 +154,7 @@ class Daemon {
     if (options.launcher != 0 && !may_be_recalled) port_ = Fd();
     hearsay_.stop_listening();
     has_launched_ = true;
+    input_ends_at_ = kNever;
     std::array<Fd, 3> streams = launcher_.start(options);
     for (const Fd& stream : streams) watcher_.watch(stream.get());
     watcher_.watch(launcher_.reports_fd());
@@ -172,7 +174,8 @@ class Daemon {
     if (!launcher_.has_formed()) pass_on(SIGKILL, Route::kHead);
   }
   void handle(const Data& data) {
-    if (data.bytes.empty()) launcher_.let_input_end();
+    // A signal may have ended the head's feeder, and must reach the ranks first.
+    if (data.bytes.empty()) input_ends_at_ = signals_due_by_;
     input_.handle(data);
   }
   void handle(const Taken& taken) {
@@ -184,6 +187,7 @@ class Daemon {
 
   void pass_on(int signal, Route route) {
     pass_reports_on();
+    signals_due_by_ = monotonic_now() + launch::SignalMerger::kWindow;
     is_ending_ |= launch::ends_the_job(signal);
     launcher_.signal(signal, route);
   }
@@ -221,6 +225,8 @@ class Daemon {
   bool is_ending_ = false;     // By a signal.
   std::optional<int> status_;  // Of a launcher that has ended, until the head has been told.
   Sink input_;
+  Time signals_due_by_{0};  // At the ranks.
+  Time input_ends_at_ = kNever;
   std::array<Output, 3> outputs_;  // By stream.
 };
 

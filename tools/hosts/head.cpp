@@ -60,7 +60,7 @@ class Head {
       for (auto& [fd, link] : links_) {
         if (link.machine.state >= kEnded && link.remote.is_drained()) link.remote.close_outputs();
       }
-      if (const std::optional<Data> data = input_.poll_data()) places_.reader()->send(*data);
+      pass_input_on(now);
     }
     return conclude();
   }
@@ -93,6 +93,13 @@ class Head {
   }
 
   void say(const std::string& text) { voice_.write(text + "\n"); }
+
+  void pass_input_on(Time now) {
+    const std::optional<Data> data = input_.poll_data();
+    if (!data) return;
+    while (const auto signal = signals_.take()) handle(*signal, now);  // One may have ended it.
+    places_.reader()->send(*data);
+  }
 
   void listen_to(Link& link, Time now) {
     while (const std::optional<Message> message = link.remote.receive()) {
