@@ -42,6 +42,12 @@ class Outputs(ShellTest):
         self.fails_and_changes_nothing(f"{SWEEP} karsvik --ranks 1000000000 -o old")
         self.fails_and_changes_nothing(f"{BENCH} w --times old --record missing/new", "write missing/new")
 
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_a_file_that_is_mounted_is_overwritten(self):
+        sweep = f"{SWEEP} karsvik --ranks 2"
+        self.succeeds(f"touch real out; unshare --mount sh -ec 'mount --bind real out; {sweep} -o out'")
+        self.assertEqual(self.succeeds("cat real"), self.succeeds(sweep))
+
     def test_a_write_that_fails_keeps_the_earlier_result(self):
         self.succeeds("echo precious >old; latecomer sim w --machine karsvik --record run.json")
         for command in (f"{SWEEP} karsvik --ranks 2 -o old", "latecomer sim w --machine karsvik --record old",

@@ -66,8 +66,16 @@ class Draft {
     if (target_) ::unlink(target_->c_str());
   }
 
-  void replace_target() const {
-    if (target_ && ::rename(draft_.c_str(), target_->c_str()) != 0) fail_to_write(named_);
+  // A file that is mounted, or another user's in a sticky folder, can only be overwritten.
+  void replace_target() {
+    if (!target_ || ::rename(draft_.c_str(), target_->c_str()) == 0) return;
+    std::ifstream in(draft_);
+    std::ofstream out(*target_);
+    if (in.peek() != EOF) out << in.rdbuf();
+    out.close();
+    if (!out || in.peek() != EOF)
+      fail_to_write(
+          fmt::format("{} from its draft {}", named_.string(), std::exchange(draft_, {}).string()));
   }
 
  private:
@@ -82,7 +90,7 @@ void write_files(const std::vector<OutputFile>& files) {
   std::list<Draft> drafts;
   for (const auto& [path, write] : files) drafts.emplace_back(path).fill(write);
   if (drafts.size() > 1) drafts.back().remove_target();
-  for (const Draft& draft : drafts) draft.replace_target();
+  for (Draft& draft : drafts) draft.replace_target();
 }
 
 void check_output_files(const std::vector<fs::path>& paths) {
