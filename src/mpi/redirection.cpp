@@ -64,6 +64,31 @@ bool redirect(const LoadedObject& object, const Functions& functions) {
   return allowed;
 }
 
+// A library behind the shim that wraps an MPI_ name gets that back, and reaches the shim by the
+// PMPI_ one. It may change what calls mean, so it must not see only those that the shim lacks.
+bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
+  bool allowed = true;
+  std::map<std::string_view, void*> wrappers;
+  for (LoadedObject::Symbol& symbol : shim.exported_symbols()) {
+    const std::string_view name = shim.name_of(symbol);
+    const auto is_wrapped = [&](const std::string& some) {
+      return functions.contains(some) && dlsym(RTLD_NEXT, some.c_str()) != functions.at(some).real;
+    };
+    if (!name.starts_with("MPI") || !is_wrapped(name.data()) || is_wrapped("P" + std::string(name)))
+      continue;
+    wrappers[name] = dlsym(RTLD_NEXT, name.data());
+    allowed &= shim.redefine(symbol, wrappers[name]);
+  }
+  for (const LoadedObject& object : LoadedObject::all()) {
+    for (const LoadedObject::Reference& reference : object.references()) {
+      const auto wrapper = wrappers.find(object.name_of(reference.symbol));
+      if (wrapper != wrappers.end() && reference.target == functions.at(wrapper->first).ours)
+        allowed &= object.rebind(reference, wrapper->second);
+    }
+  }
+  return allowed;
+}
+
 // By its standard name, or by the one that it had as an extension.
 bool mpi_has(std::string_view name, const Functions& functions) {
   const std::string call(name.substr(name.find('_')));
@@ -107,6 +132,10 @@ Functions redirect_everything() {
   if (started != 0) {
     refuse_if_the_program_calls(shim);
     return functions;
+  }
+  if (!yield_to_wrappers(shim, functions)) {
+    std::fputs("latecomer: a library wraps MPI's calls; preload it before the shim\n", stderr);
+    std::exit(EXIT_FAILURE);
   }
   for (const LoadedObject& object : LoadedObject::all()) {
     if (redirect(object, functions) || !read_settings().mpi_plug_ins) continue;

@@ -56,6 +56,14 @@ class PlugIns:
             self.build("mpicc", "profiler.c", f"{name}.so", "-shared", f"-DWRAPS_{name}")
             self.assert_exact(self.launch(f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so {self.folder}/{name}.so"))
 
+    def test_a_linked_wrapper_keeps_the_calls_that_the_shim_takes(self):
+        self.build("mpicc", "profiler.c", "wrapper.so", "-shared")
+        self.build("mpicc", "../packaging/with_shim/sum.c", "wrapped", self.folder / "wrapper.so")
+        finished = run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
+                       f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "wrapped")
+        self.assertEqual(self.output_of(finished).count("wrapped"), 3)
+        self.assertRegex(finished.stderr, " allreduce +3 taken")
+
     def test_if_mpi_comes_before_the_shim(self):
         mpi = re.search(r"lib(mpi|mpich)\.so\S*", run("ldd", self.folder / "plain").stdout)[0]
         self.assert_exact(self.launch(f"LD_PRELOAD={mpi}", linked=True))

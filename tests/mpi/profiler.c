@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <mpi.h>
+#include <stdio.h>
 
 #ifdef WRAPS_PMPI
 int PMPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
@@ -12,6 +13,7 @@ int PMPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_
 #else
 int MPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
                   MPI_Comm comm) {
+  puts("wrapped");
   return PMPI_Allreduce(in, out, count, type, op, comm);
 }
 #endif
