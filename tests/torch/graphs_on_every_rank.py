@@ -238,6 +238,29 @@ class Rejections(unittest.TestCase):
                 self.assertRaises(torch._dynamo.exc.Unsupported, compiled, torch.ones(1), fail, self.group)
             self.assertRaises(latecomer.Error, self.step, 1.0 if RANK else 100.0)
 
+    def test_also_if_errors_are_suppressed_which_a_full_graph_ignores(self):
+        if RANK == 0:
+            with torch._dynamo.config.patch(suppress_errors=True):
+                self.assertRaisesRegex(RuntimeError, "tensor size", self.step, 1.0, 2, backend="eager", fullgraph=True)
+        self.assertRaises(latecomer.Error, self.step, 1.0 if RANK else 100.0)
+
+    def test_a_function_that_raises_takes_a_place_only_if_it_is_not_run_uncompiled(self):
+        @torch.compile(backend="eager")
+        def step(own, group):
+            dist.all_reduce(own, group=group)
+            raise ValueError
+
+        if RANK == 0:
+            self.assertRaises(ValueError, step, torch.ones(1), self.group)
+        else:
+            self.assertEqual(self.step(1.0), 2)
+        self.assertEqual(self.step(100.0), 200)
+        torch.compiler.reset()
+        if RANK == 0:
+            with torch._dynamo.error_on_graph_break(True):
+                self.assertRaises(torch._dynamo.exc.Unsupported, step, torch.ones(1), self.group)
+        self.assertRaises(latecomer.Error, self.step, 1.0 if RANK else 100.0)
+
     def test_a_compilation_may_succeed_while_an_earlier_error_is_handled(self):
         total = None
         try:

@@ -92,11 +92,21 @@ def _would_be_raised_uncompiled(error: Any) -> bool:
     return isinstance(error, kinds.TorchRuntimeError) or not isinstance(error, kinds.TorchDynamoException)
 
 
+def _compiler_falls_back(error: Any) -> bool:
+    """Whether it will run the function uncompiled. A full graph is compiled without the frame that does so."""
+    dynamo = torch._dynamo
+    catcher = dynamo.convert_frame.ConvertFrame.__call__.__code__
+    traced = getattr(error, "_torch_dynamo_tracer_output", None)
+    return (any(frame.f_code is catcher for frame, _ in traceback.walk_stack(None))
+            and not (traced and traced.error_on_graph_break)
+            and (isinstance(error, dynamo.exc.Unsupported) or bool(dynamo.config.suppress_errors)))
+
+
 def _end_compilation(_: object) -> None:
-    """After the compiler's own errors, and those that it suppresses, the function may still be run uncompiled."""
+    """After the compiler's own errors, the program may still run the function uncompiled."""
     _type, error, raised_through = sys.exc_info()
     if raised_through is None or raised_through.tb_frame.f_globals is not vars(torch._dynamo.callback):
         return  # Any error is an earlier one, which the program is handling.
-    if _would_be_raised_uncompiled(error) and not torch._dynamo.config.suppress_errors:
+    if _would_be_raised_uncompiled(error) and not _compiler_falls_back(error):
         for backend in _traced_backends.pop(CompileContext.get(), ()):
             take_a_place(backend, even_if_traced=True)
