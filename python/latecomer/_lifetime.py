@@ -75,6 +75,7 @@ class Handle:
         self.is_open = True  # The program may start new calls.
         self.stays = False  # It is closed, but will be freed later.
         self.has_told_of_failure = False
+        self.outlasts_main_thread = False  # An uncaught exception aborts it only once all threads have ended.
         self.results: weakref.WeakSet[Loan] = weakref.WeakSet()
         self._is_there = True  # The pointer may be used.
         self._users: dict[object, int] = {}  # The calls under way, and their threads.
@@ -360,16 +361,17 @@ def keep_until_exit(anything: object) -> None:
     pythonapi.Py_IncRef(py_object(anything))
 
 
-def abort_after_uncaught_exception() -> None:
+def abort_after_uncaught_exception(spares_threads: bool = False) -> None:
     if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
         for handle in _handles[:]:
-            handle.use_if_there(lib.lc_comm_abort)
+            if not (spares_threads and handle.outlasts_main_thread):
+                handle.use_if_there(lib.lc_comm_abort)
 
 
 # Before its exit handlers, Python waits for threads that may be waiting for the other ranks.
 with contextlib.suppress(RuntimeError):  # It has begun to.
     importlib.import_module("concurrent.futures.thread")  # Its handler waits too, so it must run after ours.
-    threading._register_atexit(abort_after_uncaught_exception)
+    threading._register_atexit(abort_after_uncaught_exception, spares_threads=True)
 
 
 @atexit.register

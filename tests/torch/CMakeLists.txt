@@ -9,7 +9,7 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(torch store_test.py Store Restarts)
   lc_program_tests(torch open_callbacks_test.py MendedCallbacks OpenCallbacks)
   lc_program_tests(torch graphs_test.py Graphs Surroundings Parallelism)
-  lc_program_tests(torch losses_test.py FrozenStore Survivors OpenLosses)
+  lc_program_tests(torch losses_test.py FrozenStore Survivors Messages Exceptions OpenLosses)
   lc_program_tests(torch install_test.py Install)
   set_tests_properties(torch.Install PROPERTIES PROCESSORS 2)  # Mostly one process.
   set_property(TEST torch.OpenBugs torch.OpenCallbacks torch.OpenLosses APPEND PROPERTY LABELS open-bugs)

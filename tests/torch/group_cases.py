@@ -91,7 +91,11 @@ class Groups(Test):
             self.assertFalse(work.is_completed())
             self.assertRaises(TimeoutError, work.wait, timedelta(milliseconds=10))
             dist.barrier(side)
-        self.assertTrue(ended.wait(60) and work.is_completed())
+        limit_s = time.monotonic() + 60
+        while not work.is_completed():
+            self.assertLess(time.monotonic(), limit_s)
+            time.sleep(0.001)
+        self.assertTrue(ended.is_set())
         self.assertIs(work.get_future().value()[0], own)
         self.assert_same(own, torch.full_like(own, SIZE))
 

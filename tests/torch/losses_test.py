@@ -92,6 +92,60 @@ class Survivors(ProgramTest):
                 print("failed")"""))))
 
 
+class Messages(ProgramTest):
+    def test_they_fail_with_a_frozen_partner_and_go_on_between_survivors(self):
+        finished = run_job(4, 1, *program("""
+            signal.alarm(120)
+            dist.broadcast_object_list(pid := [os.getpid()])
+            dist.barrier()
+            value = torch.tensor(rank)
+            try:
+                (lambda: os.kill(pid[0], signal.SIGSTOP), lambda: dist.recv(value, 0),
+                 lambda: dist.send(value, 0), lambda: dist.recv(value, tag=1))[rank]()
+            except RuntimeError as error:
+                print(error, flush=True)
+            works = [dist.isend(value, other) for other in {1, 2, 3} - {rank}]
+            for other in {1, 2, 3} - {rank}:
+                dist.recv(got := torch.tensor(0), other)
+                print("right" * (got.item() == other), flush=True)
+            [work.wait() for work in works]
+            rank == 1 and os.kill(pid[0], signal.SIGKILL)"""))
+        self.assertEqual((finished.stdout.count("lost rank 0"), finished.stdout.count("right")), (3, 6), finished)
+
+
+class Exceptions(ProgramTest):
+    def test_threads_may_finish_a_checkpoint_after_one_that_is_uncaught(self):
+        finished = run_job(2, 1, *program("""
+            from concurrent.futures import ThreadPoolExecutor
+            def save(group):
+                while not hasattr(sys, "last_value"):
+                    time.sleep(0.01)
+                time.sleep(0.4 if group else 0.2)
+                dist.barrier(group)
+                print("saved", flush=True)
+            dist.barrier()
+            threading.Thread(target=save, args=[dist.new_group()]).start()
+            ThreadPoolExecutor().submit(save, None)
+            raise ValueError"""))
+        self.assertEqual(finished.stdout.count("saved"), 4, finished)
+
+    def test_it_reaches_the_others_though_a_thread_goes_on(self):
+        finished = run_job(2, 1, *program("""
+            signal.alarm(120)
+            side = dist.new_group()
+            dist.barrier()
+            if rank == 1:
+                threading.Thread(target=dist.barrier, args=[side]).start()
+                raise ValueError
+            try:
+                dist.barrier()
+            except RuntimeError:
+                print("failed", flush=True)
+            dist.barrier(side)"""))
+        self.assertIn("failed", finished.stdout)
+        self.assertEqual(finished.returncode, 1, finished)
+
+
 class OpenLosses(ProgramTest):
     @expected_to_fail
     def test_a_second_death_ends_the_wait_for_a_group_of_survivors(self):

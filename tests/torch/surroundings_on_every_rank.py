@@ -47,6 +47,20 @@ class Profiler(Test):
 
 
 class Callbacks(Test):
+    def test_a_handle_is_complete_only_after_the_callbacks_of_its_future(self):
+        def note_slowly(seen):
+            return lambda _: (time.sleep(0.05), seen.append(1))
+
+        def start_with_callbacks(seen):
+            (work := start()).get_future().then(note_slowly(seen)).add_done_callback(note_slowly(seen))
+            return work, seen
+
+        for is_complete in (lambda work: work.wait()), (lambda work: work.is_completed()):
+            work, seen = in_turn(lambda: start_with_callbacks([]))
+            while not is_complete(work):
+                time.sleep(0.001)
+            self.assertEqual(seen, [1, 1])
+
     def test_that_of_a_future_which_is_known_to_have_ended_runs_within_its_line(self):
         def poll(condition):
             while not condition():

@@ -133,6 +133,7 @@ class _Thread(threading.local):
 _thread = _Thread()
 _turn_of: weakref.WeakKeyDictionary[Any, tuple[Gate, int]] = weakref.WeakKeyDictionary()  # That ends a future.
 _NO_TURN = None, 0
+_work_of: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()  # The handle that a future derives from.
 # For a future of no one group: the last position in each that it waits for.
 _awaited_by: weakref.WeakKeyDictionary[Any, dict[Gate, int]] = weakref.WeakKeyDictionary()
 _called_back: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures whose callback may have told of their end.
@@ -235,7 +236,9 @@ def _turns_before(future: Any) -> list[tuple[Gate, int]]:
 
 
 def _derived(gate: Gate | None, position: int, future: Any, *causes: Any) -> Any:
-    if not gate and future is not None:
+    if gate and future is not None:
+        _work_of[future] = _work_of.get(max(causes, key=lambda cause: _turn_of[cause][1]))
+    elif future is not None:
         turns = (turn for cause in causes for turn in _turns_before(cause))
         _awaited_by[future] = dict(sorted(turns, key=lambda turn: turn[1]))
         if not all(map(_is_of_collectives, causes)):
@@ -265,7 +268,7 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
     turn = _CallbackTurn(gate, future, callback, origin)
     child = plain(turn.trigger, turn.run)
     _waiting[turn] = origin
-    return _belonging_to(gate, _gates.add_callback(gate, turn.start), child)
+    return _derived(gate, _gates.add_callback(gate, turn.start, _work_of.get(future)), child, future)
 
 
 def _done(future: Any) -> bool:
@@ -291,6 +294,11 @@ def _collect_all(futures: list[Any]) -> Any:
     return _derived(gates.pop() if len(gates) == 1 else None, last, collected, *futures)
 
 
+def _future_of(work: Any) -> Any:
+    _work_of[future := _plain_get_future(work)] = work
+    return _belonging_to(work._gate, work._position, future)
+
+
 def give_callbacks_turns() -> None:
     torch._C.Future.then = lambda future, callback: _attach(_plain_then, future, callback)
     torch._C.Future.add_done_callback = lambda future, callback: _attach(_plain_add_done_callback, future,
@@ -298,4 +306,4 @@ def give_callbacks_turns() -> None:
     torch._C.Future.wait = _wait
     torch._C.Future.done = _done
     torch._C._collect_all = _collect_all
-    _backend.Work.get_future = lambda work: _belonging_to(work._gate, work._position, _plain_get_future(work))
+    _backend.Work.get_future = _future_of

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from datetime import timedelta
 
 from .._lifetime import Handle, abort_after_uncaught_exception
-from ._backend import Gate
+from ._backend import Gate, Work
 from ._losses import loss_of
 
 _WATCH_S = 1
@@ -31,17 +31,18 @@ def open_gate(comm: Handle, timeout: timedelta) -> Gate:
         _threads.pop(gate, None)
 
     gate = Gate(comm, timeout)
+    comm.outlasts_main_thread = True
     _unwatched[gate] = thread = threading.Thread(target=serve, name="latecomer-torch", daemon=True)
     _threads[gate] = thread, comm
     thread.start()
     return gate
 
 
-def add_callback(gate: Gate, start: Callable[[], None]) -> int:
+def add_callback(gate: Gate, start: Callable[[], None], cause: Work | None) -> int:
     """Returns the position of its turn."""
     if thread := _unwatched.pop(gate, None):
         threading.Thread(target=_watch, args=(gate, thread), name="latecomer-watch", daemon=True).start()
-    return int(gate.add_callback(start))
+    return int(gate.add_callback(start, cause))
 
 
 def _watch(gate: Gate, thread: threading.Thread) -> None:
@@ -54,6 +55,17 @@ def _watch(gate: Gate, thread: threading.Thread) -> None:
 def note_failed_callback() -> None:
     for gate in list(_threads):
         gate.note_failed_callback()
+
+
+def _abort_groups_of_a_failed_main_thread() -> None:
+    """Another thread may be saving a checkpoint in its own."""
+    for gate, (_, comm) in list(_threads.items()):
+        comm.outlasts_main_thread = gate.latest_caller() != threading.get_ident()
+    abort_after_uncaught_exception(spares_threads=True)
+
+
+# These run from last to first. So pools, such as that of `async_save`, finish before, in whichever group.
+threading._threading_atexits.insert(0, _abort_groups_of_a_failed_main_thread)  # type: ignore[attr-defined]
 
 
 # Python would end a thread wherever it was, and within C++ that aborts the process.

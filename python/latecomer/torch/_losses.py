@@ -51,12 +51,16 @@ def loss_of(comm: Handle) -> str | None:
     return _losses.pop(threading.get_ident(), None)
 
 
-def loss_among(ranks: Collection[int]) -> str | None:
-    """The default group's failure, if this rank can no longer count on one of these."""
-    if not (ranks and (comm := world()) and (text := loss_of(comm))):
+def loss_in(comm: Handle, ranks: Collection[int]) -> str | None:
+    """Its failure, if this rank can no longer count on one of these."""
+    if not (ranks and (text := loss_of(comm))):
         return None
     comm.use_if_there(lib.lc_find_survivors, survives := (c_int * comm.size)())
     return text if any(rank < comm.size and not survives[rank] for rank in ranks) else None
+
+
+def loss_among(ranks: Collection[int]) -> str | None:
+    return loss_in(comm, ranks) if (comm := world()) else None
 
 
 def failure_to_start(text: str) -> Error:

@@ -8,8 +8,10 @@ from typing import Any
 
 import torch.distributed as dist
 
+from .._lifetime import Handle
 from . import _backend
 from ._leaving import who_is_gone
+from ._losses import loss_in
 from ._meeting import Members
 
 # Gloo connects every two ranks before the first message, so large groups must ask for it.
@@ -18,7 +20,19 @@ _MOST_RANKS_UNASKED = 128
 _TIME_TO_CONNECT = timedelta(seconds=30)
 
 
-def point_to_point_for(members: Members, wanted: bool | None) -> _backend.PointToPoint:
+class _LossFinder:
+    def __init__(self, comm: Handle) -> None:
+        self._comm, self._has_told = comm, False
+
+    def __call__(self, rank: int | None) -> str | None:
+        """Survivors that have had the error may go on to receive from any rank."""
+        anyone = range(0 if self._has_told else self._comm.size)
+        loss = loss_in(self._comm, anyone if rank is None else [rank])
+        self._has_told |= loss is not None
+        return loss
+
+
+def point_to_point_for(members: Members, comm: Handle, wanted: bool | None) -> _backend.PointToPoint:
     """Collective. `wanted` is None unless the program has said."""
     gloo, obstacle = None, 'the group was made without pg_options={"point_to_point": True}'
     if wanted or (wanted is None and members.size <= _MOST_RANKS_UNASKED):
@@ -28,7 +42,7 @@ def point_to_point_for(members: Members, wanted: bool | None) -> _backend.PointT
             if wanted or who_is_gone(members.global_ranks, members.timeout):
                 raise
             obstacle = f"Gloo could not connect; see GLOO_SOCKET_IFNAME ({error})"
-    return _backend.PointToPoint(gloo, obstacle, members.store)
+    return _backend.PointToPoint(gloo, obstacle, members.store, _LossFinder(comm))
 
 
 def _connect(members: Members, timeout: timedelta) -> Any:

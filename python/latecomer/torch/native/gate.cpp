@@ -78,6 +78,7 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
   if (origin && is_finishing_)
     throw Error(Error::kArgument, is_exiting_ ? stop_->what() : kDestroyed);
   if (origin && origin->added) origin->added = disturbances_.take_added();
+  if (origin && !is_own_thread()) latest_caller_ = ::pthread_self();
   turn->position_ = ++turns_;
   // On the thread that ends turns, it comes from the callback whose turn it is.
   const bool is_held = !origin || (has_callbacks() && !is_own_thread());

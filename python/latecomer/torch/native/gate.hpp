@@ -108,6 +108,7 @@ class Gate {
   void advance_until(const std::function<bool()>& done);
 
   bool is_own_thread() const { return ender_ == std::this_thread::get_id(); }
+  pthread_t latest_caller() const { return latest_caller_; }  // Of a collective, outside callbacks.
   bool is_idle();
   // The program has learnt that the turn at this position has ended, and so have the earlier ones.
   void note_seen(uint64_t position);
@@ -144,6 +145,7 @@ class Gate {
   const pid_t process_ = ::getpid();
   std::atomic<Milliseconds> timeout_;
   std::atomic<std::thread::id> ender_;
+  std::atomic<pthread_t> latest_caller_{};
   std::atomic<bool> is_exiting_ = false;
   std::atomic<uint64_t> first_failed_ = 0;
   std::atomic<uint64_t> seen_ = 0;

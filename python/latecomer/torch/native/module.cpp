@@ -30,10 +30,11 @@ class CallbackTurn final : public Turn {
   const PythonObject function_;
 };
 
-uint64_t add_callback(Gate& gate, py::object function) {
+uint64_t add_callback(Gate& gate, py::object function, Work* cause) {
   const auto turn = std::make_shared<CallbackTurn>(share(std::move(function)));
   const WithoutGil without_gil;
   gate.add(turn, false);
+  if (cause) cause->follow_with(turn);
   return turn->position();
 }
 
@@ -64,6 +65,7 @@ void bind_gate(py::module_& module) {
       .def("add_callback", add_callback)
       .def("set_timeout", &Gate::set_timeout)
       .def("is_own_thread", &Gate::is_own_thread)
+      .def("latest_caller", &Gate::latest_caller)
       .def("note_seen", &Gate::note_seen)
       .def("has_seen", &Gate::has_seen)
       .def(
@@ -93,9 +95,10 @@ PYBIND11_MODULE(_backend, module) {
       .def_property_readonly("_gate", &Work::gate)
       .def_property_readonly("_position", [](const Work& work) { return work.position(); });
   py::class_<PointToPoint, std::shared_ptr<PointToPoint>>(module, "PointToPoint")
-      .def(py::init([](std::optional<BackendPointer> gloo, std::string obstacle, py::object store) {
+      .def(py::init([](std::optional<BackendPointer> gloo, std::string obstacle, py::object store,
+                       py::object find_loss) {
         return std::make_shared<PointToPoint>(gloo.value_or(nullptr), std::move(obstacle),
-                                              share(std::move(store)));
+                                              share(std::move(store)), share(std::move(find_loss)));
       }))
       .def("close", &PointToPoint::close, kWithoutGil);
   module.def("guard", guard);

@@ -2,6 +2,7 @@
 
 #include <ATen/record_function.h>
 
+#include <future>
 #include <set>
 
 namespace lc::pytorch {
@@ -9,6 +10,7 @@ namespace lc::pytorch {
 namespace {
 
 constexpr int kBarrierTag = 0x7a7ec0de;
+constexpr std::chrono::milliseconds kLookForLosses(25);
 
 // Gloo moves plain bytes, so a message starts with this.
 struct Header {
@@ -40,14 +42,41 @@ void unpack(const Tensor& message, const Tensor& tensor) {
   tensor.variable_data().copy_(body);  // As with Gloo, autograd does not count this write.
 }
 
+struct Partner {
+  std::optional<int> rank;  // Any will do.
+  PythonObject find_loss;
+
+  std::optional<std::string> loss() const {
+    const py::gil_scoped_acquire gil;
+    return (*find_loss)(rank).cast<std::optional<std::string>>();
+  }
+};
+
+// Gloo does not notice a partner that is frozen or cut off, and a wait that times out closes all
+// its connections. So another thread waits there.
+bool wait_unless_lost(c10d::Work& work, const Partner& partner, std::chrono::milliseconds timeout) {
+  std::future<bool> has_ended = std::async(std::launch::async, [&] { return work.wait(timeout); });
+  std::optional<std::string> loss;  // What was sent before it has one more turn to arrive.
+  while (has_ended.wait_for(kLookForLosses) == std::future_status::timeout) {
+    if (loss) {
+      work.abort();
+      if (has_ended.get()) return true;
+      throw Error(Error::kOther, *loss);
+    }
+    loss = partner.loss();
+  }
+  return has_ended.get();
+}
+
 // Gloo's own handle would wait only for as long as it had to connect.
 class Transfer final : public c10d::Work {
  public:
   // `target` is undefined for a send.
-  Transfer(WorkPointer work, Tensor message, Tensor target, std::chrono::milliseconds timeout,
-           std::function<void(int source)> on_arrival = {})
+  Transfer(WorkPointer work, Partner partner, Tensor message, Tensor target,
+           std::chrono::milliseconds timeout, std::function<void(int source)> on_arrival = {})
       : c10d::Work(-1, work->retrieveOpType()),
         work_(std::move(work)),
+        partner_(std::move(partner)),
         message_(std::move(message)),
         target_(std::move(target)),
         timeout_(timeout),
@@ -57,7 +86,8 @@ class Transfer final : public c10d::Work {
     const WithoutGil without_gil;
     const std::lock_guard one_waiter(waiting_);
     if (const WorkPointer work = open_work()) {
-      if (!work->wait(timeout == kNoTimeout ? timeout_ : timeout)) return false;
+      if (!wait_unless_lost(*work, partner_, timeout == kNoTimeout ? timeout_ : timeout))
+        return false;
       if (target_.defined()) source_ = work->sourceRank();
       {
         const std::lock_guard lock(mutex_);
@@ -87,6 +117,7 @@ class Transfer final : public c10d::Work {
   std::mutex waiting_;
   WorkPointer work_;
   std::atomic<int> source_ = -1;
+  const Partner partner_;
   const Tensor message_;
   const Tensor target_;
   const std::chrono::milliseconds timeout_;
@@ -115,8 +146,8 @@ WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,
   header_of(messages[0]) = {static_cast<int64_t>(tensor.scalar_type()), tensor.numel()};
   body_of(messages[0], tensor).copy_(tensor);
   const at::DisableRecordFunctionGuard unrecorded;  // Gloo's record could outlive its profile.
-  return c10::make_intrusive<Transfer>(gloo()->send(messages, to, tag), messages[0], Tensor(),
-                                       timeout);
+  return c10::make_intrusive<Transfer>(gloo()->send(messages, to, tag), Partner{to, find_loss_},
+                                       messages[0], Tensor(), timeout);
 }
 
 WorkPointer PointToPoint::receive(const Tensor& tensor, std::optional<int> from, int tag,
@@ -127,8 +158,9 @@ WorkPointer PointToPoint::receive(const Tensor& tensor, std::optional<int> from,
   WorkPointer work =
       from ? gloo()->recv(messages, *from, tag) : gloo()->recvAnysource(messages, tag);
   const uint64_t number = ++receive_count_;
-  work = c10::make_intrusive<Transfer>(std::move(work), messages[0], tensor.variable_data(),
-                                       timeout, [self = weak_from_this(), tag, number](int source) {
+  work = c10::make_intrusive<Transfer>(std::move(work), Partner{from, find_loss_}, messages[0],
+                                       tensor.variable_data(), timeout,
+                                       [self = weak_from_this(), tag, number](int source) {
                                          if (const auto own = self.lock())
                                            own->deliver_before(source, tag, number);
                                        });

@@ -15,8 +15,13 @@ using WorkPointer = c10::intrusive_ptr<c10d::Work>;
 class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
  public:
   // Without `gloo`, `obstacle` says why. Gloo does not keep a `store` alive that is Python's.
-  PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store)
-      : store_(std::move(store)), gloo_(std::move(gloo)), obstacle_(std::move(obstacle)) {}
+  // `find_loss` is a function from a rank, or None for any, to the text of its loss, or None.
+  PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store,
+               PythonObject find_loss)
+      : store_(std::move(store)),
+        find_loss_(std::move(find_loss)),
+        gloo_(std::move(gloo)),
+        obstacle_(std::move(obstacle)) {}
 
   void close();
 
@@ -42,6 +47,7 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
   void deliver_before(int from, int tag, uint64_t number);
 
   PythonObject store_;
+  PythonObject find_loss_;
   std::mutex mutex_;
   c10::intrusive_ptr<c10d::Backend> gloo_;
   std::string obstacle_;

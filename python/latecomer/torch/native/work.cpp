@@ -41,17 +41,25 @@ void Work::take_turn(bool blocks) {
   if (was_refused_) throw gate_->error_of(status_, error_text_, description_.number);
 }
 
+// One of the group's callbacks cannot wait for another.
+std::shared_ptr<Turn> Work::open_callback() const {
+  std::shared_ptr<Turn> callback = gate_->is_own_thread() ? nullptr : last_callback_.load().lock();
+  return callback && !callback->has_ended() ? callback : nullptr;
+}
+
 bool Work::isCompleted() {
-  if (!future_->completed()) return false;
+  if (!future_->completed() || open_callback()) return false;
   gate_->note_seen(position());
   return true;
 }
 
 bool Work::wait(Milliseconds timeout) {
-  if (!has_ended() && !(gate_->is_own_thread() && isCompleted())) {
+  const std::shared_ptr<Turn> callback = open_callback();
+  const Turn& last = callback ? *callback : *this;
+  if (!last.has_ended() && !(gate_->is_own_thread() && isCompleted())) {
     const WithoutGil without_gil;
     const bool is_limited = timeout > kNoTimeout;
-    if (!gate_->wait_for(*this, is_limited ? Clock::now() + timeout : Clock::time_point::max())) {
+    if (!gate_->wait_for(last, is_limited ? Clock::now() + timeout : Clock::time_point::max())) {
       throw Error(Error::kTimeout, c10::str("the collective has not completed within ",
                                             timeout.count() / 1e3, " s, and goes on"));
     }

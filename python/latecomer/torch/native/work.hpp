@@ -27,6 +27,9 @@ class Work final : public c10d::Work, public Turn {
   // Needs the GIL released. Throws if the library refuses the arguments at once.
   void take_turn(bool blocks);
 
+  // As with Gloo, the handle is complete only once the callbacks of its future have returned.
+  void follow_with(const std::shared_ptr<Turn>& callback) { last_callback_ = callback; }
+
   bool isCompleted() override;
   bool wait(Milliseconds timeout) override;
   void synchronize() override;
@@ -47,6 +50,7 @@ class Work final : public c10d::Work, public Turn {
   bool await(Clock::duration patience) noexcept override;
   void end() noexcept override;
 
+  std::shared_ptr<Turn> open_callback() const;
   bool succeeded(lc_status status);
   void enforce_timeout(Clock::duration waited);
   void conclude();
@@ -58,6 +62,7 @@ class Work final : public c10d::Work, public Turn {
   const Tensors outputs_;
   const c10::intrusive_ptr<c10::ivalue::Future> future_;
 
+  std::atomic<std::weak_ptr<Turn>> last_callback_;
   Place place_;
   bool is_compared_ = false;  // The place holds the words of all ranks.
   c10::SmallVector<lc_request*, 3> requests_;

@@ -1,0 +1,14 @@
+# `send` and `recv` waited 30 minutes for a frozen partner
+
+**Found by** a reader (a model) of the manual.
+
+**Cause.** They wait in Gloo, which notices only a connection that ends.
+
+**Fix.** Another thread waits in Gloo. The caller asks the group's communicator every 25 ms whether the partner is lost, and then aborts that wait.
+Short waits in Gloo would need no thread, but one that times out closes the group's connections.
+
+**Test.** `torch.Messages`.
+
+**Cost.** A thread is started for each wait. A partner that is stopped for over a second now fails a message, as it would a collective.
+
+**Left.** A communicator reports only its first failure.
