@@ -1,6 +1,5 @@
 """Turns a seed into a plan: a job, its load, and what happens to it when."""
 
-import math
 import random
 from dataclasses import dataclass, field
 
@@ -38,7 +37,6 @@ class Plan:
     link_mbit_s: int | None = None
     cross_traffic: bool = True  # On links that are narrowed.
     crawls: bool = False
-    longest_crawl_s: float = math.inf  # After it has been told to stop.
     path_setup_ms: int | None = None  # The network drops an idle path's packets for this long.
     slower_path: list | None = None  # Its two nodes.
     slower_by_ms: int = 0

@@ -13,30 +13,16 @@ import sys
 import tempfile
 from pathlib import Path
 
-from history import History
-from job import HANG_S
 from scenarios import Plan
 from trial import netlab, run_trial
 
 _PR_CAPBSET_DROP, _CAP_SYS_NICE = 24, 23
-_STEPS_BETWEEN_VOTES = 3
 
 
 def deny_priority_to_children():
     """The cross traffic, which is this process's own, keeps its priority."""
     if ctypes.CDLL(None).prctl(_PR_CAPBSET_DROP, _CAP_SYS_NICE, 0, 0, 0) != 0:
         sys.exit("Cannot drop CAP_SYS_NICE.")
-
-
-def hangs(history):
-    """A job stops only at a vote, and the steps between two take minutes here. So the limit is for
-    each recorded call, and for all that follows a vote to stop."""
-    for process in history.processes.values():
-        for member in process.members.values():
-            voted_at = min((call.started for call in member.calls if call.vote), default=process.exited)
-            waits_s = [process.exited - voted_at, *(call.returned - call.started for call in member.calls)]
-            if any(wait_s > HANG_S for wait_s in waits_s):
-                yield f"{member} stood still for over {HANG_S} s"
 
 
 def main():
@@ -55,14 +41,13 @@ def main():
         deny_priority_to_children()
     cores = len(os.sched_getaffinity(0))
     sizes = [-(-options.ranks_per_core * cores // options.nodes)] * options.nodes
-    plan = Plan("soak", 1, sizes, True, ["--spin", "--compute-us", 700, "--late-us", 400],
-                stop_after_s=60 * options.minutes, link_mbit_s=options.link_mbit_s,
-                crawls=True, longest_crawl_s=(_STEPS_BETWEEN_VOTES + 1) * HANG_S)
+    # A step can take half of the time that a job has to stop, so a vote follows each.
+    plan = Plan("soak", 1, sizes, True, ["--spin", "--compute-us", 700, "--late-us", 400, "--steps-per-vote", 1],
+                stop_after_s=60 * options.minutes, link_mbit_s=options.link_mbit_s)
     folder = Path(tempfile.mkdtemp(prefix="latecomer-soak-"))
     before = os.times()
     report = run_trial(plan, options.build.resolve(), folder)
     after = os.times()
-    report.run(hangs, History(folder / "job"))
     # Well under 1 if other programs had the same cores.
     share = (after.children_user + after.children_system) / (after.elapsed - before.elapsed) / cores
     for promise, text in report.violations:

@@ -119,9 +119,8 @@ def _play(plan, job):
 
 def _await_end(plan, job):
     """Where a cycle can take minutes, a job hangs only if no call starts or returns."""
-    calls, give_up = job.calls_so_far(), time.monotonic() + plan.longest_crawl_s
-    while (not wait_until(job.has_ended, HANG_S) and plan.crawls and time.monotonic() < give_up
-           and calls != job.calls_so_far()):
+    calls = job.calls_so_far()
+    while not wait_until(job.has_ended, HANG_S) and plan.crawls and calls != job.calls_so_far():
         calls = job.calls_so_far()
 
 

@@ -23,6 +23,6 @@ add_test(NAME pauses.planted_bugs
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
 set_tests_properties(pauses.seeds pauses.stripes pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)
 if(LIBFABRIC_FOUND)
-  add_test(NAME pauses.slots COMMAND pause_test --slots --first 192 --seeds 24 --jobs 24)
+  add_test(NAME pauses.slots COMMAND pause_test --slots --first 192 --seeds 96 --jobs 24)
   set_tests_properties(pauses.slots PROPERTIES LABELS pauses PROCESSORS 8)
 endif()

@@ -53,7 +53,7 @@ int run(const Options& options) {
              coverage.stalled_reads.load());
   // Fewer jobs may all be such that the engines take every body themselves.
   const bool in_vain = options.through_slots && options.seeds >= kSlices &&
-                       coverage.damaged_reads + coverage.stalled_reads == 0;
+                       (coverage.damaged_reads == 0 || coverage.stalled_reads == 0);
   return failed == 0 && !in_vain ? 0 : 1;
 }
 

@@ -68,7 +68,7 @@ Load make_load(const std::string& name, const Options& options) {
   if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};
   if (name == "creates") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}, {Kind::kSplit}}}};
   if (name == "part") return repeat({{Kind::kSum, 1}, {Kind::kSum, 20'000}}, 1, options);
-  Load load = repeat(md_step(options), 3, options);
+  Load load = repeat(md_step(options), options.steps_per_vote, options);
   load.starts_threads = name == "threads";
   return load;
 }

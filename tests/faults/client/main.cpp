@@ -34,6 +34,7 @@ void add_load_options(CLI::App& app, Options& options) {
                "Each rank fills one stretch of a vector; the rest is zero");
   app.add_option("--hard-sums", options.hard_sums,
                  "Elements of a vector that cancel or nearly tie");
+  app.add_option("--steps-per-vote", options.steps_per_vote, "MD steps between votes on stopping");
   app.add_option("--compute-us", options.compute_us, "Every rank sleeps this long before a batch");
   app.add_option("--late-us", options.late_us, "And one rank, a different one each time, this too");
   app.add_option("--late-rank", options.late_rank, "Unless it is always this one");

@@ -23,6 +23,7 @@ struct Options {
   bool owned = false;
   uint32_t hard_sums = 0;
 
+  uint32_t steps_per_vote = 3;
   uint32_t compute_us = 0;
   uint32_t late_us = 0;
   int late_rank = -1;
