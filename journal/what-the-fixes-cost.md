@@ -61,3 +61,18 @@ for pieces. Halos pay them twice. The table adds 0.25 us for the second operatio
 
 The Xeon of the default table was not to be had. With that old table, and the checksum and the copy at the machine file's speeds, the last row had only gone from
 1,591 to 1,947 us. We had published that, and the measurement shows it to be too kind. The other modelled figures of the documents still use the old table.
+
+## Beside 0bf2be43
+
+At bb9caa52, datagrams are encrypted, every buffer is checked and entered among those of the open requests, and each call sets the modes of the FPU.
+The two builds ran in turn, five times each, on an idle virtual EPYC of 32 cores, with emulated nodes over TCP. Figures are medians in us, with their range. No result was wrong.
+
+| | 0bf2be43 | bb9caa52 | |
+|---|--:|--:|---|
+| communication in a step, private buffers | 8,326 (7,830 to 9,217) | 8,180 (7,934 to 9,273) | level |
+| the same with library buffers | 4,500 (4,168 to 5,312) | 4,350 (4,219 to 5,701) | level |
+| 8-byte sum, one node | 3.4 (3.1 to 4.8) | 4.6 (4.4 to 5.1) | +1.2 us |
+| 4 nodes | 65 (58 to 77) | 75 (71 to 86) | +15%, though the ranges overlap |
+| 16 nodes | 114 (110 to 117) | 139 (131 to 147) | +22%, presumably [the cipher](bugs/dead-ranks-port-gets-results.md) |
+
+The step is `latecomer bench` on `one-late`, with 600 steps and 24 ranks on 4 nodes. The sum is `latecomer bench --sweep -b 8 -e 8 -n 20000` on 16 ranks.

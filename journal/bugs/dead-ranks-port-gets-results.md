@@ -8,4 +8,4 @@
 
 **Test.** `DatagramSeal.ShowsNothingOfItsPayloadEvenBesideThatOfARestartedSender`. `runtime.exit_after_free` read packets to choose which to drop, and now goes by the sending thread.
 
-**Cost.** The wire changes, so the version is 0.2.0, and start-up refuses other releases. The time of an 8-byte sum has not been measured.
+**Cost.** The wire changes, so the version is 0.2.0, and start-up refuses other releases. With the other fixes of that time, an 8-byte sum [takes 10 us longer on 4 nodes, and 25 us on 16](../what-the-fixes-cost.md#beside-0bf2be43). The cipher was not measured by itself.
