@@ -11,8 +11,9 @@
 
 namespace lc::bootstrap {
 
-Call::Call(Link link, const net::JobKey& key, const std::optional<Vigil>& vigil)
-    : link_(std::move(link)), key_(key), vigil_(vigil) {
+Call::Call(Link link, const net::JobKey& key, const std::optional<Vigil>& vigil,
+           std::function<void()> meanwhile)
+    : link_(std::move(link)), key_(key), vigil_(vigil), meanwhile_(std::move(meanwhile)) {
   if (vigil_) link_.make_lasting();
 }
 
@@ -48,7 +49,10 @@ bool Call::await_delivery(Time deadline) {
 
 bool Call::call_again() {
   const Time deadline = monotonic_now() + vigil_->patience();
-  const auto has_time = [&] { return monotonic_now() < deadline; };
+  const auto has_time = [&] {
+    meanwhile_();
+    return monotonic_now() < deadline;
+  };
   do {
     std::this_thread::sleep_for(Vigil::kPeriod);
     net::Connecting attempt = connect_patiently(link_.ends().remote, 2 * Vigil::kPeriod, has_time);

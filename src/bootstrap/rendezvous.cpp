@@ -73,11 +73,22 @@ class Visitor {
     if (const uint32_t parent = (rendezvous_.member - 1) / kFanout; parent != 0)
       other = call_parent(parent, mine.welcome, deadline);
     Call& parent = other ? *other : host_;
-    if (listening)
-      mine.tree.children = accept_children(std::move(listening), mine.welcome, parent, deadline);
-    if (host_waits) {
-      host_.send(Attach{rendezvous_.member});
-      host_.await_delivery(deadline);
+    try {
+      if (listening) accept_children(std::move(listening), mine.welcome, deadline);
+      if (host_waits) {
+        host_.send(Attach{rendezvous_.member});
+        host_.await_delivery(deadline);
+        if (!other && host_.is_cut()) throw_hosts_failure();
+      }
+    } catch (const Error& error) {
+      // They may have left the host, and would take our end for a reset.
+      if (other) other->send(Failure{error.what()});
+      for (auto& [member, child] : children_) child.send(Failure{error.what()});
+      throw;
+    }
+    for (auto& [member, child] : children_) {
+      if (vigil_) child.make_lasting();
+      mine.tree.children.push_back(std::move(child));
     }
     mine.tree.parent = std::move(parent.link());
     mine.tree.vigil = std::move(vigil_);
@@ -132,45 +143,36 @@ class Visitor {
     const std::string whom =
         fmt::format("{} {} from {}", rendezvous_.noun, parent, ip_to_string(welcome.route_ip));
     Call call(dial(welcome.parent, welcome.tree_key, deadline, whom, [&] { check_host(); }),
-              welcome.tree_key, vigil_);
+              welcome.tree_key, vigil_, [this] { check_host(); });
     call.send(Attach{rendezvous_.member});
     while (!call.await_delivery(monotonic_now() + Vigil::kPeriod) && monotonic_now() < deadline)
       check_host();
+    if (call.is_cut())
+      fail(fmt::format("{} {} has lost {}", rendezvous_.noun, rendezvous_.member, whom));
     return call;
   }
 
-  std::vector<Link> accept_children(Fd listening, const Welcome& welcome, Call& parent,
-                                    Time deadline) {
+  void accept_children(Fd listening, const Welcome& welcome, Time deadline) {
     Listener listener(std::move(listening), welcome.tree_key, kFanout);
-    std::map<uint32_t, Link> children;
     for (std::set<uint32_t> absent = children_of(rendezvous_); !absent.empty();) {
       check_host();
       const auto event = listener.await_event(std::min(deadline, monotonic_now() + Vigil::kPeriod));
       if (!event && monotonic_now() < deadline) continue;
       if (!event) {
-        const Failure failure{
-            fmt::format("{} could not connect to {} {} at {} within the start-up timeout",
-                        name_all(rendezvous_.noun, std::vector(absent.begin(), absent.end())),
-                        rendezvous_.noun, rendezvous_.member, ip_to_string(welcome.route_ip))};
-        parent.send(failure);
-        for (auto& [member, child] : children) child.send(failure);
-        fail(failure.reason);
+        fail(fmt::format("{} could not connect to {} {} at {} within the start-up timeout",
+                         name_all(rendezvous_.noun, std::vector(absent.begin(), absent.end())),
+                         rendezvous_.noun, rendezvous_.member, ip_to_string(welcome.route_ip)));
       }
       const auto* attach = event->message ? std::get_if<Attach>(&*event->message) : nullptr;
-      if (attach && (absent.erase(attach->member) > 0 || children.contains(attach->member)))
-        children.insert_or_assign(attach->member, listener.release(event->client));
+      if (attach && (absent.erase(attach->member) > 0 || children_.contains(attach->member)))
+        children_.insert_or_assign(attach->member, listener.release(event->client));
     }
-    std::vector<Link> links;
-    for (auto& [member, child] : children) {
-      if (vigil_) child.make_lasting();
-      links.push_back(std::move(child));
-    }
-    return links;
   }
 
   const Rendezvous& rendezvous_;
   Call host_;
   std::optional<Vigil> vigil_;
+  std::map<uint32_t, Link> children_;
   bool host_waits_ = false;
 };
 

@@ -38,7 +38,7 @@ std::string current_stop(pid_t pid) {
 }  // namespace
 
 bool Vigil::is_cut(Link& link) const {
-  const Duration limit = timeout_ * 33 / 40 + path_setup_;
+  const Duration limit = timeout_ * 4 / 5 + path_setup_;
   const Duration pulse_period = timeout_ / 10;
   Link::Silence& silence = link.silence();
   const Time now = monotonic_now();
@@ -55,7 +55,8 @@ bool Vigil::is_cut(Link& link) const {
   }
   silence.is_rejected |= link.take_rejection();  // Then a firewall would be what refuses.
   if (!silence.is_rejected && knock(link.ends().remote, silence.knocks)) silence.length = {};
-  return silence.length >= limit && !net::waits_for_reader(link.fd());
+  return silence.length >= limit + 2 * net::round_trip_of(link.fd()) &&
+         !net::waits_for_reader(link.fd());
 }
 
 std::optional<std::string> Vigil::find_stopped() {
