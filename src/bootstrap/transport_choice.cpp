@@ -64,8 +64,11 @@ class Negotiation {
     std::string obstacle = share(open());
     if (obstacle.empty()) obstacle = share(try_with_neighbours(), " in a trial exchange");
     trial_.reset();
-    if (!obstacle.empty()) return fall_back(settings_, roster_.rails, obstacle);
-    return {std::move(transport_), name_, "every node has it, and a trial exchange succeeded"};
+    trial_transport_.reset();
+    if (obstacle.empty())
+      return {std::move(transport_), name_, "every node has it, and a trial exchange succeeded"};
+    transport_.reset();  // Its ports may be the last that are free.
+    return fall_back(settings_, roster_.rails, obstacle);
   }
 
  private:

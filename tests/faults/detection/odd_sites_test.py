@@ -28,7 +28,6 @@ class OddSites(unittest.TestCase):
         job.start()
         job.promise_progress(START_S)
 
-    @expected_to_fail
     def test_auto_falls_back_to_tcp_within_two_ports_a_rank(self):
         def lose_the_card(me):
             if me.rank == 1:
