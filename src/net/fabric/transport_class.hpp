@@ -72,9 +72,9 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
     // What had arrived from a peer that is lost is delivered until that has been reported.
     bool is_heard = true;
     bool is_lost = false;
-    bool is_closed = false;  // Its link.
-    bool has_sent = false;   // Since the last tick, either way.
-    bool has_stalled_over_tcp = false;
+    bool is_closed = false;   // Its link.
+    bool has_sent = false;    // Since the last tick, either way.
+    bool is_greeted = false;  // Over TCP.
     uint32_t busy_ticks_on_detour = 0;
   };
   // Every link of the station is one of these.

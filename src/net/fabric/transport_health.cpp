@@ -72,10 +72,14 @@ void FabricTransport::warn_of_long_detour(Peer& each) {
 }
 
 // TCP needs connections to third nodes, to go round a stalled path or to tell which end is cut off.
+// A node may know none at first. It meets some when the engine surveys its links, as the stall
+// lasts.
 void FabricTransport::on_stalled(JobRank stalled) {
-  int greetings = std::exchange(peer(stalled).has_stalled_over_tcp, true) ? 0 : kThirdPeersGreeted;
-  for (const Peer& third : peers_) {
-    if (!third.is_lost && !third.is_set_aside() && greetings-- > 0) detour_.greet(third.peer());
+  int wanted = kThirdPeersGreeted;
+  for (Peer& third : peers_) {
+    if (third.is_lost || third.is_set_aside() || wanted-- <= 0 || third.is_greeted) continue;
+    detour_.greet(third.peer());
+    third.is_greeted = true;
   }
   receiver_->on_stalled(stalled);
 }

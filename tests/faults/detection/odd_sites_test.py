@@ -20,7 +20,6 @@ class OddSites(unittest.TestCase):
         job.start()
         job.promise_progress(START_S)
 
-    @expected_to_fail
     def test_a_job_starts_over_libfabric_despite_one_broken_pair(self):
         job = self.enterContext(Job([1] * 4, TRANSPORT="libfabric:net"))
         job.network.drop([1], [3])
