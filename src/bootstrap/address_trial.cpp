@@ -99,7 +99,8 @@ TrialOutcome try_addresses_briefly(Discovery& discovery, std::span<const JobRank
       probe_sites(discovery, leaders, own_site, ips.first(std::min(ips.size(), kMostAddresses)),
                   settings, {unit, unit, unit});
   const AddressChoice choice = choose_addresses(sites);
-  return {sites[own_site].addresses[choice.addresses[own_site]].ip, choice.obstacle};
+  return {sites[own_site].addresses[choice.addresses[own_site]].ip,
+          choice.obstacle + choice.warning};
 }
 
 TrialOutcome try_addresses(Discovery& discovery, std::span<const JobRank> leaders, size_t own_site,
@@ -115,6 +116,10 @@ TrialOutcome try_addresses(Discovery& discovery, std::span<const JobRank> leader
                     settings, {unit, 3 * unit, 8 * unit});
     choice = choose_addresses(sites);
   }
+  if (!choice.warning.empty() && discovery.roster_so_far().self == 0)
+    fmt::print(stderr,
+               "latecomer: warning: the job will be slow, since in packets of full length {}.\n",
+               choice.warning);
   return {sites[own_site].addresses[choice.addresses[own_site]].ip, choice.obstacle};
 }
 

@@ -24,6 +24,12 @@ constexpr Duration kSlice = 50ms;
 constexpr Duration kLookupPeriod = 2s;
 constexpr size_t kMostQuickAttempts = 10;
 
+// In packets that every path must carry, so that a wrong MTU cannot hold up a table.
+net::Connecting begin_call(net::Endpoint to) {
+  constexpr int kSafeSegmentBytes = 536;
+  return net::connect_tcp(to, {}, 0, kSafeSegmentBytes);
+}
+
 // Of an attempt that has ended.
 net::Connecting outcome_of(Fd socket, net::Endpoint to) {
   if (const int error = net::take_socket_error(socket.get())) return {.error = error};
@@ -44,7 +50,7 @@ std::optional<HostPort> parse_host_port(const std::string& text) {
 }
 
 net::Connecting connect_once(net::Endpoint to, Time deadline) {
-  net::Connecting attempt = net::connect_tcp(to);
+  net::Connecting attempt = begin_call(to);
   if (attempt.error != 0) return attempt;
   if (!await_events({attempt.socket.get()}, POLLOUT, deadline)) return {.error = ETIMEDOUT};
   return outcome_of(std::move(attempt.socket), to);
@@ -57,7 +63,7 @@ net::Connecting connect_patiently(net::Endpoint to, Duration period,
   Time due_at{0};
   do {
     if (monotonic_now() >= due_at) {
-      net::Connecting attempt = net::connect_tcp(to);
+      net::Connecting attempt = begin_call(to);
       if (attempt.error != 0) return attempt;
       entries.push_back({attempt.socket.get(), POLLOUT, 0});
       sockets.push_back(std::move(attempt.socket));

@@ -55,9 +55,9 @@ struct Caller {
   bool serve(const net::Mac& answer) {
     std::array<std::byte, kTcpCall.size()> call;
     const ssize_t count = ::recv(socket.get(), call.data(), call.size(), 0);
-    if (count <= 0) return count == 0 || !would_block();
+    if (count < 0) return !would_block();
     received += count;
-    if (received < call.size()) return false;
+    if (count > 0 && received < call.size()) return false;
     net::send_some(socket.get(), answer);
     return true;
   }
@@ -78,6 +78,7 @@ class Probe {
   // Even a refusal may be of a link that is just coming up.
   void retry() {
     if (!result_.udp_answered) send_to(datagrams_, {to_.ip, to_.udp_port}, call_for(rank_, key_));
+    if (result_.tcp == Tcp::kStalled) try_short_calls();
     if (connection_ || result_.tcp == Tcp::kAnswered) return;
     net::Connecting attempt = net::connect_tcp({to_.ip, to_.tcp_port}, {}, from_);
     connection_ = std::move(attempt.socket);
@@ -95,7 +96,7 @@ class Probe {
       const ssize_t count = net::send_some(connection_.get(), ByteView(kTcpCall).subspan(sent_));
       if (count < 0) return would_block() ? void() : fail(errno);
       sent_ += count;
-      result_.tcp = Tcp::kStalled;
+      result_.tcp = std::max(result_.tcp, Tcp::kStalled);
       return;
     }
     net::Mac answer{};
@@ -105,6 +106,18 @@ class Probe {
   }
 
  private:
+  // Such a call is only the end of its stream. On a lossy path any one may stall too.
+  void try_short_calls() {
+    for (const Fd& call : short_calls_) {
+      if (net::is_established(call.get())) ::shutdown(call.get(), SHUT_WR);
+      net::Mac answer{};
+      ::recv(call.get(), answer.data(), answer.size(), 0);
+      if (net::same_mac(answer, answer_of(rank_, key_))) result_.tcp = Tcp::kShortOnly;
+    }
+    if (++stalled_retries_ < 2U << short_calls_.size()) return;
+    short_calls_.push_back(net::connect_tcp({to_.ip, to_.tcp_port}, {}, from_).socket);
+  }
+
   void fail(int error) {
     if (error == EMFILE || error == ENFILE || error == ENOMEM || error == ENOBUFS) {
       errno = error;
@@ -122,6 +135,8 @@ class Probe {
   ProbeResult result_;
   Fd connection_;
   size_t sent_ = 0;
+  uint32_t stalled_retries_ = 0;
+  std::vector<Fd> short_calls_;
 };
 
 Duration time_to_give(const std::vector<Probe>& probes, const Prober::Patience& patience) {

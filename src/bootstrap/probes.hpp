@@ -25,8 +25,9 @@ struct ProbeResult {
   enum class Tcp : uint8_t {
     kSilent,
     kUnroutable,
-    kRefused,  // Or something else has answered.
-    kStalled,  // The connection was made, but a message of several packets has not passed.
+    kRefused,    // Or something else has answered.
+    kStalled,    // The connection was made, but a message of several packets has not passed.
+    kShortOnly,  // Nor has it yet, but another connection has carried a short one.
     kAnswered,
   };
 

@@ -113,9 +113,11 @@ std::string describe(const ProbeResult& result, const ProbeAddress& to) {
     return "TCP and UDP pass, but not on a network that all machines have. Choose one with "
            "LATECOMER_INTERFACE";
   }
-  if (result.tcp == Tcp::kAnswered)
+  if (result.tcp >= Tcp::kShortOnly && !result.udp_answered)
     return fmt::format("TCP passes, but UDP to port {} does not. {}", to.udp_port, kFirewall);
-  if (result.tcp == Tcp::kStalled) {
+  if (result.tcp == Tcp::kStalled)
+    return fmt::format("TCP to port {} connects, but carries nothing. {}", to.tcp_port, kFirewall);
+  if (result.tcp == Tcp::kShortOnly) {
     return "TCP connects, but long packets are lost. Give the machines an MTU that the whole path "
            "carries, or choose another network with LATECOMER_INTERFACE";
   }
@@ -131,6 +133,13 @@ std::string describe(const Edge& edge, const std::vector<Site>& sites) {
   const Site& from = sites[edge.from];
   const Site& to = sites[edge.to];
   std::string who = fmt::format("{} cannot reach {}", describe(from), describe(to));
+  for (const Site* site : {&from, &to}) {
+    if (!std::ranges::all_of(site->addresses, is_loopback, &ProbeAddress::ip)) continue;
+    return fmt::format(
+        "{}. Only IPv4 is supported, and {} has no such address besides loopback, or none that "
+        "LATECOMER_INTERFACE allows",
+        who, site->host);
+  }
   if (edge.results.empty()) return who;
   const auto progress = [](const ProbeResult& result) {
     return std::tuple(result.tcp >= Tcp::kStalled ? result.tcp : Tcp::kSilent, result.udp_answered,
@@ -141,6 +150,19 @@ std::string describe(const Edge& edge, const std::vector<Site>& sites) {
   return fmt::format("{}. From {} to {}, {}", who,
                      ip_to_string(from.addresses[best / edge.columns].ip), ip_to_string(address.ip),
                      describe(edge.results[best], address));
+}
+
+AddressChoice choose_among_working(const std::vector<Site>& sites) {
+  const Graph graph(sites);
+  std::vector<std::vector<size_t>> options;
+  for (size_t address = 0; address < sites[0].addresses.size(); ++address)
+    options.push_back(graph.choose_after(address));
+  const auto flaws = [&](const std::vector<size_t>& chosen) {
+    return std::pair(graph.fatal_edge(chosen) != nullptr, graph.broken_edges(chosen));
+  };
+  const std::vector<size_t>& best = *std::ranges::min_element(options, {}, flaws);
+  const Edge* fatal = graph.fatal_edge(best);
+  return {best, graph.broken_edges(best) == 0, fatal ? describe(*fatal, sites) : ""};
 }
 
 }  // namespace
@@ -155,16 +177,18 @@ std::vector<size_t> targets_of(size_t site, size_t site_count) {
 }
 
 AddressChoice choose_addresses(const std::vector<Site>& sites) {
-  const Graph graph(sites);
-  std::vector<std::vector<size_t>> options;
-  for (size_t address = 0; address < sites[0].addresses.size(); ++address)
-    options.push_back(graph.choose_after(address));
-  const auto flaws = [&](const std::vector<size_t>& chosen) {
-    return std::pair(graph.fatal_edge(chosen) != nullptr, graph.broken_edges(chosen));
-  };
-  const std::vector<size_t>& best = *std::ranges::min_element(options, {}, flaws);
-  const Edge* fatal = graph.fatal_edge(best);
-  return {best, graph.broken_edges(best) == 0, fatal ? describe(*fatal, sites) : ""};
+  AddressChoice strict = choose_among_working(sites);
+  if (strict.obstacle.empty()) return strict;
+  std::vector<Site> pardoned = sites;
+  for (Site& site : pardoned) {
+    for (ProbeResult& result : site.results) {
+      if (result.tcp == Tcp::kShortOnly) result.tcp = Tcp::kAnswered;
+    }
+  }
+  AddressChoice lenient = choose_among_working(pardoned);
+  lenient.is_flawless = false;
+  if (lenient.obstacle.empty()) lenient.warning = strict.obstacle;
+  return lenient;
 }
 
 }  // namespace lc::bootstrap

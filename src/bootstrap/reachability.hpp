@@ -27,6 +27,7 @@ struct AddressChoice {
   std::vector<size_t> addresses;  // By site.
   bool is_flawless = false;       // Every probe between them has worked.
   std::string obstacle;           // Empty if they will do.
+  std::string warning;            // If they will only because the job can send short packets.
 };
 
 AddressChoice choose_addresses(const std::vector<Site>& sites);

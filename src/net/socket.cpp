@@ -141,11 +141,13 @@ Fd listen_tcp(uint32_t ip, PortRange ports) { return take_port(SOCK_STREAM, ip, 
 
 Fd bind_udp(uint32_t ip, PortRange ports) { return take_port(SOCK_DGRAM, ip, ports); }
 
-Connecting connect_tcp(Endpoint to, std::string_view congestion_control, uint32_t from_ip) {
+Connecting connect_tcp(Endpoint to, std::string_view congestion_control, uint32_t from_ip,
+                       int segment_bytes) {
   Fd socket = open_socket(SOCK_STREAM);
   if (!socket) return {.error = errno};
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   if (!congestion_control.empty()) set_congestion_control(socket.get(), congestion_control);
+  if (segment_bytes != 0) try_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, segment_bytes);
   // The port is chosen with the destination in view, or a machine would soon run out of them.
   try_socket_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   const sockaddr_in source = to_sockaddr({from_ip, 0});

@@ -33,8 +33,9 @@ struct Connecting {
 };
 // Starts to connect, with Nagle's algorithm off. The socket turns writable when the attempt ends.
 // Unless it is empty, `congestion_control` names the algorithm to use. Unless it is 0, `from_ip`
-// is the source address.
-Connecting connect_tcp(Endpoint to, std::string_view congestion_control = {}, uint32_t from_ip = 0);
+// is the source address. Unless it is 0, `segment_bytes` limits the packets of both ends.
+Connecting connect_tcp(Endpoint to, std::string_view congestion_control = {}, uint32_t from_ip = 0,
+                       int segment_bytes = 0);
 // Returns and clears the socket's pending errno: 0 after a successful connect.
 int take_socket_error(int socket);
 

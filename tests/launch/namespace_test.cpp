@@ -124,11 +124,20 @@ TEST_F(Namespaces, SoIsOneThatLetsNoConnectionsIn) {
       "TCP to port 710. gets no answer, and UDP to port 710. passes.*LATECOMER_PORTS");
 }
 
-TEST_F(Namespaces, AndAPathThatLosesLongPackets) {
-  expect_both_to_fail(dropping("meta length > 1000"), "long packets are lost.*MTU");
+TEST_F(Namespaces, AndOneThatLetsConnectionsCarryNothing) {
+  expect_both_to_fail(R"($on1 nft "table inet wall { chain out { type filter hook output priority 0;
+                                   tcp sport 7100-7103 tcp flags & (psh | fin | rst) != 0 drop; }; }")",
+                      "connects, but carries nothing.*LATECOMER_PORTS");
 }
 
-// Left alone, the trial of this path would end after 9 s. The probes see nothing of the kill.
+TEST_F(Namespaces, APathThatLosesLongPacketsCostsOnlyAWarning) {
+  Command job(meet_after(dropping("meta length > 1000")));
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_THAT(Views().add(job).ips, ElementsAre("10.1.0.1", "10.1.0.2")) << job.err();
+  EXPECT_THAT(job.err(), ContainsRegex("warning: .*10.1.0.2.*long packets are lost.*MTU"));
+}
+
+// Left alone, the trial of this path would end after 4 s. The probes see nothing of the kill.
 TEST_F(Namespaces, AKillDuringTheTrialOfAddressesIsReportedInTime) {
   const std::string launcher = kRun + "-n 1 --nodes 2 --rendezvous 10.1.0.1:7000 --node ";
   const std::string bare = "env WORLD_SIZE=2 MASTER_ADDR=10.1.0.1 MASTER_PORT=7000 RANK=";

@@ -13,12 +13,17 @@ START_S = 8
 
 
 class OddSites(unittest.TestCase):
-    @expected_to_fail
     def test_a_job_starts_despite_a_wrong_mtu(self):
         job = self.enterContext(Job([1] * 3))
         job.network.drop([0, 1], [2], above_bytes=1400)
         job.start()
         job.promise_progress(START_S)
+
+    def test_a_wrong_mtu_holds_up_no_table_of_many_ranks(self):
+        job = self.enterContext(Job([6, 6]))
+        job.network.cut_off([1], above_bytes=600)
+        job.start()
+        job.promise_progress()
 
     def test_a_job_starts_over_libfabric_despite_one_broken_pair(self):
         job = self.enterContext(Job([1] * 4, TRANSPORT="libfabric:net"))
