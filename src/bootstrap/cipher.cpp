@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "bootstrap/messages.hpp"
 #include "net/auth.hpp"
@@ -31,7 +33,9 @@ Bytes Cipher::greeting() const {
 
 bool Cipher::accept_greeting(ByteView greeting) {
   WireReader reader(greeting);
-  const bool ours = reader.get<std::array<char, 8>>() == kMagic;
+  const auto magic = reader.get<std::array<char, 8>>();
+  const bool ours = magic == kMagic;
+  has_met_another_version_ = !ours && std::equal(kMagic.begin(), kMagic.end() - 1, magic.begin());
   const auto theirs = reader.get<decltype(public_key_)>();
   if (!ours || !reader.finished()) return false;
 

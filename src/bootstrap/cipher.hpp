@@ -23,6 +23,7 @@ class Cipher {
   // Must succeed before anything is sealed or opened.
   bool accept_greeting(ByteView greeting);
   bool greeted() const { return greeted_; }
+  bool has_met_another_version() const { return has_met_another_version_; }
 
   // For a connection that takes this one's place. Only the two ends know it.
   net::JobKey next_key() const;
@@ -43,6 +44,7 @@ class Cipher {
   std::array<unsigned char, 32> public_key_{};
   std::array<unsigned char, 32> private_key_{};
   bool greeted_ = false;
+  bool has_met_another_version_ = false;
   Direction sending_;
   Direction receiving_;
 };

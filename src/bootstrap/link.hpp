@@ -53,6 +53,7 @@ class Link {
   bool was_reset() const { return was_reset_; }
 
   // The rest of this group is for a link over a network, once it has been greeted.
+  const Cipher& cipher() const { return *cipher_; }
   const Ends& ends() const { return ends_; }
   bool is_proven() const { return trusted_; }
   // From now on it keeps what it sends, until `confirm`, so that it can be mended (mender.hpp).

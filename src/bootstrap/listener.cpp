@@ -68,6 +68,7 @@ std::optional<Listener::Event> Listener::listen_to(int fd) {
   const bool was_stranger = strangers_.erase(arrival) > 0;
   if (message) return Event{fd, std::move(message)};
   if (link.state() == Link::State::kRefused) ++refusals_;
+  has_met_another_version_ |= link.cipher().has_met_another_version();
   const bool was_reset = link.was_reset();
   callers_.erase(found);
   if (was_stranger) return std::nullopt;

@@ -30,6 +30,7 @@ class Listener {
   Link release(ClientId client);
   // How many callers held some other key.
   size_t refusals() const { return refusals_; }
+  bool has_met_another_version() const { return has_met_another_version_; }
 
  private:
   struct Caller {
@@ -50,6 +51,7 @@ class Listener {
   std::map<uint64_t, int> strangers_;        // Descriptors, oldest first.
   uint64_t arrivals_ = 0;
   size_t refusals_ = 0;
+  bool has_met_another_version_ = false;
 };
 
 }  // namespace lc::bootstrap

@@ -18,7 +18,7 @@ static_assert(2 * Exchange::kMaxRecordBytes < kPmiValueBytes);
 // Asks MPI_Initialized or MPI_Finalized, if the process has an MPI. Python loads it privately.
 bool mpi_says(const char* question) {
   void* function = ::dlsym(RTLD_DEFAULT, question);
-  for (const char* name : {"libmpich.so.12", "libmpi.so.12"}) {
+  for (const char* name : {"libmpich.so.12", "libmpi.so.12", "libmpi_abi.so.1"}) {
     void* library = function == nullptr ? ::dlopen(name, RTLD_LAZY | RTLD_NOLOAD) : nullptr;
     if (library != nullptr) function = ::dlsym(library, question);
   }

@@ -178,6 +178,8 @@ std::string RendezvousHost::describe_absent() const {
     text += fmt::format(" (callers refused for having another LATECOMER_SECRET: {})",
                         listener_.refusals());
   }
+  if (listener_.has_met_another_version())
+    text += ", and a caller has another version of Latecomer";
   if (!last_mismatch_.empty()) text += ", and a caller belongs to another job: " + last_mismatch_;
   return text;
 }

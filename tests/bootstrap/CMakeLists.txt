@@ -9,3 +9,7 @@ target_link_libraries(rejoin_request_test PRIVATE lc_bootstrap GTest::gtest_main
 add_dependencies(bootstrap_test rejoin_request_test)  # So that the tsan preset builds it.
 add_test(NAME bootstrap.rejoin_requests COMMAND latecomer_cli run -n 3 -- $<TARGET_FILE:rejoin_request_test>)
 set_tests_properties(bootstrap.rejoin_requests PROPERTIES LABELS bootstrap TIMEOUT 300)
+
+if(NOT LATECOMER_SANITIZE)
+  lc_program_tests(bootstrap odd_starts_test.py OddStarts)
+endif()

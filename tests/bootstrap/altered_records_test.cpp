@@ -45,7 +45,8 @@ class MeddledExchange : public Exchange {
 
 constexpr size_t kRounds = 3;
 
-bool rank_0_starts(const Meddler& meddle) {
+// Empty if it starts.
+std::string error_of_rank_0(const Meddler& meddle) {
   Board board;
   const auto start = [&](JobRank rank) {
     Settings settings;
@@ -54,13 +55,29 @@ bool rank_0_starts(const Meddler& meddle) {
       Discovery discovery(std::make_unique<MeddledExchange>(board, rank, meddle), settings);
       discovery.allgather(Bytes(4));
       discovery.join({});
-      return true;
-    } catch (const Error&) {
-      return false;
+      return std::string();
+    } catch (const Error& error) {
+      return std::string(error.what());
     }
   };
   const auto other = std::async(std::launch::async, start, 1);
   return start(0);
+}
+
+bool rank_0_starts(const Meddler& meddle) { return error_of_rank_0(meddle).empty(); }
+
+// A first record ends with its version. Those of 0.1.0 lack that, and a later release may add more.
+TEST(AlteredRecords, OfAnEarlierOrALaterReleaseAreRefusedInWords) {
+  using Change = void (*)(Bytes&);
+  for (const Change change :
+       std::initializer_list<Change>{[](Bytes& record) { record.pop_back(); },
+                                     [](Bytes& record) { record.back() = std::byte{kVersion + 1}; },
+                                     [](Bytes& record) { record.emplace_back(); }}) {
+    EXPECT_THAT(error_of_rank_0([&](size_t round, Records& records) {
+                  if (round == 0) change(records[1]);
+                }),
+                testing::ContainsRegex("rank 1 .* another version of Latecomer"));
+  }
 }
 
 TEST(AlteredRecords, AnyChangedByteFailsTheStart) {
