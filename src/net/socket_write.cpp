@@ -57,9 +57,12 @@ ssize_t write_pieces(int socket, std::span<iovec> pieces, std::span<const FilePl
     const bool spliced = places[first].fd >= 0;
     size_t bytes = pieces[end++].iov_len;
     while (!spliced && end < pieces.size() && places[end].fd < 0) bytes += pieces[end++].iov_len;
-    const ssize_t result = spliced ? splice_piece(socket, places[first], bytes)
-                                   : copy_pieces(socket, pieces.subspan(first, end - first),
-                                                 end < pieces.size() ? flags | MSG_MORE : flags);
+    ssize_t result = spliced ? splice_piece(socket, places[first], bytes) : 0;
+    // A sandbox may refuse sendfile.
+    if (!spliced || (result < 0 && (errno == EINVAL || errno == ENOSYS || errno == EPERM))) {
+      result = copy_pieces(socket, pieces.subspan(first, end - first),
+                           end < pieces.size() ? flags | MSG_MORE : flags);
+    }
     if (result < 0) return total > 0 ? total : result;
     total += result;
     if (result < static_cast<ssize_t>(bytes)) break;
