@@ -67,6 +67,11 @@ if(LATECOMER_BUILDS_FOR_AVX3_DL)
   add_compile_definitions(HWY_WANT_AVX3_DL)
 endif()
 
+check_cxx_symbol_exists(renameat2 stdio.h LATECOMER_HAS_GLIBC_2_28)
+if(NOT LATECOMER_HAS_GLIBC_2_28)
+  message(FATAL_ERROR "Latecomer needs glibc 2.28 or later, as RHEL 8, Debian 10 and Ubuntu 20.04 have.")
+endif()
+
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)

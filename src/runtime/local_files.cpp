@@ -93,8 +93,8 @@ void send(const Fd& socket, Address* to, Text text, bool with_file) {
 std::optional<Datagram> receive(const Fd& socket) {
   Datagram got;
   iovec data{&got.text, sizeof got.text};
-  // There is room for one descriptor, and the kernel closes any others.
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred)) + CMSG_LEN(sizeof(int))> control{};
+  // The padding has room for a second descriptor. The kernel closes any further ones.
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred)) + CMSG_SPACE(sizeof(int))> control{};
   msghdr message{got.sender.get(), got.sender.bytes, &data, 1, control.data(), control.size()};
   if (::recvmsg(socket.get(), &message, MSG_CMSG_CLOEXEC) < 0) return got;
   if (message.msg_controllen == 0) return std::nullopt;
@@ -104,9 +104,11 @@ std::optional<Datagram> receive(const Fd& socket) {
     if (each->cmsg_type == SCM_CREDENTIALS)
       std::memcpy(&got.credentials, CMSG_DATA(each), sizeof got.credentials);
     if (each->cmsg_type != SCM_RIGHTS) continue;
-    int number = -1;
-    std::memcpy(&number, CMSG_DATA(each), sizeof number);
-    got.file = Fd(number);
+    for (size_t at = 0; CMSG_LEN(at) < each->cmsg_len; at += sizeof(int)) {
+      int number = -1;
+      std::memcpy(&number, CMSG_DATA(each) + at, sizeof number);
+      got.file = Fd(number);
+    }
   }
   return got;
 }

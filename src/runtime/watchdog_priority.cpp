@@ -1,6 +1,5 @@
 #include "runtime/watchdog_priority.hpp"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -50,21 +49,15 @@ int priority_of(pid_t thread) {
   return ::sched_getparam(thread, &param) == 0 ? param.sched_priority : 0;
 }
 
-// Of the threads that the caller outranks. It takes no lock, as `opendir` would for its memory.
+// Of the threads that the caller outranks. It takes no lock.
 int highest_priority_below_own(pid_t except) {
   const int own = priority_of(0);
   const Fd threads(::open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  alignas(dirent64) std::array<char, 4096> entries{};
   int highest = 0;
-  for (ssize_t bytes = 0; (bytes = ::getdents64(threads.get(), &entries, sizeof entries)) > 0;) {
-    for (ssize_t at = 0; at < bytes;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(&entries[at]);
-      at += entry->d_reclen;
-      const auto thread = static_cast<pid_t>(std::strtol(entry->d_name, nullptr, 10));
-      const int priority = priority_of(thread);
-      if (thread != except && priority < own) highest = std::max(highest, priority);
-    }
-  }
+  visit_numbers_in(threads.get(), [&](pid_t thread) {
+    const int priority = priority_of(thread);
+    if (thread != except && priority < own) highest = std::max(highest, priority);
+  });
   return highest;
 }
 
@@ -80,7 +73,7 @@ WatchdogPriority::~WatchdogPriority() {
 }
 
 void WatchdogPriority::take() {
-  watchdog_thread_ = ::gettid();
+  watchdog_thread_ = own_thread_id();
   // For an oversubscribed core. Few users may ask for that, and nothing relies on it.
   const bool privileged = ::setpriority(PRIO_PROCESS, watchdog_thread_, PRIO_MIN) == 0;
   const bool may_turn_real_time = privileged || limit_allows_real_time();

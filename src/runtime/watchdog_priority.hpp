@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "base/system_calls.hpp"
 #include "base/thread.hpp"
 #include "base/types.hpp"
 
@@ -29,7 +30,7 @@ class WatchdogPriority {
   void lift(int priority);
   void run_lifter();
 
-  pid_t rank_thread_ = ::gettid();
+  pid_t rank_thread_ = own_thread_id();
   pid_t watchdog_thread_ = 0;
   std::atomic<int> followed_ = 0;  // The rank's highest real-time priority so far.
   std::atomic<Time> due_at_{};

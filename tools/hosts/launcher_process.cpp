@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/system_calls.hpp"
 #include "bootstrap/identity.hpp"
 #include "hosts/channel.hpp"
 #include "launch/launcher.hpp"
@@ -63,7 +64,7 @@ std::array<Fd, 3> LauncherProcess::start(const launch::Options& options) {
     ::dup2(reports.theirs.get(), kReportsFd);
     ::fcntl(kReportsFd, F_SETFD, FD_CLOEXEC);
     ::dup2(input_.fd(), kReportsFd + 1);
-    ::closefrom(kReportsFd + 2);
+    close_descriptors_from(kReportsFd + 2);
     ::_exit(become_launcher(options, kReportsFd));
   }
   pid_ = child;

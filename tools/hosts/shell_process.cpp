@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include "base/system_calls.hpp"
 #include "hosts/channel.hpp"
 #include "launch/signals.hpp"
 
@@ -13,7 +14,7 @@ namespace {
 // Must not allocate: another thread may have held a lock at the fork.
 [[noreturn]] void keep_watch(pid_t head, pid_t shell, int input, const std::string& goodbye) {
   ::dup2(input, STDIN_FILENO);
-  ::closefrom(STDIN_FILENO + 1);
+  close_descriptors_from(STDIN_FILENO + 1);
   ::setsid();  // Out of reach of what is sent to the head's group.
   ::prctl(PR_SET_NAME, "lc-sentinel");
   sigset_t all;

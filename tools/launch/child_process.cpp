@@ -113,9 +113,14 @@ std::optional<std::pair<pid_t, int>> peek_at_ended_child() {
 
 std::string describe_status(int status) {
   if (WIFEXITED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));
-  const char* name = ::sigabbrev_np(WTERMSIG(status));
-  return name != nullptr ? fmt::format("killed by SIG{}", name)
-                         : fmt::format("killed by signal {}", WTERMSIG(status));
+  constexpr std::array kNames{"HUP",  "INT",    "QUIT", "ILL",   "TRAP", "ABRT", "BUS",  "FPE",
+                              "KILL", "USR1",   "SEGV", "USR2",  "PIPE", "ALRM", "TERM", "STKFLT",
+                              "CHLD", "CONT",   "STOP", "TSTP",  "TTIN", "TTOU", "URG",  "XCPU",
+                              "XFSZ", "VTALRM", "PROF", "WINCH", "POLL", "PWR",  "SYS"};
+  static_assert(SIGSYS == kNames.size() && SIGUSR1 == 10);  // glibc names them only from 2.32 on.
+  const size_t number = WTERMSIG(status);
+  return number - 1 < kNames.size() ? fmt::format("killed by SIG{}", kNames[number - 1])
+                                    : fmt::format("killed by signal {}", number);
 }
 
 int exit_code_of(int status) {

@@ -10,6 +10,7 @@
 
 #include "base/environment.hpp"
 #include "base/fd_envelope.hpp"
+#include "base/system_calls.hpp"
 #include "bootstrap/lone_rank.hpp"
 #include "bootstrap/rejoin_host.hpp"
 #include "bootstrap/variables.hpp"
@@ -174,7 +175,7 @@ void Reaper::kill_remains(const std::map<JobRank, std::optional<Pipe>>& inputs,
 void Reaper::watch_launcher(int lifeline, int canaries) const {
   ::dup2(lifeline, STDIN_FILENO);
   ::dup2(canaries, STDOUT_FILENO);
-  ::closefrom(STDOUT_FILENO + 1);
+  close_descriptors_from(STDOUT_FILENO + 1);
   shed_mark();
   ::prctl(PR_SET_NAME, kGuardianName);
   sigset_t all;
