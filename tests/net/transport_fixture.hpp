@@ -10,6 +10,7 @@ namespace lc::net {
 
 // Values of LATECOMER_TRANSPORT. If that is set, as on a machine with verbs, it is the only one.
 inline const std::vector<std::string> kTransports = []() -> std::vector<std::string> {
+  ::setenv("LATECOMER_INTERNAL_TEST_RXD", "1", 1);
   if (const char* only = ::getenv("LATECOMER_TRANSPORT")) return {only};
   return {
       "tcp",

@@ -30,11 +30,14 @@ add_executable(flood flood.cpp)
 set_target_properties(flood PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(flood PRIVATE lc_net)
 
-add_test(NAME rdma.providers_ports
-         COMMAND env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
-                 PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
-                 python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/providers_ports_test.py Strangers)
-set_tests_properties(rdma.providers_ports PROPERTIES LABELS "rdma;open-bugs" TIMEOUT 300)
+foreach(class Strangers Floods)
+  add_test(NAME rdma.providers_ports.${class}
+           COMMAND env LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                   PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/faults
+                   python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/providers_ports_test.py ${class})
+endforeach()
+set_tests_properties(rdma.providers_ports.Strangers PROPERTIES LABELS rdma TIMEOUT 300)
+set_tests_properties(rdma.providers_ports.Floods PROPERTIES LABELS "rdma;open-bugs" TIMEOUT 300)
 
 add_executable(fabric_client fabric_client.cpp mishaps.cpp)
 set_target_properties(fabric_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests

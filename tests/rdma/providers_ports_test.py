@@ -18,7 +18,7 @@ def resident_mib(pid):
     return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
 
 
-class Strangers(FabricTest):
+class ProvidersPorts(FabricTest):
     timeout_s = 20
 
     def addresses(self, job, rank, kind):
@@ -28,33 +28,35 @@ class Strangers(FabricTest):
         self.assertTrue(found, job)
         return [(host, int(port)) for host, port in found]
 
-    @expected_to_fail
-    def test_garbage_causes_no_error(self):
-        self.provider = "udp;ofi_rxd"
-        job = self.job(3, 3, "sums", 1, 100, 10)
-        garbage = random.Random(1)
-        with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-            for address in self.addresses(job, 0, "u") * 200:
-                size = garbage.choice([8, 40, 100, 1400])
-                stranger.sendto(garbage.choice([garbage.randbytes(size), bytes(size)]), address)
-                time.sleep(0.0005)
-        job.promise_ends("ok", 3, seconds=10)
 
-    @expected_to_fail
+class Strangers(ProvidersPorts):
+    def test_garbage_causes_no_error(self):
+        job = self.job(3, 3, "sums", 1, 300, 10)
+        garbage = random.Random(1)
+        for address in self.addresses(job, 0, "t") * 50:
+            size = garbage.choice([8, 40, 100, 1400])
+            with contextlib.suppress(OSError), socket.create_connection(address, timeout=0.01) as stranger:
+                stranger.sendall(garbage.choice([garbage.randbytes(size), bytes(size)]))
+        job.promise_ends("ok", 3, seconds=60)
+
     def test_one_who_shares_a_ranks_machine_is_sent_no_data(self):
         job = self.job(2, 2, "sums", 32768, 1000000, 10)
         strangers = []
         for address in self.addresses(job, 0, "t"):
             for _, port_of_peer in self.addresses(job, 1, "t"):
-                strangers.append(self.enterContext(socket.create_connection(address)))
-                # The net provider's request for a connection, from that port and another process.
-                strangers[-1].sendall(struct.pack(">BxH28x2xHI", 3, 8, port_of_peer, 1))
+                with contextlib.suppress(TimeoutError):
+                    strangers.append(self.enterContext(socket.create_connection(address, timeout=0.3)))
+                    # The net provider's request for a connection, from that port and another process.
+                    strangers[-1].sendall(struct.pack(">BxH28x2xHI", 3, 8, port_of_peer, 1))
+        self.assertTrue(strangers)
         time.sleep(1)
         for stranger in strangers:
             with contextlib.suppress(OSError):
                 read = stranger.recv(1 << 20, socket.MSG_DONTWAIT)
                 promise(len(read) < 1000, f"a stranger was sent {len(read)} bytes")
 
+
+class Floods(ProvidersPorts):
     @expected_to_fail
     def test_a_flood_uses_up_no_memory(self):
         self.provider, packets = "net;ofi_rxm", 20_000

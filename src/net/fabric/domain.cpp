@@ -1,6 +1,8 @@
 #include "net/fabric/domain.hpp"
 
 #include <fmt/format.h>
+#include <linux/filter.h>
+#include <poll.h>
 #include <rdma/fi_cm.h>
 
 #include <algorithm>
@@ -9,8 +11,11 @@
 #include <set>
 #include <utility>
 
+#include "base/environment.hpp"
 #include "base/error.hpp"
+#include "base/folder.hpp"
 #include "base/limits.hpp"
+#include "net/socket.hpp"
 
 namespace lc::net::fabric {
 namespace {
@@ -39,6 +44,33 @@ bool is_new(const Bytes& address) {
   static std::set<Bytes> used;
   const std::lock_guard lock(mutex);
   return used.insert(address).second;
+}
+
+Bytes name_of(fid_ep& endpoint) {
+  Bytes name(4 * kKiB);  // Some providers exceed FI_NAME_MAX.
+  size_t bytes = name.size();
+  require(fi_getname(&endpoint.fid, name.data(), &bytes), "name the endpoint");
+  return {name.begin(), name.begin() + bytes};
+}
+
+// libfabric offers no way to its listening socket, so that is found by its address. A filter drops
+// all new calls. Those that came first are taken away before the provider, which is passive, looks.
+void shut_out_callers(ByteView name) {
+  sockaddr_in address{};
+  std::memcpy(&address, name.data(), std::min(name.size(), sizeof address));
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  for (const std::string& entry : names_in("/proc/thread-self/fd")) {
+    const int fd = parse_number<int>(entry).value_or(-1);
+    int listens = 0;
+    socklen_t size = sizeof listens;
+    ::getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size);
+    if (listens == 0 || local_endpoint(fd) != from_sockaddr(address)) continue;
+    if (::setsockopt(fd, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0) break;
+    for (pollfd waiting{fd, POLLIN}; ::poll(&waiting, 1, 0) > 0 && accept_tcp(fd);) continue;
+    return;
+  }
+  throw Error(LC_ERR_STARTUP, "cannot keep strangers from the port that libfabric sends from");
 }
 
 std::string advice_on_locked_memory() {
@@ -90,18 +122,16 @@ Domain::Domain(const std::string& provider, uint32_t ip) {
     refused.push_back(std::move(endpoint_));
     open_endpoint();
   }
-  if (spoils_crossing_connections()) {
-    sender_ = bound_endpoint();
-    require(fi_enable(sender_.get()), "enable the endpoint");
-  }
+  if (core_provider() == "net" || core_provider() == "tcp") open_sender();
 }
 
-// When two endpoints connect to each other at once, `net` 1.17 may take the connection that won for
-// an earlier peer's, and reset it. It has since been renamed. If all is sent from an endpoint whose
-// address no peer has, each connection has only one end that opens it.
-bool Domain::spoils_crossing_connections() const {
-  const std::string_view name = info_->fabric_attr->prov_name;
-  return name == "net" || name == "tcp";
+// These providers believe a caller that names a peer's port, and then send it what is for that
+// peer. So all is sent from a second endpoint, which nobody can call. That also keeps two
+// connections from crossing, after which `net` 1.17 may reset the one that won.
+void Domain::open_sender() {
+  sender_ = bound_endpoint();
+  require(fi_enable(sender_.get()), "enable the endpoint");
+  shut_out_callers(name_of(*sender_));
 }
 
 std::string_view Domain::core_provider() const {
@@ -164,13 +194,7 @@ void Domain::enable() {
   enabled_ = true;
 }
 
-Bytes Domain::address() const {
-  Bytes name(FI_NAME_MAX);
-  size_t bytes = name.size();
-  require(fi_getname(&endpoint_->fid, name.data(), &bytes), "name the endpoint");
-  name.resize(bytes);
-  return name;
-}
+Bytes Domain::address() const { return name_of(*endpoint_); }
 
 std::unique_ptr<Region> Domain::register_memory(std::span<std::byte> bytes, Access access) {
   auto region = std::make_unique<Registration>();

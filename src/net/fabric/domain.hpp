@@ -47,7 +47,7 @@ class Domain {
   void open_completion_queue();
   Object<fid_ep> bound_endpoint();
   void open_endpoint();
-  bool spoils_crossing_connections() const;
+  void open_sender();
   void check_locked_memory_limit();
   int try_to_register(Object<fid_mr>& registration, std::span<std::byte> bytes, uint64_t access);
 

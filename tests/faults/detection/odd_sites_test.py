@@ -1,13 +1,11 @@
 """Jobs on networks, providers and accounts that are flawed or uncommon from the start."""
 
 import os
-import resource
 import unittest
 from time import monotonic
 
-from open_bugs import expected_to_fail, promise
-from rank import summing
-from wired_job import Job, wait_until
+from open_bugs import expected_to_fail
+from wired_job import SET_UP_S, Job, wait_until
 
 START_S = 8
 
@@ -41,16 +39,11 @@ class OddSites(unittest.TestCase):
         job.start()
         job.promise_progress(START_S)
 
-    @expected_to_fail
-    def test_a_damaged_header_crashes_no_rank_over_rxd(self):
-        job = self.enterContext(Job([1] * 2, summing(20000), TRANSPORT="libfabric:udp;ofi_rxd",
-                                    prepare=lambda me: resource.setrlimit(resource.RLIMIT_CORE, (0, 0))))
-        job.warm_up(0.3)
-        job.network.filter(1, "type filter hook input priority 0; "
-                              "udp length > 300 numgen inc mod 4 == 0 @th,120,8 set 0x40 @th,48,16 set 0")  # No checksum.
-        end = wait_until(lambda: os.waitid(os.P_PID, job.pids[1], os.WEXITED | os.WNOHANG | os.WNOWAIT), monotonic() + 3)
-        job.kill(job.ranks())  # Or the job would take the crash for a failure of the test.
-        promise(not end, f"rank 1 has crashed: {end}")
+    def test_the_provider_that_a_damaged_header_would_crash_is_refused(self):
+        job = self.enterContext(Job([1] * 2, TRANSPORT="libfabric:udp;ofi_rxd"))
+        job.start()
+        wait_until(lambda: job.all_have("error", job.ranks()) or job.events("step"), monotonic() + SET_UP_S)
+        self.assertEqual(["rxd provider crashes" in error.text for error in job.events("error")], [True, True])
 
     @expected_to_fail
     def test_a_stopped_rank_of_a_user_with_hundreds_of_groups_is_waited_for(self):
