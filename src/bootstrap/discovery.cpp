@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "base/clock.hpp"
 #include "base/codec.hpp"
 #include "base/environment.hpp"
 #include "base/error.hpp"
@@ -176,7 +177,9 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   terms_ = WireReader(terms).get<uint32_t>();
 
   try {
+    const Time began = monotonic_now();
     roster_.rails = find_addresses(all, settings);
+    roster_.time_of_trial = monotonic_now() - began;
   } catch (const std::exception&) {
     withdraw();
     throw;

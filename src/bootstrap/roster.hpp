@@ -48,6 +48,7 @@ struct Roster {
   net::JobKey key{};
   net::Rails rails;
   std::vector<Switches> switches;  // By node, as its lowest rank has them.
+  Duration time_of_trial{0};       // What finding the addresses took, as this process saw it.
 };
 
 }  // namespace lc::bootstrap

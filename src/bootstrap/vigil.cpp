@@ -25,17 +25,17 @@ bool knock(net::Endpoint at, std::vector<Fd>& knocks) {
   });
 }
 
+}  // namespace
+
 // A process that is being traced is often found stopped, but each time after more switches.
-std::string current_stop(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
+std::string current_stop(const std::string& folder) {
+  std::ifstream status(folder + "/status");
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("State:") && line.find("stop") == std::string::npos) break;
     if (line.starts_with("voluntary_ctxt_switches:")) return line;
   }
   return "";
 }
-
-}  // namespace
 
 bool Vigil::is_cut(Link& link) const {
   const Duration limit = timeout_ * 4 / 5 + path_setup_;
@@ -64,7 +64,8 @@ std::optional<std::string> Vigil::find_stopped() {
   if (now - checked_at_ < kProcessPeriod) return std::nullopt;
   const Duration elapsed = std::min(now - checked_at_, 2 * kProcessPeriod);
   for (auto& [rank, process] : neighbours_) {
-    const std::string before = std::exchange(process.stop, current_stop(process.pid));
+    const std::string before =
+        std::exchange(process.stop, current_stop(fmt::format("/proc/{}", process.pid)));
     const bool lasts = !before.empty() && before == process.stop;
     process.stopped_for = lasts ? process.stopped_for + elapsed : Duration(0);
     if (process.stopped_for + kProcessPeriod >= patience())

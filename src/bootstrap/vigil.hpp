@@ -17,6 +17,10 @@
 
 namespace lc::bootstrap {
 
+// Of the process with that folder in /proc. Tells one stop from the next, and is empty while it
+// runs.
+std::string current_stop(const std::string& folder);
+
 class Vigil {
  public:
   // Of the calls of `is_cut` and `find_stopped`. Longer gaps are pauses, and count for little.
@@ -41,7 +45,7 @@ class Vigil {
  private:
   struct Process {
     pid_t pid = 0;
-    std::string stop;  // Tells one stop from the next. Empty while it runs.
+    std::string stop;
     Duration stopped_for{0};
   };
 

@@ -31,7 +31,9 @@ struct DatagramSocket::State {
     ssize_t count = -1;
     for (size_t tries = 0; tries < sockets.size() && count < 0; ++tries) {
       if (++turn == sockets.size()) turn = 0;
-      count = ::recv(sockets[turn].get(), packet.data(), packet.size(), 0);
+      socklen_t size = sizeof source;
+      count = ::recvfrom(sockets[turn].get(), packet.data(), packet.size(), 0,
+                         reinterpret_cast<sockaddr*>(&source), &size);
     }
     return count;
   }
@@ -48,6 +50,7 @@ struct DatagramSocket::State {
   std::vector<Fd> sockets;      // As `rails.own()`.
   std::unique_ptr<Poller> all;  // Of those, if there are several.
   size_t turn = 0;
+  sockaddr_in source{};
   Directory directory;
   std::optional<DatagramSeal> seal;
   bool keeps_returned = false;
@@ -85,7 +88,7 @@ uint32_t DatagramSocket::safe_bytes(uint32_t mtu_bytes) const {
 
 void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key) {
   state_->directory = std::move(directory);
-  state_->seal.emplace(self, key);
+  if (!state_->seal) state_->seal.emplace(self, key);
 }
 
 void DatagramSocket::send(JobRank to, ByteView bytes, std::optional<Rail> only_on) {
@@ -115,6 +118,12 @@ std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {
     if (auto datagram = state_->seal->open(ByteView(state_->packet).first(count))) return datagram;
   }
   return std::nullopt;
+}
+
+void DatagramSocket::reply(JobRank to, ByteView bytes) {
+  const ByteView packet = state_->seal->seal(to, bytes);
+  ::sendto(state_->sockets[state_->turn].get(), packet.data(), packet.size(), 0,
+           reinterpret_cast<const sockaddr*>(&state_->source), sizeof state_->source);
 }
 
 void DatagramSocket::keep_returned(bool on) {

@@ -49,12 +49,14 @@ class DatagramSocket {
   // and a reader that is paused has room for hundreds.
   uint32_t safe_bytes(uint32_t mtu_bytes) const;
 
-  // Must precede send and receive.
+  // Must precede send and receive. A second call changes only the directory.
   void start(JobRank self, Directory directory, const JobKey& key);
   void send(JobRank to, ByteView bytes, std::optional<Rail> only_on = std::nullopt);
   // For the caller to send, before any later datagram or never.
   void seal_for_later(JobRank to, ByteView bytes, std::vector<Sealed>& packets);
   std::optional<Datagram> receive();
+  // To where the latest datagram came from, whose sender that must be. It needs no directory.
+  void reply(JobRank to, ByteView bytes);
 
   // While this is on, the kernel keeps the datagrams that ICMP returns, and each of them fails one
   // later send. They make `fd` readable until they are taken.

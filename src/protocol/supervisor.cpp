@@ -103,8 +103,21 @@ bool Supervisor::is_starting() const {
   return world.member.starting && !world.recovery && world.member.last_decided() == 0;
 }
 
-void Supervisor::end_startup_grace(JobRank peer, Time real_now) {
-  if (!detector_.ever_heard(peer)) detector_.heard(peer, set_time(real_now));
+std::vector<JobRank> Supervisor::unheard_neighbours() const {
+  const Membership& member = watched_.begin()->second.member;
+  std::vector<JobRank> peers;
+  if (member.local_ranks().size() > 1)
+    peers.push_back(member.members[member.local_ranks()[member.watched_index(0)]]);
+  for (const Rank partner : member.partners()) {
+    if (member.on_line_with(partner)) peers.push_back(member.members[partner]);
+  }
+  std::erase_if(peers, [&](JobRank peer) { return detector_.ever_heard(peer); });
+  return peers;
+}
+
+void Supervisor::end_startup_grace(JobRank peer, Duration absence, Time real_now) {
+  if (!detector_.ever_heard(peer)) detector_.heard(peer, set_time(real_now) - absence);
+  start_round_early();
 }
 
 // A frozen ledger completes nothing anyway.

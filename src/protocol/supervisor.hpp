@@ -75,8 +75,10 @@ class Supervisor {
   // Whether the job has yet to complete or fail its first operation. Silence is no sign of a loss
   // until then, so the driver must look for others.
   bool is_starting() const;
-  // The driver has seen such a sign. The peer's silence counts from now on, like anybody's.
-  void end_startup_grace(JobRank peer, Time real_now);
+  // Meanwhile: its ring neighbours and the next rank of its node, unless it has heard from them.
+  std::vector<JobRank> unheard_neighbours() const;
+  // The driver has seen such signs for so long. The peer's silence now counts like anybody's.
+  void end_startup_grace(JobRank peer, Duration absence, Time real_now);
 
   // Those that it watched in the last round, among whom are all who watch it from other nodes.
   const std::vector<JobRank>& watched_peers() const { return detector_.last_expected(); }

@@ -2,7 +2,7 @@ lc_component(core_budget SOURCES core_budget.cpp)
 pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET GLOBAL hwloc)
 lc_component(domains SOURCES domains.cpp LINKS lc_engine PkgConfig::HWLOC)
 lc_component(watchdog SOURCES interface_counter.cpp kernel_probes.cpp process_state.cpp watchdog.cpp
-                              watchdog_priority.cpp fork.cpp fork_heartbeats.cpp
+                              watchdog_priority.cpp fork.cpp fork_heartbeats.cpp start_watch.cpp
                       LINKS lc_bootstrap lc_recovery lc_net)
 
 add_library(latecomer SHARED

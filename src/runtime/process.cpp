@@ -134,9 +134,10 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     const bootstrap::Roster& so_far = discovery.roster_so_far();
     if (discovery.node_spans_containers()) local_files_.open_socket(so_far.self, so_far.key);
     if (so_far.self == 0 && discovery.kept_apart()) tell_once_why_apart(*discovery.kept_apart());
-    world_file_ = shm::create_shared_file("latecomer-comm");
     std::unique_ptr<net::Transport> transport = open_transport(discovery);
     control_socket_ = std::make_unique<net::DatagramSocket>(settings_, rails);
+    const StandIn stand_in(so_far, *control_socket_);
+    world_file_ = shm::create_shared_file("latecomer-comm");
     Fd heap_file = shm::create_shared_file("latecomer-heap");
     Fd doorbell = create_doorbell();
     if (so_far.self == 0 && !rejoins) trace_folder_.skip_places_of_other_processes();

@@ -69,7 +69,10 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
            [this](JobRank rank) { return ask_kernel(rank, &ProcessState::is_stopped); },
            [this](uint32_t node, Time now) { return kernel_probes_.poll(node, now); },
            [this](uint32_t node) { kernel_probes_.close(node); }},
-          [counter = InterfaceCounter(socket.endpoint().ip)] { return counter.received_bytes(); }) {
+          [counter = InterfaceCounter(socket.endpoint().ip)] { return counter.received_bytes(); }),
+      start_watch_(roster, timing_, *this, [this, waits = settings.wait_for_stopped](JobRank rank) {
+        return waits ? std::nullopt : std::optional(name_of(rank).path());
+      }) {
   if (!wake_fd_) throw_errno(LC_ERR_RESOURCE, "create an eventfd");
   if (roster.cards.size() > recovery::kMaxRanks) {
     throw Error(LC_ERR_RESOURCE,
@@ -204,10 +207,13 @@ void Watchdog::look_through(JobRank rank, Fd proc_folder) {
   proc_folders_.emplace(rank, std::move(proc_folder));
 }
 
-bool Watchdog::ask_kernel(JobRank rank, bool (ProcessState::*question)() const) {
+ProcessName Watchdog::name_of(JobRank rank) const {
   const auto folder = proc_folders_.find(rank);
-  const ProcessName name{roster_.cards[rank].pid,
-                         folder == proc_folders_.end() ? -1 : folder->second.get()};
+  return {roster_.cards[rank].pid, folder == proc_folders_.end() ? -1 : folder->second.get()};
+}
+
+bool Watchdog::ask_kernel(JobRank rank, bool (ProcessState::*question)() const) {
+  const ProcessName name = name_of(rank);
   // Only a node's first rank has connections that would close.
   if (name.has_ended()) report_lost(rank, "its process has ended", Culprit::kPeer);
   if (local_processes_.size() > kMostLocalProcessesOpen) local_processes_.clear();
@@ -282,6 +288,7 @@ std::optional<Time> Watchdog::work() {
   running_time_.wind(began, in_quarantine_);
   look_for_closed_peers();
   receive();
+  start_watch_.advance(supervisor_, monotonic_now());
   take_reports();
   if (monotonic_now() >= next_tick_) {
     doorkeeper_();
@@ -315,7 +322,7 @@ void Watchdog::look_for_closed_peers() {
   if (roster_.node_of[*peer] == roster_.node_of[roster_.self]) {
     report_lost(*peer, "it has ended during start-up, or its lc_init has failed");
   } else {
-    supervisor_.end_startup_grace(*peer, monotonic_now());
+    start_watch_.handle_returned(*peer);
   }
 }
 
@@ -327,8 +334,13 @@ void Watchdog::receive() {
   for (int i = 0; i < kMaxDatagramsAtOnce; ++i) {
     const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
     if (!datagram) return;
-    supervisor_.handle_datagram(datagram->from, datagram->bytes, monotonic_now());
+    handle_datagram(datagram->from, datagram->bytes);
   }
+}
+
+void Watchdog::handle_datagram(JobRank from, ByteView datagram) {
+  if (!start_watch_.handle_datagram(from, datagram))
+    supervisor_.handle_datagram(from, datagram, monotonic_now());
 }
 
 void Watchdog::take_reports() {

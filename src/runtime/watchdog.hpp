@@ -18,6 +18,7 @@
 #include "runtime/kernel_probes.hpp"
 #include "runtime/process_state.hpp"
 #include "runtime/running_time.hpp"
+#include "runtime/start_watch.hpp"
 #include "runtime/watchdog_priority.hpp"
 
 namespace lc::runtime {
@@ -100,6 +101,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   void notify(const auto& event);
   void send(JobRank to, ByteView datagram) override;
   bool begin_watch(Registration&& given);
+  ProcessName name_of(JobRank rank) const;
   bool ask_kernel(JobRank rank, bool (ProcessState::*question)() const);
   void wake();
   void run();
@@ -108,6 +110,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   std::optional<Time> work();
   void look_for_closed_peers();
   void receive();
+  void handle_datagram(JobRank from, ByteView datagram);
   void take_reports();
   void report(CommId id, protocol::Outcome outcome);
   void handle_join_request(CommId id);
@@ -136,6 +139,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   std::timed_mutex mutex_;
   KernelProbes kernel_probes_{roster_};
   protocol::recovery::Supervisor supervisor_;
+  StartWatch start_watch_;
   std::unordered_map<JobRank, ProcessState> local_processes_;
   std::unordered_map<JobRank, Fd> proc_folders_;
   bool exiting_ = false;

@@ -1,9 +1,24 @@
 """A rank that has been heard from is lost during lc_init."""
 
+import contextlib
+import ctypes
+import mmap
+import multiprocessing
 import unittest
 from time import monotonic
 
+from rank import lc, libc
 from refusals_test import job_with_a_late_rank, reject
+from wired_job import Job
+
+Allgather = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
+
+
+class Config(ctypes.Structure):
+    """The beginning of lc_config."""
+
+    _fields_ = [("struct_bytes", ctypes.c_size_t), ("allgather", Allgather), ("context", ctypes.c_void_p),
+                ("rank", ctypes.c_int), ("size", ctypes.c_int)]
 
 
 class AtTheRendezvous(unittest.TestCase):
@@ -34,6 +49,78 @@ class AtTheRendezvous(unittest.TestCase):
             job.stop(job.ranks())
             job.promise_no_error(2.5)
             job.resume(job.ranks())
+            job.go()
+            job.promise_progress()
+
+
+class BeforeTheFirstHeartbeat(unittest.TestCase):
+    @contextlib.contextmanager
+    def job_with_rank_2_stopped(self):
+        def prepare(me):  # The library starts its watchdog just after the rendezvous.
+            ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == 2
+
+        with Job([1] * 3, prepare=prepare) as job:
+            job.start()
+            job.await_set_up(lambda: job.is_stopped(2))
+            self.assertFalse(job.events("step"))
+            yield job
+
+    def test_a_stop_during_init_is_reported_in_time(self):
+        with self.job_with_rank_2_stopped() as job:
+            job.promise_errors([0, 1], monotonic())
+
+    def test_a_cut_during_init_is_reported_in_time(self):
+        with self.job_with_rank_2_stopped() as job:
+            cut_at = job.network.cut_off([2])
+            while monotonic() < cut_at + 0.5:  # It stops again at each thread that it starts.
+                job.resume([2])
+                sleep(0.02)
+            job.promise_errors([0, 1], cut_at)
+
+    def test_so_is_a_stop_during_init_on_a_node_of_several_ranks(self):
+        for stopped in [3], [2, 3]:
+            def prepare(me, stopped=stopped):
+                ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank in stopped
+
+            with Job([2, 2], prepare=prepare) as job:
+                job.start()
+                job.await_set_up(lambda job=job, stopped=stopped: all(map(job.is_stopped, stopped)))
+                job.promise_errors(job.ranks(but=stopped), monotonic())
+
+    def test_a_stop_during_init_can_be_waited_for(self):
+        def prepare(me):
+            ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == 2
+
+        with Job([2, 2], prepare=prepare, WAIT_FOR_STOPPED=1) as job:
+            job.start()
+            job.await_set_up(lambda: job.is_stopped(2))
+            job.promise_no_error(2.5)
+            job.resume([2])
+            job.promise_progress()
+
+    def test_a_rank_may_leave_the_last_round_late_despite_a_firewalls_rejects(self):
+        board, barrier = mmap.mmap(-1, 1 << 12), multiprocessing.Barrier(3)
+
+        def prepare(me):
+            @Allgather
+            def allgather(mine, everyones, size, _):
+                board[me.rank * size:(me.rank + 1) * size] = own = ctypes.string_at(mine, size)
+                barrier.wait()
+                ctypes.memmove(everyones, board[:3 * size], 3 * size)
+                barrier.wait()
+                if me.rank == 2 and any(own[-2:]):  # That marks the last round.
+                    me.say("held")
+                    me.await_go()
+                return 0
+
+            config = Config(ctypes.sizeof(Config), allgather, None, me.rank, 3)
+            me.init = lambda: me.check(lc.lc_init(ctypes.byref(config), ctypes.byref(me.world)))
+
+        with Job([1] * 3, prepare=prepare) as job:
+            job.start()
+            job.await_set_up(lambda: job.events("held"))
+            reject(job, 2, 0.3)
+            job.promise_no_error(3)
             job.go()
             job.promise_progress()
 

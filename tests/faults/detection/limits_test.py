@@ -174,33 +174,6 @@ class HugeHalo(unittest.TestCase):
             job.promise_errors([0], job.kill([1]))
 
 
-class BeforeTheFirstHeartbeat(unittest.TestCase):
-    @contextlib.contextmanager
-    def job_with_rank_2_stopped(self):
-        def prepare(me):  # The library starts its first thread just after the rendezvous.
-            ctypes.c_int.in_dll(libc, "hook_stop_at_next_thread").value = me.rank == 2
-
-        with Job([1] * 3, prepare=prepare) as job:
-            job.start()
-            job.await_set_up(lambda: job.is_stopped(2))
-            self.assertFalse(job.events("step"))
-            yield job
-
-    @expected_to_fail
-    def test_a_stop_during_init_is_reported_in_time(self):
-        with self.job_with_rank_2_stopped() as job:
-            job.promise_errors([0, 1], monotonic())
-
-    @expected_to_fail
-    def test_a_cut_during_init_is_reported_in_time(self):
-        with self.job_with_rank_2_stopped() as job:
-            cut_at = job.network.cut_off([2])
-            while monotonic() < cut_at + 0.5:  # It stops again at each thread that it starts.
-                job.resume([2])
-                sleep(0.02)
-            job.promise_errors([0, 1], cut_at)
-
-
 class QueuedVerdict(unittest.TestCase):
     @expected_to_fail
     def test_a_node_behind_a_long_queue_has_the_verdict(self):
