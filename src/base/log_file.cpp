@@ -96,14 +96,14 @@ class LogFile::Output {
   ~Output() {
     if (fd_ < 0) return;
     note_owned(fd_, false);
-    if (::close(fd_) != 0) loss_->report(::strerrordesc_np(errno));
+    if (::close(fd_) != 0) loss_->report(std::strerror(errno));
   }
 
   bool try_write(std::string_view text) { return (fd_ >= 0 || open()) && write_all(fd_, text); }
   void write(std::string_view text) {
     if (failed_ || try_write(text)) return;
     failed_ = true;
-    loss_->report(::strerrordesc_np(errno));
+    loss_->report(std::strerror(errno));
   }
 
  private:
