@@ -166,5 +166,21 @@ TEST(SocketWrite, IsNotFailedByTheProgramsSignals) {
   EXPECT_EQ(failures, 0);
 }
 
+TEST(SocketWrite, CopiesWhatTheKernelRefusesToSplice) {
+  int ends[2];
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends), 0);
+  const Fd writing(ends[0]);
+  const Fd reading(ends[1]);
+  ::fcntl(writing.get(), F_SETFL, O_APPEND);  // For which sendfile says EINVAL.
+  SharedFile file;
+  const Body body = file.put(pattern(1000, 1), kStart);
+  std::array pieces{iovec{body.bytes.data(), body.bytes.size()}};
+  const std::array places{FilePlace{file.fd.get(), kStart}};
+  ASSERT_EQ(write_pieces(writing.get(), pieces, places, 0), 1000);
+  Bytes read(1000);
+  EXPECT_EQ(::read(reading.get(), read.data(), read.size()), 1000);
+  EXPECT_EQ(read, pattern(1000, 1));
+}
+
 }  // namespace
 }  // namespace lc::net
