@@ -40,7 +40,7 @@ class OddStarts(ProgramTest):
         # A greeting's length, its magic with an earlier version, and a key.
         caller = r"""ip link set lo up
                      "$0" & while kill -0 $! 2>&-; do
-                       printf '\x28\0\0\0lcstart5%032d' 1 2>&- >/dev/tcp/127.0.0.1/29500; sleep 0.05; done"""
+                       printf '\x28\0\0\0lcstart5%032d' 1 >/dev/tcp/127.0.0.1/29500; sleep 0.05; done"""
         job = run(*PAIR, "MASTER_PORT=29500", "RANK=0", "LATECOMER_STARTUP_TIMEOUT=3", "unshare", "--net", "bash", "-c",
                   caller, PROGRAM)
         self.assertRegex(job.stdout + job.stderr, "rank 1 did not come.*a caller has another version of Latecomer")

@@ -108,6 +108,7 @@ Body Detour::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
 void Detour::on_frame(JobRank from, ByteView head, Body body) {
   WireReader in(head);
   const auto [kind, id] = in.get<Label>();
+  if (kind == Kind::kGreeting && in.rest().size() == sizeof(JobRank)) greet(in.get<JobRank>());
   Link* link = in.ok() && kind != Kind::kGreeting ? client_.link_from(from) : nullptr;
   if (link == nullptr) return;
   const ByteView rest = in.rest();

@@ -33,6 +33,10 @@ class Detour final : Receiver {
   void send_again(Link& link, const Seals& seals);
   // Makes sure of a connection.
   void greet(JobRank peer) { send_labelled(peer, Lane::kControl, {Kind::kGreeting}, {}, {}); }
+  // The same, and has that peer greet `far_end`, so that it can be a relay to there.
+  void greet(JobRank peer, JobRank far_end) {
+    send_labelled(peer, Lane::kControl, {Kind::kGreeting}, bytes_of(far_end), {});
+  }
 
   // Nothing wakes a sleep on the card for TCP. So while this holds, sleeps must be brief, and each
   // poll must include one of ours. Otherwise one for each tick is enough.

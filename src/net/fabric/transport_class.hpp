@@ -72,9 +72,8 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
     // What had arrived from a peer that is lost is delivered until that has been reported.
     bool is_heard = true;
     bool is_lost = false;
-    bool is_closed = false;   // Its link.
-    bool has_sent = false;    // Since the last tick, either way.
-    bool is_greeted = false;  // Over TCP.
+    bool is_closed = false;  // Its link.
+    bool has_sent = false;   // Since the last tick, either way.
     uint32_t busy_ticks_on_detour = 0;
   };
   // Every link of the station is one of these.
@@ -82,6 +81,7 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
     using Link::Link;
 
     std::string why_lost;
+    std::set<JobRank> relays;  // Those that have been asked to connect to it over TCP.
   };
 
   void on_packet(ByteView packet) override;

@@ -23,7 +23,7 @@ namespace {
 // One more must pass, since the first may come at once.
 constexpr uint32_t kTicksUntilDetour = StallClock::kFirstReport / kStallCheckPeriod;
 constexpr uint32_t kBusyTicksUntilWarning = 40;
-constexpr int kThirdPeersGreeted = 3;
+constexpr size_t kThirdPeersGreeted = 3;
 
 }  // namespace
 
@@ -75,11 +75,16 @@ void FabricTransport::warn_of_long_detour(Peer& each) {
 // A node may know none at first. It meets some when the engine surveys its links, as the stall
 // lasts.
 void FabricTransport::on_stalled(JobRank stalled) {
-  int wanted = kThirdPeersGreeted;
-  for (Peer& third : peers_) {
-    if (third.is_lost || third.is_set_aside() || wanted-- <= 0 || third.is_greeted) continue;
-    detour_.greet(third.peer());
-    third.is_greeted = true;
+  std::set<JobRank>& relays = peer(stalled).relays;
+  for (const Peer& third : peers_) {
+    if (relays.size() == kThirdPeersGreeted) break;
+    if (third.is_lost || third.is_set_aside() || third.peer() == stalled ||
+        relays.contains(third.peer()))
+      continue;
+    // A stall of a mere greeting is not passed on, or it would spread to all nodes.
+    peer(stalled).is_set_aside() ? detour_.greet(third.peer(), stalled)
+                                 : detour_.greet(third.peer());
+    relays.insert(third.peer());
   }
   receiver_->on_stalled(stalled);
 }

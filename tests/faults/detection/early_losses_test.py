@@ -5,7 +5,7 @@ import ctypes
 import mmap
 import multiprocessing
 import unittest
-from time import monotonic
+from time import monotonic, sleep
 
 from rank import lc, libc
 from refusals_test import job_with_a_late_rank, reject
