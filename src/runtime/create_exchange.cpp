@@ -51,7 +51,8 @@ void CreateExchange::round(ExportedFd file) {
     const bool is_mine = sender == parent_.group().info.rank;
     if (!net::same_mac(signature, sign(sender, offer))) throw_altered();
     if (is_mine && offer.serial != own_.serial) throw_altered();
-    if (offer.file.number < 0 && file.number >= 0)
+    has_failed_for_all_ |= offer.file.number < 0;
+    if (has_failed_for_all_ && file.number >= 0)
       throw Error(LC_ERR_RESOURCE, "another member ran out of a resource, or was lost");
   }
   history_ = net::compute_mac(parent_.process()->roster().key, "create history",

@@ -19,6 +19,8 @@ class CreateExchange {
   // `file` is for the new communicator's memory, should this rank be its node's lowest. None means
   // that this rank has failed. Throws if another has.
   void round(ExportedFd file);
+  // Whether a round has told every member of a failure. Otherwise it may be this rank's alone.
+  bool has_failed_for_all() const { return has_failed_for_all_; }
 
   // Between the two rounds, and once each.
   CommId take_id();
@@ -42,6 +44,7 @@ class CreateExchange {
   std::span<const Rank> ranks_;
   Gather gather_;
   Offer own_;
+  bool has_failed_for_all_ = false;
   std::vector<Record> records_;  // Of the round before.
   net::Mac history_{};           // Their digest.
 };

@@ -1,6 +1,7 @@
 #include "runtime/lifecycle.hpp"
 
 #include <numeric>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/fingerprint.hpp"
@@ -137,6 +138,15 @@ std::unique_ptr<Communicator> make_part(Communicator& parent, uint64_t call_numb
       [&](size_t member) { return requests[ranks[member]].file; }, algorithm);
 }
 
+// The other members may have got `part`, and need this rank's help to agree on its end. But after a
+// loss, which fails the parent too, this rank's error is due.
+void stay_for_verdict(Communicator& part, Communicator& parent, bool had_parent_failed) {
+  const Time limit = monotonic_now() + parent.process()->settings().timeout / 4;
+  while (part.monitor().outcome() == nullptr &&
+         (had_parent_failed ? monotonic_now() < limit : !parent.group().memory->ledger().frozen()))
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
 // Ranks in Python make one more call before they free: see python/latecomer/_lifetime.py.
 bool has_only_met_a_farewell(Communicator& comm, const Request& barrier) {
   const lc_failure failure = comm.failure();
@@ -228,6 +238,7 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
                                      const Gather& gather) {
   CreateExchange exchange(parent, ranks, gather);
+  const bool had_parent_failed = parent.group().memory->ledger().frozen();
   ExportedFd own_file;
   // A member that cannot do its part still tells the others, so that it ends alike for everyone.
   const auto together = [&](auto step) {
@@ -253,6 +264,7 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
     });
   } catch (const std::exception&) {
     if (part) part->discard();
+    if (part && !exchange.has_failed_for_all()) stay_for_verdict(*part, parent, had_parent_failed);
     throw;
   }
   return part;

@@ -66,6 +66,28 @@ class LeftBehind(unittest.TestCase):
             job.await_set_up(lambda: job.is_stopped(0))
             job.promise_errors([1], monotonic())
 
+    def test_a_create_that_fails_on_one_member_alone_leaves_the_others_a_verdict(self):
+        def program(me):
+            fails = [me.rank == 1, False]  # By round, from the last.
+
+            @ALLGATHER
+            def allgather(mine, everyones, length, _):
+                return lc.lc_allgather(me.world, ctypes.c_void_p(mine), ctypes.c_void_p(everyones),
+                                       ctypes.c_uint64(length // 8), LC_FLOAT64) or fails.pop()
+
+            everyone = (ctypes.c_int * 3)(0, 1, 2)
+            if part := me.derive(lc.lc_comm_create, me.world, everyone, ctypes.c_size_t(3), allgather, None):
+                me.sums(part)
+                if survivors := me.derive(lc.lc_comm_shrink, part):
+                    me.sums(survivors, steps=1)
+                me.say("done")
+
+        with Job([2, 1], program) as job:
+            job.start()
+            self.assertTrue(wait_until(lambda: job.all_have("done", [0, 2]), monotonic() + 60))
+            promise_blame([error for error in job.events("error") if error.rank != 1], [1])
+            self.assertTrue(job.all_have("step", [0, 2]))
+
     def test_old_pages_go_back_if_their_last_user_is_killed(self):
         def program(me):
             me.sums(count=1 << 21, steps=2)
