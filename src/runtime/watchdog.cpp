@@ -329,7 +329,7 @@ void Watchdog::look_for_closed_peers() {
 void Watchdog::receive() {
   for (; !unhandled_.empty(); unhandled_.pop_front()) {
     const auto& [from, datagram] = unhandled_.front();
-    supervisor_.handle_datagram(from, datagram, monotonic_now());
+    handle_datagram(from, datagram);
   }
   for (int i = 0; i < kMaxDatagramsAtOnce; ++i) {
     const std::optional<net::DatagramSocket::Datagram> datagram = socket_.receive();
