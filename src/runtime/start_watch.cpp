@@ -53,14 +53,15 @@ StandIn::StandIn(const bootstrap::Roster& roster, net::DatagramSocket& socket) {
   socket.start(roster.self, {}, roster.key);
   thread_.start("lc-stand-in", [this, &socket, self = roster.self] {
     prefer_short_time_slices();
-    for (std::array fds{pollfd{stop_.get(), POLLIN}, pollfd{socket.fd(), POLLIN}};
-         fds[0].revents == 0; ::poll(fds.data(), fds.size(), -1))
+    for (std::array fds{pollfd{stop_.get(), POLLIN}, pollfd{socket.fd(), POLLIN}}; !stopping_;
+         ::poll(fds.data(), fds.size(), -1))
       if_memory_allows([&] { answer_one_call(socket, self); });
   });
 }
 
 StandIn::~StandIn() {
   if (!thread_.joinable()) return;
+  stopping_ = true;
   ::eventfd_write(stop_.get(), 1);
   thread_.join();
 }

@@ -8,6 +8,7 @@
 // also asks the kernel whether the next rank of its own node is stopped. Whoever is *absent* by
 // those signs for as long as a running rank may be silent gets no more time to start.
 
+#include <atomic>
 #include <map>
 
 #include "base/fd.hpp"
@@ -26,6 +27,7 @@ class StandIn {
   ~StandIn();
 
  private:
+  std::atomic<bool> stopping_ = false;
   Fd stop_;
   BackgroundThread thread_;
 };
