@@ -7,6 +7,7 @@ import multiprocessing
 import unittest
 from time import monotonic, sleep
 
+from open_bugs import expected_to_fail
 from rank import lc, libc
 from refusals_test import job_with_a_late_rank, reject
 from wired_job import Job
@@ -35,6 +36,11 @@ class AtTheRendezvous(unittest.TestCase):
     def test_a_stop_at_the_rendezvous_is_reported_in_time(self):
         with job_with_a_late_rank([1, 2, 1]) as job:
             job.promise_errors([0, 1], job.stop([2]))
+
+    @expected_to_fail
+    def test_so_is_the_stop_of_a_whole_machine_at_the_rendezvous(self):
+        with job_with_a_late_rank([1, 1, 1]) as job:
+            job.promise_errors([0], job.stop([1]))
 
     def test_a_stop_at_the_rendezvous_can_be_waited_for(self):
         with job_with_a_late_rank([1, 2, 1], WAIT_FOR_STOPPED=1) as job:
