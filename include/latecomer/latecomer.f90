@@ -75,7 +75,7 @@ end module
 
 module latecomer
   use latecomer_c
-  use latecomer_arguments, only: lc_block, lc_request, count_of
+  use latecomer_arguments, only: lc_block, lc_request, count_of, c_span
   use latecomer_untyped
   use latecomer_real64
   use latecomer_real32
@@ -87,7 +87,7 @@ module latecomer
   use latecomer_int8
   use latecomer_logical
   implicit none
-  private :: count_of, read_string, c_alloc, c_strlen
+  private :: count_of, read_string, c_alloc, c_strlen, c_span, length_at
   private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_comm_transport
 
 contains
@@ -96,6 +96,8 @@ contains
     type(c_ptr), intent(out) :: world
     type(lc_config), intent(in), optional, target :: config
     type(lc_config) :: given
+    type(c_funptr), volatile :: newest_call
+    newest_call = c_funloc(c_span)  ! So the program does not start with an older library.
     given = lc_config()
     if (present(config)) given = config
     given%struct_bytes = c_sizeof(given)

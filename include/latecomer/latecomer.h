@@ -17,7 +17,15 @@
 #include <stddef.h>
 #include <stdint.h>
 
+/* With `noplt`, a program does not start with an older library that lacks one of its calls. */
+#ifdef __has_attribute
+#if __has_attribute(noplt)
+#define LC_API __attribute__((visibility("default"), noplt))
+#endif
+#endif
+#ifndef LC_API
 #define LC_API __attribute__((visibility("default")))
+#endif
 
 #ifdef __cplusplus
 extern "C" {
@@ -230,9 +238,8 @@ LC_API lc_status lc_test(lc_request** request, int* done);
 LC_API lc_status lc_wait_for(lc_request** request, double timeout_s, int* done);
 
 /* Local completion is off unless a program calls these, because a value that it has used can still
- * fail. Use it if the program can roll back, above all if one rank is always late. Measured so on
- * 128 machines, communication took 40 ms, not 56 (docs/performance.md). Modelled, it saved a
- * `karsvik` step 115 us (docs/md-loop.md). See journal/local-completion.md. */
+ * fail. Use it if the program can roll back, above all if one rank is always late. It saves the
+ * wait for the agreement: docs/md-loop.md has the figure. See journal/local-completion.md. */
 
 /* Local completion, for programs that can roll back. Returns LC_READY, which is not success, once
  * this rank holds its whole output of this request and of all earlier ones. The value is exact, and
@@ -337,9 +344,8 @@ LC_API lc_status lc_ihalo_tagged(lc_comm* comm, const lc_tagged_send* sends, siz
 /* ---- Library buffers ---- */
 
 /* These are off unless a program calls them, because it must give up its own buffers, and a shared
- * result is read-only. Use them for long vectors on nodes of several ranks. Measured on one node of
- * 8 with nobody late, a step lost 0.7 ms, not 1.9. Modelled, `karsvik` took 1,947 us, not 2,215.
- * See journal/ordinary-programs.md and journal/what-the-fixes-cost.md. */
+ * result is read-only. Use them for long vectors on nodes of several ranks. They save two copies:
+ * docs/md-loop.md has the figures. See journal/ordinary-programs.md. */
 
 /* Memory that the node's other ranks can read, so that a reduction takes its input from there
  * without a copy. Not collective. It serves every communicator that descends from the same

@@ -147,7 +147,9 @@ void Participant::deliver(Time now, Active& active, NodeId from, Message&& messa
     active.halo->handle_message(message);
   } else if (active.straggler_sum) {
     offer_early(message.seq, active.straggler_sum->handle_message(from, message));
-  } else if (active.schedule && fits_its_piece(message, rank_count_)) {
+  } else if (active.schedule) {
+    if (!fits_its_piece(message, rank_count_))
+      return active.context.report_fault(from, "a message does not fit its piece");
     note_activity(now, active);
     if (!Refetcher::handles(message))
       return active.schedule->handle_message(from, std::move(message));
@@ -173,8 +175,10 @@ void Participant::decline_share(Seq seq, uint32_t operations) {
 // Returns null if the operation cannot need a refetch, in which case the request came from a faulty
 // peer.
 Refetcher* Participant::refetcher_of(Active& active) {
-  if (!active.arrived || !can_refetch(options_.algorithm, active.context.operation()))
+  if (!active.arrived || !can_refetch(options_.algorithm, active.context.operation())) {
+    active.context.report_fault(self_, "a piece is wanted again that cannot be refetched");
     return nullptr;
+  }
   if (!active.refetcher)
     active.refetcher = std::make_unique<Refetcher>(active.context, *active.schedule);
   return active.refetcher.get();
@@ -213,6 +217,9 @@ void Participant::handle_task_done(Time now, const ReduceTask& task, Payload out
     active.context.handle_unpacked(task.piece, output);
   } else if (task.kind == ReduceTask::Kind::kRefetch) {
     active.refetcher->handle_task_done(task, std::move(output));
+  } else if (task.final && is_agreed(options_.algorithm) &&
+             !active.context.operation().call.gathers() && task.ranks() != rank_count_) {
+    active.context.report_fault(self_, "a result is not the sum of all ranks");
   } else if (task.final && output->bytes == 0) {
     if (Refetcher* refetcher = refetcher_of(active)) refetcher->start(task);
   } else {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/cache.hpp"
+#include "base/error.hpp"
 #include "engine/rules.hpp"
 #include "sum/packing.hpp"
 
@@ -16,6 +17,12 @@ using shm::HaloTable;
 using shm::TaskBoard;
 
 namespace {
+
+// An earlier operation's bytes would pass every check, together with their own seal.
+shm::Seal fresh(Seq seq, shm::Seal seal) {
+  if (!seal || seal.seq == static_cast<uint32_t>(seq)) return seal;
+  throw Error(LC_ERR_FAILED, "an internal error of Latecomer: a piece is an earlier operation's");
+}
 
 Payload with_seal(Ref<SharedBlock> block, shm::Seal seal) {
   if (seal) {
@@ -171,7 +178,7 @@ Payload CommDriver::input(Seq seq, uint32_t ticket, uint32_t piece) {
   op_state.ready_pieces(ticket);
   const bool sealed = ticket + 1 == memory_.local_ranks() && op_state.is_staged(ticket);
   return with_seal(arena_->view(op_state.input(ticket, piece), op_state.piece_bytes(piece)),
-                   sealed ? memory_.slot(seq).input_seals[piece] : shm::Seal{});
+                   sealed ? fresh(seq, memory_.slot(seq).input_seals[piece]) : shm::Seal{});
 }
 
 Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
@@ -179,7 +186,7 @@ Payload CommDriver::partial(Seq seq, uint32_t position, FoldedPiece folded) {
   return with_seal(
       arena_->view(reducer_.op_state(seq)->partial(position, folded.side, folded.bytes),
                    folded.bytes),
-      sealed ? memory_.slot(seq).fold_seals[position][folded.side] : shm::Seal{});
+      sealed ? fresh(seq, memory_.slot(seq).fold_seals[position][folded.side]) : shm::Seal{});
 }
 
 ByteView CommDriver::small_partial(Seq seq, FoldedPiece folded) {

@@ -191,11 +191,10 @@ void InputStager::open(Seq seq, const Operation& operation) {
     // The previous slot may have been taken again. Its entries are then another operation's, but
     // whoever would change its loan is still waiting for this opener.
     slot.result_loan = memory_.slot(seq - 1).result_loan;
-    header.results.extend(slot.result_loan.block, seq);
+    memory_.result_pool(slot.result_loan.pool).extend(slot.result_loan.block, seq);
   } else {
     const uint64_t bytes = shared ? operation.call.count * size : operation.bytes();
-    slot.result_loan =
-        header.results.lend(memory_.file(), bytes, seq, over_for_all(), shared ? ranks : 0);
+    slot.result_loan = memory_.lend_result(bytes, seq, over_for_all(), shared ? ranks : 0);
   }
   slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);
 }
@@ -217,6 +216,7 @@ void InputStager::map_shared_result(Seq seq, uint32_t ticket, const Operation& o
     await_opener(seq);
     if (memory_.entry(seq, 0).operation != operation) return;
   }
+  memory_.result_pool(memory_.slot(seq).result_loan.pool);
   memory_.read_only_result(memory_.slot(seq).result_loan.address,
                            operation.call.count * operation.element_bytes());
 }
@@ -293,7 +293,8 @@ void InputStager::seal_if_sent(shm::OpState* open, uint32_t position, uint32_t p
                                ByteView bytes) {
   const bool sent =
       open != nullptr && (open->passes_through() || open->board().went_ahead(position));
-  memory_.slot(last_posted_).input_seals[piece] = sent ? memory_.seal(bytes) : shm::Seal{};
+  memory_.slot(last_posted_).input_seals[piece] =
+      sent ? memory_.seal(bytes).of(last_posted_) : shm::Seal{};
 }
 
 // Once every rank has entered a large operation there is work for every core, so this wakes one

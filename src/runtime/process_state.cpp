@@ -22,9 +22,21 @@ constexpr uint64_t kKill = uint64_t{1} << (SIGKILL - 1);
 
 Fd open_file(const std::string& path) { return Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
 
+// A status lists all the user's groups before most other fields. They make way if the page is full.
 std::string_view read_file(const Fd& file, Page& page) {
-  const ssize_t count = ::pread(file.get(), page.data(), page.size(), 0);
-  return {page.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
+  constexpr std::string_view kGroups = "\nGroups:\t";
+  size_t kept = 0;
+  for (off_t offset = 0;;) {
+    const ssize_t count = ::pread(file.get(), page.data() + kept, page.size() - kept, offset);
+    const std::string_view text(page.data(), kept + std::max<ssize_t>(count, 0));
+    const size_t label = text.size() < page.size() ? std::string_view::npos : text.find(kGroups);
+    if (label == std::string_view::npos) return text;
+    const size_t first = label + kGroups.size();
+    const size_t end = std::min(text.find('\n', first), text.size());
+    if (end == first) return text;
+    kept = std::shift_left(page.begin() + first, page.end(), end - first) - page.begin();
+    offset += count;
+  }
 }
 
 // The rest of the line of a status file that starts with `label`.

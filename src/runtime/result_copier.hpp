@@ -34,7 +34,7 @@ class ResultCopier final : shm::CopiedAtFork {
  private:
   // A shared result that the user has: a block of the node's pool, or a small one of our own.
   struct Held {
-    std::optional<uint32_t> block;
+    std::optional<shm::BlockPool::Loan> loan;
     Bytes copy;
     Seq last_seq = 0;  // The engine may send from the block until this has been completed.
     ByteView shared;   // Where the user reads it, unless it is our own.

@@ -15,12 +15,17 @@ uint64_t BlockPool::block_bytes(uint64_t bytes) {
   return bytes <= own_core(power / 2) && power > kPageBytes ? own_core(power / 2) : own_core(power);
 }
 
+bool BlockPool::is_full(Seq over) const {
+  return count_ == blocks_.size() &&
+         std::ranges::none_of(blocks_, [&](const Block& block) { return block.is_free(over); });
+}
+
 BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq over,
                                 uint32_t holders) {
   const uint64_t size = block_bytes(bytes);
   const auto first_free = [&](auto suits) -> uint32_t {
     const auto is_free = [&](const Block& block) {
-      return suits(block.bytes, size) && block.borrower <= over && block.holders.load() == 0;
+      return suits(block.bytes, size) && block.is_free(over);
     };
     return std::find_if(blocks_.begin(), blocks_.begin() + count_, is_free) - blocks_.begin();
   };
@@ -29,9 +34,7 @@ BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq ove
   // double, those that have made way add up to about as much as those in the list, at most.
   if (index == blocks_.size()) index = first_free(std::greater());
   if (index == blocks_.size()) index = first_free(std::less());
-  if (index == blocks_.size()) {
-    throw Error(LC_ERR_RESOURCE, "too many shared results are held; pass some to lc_release");
-  }
+  if (index == blocks_.size()) throw Error(LC_ERR_RESOURCE, "too many shared blocks are in use");
   Block& block = blocks_[index];
   if (block.bytes < size) {
     block.address = file.take(size);

@@ -16,12 +16,16 @@ class BlockPool {
   struct Loan {
     uint32_t block;
     Address address;
+    Address pool;  // For a result, unless it is from the first: see CommMemory::lend_result.
   };
 
   // The size of the block that is lent for so many bytes.
   static uint64_t block_bytes(uint64_t bytes);
   // One caller at a time. Operations up to `over` need their blocks no longer.
   Loan lend(CommFile& file, uint64_t bytes, Seq seq, Seq over, uint32_t holders = 0);
+  bool is_full(Seq over) const;
+  // Where another pool lies that takes over when this one is full. Zero until it is needed.
+  Address& next() { return next_; }
   // A later operation uses the same block. One caller at a time, as for lend.
   void extend(uint32_t block, Seq seq) { blocks_[block].borrower = seq; }
   // By each of a loan's holders, at any time.
@@ -33,9 +37,12 @@ class BlockPool {
     uint64_t bytes;
     Seq borrower;
     std::atomic<uint32_t> holders;
+
+    bool is_free(Seq over) const { return borrower <= over && holders.load() == 0; }
   };
 
   uint32_t count_;
+  Address next_;
   std::array<Block, 1024> blocks_;
 };
 

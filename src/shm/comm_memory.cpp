@@ -96,6 +96,23 @@ Seq CommMemory::completed_by_all(Seq enough) const {
   return least;
 }
 
+BlockPool::Loan CommMemory::lend_result(uint64_t bytes, Seq seq, Seq over, uint32_t holders) {
+  Address pool{};
+  while (result_pool(pool).is_full(over)) {
+    Address& next = result_pool(pool).next();
+    if (next == Address{}) next = file_.take(sizeof(BlockPool));
+    pool = next;
+  }
+  BlockPool::Loan loan = result_pool(pool).lend(file_, bytes, seq, over, holders);
+  loan.pool = pool;
+  return loan;
+}
+
+BlockPool& CommMemory::result_pool(Address address) {
+  if (address == Address{}) return header_->results;
+  return *reinterpret_cast<BlockPool*>(at(address, sizeof(BlockPool)).data());
+}
+
 // In this order: a payload counts as unacknowledged before it counts as sent.
 Seq CommMemory::reusable(Seq done) const {
   Seq last = header_->ledger.reusable(done);

@@ -194,6 +194,9 @@ class CommMemory {
   // Of the operations up to `done`, which are committed: up to where their blocks may be lent
   // again.
   Seq reusable(Seq done) const;
+  // As BlockPool::lend. A program may hold any number of results, so their pools form a chain.
+  BlockPool::Loan lend_result(uint64_t bytes, Seq seq, Seq over, uint32_t holders);
+  BlockPool& result_pool(Address address);
 
   Slot& slot(Seq seq) { return *reinterpret_cast<Slot*>(entries(seq) + local_ranks()); }
   Entry& entry(Seq seq, uint32_t ticket) { return entries(seq)[ticket]; }

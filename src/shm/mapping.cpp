@@ -13,6 +13,16 @@ namespace lc::shm {
 
 namespace {
 uint64_t within_page(uint64_t place) { return place % ::sysconf(_SC_PAGESIZE); }
+
+// After mlockall(MCL_FUTURE), a mapping that is accessible from the start takes all its pages.
+void* map_unlocked(int fd, uint64_t offset, uint64_t bytes, int protection) {
+  void* base = ::mmap(nullptr, bytes, PROT_NONE, MAP_SHARED | MAP_NORESERVE, fd, offset);
+  if (base == MAP_FAILED) return base;
+  ::munlock(base, bytes);
+  if (::mprotect(base, bytes, protection) == 0) return base;
+  ::munmap(base, bytes);
+  return MAP_FAILED;
+}
 }  // namespace
 
 std::span<std::byte> pages_of(ByteView bytes) {
@@ -24,8 +34,7 @@ std::span<std::byte> pages_of(ByteView bytes) {
 Mapping::Mapping(int fd, uint64_t offset, uint64_t bytes, Access access) {
   const uint64_t lead = within_page(offset);
   const int protection = access == Access::kReadOnly ? PROT_READ : PROT_READ | PROT_WRITE;
-  void* base =
-      ::mmap(nullptr, lead + bytes, protection, MAP_SHARED | MAP_NORESERVE, fd, offset - lead);
+  void* base = map_unlocked(fd, offset - lead, lead + bytes, protection);
   if (base == MAP_FAILED) {
     throw_errno(LC_ERR_RESOURCE, fmt::format("map {} MiB more of shared memory{}",
                                              ceil_div(bytes, kMiB), mention_address_space_limit()));

@@ -127,7 +127,7 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& 
   if (operation().call.gathers()) {
     const std::span out = output_of(fold, piece_bytes(piece));
     bytes = gather(piece, out);
-    if (Seal* seal = seal_of(fold)) *seal = memory_.seal(out.first(*bytes));
+    if (Seal* seal = seal_of(fold)) *seal = memory_.seal(out.first(*bytes)).of(seq());
   } else {
     bytes = reduce(fold, own, workspace);
   }
@@ -190,7 +190,7 @@ uint32_t OpState::copy_last_input(const Fold& fold) {
   std::byte* out = output_of(fold, last.size()).data();
   const sum::WorkTimer timer(sum::TimedWork::kFold, last.size());
   copy_lines(out, last, path_to_other_cores(last.size(), local_ranks()));
-  if (Seal* seal = seal_of(fold)) *seal = memory_.seal(last);
+  if (Seal* seal = seal_of(fold)) *seal = memory_.seal(last).of(seq());
   return last.size();
 }
 
@@ -240,7 +240,7 @@ std::optional<uint32_t> OpState::reduce(const Fold& fold, OwnInput own, Workspac
   if (fold.is_domain_sum()) return put_domain_sum(fold, room.first(*bytes), writer);
   const std::span out = output_of(fold, *bytes);
   if (Seal* seal = seal_of(fold)) {
-    *seal = writer.put_sealed(room.first(*bytes), out.data());
+    *seal = writer.put_sealed(room.first(*bytes), out.data()).of(seq());
   } else {
     writer.put(room.first(*bytes), out.data());
   }

@@ -9,7 +9,9 @@ namespace lc::shm {
 struct Seal {
   Checksum digest = kNoChecksum;
   bool mostly_zeros = false;  // As in sum::seem_mostly_zeros.
+  uint32_t seq = 0;           // In a slot, the low bits of its operation's.
 
+  Seal of(Seq operation) const { return {digest, mostly_zeros, static_cast<uint32_t>(operation)}; }
   explicit operator bool() const { return digest != kNoChecksum; }
 };
 

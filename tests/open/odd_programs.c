@@ -84,11 +84,20 @@ static void turn_undumpable(void) {
   sum_on_a_copy();
 }
 
-static void hold_shared_results(void) {
-  for (int held = 0; held < 1100; ++held) {
-    const void* result = NULL;
-    must(lc_allreduce_shared(world, values, &result, 1000, LC_FLOAT64, LC_SUM));
-  }
+/* The one that is not correct. */
+static void write_in_flight(void) {
+  lc_comm* gate = NULL;
+  void* zeros = NULL;
+  const int is_first = lc_comm_rank(world) == 0;
+  must(lc_comm_dup(world, &gate));
+  must(lc_alloc(world, sizeof values, &zeros));
+  if (!is_first) must(lc_barrier(gate));
+  must(lc_iallreduce(world, zeros, values, 1000, LC_FLOAT64, LC_SUM, &request));
+  if (is_first) *(double*)zeros = 1;
+  if (is_first) must(lc_barrier(gate));
+  must(lc_wait(&request));
+  if (values[0] != 0) _exit(1);
+  must(lc_comm_free(gate));
 }
 
 int main(int argc, char** argv) {
@@ -103,7 +112,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "test_while_idle") == 0) test_while_idle();
   if (strcmp(argv[1], "lock_memory") == 0) lock_memory();
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
-  if (strcmp(argv[1], "hold_shared_results") == 0) hold_shared_results();
+  if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();
   must(lc_comm_free(world));
   return 0;
 }

@@ -1,10 +1,10 @@
-"""The open bugs that odd_programs.c meets."""
+"""The programs of odd_programs.c, and the open bugs that they meet."""
 
 import re
 import unittest
 
-from open_bugs import SpoiledSetUp, expected_to_fail, promise
-from programs import BIN, LATECOMER
+from open_bugs import expected_to_fail, promise
+from programs import BIN, LATECOMER, run
 from scenes import Scene
 
 
@@ -28,15 +28,20 @@ class OddPrograms(Scene):
         self.promise_success("turn_undumpable", within=("setpriv", "--bounding-set=-sys_ptrace"))
 
     @expected_to_fail
-    def test_a_rank_may_hold_over_1024_shared_results(self):
-        self.promise_success("hold_shared_results")
+    def test_a_write_into_a_library_buffer_in_flight_spoils_no_sum(self):
+        self.promise_success("write_in_flight")
 
-    @expected_to_fail
+    def test_a_program_does_not_start_with_a_library_that_lacks_one_of_its_calls(self):
+        (self.scratch / "old.c").write_text('int puts(const char*); int lc_init(void) { return puts("joined") < 0; }')
+        self.output_of(run("cc", "-shared", "-fPIC", self.scratch / "old.c", "-o", self.scratch / "liblatecomer.so.0"))
+        ended = run("env", f"LD_LIBRARY_PATH={self.scratch}", BIN.parent / "tests/odd_programs", "nothing")
+        self.assertEqual((ended.stdout, "undefined symbol" in ended.stderr), ("", True))
+
     def test_a_communicator_takes_little_memory_after_mlockall(self):
         self.play_program("lock_memory")
         growths_mib = list(map(int, re.findall(r"grew by (\d+)", self.output())))
         if not growths_mib:
-            raise SpoiledSetUp(f"that much memory may not be locked: {self.output()}")
+            self.skipTest(f"that much memory may not be locked: {self.output()}")
         promise(max(growths_mib) < 256, f"a sum of 8 KB took {max(growths_mib)} MiB")
 
 

@@ -36,6 +36,7 @@ class FaultyPeer : public testing::Test, NodeIo {
   Seq seq = 0;
   Operation operation;
   std::vector<NodeId> destinations;
+  std::vector<Rank> blamed;
 
   NodeIo& host() { return *this; }
 
@@ -52,7 +53,7 @@ class FaultyPeer : public testing::Test, NodeIo {
     throw std::bad_alloc();
   }
   std::vector<Rank> absent_ranks(Seq /*seq*/) override { return {}; }
-  void complain(Complaint /*complaint*/) override {}
+  void complain(Complaint complaint) override { blamed.push_back(complaint.blamed.at(0)); }
 };
 
 TEST_F(FaultyPeer, AButterflySumsOnlyItsPartnersWholeGroupAndThatOnce) {
@@ -67,6 +68,22 @@ TEST_F(FaultyPeer, AButterflySumsOnlyItsPartnersWholeGroupAndThatOnce) {
   for (int times = 0; times < 2; ++times) receive(1, Contribution{0, 1, 0, 1}, piece());
   EXPECT_EQ(participant->poll_task(Priority::kNeeded).value().ranks(), 2);
   EXPECT_FALSE(participant->poll_task(Priority::kNeeded));
+  EXPECT_THAT(blamed, testing::ElementsAre(3, 1, 1));
+}
+
+TEST_F(FaultyPeer, IsBlamedForWhatWouldStallASum) {
+  enter(Algorithm::kLatecomer, Kind::kAllreduce, 256);
+  receive(1, Contribution{0, 3, 0, 0}, piece());
+  EXPECT_THAT(blamed, testing::IsEmpty());
+  receive(2, Contribution{0, 2, 0, 0}, piece());
+  receive(3, Contribution{99, 1, 0, 1}, piece());
+  EXPECT_THAT(blamed, testing::ElementsAre(2, 3));
+}
+
+TEST_F(FaultyPeer, GetsNoResultThatLacksARank) {
+  enter(Algorithm::kLatecomer, Kind::kAllreduce, 256);
+  participant->handle_task_done({}, {.seq = seq, .addends = {addend()}, .final = true}, piece());
+  EXPECT_THAT(blamed, testing::ElementsAre(0));
 }
 
 TEST_F(FaultyPeer, AButterflyTakesAResultOnlyFromTheNodeThatItGaveThePiece) {

@@ -118,6 +118,20 @@ TEST_F(Resources, CommunicatorsLeaveNothingBehind) {
   EXPECT_LE(descriptors(true), 2 * (size - 1));
 }
 
+TEST_F(Resources, ThousandsOfSharedResultsMayBeHeld) {
+  for (int round = 0; round < 2; ++round) {
+    std::vector<latecomer::SharedResult<double>> held;
+    for (int i = 0; i <= 1100; ++i) {
+      const std::vector<double> in(i < 1100 ? 600 : 600'000, i);
+      held.push_back(comm.allreduce_shared(in));
+    }
+    int wrong = 0;
+    for (int i = 0; const std::span<const double> result : held)
+      wrong += std::ranges::count(result, size * i++) != std::ssize(result);
+    EXPECT_EQ(wrong, 0);
+  }
+}
+
 TEST_F(Resources, ReleasedResultsMakeRoomForOtherSizes) {
   constexpr int kMostHeld = 1024;
   const std::vector<double> in = input_of(rank, 2000);

@@ -60,6 +60,14 @@ class OpContext {
     send(to, urgency, topic, std::move(addend.payload));
   }
 
+  // For what no healthy node does. To ignore it would leave the operation waiting for ever.
+  void report_fault(NodeId node, const char* what) {
+    const std::span<const Rank> ranks = layout_.ranks_on(node);
+    io_.complain({LC_CAUSE_ABORTED,
+                  {ranks.begin(), ranks.end()},
+                  std::string("an internal error of Latecomer: ") + what});
+  }
+
   // A packed piece is stored once a task has unpacked it.
   void store_result(uint32_t piece, const Payload& payload) {
     if (payload->bytes == operation_.piece(piece).count * operation_.element_bytes())

@@ -111,10 +111,13 @@ void ButterflySchedule::handle_message(NodeId from, Message&& message) {
   }
   const auto* part = std::get_if<Contribution>(&message.topic);
   const auto source = std::ranges::find(sources_, from, &Source::node);
-  if (part == nullptr || source == sources_.end() || part->ranks != source->ranks) return;
+  if (part == nullptr) return;
+  if (source == sources_.end() || part->ranks != source->ranks)
+    return context_.report_fault(from, "a butterfly got an addend of other ranks");
   const uint32_t index = source - sources_.begin();
   Slot& slot = slots_[part->piece * sources_.size() + index];
-  if (std::exchange(slot.filled, true)) return;
+  if (std::exchange(slot.filled, true))
+    return context_.report_fault(from, "a butterfly got an addend twice");
   slot.addend = addend_of(*part, std::move(message.payload));
   if (index < stages_[pieces_[part->piece].stage].end_source) queue_if_complete(part->piece);
 }

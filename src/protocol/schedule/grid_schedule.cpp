@@ -163,9 +163,11 @@ void GridSchedule::add(NodeId from, uint32_t piece, Addend addend) {
   if (takes_claims_) candidacy_.note_addend(self(), piece);
   note_progress(from, piece, addend);
   if (sums_.is_taken(piece)) {
+    if (routes_.of(piece).at_root) return context_.report_fault(from, "a result got an addend");
     relay(piece, std::move(addend));
   } else {
-    sums_.add(piece, goal_of(piece), std::move(addend));
+    if (!sums_.add(piece, goal_of(piece), std::move(addend)))
+      context_.report_fault(from, "a sum got an addend too many");
     pass_on_if_complete(piece);
   }
   excuse_late_ranks();
@@ -224,8 +226,6 @@ void GridSchedule::excuse_late_ranks() {
 }
 
 void GridSchedule::relay(uint32_t piece, Addend addend) {
-  // Only a faulty peer sends more than a root needs.
-  if (routes_.of(piece).at_root) return;
   context_.mechanisms().count(Mechanism::kJoiningAtRoot);
   context_.contribute(root_of(piece), Urgency::kUpward, piece, std::move(addend));
 }

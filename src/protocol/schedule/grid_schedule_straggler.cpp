@@ -44,7 +44,8 @@ void GridSchedule::release_held() {
 
 void GridSchedule::add_as_straggler(uint32_t piece, Addend addend) {
   const uint32_t all = context_.layout().rank_count();
-  sums_.add(piece, {all, /*final=*/true, /*at_root=*/true}, std::move(addend));
+  if (!sums_.add(piece, {all, /*final=*/true, /*at_root=*/true}, std::move(addend)))
+    context_.report_fault(self(), "a straggler got an addend too many");
 }
 
 bool GridSchedule::is_sum_of_others(const Addend& addend) const {

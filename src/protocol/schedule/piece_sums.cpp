@@ -50,7 +50,7 @@ PieceSums::Sum& PieceSums::find_or_add(uint32_t piece) {
   return sums_[places_[piece]];
 }
 
-void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
+bool PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   Sum& sum = find_or_add(piece);
   sum.goal = goal;
   const uint32_t before = sum.ranks + sum.direct_ranks;
@@ -60,6 +60,7 @@ void PieceSums::add(uint32_t piece, Goal goal, Addend addend) {
   sum.passed_stage |= next_stage != stages_.end() && *next_stage <= sum.ranks + sum.direct_ranks;
   sum.addends.push_back(std::move(addend));
   enqueue(piece, sum);
+  return sum.ranks <= goal.ranks;
 }
 
 void PieceSums::excuse(uint32_t ranks) {

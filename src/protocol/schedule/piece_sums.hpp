@@ -27,7 +27,8 @@ class PieceSums {
   // Forgets every piece, and keeps the memory.
   void restart();
 
-  void add(uint32_t piece, Goal goal, Addend addend);
+  // Returns false if the piece then has more ranks than its goal, and so can never be complete.
+  bool add(uint32_t piece, Goal goal, Addend addend);
   // From now on, a sum below the root is complete if it lacks no more than so many ranks.
   void excuse(uint32_t ranks);
   // For all the sums under way. No rank is excused any more.
