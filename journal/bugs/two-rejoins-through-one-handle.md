@@ -8,5 +8,6 @@
 was born superseded by its own rejoin, and could never be shrunk.
 
 **Fix.** All worlds that came of one `lc_init` share their latest generation. A rejoin takes the next, or the process's latest if that is higher.
+Two lines then have worlds of one age, which must both stay shrinkable. But a second tester shrank one that had failed *before* the other's rejoin, so a shrink also compares those two times.
 
-**Test.** `Rivals.ARejoinThroughAnOldHandleSupersedesTheLatestWorld`.
+**Test.** `runtime.rivals`.

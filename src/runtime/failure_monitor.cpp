@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
 #include "protocol/recovery/withdrawals.hpp"
 #include "runtime/failure_text.hpp"
@@ -126,6 +127,7 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
   const auto on_outcome = [this](protocol::Outcome outcome) {
     if (!outcome.agreed) board_of(*group_).mark_withdrawn(group_->local_index());
     outcome_ = std::move(outcome);
+    failed_at_ = monotonic_now();
     outcome_known_ = true;
     group_->memory->header().wait_queue.wake();
     notify_if_failed();

@@ -34,6 +34,7 @@ class FailureMonitor {
   const std::shared_ptr<const Group>& group() const { return group_; }
   // Null until it is known.
   const protocol::Outcome* outcome() const { return outcome_known_ ? &outcome_ : nullptr; }
+  Time failed_at() const { return failed_at_; }  // Once the outcome is known.
   // See lc_comm_on_failure.
   struct Listener {
     lc_failure_fn notify = nullptr;
@@ -71,6 +72,7 @@ class FailureMonitor {
 
   // Written once, by the watchdog.
   protocol::Outcome outcome_;
+  Time failed_at_{};
   std::atomic<bool> outcome_known_ = false;
 
   std::atomic<Seq> failed_ = 0;

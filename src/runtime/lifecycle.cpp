@@ -284,7 +284,7 @@ std::unique_ptr<Communicator> shrink(Communicator& parent) {
   require_leave_to_go_on(parent, *outcome);
   std::vector<JobRank> survivors;
   retry_on_bad_alloc([&] { survivors = parent.monitor().survivors(); });
-  require_no_rival(*parent.process(), survivors);
+  require_no_rival(*parent.process(), parent.monitor().failed_at(), survivors);
   std::unique_ptr<Communicator> smaller = open_successor(parent);
   if (!smaller) throw Error(LC_ERR_ARGUMENT, "the communicator has been shrunk already");
   // If this fails, so will the caller's first collective.

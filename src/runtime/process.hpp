@@ -52,6 +52,8 @@ class Process {
   // Worlds are counted by the rejoins that led to them. Once a rejoin has made a later world, or
   // may have, nothing of an earlier one may be shrunk any more, whichever lc_init it came of.
   static inline std::atomic<uint32_t> latest_generation = 0;
+  // Nor may any communicator that had failed when such a rejoin was made.
+  static inline std::atomic<Time> latest_rejoin_at{};
   struct Generation {
     uint32_t own = latest_generation;
     // The latest of all worlds that came of the same lc_init.

@@ -24,12 +24,15 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
   const uint32_t latest = Process::latest_generation;
   Process::latest_generation = std::max(latest, generation.own);
   const uint32_t latest_of_line = generation.of_line->exchange(generation.own);
+  const Time rejoined_at = Process::latest_rejoin_at;
+  if (generation.own > latest_of_line) Process::latest_rejoin_at = monotonic_now();
   try {
     pass_first_barrier(*world);
   } catch (const bootstrap::Interrupted&) {
     if (world->failure().in_doubt != 0) throw;
     Process::latest_generation = latest;
     *generation.of_line = latest_of_line;
+    Process::latest_rejoin_at = rejoined_at;
     throw;
   }
   return world;
@@ -102,8 +105,9 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   }
 }
 
-void require_no_rival(Process& process, std::span<const JobRank> survivors) {
-  if (process.generation().own < Process::latest_generation) {
+void require_no_rival(Process& process, Time failed_at, std::span<const JobRank> survivors) {
+  if (process.generation().own < Process::latest_generation ||
+      failed_at < Process::latest_rejoin_at.load()) {
     throw Error(LC_ERR_NO_QUORUM, "the ranks have rejoined, or some may believe so");
   }
   if (!bootstrap::takes_replacements()) return;

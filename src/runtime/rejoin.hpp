@@ -18,6 +18,6 @@ std::unique_ptr<Communicator> join_restartable_job(const lc_config& config);
 std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit);
 
 // Throws LC_ERR_NO_QUORUM if a rejoined world might be going on beside `survivors` of `process`.
-void require_no_rival(Process& process, std::span<const JobRank> survivors);
+void require_no_rival(Process& process, Time failed_at, std::span<const JobRank> survivors);
 
 }  // namespace lc::runtime

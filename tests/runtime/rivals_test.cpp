@@ -57,6 +57,17 @@ TEST(Rivals, ARejoinThroughAnOldHandleSupersedesTheLatestWorld) {
   third.barrier();
 }
 
+TEST(Rivals, ARejoinSupersedesAWorldOfItsOwnAgeThatHasFailed) {
+  Communicator first = Communicator::init();
+  Communicator second = Communicator::init();
+  fail_by_rank_1(first);
+  Communicator new_first = first.rejoin();
+  fail_by_rank_1(new_first);
+  fail_by_rank_1(second);
+  Communicator new_second = second.rejoin();
+  expect_no_shrink(new_first);
+}
+
 TEST(Rivals, AMinorityMayNotShrinkAWorldFromTheCallersAllgather) {
   Communicator world = Communicator::init();
   lc_config config = LC_CONFIG_INIT;
