@@ -1,6 +1,7 @@
 # The MPI shim, built once for each MPI that is installed, because their handles differ.
 
-lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp digit_slots.cpp meter.cpp pairs.cpp slots.cpp LINKS lc_base lc_sum)
+lc_component(mpi_calls SOURCES calls.cpp call_counts.cpp digit_slots.cpp meter.cpp pairs.cpp slot_layout.cpp
+             slots.cpp LINKS lc_base lc_sum)
 
 # lc_mpi_shim(NAME TITLE): build/lib/liblatecomer-NAME.so, if that kind of MPI was found.
 function(lc_mpi_shim name title)

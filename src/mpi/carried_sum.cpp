@@ -55,8 +55,7 @@ int CarriedSum::run(const FloatSum& sum) {
   sum.require_host_buffers();
   std::unique_ptr<SlotLayout> slots = slots_for(sum, std::nullopt);
   if (slots->size() * slots->bytes_each() >= kLeastBytesToMeasure && !sum.has_bystanders) {
-    Exponents exponents =
-        sum.format ? exponents_of(*sum.format, sum.in) : exponents_of(sum.type, sum.in);
+    Exponents exponents = exponents_of(sum.format.value_or(format_of(sum.type)), sum.in);
     if (const int code = agree_on(exponents, sum); code != MPI_SUCCESS) return code;
     slots = slots_for(sum, exponents);
   }

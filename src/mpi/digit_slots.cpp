@@ -5,7 +5,6 @@
 #include <cstring>
 #include <vector>
 
-#include "base/hash.hpp"
 #include "sum/unaligned.hpp"
 
 namespace lc::mpi {
@@ -24,7 +23,6 @@ constexpr uint16_t kNan = kPlusInfinity | kMinusInfinity;
 constexpr uint16_t kPlusSign = 4;
 
 struct Header {
-  uint32_t seal;  // Zero in a spoilt slot.
   uint16_t digits;
   uint16_t seen;  // Which of the above some term had.
 };
@@ -44,31 +42,27 @@ struct Number {
   Bits fraction;
 };
 
-int infinite_exponent(FloatFormat format) { return (1 << format.exponent_bits) - 1; }
-int exponent_shift(FloatFormat format) {
-  return format.fraction_bits + (format.stores_leading_bit ? 1 : 0);
-}
-
 Number load_number(FloatFormat format, const std::byte* from) {
   Bits bits = 0;
   std::memcpy(&bits, from, format.bytes);
-  const Bits top = bits >> exponent_shift(format);
-  return {(top >> format.exponent_bits & 1) != 0, static_cast<int>(top & infinite_exponent(format)),
+  const Bits top = bits >> format.exponent_shift();
+  return {(top >> format.exponent_bits & 1) != 0,
+          static_cast<int>(top & format.infinite_exponent()),
           bits % power_of_two(format.fraction_bits)};
 }
 
 void store_number(FloatFormat format, const Number& number, std::byte* to) {
   const Bits top = (number.negative ? power_of_two(format.exponent_bits) : 0) | number.exponent;
-  Bits bits = top << exponent_shift(format) | number.fraction;
+  Bits bits = top << format.exponent_shift() | number.fraction;
   if (format.stores_leading_bit && number.exponent != 0) bits |= power_of_two(format.fraction_bits);
   std::memcpy(to, &bits, format.bytes);
 }
 
-// By ascending place. False if the slot cannot hold as many as it says.
-bool append_digits(ByteView slot, std::vector<Digit>& digits) {
-  const size_t count = sum::load<Header>(slot.data()).digits;
-  if (sizeof(Header) + count * sizeof(Digit) > slot.size()) return false;
-  for (size_t i = 0; i < count; ++i) digits.push_back(sum::load<Digit>(&slot[sizeof(Header)], i));
+// By ascending place. False if the body cannot hold as many as it says.
+bool append_digits(ByteView body, std::vector<Digit>& digits) {
+  const size_t count = sum::load<Header>(body.data()).digits;
+  if (sizeof(Header) + count * sizeof(Digit) > body.size()) return false;
+  for (size_t i = 0; i < count; ++i) digits.push_back(sum::load<Digit>(&body[sizeof(Header)], i));
   return true;
 }
 
@@ -104,8 +98,8 @@ class Total {
     if (bit(dropped - 1) != 0 && (bottom < dropped - 1 || kept % 2 != 0)) ++kept;
     // The leading bit, and a carry out of it, each add one to the exponent.
     const int exponent = dropped + static_cast<int>(kept >> format.fraction_bits);
-    if (exponent >= infinite_exponent(format))
-      return Number{negative_, infinite_exponent(format), 0};
+    if (exponent >= format.infinite_exponent())
+      return Number{negative_, format.infinite_exponent(), 0};
     return Number{negative_, exponent, kept % power_of_two(format.fraction_bits)};
   }
 
@@ -130,88 +124,72 @@ class Total {
   bool negative_ = false;
 };
 
-}  // namespace
-
-Exponents exponents_of(FloatFormat format, ByteView numbers) {
-  Exponents found;
-  for (size_t at = 0; at < numbers.size(); at += format.bytes) {
-    const auto [negative, exponent, fraction] = load_number(format, &numbers[at]);
-    if (exponent == infinite_exponent(format) || (exponent == 0 && fraction == 0)) continue;
-    found = {std::max(found.negated_least, -exponent), std::max(found.greatest, exponent)};
-  }
-  return found;
-}
-
-DigitSlots::DigitSlots(FloatFormat format, uint64_t count, int ranks,
-                       std::optional<Exponents> exponents)
-    : format_(format), count_(count) {
-  const int spread = exponents ? std::max(exponents->greatest + exponents->negated_least, 0)
-                               : infinite_exponent(format);
+size_t body_bytes_for(FloatFormat format, int ranks, std::optional<Exponents> exponents) {
+  const int spread = exponents ? exponents->spread() : format.infinite_exponent();
   const int digits =
       std::min(ranks * kDigitsOfANumber, (spread + format.fraction_bits) / kDigitBits + 2);
-  bytes_each_ = sizeof(Header) + digits * sizeof(Digit);
+  return sizeof(Header) + digits * sizeof(Digit);
 }
 
-uint32_t DigitSlots::seal_of(uint64_t index) const {
-  return mix(mix(mix(format_.fraction_bits) + count_) + index) | 1;
-}
-
-void DigitSlots::fill(uint64_t index, const std::byte* in, std::byte* slot) const {
-  const auto [negative, exponent, fraction] = load_number(format_, in + index * format_.bytes);
-  Header header{seal_of(index), 0, negative ? uint16_t{0} : kPlusSign};
-  if (exponent == infinite_exponent(format_)) {
-    header.seen = negative ? kMinusInfinity : kPlusInfinity;
-    if (fraction != 0) header.seen = kNan;
-    return sum::store(header, slot);
-  }
-  Bits rest = exponent == 0 ? fraction : fraction | power_of_two(format_.fraction_bits);
-  const int lowest_bit = std::max(exponent - 1, 0);
-  int shift = lowest_bit % kDigitBits;
-  for (uint64_t place = lowest_bit / kDigitBits; rest != 0; ++place, shift = 0) {
-    const int64_t value = static_cast<uint32_t>(rest << shift);
-    sum::store(Digit{place, negative ? -value : value},
-               slot + sizeof(Header) + header.digits++ * sizeof(Digit));
-    rest >>= kDigitBits - shift;
-  }
-  sum::store(header, slot);
-}
-
-void DigitSlots::add(ByteView term, std::span<std::byte> sum) {
+bool add_digits(ByteView term, std::span<std::byte> sum) {
   const auto added = sum::load<Header>(term.data());
   const auto before = sum::load<Header>(sum.data());
   std::vector<Digit> digits;
   digits.reserve(added.digits + before.digits);
-  const bool alike =
-      added.seal == before.seal && append_digits(term, digits) && append_digits(sum, digits);
-  sum::store(Header{}, sum.data());
-  if (!alike) return;
+  if (!append_digits(term, digits) || !append_digits(sum, digits)) return false;
   std::ranges::sort(digits, {}, [](Digit one) { return +one.place; });
-  Header header{before.seal, 0, static_cast<uint16_t>(added.seen | before.seen)};
+  Header header{0, static_cast<uint16_t>(added.seen | before.seen)};
   for (size_t i = 0; i < digits.size(); ++i) {
     Digit digit = digits[i];
     if (i + 1 < digits.size() && digits[i + 1].place == digit.place)
       digit.value += digits[++i].value;
     const size_t at = sizeof(Header) + header.digits++ * sizeof(Digit);
-    if (at + sizeof(Digit) > sum.size()) return;
+    if (at + sizeof(Digit) > sum.size()) return false;
     sum::store(digit, &sum[at]);
   }
   sum::store(header, sum.data());
+  return true;
 }
 
-bool DigitSlots::round(uint64_t index, const std::byte* slot, uint64_t offset,
-                       std::span<std::byte> out) const {
-  const uint64_t begin = index * format_.bytes;
-  if (begin < offset || begin >= offset + out.size()) return true;
-  const auto header = sum::load<Header>(slot);
-  std::vector<Digit> digits;
-  if (header.seal != seal_of(index) || !append_digits({slot, bytes_each_}, digits)) return false;
-  const Number zero{(header.seen & kPlusSign) == 0, 0, 0};
-  Number total = Total(digits).rounded_to(format_).value_or(zero);
-  if (const int special = header.seen & kNan; special != 0) {
-    total = {special == kMinusInfinity, infinite_exponent(format_),
-             special == kNan ? power_of_two(format_.fraction_bits - 1) : 0};
+}  // namespace
+
+DigitSlots::DigitSlots(FloatFormat format, uint64_t count, int ranks,
+                       std::optional<Exponents> exponents)
+    : SlotLayout(format, count, 1, body_bytes_for(format, ranks, exponents)) {}
+
+void DigitSlots::add(ByteView term, std::span<std::byte> sum) { add_by(add_digits, term, sum); }
+
+void DigitSlots::fill_body(ByteView block, std::byte* body) const {
+  const auto [negative, exponent, fraction] = load_number(format(), block.data());
+  Header header{0, negative ? uint16_t{0} : kPlusSign};
+  if (exponent == format().infinite_exponent()) {
+    header.seen = negative ? kMinusInfinity : kPlusInfinity;
+    if (fraction != 0) header.seen = kNan;
+    return sum::store(header, body);
   }
-  store_number(format_, total, &out[begin - offset]);
+  Bits rest = exponent == 0 ? fraction : fraction | power_of_two(format().fraction_bits);
+  const int lowest_bit = std::max(exponent - 1, 0);
+  int shift = lowest_bit % kDigitBits;
+  for (uint64_t place = lowest_bit / kDigitBits; rest != 0; ++place, shift = 0) {
+    const int64_t value = static_cast<uint32_t>(rest << shift);
+    sum::store(Digit{place, negative ? -value : value},
+               body + sizeof(Header) + header.digits++ * sizeof(Digit));
+    rest >>= kDigitBits - shift;
+  }
+  sum::store(header, body);
+}
+
+bool DigitSlots::round_body(ByteView body, std::span<std::byte> block) const {
+  const auto header = sum::load<Header>(body.data());
+  std::vector<Digit> digits;
+  if (!append_digits(body, digits)) return false;
+  const Number zero{(header.seen & kPlusSign) == 0, 0, 0};
+  Number total = Total(digits).rounded_to(format()).value_or(zero);
+  if (const int special = header.seen & kNan; special != 0) {
+    total = {special == kMinusInfinity, format().infinite_exponent(),
+             special == kNan ? power_of_two(format().fraction_bits - 1) : 0};
+  }
+  store_number(format(), total, block.data());
   return true;
 }
 

@@ -103,6 +103,18 @@ TEST(DigitSlots, GiveTheExactSumRoundedOnce) {
   }
 }
 
+// A hash of 31 bits can be the same for these two.
+TEST(DigitSlots, OfAnotherCountSpoilTheSum) {
+  Bytes number(kExtended.bytes);
+  const DigitSlots ours(kExtended, 9606, 2, std::nullopt);
+  Bytes total(ours.bytes_each());
+  Bytes other(ours.bytes_each());
+  ours.fill(0, number.data(), total.data());
+  DigitSlots(kExtended, 37020, 2, std::nullopt).fill(0, number.data(), other.data());
+  DigitSlots::add(other, total);
+  EXPECT_FALSE(ours.round(0, total.data(), 0, number));
+}
+
 TEST(DigitSlots, OfAnotherTypeSpoilTheSum) {
   Bytes number(16);
   const DigitSlots ours(kExtended, 1, 2, std::nullopt);

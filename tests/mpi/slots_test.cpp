@@ -20,7 +20,8 @@ void expect_room_for_the_widest_partial(T least, T greatest, size_t count) {
   constexpr int kRanks = 1023;
   const T both[] = {least, greatest, 0, std::numeric_limits<T>::infinity()};
   const lc_type type = sizeof(T) == 4 ? LC_FLOAT32 : LC_FLOAT64;
-  const Slots slots(type, count, kRanks, exponents_of(type, std::as_bytes(std::span(both))));
+  const Slots slots(type, count, kRanks,
+                    exponents_of(format_of(type), std::as_bytes(std::span(both))));
   Bytes total = slot_of(slots, std::vector(count, least));
   for (const T term : {greatest, -greatest}) {
     const Bytes slot = slot_of(slots, std::vector(count, term));
@@ -50,8 +51,7 @@ TEST(Slots, HaveRoomForAnyPartialOfTheirRange) {
 
 TEST(Slots, OfOrdinaryDataAreSmallOnManyRanks) {
   const double ends[] = {1e-6, 1e3};
-  const Slots slots(LC_FLOAT64, 256, 8192,
-                    exponents_of(LC_FLOAT64, std::as_bytes(std::span(ends))));
+  const Slots slots(LC_FLOAT64, 256, 8192, exponents_of(kDouble, std::as_bytes(std::span(ends))));
   EXPECT_LT(slots.bytes_each(), 13 * 256);
 }
 
