@@ -17,7 +17,7 @@ Wherever processes first meet, they hold a roll call (`src/mpi/roll_call.hpp`) b
 | A message with a rare tag | `MPI_ANY_TAG` takes it, and a master's first call is often that. |
 | `MPI_Comm_create_group` with a rare tag | Open MPI sends those as ordinary messages. In a session it needs PMIx's groups. |
 
-**Left.** If the first collective of a rank without the shim is itself `MPI_Alltoallw`, that call can return the greeting before the job ends. A launcher that states no size lets rank 0 run alone until the others have failed.
+**Left.** [The greeting](greeting-reaches-a-rank-without-the-shim.md) and [launchers that state no size](mpi-ranks-run-alone-without-a-stated-size.md) have their own pages.
 `LATECOMER_MPI_PLUG_INS=0` is still the user's word that there is no plug-in, and matters only where symbols cannot be changed.
 
 **Test.** `mpi.AnotherMpi` and `mpi.RankWithoutTheShim`.

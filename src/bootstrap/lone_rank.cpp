@@ -8,6 +8,7 @@
 
 #include "base/environment.hpp"
 #include "base/error.hpp"
+#include "bootstrap/exchange.hpp"
 #include "bootstrap/variables.hpp"
 
 namespace lc::bootstrap {
@@ -31,6 +32,15 @@ std::optional<std::string> variable_against(std::initializer_list<const char*> s
       return fmt::format("{}={}", variable, environment_value(variable).value_or(""));
   }
   return std::nullopt;
+}
+
+bool is_nearest_without_a_size(const char* sign) {
+  const auto is_as_near = [&](const char* other) {
+    return std::string_view(other) != sign && environment_value(other) &&
+           !comes_from_outside(other, sign);
+  };
+  return environment_value(sign) && std::ranges::none_of(kSizeVariables, is_as_near) &&
+         !is_as_near("PMIX_NAMESPACE") && !is_as_near("PMI_PORT");
 }
 
 void require_no_cleared_environment() {
@@ -59,8 +69,27 @@ void require_alone(const std::string& sign) {
                   *variable));
 }
 
-std::optional<std::string> variable_against_a_lone_mpi_rank() {
-  return variable_against({"PMIX_NAMESPACE", "PMI_FD", "PMI_SIZE", "PMI_PORT"});
+MpisLauncher::MpisLauncher()
+    : variable_(variable_against({"PMIX_NAMESPACE", "PMI_FD", "PMI_SIZE", "PMI_PORT"})),
+      offers_pmi_port_(is_nearest_without_a_size("PMI_PORT")) {
+  if (is_nearest_without_a_size("PMIX_NAMESPACE"))
+    pmix_namespace_ = environment_value("PMIX_NAMESPACE");
+}
+
+std::optional<std::string> MpisLauncher::objection(bool mpi_speaks_pmi) const {
+  if (variable_) return *variable_ + " says that this process is not alone";
+  if ((offers_pmi_port_ && !mpi_speaks_pmi) ||
+      (pmix_namespace_ && pmix_namespace_ != environment_value("PMIX_NAMESPACE")))
+    return "this process has a launcher that may have started others";
+#ifdef LATECOMER_HAVE_PMIX
+  try {
+    if (pmix_namespace_ && open_pmix_exchange(read_settings())->place().size > 1)
+      return "PMIx says that this process is not alone";
+  } catch (const Error& error) {
+    return fmt::format("this process may not be alone ({})", error.what());
+  }
+#endif
+  return std::nullopt;
 }
 
 void require_no_leftover_size() {

@@ -28,8 +28,21 @@ constexpr uint64_t top_of_mark(bool is_alone) { return is_alone ? 4 : 5; }
 void require_alone(const std::string& sign);
 
 // The same for a process that MPI calls alone, which does not tell which launcher it has heard.
-// Gives a variable that says otherwise, as NAME=VALUE.
-std::optional<std::string> variable_against_a_lone_mpi_rank();
+// Made before MPI starts, since Open MPI replaces the variables of a launcher that it does not
+// know.
+class MpisLauncher {
+ public:
+  MpisLauncher();
+
+  // After MPI has started. Words for why the process may not be alone.
+  std::optional<std::string> objection(bool mpi_speaks_pmi) const;
+
+ private:
+  std::optional<std::string> variable_;
+  // Of a nearest launcher that states no size.
+  std::optional<std::string> pmix_namespace_;
+  bool offers_pmi_port_;
+};
 
 // For a caller that brings its own allgather, for one rank. It may mean that, as over
 // MPI_COMM_SELF, so it is refused only if it may have read the size from a leftover, as PyTorch

@@ -27,6 +27,11 @@ bool defines_mpi(const LoadedObject& object) {
   std::exit(EXIT_FAILURE);
 }
 
+const bootstrap::MpisLauncher& launcher() {
+  static const auto* const only = new bootstrap::MpisLauncher;
+  return *only;
+}
+
 }  // namespace
 
 LoadedObject shim_library() {
@@ -42,6 +47,7 @@ void* handle_of(const LoadedObject& object) {
 }
 
 void require_our_mpi() {
+  launcher();
   const LoadedObject shim = shim_library();
   const std::string_view brought = mpi_library_in(handle_of(shim)).path();
   const bool brought_serves = brought == mpi_library_in(RTLD_DEFAULT).path();
@@ -62,13 +68,14 @@ void require_our_mpi() {
 }
 
 void require_job_of_one() {
-  const std::optional<std::string> variable = bootstrap::variable_against_a_lone_mpi_rank();
-  if (!variable) return;
+  const bool speaks_pmi = native_mpi_kind_of(handle_of(shim_library())) != MpiKind::kOpenMpi;
+  const std::optional<std::string> objection = launcher().objection(speaks_pmi);
+  if (!objection) return;
   refuse(
-      fmt::format("{} says that this process is not alone, but its MPI, {}, has made it a job of "
-                  "one rank. The launcher, the program and the shim must be of the same MPI. To "
-                  "run each process alone, start it with `latecomer run -n 1`",
-                  *variable, mpi_library_in(RTLD_DEFAULT).path()));
+      fmt::format("{}, but its MPI, {}, has made it a job of one rank. The launcher, the program "
+                  "and the shim must be of the same MPI. To run each process alone, start it with "
+                  "`latecomer run -n 1`",
+                  *objection, mpi_library_in(RTLD_DEFAULT).path()));
 }
 
 }  // namespace lc::mpi

@@ -21,9 +21,9 @@ LoadedObject mpi_library_in(void* handle);
 // It is kept, as MPI is. An interpreter may not have made the symbols global.
 void* handle_of(const LoadedObject& object);
 
-// Ends the process, and names the shim that it needs, if it has loaded an MPI of another kind. The
-// first handle that passed between the two would crash it. So it does if the MPI that the shim has
-// brought would serve the program in the place of its own.
+// Before MPI starts. Ends the process, and names the shim that it needs, if it has loaded an MPI of
+// another kind. The first handle that passed between the two would crash it. So it does if the MPI
+// that the shim has brought would serve the program in the place of its own.
 void require_our_mpi();
 
 // For a process whose MPI says that it is alone. Ends it if a launcher says otherwise: an MPI that

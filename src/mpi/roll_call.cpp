@@ -7,6 +7,9 @@
 #include "mpi/loss_alarm.hpp"
 #include "mpi/process.hpp"
 
+// What Open MPI's MPI_Comm_create_group calls once it has checked its arguments.
+extern "C" int ompi_comm_create_group(MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* made);
+
 namespace lc::mpi {
 
 namespace {
@@ -82,6 +85,31 @@ int greet(MPI_Comm comm, int ranks, const Greeting& own, const std::vector<int>&
   return code;
 }
 
+// The standard's call allows only tags that the program may use, and Open MPI sends those as the
+// program's own messages. MPI_ANY_TAG matches no negative one.
+int copy_unseen(MPI_Comm comm, MPI_Comm* copy) {
+  constexpr int kTag = 32'717;
+  MPI_Group all = MPI_GROUP_NULL;
+  PMPI_Comm_group(comm, &all);
+#if defined(OPEN_MPI) && !defined(MPI_ABI_VERSION)
+  const int code =
+      ompi_comm_create_group(comm, all, -kTag, copy) == 0 ? MPI_SUCCESS : MPI_ERR_OTHER;
+#else
+  const int code = LC_REAL(Comm_create_group)(comm, all, kTag, copy);
+#endif
+  PMPI_Group_free(&all);
+  return code;
+}
+
+int hear_of_one_group(MPI_Comm comm, int rank, int ranks, const Greeting& own) {
+  MPI_Comm copy = MPI_COMM_NULL;
+  int code = ranks == 1 ? MPI_SUCCESS : copy_unseen(comm, &copy);
+  for (int step = 1; step < ranks && code == MPI_SUCCESS; step *= 2)
+    code = greet(copy, ranks, own, {(rank + step) % ranks}, {(rank + ranks - step) % ranks});
+  if (copy != MPI_COMM_NULL) LC_REAL(Comm_free)(&copy);
+  return code;
+}
+
 int hear_of_all(MPI_Comm comm, const Greeting& own) {
   int inter = 0;
   int rank = 0;
@@ -90,11 +118,7 @@ int hear_of_all(MPI_Comm comm, const Greeting& own) {
   PMPI_Comm_rank(comm, &rank);
   int code = (inter ? PMPI_Comm_remote_size : PMPI_Comm_size)(comm, &ranks);
   const TimeLimit limit(comm);
-  if (!inter) {
-    for (int step = 1; step < ranks && code == MPI_SUCCESS; step *= 2)
-      code = greet(comm, ranks, own, {(rank + step) % ranks}, {(rank + ranks - step) % ranks});
-    return code;
-  }
+  if (!inter) return hear_of_one_group(comm, rank, ranks, own);
   // Through the first ranks of the two groups, no two ranks are over three steps apart.
   std::vector<int> partners(rank == 0 ? ranks : 1);
   std::iota(partners.begin(), partners.end(), 0);

@@ -4,10 +4,12 @@
 // for the counterparts of its sums. So wherever processes first meet, in MPI_Init or in a call that
 // makes a communicator from none, they first show each other that they have the shim.
 //
-// MPI has no message that is sure to match nothing: a send matches MPI_ANY_TAG, and constructors
-// are made of allreduces. But each kind of blocking collective matches only its own kind. So the
-// ranks greet each other by MPI_Alltoallw, which is rare and no sum, and none goes on before it has
-// heard of all. If that takes LATECOMER_STARTUP_TIMEOUT, the job ends.
+// A rank without the shim must get no data from that. A send matches MPI_ANY_TAG, and most
+// constructors are made of allreduces. But MPI_Comm_create_group matches only itself, with the same
+// tag. So the ranks make a communicator by that, and greet each other on it. An intercommunicator
+// has no such call, and carries the greetings itself. They are sent by MPI_Alltoallw, which is rare
+// and no sum, and matches no other collective. No rank goes on before it has heard of all. If that
+// takes LATECOMER_STARTUP_TIMEOUT, the job ends.
 
 #include "mpi/real_mpi.hpp"
 

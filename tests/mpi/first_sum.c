@@ -22,6 +22,17 @@ static void print_total(MPI_Comm comm) {
   dprintf(1, "total %g\n", all[0]);
 }
 
+/* For three ranks in a ring. */
+static void print_what_the_neighbour_sends(MPI_Comm comm) {
+  double own[5] = {1}, theirs[5];
+  int rank, sent[3] = {0}, received[3] = {0}, offsets[3] = {0};
+  const MPI_Datatype types[3] = {MPI_DOUBLE, MPI_DOUBLE, MPI_DOUBLE};
+  MPI_Comm_rank(comm, &rank);
+  sent[(rank + 1) % 3] = received[(rank + 2) % 3] = 5;
+  MPI_Alltoallw(own, sent, offsets, types, theirs, received, offsets, types, comm);
+  dprintf(1, "total %g\n", theirs[0]);
+}
+
 int count_ranks(char** arguments) {
   MPI_Comm comm = MPI_COMM_WORLD, parents;
 #if MPI_VERSION >= 4 || OMPI_MAJOR_VERSION >= 5
@@ -46,6 +57,8 @@ int count_ranks(char** arguments) {
                    MPI_ERRCODES_IGNORE);
   } else if (meets_by("dup")) {
     MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+  } else if (meets_by("alltoallw")) {
+    print_what_the_neighbour_sends(comm);
   } else if (meets_by("any_message")) {
     MPI_Probe(MPI_ANY_SOURCE, MPI_ANY_TAG, comm, MPI_STATUS_IGNORE);
     dprintf(1, "total of a message that the program never sent\n");

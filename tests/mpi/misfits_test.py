@@ -45,6 +45,22 @@ class AnotherMpi(Misfits):
             with self.subTest(way):
                 self.assert_refused(launch("openmpi", 2, 1, preload("mpich"), f"MEET={way}", program), "a job of one rank")
 
+    def test_nor_under_one_that_states_no_size_or_behind_a_script(self):
+        prterun = prefix("openmpi") / "bin/prterun", "--allow-run-as-root", "--map-by", ":oversubscribe", "--bind-to", "none"
+        script = "sh", "-c", '"$@"; exit $?', "sh"
+        for kind in "openmpi", "mpich":
+            self.output_of(run(f"mpicc.{kind}", SOURCE, "-o", self.scratch / f"older_{kind}"))
+        for kind, launcher in [("mpich", prterun), ("openmpi", prterun), ("openmpi", ["mpiexec.mpich"]),
+                               ("openmpi", ["mpiexec.mpich", "-pmi-port"])]:
+            with self.subTest(kind, launcher=launcher):
+                # Two of Open MPI's lone processes that start at once can clash over one folder.
+                apart = "sh", "-c", f'TMPDIR=$(mktemp -d -p {self.scratch}) exec "$@"', "sh"
+                job = run(*launcher, "-n", 2, *apart, *script, "env", "UCX_TLS=self,sm", preload(kind), self.scratch / f"older_{kind}")
+                self.assert_refused(job, "a job of one rank")
+        self.assert_totals(run(*prterun, "-n", 1, *script, "env", preload("openmpi"), self.build("openmpi")), [1])
+        self.assert_totals(run("mpiexec.mpich", "-pmi-port", "-n", 1, "env", "UCX_TLS=self,sm", preload("mpich"),
+                               self.scratch / "older_mpich"), [1])
+
     def test_a_job_of_one_may_run_by_itself_or_inside_a_larger_step(self):
         for kind in "openmpi", "mpich":
             with self.subTest(kind):
@@ -58,7 +74,7 @@ class RankWithoutTheShim(Misfits):
     def test_whatever_it_calls_first_meets_no_call_of_the_shims(self):
         for kind in "openmpi", "mpich":
             program = self.build(kind)
-            for rank, way in enumerate(["allreduce", "iallreduce", "dup", "any_message", "session"]):
+            for rank, way in enumerate(["allreduce", "iallreduce", "dup", "any_message", "session", "alltoallw"]):
                 with self.subTest(kind, way=way):
                     job = preload(kind), SHORT_START, f"MEET={way}", *on_rank(rank % 3, "LD_PRELOAD="), program
                     self.assert_refused(launch(kind, 3, 1, *job), "does not answer the shim")
