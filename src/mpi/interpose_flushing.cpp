@@ -24,7 +24,7 @@
     return lc::mpi::watch_over([&] { return LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count); }); \
   }
 #define LC_FLUSHING(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_NEWER, Name, count)
-#define LC_INIT(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Name, count)
+#define LC_EXTENSION(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Name, count)
 
 // The last parameter, for the new communicator, is not counted.
 #define LC_FIRST_MEETING(Name, count)                                   \
@@ -35,33 +35,47 @@
     });                                                                 \
   }
 
-#define LC_COUNTED_CALLS(suffix)                \
-  LC_INIT(Bcast_init##suffix, 7)                \
-  LC_INIT(Gather_init##suffix, 10)              \
-  LC_INIT(Gatherv_init##suffix, 11)             \
-  LC_INIT(Scatter_init##suffix, 10)             \
-  LC_INIT(Scatterv_init##suffix, 11)            \
-  LC_INIT(Allgather_init##suffix, 9)            \
-  LC_INIT(Allgatherv_init##suffix, 10)          \
-  LC_INIT(Alltoall_init##suffix, 9)             \
-  LC_INIT(Alltoallv_init##suffix, 11)           \
-  LC_INIT(Alltoallw_init##suffix, 11)           \
-  LC_INIT(Scan_init##suffix, 8)                 \
-  LC_INIT(Exscan_init##suffix, 8)               \
-  LC_INIT(Neighbor_allgather_init##suffix, 9)   \
-  LC_INIT(Neighbor_allgatherv_init##suffix, 10) \
-  LC_INIT(Neighbor_alltoall_init##suffix, 9)    \
-  LC_INIT(Neighbor_alltoallv_init##suffix, 11)  \
-  LC_INIT(Neighbor_alltoallw_init##suffix, 11)
+#define LC_COUNTED_CALLS(suffix)                     \
+  LC_EXTENSION(Bcast_init##suffix, 7)                \
+  LC_EXTENSION(Gather_init##suffix, 10)              \
+  LC_EXTENSION(Gatherv_init##suffix, 11)             \
+  LC_EXTENSION(Scatter_init##suffix, 10)             \
+  LC_EXTENSION(Scatterv_init##suffix, 11)            \
+  LC_EXTENSION(Allgather_init##suffix, 9)            \
+  LC_EXTENSION(Allgatherv_init##suffix, 10)          \
+  LC_EXTENSION(Alltoall_init##suffix, 9)             \
+  LC_EXTENSION(Alltoallv_init##suffix, 11)           \
+  LC_EXTENSION(Alltoallw_init##suffix, 11)           \
+  LC_EXTENSION(Scan_init##suffix, 8)                 \
+  LC_EXTENSION(Exscan_init##suffix, 8)               \
+  LC_EXTENSION(Neighbor_allgather_init##suffix, 9)   \
+  LC_EXTENSION(Neighbor_allgatherv_init##suffix, 10) \
+  LC_EXTENSION(Neighbor_alltoall_init##suffix, 9)    \
+  LC_EXTENSION(Neighbor_alltoallv_init##suffix, 11)  \
+  LC_EXTENSION(Neighbor_alltoallw_init##suffix, 11)
 
-LC_INIT(Barrier_init, 3)
+#define LC_STREAM_CALLS(suffix)        \
+  LC_EXTENSION(Stream_send##suffix, 8) \
+  LC_EXTENSION(Stream_recv##suffix, 9) \
+  LC_EXTENSION(Allreduce_enqueue##suffix, 6)
+
+LC_EXTENSION(Barrier_init, 3)
 LC_COUNTED_CALLS()
 LC_FLUSHING(Comm_idup, 3)
 LC_FLUSHING(Comm_idup_with_info, 4)
 LC_FLUSHING(Comm_set_info, 2)
+LC_EXTENSION(Comm_agree, 2)
 #ifdef OPEN_MPI
-LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Comm_agree, 2)
-LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Comm_iagree, 3)
+LC_EXTENSION(Comm_iagree, 3)
+#else
+LC_EXTENSION(Stream_comm_create, 3)
+LC_EXTENSION(Stream_comm_create_multiplex, 4)
+LC_EXTENSION(Threadcomm_init, 3)
+LC_EXTENSION(Threadcomm_start, 1)
+LC_EXTENSION(Threadcomm_finish, 1)
+LC_EXTENSION(Threadcomm_free, 1)
+LC_STREAM_CALLS()
+LC_STREAM_CALLS(_c)
 #endif
 LC_FIRST_MEETING(Comm_create_from_group, 4)
 LC_FIRST_MEETING(Intercomm_create_from_groups, 7)

@@ -168,6 +168,18 @@ LC_WRAP(Recv_init, 7) {
   testany_drops_errors = true;
   return LC_FORWARD(Recv_init, 7);
 }
+#else
+// It returns the answer, and no code.
+LC_INTERPOSE_EXTENSION(Request_is_complete, MPI_Request request) {
+  Batch batch(known_requests(), 1, &request);
+  batch.settle(WaitMode::kTest);
+  return LC_REAL_NEWER(Request_is_complete)(request);
+}
+
+LC_INTERPOSE_EXTENSION(Stream_progress, int stream) {
+  lc::mpi::Backlog::advance();
+  return LC_REAL_NEWER(Stream_progress)(stream);
+}
 #endif
 
 LC_INTERPOSE(Request_free, MPI_Request* request) {

@@ -129,7 +129,6 @@ LC_INTERPOSE(Comm_disconnect, MPI_Comm* comm) {
 }
 
 // See ulfm.hpp.
-#ifdef OPEN_MPI
 LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
   const int code = LC_REAL_NEWER(Comm_revoke)(comm);
   Session* session = Session::current();
@@ -142,9 +141,9 @@ LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
 
 LC_INTERPOSE_EXTENSION(Comm_shrink, MPI_Comm comm, MPI_Comm* made) {
   return construct(
-      made, [&] { return LC_REAL_NEWER(Comm_shrink)(comm, made); }, /*all_agree=*/true);
+      made, [&] { return LC_REAL_NEWER(Comm_shrink)(comm, made); },
+      /*all_agree=*/lc::mpi::kOurKind == lc::MpiKind::kOpenMpi);
 }
-#endif
 
 // The last parameter, for the new communicator, is implied.
 #define LC_CONSTRUCTOR(Name, arguments, ...)                                        \

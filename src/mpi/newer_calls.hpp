@@ -35,12 +35,8 @@ int raise_lack_of(const char* name);
       [[gnu::visibility("default")]] int lc_PMPI_##Name(__VA_ARGS__) __asm__("PMPI_" #Name); \
   int lc_PMPI_##Name(__VA_ARGS__)
 
-// Open MPI 4 has the persistent collectives as an extension, and Open MPI 5 has ULFM as one.
-#ifdef OPEN_MPI
+// For a call that some MPI has by an MPIX_ name, as Open MPI 4 has the persistent collectives.
 #define LC_INTERPOSE_EXTENSION(Name, ...)  \
   LC_NEWER_ALIAS(MPIX, Name, __VA_ARGS__)  \
   LC_NEWER_ALIAS(PMPIX, Name, __VA_ARGS__) \
   LC_INTERPOSE_NEWER(Name, __VA_ARGS__)
-#else
-#define LC_INTERPOSE_EXTENSION LC_INTERPOSE_NEWER
-#endif

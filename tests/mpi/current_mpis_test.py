@@ -40,14 +40,15 @@ class EveryCall(ProgramTest):
         lines = (HERE / "local_calls.txt").read_text().splitlines()
         local = "|".join(line for line in lines if line and not line.startswith("#"))
         source = self.scratch / "empty.c"
-        source.write_text("#include <mpi.h>\n")
+        source.write_text("#include <mpi.h>\n#ifdef OPEN_MPI\n#include <mpi-ext.h>\n#endif\n")
         for kind in KINDS:
             with self.subTest(kind):
-                declared = set(re.findall(r"\bPMPI_(\w+) *\(", self.output_of(mpicc(kind, "-E", source))))
-                self.assertLessEqual({"Waitall", "Session_init", "Allreduce_init"}, declared)
+                declared = set(re.findall(r"\bP(MPIX?_\w+) *\(", self.output_of(mpicc(kind, "-E", source))))
+                self.assertLessEqual({"MPI_Waitall", "MPI_Session_init", "MPI_Allreduce_init"}, declared)
+                self.assertEqual("MPIX_Comm_agree" in declared, kind != "abi")
                 ours = self.output_of(run("nm", "-D", "--defined-only", "-j", LIB / f"liblatecomer-{kind}.so")).split()
-                missed = [name for name in sorted(declared) if not re.fullmatch(f"({local})(_c)?", name)
-                          and not {f"MPI_{name}", f"PMPI_{name}"} <= set(ours)]
+                missed = [name for name in sorted(declared) if not re.fullmatch(f"MPIX?_({local})(_c)?", name)
+                          and not {name, f"P{name}"} <= set(ours)]
                 self.assertEqual(missed, [])
 
 

@@ -9,10 +9,10 @@ from programs import ProgramTest
 
 
 class RareCalls(ProgramTest):
-    def play(self, ranks, name, options=""):
+    def play(self, ranks, name, options="", mpi="openmpi"):
         program = self.scratch / "rare_uses"
-        self.output_of(mpicc("openmpi", HERE / "rare_uses.c", "-o", program))
-        return launch("openmpi", ranks, 1, preload("openmpi"), program, name, options=options)
+        self.output_of(mpicc(mpi, HERE / "rare_uses.c", "-o", program))
+        return launch(mpi, ranks, 1, preload(mpi), program, name, options=options)
 
     def test_a_revocation_ends_a_persistent_sum_that_the_revoker_has_freed(self):
         job = self.play(3, "revoke_after_a_free", "--with-ft ulfm --mca async_mpi_finalize 1")
@@ -20,6 +20,9 @@ class RareCalls(ProgramTest):
 
     def test_the_shim_offers_no_call_that_mpi_lacks(self):
         self.output_of(self.play(2, "look_for_a_newer_call"))
+
+    def test_a_carried_sum_goes_on_during_mpichs_own_calls(self):
+        self.assertEqual(self.output_of(self.play(2, "sum_beside_extensions", mpi="mpich")).count("total 2\n"), 8)
 
     def test_holes_do_not_slow_mpi_alloc_mem(self):
         output = self.output_of(self.play(1, "allocate_among_holes"))

@@ -129,6 +129,31 @@ static void revoke_after_a_free(void) {
 }
 #endif
 
+#ifdef MPIX_STREAM_NULL
+/* Rank 0 waits for a sum of many rounds before each of MPICH's own calls, and rank 1 after it. */
+static void sum_beside_extensions(void) {
+  enum { kCount = 70000 };
+  static long double numbers[kCount];
+  const int rank = rank_in(MPI_COMM_WORLD);
+  MPIX_Stream stream = MPIX_STREAM_NULL;
+  MPI_Comm made;
+  for (int call = 0, flag = 1; call < 4; ++call) {
+    MPI_Request sum;
+    numbers[kCount - 1] = 1;
+    MPI_Iallreduce(MPI_IN_PLACE, numbers, kCount, MPI_LONG_DOUBLE, MPI_SUM, MPI_COMM_WORLD, &sum);
+    if (rank == 0) MPI_Wait(&sum, MPI_STATUS_IGNORE);
+    if (call == 0) MPIX_Stream_comm_create(MPI_COMM_WORLD, stream, &made);
+    if (call == 1) MPIX_Stream_comm_create_multiplex(MPI_COMM_WORLD, 1, &stream, &made);
+    if (call == 2 && rank == 0) MPIX_Stream_send(&flag, 1, MPI_INT, 1, 0, made, 0, 0);
+    if (call == 2 && rank == 1)
+      MPIX_Stream_recv(&flag, 1, MPI_INT, 0, 0, made, 0, 0, MPI_STATUS_IGNORE);
+    while (call == 3 && rank == 1 && !MPIX_Request_is_complete(sum)) MPIX_Stream_progress(stream);
+    MPI_Wait(&sum, MPI_STATUS_IGNORE);
+    printf("total %Lg\n", numbers[kCount - 1]);
+  }
+}
+#endif
+
 int main(int argc, char** argv) {
   const char* name = argv[1];
   self = argv[0];
@@ -153,6 +178,9 @@ int main(int argc, char** argv) {
 #endif
 #ifdef OPEN_MPI
   if (strcmp(name, "revoke_after_a_free") == 0) revoke_after_a_free();
+#endif
+#ifdef MPIX_STREAM_NULL
+  if (strcmp(name, "sum_beside_extensions") == 0) sum_beside_extensions();
 #endif
   return MPI_Finalize();
 }
