@@ -13,5 +13,5 @@ The others waited for the store's timeout, 30 minutes by default.
 
 **What failed.** A tester of the fix found that a store's timeout of zero, which means none, ended the wait at once (`test_and_on_one_that_has_no_timeout`).
 
-**Still open.** Gloo's own waits: for the connection of a rank that has given its address (30 s, for a group of ours), and all of `new_group(backend="gloo")`,
-which behaves as without us (`torch.OpenBugs.test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for`).
+**Gloo's own waits** were left at first: for the connection of a rank that has given its address, and all of `new_group(backend="gloo")`. An independent tester (a model) of the back end found that the first took 150 s.
+Both now run on another thread, which is left behind once a member is known to be lost (`test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for`). A job whose default group is Gloo's behaves as without us.

@@ -416,6 +416,10 @@ class Exits(ProgramTest):
             delay_s = delay_of_new_group(victim, f"latecomer.torch._group.{function}", "")
             self.assertLess(delay_s, 2, (victim, function))
 
+    def test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for(self):
+        self.assertLessEqual(delay_of_new_group(1, "dist.distributed_c10d.ProcessGroupGloo",
+                                                'backend="gloo", timeout=datetime.timedelta(seconds=5)'), 2)
+
     def test_so_does_one_that_is_killed(self):
         self.assert_waits_end("os.kill(os.getpid(), signal.SIGKILL)")
 
@@ -530,12 +534,6 @@ class OpenBugs(ProgramTest):
                     dist.init_process_group("latecomer")"""), restarts=1)
         self.assertIn("it tries again", finished.stdout)
         promise("another stage" not in finished.stderr, "it was taken for the script's next stage")
-
-    @expected_to_fail
-    def test_a_rank_that_is_killed_as_gloo_connects_is_not_waited_for(self):
-        delay_s = delay_of_new_group(1, "dist.distributed_c10d.ProcessGroupGloo",
-                                     'backend="gloo", timeout=datetime.timedelta(seconds=5)')
-        promise(delay_s <= 2, f"the error took {delay_s:.1f} s")
 
     @expected_to_fail
     def test_a_collective_that_waits_behind_a_callback_is_still_made_at_exit(self):

@@ -8,7 +8,8 @@ from __future__ import annotations
 
 import math
 import threading
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from concurrent.futures import Future, wait
 from ctypes import c_int
 from datetime import timedelta
 from typing import Any
@@ -17,6 +18,7 @@ import torch.distributed as dist
 
 from .. import _interruptible
 from .._errors import Error
+from .._interruptible import Result
 from .._lifetime import Handle
 from .._native import CAUSES, Notify, lib
 
@@ -69,6 +71,16 @@ def failure_to_start(text: str) -> Error:
     return error
 
 
+def unless_lost(connect: Callable[[], Result], find_loss: Callable[[], str | None],
+                abandon: Callable[[Future[Result]], None] = lambda _: None) -> Result:
+    """For Gloo's wait for its connections, which notices no loss."""
+    def look() -> None:
+        if loss := find_loss():
+            raise failure_to_start(f"the group cannot be made: {loss}")
+
+    return _interruptible.call(connect, abandon, look)
+
+
 class BoundedStore(dist.Store):
     """For a group of these `global_ranks`. Raises after the timeout, or soon after a loss that explains its silence."""
 
@@ -94,6 +106,11 @@ class BoundedStore(dist.Store):
         """How long a key may take to be set."""
         return (timeout or self._store.timeout).total_seconds() or math.inf
 
+    def dismiss(self, user: Future[Any]) -> None:
+        """Fails its requests, and lets it return. Python's exit would end its thread within C++, which aborts."""
+        self._silence = "it has been given up"
+        wait([user], 2 * _interruptible.TURN_S)
+
     def _ask(self, wait_s: float, method: Any, *arguments: Any) -> Any:
         waited_s = 0.0  # Counted in turns, so that a pause of this rank is not the store's.
 
@@ -101,7 +118,7 @@ class BoundedStore(dist.Store):
             nonlocal waited_s
             waited_s += _interruptible.TURN_S
             if waited_s >= _PATIENCE_AFTER_A_LOSS_S and self._global_ranks:
-                self._silence = loss_among({_USUAL_SERVER, *self._global_ranks})
+                self._silence = self._silence or loss_among({_USUAL_SERVER, *self._global_ranks})
             if waited_s >= wait_s + self._patience_s:
                 self._silence = f"PyTorch's store has not answered for {waited_s:.0f} s"
             self._require_answers()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 from datetime import timedelta
+from functools import partial
 from typing import Any
 
 import torch.distributed as dist
@@ -11,7 +12,7 @@ import torch.distributed as dist
 from .._lifetime import Handle
 from . import _backend
 from ._leaving import who_is_gone
-from ._losses import loss_in
+from ._losses import loss_in, unless_lost
 from ._meeting import Members
 
 # Gloo connects every two ranks before the first message, so large groups must ask for it.
@@ -36,10 +37,11 @@ def point_to_point_for(members: Members, comm: Handle, wanted: bool | None) -> _
     """Collective. `wanted` is None unless the program has said."""
     gloo, obstacle = None, 'the group was made without pg_options={"point_to_point": True}'
     if wanted or (wanted is None and members.size <= _MOST_RANKS_UNASKED):
+        timeout, find_loss = members.timeout if wanted else _TIME_TO_CONNECT, partial(loss_in, comm, range(comm.size))
         try:
-            gloo = _connect(members, members.timeout if wanted else _TIME_TO_CONNECT)
+            gloo = unless_lost(partial(_connect, members, timeout), find_loss, members.store.dismiss)
         except (AttributeError, RuntimeError) as error:
-            if wanted or who_is_gone(members.global_ranks, members.timeout):
+            if wanted or find_loss() or who_is_gone(members.global_ranks, members.timeout):
                 raise
             obstacle = f"Gloo could not connect; see GLOO_SOCKET_IFNAME ({error})"
     return _backend.PointToPoint(gloo, obstacle, members.store, _LossFinder(comm))
