@@ -6,6 +6,7 @@
 
 **Cause.** A rank sets aside only the file of its own place, and nothing in a file named its job.
 
-**Fix.** Each file's first row names the job, and a mix is refused. The manual's way of copying keeps the newest. To have each node set aside other places' files lost: on a shared disk it would race with their owners.
+**Fix.** Each file's first row names the job, and a mix is refused. Each node also sets aside another job's files for other places.
+On a shared disk their ranks move them to the same folder, so a rename that replaces nothing cannot take a new file.
 
-**Test.** `files_of_two_jobs_are_not_played_as_one` in `cli.Recordings`.
+**Tests.** `files_of_two_jobs_are_not_played_as_one` and the one before it, in `cli.Recordings`.

@@ -12,6 +12,7 @@
 
 #include "base/clock.hpp"
 #include "base/error.hpp"
+#include "base/folder.hpp"
 #include "base/hash.hpp"
 #include "base/out_of_memory.hpp"
 
@@ -64,6 +65,36 @@ std::string id_of(const bootstrap::Roster& roster) {
   return fmt::format("{:08x}", static_cast<uint32_t>(mix(first.pid, first.heap_fd.file_id)));
 }
 
+std::string head_of_calls(const bootstrap::Roster& roster) {
+  return fmt::format("busy_ns,call,bytes\n0,job-{},0\n", id_of(roster));
+}
+
+// A disk of the node's own may have files for places that are now elsewhere. On a shared one their
+// ranks move them to the same folder, so we cannot take a new file, and stop at a sign of those.
+void set_aside_other_places(const Fd& from, const std::string& aside,
+                            const bootstrap::Roster& roster) {
+  const uint32_t node = roster.node_of[roster.self];
+  if (std::ranges::find(roster.node_of, node) - roster.node_of.begin() != roster.self) return;
+  std::set<std::string> names = names_in(std::filesystem::path(aside).parent_path());
+  const size_t first = place_in_workload(roster);
+  for (auto count = std::ranges::count(roster.node_of, node); count > 0; --count)
+    names.erase(calls_file(first + count - 1));
+  const std::string ours = head_of_calls(roster);
+  const auto move = [&](const char* name) {
+    return ::renameat2(from.get(), name, open_log_folder(aside).get(), name, RENAME_NOREPLACE) == 0;
+  };
+  for (size_t place = 0; place < roster.cards.size(); ++place) {
+    const std::string name = calls_file(place);
+    if (!names.contains(name)) continue;
+    const Fd file(
+        ::openat(from.get(), name.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+    std::string head = ours;  // So one that is still being written counts as this job's.
+    if (::read(file.get(), head.data(), head.size()) < 0 || head == ours || !move(name.c_str()))
+      return;
+    if (name == calls_file(0) && names.contains("trace.toml")) move("trace.toml");
+  }
+}
+
 // Each rank moves the file that it is about to replace, and rank 0 those that no rank will.
 void set_aside_earlier_job(const LogFolder& folder, const bootstrap::Roster& roster) {
   const Fd from = open_log_folder(std::filesystem::path(folder.named) / folder.ours);
@@ -81,6 +112,7 @@ void set_aside_earlier_job(const LogFolder& folder, const bootstrap::Roster& ros
     for (size_t place = roster.cards.size(); move(calls_file(place));) ++place;
   }
   move(calls_file(place_in_workload(roster)));
+  if (roster.hosts.size() > 1) set_aside_other_places(from, aside, roster);
 }
 
 }  // namespace
@@ -93,9 +125,7 @@ Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::
                  fmt::format("name = \"{}\"\n{}", program_name(), keys_of_ranks(roster)), need);
     keys.hurry(need == LogFile::Need::kOptional);
   }
-  // Machines with disks of their own may still have an earlier job's files for other places.
-  file_.emplace(folder, calls_file(place_in_workload(roster)),
-                fmt::format("busy_ns,call,bytes\n0,job-{},0\n", id_of(roster)), need);
+  file_.emplace(folder, calls_file(place_in_workload(roster)), head_of_calls(roster), need);
 }
 
 Trace::~Trace() {

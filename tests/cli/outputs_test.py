@@ -92,6 +92,12 @@ class Recordings(ShellTest):
         (aside,) = self.scratch.glob("t/earlier-*")
         self.assertEqual(self.files(aside), recorded)
 
+    def test_so_are_the_files_on_a_nodes_own_disk_whose_ranks_are_now_elsewhere(self):
+        for ranks in 2, 4:
+            self.succeeds(f"latecomer run -n {ranks} --emulate-nodes 2 -- sh -c 'LATECOMER_TRACE=t$NODE_RANK exec example-same-bits'")
+        self.assertCountEqual(self.files("t1", "calls-*"), ["calls-2.csv", "calls-3.csv"])
+        self.assertEqual(len(self.files("t1", "earlier-*/calls-1.csv")), 1)
+
     def test_files_of_two_jobs_are_not_played_as_one(self):
         self.succeeds(f"LATECOMER_TRACE=old {BENCH} w; LATECOMER_TRACE=t {BENCH} w; latecomer workload t whole")
         self.assertIn("calls-1.csv is of another job", self.succeeds("cp old/calls-1.csv t; ! latecomer workload t mixed 2>&1"))
