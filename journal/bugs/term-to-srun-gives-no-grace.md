@@ -10,4 +10,4 @@
 
 **Test.** `to_srun_too_as_where_slurm_signals_a_control_group` in `launch.WarningsOfSlurm`, on 22.05. For later versions we only read the source.
 
-**What is left.** QUIT, by which the command itself ends a step that does not answer.
+**What is left.** QUIT, by which the command itself ends a step that does not answer (`launch.WarningOpenBugs`). We tried PIPE for that: the step ended, but `srun` was still there 4 s later.

@@ -10,6 +10,7 @@ import unittest
 from pathlib import Path
 
 from clusters import SlurmCluster, SshCluster, wait_until
+from open_bugs import expected_to_fail, promise
 from programs import LATECOMER, ProgramTest
 
 # It notes each signal in its file, and ends when there is a file `end`.
@@ -107,6 +108,16 @@ class WarningsOfSlurm(Counting, SlurmCluster):
             self.expect(number)
         self.assertEqual(sum(name.startswith("python") for name in self.leftovers().values()), 2)
         self.assertEqual(self.end(job), 128 + signal.SIGTERM)
+
+
+class WarningOpenBugs(SlurmCluster):
+    @expected_to_fail
+    def test_a_quit_that_reaches_srun_kills_no_rank(self):
+        job = self.start("salloc", "--quiet", "--nodes=1", LATECOMER, "run", "--hosts", "slurm", "--",
+                         "sh", "-c", "trap '' QUIT; echo up; sleep 2; echo saved")
+        self.assertEqual(job.stdout.readline(), "up\n")
+        kill_all([pid for pid, name in self.processes_on("login").items() if name == "srun"], signal.SIGQUIT)
+        promise("saved" in self.finish(job).stdout, "it had no grace")
 
 
 if __name__ == "__main__":
