@@ -10,4 +10,4 @@
 
 **Test.** `to_srun_too_as_where_slurm_signals_a_control_group` in `launch.WarningsOfSlurm`, on 22.05. For later versions we only read the source.
 
-**What is left.** QUIT, by which the command itself ends a step that does not answer (`launch.WarningOpenBugs`). We tried PIPE for that: the step ended, but `srun` was still there 4 s later.
+**What failed.** At first the library also swallowed the INT by which `srun` ends its own thread, so `srun` outlived its step (`srun_still_ends_with_its_step`).

@@ -55,7 +55,7 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(launch.KeptPlaces launch.KeptSpares launch.LostPlaces launch.HostsThatFail
                        launch.SparesTakePlaces PROPERTIES PROCESSORS 1)  # They mostly wait.
   lc_program_tests(launch outages_test.py Outages ResetsOfSsh LateResetsOfSsh)
-  lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm WarningOpenBugs)
+  lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart
                        launch.LateResetsOfSsh launch.SparesAndTheCommandsLink
@@ -71,7 +71,7 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch limits_test.py Limits)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunInARank)
-  set_property(TEST launch.ExitCodeOpenBugs launch.InputOpenBugs launch.WarningOpenBugs
+  set_property(TEST launch.ExitCodeOpenBugs launch.InputOpenBugs
                launch.ResetOpenBugs launch.StageOpenBugs
                launch.RemainsOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -10,13 +10,12 @@ import unittest
 from pathlib import Path
 
 from clusters import SlurmCluster, SshCluster, wait_until
-from open_bugs import expected_to_fail, promise
 from programs import LATECOMER, ProgramTest
 
 # It notes each signal in its file, and ends when there is a file `end`.
 RANK = (sys.executable, "-c", """
 import os, signal
-numbers = [signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM]
+numbers = [signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM, signal.SIGQUIT]
 signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
 with open("got" + os.environ["RANK"], "w", buffering=1) as got:
     while not os.path.exists("end"):
@@ -103,21 +102,18 @@ class WarningsOfSlurm(Counting, SlurmCluster):
         job = self.start("salloc", "--quiet", "--nodes=2", LATECOMER, "run", "--hosts", "slurm", "--grace", 600, "--",
                          "sh", "-c", '[ -z "${LD_PRELOAD+set}" ] && exec "$@"', "sh", *RANK)
         self.await_ranks()
-        for number in signal.SIGUSR1, signal.SIGTERM:
+        for number in signal.SIGUSR1, signal.SIGTERM, signal.SIGQUIT:
             kill_all([pid for pid, name in self.processes_on("login").items() if name in ("srun", "latecomer")], number)
             self.expect(number)
         self.assertEqual(sum(name.startswith("python") for name in self.leftovers().values()), 2)
         self.assertEqual(self.end(job), 128 + signal.SIGTERM)
 
-
-class WarningOpenBugs(SlurmCluster):
-    @expected_to_fail
-    def test_a_quit_that_reaches_srun_kills_no_rank(self):
+    def test_srun_still_ends_with_its_step_and_at_the_signal_that_the_command_uses(self):
         job = self.start("salloc", "--quiet", "--nodes=1", LATECOMER, "run", "--hosts", "slurm", "--",
-                         "sh", "-c", "trap '' QUIT; echo up; sleep 2; echo saved")
+                         "sh", "-c", "echo up; exec sleep 1000")
         self.assertEqual(job.stdout.readline(), "up\n")
-        kill_all([pid for pid, name in self.processes_on("login").items() if name == "srun"], signal.SIGQUIT)
-        promise("saved" in self.finish(job).stdout, "it had no grace")
+        kill_all([pid for pid, name in self.processes_on("login").items() if name == "srun"], signal.SIGPIPE)
+        self.assertNotEqual(self.finish(job).returncode, 0)
 
 
 if __name__ == "__main__":

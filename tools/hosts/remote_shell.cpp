@@ -51,7 +51,7 @@ std::vector<std::string> RemoteShell::command_for(const std::string& host) const
     return {"/bin/sh"};
   const std::string line = "exec env " + replaced(command_, "{}", host) + " sh";
   // As an orphan, srun gets none of the signals that Slurm sends to our descendants. That holds
-  // for SIGQUIT too, and if a site's wrapper has dropped our library.
+  // even if a site's wrapper has dropped our library.
   return {"/bin/sh", "-c", is_slurm() ? "exec 9<&0; " + line + " <&9 9<&- &" : line};
 }
 

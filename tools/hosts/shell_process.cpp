@@ -59,7 +59,7 @@ void ShellProcess::end_sentinel() {
 
 void ShellProcess::let_go() { ::waitpid(std::exchange(pid_, 0), nullptr, WNOHANG); }
 
-void ShellProcess::terminate() const { ::kill(-pid_, SIGQUIT); }
+void ShellProcess::terminate() const { ::kill(-pid_, SIGPIPE); }
 
 bool ShellProcess::has_ended() const {
   siginfo_t ended{};

@@ -2,27 +2,31 @@
 // It inherits them blocked and ignored, but asks for them all the same, and at a SIGTERM or SIGHUP
 // kills its step without grace. Up to Slurm 25.11 it asks by sigwait, and later by sigaction.
 //
-// SIGQUIT is left to it, since by that we end a step that does not answer.
+// SIGPIPE is left to it, since by that we end a step that does not answer.
 
 #include <dlfcn.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 
 namespace {
 
 bool is_for_ranks(int number) {
-  return number == SIGTERM || number == SIGHUP || number == SIGINT || number == SIGUSR1 ||
-         number == SIGUSR2;
+  return number == SIGTERM || number == SIGHUP || number == SIGINT || number == SIGQUIT ||
+         number == SIGUSR1 || number == SIGUSR2;
 }
 
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" [[gnu::visibility("default")]] int sigwait(const sigset_t* set, int* number) {
-  const auto next = reinterpret_cast<decltype(&sigwait)>(::dlsym(RTLD_NEXT, "sigwait"));
   while (true) {
-    const int error = next(set, number);
-    if (error != 0 || !is_for_ranks(*number)) return error;
+    siginfo_t sent{};
+    *number = ::sigwaitinfo(set, &sent);
+    if (*number < 0 && errno != EINTR) return errno;
+    // It ends this thread by a SIGINT of its own.
+    if (*number > 0 && (!is_for_ranks(*number) || sent.si_pid == ::getpid())) return 0;
   }
 }
 
