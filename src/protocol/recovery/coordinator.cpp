@@ -59,6 +59,7 @@ bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Ti
     answers_ = known.present.size();
     answered_at_ = now;
   }
+  if (answers_ > 0) longest_lull_ = std::max(longest_lull_, now - answered_at_);
   if (may_start_ballot && may_open_early(known)) return open_ballot(known, member_.self);
   if (!ready(known, now, deadline)) return false;
 
@@ -82,6 +83,7 @@ void Coordinator::note_round_trip(NodeId node, Duration round_trip) {
 void Coordinator::restart_timers() {
   roll_call_timed_from_.reset();
   awaited_ballot_.reset();
+  longest_lull_ = Duration(0);
 }
 
 // Acceptors open ballots before other nodes do. One behind a queue leaves that to the rest, if it
@@ -112,13 +114,12 @@ bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) con
   // Once errors have been returned there is no hurry, and the network may be why.
   const Duration slow =
       known.abandoned() ? std::min(2 * first_round_trip_, timing_.longest_queue) : Duration(0);
-  const Duration lasts = deadline - now <= timing_.shortest_roll_call
-                             ? timing_.shortest_roll_call
-                             : std::max(timing_.roll_call, slow);
-  const bool still_coming =
-      now - answered_at_ < (known.abandoned() ? timing_.silence : timing_.heartbeat);
+  const bool time_is_short = deadline - now <= timing_.shortest_roll_call;
+  const Duration lasts =
+      time_is_short ? timing_.shortest_roll_call : std::max(timing_.roll_call, slow);
+  const Duration lull = known.abandoned() && !time_is_short ? timing_.silence : timing_.heartbeat;
   return roll_is_complete(known) ||
-         (now - roll_call_timed_from_.value_or(now) >= lasts && !still_coming);
+         (now - roll_call_timed_from_.value_or(now) >= lasts && longest_lull_ >= lull);
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last

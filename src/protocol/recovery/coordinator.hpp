@@ -46,6 +46,7 @@ class Coordinator {
   std::optional<Time> roll_call_timed_from_;  // Once it is urgent and a majority is awake.
   uint32_t answers_ = 0;                      // To the roll call,
   Time answered_at_{};                        // and when the last of them came.
+  Duration longest_lull_{0};  // Between them. A straggler after that does not keep the roll open.
   std::map<NodeId, Duration> round_trips_;
   Duration first_round_trip_{0};
   std::optional<Ballot> awaited_ballot_;
