@@ -182,7 +182,9 @@ Time Supervisor::advance(Time real_now) {
 
 void Supervisor::begin_exit(Time real_now) {
   archive_due_at_ = set_time(real_now);
-  archive_.begin_exit(archive_due_at_);
+  // The exit may be part of the call that reports a loss.
+  const bool error_is_due = archive_due_at_ < error_due_at_ + timing_.longest_linger;
+  archive_.begin_exit(archive_due_at_, error_is_due ? error_due_at_ : kNever);
 }
 
 Time Supervisor::set_time(Time real_now) {
@@ -370,6 +372,7 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   if (first_report) {
     Outcome outcome = watched.recovery->outcome();
     if (!outcome.agreed && !known.ended) withdrawals_.add(comm, now + timing_.time_to_shrink);
+    if (!known.ended) error_due_at_ = watched.recovery->give_up_at();
     outcomes_.emplace_back(comm, std::move(outcome));
   }
   watched.reported |= first_report;

@@ -133,6 +133,7 @@ class Supervisor {
     Time committed_at{0};
     bool reported = false;
     bool deputy = false;
+    Time deputy_needed_at{0};  // In real time.
     NodeId told_of_queue = 0;  // Counts through the nodes.
 
     Phase phase() const {
@@ -168,11 +169,13 @@ class Supervisor {
   bool node_is_well(Time now) const;
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
+  void check_partners(Watched& watched, Time now);
   void check_as_deputy(Watched& watched, Time now);
   void check_beyond_suspended(Watched& watched, Time now);
   void enforce_deadline(Watched& watched, Time now);
   // Returns how long the peer has been silent.
   Duration check_peer(Watched& watched, Rank peer, Detector::Contact contact, Time now);
+  bool is_left_to_a_larger_comm(const Watched& watched, Rank peer) const;
   void probe_through_relays(Watched& watched, Rank peer, Duration silence, Time now);
   Detector::Silence measure_silence(const Membership& member, Rank peer, Detector::Contact contact,
                                     Time now);
@@ -224,6 +227,7 @@ class Supervisor {
   Time warming_due_at_{0};
   Time steps_due_at_ = kNever;
   Time archive_due_at_ = kNever;
+  Time error_due_at_ = kLongAgo;  // Of the latest failure.
 };
 
 }  // namespace lc::protocol::recovery

@@ -17,6 +17,7 @@ void Supervisor::run_round(Time now) {
   most_members_ = 0;
   for (const auto& [comm, watched] : watched_) {
     ingress_.pool(watched.member);
+    detector_.long_queues().pool(watched.member.board().link());
     most_members_ = std::max(most_members_, watched.member.members.size());
   }
   ingress_.judge();
@@ -63,9 +64,7 @@ void Supervisor::check_peers(Watched& watched, Time now) {
   check_local_ranks(watched, now);
   check_as_deputy(watched, now);
   enforce_deadline(watched, now);
-  for (const Rank partner : member.partners()) {
-    check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
-  }
+  check_partners(watched, now);
   check_beyond_suspended(watched, now);
   for (const auto& [peer, stall] : stalls_) {
     if (const std::optional<Rank> rank = member.rank_of(peer)) check_stalled(watched, *rank, now);
@@ -120,12 +119,29 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
   }
 }
 
+// What is read just after a pause has lain in the socket, and relieves no deputy.
+void Supervisor::check_partners(Watched& watched, Time now) {
+  const Membership& member = watched.member;
+  Time all_heard_at = now;
+  for (const Rank partner : member.partners()) {
+    const Duration silence = check_peer(watched, partner, Detector::Contact::kHeartbeats, now);
+    all_heard_at = std::min(
+        all_heard_at, detector_.in_contact(member.members[partner]) ? now - silence : kLongAgo);
+  }
+  if (member.self == member.local_ranks().front() &&
+      all_heard_at >= resumed_at_ + timing_.quick_probe)
+    member.board().link().partners_heard_at = clock_.to_real(all_heard_at);
+}
+
 // A deputy keeps watching a peer that is already silent, since the resumed ranks would start their
-// timeout afresh.
+// timeout afresh. But its own first answer may be behind a long queue, so it stops once the first
+// rank has heard them all again.
 void Supervisor::check_as_deputy(Watched& watched, Time now) {
   const Membership& member = watched.member;
   const bool needed = proxies_.needs_deputy(member, stopped_.are_waited_for(), clock_.to_real(now));
+  if (needed) watched.deputy_needed_at = clock_.to_real(now);
   if (!std::exchange(watched.deputy, needed) && !needed) return;
+  if (member.board().link().partners_heard_at.load() > watched.deputy_needed_at) return;
   for (const Rank partner : member.partners_of(member.local_ranks().front())) {
     const Duration silence = check_peer(watched, partner, Detector::Contact::kDeputy, now);
     watched.deputy |= silence >= timing_.overdue;
@@ -166,7 +182,8 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Membership& member = watched.member;
   const Detector::Silence found = measure_silence(member, peer, contact, now);
   const Duration silence = found.total;
-  const Duration left = time_left(watched, peer, found, now);
+  Duration left = time_left(watched, peer, found, now);
+  if (left <= Duration(0) && is_left_to_a_larger_comm(watched, peer)) left = timing_.quick_probe;
   if (contact == Detector::Contact::kHeartbeats)
     note_silence(watched, peer, left - watched.patience + timing_.silence, now);
   const Time since = last_sign_of_life(watched, peer, silence, now);
@@ -184,6 +201,22 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Duration gap = may_be_lossy ? timing_.probe : timing_.heartbeat;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
   return silence;
+}
+
+// A new partner's first heartbeat may be behind a queue of any length, as may its joining. Until
+// then, its loss would show as soon in another communicator that has it. All processes order their
+// communicators alike, so no two rely on each other.
+bool Supervisor::is_left_to_a_larger_comm(const Watched& watched, Rank peer) const {
+  const Membership& member = watched.member;
+  const JobRank process = member.members[peer];
+  if (member.is_local(peer) || detector_.echoed_since(process, watched.joined_at)) return false;
+  return std::ranges::any_of(watched_, [&](const auto& entry) {
+    const Membership& other = entry.second.member;
+    return !entry.second.recovery &&
+           std::pair(other.members.size(), member.id) >
+               std::pair(member.members.size(), other.id) &&
+           other.ledger->committed() > 0 && other.rank_of(process);
+  });
 }
 
 // The answer takes two round trips, and must be back before patience ends. So on a slow network the

@@ -34,9 +34,9 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Duration limit = may_be_starting(member, peer)
                              ? timing_.startup_silence
                              : std::max(timing_.silence, longest - unseen);
-  // While this node is behind a queue, so are the answers, and its partners' silence sets the
-  // limit.
-  const bool queued = is_behind_queue(now);
+  // While the answers may be behind a queue, partners' silence sets the limit.
+  const bool queued =
+      is_behind_queue(now) || detector_.long_queues().units_left(clock_.real_now()) > 0;
   const Time since = stalled_since(process);
   // If the answers stop only later, that is a second fault, and the stall's time runs on.
   const Duration left_of_stall =

@@ -73,7 +73,7 @@ BUGS = {
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),
     "a resumed rank succeeds where others gave up": (
         "recovery/recovery_state.cpp", "outcome.given_up_after = abandoned_after;", ""),
-    "no goodbye": ("recovery/archive.cpp", "announce(at_exit.first, at_exit.second, now);", ";"),
+    "no goodbye": ("recovery/archive.cpp", "announce(at_exit.first, at_exit.second, now, until);", ";"),
     "a paused representative is never replaced": (
         "recovery/recovery.cpp", "now - lease_seen_at_ >= timing_.representative_lease", "false"),
     "a frozen node passes on what it has summed": (

@@ -547,5 +547,20 @@ TEST(Supervisor, OnlyAMemberCanVouch) {
   EXPECT_TRUE(job.outcomes(0).contains(2));
 }
 
+TEST(Supervisor, OldGoodbyesDoNotPutOffAnExitThatReportsALoss) {
+  Job job(2);
+  job.watch(1, {0, 1});
+  job.watch(1000, {0, 1});
+  job.run(300ms);
+  job.leave(1000);
+  job.stopped = {0};
+  job.run(1750ms);
+  ASSERT_TRUE(job.outcomes(1).contains(1));
+  job.at(1).leave(1, job.now);
+  job.at(1).begin_exit(job.now);
+  job.run(150ms);
+  EXPECT_TRUE(job.at(1).may_exit());
+}
+
 }  // namespace
 }  // namespace lc::protocol::recovery

@@ -33,11 +33,18 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   peer.serial = heartbeat.serial;
   const bool was_known = peer.path.is_known();
   // What has lain in the socket during a pause says nothing of the path.
-  if (now - clock_.resumed_at() >= timing_.probe) peer.path.note(heartbeat, clock_.real_now());
+  if (now - clock_.resumed_at() >= timing_.probe) {
+    peer.path.note(heartbeat, clock_.real_now());
+    // The first after a long gap may echo one that met a queue long ago.
+    if (heartbeat.echo != 0 && peer.heard_at > now - timing_.silence)
+      long_queues_.note_round_trip(peer.path.round_trip(), clock_.real_now());
+    long_queues_.note(heartbeat, clock_.real_now());
+  }
   const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : kLongAgo;
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask),
                 std::max(clock_.to_real(now) - asked_at, Duration(0)), now);
   peer.heard_at = now;
+  peer.asked_at = std::max(peer.asked_at, asked_at);
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.is_reply) peer.answered_at = now;
   if (heartbeat.is_reply && peer.answers_for) peers_.at(*peer.answers_for).answered_at = now;
@@ -138,7 +145,7 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
     peer.comms_named += most;
   }
   sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well,
-                                  echo_for(to)}));
+                                  echo_for(to), long_queues_.units_left(clock_.real_now())}));
 }
 
 }  // namespace lc::protocol::recovery

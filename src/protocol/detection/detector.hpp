@@ -7,6 +7,7 @@
 
 #include <unordered_map>
 
+#include "protocol/detection/long_queues.hpp"
 #include "protocol/detection/path_delay.hpp"
 #include "protocol/recovery/message.hpp"
 #include "protocol/recovery/timing.hpp"
@@ -44,12 +45,17 @@ class Detector {
   // Counts as both a heartbeat and a reply, unless it is stale. Returns the silence that is left.
   Silence excuse(JobRank peer, Time until, Contact contact, Time now);
   const PathDelay& path_to(JobRank peer) { return peers_[peer].path; }
+  LongQueues& long_queues() { return long_queues_; }
   // Whether no round has sent it a heartbeat yet.
   bool is_new(JobRank peer) const { return peek(peer).sent_at == kLongAgo; }
   bool ever_heard(JobRank peer) const { return peek(peer).heard_at.has_value(); }
   // Whether `peer` has been heard since it was last taken under watch.
   bool in_contact(JobRank peer) const { return heard_since(peer, peek(peer).expected_since); }
   bool heard_since(JobRank peer, Time since) const { return peek(peer).heard_at >= since; }
+  // Whether a whole round trip to `peer` has begun and ended since then.
+  bool echoed_since(JobRank peer, Time since) const {
+    return peek(peer).asked_at >= clock_.real_time_of(since);
+  }
   // At the pace of heartbeats, however often it is called.
   void probe_if_due(JobRank peer, Time now);
   void send_heartbeat(JobRank to, std::vector<CommId> comms = {}, bool wants_reply = false,
@@ -71,7 +77,8 @@ class Detector {
     std::optional<Duration> least_lag;
     Duration queued{0};
     PathDelay path;
-    Time seen_at{};  // In the newest ProxyHeartbeat for it.
+    Time asked_at = kLongAgo;  // The real time that it last echoed.
+    Time seen_at{};            // In the newest ProxyHeartbeat for it.
     Time sent_at = kLongAgo;
     Time probed_at = kLongAgo;        // By `probe_if_due`.
     Time watched_back_at = kLongAgo;  // When it last sent a heartbeat unasked.
@@ -100,6 +107,7 @@ class Detector {
   const Timing& timing_;
   const RunningClock& clock_;
   DatagramSink& sink_;
+  LongQueues long_queues_{timing_};
   std::unordered_map<JobRank, Peer> peers_;
   const Peer stranger_{};  // Stands for any other.
   uint64_t serial_ = 0;

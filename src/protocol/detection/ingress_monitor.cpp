@@ -7,13 +7,6 @@ namespace {
 // Far more than a node's heartbeats and probes come to between two readings.
 constexpr uint64_t kBusyBytes = 4 * kKiB;
 
-// Raises both to the later one. A store that loses a race is made up for in the next round.
-void share(Time& own, std::atomic<Time>& shared) {
-  const Time theirs = shared.load(std::memory_order_relaxed);
-  if (own > theirs) shared.store(own, std::memory_order_relaxed);
-  own = std::max(own, theirs);
-}
-
 }  // namespace
 
 void IngressMonitor::note_heartbeat(Time sent_at, Time now) {

@@ -39,9 +39,9 @@ void Archive::announce_at_exit(CommId comm, Recipients recipients) {
   exit_announcements_[first] = {comm, std::move(recipients)};
 }
 
-void Archive::begin_exit(Time now) {
+void Archive::begin_exit(Time now, Time until) {
   for (const auto& [first, at_exit] : exit_announcements_)
-    announce(at_exit.first, at_exit.second, now);
+    announce(at_exit.first, at_exit.second, now, until);
   exit_announcements_.clear();
 }
 

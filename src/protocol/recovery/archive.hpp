@@ -37,7 +37,7 @@ class Archive {
   void announce(CommId comm, Recipients recipients, Time now, Time until = kNever,
                 Manner manner = {true, true});
   void announce_at_exit(CommId comm, Recipients recipients);
-  void begin_exit(Time now);
+  void begin_exit(Time now, Time until);
 
   // Sends the final state on `comm`, or returns false if there is none.
   bool tell(JobRank to, CommId comm) {

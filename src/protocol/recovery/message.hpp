@@ -25,9 +25,12 @@ struct Heartbeat {
   bool is_reply = false;  // Which shows that the path works both ways.
   // The sender hears the receiver, all ranks of its node run, and it knows of no failure.
   bool all_is_well = false;
-  uint64_t echo = 0;  // See PathDelay.
+  uint64_t echo = 0;              // See PathDelay.
+  uint16_t long_queue_units = 0;  // See LongQueues.
 
-  auto fields() { return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo); }
+  auto fields() {
+    return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo, long_queue_units);
+  }
   bool operator==(const Heartbeat&) const = default;
 };
 

@@ -63,6 +63,8 @@ class RecoveryBoard {
     std::atomic<Time> data_at;
     std::atomic<Time> sent_at;  // Of the newest heartbeat from any partner.
     std::atomic<Duration> lag;  // The least that a rank's partners' heartbeats were on their way.
+    std::atomic<Time> partners_heard_at;  // The first rank has heard each of its own since then.
+    std::atomic<Time> long_queue_until;   // See LongQueues.
   };
   Link& link() const { return header().link; }
 
@@ -131,5 +133,12 @@ class RecoveryBoard {
   uint32_t page_words_;
   uint32_t self_;
 };
+
+// Raises both to the later one. A store that loses a race is made up for in the next round.
+inline void share(Time& own, std::atomic<Time>& shared) {
+  const Time theirs = shared.load(std::memory_order_relaxed);
+  if (own > theirs) shared.store(own, std::memory_order_relaxed);
+  own = std::max(own, theirs);
+}
 
 }  // namespace lc::protocol::recovery

@@ -110,6 +110,8 @@ struct Timing {
   Duration time_to_shrink = 400 * unit;
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;
+  // Of a longer one: enough for heartbeats to tell a thousand nodes.
+  Duration long_queue_memory = 4000 * unit;
 
   Duration settled = 2000 * unit;    // A commit this old has reached every node that is not lost.
   Duration first_retry = 20 * unit;  // Of a final state; doubles each time, up to `heartbeat`.

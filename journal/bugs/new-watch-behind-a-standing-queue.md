@@ -1,0 +1,17 @@
+# A watch that began behind a standing queue evicted a healthy node
+
+**Found by** an independent tester (a model) of the promises. A job ran through a steady queue on one node's link. A split then evicted a rank from 0.7 s of queue. So did a pause of 0.3 s of another node's watchers, from 0.6 s.
+
+**Cause.** Heartbeats that flow outlast any queue. But whoever begins to watch a peer needs a round trip for the first answer, and three watches gave it less: a new partner's, a deputy's, and that of stalled data.
+
+**Fix.** None of them waits longer by itself. Each relies on a watch that is already running.
+
+- Until a round trip to a new partner has ended, a larger communicator that has both stands in, as long as it is healthy. A loss fails that one, and the new one 25 ms later.
+- A deputy stops once the node's first rank has heard all its partners again.
+- Heartbeats tell the job of any round trip of 1.2 s or more. For 4 s, unanswered probes of a stall then raise no alarm, as was already so on a node that saw a queue on its way in.
+
+**A wrong guess.** At first any heartbeat from the new partner ended the standing in. Among 12 nodes, a stray one that had been in the queue did that, and 0.65 s of silence followed.
+
+**Tests.** `recovery.StandingQueue.*`.
+
+**Cost.** Two bytes in a heartbeat. While some round trip takes over 1.2 s, the cut of a single link that data cannot go round is left to the transport's 20 s. The loss of a rank or a node is not delayed.
