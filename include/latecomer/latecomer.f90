@@ -75,7 +75,7 @@ end module
 
 module latecomer
   use latecomer_c
-  use latecomer_arguments, only: lc_block, lc_request, count_of, c_span
+  use latecomer_arguments, only: lc_block, lc_request, count_of, c_span, is_padded
   use latecomer_untyped
   use latecomer_real64
   use latecomer_real32
@@ -87,8 +87,11 @@ module latecomer
   use latecomer_int8
   use latecomer_logical
   implicit none
-  private :: count_of, read_string, c_alloc, c_strlen, c_span, length_at
+  private :: count_of, read_string, c_alloc, c_strlen, c_span, length_at, is_padded
   private :: c_init, c_last_error, c_version, c_status_name, c_comm_host, c_comm_transport
+
+  ! That option would change the layouts that the library reads, so it gets a division by zero.
+  integer, parameter, private :: compile_without_fpack_derived = 1 / merge(1, 0, is_padded)
 
 contains
 

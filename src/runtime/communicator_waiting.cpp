@@ -90,6 +90,8 @@ void Communicator::call_idle_hook(std::atomic<bool>* in_test) {
     process_->idle_hook().call(in_test);
   } catch (const std::exception& error) {
     abort(error);
+  } catch (...) {
+    abort("its idle callback threw an exception");
   }
 }
 

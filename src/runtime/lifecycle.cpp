@@ -66,9 +66,9 @@ std::unique_ptr<Communicator> open_successor(Communicator& parent) {
   }
 }
 
-ExportedFd offer_new_file(Fd& file) {
+ExportedFd offer_new_file(Communicator& parent, Fd& file) {
   file = shm::create_shared_file("latecomer-comm");
-  return export_fd(file);
+  return parent.process()->local_files().offer(file);
 }
 
 // What each rank tells the others in a split.
@@ -89,7 +89,7 @@ Request allgather_of(const SplitRequest& own, Rank rank, std::span<SplitRequest>
 // An owner that has died must get the blame, and not this rank for failing to open its file. It
 // may have entered the next collective first, so that could succeed without this report.
 Fd open_file_of(Communicator& parent, Rank owner, ExportedFd file) {
-  const Process& process = *parent.process();
+  Process& process = *parent.process();
   // An owner that stays silent fails the parent, unless that has failed before.
   const auto keeps_waiting = [&](Duration waited) {
     return waited < process.settings().timeout / 2 || !parent.outcome();
@@ -219,7 +219,7 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
   auto file = std::make_shared<Fd>();
   const std::string_view name = algorithm.name;
   SplitRequest own{color, key, {}, fingerprint_of_bytes(std::as_bytes(std::span(name)))};
-  if (color >= 0) or_abort([&] { own.file = offer_new_file(*file); });
+  if (color >= 0) or_abort([&] { own.file = offer_new_file(parent, *file); });
   std::vector<SplitRequest> requests(parent.group().members.size());
   Request exchange = allgather_of(own, parent.group().info.rank, requests);
   Request barrier{.call = {.kind = Kind::kSplit}, .internal = true};
@@ -253,7 +253,7 @@ std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank>
   std::shared_ptr<Fd> file;
   together([&] {
     file = std::make_shared<Fd>();
-    own_file = offer_new_file(*file);
+    own_file = offer_new_file(parent, *file);
   });
   std::unique_ptr<Communicator> part;
   try {

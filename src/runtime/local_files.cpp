@@ -5,10 +5,12 @@
 #include <fmt/ranges.h>
 #include <fmt/std.h>
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstring>
 
 #include "base/clock.hpp"
@@ -22,6 +24,7 @@ namespace lc::runtime {
 namespace {
 
 constexpr Duration kRetryPeriod = std::chrono::milliseconds(100);
+constexpr Duration kLongestSilence = std::chrono::minutes(2);
 constexpr std::string_view kRequest = "file request";
 constexpr std::string_view kAnswer = "file answer";
 
@@ -131,6 +134,15 @@ void LocalFiles::start_serving() {
   if (socket_) thread_.start("lc-files", [this] { serve(); });
 }
 
+ExportedFd LocalFiles::offer(const Fd& file) {
+  const std::lock_guard lock(late_start_);
+  if (!thread_.joinable() && ::prctl(PR_GET_DUMPABLE) != 1) {
+    if (!socket_) socket_ = bound_socket(address_of(roster_.self, roster_.key));
+    start_serving();
+  }
+  return export_fd(file);
+}
+
 void LocalFiles::serve() const {
   while (std::optional<Datagram> request = receive(socket_)) {
     if_memory_allows([&] {
@@ -144,19 +156,21 @@ void LocalFiles::serve() const {
 }
 
 Fd LocalFiles::open(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const {
-  if (socket_) {
-    Fd given = ask(owner, file, keeps_waiting);
-    if (file.number == kProcFolder.number) return given;
-    // Opened afresh, so that it shares no flags with the owner's, and is checked.
-    return import_fd(::getpid(), {given.get(), file.file_id});
-  }
+  if (file.number == kProcFolder.number) return ask(owner, file, keeps_waiting);
+  // Opened afresh, so that it shares no flags with the owner's, and is checked.
+  const auto take = [&](const KeepsWaiting& patience) {
+    return import_fd(::getpid(), {ask(owner, file, patience).get(), file.file_id});
+  };
+  if (spans_containers()) return take(keeps_waiting);
   const bootstrap::BusinessCard& card = roster_.cards[owner];
   try {
     return import_fd(card.pid, file);
-  } catch (const Error& error) {
-    if (still_exports(card.pid, card.heap_fd)) throw;
-    throw OwnerGone(error.status(), error.what());
+  } catch (const Error&) {
+    const bool is_another_users = ::kill(card.pid, 0) != 0 && errno == EPERM;
+    if (is_another_users || still_exports(card.pid, card.heap_fd)) throw;
   }
+  // It has ended, or is undumpable. If it has changed its user too, it will never answer.
+  return take([&](Duration waited) { return waited < kLongestSilence && keeps_waiting(waited); });
 }
 
 Fd LocalFiles::ask(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const {
@@ -164,7 +178,7 @@ Fd LocalFiles::ask(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_wai
   Address server = address_of(owner, roster_.key);
   for (Duration waited{0}; keeps_waiting(waited); waited += kRetryPeriod) {
     if (::connect(socket.get(), server.get(), server.bytes) != 0)
-      throw OwnerGone(LC_ERR_RESOURCE, "another local rank's socket for shared files is closed");
+      throw OwnerGone(LC_ERR_RESOURCE, "another local rank's shared files are gone");
     const Time limit = monotonic_now() + kRetryPeriod;
     if (!bootstrap::await_events({socket.get()}, POLLOUT, limit)) continue;
     send(socket, nullptr, {file, password(kRequest, owner, roster_.key)}, /*with_file=*/false);

@@ -4,9 +4,11 @@
 //
 // Usually that goes through /proc, and needs nothing of the owner. But the kernel forbids it
 // between two user or process namespaces, as when each rank has a container. Then each rank has a
-// thread that hands its files out over a Unix socket, to those who know the job's key.
+// thread that hands its files out over a Unix socket, to those who know the job's key. So has a
+// rank that has turned undumpable, from the next time that it offers a file.
 
 #include <functional>
+#include <mutex>
 
 #include "base/error.hpp"
 #include "base/thread.hpp"
@@ -33,7 +35,10 @@ class LocalFiles {
   // the second once the roster is there.
   void open_socket(JobRank self, const net::JobKey& key);
   void start_serving();
-  bool spans_containers() const { return static_cast<bool>(socket_); }
+  bool spans_containers() const { return static_cast<bool>(proc_folder_); }
+
+  // For a file that is made after the start.
+  ExportedFd offer(const Fd& file);
 
   Fd open(JobRank owner, ExportedFd file, const KeepsWaiting& keeps_waiting) const;
 
@@ -43,6 +48,7 @@ class LocalFiles {
 
   const bootstrap::Roster& roster_;
   Fd proc_folder_;
+  std::mutex late_start_;
   Fd socket_;
   BackgroundThread thread_;
 };

@@ -41,7 +41,7 @@ class Process {
   status::ExitSummary& summary() { return *summary_; }
   ProgressEngine& engine() { return *engine_; }
 
-  const LocalFiles& local_files() const { return local_files_; }
+  LocalFiles& local_files() { return local_files_; }
   // The file that holds the memory of the job's first communicator.
   std::shared_ptr<Fd> take_world_file();
   std::shared_ptr<shm::LocalProcess> local_process(JobRank rank) const {

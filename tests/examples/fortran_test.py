@@ -150,6 +150,10 @@ class GFortran(WithCompiler, ProgramTest):
         program = self.build(self.levels[0], HERE / "checks.f90", HERE / "two_halos.f90")
         promise("undone" not in self.output_of(run_job(1, 1, program)), "the compiler's copy has overwritten it")
 
+    def test_the_module_does_not_compile_with_packed_types(self):
+        with self.assertRaisesRegex(SyntaxError, "without_fpack_derived"):
+            self.compile("-fpack-derived", "nothing", "-fsyntax-only", INCLUDE / "latecomer.f90")
+
     def test_under_fno_automatic_the_module_has_no_static_variables(self):
         level = "-O0 -fno-automatic"
         module = self.compile(level, "module.o", "-c", INCLUDE / "latecomer.f90")

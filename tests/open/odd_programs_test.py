@@ -23,7 +23,6 @@ class OddPrograms(Scene):
     def test_an_idle_callback_may_test_a_request(self):
         self.promise_success("test_while_idle", within=("prlimit", f"--stack={1 << 21}"))
 
-    @expected_to_fail
     def test_a_rank_that_turns_undumpable_is_not_called_lost(self):
         self.promise_success("turn_undumpable", within=("setpriv", "--bounding-set=-sys_ptrace"))
 

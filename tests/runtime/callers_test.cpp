@@ -85,6 +85,16 @@ TEST_F(Callers, MayEndTheAwaitedRequestInTheIdleHook) {
   EXPECT_EQ(lc_comm_free(hooked), LC_OK);
 }
 
+TEST_F(Callers, FailTheCommunicatorByAnyExceptionFromTheIdleHook) {
+  lc_comm* hooked = join_with_hook();
+  if (rank == 0) on_idle = [] { throw 1; };
+  comm.barrier();
+  if (rank != 0) comm.barrier();
+  EXPECT_EQ(lc_barrier(hooked), LC_ERR_FAILED);
+  if (rank == 0) comm.barrier();
+  lc_comm_free(hooked);
+}
+
 TEST_F(Callers, KeepTheirDefaultMemoryResourceToThemselves) {
   std::pmr::set_default_resource(std::pmr::null_memory_resource());
   std::vector<double> values(5000, rank);
@@ -112,7 +122,10 @@ TEST_F(Callers, AreCancelledOnlyOnceTheirCallHasReturned) {
         comm.barrier();
       });
     };
-    std::thread([] { status = lc_barrier(hooked); }).join();
+    std::thread([] {
+      status = lc_barrier(hooked);
+      ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+    }).join();
     on_idle = [] {};
   } else {
     comm.barrier();

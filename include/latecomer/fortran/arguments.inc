@@ -38,6 +38,7 @@ module latecomer_arguments
     integer(c_int) :: done = 0
     integer(c_int64_t) :: request_count = 0
   end type
+  logical, parameter :: is_padded = mod(storage_size(arguments(0, 0)), 64) == 0
 
   type, bind(c) :: view_axis
     integer(c_int64_t) :: extent, stride_bytes

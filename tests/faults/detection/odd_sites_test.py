@@ -4,7 +4,6 @@ import os
 import unittest
 from time import monotonic
 
-from open_bugs import expected_to_fail
 from wired_job import SET_UP_S, Job, wait_until
 
 START_S = 8
@@ -45,7 +44,6 @@ class OddSites(unittest.TestCase):
         wait_until(lambda: job.all_have("error", job.ranks()) or job.events("step"), monotonic() + SET_UP_S)
         self.assertEqual(["rxd provider crashes" in error.text for error in job.events("error")], [True, True])
 
-    @expected_to_fail
     def test_a_stopped_rank_of_a_user_with_hundreds_of_groups_is_waited_for(self):
         job = self.enterContext(Job([2, 2], prepare=lambda me: os.setgroups(range(10000, 10800)), WAIT_FOR_STOPPED=1))
         job.warm_up(0.5)
