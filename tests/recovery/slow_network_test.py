@@ -44,8 +44,11 @@ class SlowNetwork(unittest.TestCase):
         output = "".join(run(BIN.parent / "tests/fault_sim", "--queued", 400, "--first", seed, "--seeds", 1).stdout
                          for seed in seeds)
         self.assertEqual(len(re.findall(r"^1 runs", output, re.M)), len(seeds), output)
-        self.assertEqual(output.count("FAILED"), output.count(bug), output)
+        # A run reports only its first violation, and at this delay nearly all lack a verdict too.
+        no_verdict = output.count("with a quorum in reach")
+        self.assertEqual(output.count("FAILED"), output.count(bug) + no_verdict, output)
         promise(bug not in output, bug)
+        promise(not no_verdict, "an error has no verdict")
 
     def play(self, seeds, *which):
         output = run(BIN.parent / "tests/fault_sim", "--queued", 200, *which, "--seeds", seeds,
