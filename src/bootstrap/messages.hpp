@@ -69,9 +69,11 @@ struct Welcome {
   net::Endpoint parent;
   net::JobKey tree_key{};
   std::vector<NodeRun> nodes;  // Of the whole job.
+  uint32_t round_trip_ms = 0;  // The longest between the host and a member.
 
   auto fields() {
-    return std::tie(first_rank, first_node, route_ip, parent.ip, parent.port, tree_key, nodes);
+    return std::tie(first_rank, first_node, route_ip, parent.ip, parent.port, tree_key, nodes,
+                    round_trip_ms);
   }
 };
 

@@ -19,6 +19,7 @@ using Tcp = ProbeResult::Tcp;
 // Longer than a jumbo frame, so that an MTU that is too large for the path shows.
 constexpr std::array<std::byte, 10'000> kTcpCall{};
 constexpr Duration kRetryPeriod = 100ms;
+constexpr size_t kMostFurtherCalls = 8;
 constexpr size_t kMostCallers = 256;
 
 // Another machine may have the same address, and any program that port.
@@ -78,7 +79,7 @@ class Probe {
   // Even a refusal may be of a link that is just coming up.
   void retry() {
     if (!result_.udp_answered) send_to(datagrams_, {to_.ip, to_.udp_port}, call_for(rank_, key_));
-    if (result_.tcp == Tcp::kStalled) try_short_calls();
+    if (result_.udp_answered && result_.tcp != Tcp::kAnswered) make_further_calls();
     if (connection_ || result_.tcp == Tcp::kAnswered) return;
     net::Connecting attempt = net::connect_tcp({to_.ip, to_.tcp_port}, {}, from_);
     connection_ = std::move(attempt.socket);
@@ -106,16 +107,27 @@ class Probe {
   }
 
  private:
-  // Such a call is only the end of its stream. On a lossy path any one may stall too.
-  void try_short_calls() {
-    for (const Fd& call : short_calls_) {
-      if (net::is_established(call.get())) ::shutdown(call.get(), SHUT_WR);
+  struct FurtherCall {
+    Fd socket;
+    bool is_short = false;  // It is only the end of its stream.
+    bool is_sent = false;
+  };
+
+  // On a lossy path, any one connection may back off for seconds.
+  void make_further_calls() {
+    for (auto& [socket, is_short, is_sent] : further_calls_) {
+      if (net::is_established(socket.get()) && !std::exchange(is_sent, true))
+        is_short ? ::shutdown(socket.get(), SHUT_WR) : net::send_some(socket.get(), kTcpCall);
       net::Mac answer{};
-      ::recv(call.get(), answer.data(), answer.size(), 0);
-      if (net::same_mac(answer, answer_of(rank_, key_))) result_.tcp = Tcp::kShortOnly;
+      ::recv(socket.get(), answer.data(), answer.size(), 0);
+      if (net::same_mac(answer, answer_of(rank_, key_)))
+        result_.tcp = std::max(result_.tcp, is_short ? Tcp::kShortOnly : Tcp::kAnswered);
     }
-    if (++stalled_retries_ < 2U << short_calls_.size()) return;
-    short_calls_.push_back(net::connect_tcp({to_.ip, to_.tcp_port}, {}, from_).socket);
+    if (result_.tcp == Tcp::kAnswered) connection_ = {};
+    if (++retries_ % 2 == 1) return;
+    if (further_calls_.size() == kMostFurtherCalls) further_calls_.erase(further_calls_.begin());
+    further_calls_.push_back(
+        {net::connect_tcp({to_.ip, to_.tcp_port}, {}, from_).socket, retries_ % 4 == 0});
   }
 
   void fail(int error) {
@@ -135,8 +147,8 @@ class Probe {
   ProbeResult result_;
   Fd connection_;
   size_t sent_ = 0;
-  uint32_t stalled_retries_ = 0;
-  std::vector<Fd> short_calls_;
+  uint32_t retries_ = 0;
+  std::vector<FurtherCall> further_calls_;
 };
 
 Duration time_to_give(const std::vector<Probe>& probes, const Prober::Patience& patience) {

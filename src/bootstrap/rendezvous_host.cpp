@@ -219,6 +219,11 @@ std::vector<Welcome> RendezvousHost::send_welcomes(
   std::vector<Welcome> welcomes = number_ranks(joins);
   const std::vector<uint32_t> ips = route_ips(listener, members);
   const net::JobKey tree_key = net::random_key();
+  Duration round_trip{0};
+  for (const auto& [client, member] : members)
+    round_trip = std::max(round_trip, net::round_trip_of(listener.link(client).fd()));
+  for (Welcome& welcome : welcomes)
+    welcome.round_trip_ms = round_trip / std::chrono::milliseconds(1);
   for (const auto& [client, member] : members) {
     const uint32_t parent = (member - 1) / kFanout;
     Welcome& welcome = welcomes[member];

@@ -85,9 +85,11 @@ bool StartWatch::handle_datagram(JobRank from, ByteView datagram) {
 void StartWatch::handle_returned(JobRank peer) { neighbours_[peer].is_path_open = true; }
 
 void StartWatch::advance(protocol::recovery::Supervisor& supervisor, Time now) {
+  excuses_stalls_ = supervisor.is_starting() && starting_for_ < roster_.time_of_trial;
   if (!supervisor.is_starting()) return neighbours_.clear();
   if (now - advanced_at_ < timing_.probe) return;
   const Duration elapsed = std::min(now - std::exchange(advanced_at_, now), timing_.longest_gap);
+  starting_for_ += elapsed;
   const Duration usual = std::max(timing_.longest_silence - timing_.heartbeat, kLeastPatience);
   // The trial has taken several round trips, and has waited for the busiest machine.
   const Duration at_first = std::max(usual, 2 * roster_.time_of_trial) + timing_.path_setup;

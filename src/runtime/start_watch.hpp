@@ -47,6 +47,8 @@ class StartWatch {
   // ICMP has returned one. A firewall can do that too, so it only shows that the path is open.
   void handle_returned(JobRank peer);
   void advance(protocol::recovery::Supervisor& supervisor, Time now);
+  // No round trip has been measured yet, so the first connections may take as long as the trial's.
+  bool excuses_stalls() const { return excuses_stalls_; }
 
  private:
   struct Neighbour {
@@ -63,6 +65,8 @@ class StartWatch {
   FolderOf folder_of_;
   std::map<JobRank, Neighbour> neighbours_;
   Time advanced_at_{0};
+  Duration starting_for_{0};
+  bool excuses_stalls_ = false;
   size_t turn_ = 0;
 };
 

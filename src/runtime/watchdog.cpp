@@ -345,7 +345,9 @@ void Watchdog::handle_datagram(JobRank from, ByteView datagram) {
 
 void Watchdog::take_reports() {
   supervisor_.handle_data(data_at_.load(std::memory_order_relaxed));
-  stalled_.drain([&](JobRank peer) { supervisor_.handle_stalled(peer, monotonic_now()); });
+  stalled_.drain([&](JobRank peer) {
+    if (!start_watch_.excuses_stalls()) supervisor_.handle_stalled(peer, monotonic_now());
+  });
   lost_.drain([&](const auto& loss) {
     const auto& [peer, reason, culprit] = loss;
     supervisor_.handle_lost(peer, reason, monotonic_now(), culprit);

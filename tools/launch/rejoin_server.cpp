@@ -31,6 +31,11 @@ class NobodyWhile : public WaitingRanks {
   std::function<bool()> holds_;
 };
 
+// A try takes about twenty round trips. Delayed acknowledgements can make a quick one look longer.
+Duration time_for_queues(const Welcome& welcome) {
+  return 40 * std::max<Duration>(welcome.round_trip_ms * 1ms - 100ms, 0ms);
+}
+
 }  // namespace
 
 RejoinServer::RejoinServer(RejoinRendezvous rendezvous, const Settings& settings,
@@ -78,7 +83,9 @@ void RejoinServer::run() {
         continue;
       }
       std::optional<JoinResult> joined = rendezvous_.meet(*this, time_limit());
-      if (joined && serve_try(std::move(*joined), time_limit())) {
+      if (!joined) continue;
+      const Duration limit = time_limit() + time_for_queues(joined->welcome);
+      if (serve_try(std::move(*joined), limit)) {
         overseer_.tell(Formed{rendezvous_.note_success()});
         blamed_.clear();
       }
