@@ -137,6 +137,22 @@ TEST_F(Namespaces, APathThatLosesLongPacketsCostsOnlyAWarning) {
   EXPECT_THAT(job.err(), ContainsRegex("warning: .*10.1.0.2.*long packets are lost.*MTU"));
 }
 
+// As on a lossy path, where any one connection may back off for longer than the trial lasts.
+TEST_F(Namespaces, TheFirstCallAtEachPortMayNeverGetThrough) {
+  Command job(two_machines(fmt::format(R"(
+      $on1 nft "table inet wall {{
+        set seen {{ type inet_service; flags dynamic; }}; set lost {{ type inet_service; flags dynamic; }};
+        chain in {{ type filter hook input priority 0; tcp dport 7000 accept;
+          tcp flags == syn tcp dport != @seen add @seen {{ tcp dport }} add @lost {{ tcp sport }};
+          tcp flags == syn tcp sport @lost drop; }}; }}"
+      export WORLD_SIZE=2 MASTER_ADDR=10.1.0.1 MASTER_PORT=7000
+      RANK=1 $on1 {0} &
+      RANK=0 {0})",
+                                       kMeet)));
+  ASSERT_EQ(job.wait(), 0) << job.err();
+  EXPECT_THAT(Views().add(job).ips, ElementsAre("10.1.0.1", "10.1.0.2")) << job.err();
+}
+
 // Left alone, the trial of this path would end after 4 s. The probes see nothing of the kill.
 TEST_F(Namespaces, AKillDuringTheTrialOfAddressesIsReportedInTime) {
   const std::string launcher = kRun + "-n 1 --nodes 2 --rendezvous 10.1.0.1:7000 --node ";

@@ -22,6 +22,12 @@ class OddSites(unittest.TestCase):
         job.start()
         job.promise_progress()
 
+    def test_a_job_starts_behind_a_queue_that_outlasts_a_stalls_probes(self):
+        job = self.enterContext(Job([1] * 2, lambda me: me.say("step")))
+        job.network.delay([1], [0], 1.6)
+        job.start()
+        job.promise_progress(SET_UP_S)
+
     def test_a_job_starts_over_libfabric_despite_one_broken_pair(self):
         job = self.enterContext(Job([1] * 4, TRANSPORT="libfabric:net"))
         job.network.drop([1], [3])
