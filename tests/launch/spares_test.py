@@ -232,7 +232,7 @@ class SparesAndTheCommandsLink(JobWithSpares):
         wait_until(lambda: list(self.processes_on("a", "b").values()).count("latecomer") >= 4, "the launchers")
         self.lab.cut([0, 1], [self.names.index("login")])
         self.lab.heal(apart)
-        time.sleep(14)  # Spares are sent after 5 s, and have failed after as long again.
+        time.sleep(18)  # Three turns of 5 s: a spare for node 1, one for node 0, and one for node 1 again.
         self.assertEqual(self.starts(), ["a 0", "b 0"])
 
     def test_a_waiting_spare_keeps_no_warning_for_its_ranks(self):
