@@ -6,7 +6,7 @@
 
 **Cause.** MPI lets a rank leave once its own part is done.
 
-**Tried.** A wrapper followed each gather with a sum that is taken. In three runs of three, the first survivor to return then had the error, after 1.3 s. It was not kept, since it cannot close the bug:
+**Tried.** A wrapper followed each gather with a sum that is taken. In three runs of three, the first survivor to return then had the error, after 1.3 s. It cannot close the bug:
 
 - It needs a library communicator of the same ranks. Most sums are carried just because there is none: across jobs, in sessions, or after a failed set-up. More calls of MPI's cannot replace it, since the last one can again end on some ranks only.
 - A nonblocking call's agreement could begin only when MPI has ended the call, which ranks see in different orders.
@@ -14,4 +14,7 @@
 
 It would serve blocking calls on communicators that are set up, and make each wait for all ranks. `LATECOMER_MPI_CALLS=all` does that for the calls that can be taken; [its cost](../shim-default-choice.md) is why it is not the default.
 
-**Test.** Marked, in `mpi.OpenBugs`: `test_a_call_that_is_passed_on_succeeds_on_all_ranks_or_none` and `test_a_carried_sum_succeeds_on_all_ranks_or_none`.
+**Kept** for blocking carried sums on such communicators, which are those of `long double` and the other types that the library lacks, and the largest reduce-scatters. A barrier of the library's goes before the sum too, so that a rank that never comes
+gives the others an error, and does not end the job. That costs two barriers a sum, and no rank leaves such an `MPI_Reduce` early.
+
+**Test.** `long_double_sum` in `tests/mpi/whole_step_test.py`. Marked, in `mpi.OpenBugs`: `test_a_call_that_is_passed_on_succeeds_on_all_ranks_or_none` and `test_a_carried_sum_succeeds_on_all_ranks_or_none`.

@@ -34,7 +34,9 @@ function(lc_mpi_shim name title)
     interpose_session.cpp
     interpose_watched.cpp
     loss_alarm.cpp
+    meeting.cpp
     newer_calls.cpp
+    origins.cpp
     persistent_sum.cpp
     process.cpp
     redirection.cpp

@@ -18,6 +18,21 @@ void drop(lc_comm* comm) {
   lc_comm_free(comm);
 }
 
+int vote(CommPool::Venue& venue, size_t ranks) {
+  CommPool::Ballot& own = venue.ballot;
+  if (!venue.meeting) {
+    return LC_REAL(Allreduce)(MPI_IN_PLACE, &own, sizeof own / sizeof(int64_t), MPI_INT64_T,
+                              MPI_MAX, venue.comm);
+  }
+  std::vector<CommPool::Ballot> all(ranks);
+  const int code = Meeting::allgather(&own, all.data(), sizeof own, venue.meeting);
+  for (const auto& [parked_serial, negated_serial, new_serial, full] : all) {
+    own = {std::max(own.parked_serial, parked_serial), std::max(own.negated_serial, negated_serial),
+           std::max(own.new_serial, new_serial), std::max(own.full, full)};
+  }
+  return code;
+}
+
 }  // namespace
 
 int allgather_over_mpi(const void* mine, void* all, size_t bytes, void* context) {
@@ -25,19 +40,17 @@ int allgather_over_mpi(const void* mine, void* all, size_t bytes, void* context)
                             *static_cast<MPI_Comm*>(context));
 }
 
-lc_comm* CommPool::lease(MPI_Comm comm, const std::vector<int>& members, size_t limit) {
-  Ballot ballot{};
+lc_comm* CommPool::lease(Venue& venue, const std::vector<int>& members, size_t limit) {
+  Ballot& ballot = venue.ballot;
   lc_comm* offered = fill_in(ballot, members, limit);
-  const int code = LC_REAL(Allreduce)(MPI_IN_PLACE, &ballot, sizeof ballot / sizeof(int64_t),
-                                      MPI_INT64_T, MPI_MAX, comm);
-  if (code != MPI_SUCCESS) {
+  if (vote(venue, members.size()) != MPI_SUCCESS) {
     // Other members may have got through, and would wait in it for this one.
     if (offered) park(offered, /*usable=*/false);
     throw Error(LC_ERR_STARTUP, "MPI failed while a communicator was being set up");
   }
   if (offered && ballot.parked_serial == -ballot.negated_serial) return offered;
   if (offered) park(offered);
-  return ballot.full ? nullptr : create(comm, members, ballot.new_serial);
+  return ballot.full ? nullptr : create(venue, members, ballot.new_serial);
 }
 
 // Offers the newest match: after a disagreement, that is the one which they then made together.
@@ -57,11 +70,13 @@ lc_comm* CommPool::fill_in(Ballot& ballot, const std::vector<int>& members, size
   return newest->comm;
 }
 
-lc_comm* CommPool::create(MPI_Comm comm, const std::vector<int>& members, int64_t serial) {
+lc_comm* CommPool::create(Venue& venue, const std::vector<int>& members, int64_t serial) {
   drop_parked_beyond(kMostParked - 1);
   lc_comm* created = nullptr;
   const lc_status status =
-      lc_comm_create(world_, members.data(), members.size(), allgather_over_mpi, &comm, &created);
+      lc_comm_create(world_, members.data(), members.size(),
+                     venue.meeting ? Meeting::allgather : allgather_over_mpi,
+                     venue.meeting ? static_cast<void*>(venue.meeting) : &venue.comm, &created);
   if (status != LC_OK) throw Error(status, lc_last_error());
   const std::lock_guard lock(mutex_);
   return entries_.emplace_back(Entry{members, serial, created, false}).comm;

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "latecomer/latecomer.h"
-#include "mpi/real_mpi.hpp"
+#include "mpi/meeting.hpp"
 
 namespace lc::mpi {
 
@@ -25,10 +25,25 @@ class CommPool {
 
   lc_comm* world() const { return world_; }
 
-  // Collective over `comm`, whose ranks are `members` of the world. Returns null, on all of them,
-  // if a new communicator is needed and any has `limit` in use already. Throws, on all of them,
-  // if it cannot be made.
-  lc_comm* lease(MPI_Comm comm, const std::vector<int>& members, size_t limit);
+  // What the members must agree on. They take the maximum of each field.
+  struct Ballot {
+    int64_t parked_serial;  // Zero if there is none.
+    int64_t negated_serial;
+    int64_t new_serial;
+    int64_t full;
+  };
+
+  // How the members of a communicator reach each other: in a meeting, or else by its collectives.
+  struct Venue {
+    MPI_Comm comm;
+    Meeting* meeting = nullptr;
+    Ballot ballot{};  // As they have agreed on it.
+  };
+
+  // Collective over the venue, whose ranks are `members` of the world. Returns null, on all of
+  // them, if a new communicator is needed and any has `limit` in use already. Throws, on all of
+  // them, if it cannot be made.
+  lc_comm* lease(Venue& venue, const std::vector<int>& members, size_t limit);
   // One that is not `usable`, or has failed, is freed instead.
   void park(lc_comm* comm, bool usable = true);
   // Frees all that are parked, which ends the wait of any member that still uses one.
@@ -44,16 +59,8 @@ class CommPool {
     bool parked;
   };
 
-  // What the members must agree on. They take the maximum of each field.
-  struct Ballot {
-    int64_t parked_serial;  // Zero if there is none.
-    int64_t negated_serial;
-    int64_t new_serial;
-    int64_t full;
-  };
-
   lc_comm* fill_in(Ballot& ballot, const std::vector<int>& members, size_t limit);
-  lc_comm* create(MPI_Comm comm, const std::vector<int>& members, int64_t serial);
+  lc_comm* create(Venue& venue, const std::vector<int>& members, int64_t serial);
   void drop_parked_beyond(size_t kept);
   lc_comm* evict_beyond(size_t kept);
 

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "base/fingerprint.hpp"
 #include "mpi/blocking_call.hpp"
 #include "mpi/session.hpp"
 
@@ -106,11 +107,12 @@ Communicator::Communicator(lc_comm* world)
       library_(world) {}
 
 Communicator::Communicator(MPI_Comm comm, std::shared_ptr<CommPool> pool)
-    : comm_(comm), pool_(std::move(pool)) {
+    : comm_(comm), pool_(std::move(pool)), origin_(origin_of(comm)) {
   int inter = 0;
   PMPI_Comm_test_inter(comm, &inter);
   PMPI_Comm_rank(comm, &rank_);
   PMPI_Comm_size(comm, &size_);
+  if (origin_.of_a_session) disposition_ = Disposition::kNoWorld;
   if (size_ == 1) disposition_ = Disposition::kOneRank;
   if (inter) disposition_ = Disposition::kForeignComm;
 }
@@ -128,7 +130,8 @@ std::shared_ptr<Communicator> Communicator::for_one_request(
     std::erase_if(parent->children_, [](const auto& child) { return child.expired(); });
     parent->children_.push_back(made);
   }
-  if (made->awaits_set_up() && !made->lease(kMostForRequests))
+  CommPool::Venue venue{parent->comm_};
+  if (made->awaits_set_up() && !made->lease(kMostForRequests, venue))
     made->disposition_ = Disposition::kNoRoom;
   return made;
 }
@@ -144,17 +147,39 @@ bool Communicator::on_one_node() {
   return *on_one_node_;
 }
 
-void Communicator::set_up() {
-  if (!awaits_set_up()) return;
-  if (!LC_BLOCKING(lease(kMostInUse))) disposition_ = Disposition::kNoRoom;
+void Communicator::set_up(bool has_deadline) {
+  if (!awaits_set_up() || set_up_error_) return;
+  Session& session = *Session::current();
+  CommPool::Venue venue{comm_};
+  const auto lease_one = [&] { return lease(kMostInUse, venue); };
+  if (origin_.name == 0 || !session.mailbox()) {
+    if (!block_in_mpi(lease_one)) disposition_ = Disposition::kNoRoom;
+    return;
+  }
+  const std::vector<int> members = world_ranks_in(comm_, size_);
+  const auto loss = [&]() -> std::optional<std::string> {
+    const LossAlarm& alarm = LossAlarm::instance();
+    if (alarm.has_sounded() && alarm.has_lost_any(members)) return alarm.text();
+    return std::nullopt;
+  };
+  Meeting meeting(*session.mailbox(), fingerprint_of(origin_.name, ++meetings_), members,
+                  has_deadline ? session.deadline() : Duration(0), loss);
+  venue.meeting = &meeting;
+  if (!wait_clock.time(lease_one)) disposition_ = Disposition::kNoRoom;
+  set_up_error_ = meeting.error();
 }
 
 void Communicator::set_up_if_cheap() {
-  if (disposition_ == Disposition::kNotSetUp) lease(kFewInUse);
+  if (disposition_ != Disposition::kNotSetUp) return;
+  CommPool::Venue venue{comm_};
+  lease(kFewInUse, venue);
+  if (disposition_ == Disposition::kForeignComm) return;
+  origin_.name = fingerprint_of(world_ranks_in(comm_, 1).front(), venue.ballot.new_serial);
+  note_origin(comm_, origin_);
 }
 
 // Returns false, and changes nothing, if a member has `limit` in use already.
-bool Communicator::lease(size_t limit) {
+bool Communicator::lease(size_t limit, CommPool::Venue& venue) {
   const auto members = world_ranks_of(comm_, size_);
   if (!members) {
     disposition_ = Disposition::kForeignComm;
@@ -162,7 +187,7 @@ bool Communicator::lease(size_t limit) {
   }
   try {
     const Ulfm::Unheard unheard(comm_);
-    lc_comm* leased = pool_->lease(comm_, *members, limit);
+    lc_comm* leased = pool_->lease(venue, *members, limit);
     if (!leased) return false;
     const std::lock_guard lock(revoking_);
     library_ = leased;

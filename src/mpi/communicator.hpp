@@ -8,6 +8,7 @@
 
 #include "mpi/calls.hpp"
 #include "mpi/comm_pool.hpp"
+#include "mpi/origins.hpp"
 
 namespace lc::mpi {
 
@@ -53,8 +54,10 @@ class Communicator {
 
   // Both are collective, and block. The second is for a communicator that may never be used: it
   // leaves things as they are unless the process has few.
-  void set_up();
+  void set_up(bool has_deadline);
   void set_up_if_cheap();
+  // Why this rank has given up the first of those. All calls that would be taken then fail.
+  const std::optional<std::string>& set_up_error() const { return set_up_error_; }
 
   void note_freed() { freed_ = true; }
   // Fails the library's communicator on all ranks, and those of its persistent sums. Thread-safe.
@@ -66,17 +69,20 @@ class Communicator {
   int raise_failure(const std::string& text) const;
 
  private:
-  bool lease(size_t limit);
+  bool lease(size_t limit, CommPool::Venue& venue);
   bool is_freed() const { return parent_ ? parent_->freed_ : freed_; }
 
   MPI_Comm comm_;
   std::shared_ptr<Communicator> parent_;  // Which is told when `comm_` is freed.
   std::atomic<bool> freed_ = false;
   std::shared_ptr<CommPool> pool_;
+  Origin origin_;
   int rank_ = 0;
   int size_ = 0;
   Disposition disposition_ = Disposition::kNotSetUp;
   lc_comm* library_ = nullptr;
+  uint64_t meetings_ = 0;
+  std::optional<std::string> set_up_error_;
   std::mutex revoking_;  // For the next two, and for setting `library_`.
   bool revoked_ = false;
   std::vector<std::weak_ptr<Communicator>> children_;

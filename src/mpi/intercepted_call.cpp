@@ -47,10 +47,13 @@ bool InterceptedCall::accept(int64_t bytes) {
   const Disposition chosen = process_.choice().disposition(call_, which, bytes);
   // Setting up waits for the other ranks, which a nonblocking call must not do. A barrier does it
   // even if it is passed on, for the sake of the nonblocking sums that may follow.
-  if (!request_ && (chosen == Disposition::kTaken || call_ == Call::kBarrier)) comm().set_up();
-  if (!require(chosen == Disposition::kTaken, chosen)) return false;
+  const bool is_chosen = chosen == Disposition::kTaken;
+  const bool sets_up = !request_ && (is_chosen || call_ == Call::kBarrier);
+  if (sets_up) comm().set_up(/*has_deadline=*/is_chosen);
   const Disposition found = comm().disposition();
-  if (!require(found == Disposition::kTaken, found)) return false;
+  const bool fails = comm().set_up_error() && (is_chosen || sets_up);
+  if (!fails && (!require(is_chosen, chosen) || !require(found == Disposition::kTaken, found)))
+    return false;
   disposition_ = Disposition::kTaken;
   // As MPI's own call would. The rank that comes last never waits, and so never gets to the hook.
   session_->keep_mpi_moving();
@@ -60,6 +63,31 @@ bool InterceptedCall::accept(int64_t bytes) {
   }
   if (Meter::is_on()) lc_note_unseen_bytes(session_->world(), Meter::take_unseen_bytes());
   return true;
+}
+
+// Where the library has a communicator, two of its barriers enclose the sum. After the first, no
+// rank waits in MPI for one that never came. After the second, all have their result.
+int InterceptedCall::carry_blocking(const FloatSum& sum) const {
+  Communicator* comm = session_ ? session_->directory().find(sum.comm).get() : nullptr;
+  if (comm && comm->disposition() == Disposition::kNotSetUp) comm->set_up(/*has_deadline=*/true);
+  if (comm && comm->set_up_error()) return comm->raise(*comm->set_up_error());
+  if (!comm || comm->disposition() != Disposition::kTaken) return LC_BLOCKING(CarriedSum::run(sum));
+  const auto barrier = [&] {
+    return lc_barrier(comm->library()) == LC_OK ? MPI_SUCCESS
+                                                : comm->raise_failure(lc_last_error());
+  };
+  if (const int code = barrier(); code != MPI_SUCCESS) return code;
+  int code = MPI_SUCCESS;
+  try {
+    code = LC_BLOCKING(CarriedSum::run(sum));
+  } catch (const std::exception&) {
+    lc_comm_abort(comm->library());
+    throw;
+  }
+  if (code == MPI_SUCCESS) return barrier();
+  // Under ULFM, the loss or the revocation reaches the others by itself.
+  if (!Ulfm::is_on()) lc_comm_abort(comm->library());
+  return code;
 }
 
 MaybeStatus InterceptedCall::carry(const FloatSum& sum,
@@ -72,7 +100,7 @@ MaybeStatus InterceptedCall::carry(const FloatSum& sum,
     return std::nullopt;
   }
   try {
-    if (!request_) return LC_BLOCKING(CarriedSum::run(sum));
+    if (!request_) return carry_blocking(sum);
     *request_ = MPI_REQUEST_NULL;
     if (restarted) restarted->rewind();
     const auto pending = std::make_shared<Pending>();

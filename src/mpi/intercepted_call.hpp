@@ -43,6 +43,10 @@ class InterceptedCall {
   template <typename Issue>
   MaybeStatus take(int64_t bytes, Issue issue) {
     if (!accept(bytes)) return std::nullopt;
+    if (const auto& error = comm().set_up_error()) {
+      if (request_) *request_ = MPI_REQUEST_NULL;
+      return comm().raise(*error);
+    }
     std::shared_ptr<Pending> pending;
     try {
       if (!request_) {
@@ -73,6 +77,7 @@ class InterceptedCall {
 
  private:
   bool accept(int64_t bytes);
+  int carry_blocking(const FloatSum& sum) const;
   void count() const;
   int code_for(lc_status status) const {
     return status == LC_OK ? MPI_SUCCESS : comm().raise_failure(lc_last_error());

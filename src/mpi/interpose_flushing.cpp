@@ -27,12 +27,12 @@
 #define LC_EXTENSION(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Name, count)
 
 // The last parameter, for the new communicator, is not counted.
-#define LC_FIRST_MEETING(Name, count)                                   \
-  LC_INTERPOSE_NEWER(Name, LC_WORDS_##count, MPI_Comm* made) {          \
-    return lc::mpi::watch_over([&] {                                    \
-      const int code = LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count, made); \
-      return code == MPI_SUCCESS ? lc::mpi::call_roll(*made) : code;    \
-    });                                                                 \
+#define LC_FIRST_MEETING(Name, count)                                                      \
+  LC_INTERPOSE_NEWER(Name, LC_WORDS_##count, MPI_Comm* made) {                             \
+    return lc::mpi::watch_over([&] {                                                       \
+      const int code = LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count, made);                    \
+      return code == MPI_SUCCESS ? lc::mpi::call_roll(*made, /*from_groups=*/true) : code; \
+    });                                                                                    \
   }
 
 #define LC_COUNTED_CALLS(suffix)                     \
@@ -61,15 +61,11 @@
 
 LC_EXTENSION(Barrier_init, 3)
 LC_COUNTED_CALLS()
-LC_FLUSHING(Comm_idup, 3)
-LC_FLUSHING(Comm_idup_with_info, 4)
 LC_FLUSHING(Comm_set_info, 2)
 LC_EXTENSION(Comm_agree, 2)
 #ifdef OPEN_MPI
 LC_EXTENSION(Comm_iagree, 3)
 #else
-LC_EXTENSION(Stream_comm_create, 3)
-LC_EXTENSION(Stream_comm_create_multiplex, 4)
 LC_EXTENSION(Threadcomm_init, 3)
 LC_EXTENSION(Threadcomm_start, 1)
 LC_EXTENSION(Threadcomm_finish, 1)

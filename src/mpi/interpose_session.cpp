@@ -22,22 +22,34 @@ using lc::mpi::Session;
 // A nonblocking call cannot set a communicator up, so one that saw only such calls would never be
 // taken. Its constructor is the one blocking call that it is sure to see.
 template <typename Constructor>
-int construct(const MPI_Comm* made, Constructor constructor,
+int construct(MPI_Comm parent, const MPI_Comm* made, Constructor constructor,
               bool all_agree = !lc::mpi::Ulfm::is_on()) {
   return lc::mpi::block_in_mpi([&] {
     const int code = constructor();
+    if (code != MPI_SUCCESS || *made == MPI_COMM_NULL) return code;
+    lc::mpi::note_origin(*made, {.of_a_session = lc::mpi::origin_of(parent).of_a_session});
     Session* session = Session::current();
-    if (code == MPI_SUCCESS && session && all_agree && *made != MPI_COMM_NULL)
-      session->directory().find(*made)->set_up_if_cheap();
+    if (session && all_agree) session->directory().find(*made)->set_up_if_cheap();
     return code;
   });
 }
 
+// For a communicator on which the shim may make no call yet.
+template <typename Constructor>
+int copy(MPI_Comm parent, const MPI_Comm* made, Constructor constructor) {
+  const int code = lc::mpi::watch_over(constructor);
+  if (code == MPI_SUCCESS) lc::mpi::note_copy(parent, *made);
+  return code;
+}
+
 int destruct(MPI_Comm* comm, int (*destructor)(MPI_Comm*)) {
   lc::mpi::Backlog::flush();
+  if (!comm || *comm == MPI_COMM_NULL) return destructor(comm);
   Session* session = Session::current();
-  if (!session || !comm || *comm == MPI_COMM_NULL) return destructor(comm);
-  return session->directory().free(comm, destructor);
+  if (session) session->directory().find(*comm);  // Its callbacks may need what the origin says.
+  // Beforehand, since another thread may be given the same handle.
+  if (*comm != MPI_COMM_WORLD) lc::mpi::forget_origin(*comm);
+  return session ? session->directory().free(comm, destructor) : destructor(comm);
 }
 
 // Our mpi.h may lack MPI_Session, but every MPI's handles are all of one size.
@@ -141,14 +153,37 @@ LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
 
 LC_INTERPOSE_EXTENSION(Comm_shrink, MPI_Comm comm, MPI_Comm* made) {
   return construct(
-      made, [&] { return LC_REAL_NEWER(Comm_shrink)(comm, made); },
+      comm, made, [&] { return LC_REAL_NEWER(Comm_shrink)(comm, made); },
       /*all_agree=*/lc::mpi::kOurKind == lc::MpiKind::kOpenMpi);
 }
 
+LC_INTERPOSE(Comm_idup, MPI_Comm comm, MPI_Comm* made, MPI_Request* request) {
+  return copy(comm, made, [&] { return LC_REAL(Comm_idup)(comm, made, request); });
+}
+
+LC_INTERPOSE_NEWER(Comm_idup_with_info, MPI_Comm comm, MPI_Info hints, MPI_Comm* made,
+                   MPI_Request* request) {
+  return copy(comm, made,
+              [&] { return LC_REAL_NEWER(Comm_idup_with_info)(comm, hints, made, request); });
+}
+
+#ifndef OPEN_MPI
+LC_INTERPOSE_EXTENSION(Stream_comm_create, MPI_Comm comm, int stream, MPI_Comm* made) {
+  return copy(comm, made, [&] { return LC_REAL_NEWER(Stream_comm_create)(comm, stream, made); });
+}
+
+LC_INTERPOSE_EXTENSION(Stream_comm_create_multiplex, MPI_Comm comm, int count, int streams[],
+                       MPI_Comm* made) {
+  return copy(comm, made, [&] {
+    return LC_REAL_NEWER(Stream_comm_create_multiplex)(comm, count, streams, made);
+  });
+}
+#endif
+
 // The last parameter, for the new communicator, is implied.
-#define LC_CONSTRUCTOR(Name, arguments, ...)                                        \
-  LC_INTERPOSE(Name, __VA_ARGS__, MPI_Comm* made) {                                 \
-    return construct(made, [&] { return LC_REAL(Name)(LC_LIST arguments, made); }); \
+#define LC_CONSTRUCTOR(Name, arguments, ...)                                              \
+  LC_INTERPOSE(Name, __VA_ARGS__, MPI_Comm* made) {                                       \
+    return construct(comm, made, [&] { return LC_REAL(Name)(LC_LIST arguments, made); }); \
   }
 
 LC_CONSTRUCTOR(Comm_dup, (comm), MPI_Comm comm)

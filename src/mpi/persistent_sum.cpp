@@ -1,7 +1,5 @@
 #include "mpi/persistent_sum.hpp"
 
-#include <algorithm>
-
 #include "mpi/blocking_call.hpp"
 #include "mpi/carried_sum.hpp"
 
@@ -48,21 +46,10 @@ class PersistentSum : public Persistent {
   Disposition lease() {
     if (sum_.format) return Disposition::kDatatype;
     Session* session = Session::current();
-    // A session's request may outlive MPI_Finalize, which ends the library's communicators.
-    if (!session || is_of_a_session()) return Disposition::kNoWorld;
+    if (!session) return Disposition::kNoWorld;
     own_comm_ = Communicator::for_one_request(session->directory().find(programs_comm_),
                                               session->request_pool());
     return own_comm_->disposition();
-  }
-
-  // Only MPI knows, so this is whether any member has a session open.
-  bool is_of_a_session() const {
-    int any = Process::instance().has_mpi_sessions();
-    if (sum_.inter || std::ranges::count(world_ranks_in(programs_comm_, sum_.ranks), MPI_UNDEFINED))
-      return any != 0;  // It is carried anyway, and the others may have no world.
-    const Ulfm::Unheard unheard(programs_comm_);
-    LC_REAL(Allreduce)(MPI_IN_PLACE, &any, 1, MPI_INT, MPI_MAX, programs_comm_);
-    return any != 0;
   }
 
   MaybeStatus take(InterceptedCall& intercepted) const {

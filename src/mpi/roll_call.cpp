@@ -24,6 +24,7 @@ constexpr const char* kOtherChoice =
 struct Greeting {
   uint64_t mark = 0x6d69'6873'2d63'6c01;
   std::array<int64_t, static_cast<size_t>(Call::kReduceScatterBlock) + 1> least_bytes_of_sums{};
+  uint64_t of_a_session = 0;  // By the word of any rank that the sender has heard of.
 };
 
 // Ends the job if it lasts too long.
@@ -61,7 +62,7 @@ class TimeLimit {
 };
 
 // `ranks` is the size of the group that `targets` and `sources` are in.
-int greet(MPI_Comm comm, int ranks, const Greeting& own, const std::vector<int>& targets,
+int greet(MPI_Comm comm, int ranks, Greeting& own, const std::vector<int>& targets,
           const std::vector<int>& sources) {
   std::vector<int> sent(ranks);
   std::vector<int> received(ranks);
@@ -81,6 +82,7 @@ int greet(MPI_Comm comm, int ranks, const Greeting& own, const std::vector<int>&
   for (const Greeting& theirs : heard) {
     if (theirs.mark != own.mark) abort_job(comm, kNoAnswer);
     if (theirs.least_bytes_of_sums != own.least_bytes_of_sums) abort_job(comm, kOtherChoice);
+    own.of_a_session |= theirs.of_a_session;
   }
   return code;
 }
@@ -101,7 +103,7 @@ int copy_unseen(MPI_Comm comm, MPI_Comm* copy) {
   return code;
 }
 
-int hear_of_one_group(MPI_Comm comm, int rank, int ranks, const Greeting& own) {
+int hear_of_one_group(MPI_Comm comm, int rank, int ranks, Greeting& own) {
   MPI_Comm copy = MPI_COMM_NULL;
   int code = ranks == 1 ? MPI_SUCCESS : copy_unseen(comm, &copy);
   for (int step = 1; step < ranks && code == MPI_SUCCESS; step *= 2)
@@ -110,7 +112,7 @@ int hear_of_one_group(MPI_Comm comm, int rank, int ranks, const Greeting& own) {
   return code;
 }
 
-int hear_of_all(MPI_Comm comm, const Greeting& own) {
+int hear_of_all(MPI_Comm comm, Greeting& own) {
   int inter = 0;
   int rank = 0;
   int ranks = 0;
@@ -129,16 +131,21 @@ int hear_of_all(MPI_Comm comm, const Greeting& own) {
 
 }  // namespace
 
-int call_roll_of_world() { return hear_of_all(MPI_COMM_WORLD, {}); }
+int call_roll_of_world() {
+  Greeting own;
+  return hear_of_all(MPI_COMM_WORLD, own);
+}
 
-int call_roll(MPI_Comm comm) {
+int call_roll(MPI_Comm comm, bool from_groups) {
   const Process& process = Process::instance();
   if (comm == MPI_COMM_NULL || !process.has_started()) return MPI_SUCCESS;
-  Greeting own;
+  Greeting own{.of_a_session = from_groups && process.has_mpi_sessions() ? 1U : 0U};
   for (size_t call = 0; int64_t & bytes : own.least_bytes_of_sums)
     bytes = process.choice().least_bytes[call++][static_cast<size_t>(Case::kExactSum)];
   try {
-    return hear_of_all(comm, own);
+    const int code = hear_of_all(comm, own);
+    note_origin(comm, {.of_a_session = own.of_a_session != 0});
+    return code;
   } catch (const std::exception& error) {
     abort_job(comm, error.what());
   }

@@ -18,6 +18,8 @@ namespace lc::mpi {
 // Both are collective, and return MPI's code.
 int call_roll_of_world();
 // For ranks that have not agreed on their settings. The job ends unless they chose the same sums.
-int call_roll(MPI_Comm comm);
+// MPI does not tell whose a group is. So a communicator that is made `from_groups` counts as a
+// session's if any member has one open.
+int call_roll(MPI_Comm comm, bool from_groups = false);
 
 }  // namespace lc::mpi

@@ -66,7 +66,9 @@ Session::Session() {
   meet_parents();
   // MPICH answers a probe of one rank without polling the network. Under ULFM, one of the world
   // would fail after a loss.
-  LC_REAL(Comm_dup)(Ulfm::is_on() ? MPI_COMM_SELF : MPI_COMM_WORLD, &silent_comm_);
+  LC_REAL(Comm_dup)(Ulfm::is_on() ? MPI_COMM_SELF : MPI_COMM_WORLD, &own_comm_);
+  LC_REAL(Comm_set_errhandler)(own_comm_, MPI_ERRORS_RETURN);
+  if (!Ulfm::is_on()) mailbox_.emplace(own_comm_);
   pool_ = std::make_shared<CommPool>(join());
   request_pool_ = std::make_shared<CommPool>(world());
   directory_.emplace(pool_);
@@ -80,6 +82,7 @@ void Session::agree_on_settings() {
   Process::instance().start();
   Process::instance().agree_on_settings();
   const Settings settings = read_settings();
+  deadline_ = settings.deadline;
   // Plain MPI waits for a stopped rank, so the shim does unless some rank is told not to.
   wait_for_stopped_ = settings.wait_for_stopped || !environment_value("LATECOMER_WAIT_FOR_STOPPED");
   LC_REAL(Allreduce)(MPI_IN_PLACE, &wait_for_stopped_, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
@@ -105,8 +108,7 @@ lc_comm* Session::join() {
 // Not by lc_comm_dup, which would count among the program's collectives.
 lc_comm* Session::copy_world() const {
   MPI_Comm everyone = MPI_COMM_WORLD;
-  std::vector<int> ranks(lc_comm_size(world()));
-  std::iota(ranks.begin(), ranks.end(), 0);
+  const std::vector<int> ranks = world_ranks_in(everyone, lc_comm_size(world()));
   lc_comm* copy = nullptr;
   const lc_status status =
       lc_comm_create(world(), ranks.data(), ranks.size(), allgather_over_mpi, &everyone, &copy);
@@ -118,7 +120,22 @@ void Session::keep_mpi_moving() const {
   if (Survivors::is_own_thread()) return;
   Backlog::advance();
   int found = 0;
-  LC_REAL(Iprobe)(MPI_ANY_SOURCE, MPI_ANY_TAG, silent_comm_, &found, MPI_STATUS_IGNORE);
+  LC_REAL(Iprobe)(MPI_ANY_SOURCE, Mailbox::kTag + 1, own_comm_, &found, MPI_STATUS_IGNORE);
+}
+
+// Not in a call on the spare: that could miss its deadline, and would then report no loss.
+void Session::await_everyone(Duration deadline) {
+  if (!mailbox_) return;
+  static std::atomic<bool> spare_has_failed = false;
+  const auto note = [](lc_cause, const char*, void*) { spare_has_failed = true; };
+  lc_comm_on_failure(spare_, note, nullptr);
+  Meeting meeting(*mailbox_, origin_of(MPI_COMM_WORLD).name,
+                  world_ranks_in(MPI_COMM_WORLD, lc_comm_size(spare_)), deadline, [] {
+                    return spare_has_failed ? std::optional<std::string>("a loss") : std::nullopt;
+                  });
+  const char own = 0;
+  std::vector<char> all(lc_comm_size(spare_));
+  Meeting::allgather(&own, all.data(), sizeof own, &meeting);
 }
 
 // With a rank gone, the real MPI would wait for ever, so that sounds the alarm. A world that has
@@ -129,6 +146,7 @@ void Session::free_world() {
   const bool had_failed = cause_of_failure(world()) != LC_CAUSE_NONE;
   const bool fails_now = lc_comm_free(world()) != LC_OK;
   // A program that has had its error may take longer than the deadline to save its state.
+  if (had_failed || fails_now) await_everyone(fails_now ? deadline_ : Duration(0));
   if ((had_failed || fails_now) && lc_barrier(spare_) != LC_OK &&
       (fails_now || cause_of_failure(spare_) == LC_CAUSE_LOST))
     LossAlarm::instance().sound(lc_last_error());
@@ -144,7 +162,7 @@ void Session::stop() {
   free_world();
   CallCounts* counts = Process::instance().call_counts();
   if (counts && !LossAlarm::instance().has_sounded()) print_summary(*counts, transport);
-  LC_REAL(Comm_free)(&silent_comm_);
+  LC_REAL(Comm_free)(&own_comm_);
 }
 
 void Session::print_summary(CallCounts& counts, const std::string& transport) {

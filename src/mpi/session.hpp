@@ -17,6 +17,9 @@ class Session {
   lc_comm* world() const { return pool_->world(); }
   // For persistent sums, so that they do not crowd out the program's communicators.
   const std::shared_ptr<CommPool>& request_pool() const { return request_pool_; }
+  // Null under ULFM, where a loss would fail its probes.
+  Mailbox* mailbox() { return mailbox_ ? &*mailbox_ : nullptr; }
+  Duration deadline() const { return deadline_; }
   void keep_mpi_moving() const;
   // A program may count on a collective to free the room of the buffered sends that were received
   // before it. One of ours can end before MPI has heard of that, and Open MPI would refuse the
@@ -30,6 +33,7 @@ class Session {
   void agree_on_settings();
   lc_comm* join();
   lc_comm* copy_world() const;
+  void await_everyone(Duration deadline);
   void free_world();
   void stop();
   static void print_summary(CallCounts& counts, const std::string& transport);
@@ -37,7 +41,10 @@ class Session {
   static inline Session* running = nullptr;
 
   int wait_for_stopped_ = 0;
-  MPI_Comm silent_comm_ = MPI_COMM_NULL;  // Carries no message, so a probe of it always polls.
+  Duration deadline_{0};
+  // Carries only letters, so a probe of it for another tag always polls.
+  MPI_Comm own_comm_ = MPI_COMM_NULL;
+  std::optional<Mailbox> mailbox_;
   std::shared_ptr<CommPool> pool_;
   std::shared_ptr<CommPool> request_pool_;
   lc_comm* spare_ = nullptr;  // See LossAlarm::watch.

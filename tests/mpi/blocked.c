@@ -41,7 +41,12 @@ static void prepare(int rank, int victim, int is_victim, const char* calls) {
   if (strstr(calls, "own_sum")) MPI_Comm_split(world, is_victim, 0, &side);
   /* Only the first eight are set up as they are made. */
   for (int i = 0; strstr(calls, "first_sum") && i < 9; ++i)
-    MPI_Comm_split(world, is_victim, 0, &side);
+    MPI_Comm_split(world, is_victim && !strstr(calls, "sum_of"), 0, &side);
+  if (strstr(calls, "of_a_copy")) {
+    MPI_Request copying;
+    MPI_Comm_idup(side, &side, &copying);
+    MPI_Wait(&copying, MPI_STATUS_IGNORE);
+  }
   if (strstr(calls, "threads")) MPI_Comm_split(world, rank, 0, &side);
   int* base;
   if (strstr(calls, "fetch")) {
@@ -172,6 +177,10 @@ static int block_on(int victim, const char* call) {
   double one = 1;
   if (strstr(call, "first_sum"))
     return MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_DOUBLE, MPI_SUM, side);
+  const long double wide = 1;
+  long double total;
+  if (!strcmp(call, "long_double_sum"))
+    return MPI_Reduce(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, victim, world);
   if (!strcmp(call, "gather")) return MPI_Gather(&out, 1, MPI_INT, NULL, 1, MPI_INT, victim, world);
   if (!strcmp(call, "intercomm_sum"))
     return MPI_Reduce(&one, NULL, 1, MPI_DOUBLE, MPI_SUM, 0, bridge);

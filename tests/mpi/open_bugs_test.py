@@ -1,16 +1,12 @@
 """The open bugs of programs that use MPI."""
 
-import subprocess
 import time
 import unittest
-from contextlib import suppress
 from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, ProgramTest, run
 from whole_step_test import DEADLINE_S, FrozenJob
-
-PATIENCE_TO_FINALIZE_S = 10
 
 
 class OpenBugs(FrozenJob, ProgramTest):
@@ -25,26 +21,6 @@ class OpenBugs(FrozenJob, ProgramTest):
         self.await_lines("stopping", 3)
         time.sleep(DEADLINE_S)
         promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "the fence went on")
-
-    @expected_to_fail
-    def test_a_loss_ends_a_finalize_that_has_outlasted_the_deadline_after_an_error(self):
-        self.freeze(3, 3, "return", "finalize_long_after_a_mismatch", [2], "LATECOMER_DEADLINE=0.5s")
-        with suppress(subprocess.TimeoutExpired):
-            self.job.wait(2 * DEADLINE_S + PATIENCE_TO_FINALIZE_S)
-        promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "MPI_Finalize went on")
-
-    @expected_to_fail
-    def test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one(self):
-        self.freeze(3, 3, "return", "first_sum,late_first_sum", [2])
-        (_, first), *_ = self.await_lines("returned 0|cannot be interrupted", 1)
-        promise(first[0] == "returned 0", "the job was ended")
-
-    @expected_to_fail
-    def test_the_deadline_holds_in_the_sum_that_sets_a_communicator_up(self):
-        # Rank 1 is 4 s late. The stopped rank is no member, and is waited for.
-        self.freeze(3, 1, "return", "first_sum,late_first_sum", [2], "LATECOMER_DEADLINE=0.5s")
-        (_, first), *_ = self.await_lines("returned 0 .*|cannot be interrupted", 1)
-        promise("waited in vain" in first[0], f"the sum outlasted the deadline: {first[0]}")
 
     def promise_no_success(self, call):
         self.freeze(3, 3, "return", f"{call},{call},nothing", [2])

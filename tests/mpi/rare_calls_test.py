@@ -4,7 +4,6 @@ import re
 import unittest
 
 from current_mpis_test import HERE, launch, mpicc, preload
-from open_bugs import expected_to_fail, promise
 from programs import ProgramTest
 
 
@@ -29,11 +28,10 @@ class RareCalls(ProgramTest):
         fitting_s, longer_s = map(float, re.findall(r"took (\S+) s", output))
         self.assertLess(longer_s, 5 * fitting_s + 0.1)  # A walk through all holes takes a second or more.
 
-    @expected_to_fail
     def test_a_sessions_sum_may_start_on_either_side_of_mpi_finalize(self):
-        job = self.play(2, "sum_across_finalize")
-        self.assertIn("started", job.stdout)
-        promise(job.returncode == 0, job.stderr)
+        job = self.play(2, "sum_across_finalize", "-x LATECOMER_MPI_SUMMARY=1")
+        self.assertIn("started", self.output_of(job))
+        self.assertRegex(job.stderr, "allreduce_init +2 taken")  # The world's, while the session is open.
 
 
 if __name__ == "__main__":

@@ -84,10 +84,21 @@ static MPI_Comm open_session(MPI_Session* session) {
 /* Rank 1 starts its sum before MPI_Finalize, and rank 0 after it. */
 static int sum_across_finalize(void) {
   MPI_Session session;
-  MPI_Comm comm = open_session(&session);
+  MPI_Comm first = open_session(&session);
+  MPI_Comm second;
+  MPI_Comm comm;
   MPI_Request request;
   const double one = 1;
   double sum = 0;
+  MPI_Comm_split(first, 0, 0, &second);
+  MPI_Comm_idup(second, &comm, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Comm_free(&first);
+  MPI_Comm_free(&second);
+  MPI_Allreduce_init(&one, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+  MPI_Start(&request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Request_free(&request);
   MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, comm);
   if (rank_in(comm) == 0) MPI_Finalize();
   MPI_Iallreduce(&one, &sum, 1, MPI_DOUBLE, MPI_SUM, comm, &request);

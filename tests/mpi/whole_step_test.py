@@ -104,6 +104,29 @@ class Errors(FrozenJob):
         (_, found), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
         self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
+    def test_the_first_sum_on_a_communicator_returns_the_loss_of_a_member(self):
+        for calls in "first_sum_of_all", "first_sum_of_a_copy", "long_double_sum":
+            with self.subTest(calls):
+                stopped_at = self.freeze(3, 3, "return", calls, [2])
+                for _, found in self.await_lines(r"returned \d (\S+) .*lost rank 2 ", 2):
+                    self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+                (_, victim), = self.await_lines(r"stopping (\d+)", 1)
+                os.kill(int(victim[1]), signal.SIGCONT)
+                (_, found), = self.await_lines(r"returned 2 .*", 1)
+                self.assertIn("latecomer: ", found[0])
+                self.doCleanups()
+
+    def test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one(self):
+        self.freeze(3, 3, "return", "first_sum,late_first_sum", [2])
+        for _, found in self.await_lines("returned [01] .*", 2):
+            self.assertRegex(found[0], "MPI_SUCCESS|No MPI error")
+
+    def test_the_deadline_holds_in_the_sum_that_sets_a_communicator_up(self):
+        # Rank 1 is 4 s late. The stopped rank is no member, and is waited for.
+        self.freeze(3, 1, "return", "first_sum,late_first_sum", [2], "LATECOMER_DEADLINE=0.5s")
+        for _, found in self.await_lines("returned [01] .*", 2):
+            self.assertIn("waited in vain for rank 1", found[0])
+
     def test_a_loss_is_noticed_after_the_world_has_had_a_mismatch(self):
         stopped_at = self.freeze(3, 3, "return", "recv_after_a_mismatch", [2])
         for _, found in self.await_lines(r"returned \d (\S+) .*lost rank 2 ", 2):
@@ -202,6 +225,10 @@ class Guide:
 
 class OpenMpiErrors(Errors, ProgramTest):
     mpi = "openmpi"
+
+    def test_a_loss_ends_a_finalize_that_has_outlasted_the_deadline_after_an_error(self):
+        self.freeze(3, 3, "return", "finalize_long_after_a_mismatch", [2], "LATECOMER_DEADLINE=0.5s")
+        self.await_lines("lost rank 2 .*cannot be interrupted", 1)
 
     # Debian's MPICH cannot connect jobs.
     def test_a_meeting_with_another_job_that_cannot_return_ends_the_job(self):
