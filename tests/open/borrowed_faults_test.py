@@ -1,4 +1,4 @@
-"""Open bugs: wrong results that a compiler or an MPI gives without Latecomer too."""
+"""Open bugs: wrong results that come of what a compiler, the loader or MPI hides from us."""
 
 import shutil
 import unittest
@@ -10,6 +10,8 @@ from scenes import Scene
 
 MODULE = Path(__file__).resolve().parents[2] / "include/latecomer/latecomer.f90"
 LIB = BIN.parent / "lib"
+WITH_THE_MODULE = MODULE, f"-Wl,--no-as-needed,-rpath,{LIB}", LIB / "liblatecomer.so"
+SHIM = f"LD_PRELOAD={LIB}/liblatecomer-openmpi.so"
 
 POINTER = """
 program pointers
@@ -37,25 +39,67 @@ contains
 end program
 """
 
-QUADRUPLE = r"""
+# Rank 1 starts the second sum only after rank 0 has been given the first.
+COMPONENT = """
+program components
+  use latecomer
+  type cell
+    real(8) :: density, charge
+  end type
+  type(cell), pointer :: cells(:)
+  real(8), pointer :: grid(:)
+  real(8) :: row(1000) = 7, sums(2000)
+  type(c_ptr) :: world, gate, memory
+  type(lc_request) :: first, second
+  if (lc_init(world) /= LC_OK) error stop lc_last_error()
+  if (lc_comm_dup(world, gate) /= LC_OK) error stop lc_last_error()
+  if (lc_alloc(world, 16000, memory) /= LC_OK) error stop lc_last_error()
+  call c_f_pointer(memory, grid, [2000])
+  call c_f_pointer(memory, cells, [1000])
+  grid = 1
+  i = lc_iallreduce(world, row, LC_SUM, first)
+  if (lc_comm_rank(world) == 1) i = lc_barrier(gate)
+  i = lc_iallreduce(world, grid, LC_SUM, second)
+  if (lc_comm_rank(world) == 0) i = lc_wait(first, cells%density)
+  if (lc_comm_rank(world) == 0) i = lc_barrier(gate)
+  if (lc_wait(second, sums) /= LC_OK) error stop lc_last_error()
+  print "(a, i3)", "sums", nint(maxval(sums))
+  i = lc_comm_free(gate) + lc_comm_free(world)
+end program
+"""
+
+MPI_SUM = r"""
 #include <mpi.h>
 #include <stdio.h>
 int main(void) {
-  _Float128 value = 1.5;
+  NUMBER value = 1.5;
   MPI_Init(NULL, NULL);
-  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_REAL16, MPI_SUM, MPI_COMM_WORLD);
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, TYPE, MPI_SUM, MPI_COMM_WORLD);
   printf("sums %g\n", (double)value);
   return MPI_Finalize();
 }
 """
 
+# It gives each rank a world of its own.
+WRAPPER = """
+#include <dlfcn.h>
+#include <mpi.h>
+#pragma weak MPI_Allreduce = PMPI_Allreduce
+int PMPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
+  __typeof__(PMPI_Allreduce)* next = dlsym(RTLD_NEXT, "PMPI_Allreduce");
+  return next(in, out, count, type, op, comm == MPI_COMM_WORLD ? MPI_COMM_SELF : comm);
+}
+"""
+
 
 class BorrowedFaults(Scene):
-    def promise_sums(self, expected, compiler, name, text, *options, variables=()):
+    def compile(self, compiler, name, text, *options):
         if not shutil.which(compiler):
             self.skipTest(f"needs {compiler}")
         (self.scratch / name).write_text(text)
         self.output_of(run("env", "-C", self.scratch, compiler, *options, name))
+
+    def promise_sums(self, expected, *variables):
         self.play(LATECOMER, "run", "-n", 2, "--label", "none", "--", "env", *variables, "./a.out")
         self.await_output("sums", 2)
         sums = [line.split()[1:] for line in self.output().splitlines() if line.startswith("sums")]
@@ -63,13 +107,25 @@ class BorrowedFaults(Scene):
 
     @expected_to_fail
     def test_a_pointer_to_a_component_may_pass_through_the_programs_own_procedure(self):
-        self.promise_sums(["2", "2"], "gfortran", "pointers.f90", POINTER, MODULE,
-                          f"-Wl,--no-as-needed,-rpath,{LIB}", LIB / "liblatecomer.so")
+        self.compile("gfortran", "pointers.f90", POINTER, *WITH_THE_MODULE)
+        self.promise_sums(["2", "2"])
+
+    @expected_to_fail
+    def test_an_output_that_is_a_component_overwrites_no_open_input(self):
+        self.compile("gfortran", "components.f90", COMPONENT, *WITH_THE_MODULE)
+        self.promise_sums(["2"])
 
     @expected_to_fail
     def test_quadruple_numbers_are_summed_under_open_mpi_4(self):
-        self.promise_sums(["3"], "mpicc.openmpi", "quadruple.c", QUADRUPLE,
-                          variables=[f"LD_PRELOAD={LIB}/liblatecomer-openmpi.so"])
+        self.compile("mpicc.openmpi", "sum.c", MPI_SUM, "-DNUMBER=_Float128", "-DTYPE=MPI_REAL16")
+        self.promise_sums(["3"], SHIM)
+
+    @expected_to_fail
+    def test_a_linked_wrapper_of_pmpi_names_is_not_bypassed(self):
+        wrapper = self.scratch / "wrapper.so"
+        self.compile("mpicc.openmpi", "wrapper.c", WRAPPER, "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", wrapper)
+        self.compile("mpicc.openmpi", "sum.c", MPI_SUM, "-DNUMBER=double", "-DTYPE=MPI_DOUBLE", "-Wl,--no-as-needed", wrapper)
+        self.promise_sums(["1.5"], SHIM)
 
 
 if __name__ == "__main__":
