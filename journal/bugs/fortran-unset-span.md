@@ -13,6 +13,9 @@ That refused every pointer to a component that the compiler does not copy, 16 us
 and one that exactly fills a block of glibc's is none. GFortran 16 also leaves the span unset for a program's own `contiguous, target :: x(..)`, which may lie anywhere. Its first
 descriptor is then still on the stack, and the call is refused.
 
+A tester (a model) of that fix found that it summed the wrong field for a pointer to the *first* component of up to seven short elements, whose whole array fits in the same block.
+The block must now be too short for what the span would reach.
+
 **What cannot be told apart.** With 40 left on the stack, `x(2:5)` of an intrinsic's result equals a pointer to a component of four allocated atoms, field for field, and both lie inside a block. Both are refused.
 These declarations of our argument were tried under GFortran 16:
 

@@ -251,11 +251,11 @@ class Communicator:
     def ibroadcast(self, array: np.ndarray | float, root: int = 0) -> Request[Any]:
         is_number = isinstance(array, _NUMBERS)
         data: Any = np.array(array) if is_number else array
-        data = steady(self._handle, readable(data)) if root == self.rank else writable(data, "the array")
+        data = readable(data) if root == self.rank else writable(data, "the array")
         outputs = Outputs(self._handle)
-        moved = data if root == self.rank else outputs.add(data)
+        moved = steady(self._handle, data) if root == self.rank else outputs.add(data)
         arguments = (moved.ctypes.data, *_movement(data), c_integer(root, "root"))
-        return self._start(lib.lc_ibroadcast, arguments, data, _like(array, data), outputs)
+        return self._start(lib.lc_ibroadcast, arguments, moved, _like(array, data), outputs)
 
     @_collective
     def iallgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> Request[np.ndarray]:

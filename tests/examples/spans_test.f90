@@ -6,6 +6,9 @@ module spans
   type atom
     real(c_double) :: mass = -1, charge = 1, force(3) = -1
   end type
+  type pair
+    real(c_float) :: first = 1, second = 100
+  end type
   type(c_ptr) :: world
   type(atom), target :: saved(4)
 
@@ -55,6 +58,23 @@ contains
     call expect(all(atoms%charge == merge(3, 1, status == LC_OK) .and. atoms%mass == -1), "a pointer")
   end function
 
+  ! Its address is that of a block, and a few pairs need no larger one than their first halves.
+  subroutine of_a_first_component(count)
+    integer, intent(in) :: count
+    type(pair), allocatable, target :: pairs(:)
+    real(c_float), pointer :: firsts(:)
+    allocate(pairs(count))
+    call point_at_firsts(firsts, pairs)
+    if (succeeded(lc_allreduce(world, firsts, firsts, LC_SUM), "a first component")) &
+        call expect(all(pairs%first == 3 .and. pairs%second == 100), "a first component")
+  end subroutine
+
+  subroutine point_at_firsts(firsts, pairs)
+    real(c_float), pointer, intent(out) :: firsts(:)
+    type(pair), target :: pairs(:)
+    firsts => pairs%first
+  end subroutine
+
   subroutine point(charges, atoms)
     real(c_double), pointer, intent(out) :: charges(:)
     type(atom), target :: atoms(:)
@@ -67,7 +87,7 @@ program spans_test
   use spans
   implicit none
   integer(c_int64_t), parameter :: words(*) = [0_8, 1_8, 16_8, 40_8, -8_8, 2_8**46]
-  integer, parameter :: counts(*) = [3, 4, 100, 50000]
+  integer, parameter :: counts(*) = [6, 7, 100, 50000]
   procedure(fill_stack), pointer :: fill
   procedure(of_any_rank), pointer :: use
   real(c_double), target :: numbers(50000)
@@ -93,6 +113,9 @@ program spans_test
   call on_the_stack()
   allocate(on_heap(4))
   if (succeeded(sum_through_a_pointer(on_heap), "a pointer into the heap")) continue
+  do i = 1, 20
+    call of_a_first_component(i)
+  end do
   call ok(lc_comm_free(world))
 
 contains

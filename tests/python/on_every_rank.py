@@ -180,6 +180,10 @@ class Fields(unittest.TestCase):
             comm.allgather(np.ones(1, self.PAIR), out=whole[["value", "index"]])
         self.assertEqual(whole.tolist(), [(1, 1, 0)] * comm.size)
 
+    def test_a_broadcast_returns_the_view_that_it_was_given(self):
+        view = np.ones(3, self.WHOLE)[["value", "index"]]
+        self.assertIs(comm.broadcast(view), view)
+
     def test_the_others_may_change_while_they_are_sent(self):
         whole = np.ones(600_000, self.WHOLE)
         with self.rank_0_first():

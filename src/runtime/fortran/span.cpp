@@ -42,7 +42,8 @@ bool would_be_mapped(const View& view, int64_t span_bytes) {
 
 // The C library keeps a block's size, and three flags, in the word before it. It adds a header, and
 // pads the block to 16 bytes, or by a rest that is too short to use, or to a page of its own.
-bool fills_a_block_from_malloc(std::byte* address, uint64_t bytes) {
+// A block with room for `spread_bytes` may as well hold the array of a pointer's first component.
+bool fills_a_block_from_malloc(std::byte* address, uint64_t bytes, uint64_t spread_bytes) {
   constexpr uint64_t kAlignment = 16;
   constexpr uint64_t kFlags = 7;
   constexpr uint64_t kHasOwnPages = 2;
@@ -50,6 +51,7 @@ bool fills_a_block_from_malloc(std::byte* address, uint64_t bytes) {
   if (reinterpret_cast<uintptr_t>(address) % kAlignment != 0) return false;
   if (!is_mapped(address - sizeof word, sizeof word)) return false;
   std::memcpy(&word, address - sizeof word, sizeof word);
+  if ((word & ~kFlags) >= spread_bytes + sizeof word) return false;
   if ((word & kHasOwnPages) != 0) {
     return reinterpret_cast<uintptr_t>(address) % shm::kPageBytes == kAlignment &&
            word - kHasOwnPages ==
@@ -86,8 +88,10 @@ int64_t true_span(const View& view, int64_t span_bytes) {
       reinterpret_cast<uintptr_t>(view.address) - reinterpret_cast<uintptr_t>(frame);
   if (Dl_info object{}; height < callers.size_bytes() || ::dladdr(view.address, &object) != 0)
     return callers.empty() || has_a_plain_twin(view, callers) ? kNoTelling : span_bytes;
-  return fills_a_block_from_malloc(view.address, count * view.element_bytes) ? view.element_bytes
-                                                                             : kNoTelling;
+  const uint64_t spread_bytes = (count - 1) * span_bytes + view.element_bytes;
+  return fills_a_block_from_malloc(view.address, count * view.element_bytes, spread_bytes)
+             ? view.element_bytes
+             : kNoTelling;
 }
 
 }  // namespace
