@@ -10,4 +10,7 @@
 
 **Test.** `test_a_linked_wrapper_keeps_the_calls_that_the_shim_takes`.
 
-**Left.** A library that wraps the `PMPI_` name as well cannot be told from a layer of MPI itself, and must be preloaded before the shim.
+**What failed.** At first every wrapper got its calls. A tester of the fix wrote one that finds MPI's function by `dlsym` in its constructor, which runs before the shim's. MPI then rounded the sums.
+So a wrapper that imports `dlsym`, and not the `PMPI_` name, is passed over as before (`test_one_that_has_looked_mpi_up_takes_no_sum_past_the_shim`).
+
+**Left.** Such a library must be preloaded before the shim. So must one that wraps the `PMPI_` name as well, since it cannot be told from a layer of MPI itself.

@@ -64,6 +64,17 @@ bool redirect(const LoadedObject& object, const Functions& functions) {
   return allowed;
 }
 
+// Its constructor has run before the shim's, when dlsym still gave MPI's own functions.
+bool may_pass_the_shim_by(const void* wrapper, const std::string& profiled_name) {
+  const LoadedObject library = *LoadedObject::holding(wrapper);
+  const auto imports = [&](std::string_view name) {
+    return std::ranges::any_of(library.references(), [&](const auto& reference) {
+      return name == library.name_of(reference.symbol);
+    });
+  };
+  return imports("dlsym") && !imports(profiled_name);
+}
+
 // A library behind the shim that wraps an MPI_ name gets that back, and reaches the shim by the
 // PMPI_ one. It may change what calls mean, so it must not see only those that the shim lacks.
 bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
@@ -74,10 +85,12 @@ bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
     const auto is_wrapped = [&](const std::string& some) {
       return functions.contains(some) && dlsym(RTLD_NEXT, some.c_str()) != functions.at(some).real;
     };
-    if (!name.starts_with("MPI") || !is_wrapped(name.data()) || is_wrapped("P" + std::string(name)))
-      continue;
-    wrappers[name] = dlsym(RTLD_NEXT, name.data());
-    allowed &= shim.redefine(symbol, wrappers[name]);
+    const std::string profiled_name = "P" + std::string(name);
+    if (!name.starts_with("MPI") || !is_wrapped(name.data()) || is_wrapped(profiled_name)) continue;
+    void* wrapper = dlsym(RTLD_NEXT, name.data());
+    if (may_pass_the_shim_by(wrapper, profiled_name)) continue;
+    wrappers[name] = wrapper;
+    allowed &= shim.redefine(symbol, wrapper);
   }
   for (const LoadedObject& object : LoadedObject::all()) {
     for (const LoadedObject::Reference& reference : object.references()) {

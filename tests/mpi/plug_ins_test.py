@@ -56,13 +56,19 @@ class PlugIns:
             self.build("mpicc", "profiler.c", f"{name}.so", "-shared", f"-DWRAPS_{name}")
             self.assert_exact(self.launch(f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so {self.folder}/{name}.so"))
 
-    def test_a_linked_wrapper_keeps_the_calls_that_the_shim_takes(self):
-        self.build("mpicc", "profiler.c", "wrapper.so", "-shared")
+    def output_of_a_wrapped_sum(self, *options):
+        self.build("mpicc", "profiler.c", "wrapper.so", "-shared", *options)
         self.build("mpicc", "../packaging/with_shim/sum.c", "wrapped", self.folder / "wrapper.so")
         finished = run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
                        f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "wrapped")
-        self.assertEqual(self.output_of(finished).count("wrapped"), 3)
         self.assertRegex(finished.stderr, " allreduce +3 taken")
+        return self.output_of(finished)
+
+    def test_a_linked_wrapper_keeps_the_calls_that_the_shim_takes(self):
+        self.assertEqual(self.output_of_a_wrapped_sum().count("wrapped"), 3)
+
+    def test_one_that_has_looked_mpi_up_takes_no_sum_past_the_shim(self):
+        self.output_of_a_wrapped_sum("-DLOOKS_EARLY")
 
     def test_if_mpi_comes_before_the_shim(self):
         mpi = re.search(r"lib(mpi|mpich)\.so\S*", run("ldd", self.folder / "plain").stdout)[0]
