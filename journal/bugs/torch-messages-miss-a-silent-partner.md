@@ -11,4 +11,6 @@ Short waits in Gloo would need no thread, but one that times out closes the grou
 
 **Cost.** A thread is started for each wait. A partner that is stopped for over a second now fails a message, as it would a collective.
 
+**What failed.** At first a receive from any rank failed at any loss. A tester of the fix found that it stayed posted in Gloo, and swallowed a survivor's next message. It now fails only once all others are lost.
+
 **Left.** A communicator reports only its first failure.

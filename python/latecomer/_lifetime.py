@@ -361,17 +361,25 @@ def keep_until_exit(anything: object) -> None:
     pythonapi.Py_IncRef(py_object(anything))
 
 
+def has_uncaught_exception() -> bool:
+    return hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+
+
 def abort_after_uncaught_exception(spares_threads: bool = False) -> None:
-    if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
+    if has_uncaught_exception():
         for handle in _handles[:]:
             if not (spares_threads and handle.outlasts_main_thread):
                 handle.use_if_there(lib.lc_comm_abort)
 
 
-# Before its exit handlers, Python waits for threads that may be waiting for the other ranks.
-with contextlib.suppress(RuntimeError):  # It has begun to.
-    importlib.import_module("concurrent.futures.thread")  # Its handler waits too, so it must run after ours.
-    threading._register_atexit(abort_after_uncaught_exception, spares_threads=True)
+def before_threads_are_joined(handler: Callable[[], None]) -> None:
+    """Before its exit handlers, Python waits for threads that may be waiting for the other ranks."""
+    with contextlib.suppress(RuntimeError):  # It has begun to.
+        importlib.import_module("concurrent.futures.thread")  # Its handler waits too, so it must run after ours.
+        threading._register_atexit(handler)
+
+
+before_threads_are_joined(lambda: abort_after_uncaught_exception(spares_threads=True))
 
 
 @atexit.register

@@ -101,41 +101,50 @@ class Messages(ProgramTest):
             value = torch.tensor(rank)
             try:
                 (lambda: os.kill(pid[0], signal.SIGSTOP), lambda: dist.recv(value, 0),
-                 lambda: dist.send(value, 0), lambda: dist.recv(value, tag=1))[rank]()
+                 lambda: dist.send(value, 0), lambda: print("from", dist.recv(value + 0, tag=1)))[rank]()
             except RuntimeError as error:
                 print(error, flush=True)
+            rank == 1 and (time.sleep(0.2), dist.send(value, 3, tag=1))
             works = [dist.isend(value, other) for other in {1, 2, 3} - {rank}]
             for other in {1, 2, 3} - {rank}:
                 dist.recv(got := torch.tensor(0), other)
                 print("right" * (got.item() == other), flush=True)
             [work.wait() for work in works]
             rank == 1 and os.kill(pid[0], signal.SIGKILL)"""))
-        self.assertEqual((finished.stdout.count("lost rank 0"), finished.stdout.count("right")), (3, 6), finished)
+        self.assertEqual([*map(finished.stdout.count, ("lost rank 0", "from 1", "right"))], [2, 1, 6], finished)
 
 
 class Exceptions(ProgramTest):
     def test_threads_may_finish_a_checkpoint_after_one_that_is_uncaught(self):
         finished = run_job(2, 1, *program("""
-            from concurrent.futures import ThreadPoolExecutor
-            def save(group):
+            import torch.distributed.checkpoint as dcp
+            def outlast_the_main_thread():
                 while not hasattr(sys, "last_value"):
                     time.sleep(0.01)
-                time.sleep(0.4 if group else 0.2)
-                dist.barrier(group)
-                print("saved", flush=True)
+                time.sleep(1.5)
+            class SlowWriter(dcp.FileSystemWriter):
+                def set_up_storage_writer(self, *arguments, **keywords):
+                    has_begun.set(), outlast_the_main_thread()
+                    super().set_up_storage_writer(*arguments, **keywords)
+            def save(group):
+                outlast_the_main_thread(), dist.barrier(group), print("saved", flush=True)
             dist.barrier()
+            has_begun = threading.Event()
             threading.Thread(target=save, args=[dist.new_group()]).start()
-            ThreadPoolExecutor().submit(save, None)
-            raise ValueError"""))
-        self.assertEqual(finished.stdout.count("saved"), 4, finished)
+            dcp.async_save(dict(weights=torch.ones(1)), storage_writer=SlowWriter(sys.argv[1]))
+            has_begun.wait()
+            raise ValueError"""), self.scratch)
+        self.assertEqual(finished.stdout.count("saved"), 2, finished)
+        self.assertTrue((self.scratch / ".metadata").exists(), finished)
 
     def test_it_reaches_the_others_though_a_thread_goes_on(self):
         finished = run_job(2, 1, *program("""
             signal.alarm(120)
+            from concurrent.futures import ThreadPoolExecutor
             side = dist.new_group()
-            dist.barrier()
+            dist.barrier(side)
             if rank == 1:
-                threading.Thread(target=dist.barrier, args=[side]).start()
+                ThreadPoolExecutor().submit(dist.barrier, side)
                 raise ValueError
             try:
                 dist.barrier()

@@ -5,16 +5,25 @@ from __future__ import annotations
 import atexit
 import math
 import os
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from datetime import timedelta
 
-from .._lifetime import Handle, abort_after_uncaught_exception
+from .._lifetime import (
+    Handle,
+    abort_after_uncaught_exception,
+    before_threads_are_joined,
+    has_uncaught_exception,
+)
 from ._backend import Gate, Work
-from ._losses import loss_of
+from ._losses import loss_of, world
 
 _WATCH_S = 1
+_POLL_S = 0.02
+_TIME_TO_TAKE_A_GROUP_OVER_S = 1
 _TIME_TO_RETURN_AFTER_A_LOSS_S = 10
 
 _threads: dict[Gate, tuple[threading.Thread, Handle]] = {}
@@ -57,15 +66,26 @@ def note_failed_callback() -> None:
         gate.note_failed_callback()
 
 
+def _is_saving() -> bool:
+    return any(str(frame.f_globals.get("__name__")).startswith("torch.distributed.checkpoint")
+               for innermost in sys._current_frames().values() for frame, _ in traceback.walk_stack(innermost))
+
+
 def _abort_groups_of_a_failed_main_thread() -> None:
-    """Another thread may be saving a checkpoint in its own."""
+    """Other ranks may wait for it there. But another thread may be about to save a checkpoint in one of them."""
+    if not has_uncaught_exception():
+        return
+    abort_after_uncaught_exception(spares_threads=True)  # Communicators of no group need not wait.
+    limit_s = time.monotonic() + _TIME_TO_TAKE_A_GROUP_OVER_S
+    while sum(not thread.daemon for thread in threading.enumerate()) > 1 and (time.monotonic() < limit_s or _is_saving()):
+        time.sleep(_POLL_S)
     for gate, (_, comm) in list(_threads.items()):
-        comm.outlasts_main_thread = gate.latest_caller() != threading.get_ident()
+        is_unused_world = comm is world() and not gate.latest_caller()
+        comm.outlasts_main_thread = gate.latest_caller() != threading.get_ident() and not is_unused_world
     abort_after_uncaught_exception(spares_threads=True)
 
 
-# These run from last to first. So pools, such as that of `async_save`, finish before, in whichever group.
-threading._threading_atexits.insert(0, _abort_groups_of_a_failed_main_thread)  # type: ignore[attr-defined]
+before_threads_are_joined(_abort_groups_of_a_failed_main_thread)
 
 
 # Python would end a thread wherever it was, and within C++ that aborts the process.

@@ -21,16 +21,10 @@ _MOST_RANKS_UNASKED = 128
 _TIME_TO_CONNECT = timedelta(seconds=30)
 
 
-class _LossFinder:
-    def __init__(self, comm: Handle) -> None:
-        self._comm, self._has_told = comm, False
-
-    def __call__(self, rank: int | None) -> str | None:
-        """Survivors that have had the error may go on to receive from any rank."""
-        anyone = range(0 if self._has_told else self._comm.size)
-        loss = loss_in(self._comm, anyone if rank is None else [rank])
-        self._has_told |= loss is not None
-        return loss
+def _loss_of_partner(comm: Handle, rank: int | None) -> str | None:
+    """A receive from any rank fails only once all are lost: Gloo cannot withdraw it, so it would swallow a message."""
+    partners = set(range(comm.size)) - {comm.rank} if rank is None else {rank}
+    return loss_in(comm, partners) if all(loss_in(comm, [each]) for each in partners) else None
 
 
 def point_to_point_for(members: Members, comm: Handle, wanted: bool | None) -> _backend.PointToPoint:
@@ -44,7 +38,7 @@ def point_to_point_for(members: Members, comm: Handle, wanted: bool | None) -> _
             if wanted or find_loss() or who_is_gone(members.global_ranks, members.timeout):
                 raise
             obstacle = f"Gloo could not connect; see GLOO_SOCKET_IFNAME ({error})"
-    return _backend.PointToPoint(gloo, obstacle, members.store, _LossFinder(comm))
+    return _backend.PointToPoint(gloo, obstacle, members.store, partial(_loss_of_partner, comm))
 
 
 def _connect(members: Members, timeout: timedelta) -> Any:

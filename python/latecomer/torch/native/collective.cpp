@@ -14,7 +14,7 @@ constexpr size_t kSmallBlockBytes = 64 * 1024;
 // the tag, the shorter the list that may have it.
 constexpr int kFirstLabelTag = 16384;
 constexpr int kBitsInLabelTag = 14;
-constexpr int kTagsInLabel = 3;
+constexpr int kTagsInLabel = 6;
 
 bool are_small_and_alike(const Tensors& blocks) {
   return std::ranges::all_of(blocks, [&](const Tensor& block) {
@@ -205,8 +205,8 @@ void Collective::label_type(const Tensor& tensor) {
 // A ring, which succeeds only if all ranks have the same label.
 Collective::Call Collective::comparison_of_labels() const {
   HaloCall call;
-  int64_t digest = digest_of(label_);
-  for (int count = 0; count < kTagsInLabel; ++count, digest >>= kBitsInLabelTag) {
+  for (int count = 0; count < kTagsInLabel; ++count) {
+    const int64_t digest = digest_of(std::to_string(count) + label_);
     const int tag = kFirstLabelTag + static_cast<int>(digest % (1 << kBitsInLabelTag));
     call.sends.push_back({(rank_ + 1) % size_, tag, nullptr, 0});
     call.receives.push_back({(rank_ + size_ - 1) % size_, tag, nullptr, 0});
