@@ -32,7 +32,11 @@ contains
     real(c_double), intent(in), target :: numbers(:)
     real(c_double), allocatable :: x(:)
     x = cshift(numbers, 1)
-    call ok(lc_allreduce(world, x, x, LC_SUM))
+    if (size(x) >= 6) then
+      call ok(lc_allreduce(world, x, x, LC_SUM))
+    else if (.not. succeeded(lc_allreduce(world, x, x, LC_SUM), "under 48 bytes")) then
+      return
+    end if
     call expect(all(x == 3 * cshift(numbers, 1)), "an intrinsic's result")
     if (succeeded(lc_allreduce(world, x(2:), x(2:), LC_SUM), "a section")) &
         call expect(x(2) == 9 * numbers(3) .and. x(size(x)) == 9 * numbers(1), "a section of one")
@@ -87,7 +91,7 @@ program spans_test
   use spans
   implicit none
   integer(c_int64_t), parameter :: words(*) = [0_8, 1_8, 16_8, 40_8, -8_8, 2_8**46]
-  integer, parameter :: counts(*) = [6, 7, 100, 50000]
+  integer, parameter :: counts(*) = [3, 4, 6, 7, 100, 50000]
   procedure(fill_stack), pointer :: fill
   procedure(of_any_rank), pointer :: use
   real(c_double), target :: numbers(50000)
