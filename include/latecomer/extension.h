@@ -25,6 +25,9 @@ LC_API int64_t lc_fortran_span(const void* view, int64_t span_bytes);
  * while the program may still read library buffers. */
 LC_API lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count);
 
+/* Frees it on a thread, for which the process waits at its exit, under the same rule. */
+LC_API lc_status lc_comm_free_in_background(lc_comm* comm);
+
 /* Acts as if a deadline had just passed for this request. If ranks are absent the communicator
  * fails, between nodes within a second. Say it again for as long as the request is pending. */
 LC_API lc_status lc_declare_overdue(lc_request* request);

@@ -10,6 +10,6 @@
 
 **Still open:** a rank that waits for another's process *before* it frees. The exiting rank cannot just leave after some time: it may carry its node's traffic for groups that it is not in.
 
-**Cost.** A rank that exits with an error while such a free is under way waits for the other's exit handlers.
+That thread is the library's, which is told the exit status. With one of Python's, a rank that then exited with an error still waited for the other's exit handlers.
 
 **Test.** `python.Leaving`, and the marked `python.OpenLeaving`.

@@ -175,7 +175,7 @@ class Handle:
         if not (self.is_open and self._closer.acquire(blocking=False)):
             return
         self.is_open = False
-        needed, is_handed_over, was_told = None, False, self.has_told_of_failure
+        needed, free, was_told = None, lib.lc_comm_free, self.has_told_of_failure
         offers: list[Handle] = []
         try:
             self._wait_for_other_threads()
@@ -187,7 +187,7 @@ class Handle:
             if not (words & _IS_EXITING).any():
                 self._free_common_offers(offers, int(words.max()) // _FOR_EACH_OFFER)
             elif not (words & _NEEDS_IT).any():  # That rank waits for this one, but only after its exit handlers.
-                is_handed_over = _in_background(self._free)
+                needed, free = False, lib.lc_comm_free_in_background
         except Error as error:
             self.use(lib.lc_comm_withdraw)
             if needed and not self._is_needed(for_buffers=False):
@@ -200,9 +200,9 @@ class Handle:
         finally:
             for each in offers:
                 each.stays = True
-            self.stays = needed is not False and not is_handed_over
+            self.stays = needed is not False
             if needed is False:
-                self._free()
+                self._free(free)
 
     def close_in_background(self) -> None:
         """Returns at once, so the other ranks may close theirs at any time, or only at exit."""
@@ -280,7 +280,7 @@ class Handle:
         offers[:] = [each for each, number in zip(offers, ids)
                      if not (counts[number] == each.size and _in_background(each._free))]
 
-    def _free(self) -> None:
+    def _free(self, free: Any = lib.lc_comm_free) -> None:
         self.settle_requests()
         try:
             with _hand_over:
@@ -289,7 +289,7 @@ class Handle:
                 _handles.remove(self)
             self._is_there = False
             self._wait_for_other_threads()
-            lib.lc_comm_free(self.pointer)
+            free(self.pointer)
         finally:
             _being_freed.discard(self)
 

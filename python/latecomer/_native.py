@@ -42,6 +42,7 @@ def _load() -> CDLL:
     signatures: "dict[str, list]" = {
         "init": [pointer, pointer],
         "comm_free": [pointer],
+        "comm_free_in_background": [pointer],
         "comms_free_at_exit": [pointer, c_size_t],
         "comm_rank": [pointer],
         "comm_size": [pointer],

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <cstdlib>
 
 #include "latecomer/extension.h"
@@ -28,7 +30,31 @@ void free_all(int exit_status, void* context) {
   });
 }
 
+struct BackgroundFree {
+  lc_comm* comm;
+  std::weak_ptr<Keeper> keeper;
+  pid_t process = ::getpid();
+  lc::BackgroundThread thread;
+};
+
+void await_free(int exit_status, void* context) {
+  auto& [comm, keeper, process, thread] = *static_cast<BackgroundFree*>(context);
+  if (process != ::getpid() || !thread.joinable()) return;
+  if (const auto held = exit_status != 0 ? keeper.lock() : nullptr) lc_comm_abort(comm);
+  thread.join();
+}
+
 }  // namespace
+
+lc_status lc_comm_free_in_background(lc_comm* comm) {
+  return guarded(__func__, nullptr, [&] {
+    auto free = std::make_unique<BackgroundFree>();
+    free->comm = comm;
+    free->keeper = unwrap(comm).keeper();
+    if (::on_exit(await_free, free.get()) != 0) throw std::bad_alloc();
+    free.release()->thread.start("lc-free", [comm] { lc_comm_free(comm); });
+  });
+}
 
 lc_status lc_comms_free_at_exit(lc_comm* const* comms, size_t count) {
   return guarded(__func__, nullptr, [&] {

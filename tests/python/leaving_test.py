@@ -1,10 +1,11 @@
 """Communicators that cannot be freed where the program frees them, and ranks that cannot exit where they end."""
 
+import textwrap
 import unittest
 
 from jobs_test import PYTHON, run_ranks, setUpModule  # noqa: F401
 from open_bugs import expected_to_fail, promise
-from programs import ProgramTest, run
+from programs import ProgramTest, run, run_job
 
 HELPERS = """
             import threading, time
@@ -64,6 +65,17 @@ class Leaving(ProgramTest):
             if comm.rank != 1:
                 comm.free()
                 assert comes_true(has_ended)"""))
+
+    def test_a_rank_that_fails_after_its_free_waits_for_no_exit_handler_of_another(self):
+        finished = run_job(2, 1, *PYTHON, "-c", textwrap.dedent("""
+            import atexit, os, sys
+            atexit.register(lambda: comm.rank or print("has ended:", comes_true(has_ended, 20), flush=True))
+            import latecomer
+            comm = latecomer.init()""" + HELPERS + """
+            if comm.rank == 1:
+                comm.free()
+                sys.exit(3)"""))
+        self.assertIn("has ended: True", finished.stdout)
 
     def test_a_thread_that_has_outlived_the_main_one_may_import_the_package(self):
         script = """import threading as t; t.Thread(
