@@ -69,11 +69,12 @@ static void sum_on_a_copy(void) {
   must(lc_comm_free(copy));
 }
 
-static void lock_memory(void) {
+static void lock_memory(int flags) {
   struct rusage before;
   struct rusage after;
-  if (mlockall(MCL_FUTURE) != 0) return;
+  must(lc_allreduce(world, values, values, 1000, LC_FLOAT64, LC_SUM));
   getrusage(RUSAGE_SELF, &before);
+  if (mlockall(flags) != 0) return;
   sum_on_a_copy();
   getrusage(RUSAGE_SELF, &after);
   printf("grew by %ld MiB\n", (after.ru_maxrss - before.ru_maxrss) / 1024);
@@ -120,7 +121,8 @@ int main(int argc, char** argv) {
   puts("started");
   if (strcmp(argv[1], "free_beside_a_wait") == 0) free_beside_a_wait();
   if (strcmp(argv[1], "test_while_idle") == 0) test_while_idle();
-  if (strcmp(argv[1], "lock_memory") == 0) lock_memory();
+  if (strcmp(argv[1], "lock_memory") == 0) lock_memory(MCL_FUTURE);
+  if (strcmp(argv[1], "lock_present_memory") == 0) lock_memory(MCL_CURRENT);
   if (strcmp(argv[1], "lock_memory_late") == 0) lock_memory_late();
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
   if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();

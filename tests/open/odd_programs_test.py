@@ -37,7 +37,14 @@ class OddPrograms(Scene):
         self.assertEqual((ended.stdout, "undefined symbol" in ended.stderr), ("", True))
 
     def test_a_communicator_takes_little_memory_after_mlockall(self):
-        self.play_program("lock_memory")
+        self.promise_little_memory("lock_memory")
+
+    @expected_to_fail
+    def test_a_communicator_takes_little_memory_in_a_later_mlockall(self):
+        self.promise_little_memory("lock_present_memory")
+
+    def promise_little_memory(self, name):
+        self.play_program(name)
         growths_mib = list(map(int, re.findall(r"grew by (\d+)", self.output())))
         if not growths_mib:
             self.skipTest(f"that much memory may not be locked: {self.output()}")
