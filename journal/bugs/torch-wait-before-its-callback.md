@@ -10,4 +10,7 @@
 
 **Test.** `test_a_handle_is_complete_only_after_the_callbacks_of_its_future`.
 
-**Cost.** The wait also lasts for the collectives between its own and the callback's line. A callback that waits for the program to pass that wait now deadlocks, as on Gloo.
+**Cost.** The wait also lasts for the collectives between its own and the callback's line, and so deadlocks if another rank joins one of those only after the wait. Gloo does not.
+Running the callback ahead of them would break the manual's promise that it sees their results, and a wrong value is worse than a timeout. A callback that waits for the program to pass that wait now deadlocks, as on Gloo.
+
+**What failed.** At first each derived future kept the handle. A tester of the fix saw a log of small futures keep every step's tensor.

@@ -1,5 +1,6 @@
 """Two ranks run this. What a program does around a collective changes neither its result nor anything else."""
 
+import gc
 import itertools
 import signal
 import time
@@ -13,6 +14,7 @@ import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
 from every_rank import RANK, Test
 from torch.distributed import distributed_c10d as c10d
+from torch.multiprocessing.reductions import StorageWeakRef
 
 
 def start(group=None):
@@ -47,6 +49,14 @@ class Profiler(Test):
 
 
 class Callbacks(Test):
+    def test_a_kept_future_of_a_callback_does_not_keep_the_collectives_tensor(self):
+        own = torch.ones(1)
+        storage = StorageWeakRef(own.untyped_storage())
+        (kept := dist.all_reduce(own, async_op=True).get_future().then(lambda _: 7)).wait()
+        del own
+        dist.barrier(), gc.collect()
+        self.assertEqual((kept.value(), storage.expired()), (7, True))
+
     def test_a_handle_is_complete_only_after_the_callbacks_of_its_future(self):
         def note_slowly(seen):
             return lambda _: (time.sleep(0.05), seen.append(1))

@@ -133,7 +133,7 @@ class _Thread(threading.local):
 _thread = _Thread()
 _turn_of: weakref.WeakKeyDictionary[Any, tuple[Gate, int]] = weakref.WeakKeyDictionary()  # That ends a future.
 _NO_TURN = None, 0
-_work_of: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()  # The handle that a future derives from.
+_sequel_of: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()  # Of the handle that a future derives from.
 # For a future of no one group: the last position in each that it waits for.
 _awaited_by: weakref.WeakKeyDictionary[Any, dict[Gate, int]] = weakref.WeakKeyDictionary()
 _called_back: weakref.WeakSet[Any] = weakref.WeakSet()  # Futures whose callback may have told of their end.
@@ -237,7 +237,7 @@ def _turns_before(future: Any) -> list[tuple[Gate, int]]:
 
 def _derived(gate: Gate | None, position: int, future: Any, *causes: Any) -> Any:
     if gate and future is not None:
-        _work_of[future] = _work_of.get(max(causes, key=lambda cause: _turn_of[cause][1]))
+        _sequel_of[future] = _sequel_of.get(max(causes, key=lambda cause: _turn_of[cause][1]))
     elif future is not None:
         turns = (turn for cause in causes for turn in _turns_before(cause))
         _awaited_by[future] = dict(sorted(turns, key=lambda turn: turn[1]))
@@ -268,7 +268,7 @@ def _attach(plain: Callable[[Any, Callback], Any], future: Any, callback: Callba
     turn = _CallbackTurn(gate, future, callback, origin)
     child = plain(turn.trigger, turn.run)
     _waiting[turn] = origin
-    return _derived(gate, _gates.add_callback(gate, turn.start, _work_of.get(future)), child, future)
+    return _derived(gate, _gates.add_callback(gate, turn.start, _sequel_of.get(future)), child, future)
 
 
 def _done(future: Any) -> bool:
@@ -295,7 +295,7 @@ def _collect_all(futures: list[Any]) -> Any:
 
 
 def _future_of(work: Any) -> Any:
-    _work_of[future := _plain_get_future(work)] = work
+    _sequel_of[future := _plain_get_future(work)] = work._sequel
     return _belonging_to(work._gate, work._position, future)
 
 

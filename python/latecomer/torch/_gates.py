@@ -18,7 +18,7 @@ from .._lifetime import (
     before_threads_are_joined,
     has_uncaught_exception,
 )
-from ._backend import Gate, Work
+from ._backend import Gate, Sequel
 from ._losses import loss_of, world
 
 _WATCH_S = 1
@@ -47,11 +47,11 @@ def open_gate(comm: Handle, timeout: timedelta) -> Gate:
     return gate
 
 
-def add_callback(gate: Gate, start: Callable[[], None], cause: Work | None) -> int:
+def add_callback(gate: Gate, start: Callable[[], None], sequel: Sequel | None) -> int:
     """Returns the position of its turn."""
     if thread := _unwatched.pop(gate, None):
         threading.Thread(target=_watch, args=(gate, thread), name="latecomer-watch", daemon=True).start()
-    return int(gate.add_callback(start, cause))
+    return int(gate.add_callback(start, sequel))
 
 
 def _watch(gate: Gate, thread: threading.Thread) -> None:

@@ -30,11 +30,11 @@ class CallbackTurn final : public Turn {
   const PythonObject function_;
 };
 
-uint64_t add_callback(Gate& gate, py::object function, Work* cause) {
+uint64_t add_callback(Gate& gate, py::object function, Sequel* sequel) {
   const auto turn = std::make_shared<CallbackTurn>(share(std::move(function)));
   const WithoutGil without_gil;
   gate.add(turn, false);
-  if (cause) cause->follow_with(turn);
+  if (sequel) sequel->last_callback = std::weak_ptr<Turn>(turn);
   return turn->position();
 }
 
@@ -90,9 +90,11 @@ void bind_gate(py::module_& module) {
 PYBIND11_MODULE(_backend, module) {
   py::register_exception_translator(translate);
   bind_gate(module);
+  py::class_<Sequel, std::shared_ptr<Sequel>>(module, "Sequel");
   py::class_<Work, c10::intrusive_ptr<Work>>(
       module, "Work", py::module_::import("torch._C._distributed_c10d").attr("Work"))
       .def_property_readonly("_gate", &Work::gate)
+      .def_property_readonly("_sequel", &Work::sequel)
       .def_property_readonly("_position", [](const Work& work) { return work.position(); });
   py::class_<PointToPoint, std::shared_ptr<PointToPoint>>(module, "PointToPoint")
       .def(py::init([](std::optional<BackendPointer> gloo, std::string obstacle, py::object store,

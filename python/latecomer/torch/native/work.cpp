@@ -43,7 +43,8 @@ void Work::take_turn(bool blocks) {
 
 // One of the group's callbacks cannot wait for another.
 std::shared_ptr<Turn> Work::open_callback() const {
-  std::shared_ptr<Turn> callback = gate_->is_own_thread() ? nullptr : last_callback_.load().lock();
+  std::shared_ptr<Turn> callback =
+      gate_->is_own_thread() ? nullptr : sequel_->last_callback.load().lock();
   return callback && !callback->has_ended() ? callback : nullptr;
 }
 

@@ -9,6 +9,12 @@
 
 namespace lc::pytorch {
 
+// As with Gloo, a handle is complete only once the callbacks of its future have returned. Futures
+// that derive from that keep this, and not the handle with its tensors.
+struct Sequel {
+  std::atomic<std::weak_ptr<Turn>> last_callback;
+};
+
 class Work final : public c10d::Work, public Turn {
  public:
   struct Description {
@@ -27,8 +33,7 @@ class Work final : public c10d::Work, public Turn {
   // Needs the GIL released. Throws if the library refuses the arguments at once.
   void take_turn(bool blocks);
 
-  // As with Gloo, the handle is complete only once the callbacks of its future have returned.
-  void follow_with(const std::shared_ptr<Turn>& callback) { last_callback_ = callback; }
+  const std::shared_ptr<Sequel>& sequel() const { return sequel_; }
 
   bool isCompleted() override;
   bool wait(Milliseconds timeout) override;
@@ -62,7 +67,7 @@ class Work final : public c10d::Work, public Turn {
   const Tensors outputs_;
   const c10::intrusive_ptr<c10::ivalue::Future> future_;
 
-  std::atomic<std::weak_ptr<Turn>> last_callback_;
+  const std::shared_ptr<Sequel> sequel_ = std::make_shared<Sequel>();
   Place place_;
   bool is_compared_ = false;  // The place holds the words of all ranks.
   c10::SmallVector<lc_request*, 3> requests_;
