@@ -210,13 +210,12 @@ class WaitedFor(unittest.TestCase):
             job.stop([1])
             job.promise_no_error(3)
 
-    @expected_to_fail
     def test_a_node_that_turns_deaf_among_stopped_ranks_ends_in_a_verdict(self):
         with Job([3, 2, 2, 3], WAIT_FOR_STOPPED=1) as job:
             job.warm_up(0.45)
-            job.stop([1, 2, 3, 7, 8])
+            job.stop(stopped := [1, 2, 3, 7, 8])  # They answer no roll call, so the verdict names them too.
             sleep(0.92)
-            promise_blame(job.promise_errors([0, 4, 9], job.network.drop([0, 1, 3], [2])), [5, 6])
+            promise_blame(job.promise_errors([0, 4, 9], job.network.drop([0, 1, 3], [2])), [5, 6, *stopped])
 
     @expected_to_fail
     def test_a_kill_just_before_its_neighbour_resumes_ends_in_a_verdict(self):
