@@ -10,7 +10,10 @@ Those lie well below the C library's list of threads, which the child needs. It 
 Proxy heartbeats were not enough: with vectors of 8 MiB, data stalled at the forking rank, and its unanswered probes evicted it. So the heartbeats are replies, and go to other nodes' first ranks too, as from behind a queue.
 With a timeout of 0.5 s, a stop, a kill and a cut during the fork were each reported after 0.32 s.
 
-**Tests.** `faults.a_long_fork_*` and `faults.the_child_of_a_long_fork_may_start_threads_and_fork_again`.
+An independent tester (a model) of the fix found that the watchdog began this before the library's buffers were copied for the child. It was then deaf for seconds in which it used to work, so another rank's crash or pause got it blamed.
+It now begins after those copies.
+
+**Tests.** `Watchdog.WorksOnWhileALargeProcessCopiesItsBuffersForAFork`, `faults.a_long_fork_*` and `faults.the_child_of_a_long_fork_may_start_threads_and_fork_again`.
 
 **Cost.** Every fork reads a file of `/proc`. One of over about 4 GiB waits for the watchdog, for 0.5 s at most, so no lock can deadlock them. A cut that only keeps the forking rank from receiving is reported after the fork.
 With `LATECOMER_PATH_SETUP`, only its partners get replies, so stalled data from other nodes can still evict it.

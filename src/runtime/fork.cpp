@@ -13,7 +13,8 @@ namespace {
 
 struct Followers {
   std::mutex mutex;
-  std::vector<shm::CopiedAtFork*> all;
+  std::vector<shm::CopiedAtFork*> outer;
+  std::vector<shm::CopiedAtFork*> innermost;
 };
 
 // Never destroyed, because communicators may be freed by other static objects' destructors.
@@ -28,18 +29,22 @@ uint32_t forks = 0;
 
 void before_fork() {
   followers().mutex.lock();
-  for (shm::CopiedAtFork* memory : followers().all) memory->before_fork();
+  for (shm::CopiedAtFork* memory : followers().outer) memory->before_fork();
+  for (shm::CopiedAtFork* each : followers().innermost) each->before_fork();
 }
 
 void in_parent() {
-  for (shm::CopiedAtFork* memory : followers().all) memory->after_fork(false);
+  for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(false);
+  for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(false);
   followers().mutex.unlock();
 }
 
 void in_child() {
   ++forks;
-  for (shm::CopiedAtFork* memory : followers().all) memory->after_fork(true);
-  followers().all.clear();
+  for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(true);
+  followers().innermost.clear();
+  for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(true);
+  followers().outer.clear();
   disconnect_owned_descriptors();
   followers().mutex.unlock();
 }
@@ -56,14 +61,15 @@ ForkGuard::ForkGuard() : forks_(forks) {
 
 bool ForkGuard::inherited() const { return forks_ != forks; }
 
-ForkFollower::ForkFollower(shm::CopiedAtFork& memory) : memory_(memory) {
+ForkFollower::ForkFollower(shm::CopiedAtFork& memory, bool innermost) : memory_(memory) {
   const std::lock_guard lock(followers().mutex);
-  followers().all.push_back(&memory);
+  (innermost ? followers().innermost : followers().outer).push_back(&memory);
 }
 
 ForkFollower::~ForkFollower() {
   const std::lock_guard lock(followers().mutex);
-  std::erase(followers().all, &memory_);
+  std::erase(followers().outer, &memory_);
+  std::erase(followers().innermost, &memory_);
 }
 
 }  // namespace lc::runtime

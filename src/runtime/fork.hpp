@@ -26,7 +26,8 @@ class ForkGuard {
 // Has `memory` follow every fork, for as long as this lives.
 class ForkFollower {
  public:
-  explicit ForkFollower(shm::CopiedAtFork& memory);
+  // The others may copy for seconds, so one that is `innermost` prepares after them and ends first.
+  explicit ForkFollower(shm::CopiedAtFork& memory, bool innermost = false);
   ForkFollower(const ForkFollower&) = delete;
   ~ForkFollower();
 

@@ -48,7 +48,7 @@ class ForkHeartbeats final : shm::CopiedAtFork {
   std::atomic<uint64_t> under_way_ = 0;  // Which of those, if any.
   std::atomic<uint64_t> ready_for_ = 0;
   std::atomic<std::byte*> uncopied_stack_ = nullptr;
-  ForkFollower follower_{*this};
+  ForkFollower follower_{*this, /*innermost=*/true};
 };
 
 }  // namespace lc::runtime

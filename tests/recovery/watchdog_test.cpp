@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
 
 #include <deque>
 #include <future>
@@ -33,6 +35,7 @@ class Job {
       : layout_(std::make_shared<protocol::Layout>(node_of)), members_(node_of.size()) {
     std::iota(members_.begin(), members_.end(), 0);
     bootstrap::Roster roster;
+    roster.node_of = node_of;
     for (size_t i = 0; i < node_of.size(); ++i) {
       roster.cards.push_back(
           {.control = sockets_.emplace_back(Settings{}, INADDR_LOOPBACK).endpoint()});
@@ -192,6 +195,34 @@ TEST(Watchdog, NorIfItsProcessWatchesNobodyAsOthersBeginToWatchIt) {
   std::this_thread::sleep_for(300ms);
   job.dog(2).leave(failed.id);
   for (NodeMemory& node : next.nodes) EXPECT_FALSE(node.ledger().frozen());
+}
+
+struct CopyThatAwaitsAVerdict final : shm::CopiedAtFork {
+  void before_fork() noexcept override {
+    job.dog(0).raise(comm.id, {LC_CAUSE_ABORTED, {0}});
+    has_verdict = comm.outcomes[0].wait_for(20s) == std::future_status::ready;
+  }
+  void after_fork(bool /*in_child*/) noexcept override {}
+
+  ForkGuard guard;
+  Job job{{0}};
+  Job::Comm& comm = job.watch_new_comm();
+  ForkFollower follower{*this};
+  bool has_verdict = false;
+};
+
+TEST(Watchdog, WorksOnWhileALargeProcessCopiesItsBuffersForAFork) {
+  constexpr size_t kBytes = 6 * kKiB * kMiB;
+  void* large = mmap(nullptr, kBytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(large, MAP_FAILED);
+  madvise(large, kBytes, MADV_NOHUGEPAGE);
+  for (size_t at = 0; at < kBytes; at += 2 * kMiB) ASSERT_EQ(static_cast<char*>(large)[at], 0);
+  CopyThatAwaitsAVerdict copy;
+  const pid_t child = fork();
+  if (child == 0) raise(SIGKILL);
+  waitpid(child, nullptr, 0);
+  munmap(large, kBytes);
+  EXPECT_TRUE(copy.has_verdict);
 }
 
 TEST(Watchdog, ARankThatIsLateInJoiningIsNotBlamedAndLearnsTheVerdict) {
