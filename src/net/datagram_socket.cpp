@@ -1,6 +1,7 @@
 #include "net/datagram_socket.hpp"
 
 #include <linux/errqueue.h>
+#include <linux/pkt_sched.h>
 #include <sys/socket.h>
 
 #include "base/check.hpp"
@@ -84,6 +85,11 @@ uint32_t DatagramSocket::safe_bytes(uint32_t mtu_bytes) const {
   socklen_t size = sizeof buffer_bytes;
   ::getsockopt(state_->first(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
   return payload_bytes(std::min<size_t>(mtu_bytes, buffer_bytes / kBufferBytesPerSafeByte));
+}
+
+void DatagramSocket::go_first() {
+  for (const Fd& socket : state_->sockets)
+    try_socket_option(socket.get(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
 }
 
 void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key) {

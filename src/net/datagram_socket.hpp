@@ -49,6 +49,9 @@ class DatagramSocket {
   // and a reader that is paused has room for hundreds.
   uint32_t safe_bytes(uint32_t mtu_bytes) const;
 
+  // Its datagrams then overtake others in those of this machine's queues that know priorities.
+  void go_first();
+
   // Must precede send and receive. A second call changes only the directory.
   void start(JobRank self, Directory directory, const JobKey& key);
   void send(JobRank to, ByteView bytes, std::optional<Rail> only_on = std::nullopt);

@@ -78,6 +78,7 @@ Watchdog::Watchdog(const bootstrap::Roster& roster, net::DatagramSocket& socket,
     throw Error(LC_ERR_RESOURCE,
                 fmt::format("a job may have {} ranks at most", recovery::kMaxRanks));
   }
+  socket.go_first();
   socket.start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).control; }, roster.key);
   thread_.start(kThreadName, [this] { run(); });
