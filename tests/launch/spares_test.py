@@ -199,6 +199,11 @@ class SparesAndFiles(JobWithSpares):
         job = self.job("--hosts", "a,b,spare1", "-n", 2, "--spares", 1, "--", "sh", "-c", script, BIN.parent / "tests/meet")
         self.assertEqual((job.returncode, self.starts_of(2), self.starts_of(3)), (7, ["b 0"], ["b 0"]), job.stderr)
 
+    def test_but_one_that_is_shut_down_does_though_its_rank_exits_with_0(self):
+        self.begin("a,b,c,spare1", before='trap "exit 0" TERM; "$@" & wait;')
+        self.signal_job_on("c", signal.SIGTERM)
+        self.assert_next_world_has_spares(2)
+
     def test_a_replaced_host_still_delivers_what_its_ranks_have_written(self):
         script = """case $(hostname)$LATECOMER_RESTART_COUNT in
                       b0) seq -f 'result %.0f' 20000; exit 7;; b1) exit 7;; spare*) touch replaced;; esac; exec "$0" """

@@ -66,9 +66,10 @@ void Places::handle(Machine& machine, const launch::Report& report) {
     handle_started(machine, started->starts);
   if (const auto* failed = std::get_if<launch::Failed>(&report))
     machine.failure = std::min(machine.failure, {failed->kind, machine.heard_at});
-  if (std::holds_alternative<launch::Finished>(report) && machine.state == kHolding) {
-    machine.has_finished_a_rank = true;
-    recall(places_[machine.node].claimant);
+  const auto* finished = std::get_if<launch::Finished>(&report);
+  if (finished != nullptr && machine.state == kHolding) {
+    machine.has_finished_a_rank = !finished->is_withdrawn;
+    if (machine.has_finished_a_rank) recall(places_[machine.node].claimant);
   }
   if (const auto* formed = std::get_if<launch::Formed>(&report))
     handle_formed(machine, formed->generation);

@@ -187,7 +187,11 @@ class Launcher {
     // One at a time: passing a signal on is slow, and a stream of them must not hold up the rest.
     const auto signal = signals_.take();
     if (signal && signal->number != SIGCHLD) shutdown_.handle_signal(*signal, now);
-    if (signal && ends_the_job(signal->number)) overseer_.tell(Failed{FailureKind::kDeath});
+    if (signal && ends_the_job(signal->number)) {
+      overseer_.tell(Failed{FailureKind::kDeath});
+      if (now - first_finish_at_ < SignalMerger::kWindow)
+        overseer_.tell(Finished{.is_withdrawn = true});
+    }
     if (signal) reap();
     while (const auto seen = reaper_.canaries().take()) shutdown_.handle_signal(*seen, now);
     pmi_.service();
@@ -266,7 +270,11 @@ class Launcher {
       ++failures_told_;
     }
     const FailureKind kind = kind_of_failure(status, shutdown_.begun());
-    overseer_.tell(status == 0 ? Report(Finished{}) : Failed{kind});
+    if (status != 0) overseer_.tell(Failed{kind});
+    if (status == 0 && !shutdown_.begun()) {
+      overseer_.tell(Finished{});
+      first_finish_at_ = std::min(first_finish_at_, now_);
+    }
     is_job_over_ |= status == 0 || (exit_code_of(status) <= 128 && rejoin_.waited_in_vain(rank));
     exit_statuses_.record(rank, status, kind);
     allgather_.fail(report);
@@ -355,6 +363,7 @@ class Launcher {
   Time now_ = monotonic_now();  // When we last woke, less that.
   ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
+  Time first_finish_at_ = kNever;
   bool is_job_over_ = false;  // A rank has finished, or has given up on the others.
   LostOutput lost_output_;
   Shutdown shutdown_;

@@ -33,7 +33,9 @@ struct Failed {
 
 // One of them has exited with 0, so the job can never be whole again.
 struct Finished {
-  auto fields() { return std::tie(); }
+  bool is_withdrawn = false;  // A signal that ends the job may have reached that rank first.
+
+  auto fields() { return std::tie(is_withdrawn); }
 };
 
 // They have all that they need for a new world.
