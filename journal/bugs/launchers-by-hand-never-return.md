@@ -13,6 +13,8 @@ Jobs that have called `lc_init` are exempt, since their survivors hear of the lo
 
 **Tests.** `launchers_by_hand_kill` in `launch.Remains`, and `launch.LongOutages`.
 
+**What failed.** At first that word held for good, and a second tester had a job killed for a pause after a spare had saved it. A new world withdraws it (`but_not_once_the_job_has_gone_on`).
+
 **Cost.** A plain MPI job no longer outlasts an outage of over 30 s between its launchers, unless the timeout is raised.
 
 **What is left.** If node 0 itself is lost for good, nobody tells a launcher whose ranks are all stopped.

@@ -117,6 +117,10 @@ std::optional<JoinResult> RejoinRendezvous::meet(WaitingRanks& ranks, Duration t
 }
 
 uint64_t RejoinRendezvous::note_success() {
+  // Whoever took the job for over has been replaced.
+  std::ranges::for_each(tethers_, has_brought_end);
+  vacancies_.tethers.forget_end();
+  has_shared_end_ = false;
   own_.generation = generation_tried_;
   own_.lineups.erase(own_.lineups.begin(), own_.lineups.end() - 1);
   return own_.generation;

@@ -61,6 +61,11 @@ bool Tethers::have_brought_end() {
   return have_brought_end_;
 }
 
+void Tethers::forget_end() {
+  have_brought_end();
+  have_brought_end_ = false;
+}
+
 void Tethers::announce_end_to_all() const {
   for (const auto& [member, link] : founders_) announce_end(link);
   for (const auto& [whose, end] : ends_) announce_end(end.link);

@@ -37,6 +37,7 @@ class Tethers {
   void add(const Tether& whose, Link link);
   void add_founder(uint32_t member, Link link) { founders_.emplace(member, std::move(link)); }
   bool have_brought_end();
+  void forget_end();
   void announce_end_to_all() const;
   bool has(uint32_t member, uint64_t launcher) const { return ends_.contains({member, launcher}); }
   // Closes those of launchers that are in none of these.

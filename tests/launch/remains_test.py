@@ -133,6 +133,20 @@ class Remains(Script):
                     node 0 & node 1 & node 2; wait""", LATECOMER)
                 self.assertEqual(sorted(job.stdout.split()), ["0", "137", "137"], job.stderr)
 
+    def test_but_not_once_the_job_has_gone_on_with_a_replacement(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        rank = AWAIT + """
+            "$0"
+            case $WHO in old) LATECOMER_STARTUP_TIMEOUT=1 exec "$0";; host) await gone; "$0";; esac
+            { sleep 2; kill -CONT $$; } & kill -STOP $$; echo survived"""
+        job = run("env", "-C", self.scratch, "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", """
+            ip link set lo up; rank=$1 meet=$2
+            node() { WHO=$1 "$0" run -n 1 --node $2 $3 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+                       --grace 0.5 sh -c "$rank" "$meet"; }
+            node host 0 & node old 1; sleep 1; touch gone; node new 1 --replacement; wait""", LATECOMER, rank, BIN.parent / "tests/meet")
+        self.assertEqual(job.stdout.count("survived"), 2, job.stderr)
+
     def test_a_suspension_uses_up_no_grace(self):
         job = self.start("echo $$ >rank; { await go; sleep 0.2; } &", "-n", 1, "--grace", 5)
         wait_until(lambda: not Path(f"/proc/{self.number_in('rank')}").exists(), "the rank's end")

@@ -195,9 +195,9 @@ class Launcher {
     if (signal) reap();
     while (const auto seen = reaper_.canaries().take()) shutdown_.handle_signal(*seen, now);
     pmi_.service();
-    if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node() ||
-        rejoin_.is_job_over())
+    if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node())
       shutdown_.handle_rank_ended_somewhere(now);
+    shutdown_.handle_job_over(rejoin_.is_job_over(), now);
     if (pmi_.any_in_session())
       allgather_.limit_outages(15 * std::min<Duration>(settings_.timeout, 24h), now);
     if (allgather_.has_lost_a_neighbour() && pmi_.any_in_session()) {

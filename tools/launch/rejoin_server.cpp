@@ -88,6 +88,7 @@ void RejoinServer::run() {
       if (serve_try(std::move(*joined), limit)) {
         overseer_.tell(Formed{rendezvous_.note_success()});
         blamed_.clear();
+        if (!has_left_) is_job_over_ = false;
       }
     } catch (const Refused& refusal) {
       const std::lock_guard lock(mutex_);

@@ -34,7 +34,7 @@ class RejoinServer : bootstrap::WaitingRanks {
   bool closed() const;
   // No rank is left, so our place is free. If the job `is_over`, the other launchers are told.
   void leave(bool is_over);
-  // Whether any launcher has said so.
+  // Whether any launcher has said so since the latest world.
   bool is_job_over() const { return is_job_over_; }
 
  private:

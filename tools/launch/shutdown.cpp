@@ -38,6 +38,12 @@ void Shutdown::handle_rank_ended_somewhere(Time now) {
   check_at_ = std::min(check_at_, now + check_period());
 }
 
+void Shutdown::handle_job_over(bool seems_over, Time now) {
+  if (seems_over) handle_rank_ended_somewhere(now);
+  if (std::exchange(seemed_over_, seems_over) && !seems_over)
+    check_at_ = all_stopped_since_ = kNever;
+}
+
 void Shutdown::handle_timers(Time now) {
   if (const auto signal = merger_.poll_due(now)) pass_on(*signal);
   if (now >= abort_at_) {

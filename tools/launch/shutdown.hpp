@@ -23,7 +23,8 @@ class Shutdown {
         say_(std::move(say)) {}
 
   void handle_signal(Signals::Signal signal, Time now);
-  // These two may be repeated.
+  // These three may be repeated. A job that seemed over may go on with a replacement.
+  void handle_job_over(bool seems_over, Time now);
   void handle_abort(const bootstrap::Abort& abort, Time now);
   void handle_rank_ended_somewhere(Time now);
   void handle_last_rank_ended(Time now) { kill_at_ = std::min(kill_at_, now + grace_); }
@@ -53,6 +54,7 @@ class Shutdown {
   Voice say_;
   SignalMerger merger_;
   bool begun_ = false;
+  bool seemed_over_ = false;
   bool has_killed_ = false;
   bool has_freed_filters_ = false;
   std::optional<bootstrap::Abort> abort_;
