@@ -12,7 +12,9 @@ The looks used to become ever rarer. They now level off at four a second, or at 
 
 **Options that lost** (reasoned). A seccomp filter or `ptrace` would see every `open`, but both disable setuid programs such as container starters, and the latter also debuggers. fanotify names the process only to root.
 
-**Tests.** `nor_does_a_pipe_that_the_rank_finds_by_itself` and the two after it, in `launch.RestartsAndInput`.
+**What failed.** A second tester had a restart refused for another rank's pipe, just after that rank's own restart. A pipe now stays its rank's, and one that some process still reads is nobody else's.
+
+**Tests.** `nor_does_a_pipe_that_the_rank_finds_by_itself` and the three after it, in `launch.RestartsAndInput`.
 
 **Cost.** Those looks. With restarts, one listing of the working folder, and a `statx` for each word with a slash. A writer that serves the whole input again to each reader cannot be told from one that goes on, so its rank is refused too.
 

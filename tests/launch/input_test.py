@@ -124,6 +124,11 @@ class RestartsAndInput(ProgramTest):
         script = f"{{ seq 3; exec sleep 1000; }} >in & read line <in; {FIRST} && exit 7; kill $!; echo $line"
         self.assertEqual(self.output_of(self.play("mkfifo in; job", script)), "1\n")
 
+    def test_or_a_process_outside_the_job_reads_it(self):
+        outsider = "until [ -e up ]; do sleep 0.02; done; : <in; exec <in; : >open; exec sleep 1000"
+        self.output_of(self.play(f"mkfifo in; exec 3<>in; {{ {outsider}; }} & job 3>&-; code=$?; kill $!; exit $code",
+                                 f": >up; until [ -e open ]; do sleep 0.02; done; ! {FIRST}"))
+
     def test_or_another_rank_reads_it(self):
         os.mkfifo(self.scratch / "in")
         self.enterContext(open(self.scratch / "in", "r+b", buffering=0))

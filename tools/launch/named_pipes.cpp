@@ -34,6 +34,13 @@ bool has_more_to_give(const std::string& path) {
   return count > 0 || (count < 0 && errno == EAGAIN);
 }
 
+// Then it is some other process's.
+bool has_a_reader(const std::string& path) {
+  return std::ranges::any_of(ProcessTable().living(), [&](pid_t pid) {
+    return named_pipes_read_by(pid, /*may_write_too=*/false).contains(path);
+  });
+}
+
 }  // namespace
 
 NamedPipes::NamedPipes(std::span<const std::string> command) {
@@ -73,17 +80,17 @@ bool NamedPipes::is_a_ranks_own(const std::string& path) const {
 
 void NamedPipes::observe(JobRank rank, const std::vector<pid_t>& processes) {
   std::set<std::string>& seen = seen_[rank];
-  for (const pid_t pid : processes) seen.merge(named_pipes_read_by(pid));
+  for (const pid_t pid : processes) seen.merge(named_pipes_read_by(pid, /*may_write_too=*/true));
   std::erase_if(seen, [&](const std::string& path) { return !is_a_ranks_own(path); });
 }
 
 std::optional<std::string> NamedPipes::half_read_by(JobRank rank) {
   for (inotify_event event{}; ::read(closings_.get(), &event, sizeof event) > 0;)
     closed_.insert(watched_[event.wd]);
-  std::set<std::string> suspects = std::exchange(seen_[rank], {});
+  std::set<std::string> suspects = seen_[rank];
   for (const std::string& path : closed_) {
     const auto has_it = [&](const auto& other) { return other.second.contains(path); };
-    if (std::ranges::none_of(seen_, has_it)) suspects.insert(path);
+    if (std::ranges::none_of(seen_, has_it) && !has_a_reader(path)) suspects.insert(path);
   }
   for (const std::string& path : suspects) {
     if (is_a_ranks_own(path) && has_more_to_give(path)) return path;
