@@ -11,6 +11,8 @@ A subshell's code 1 counts if a filter below it has failed. SIGKILL counts for a
 
 An independent tester (a model) of the operator's tools then found that code 255, as from `ssh`, was taken for a signal. It counts too (`and_one_that_gives_255_meanwhile`).
 
+A third found that a command in the foreground was taken for one in the background while it called `system`, which ignores INT too. Its children and its other signals now tell them apart.
+
 **Tests.** `launch.CollectedFilters`, and `so_does_one_that_is_killed_while_its_rank_runs` in `launch.Remains`.
 
 **Cost.** `filter & wait $! || fallback` gives 1. Write `{ filter || fallback; } &`.

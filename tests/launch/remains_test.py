@@ -189,6 +189,7 @@ class CollectedFilters(Script):
             ("exec 99> >(: >up; gzip >/dev/full || true)", "exec 99>&-", 0),
             ("{ await go | gzip >/dev/full 2>up || true; } &", ": >go", 0),
             ("exec 99> >(: >up; exec cat)", "kill $!", 0),
+            (f"true & echo | {sys.executable} -c 'import os; os.system(\"sleep 1\"); exit(3)' >up || true", ":", 0),
             ("true | sleep 1000 >up &", "kill -9 $!", 0))
 
 

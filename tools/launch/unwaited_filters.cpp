@@ -36,9 +36,13 @@ bool is_a_shell(pid_t pid) {
   return kShells.contains(name_of(pid)) || kShells.contains(program_of(pid));
 }
 
-// A script has those ignore SIGINT.
+// A script has those ignore both signals. So do `time` and `system`, but not for their children.
+// While `system` has none, it shows by a blocked SIGCHLD.
 bool is_in_the_background(pid_t pid, pid_t shell) {
-  return ignores(pid, SIGINT) && !ignores(shell, SIGINT);
+  const auto ignores_int = [](pid_t each) { return ignores(each, SIGINT); };
+  return ignores_int(pid) && ignores(pid, SIGQUIT) && !ignores_int(shell) &&
+         (is_a_shell(pid) ||
+          (std::ranges::all_of(children_of(pid), ignores_int) && !blocks(pid, SIGCHLD)));
 }
 
 }  // namespace
@@ -64,15 +68,19 @@ void UnwaitedFilters::observe(JobRank rank, const std::vector<pid_t>& filters) {
       if (!is_a_shell(parent) && !(is_a_shell(pid) && is_a_mere_fork(pid))) continue;
       const bool is_fed = feeds(parent, pid);
       const bool is_waited_for = !is_fed && !is_in_the_background(pid, parent);
-      if (is_waited_for && !filters_.contains(parent)) continue;
+      // One that has just been forked may have yet to ignore them.
+      if (is_waited_for && is_a_mere_fork(pid) && !filters_.contains(parent)) continue;
       filters_[pid] = {.rank = rank,
                        .pidfd = Fd(static_cast<int>(::syscall(kPidfdOpen, pid, 0))),
                        .subshell = is_waited_for ? parent : 0,
                        .is_fed_by_parent = is_fed};
     }
     const bool may_answer = may_answer_by_1(pid);
+    const bool is_in_the_foreground =
+        !filters_[pid].is_fed_by_parent && !may_answer && !ignores(pid, SIGQUIT);
     std::string name = name_of(pid);
     if (name.empty()) continue;  // It has just gone.
+    if (is_in_the_foreground) filters_[pid].subshell = parent;
     filters_[pid].name = std::move(name);
     filters_[pid].may_answer = may_answer;
   }

@@ -35,7 +35,7 @@ class UnwaitedFilters {
     JobRank rank = 0;
     Fd pidfd;
     std::string name;
-    pid_t subshell = 0;  // Its parent, if that is one of these, and so answers for it.
+    pid_t subshell = 0;  // Its parent, if that waits for it, and so answers for it.
     bool is_fed_by_parent = false;
     bool may_answer = false;
     bool has_a_failed_child = false;
