@@ -140,6 +140,10 @@ bool ignores(pid_t pid, int signal) {
   return (bits_after({"SigIgn:"}, proc_folder(pid) + "/status", 16) >> (signal - 1) & 1) != 0;
 }
 
+bool blocks(pid_t pid, int signal) {
+  return (bits_after({"SigBlk:"}, proc_folder(pid) + "/status", 16) >> (signal - 1) & 1) != 0;
+}
+
 // Beside its input, only named pipes count: programs use the others for their own ends.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
   const std::optional<Pipe> ours = input_pipe_of(::getpid());

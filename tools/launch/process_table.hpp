@@ -47,6 +47,7 @@ std::string name_of(pid_t pid);
 std::string program_of(pid_t pid);
 pid_t parent_of(pid_t pid);
 bool ignores(pid_t pid, int signal);
+bool blocks(pid_t pid, int signal);
 // Its device's two numbers, and its inode.
 using Pipe = std::tuple<uint32_t, uint32_t, uint64_t>;
 Pipe pipe_of(const struct stat& file);

@@ -68,19 +68,18 @@ void UnwaitedFilters::observe(JobRank rank, const std::vector<pid_t>& filters) {
       if (!is_a_shell(parent) && !(is_a_shell(pid) && is_a_mere_fork(pid))) continue;
       const bool is_fed = feeds(parent, pid);
       const bool is_waited_for = !is_fed && !is_in_the_background(pid, parent);
-      // One that has just been forked may have yet to ignore them.
-      if (is_waited_for && is_a_mere_fork(pid) && !filters_.contains(parent)) continue;
-      filters_[pid] = {.rank = rank,
-                       .pidfd = Fd(static_cast<int>(::syscall(kPidfdOpen, pid, 0))),
-                       .subshell = is_waited_for ? parent : 0,
-                       .is_fed_by_parent = is_fed};
+      const bool is_of_interest = !is_waited_for || filters_.contains(parent);
+      // One that has just been forked may have yet to go into the background.
+      if (!is_of_interest && is_a_mere_fork(pid)) continue;
+      filters_[pid] = {
+          .rank = rank,
+          .pidfd = Fd(is_of_interest ? static_cast<int>(::syscall(kPidfdOpen, pid, 0)) : -1),
+          .subshell = is_waited_for ? parent : 0,
+          .is_fed_by_parent = is_fed};
     }
     const bool may_answer = may_answer_by_1(pid);
-    const bool is_in_the_foreground =
-        !filters_[pid].is_fed_by_parent && !may_answer && !ignores(pid, SIGQUIT);
     std::string name = name_of(pid);
     if (name.empty()) continue;  // It has just gone.
-    if (is_in_the_foreground) filters_[pid].subshell = parent;
     filters_[pid].name = std::move(name);
     filters_[pid].may_answer = may_answer;
   }
