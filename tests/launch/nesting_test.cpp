@@ -70,7 +70,8 @@ class OtherLauncher : public TestWithParam<std::pair<const char*, const char*>> 
   }
 
   const std::string launcher_ = GetParam().second;
-  const std::string three_ = launcher_ + " -n 3 ";
+  // MPICH's dies of SIGPIPE if its ranks end before it has passed on the end of its input.
+  const std::string three_ = R"(sh -c ': | "$@" 0<>/dev/stdin' sh )" + launcher_ + " -n 3 ";
 };
 
 TEST_P(OtherLauncher, IsNotSplitByVariablesThatWereLeftOver) {
