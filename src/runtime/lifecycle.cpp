@@ -139,11 +139,13 @@ std::unique_ptr<Communicator> make_part(Communicator& parent, uint64_t call_numb
 }
 
 // The other members may have got `part`, and need this rank's help to agree on its end. But after a
-// loss, which fails the parent too, this rank's error is due.
+// loss, which fails the parent too, this rank's error is due. And no verdict may come if some
+// member has failed a round earlier.
 void stay_for_verdict(Communicator& part, Communicator& parent, bool had_parent_failed) {
-  const Time limit = monotonic_now() + parent.process()->settings().timeout / 4;
-  while (part.monitor().outcome() == nullptr &&
-         (had_parent_failed ? monotonic_now() < limit : !parent.group().memory->ledger().frozen()))
+  const Time limit =
+      monotonic_now() + parent.process()->settings().timeout / (had_parent_failed ? 4 : 2);
+  while (part.monitor().outcome() == nullptr && monotonic_now() < limit &&
+         (had_parent_failed || !parent.group().memory->ledger().frozen()))
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 

@@ -88,6 +88,24 @@ class LeftBehind(unittest.TestCase):
             promise_blame([error for error in job.events("error") if error.rank != 1], [1])
             self.assertTrue(job.all_have("step", [0, 2]))
 
+    def test_a_create_may_fail_in_different_rounds(self):
+        def program(me):
+            rounds = []
+
+            @ALLGATHER
+            def allgather(mine, everyones, length, _):
+                rounds.append(length)
+                return len(rounds) > 1 or lc.lc_allgather(me.world, ctypes.c_void_p(mine), ctypes.c_void_p(everyones),
+                                                          ctypes.c_uint64(length // 8), LC_FLOAT64) or me.rank == 0
+
+            me.derive(lc.lc_comm_create, me.world, (ctypes.c_int * 3)(0, 1, 2), ctypes.c_size_t(3), allgather, None)
+            me.sums(steps=1)
+
+        for shape in [1, 1, 1], [3]:
+            with Job(shape, program) as job:
+                job.start()
+                self.assertTrue(wait_until(lambda job=job: job.all_have("step", job.ranks()), monotonic() + 20))
+
     def test_old_pages_go_back_if_their_last_user_is_killed(self):
         def program(me):
             me.sums(count=1 << 21, steps=2)
