@@ -27,8 +27,10 @@ bool KernelProbes::probe(uint32_t node, net::Rail rail, Sockets& sockets) const 
   }
   bool answered = true;
   for (auto& [rank, socket] : sockets) {
-    answered &=
-        net::is_established(socket.get()) && net::queued_in_kernel(socket.get(), SIOCOUTQ) == 0;
+    // A process that speaks is not stopped. It may be another job's, which has taken the port.
+    answered &= net::queued_in_kernel(socket.get(), SIOCINQ) == 0 &&
+                net::is_established(socket.get()) &&
+                net::queued_in_kernel(socket.get(), SIOCOUTQ) == 0;
     if (net::is_over(socket.get())) socket = connect_to(rank, rail);
   }
   if (!answered) return false;

@@ -126,6 +126,25 @@ class Refusals(unittest.TestCase):
         reset(job.network.nodes[0], f"dst {job.network.nodes[2].address}")
         self.promise_wait_for_the_third(job)
 
+    def test_another_job_at_a_dead_ranks_port_does_not_hide_its_death(self):
+        job = self.enterContext(Job([1] * 3, WAIT_FOR_STOPPED=1))
+        job.warm_up(0.5)
+        node = job.network.nodes[2]
+        port = int(re.search(rf":(\d+) .*pid={job.pids[2]},", node.run("ss", "-Hltnp"))[1])
+        self.suspend_and_resume_two_nodes(job)
+        job.stay_healthy(1.5)
+
+        def greet_all_callers():
+            listener, callers = socket.create_server((node.address, port)), []
+            while True:
+                callers.append(listener.accept()[0])
+                with contextlib.suppress(OSError):
+                    callers[-1].send(b"a challenge")
+
+        killed_at = job.kill([2])
+        job.spawn(2, greet_all_callers)
+        job.promise_errors([0, 1], killed_at)
+
     def test_old_scans_of_a_port_do_not_fail_a_suspended_job(self):
         job = self.enterContext(Job([2] * 3, WAIT_FOR_STOPPED=1))
         node = job.network.nodes[2]
