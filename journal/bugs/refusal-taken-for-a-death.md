@@ -18,4 +18,6 @@ And a rank without an engine never accepted, so strangers could fill its queue f
 Links between launchers carry a keepalive a second in every job.
 
 **What failed.** At first a member that could not call its dead parent again went on into the tree, which tried for another 1.4 s: an error after 2.9 s. It now listens to the host meanwhile, and fails at once.
+An independent tester (a model) then reset all 16 links of node 0. Each had a listener of its own on one port, so most calls reached the wrong one. They now share one.
+That tester also had another job take a dead rank's port, where the probes' new calls were answered. A listener that speaks now counts as no stopped rank. A silent one can still hide such a death for a minute.
 We considered believing refusals after 0.45 s. But the manual lets resets last a second, and the heartbeats are there at 1.35 s anyway.

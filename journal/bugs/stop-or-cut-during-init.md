@@ -15,6 +15,9 @@
 
 **Cost.** Five short packets a second on each link while ranks wait. One short-lived thread in up to eight ranks of a node. A debugger that holds a rank within `lc_init` now needs `LATECOMER_WAIT_FOR_STOPPED`, as it does afterwards.
 
+**What failed.** An independent tester (a model) failed healthy starts with our first version in three ways. A pause of all ranks counted as a stop: now some rank must run and wait meanwhile.
+A firewall dropped the fresh calls to a child's own port: they now go to one of `LATECOMER_PORTS`. And calls were given up after 0.2 s, too soon behind a growing queue: they are now kept, and made all the time on a slow path.
+
 **Not built.** Heartbeats on the tree's TCP links would find a stopped rank that nobody can see. But at 20% loss TCP's own back-off makes such silences, by our estimate in many starts, and so does a starved process.
 
 **Left open.** Before the last round: a stop that no running launcher or neighbour can see and pass on, and any loss within PMI, PMIx or the caller's allgather. The caller's allgather cannot be left at all.

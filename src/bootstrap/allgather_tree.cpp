@@ -117,7 +117,17 @@ void AllgatherTree::keep_vigil() {
   if (failure_ || (!in_round_ && monotonic_now() - round_ended_at_ > kVigilBetweenRounds))
     return end_vigil();
   look_for_cuts();
-  if (const auto stop = vigil_->find_stopped(); stop && in_round_) fail(*stop);
+  if (const auto stop = vigil_->find_stopped(); stop && in_round_) handle_stop({*stop}, nullptr);
+}
+
+// In a pause of the whole job every launcher has such news, so not all of it is passed on.
+void AllgatherTree::handle_stop(const Stopped& stop, const Peer* from) {
+  if (waiting_ || (vigil_ && vigil_->is_any_running())) return fail(stop.reason);
+  if (monotonic_now() - told_of_stop_at_ < 2 * Vigil::kPeriod) return;
+  told_of_stop_at_ = monotonic_now();
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind != Kind::kLeaf && &peer != from) send(peer, stop);
+  }
 }
 
 void AllgatherTree::look_for_cuts() {
@@ -236,6 +246,8 @@ void AllgatherTree::handle(Peer& from, Message message) {
     if (from.waiting) give_up();
   } else if (const auto* failure = std::get_if<Failure>(&message)) {
     fail(failure->reason);
+  } else if (const auto* stop = std::get_if<Stopped>(&message)) {
+    handle_stop(*stop, &from);
   } else if (const auto* order = std::get_if<Abort>(&message)) {
     abort(*order);
   } else if (std::holds_alternative<Goodbye>(message)) {

@@ -11,7 +11,8 @@
 // wait for a table, so they are sent nothing at other times.
 //
 // A tree with a Vigil mends links that the network resets. While ranks are in lc_init, it also
-// fails if a neighbour is cut off, or if a rank that has taken part stays stopped.
+// fails if a neighbour is cut off, or if a rank that has taken part stays stopped while another
+// waits.
 
 #include <map>
 #include <memory>
@@ -83,6 +84,7 @@ class AllgatherTree {
   void listen_to(int fd);
   void begin_vigil(const Record& record, pid_t leaf);
   void keep_vigil();
+  void handle_stop(const Stopped& stop, const Peer* from);
   void end_vigil();
   void look_for_cuts();
   void hurry_menders();
@@ -108,6 +110,7 @@ class AllgatherTree {
   std::optional<Vigil> vigil_;
   Fd ticker_;  // While the vigil is kept.
   Time round_ended_at_{0};
+  Time told_of_stop_at_{0};
   ChangeWatcher watcher_;
   std::map<int, Peer> peers_;         // By descriptor: the link's, or its Mender's.
   std::map<JobRank, Bytes> records_;  // At the root: the current round so far.

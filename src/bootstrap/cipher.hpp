@@ -27,6 +27,7 @@ class Cipher {
 
   // For a connection that takes this one's place. Only the two ends know it.
   net::JobKey next_key() const;
+  const net::JobKey& given_key() const { return key_; }
 
   Bytes seal(ByteView plain);
   std::optional<Bytes> open(ByteView sealed);

@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "base/wire.hpp"
 #include "bootstrap/change_watcher.hpp"
+#include "net/auth.hpp"
 #include "net/socket.hpp"
 
 namespace lc::bootstrap {
@@ -140,6 +141,7 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
       state_ = State::kGarbled;
       return std::nullopt;
     }
+    ends_.common_key = net::derive_key(cipher_->given_key(), "mending");
     ends_.key = cipher_->next_key();
     if (ends_.role == Cipher::Role::kAnswerer) send_frame(cipher_->greeting());
     return std::nullopt;

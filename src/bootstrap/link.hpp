@@ -29,6 +29,7 @@ class Link {
     net::Endpoint local;
     net::Endpoint remote;
     Cipher::Role role{};
+    net::JobKey common_key{};  // Of all who call that port.
     net::JobKey key{};
     uint64_t sent = 0;  // Messages.
     uint64_t received = 0;
@@ -37,6 +38,7 @@ class Link {
   struct Silence {
     Time checked_at{0};
     Time pulsed_at{0};
+    Time knocked_at{0};
     Duration length{0};
     bool is_rejected = false;
     std::vector<Fd> knocks;

@@ -1,7 +1,8 @@
 #pragma once
 
 // Makes a Link again that the network has reset. The end that had answered listens on its port once
-// more, and the other calls it. Their key comes from the first link, so nobody else can take part.
+// more, and the other calls it. Their proofs come from the first link, so nobody else can take
+// part.
 
 #include <atomic>
 #include <thread>

@@ -11,6 +11,7 @@
 #include "base/codec.hpp"
 #include "bootstrap/job_name.hpp"
 #include "bootstrap/rank_bits.hpp"
+#include "net/auth.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::bootstrap {
@@ -241,12 +242,20 @@ struct Goodbye {
 // Each end's first message on a link that takes the place of one that was reset.
 struct Resume {
   uint64_t received = 0;  // Messages, on the old one.
+  net::Mac proof{};       // That it is the other end of that one.
 
-  auto fields() { return std::tie(received); }
+  auto fields() { return std::tie(received, proof); }
+};
+
+// To every launcher, while a rank stays stopped. One whose ranks run and wait then fails the round.
+struct Stopped {
+  std::string reason;
+
+  auto fields() { return std::tie(reason); }
 };
 
 using Message =
     std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence, Attendance,
-                 Admission, Proceed, Goodbye, Resume, Tether, Blame, Neighbour>;
+                 Admission, Proceed, Goodbye, Resume, Tether, Blame, Neighbour, Stopped>;
 
 }  // namespace lc::bootstrap

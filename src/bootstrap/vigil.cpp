@@ -11,19 +11,10 @@
 namespace lc::bootstrap {
 namespace {
 
-constexpr size_t kOpenKnocks = 4;
+constexpr size_t kOpenKnocks = 48;
+constexpr Duration kQuickRoundTrip = std::chrono::milliseconds(100);
 // A launcher may have thousands of ranks to look at.
 constexpr Duration kProcessPeriod = 4 * Vigil::kPeriod;
-
-// On a lossy path TCP soon repeats a pulse too seldom, whereas each new call is a fresh chance. Its
-// refusal is as good an answer as any.
-bool knock(net::Endpoint at, std::vector<Fd>& knocks) {
-  if (knocks.size() == kOpenKnocks) knocks.erase(knocks.begin());
-  knocks.push_back(net::connect_tcp(at).socket);
-  return std::ranges::any_of(knocks, [](const Fd& call) {
-    return net::is_established(call.get()) || net::take_socket_error(call.get()) == ECONNREFUSED;
-  });
-}
 
 }  // namespace
 
@@ -48,31 +39,57 @@ bool Vigil::is_cut(Link& link) const {
     link.pulse();
     silence.pulsed_at = now;
   }
-  if (silence.length < limit / 3) {
+  const bool is_silent = silence.length >= limit / 3;
+  if (net::time_since_heard(link.fd()) < pulse_period) silence.is_rejected = false;
+  // Behind a queue, calls must be on their way before the pulses back off.
+  if (is_silent || net::round_trip_of(link.fd()) > kQuickRoundTrip) {
+    silence.is_rejected |= link.take_rejection();  // Then a firewall would be what refuses.
+    if (!silence.is_rejected && knock(link, is_silent ? Duration(0) : pulse_period))
+      silence.length = {};
+  } else {
     silence.knocks.clear();
-    silence.is_rejected = false;
-    return false;
   }
-  silence.is_rejected |= link.take_rejection();  // Then a firewall would be what refuses.
-  if (!silence.is_rejected && knock(link.ends().remote, silence.knocks)) silence.length = {};
   return silence.length >= limit + 2 * net::round_trip_of(link.fd()) &&
          !net::waits_for_reader(link.fd());
+}
+
+// On a lossy path TCP soon repeats a pulse too seldom, whereas each new call is a fresh chance. Its
+// refusal is as good an answer as any. Returns whether one has come.
+bool Vigil::knock(Link& link, Duration period) const {
+  Link::Silence& silence = link.silence();
+  if (silence.checked_at - silence.knocked_at >= period) {
+    silence.knocked_at = silence.checked_at;
+    net::Endpoint door = link.ends().remote;
+    if (link.ends().role == Cipher::Role::kAnswerer && open_port_ != 0) door.port = open_port_;
+    if (silence.knocks.size() == kOpenKnocks) silence.knocks.erase(silence.knocks.begin());
+    silence.knocks.push_back(net::connect_tcp(door).socket);
+  }
+  return std::erase_if(silence.knocks, [](const Fd& call) {
+           return net::is_established(call.get()) ||
+                  net::take_socket_error(call.get()) == ECONNREFUSED;
+         }) > 0;
+}
+
+bool Vigil::is_any_running() const {
+  return std::ranges::any_of(neighbours_, [&](const auto& entry) {
+    return entry.second.stop.empty() && entry.second.steady_for >= patience() / 2;
+  });
 }
 
 std::optional<std::string> Vigil::find_stopped() {
   const Time now = monotonic_now();
   if (now - checked_at_ < kProcessPeriod) return std::nullopt;
   const Duration elapsed = std::min(now - checked_at_, 2 * kProcessPeriod);
+  std::optional<std::string> found;
   for (auto& [rank, process] : neighbours_) {
     const std::string before =
         std::exchange(process.stop, current_stop(fmt::format("/proc/{}", process.pid)));
-    const bool lasts = !before.empty() && before == process.stop;
-    process.stopped_for = lasts ? process.stopped_for + elapsed : Duration(0);
-    if (process.stopped_for + kProcessPeriod >= patience())
-      return fmt::format("rank {} has been stopped during lc_init", rank);
+    process.steady_for = before == process.stop ? process.steady_for + elapsed : Duration(0);
+    if (!found && !before.empty() && process.steady_for + kProcessPeriod >= patience())
+      found = fmt::format("rank {} has been stopped during lc_init", rank);
   }
   checked_at_ = monotonic_now();
-  return std::nullopt;
+  return found;
 }
 
 }  // namespace lc::bootstrap

@@ -14,6 +14,7 @@
 
 #include "base/settings.hpp"
 #include "bootstrap/link.hpp"
+#include "net/socket.hpp"
 
 namespace lc::bootstrap {
 
@@ -26,7 +27,8 @@ class Vigil {
   // Of the calls of `is_cut` and `find_stopped`. Longer gaps are pauses, and count for little.
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
 
-  explicit Vigil(const Settings& settings) : path_setup_(settings.path_setup) {
+  explicit Vigil(const Settings& settings)
+      : path_setup_(settings.path_setup), open_port_(net::parse_port_range(settings.ports).last) {
     set_timeout(settings.timeout);
   }
 
@@ -41,16 +43,21 @@ class Vigil {
   void forget_ranks() { neighbours_.clear(); }
   // The text of the error, if one of those has been stopped for too long.
   std::optional<std::string> find_stopped();
+  // Whether that has found another running for a good while. If all are stopped, nobody waits.
+  bool is_any_running() const;
 
  private:
   struct Process {
     pid_t pid = 0;
     std::string stop;
-    Duration stopped_for{0};
+    Duration steady_for{0};  // In that stop, or running.
   };
+
+  bool knock(Link& link, Duration period) const;
 
   Duration timeout_{0};
   Duration path_setup_;
+  uint16_t open_port_;  // One that a firewall lets through, or zero.
   std::map<JobRank, Process> neighbours_;
   Time checked_at_{0};
 };

@@ -41,6 +41,10 @@ class LossesInInit(ProgramTest):
         job = self.play("kill -STOP $(cat pid1); sleep 2.5; kill -CONT $(cat pid1)", "LATECOMER_WAIT_FOR_STOPPED=1")
         self.assertEqual(job.stdout.count("code 0"), 3, job.stdout + job.stderr)
 
+    def test_a_pause_of_all_who_wait_is_none(self):
+        job = self.play("kill -STOP $(cat pid0 pid1); sleep 2.5; kill -CONT $(cat pid0 pid1)")
+        self.assertEqual(job.stdout.count("code 0"), 3, job.stdout + job.stderr)
+
     def test_a_cut(self):
         job = self.play("ip link set lo down; await ended0; await ended1; ip link set lo up")
         for rank in 0, 1:

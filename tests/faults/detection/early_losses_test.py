@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import multiprocessing
+import re
 import unittest
 from time import monotonic, sleep
 
@@ -48,6 +49,22 @@ class AtTheRendezvous(unittest.TestCase):
             job.go()
             job.promise_no_error(2.5)
             job.resume([2])
+            job.promise_progress()
+
+    def test_a_silent_connection_is_no_cut_behind_a_firewall_either(self):
+        with job_with_a_late_rank([1] * 3, PORTS="5000-5009") as job:
+            job.network.filter(1, "type filter hook input priority 0; tcp dport != 5000-5009 tcp flags == syn drop")
+            caller = job.network.nodes[1]
+            port = re.search(r":(\d+) +\S+:29500", caller.run("ss", "-Htn"))[1]
+            caller.run("nft", "-f", "-", script=f"""
+                table ip silence {{
+                  set ports {{ type inet_service; flags timeout; elements = {{ {port} timeout 2200ms }}; }}
+                  chain input {{ type filter hook input priority 0; tcp dport @ports drop; }}
+                  chain output {{ type filter hook output priority 0; tcp sport @ports drop; }}
+                }}
+                """)
+            job.promise_no_error(2.5)
+            job.go()
             job.promise_progress()
 
     def test_a_job_may_be_suspended_at_the_rendezvous(self):

@@ -1,6 +1,7 @@
 """A passing refusal or reset is no death."""
 
 import contextlib
+import ctypes
 import os
 import re
 import socket
@@ -103,6 +104,21 @@ class Refusals(unittest.TestCase):
                 reject(job, 1, 0.3)
                 job.go()
                 job.promise_progress()
+
+    def test_all_children_of_rank_0_may_be_reset_at_once(self):
+        def prepare(me):  # Its first call to another port is that of the trial of addresses.
+            ctypes.c_int.in_dll(libc, "hook_stop_at_port_other_than").value = 29500 * (me.rank == 1)
+
+        with Job([1, 16], prepare=prepare, WAIT_FOR_STOPPED=1) as job:
+            job.start()
+            job.await_set_up(lambda: job.is_stopped(1))
+            node = job.network.nodes[1]
+            spared = re.search(rf":(\d+) +\S+:29500 .*pid={job.pids[1]},", node.run("ss", "-Htnp"))[1]
+            job.network.delay([1], [0], 0.08)
+            reset(node, f"dport = :29500 and sport != :{spared}")
+            job.promise_no_error(2.5)
+            job.resume([1])
+            job.promise_progress()
 
     def test_a_crash_that_shows_only_as_resets_is_reported_in_time(self):
         def program(me):
