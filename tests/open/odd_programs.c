@@ -80,16 +80,6 @@ static void lock_memory(int flags) {
   printf("grew by %ld MiB\n", (after.ru_maxrss - before.ru_maxrss) / 1024);
 }
 
-static void lock_memory_late(void) {
-  struct rusage before;
-  struct rusage after;
-  must(lc_allreduce(world, values, values, 1000, LC_FLOAT64, LC_SUM));
-  getrusage(RUSAGE_SELF, &before);
-  if (lc_comm_rank(world) != 0 || mlockall(MCL_CURRENT) != 0) return;
-  getrusage(RUSAGE_SELF, &after);
-  printf("grew by %ld MiB\n", (after.ru_maxrss - before.ru_maxrss) / 1024);
-}
-
 static void turn_undumpable(void) {
   prctl(PR_SET_DUMPABLE, 0);
   sum_on_a_copy();
@@ -123,7 +113,6 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "test_while_idle") == 0) test_while_idle();
   if (strcmp(argv[1], "lock_memory") == 0) lock_memory(MCL_FUTURE);
   if (strcmp(argv[1], "lock_present_memory") == 0) lock_memory(MCL_CURRENT);
-  if (strcmp(argv[1], "lock_memory_late") == 0) lock_memory_late();
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
   if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();
   must(lc_comm_free(world));

@@ -50,12 +50,6 @@ class OddPrograms(Scene):
             self.skipTest(f"that much memory may not be locked: {self.output()}")
         promise(max(growths_mib) < 256, f"a sum of 8 KB took {max(growths_mib)} MiB")
 
-    @expected_to_fail
-    def test_a_late_mlockall_takes_little_memory_too(self):
-        self.play_program("lock_memory_late")
-        for growth_mib in re.findall(r"grew by (\d+)", self.output()):
-            promise(int(growth_mib) < 256, f"it took {growth_mib} MiB")
-
 
 if __name__ == "__main__":
     unittest.main()

@@ -9,7 +9,7 @@ from programs import BIN, LATECOMER
 from scenes import Scene
 
 START = """
-import contextlib, torch, torch.distributed as dist, latecomer.torch
+import contextlib, datetime, torch, torch.distributed as dist, latecomer.torch
 dist.init_process_group("latecomer")
 rank = dist.get_rank()
 """
@@ -43,6 +43,21 @@ class OddTensors(Scene):
                 print("holds", first.item())
                 work.wait()""")
         promise("holds 1" in output, "it was still empty after a later message")
+
+    @expected_to_fail
+    def test_a_wait_for_a_handle_with_a_callback_awaits_no_later_collective(self):
+        output = self.outcome("""
+            side = dist.new_group()
+            first = dist.barrier(async_op=True)
+            if rank:
+                first.wait(), dist.barrier(side), dist.barrier()
+            else:
+                second = dist.barrier(async_op=True)
+                first.get_future().then(lambda _: None)
+                with contextlib.suppress(TimeoutError):
+                    print("returned", first.wait(datetime.timedelta(seconds=2)))
+                dist.barrier(side), second.wait()""")
+        promise("returned" in output, "it waited for the second collective too")
 
     @expected_to_fail
     def test_a_broadcast_into_an_expanded_tensor_succeeds_on_all_ranks_or_none(self):
