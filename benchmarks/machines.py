@@ -84,7 +84,8 @@ class Campaign:
         env = {**machine.environment(build, options.interface),
                **contenders.over_tcp(options.interface),
                "LATECOMER_JOB": machine.job_name(f"{self.digest}/{index}"),
-               "LATECOMER_STARTUP_TIMEOUT": str(run.keys["limit_s"]), **run.env()}
+               # Never under the default, or a short limit would end a run in two ways at once.
+               "LATECOMER_STARTUP_TIMEOUT": str(max(run.keys["limit_s"], 120)), **run.env()}
         command = [*machine.launcher(build, options, run.keys["ranks"], options.port + 1 + index),
                    *run.preloading(), *self.prepare(run)]
         with tempfile.TemporaryFile("w+", errors="replace") as output:

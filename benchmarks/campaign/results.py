@@ -34,7 +34,7 @@ def record_of(run, figures, reports, commit):
         "machine_traffic": {name: _spread([report["traffic"][name] for report in reports])
                             for name in reports[0]["traffic"]}, **figures}
     if failures:
-        causes = [report.get("killed") or report["complaint"] for report in failures]
+        causes = [report.get(key) for key in ("killed", "complaint") for report in failures]
         record["complaint"] = next(filter(None, causes), "none")
     if ready_s := record.pop("ready_unix_s", None):
         record["startup_s"] = round(ready_s - last_start_s, 2)
