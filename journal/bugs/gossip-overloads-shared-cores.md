@@ -11,6 +11,20 @@
 **Fix.** A node tells four links of a change at once, and two of an old state, and reads in between. The ballot is news only between seats.
 The roll stays open until no answer has come for 0.1 s, or for 0.75 s once errors have been returned.
 
+At first any late answer kept it open, and the simulation's seed 22421800 then lost its verdict in 51 interleavings of 2,000. After one such lull, a straggler no longer does.
+
+A node now sends about 50 datagrams of gossip. These jobs had 250 nodes, and ran in turn beside a whole CI. "Busy" is four spinning processes a core, and watchdogs of ordinary priority.
+
+| Jobs with a late error, no verdict, or a healthy rank lost | before | after |
+|---|--:|--:|
+| 8 cores | 0 of 6 | 0 of 6 |
+| 8 busy cores | 0 of 8 | 0 of 8 |
+| 4 busy cores, of which the job needs 2 to 3 without a fault | 6 of 6 | **2 of 6** |
+
+**Still open.** In those two, errors took up to 5.6 s, against 4.0 s at worst before, and six healthy ranks were refused the shrink. Exactly 27 ranks were late, so we infer that the seats are swamped:
+every node that lacks a majority, or nears its deadline, appeals to them directly. Holding that back while a node's links still answer has not been tried.
+`faults.the_recovery_of_200_nodes_does_not_overload_their_cores` is still expected to fail.
+
 **Tests.** `recovery.ManyNodes.*` and `recovery.RollClosing.NobodyIsBlamedWhileAnswersKeepComing`.
 
 **Cost.** A lost datagram is repeated later in a job of over five nodes, though other links bring the same news. With two neighbours lost at 120 ms one way, 10 runs of 1,500 failed the simulation's checks, against 2 before. None of 300 did at 100 ms, and 90 ms are promised.
