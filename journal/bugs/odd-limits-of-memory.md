@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| After `mlockall(MCL_FUTURE)`, each communicator took 1 GiB. | The kernel filled every window as it was mapped. | A window is mapped without access, unlocked, and then opened. That is two more system calls for each. | `open.OddPrograms` |
+| After `mlockall(MCL_FUTURE)`, each communicator took 1 GiB. | The kernel filled every window as it was mapped. | A window is then mapped without access, unlocked, and opened. To do that always failed `lc_init` under a policy against `mprotect`. | `open.OddPrograms` |
 | The 1,025th shared result that was held failed its communicator. | The node's pool lists 1,024 blocks. | A full pool gets a successor. The search takes longer with every result that is held. | `Resources.ThousandsOfSharedResultsMayBeHeld` |
 | A stopped rank was evicted if its user had hundreds of groups. | They pushed the signals out of the page of `/proc/PID/status` that we read. | The groups are skipped. | `hundreds_of_groups` in `tests/faults/detection/odd_sites_test.py` |
 | A rank that had turned undumpable was called lost at the next split. | Its files can no longer be opened through `/proc`, as if it had ended. | It then hands them out over the socket that containers use. | `open.OddPrograms` |

@@ -14,9 +14,18 @@ namespace lc::shm {
 namespace {
 uint64_t within_page(uint64_t place) { return place % ::sysconf(_SC_PAGESIZE); }
 
-// After mlockall(MCL_FUTURE), a mapping that is accessible from the start takes all its pages.
+// As after mlockall(MCL_FUTURE). The kernel refuses to discard a locked page.
+bool new_mappings_are_locked() {
+  const Mapping page = Mapping::anonymous(kPageBytes);
+  return page.size() > 0 && ::madvise(page.data(), page.size(), MADV_DONTNEED) != 0;
+}
+
+// A locked mapping that is accessible from the start takes all its pages. But a policy may forbid
+// mprotect to grant access, so that way is taken only if it must be.
 void* map_unlocked(int fd, uint64_t offset, uint64_t bytes, int protection) {
-  void* base = ::mmap(nullptr, bytes, PROT_NONE, MAP_SHARED | MAP_NORESERVE, fd, offset);
+  constexpr int kFlags = MAP_SHARED | MAP_NORESERVE;
+  if (!new_mappings_are_locked()) return ::mmap(nullptr, bytes, protection, kFlags, fd, offset);
+  void* base = ::mmap(nullptr, bytes, PROT_NONE, kFlags, fd, offset);
   if (base == MAP_FAILED) return base;
   ::munlock(base, bytes);
   if (::mprotect(base, bytes, protection) == 0) return base;
