@@ -112,8 +112,8 @@ class Communicator {
   template <typename Done>
   bool confirm_at_once(Done done);
   Spinner make_spinner() const;
-  void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due);
-  void call_idle_hook(std::atomic<bool>* in_test = nullptr);
+  void call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due, Time limit);
+  void call_idle_hook(std::atomic<bool>* in_test);
   void let_others_advance();
   bool takes_over_engine();
   bool engine_carries_pieces() const;

@@ -202,7 +202,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (lent == Lent::kUsed) spinner.note_progress();
     if (now >= limit) break;
     if (work_may_be_left) continue;
-    if (may_spin) call_idle_hook_if_due(now, spinner, hook_due);
+    if (may_spin) call_idle_hook_if_due(now, spinner, hook_due, limit);
     if (may_spin && (lent == Lent::kNo ? spinner.spin(now) : spinner.goes_on(now))) continue;
     if (loan) loan->end();
     next_look = {};
@@ -230,11 +230,11 @@ Spinner Communicator::make_spinner() const {
 
 // The hook may take as long as a hop, so it is put off while things move, but not for long. On a
 // shared core it is always put off: MPI's yields too, which would cost a second round of turns.
-void Communicator::call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due) {
+void Communicator::call_idle_hook_if_due(Time now, const Spinner& spinner, Time& due, Time limit) {
   due = std::min(due, now + kLongestIdleHookDelay);
   if (now < due && !spinner.has_waited_long(now)) return;
   due = kNever;
-  call_idle_hook();
+  call_idle_hook(limit == kNever ? nullptr : &test_is_in_idle_hook_);
 }
 
 template <typename Step>
@@ -317,7 +317,7 @@ void Communicator::poll_briefly(Done done) {
     const Time now = monotonic_now();
     if (now >= limit) return;
     limit = std::min(limit, now + kLongestPassiveWait);
-    call_idle_hook();
+    call_idle_hook(&test_is_in_idle_hook_);
   }
 }
 

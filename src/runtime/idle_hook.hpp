@@ -26,7 +26,8 @@ class IdleHook {
 
   // Whether the calling thread has anything to keep moving.
   bool is_wanted() const { return given_ != nullptr || (has_mpi_ && may_call_mpi()); }
-  // A test passes its communicator's flag, which says that the hook is running for one.
+  // A test, or a wait with a limit, passes its communicator's flag that the hook is running for
+  // one.
   void call(std::atomic<bool>* in_test);
 
  private:

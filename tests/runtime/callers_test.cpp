@@ -171,6 +171,37 @@ TEST_F(Fibres, MayYieldInTheIdleHook) {
   for (lc_comm* each : comms) EXPECT_EQ(lc_comm_free(each), LC_OK);
 }
 
+TEST_F(Fibres, MayWaitWithALimitInTheIdleHook) {
+  lc_comm* hooked = join_with_hook();
+  static lc_request* request = nullptr;
+  if (rank != 0) comm.barrier();
+  EXPECT_EQ(lc_ibarrier(hooked, &request), LC_OK);
+  if (rank == 0) {
+    const auto wait = [] {
+      int done = 0;
+      lc_wait_for(&request, 0.05, &done);
+    };
+    int depth = 0;
+    on_idle = [&] {
+      EXPECT_EQ(depth, 0);
+      if (++depth == 1) wait();
+      --depth;
+    };
+    std::vector<char> stack(1 << 20);
+    ucontext_t home{};
+    ucontext_t fibre{};
+    getcontext(&fibre);
+    fibre.uc_stack = {stack.data(), 0, stack.size()};
+    fibre.uc_link = &home;
+    makecontext(&fibre, wait, 0);
+    swapcontext(&home, &fibre);
+    on_idle = [] {};
+    comm.barrier();
+  }
+  EXPECT_EQ(lc_wait(&request), LC_OK);
+  EXPECT_EQ(lc_comm_free(hooked), LC_OK);
+}
+
 using SmallStack = Job;
 
 // The manual asks for twice as much, for the sake of other compilers and transports.
