@@ -87,6 +87,16 @@ node, and on two with an error handler set. The cases that the suite's own build
 Of mpi4py 3.1.4's files, without those that spawn or connect, all 50 passed on Open MPI, and 49 on MPICH, where `test_rma` also fails plain. It hung under the shim for
 [another reason](bugs/probe-misses-after-a-barrier.md), and now passes. A second reading ran MPICH's Fortran tests too: all 121 runs that pass plain, on both MPIs, pass with the shim.
 
+**mpi4py 4.1.2,** 64 files on two nodes with all calls taken: 62 passed on Open MPI 5.0 and 61 on MPICH 5.0. Of the rest:
+
+- `test_ulfm` on Open MPI found [a bug](bugs/revocation-without-ulfm.md), and now passes. On MPICH, mpi4py imitates `Iagree` by `MPI_Iallreduce`, which its test then orders differently on the ranks. The shim rightly calls that a mismatch.
+- `test_spawn` needs the shim in the spawned ranks. With it, the seven tests that we ran pass on both.
+- `test_io` on MPICH outran a limit of 60 s once, beside a build on the same three cores. It then passed in 13 s, and plain in 8 s.
+
+**Random programs that fail are failed by MPI.** A tester's 17 such jobs were not kept, so we played another tester's program: 24 jobs of 300 steps, on Open MPI 4 and 5 and MPICH 4 and 5. Ten failed, each also without the shim.
+Eight crashed under Open MPI, and passed once no communicator was freed with a request open. In two, MPICH 4.0's waits reported an inactive persistent collective again, so the program read a result too early. They passed once it freed such requests at once.
+Broadcasts from read-only memory passed on all four, with and without the shim. `RandomCalls` in `mpi.*_sums` is a seeded program of this kind.
+
 ## Speed
 `benchmarks/compare.py shim --repeats 5` on a 32-core virtual machine (AMD EPYC) that ran nothing else, commit a285220: the MD step in plain
 MPI on 16 ranks, against tuned MPIs. Exposed us, the median run and the range.

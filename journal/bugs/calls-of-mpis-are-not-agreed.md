@@ -18,3 +18,6 @@ It would serve blocking calls on communicators that are set up, and make each wa
 gives the others an error, and does not end the job. That costs two barriers a sum, and no rank leaves such an `MPI_Reduce` early.
 
 **Test.** `long_double_sum` in `tests/mpi/whole_step_test.py`. Marked, in `mpi.OpenBugs`: `test_a_call_that_is_passed_on_succeeds_on_all_ranks_or_none` and `test_a_carried_sum_succeeds_on_all_ranks_or_none`.
+
+A tester's lead, that a survivor under MPICH sometimes logs no error after a kill during a carried sum, is Hydra's doing, as far as a like program shows: it kills all ranks as soon as one has ended.
+Survivors had logged their error in 1 job of 6. With a script that hid the death from Hydra for 1.5 s, all had in 6 of 6.

@@ -33,6 +33,7 @@ function(lc_mpi_shim name title)
     interpose_sends.cpp
     interpose_session.cpp
     interpose_watched.cpp
+    lookouts.cpp
     loss_alarm.cpp
     meeting.cpp
     newer_calls.cpp

@@ -8,9 +8,7 @@
 
 namespace lc::mpi {
 
-inline bool must_poll() {
-  return LossAlarm::instance().program_handles_errors() || !Backlog::empty();
-}
+inline bool must_poll() { return LossAlarm::instance().has_handler() || !Backlog::empty(); }
 
 // `polled` does what `blocking` does, through LossAlarm::poll.
 template <typename Blocking, typename Polled>

@@ -71,8 +71,17 @@ Neighbourhood distributed_graph_neighbours(MPI_Comm comm) {
   return {numbered(targets), numbered(sources)};
 }
 
+}  // namespace
+
 int call_handler(MPI_Comm comm, int code, const std::string& text) {
   if (LossAlarm::InFileCall::holds) LossAlarm::instance().end_job(text.c_str());
+  int has_world = 0;
+  PMPI_Initialized(&has_world);
+  if (comm == MPI_COMM_WORLD && has_world == 0) {  // As for a wait in a program of sessions.
+    if (!LossAlarm::instance().program_handles_errors()) abort_job(MPI_COMM_NULL, text.c_str());
+    LossAlarm::instance().note_error_raised();
+    return code;
+  }
   // A fatal handler may cut the text short, or be killed before it has printed anything.
   MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
   PMPI_Comm_get_errhandler(comm, &handler);
@@ -82,8 +91,6 @@ int call_handler(MPI_Comm comm, int code, const std::string& text) {
   PMPI_Comm_call_errhandler(comm, code);
   return code;
 }
-
-}  // namespace
 
 std::vector<int> world_ranks_in(MPI_Comm comm, int size) {
   MPI_Group group = MPI_GROUP_NULL;
@@ -211,7 +218,7 @@ const std::optional<Neighbourhood>& Communicator::neighbourhood() {
 
 void Communicator::revoke() {
   const std::lock_guard lock(revoking_);
-  if (std::exchange(revoked_, true)) return;
+  if (revoked_.exchange(true)) return;
   if (library_) lc_comm_abort(library_);
   for (const auto& child : children_) {
     if (const auto alive = child.lock()) alive->revoke();
@@ -224,7 +231,7 @@ int Communicator::raise(const std::string& text) const {
 
 int Communicator::raise_failure(const std::string& text) const {
   lc_failure failure{};
-  if (Ulfm::is_on() && Session::current()) lc_comm_failure(library_, &failure);
+  if ((Ulfm::is_on() || revoked_) && Session::current()) lc_comm_failure(library_, &failure);
   if (failure.cause != LC_CAUSE_LOST && failure.cause != LC_CAUSE_ABORTED) return raise(text);
   const int code = Ulfm::code_for(failure.cause, is_freed() ? MPI_COMM_NULL : comm_);
   return call_handler(is_freed() ? MPI_COMM_WORLD : comm_, code, text);

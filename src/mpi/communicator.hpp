@@ -84,7 +84,7 @@ class Communicator {
   uint64_t meetings_ = 0;
   std::optional<std::string> set_up_error_;
   std::mutex revoking_;  // For the next two, and for setting `library_`.
-  bool revoked_ = false;
+  std::atomic<bool> revoked_ = false;
   std::vector<std::weak_ptr<Communicator>> children_;
   std::optional<bool> on_one_node_;
   std::optional<Neighbourhood> neighbourhood_;
@@ -93,7 +93,9 @@ class Communicator {
 // Whether it ends the job.
 bool is_fatal(MPI_Errhandler handler);
 
-// Calls the error handler of `comm` with a code of the shim's own class, whose string is `text`.
+// Calls the error handler of `comm`, and returns `code`. A fatal one prints `text`.
+int call_handler(MPI_Comm comm, int code, const std::string& text);
+// The same with a code of the shim's own class, whose string is `text`.
 int raise_on(MPI_Comm comm, const std::string& text);
 
 // For a request on `comm`, which may have been freed: on the world, if there is one.

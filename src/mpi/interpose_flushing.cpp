@@ -26,15 +26,6 @@
 #define LC_FLUSHING(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_NEWER, Name, count)
 #define LC_EXTENSION(Name, count) LC_FLUSHING_AS(LC_INTERPOSE_EXTENSION, Name, count)
 
-// The last parameter, for the new communicator, is not counted.
-#define LC_FIRST_MEETING(Name, count)                                                      \
-  LC_INTERPOSE_NEWER(Name, LC_WORDS_##count, MPI_Comm* made) {                             \
-    return lc::mpi::watch_over([&] {                                                       \
-      const int code = LC_REAL_NEWER(Name)(LC_ARGUMENTS_##count, made);                    \
-      return code == MPI_SUCCESS ? lc::mpi::call_roll(*made, /*from_groups=*/true) : code; \
-    });                                                                                    \
-  }
-
 #define LC_COUNTED_CALLS(suffix)                     \
   LC_EXTENSION(Bcast_init##suffix, 7)                \
   LC_EXTENSION(Gather_init##suffix, 10)              \
@@ -73,8 +64,6 @@ LC_EXTENSION(Threadcomm_free, 1)
 LC_STREAM_CALLS()
 LC_STREAM_CALLS(_c)
 #endif
-LC_FIRST_MEETING(Comm_create_from_group, 4)
-LC_FIRST_MEETING(Intercomm_create_from_groups, 7)
 #if MPI_VERSION >= 4
 LC_COUNTED_CALLS(_c)
 LC_FLUSHING(Comm_flush_buffer, 1)

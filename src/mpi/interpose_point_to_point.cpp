@@ -37,6 +37,9 @@ bool may_poll(const LossAlarm& alarm, MPI_Comm comm) {
          !alarm.program_handles_errors();
 }
 
+// Under ULFM, such a receive has another error in its nonblocking form.
+bool must_block(int from) { return from == MPI_ANY_SOURCE && lc::mpi::Ulfm::is_on(); }
+
 // `code` is that of the call which has begun the request.
 int finish(LossAlarm& alarm, int code, MPI_Request& request, MPI_Comm comm, MPI_Status* status) {
   const auto test = [&](int* done) {
@@ -62,10 +65,10 @@ int transfer(MPI_Comm comm, MPI_Status* status, Blocking blocking, Begin begin) 
 }
 
 template <typename Blocking, typename BeginReceive, typename BeginSend>
-int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive begin_receive,
-             BeginSend begin_send) {
+int exchange(int from, MPI_Comm comm, MPI_Status* status, Blocking blocking,
+             BeginReceive begin_receive, BeginSend begin_send) {
   return block_in_mpi(blocking, [&](LossAlarm& alarm) {
-    if (!may_poll(alarm, comm)) return lc::mpi::watch_over(blocking);
+    if (must_block(from) || !may_poll(alarm, comm)) return lc::mpi::watch_over(blocking);
     MPI_Request receive = MPI_REQUEST_NULL;
     MPI_Request send = MPI_REQUEST_NULL;
     int code = begin_receive(&receive);
@@ -79,6 +82,7 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
 #define LC_SEND(Name, Iname, Count)                                                        \
   LC_INTERPOSE(Name, const void* data, Count count, MPI_Datatype type, int to, int tag,    \
                MPI_Comm comm) {                                                            \
+    if (to == MPI_PROC_NULL) return LC_REAL(Name)(data, count, type, to, tag, comm);       \
     return LC_METERED(kPointToPoint, bytes_sent(count, type, to),                          \
                       transfer(                                                            \
                           comm, MPI_STATUS_IGNORE,                                         \
@@ -96,6 +100,11 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
                MPI_Comm comm, MPI_Status* status) {                                               \
     if (from == MPI_PROC_NULL)                                                                    \
       return LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status);                   \
+    if (must_block(from)) {                                                                       \
+      const int code = PMPI_Probe(from, tag, comm, MPI_STATUS_IGNORE);                            \
+      if (code != MPI_SUCCESS) return code;                                                       \
+      return LC_BLOCKING(LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status));      \
+    }                                                                                             \
     return transfer(                                                                              \
         comm, status,                                                                             \
         [&] { return LC_REAL(Recv##suffix)(data, count, type, from, tag, comm, status); },        \
@@ -126,7 +135,7 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
     return LC_METERED(                                                                            \
         kPointToPoint, bytes_sent(in_count, in_type, to),                                         \
         exchange(                                                                                 \
-            comm, status,                                                                         \
+            from, comm, status,                                                                   \
             [&] {                                                                                 \
               return LC_REAL(Sendrecv##suffix)(in, in_count, in_type, to, in_tag, out, out_count, \
                                                out_type, from, out_tag, comm, status);            \
@@ -145,8 +154,8 @@ int exchange(MPI_Comm comm, MPI_Status* status, Blocking blocking, BeginReceive 
                           data, count, type, to, in_tag, from, out_tag, comm, status)));          \
   }
 
-// A receive from MPI_PROC_NULL is left to the blocking call: MPICH 4.0 gives its request the wrong
-// status.
+// MPI_PROC_NULL is left to the blocking calls: MPICH 4.0 gives a receive's request the wrong
+// status, and Open MPI lets a send's succeed on a revoked communicator.
 LC_TRANSFERS(, int)
 #if MPI_VERSION >= 4
 LC_TRANSFERS(_c, MPI_Count)

@@ -40,7 +40,8 @@ int after_test(const Batch& batch, int code, const int* found) {
   if (code != MPI_SUCCESS) return code;
   if (batch.empty()) lc::mpi::wait_clock.note_test(*found != 0);
   const LossAlarm& alarm = LossAlarm::instance();
-  if (*found != 0 || !alarm.has_news() || batch.is_all_ours()) return code;
+  if (*found != 0 || batch.is_all_ours()) return code;
+  if (!alarm.has_news()) return lc::mpi::Ulfm::raise_unnoticed_loss(MPI_COMM_WORLD);
   const bool is_due = !alarm.has_told() || batch.has_been_tested_for(alarm.patience());
   return is_due ? alarm.raise(MPI_COMM_WORLD) : code;
 }

@@ -7,8 +7,10 @@
 
 #include "mpi/allocations.hpp"
 #include "mpi/blocking_call.hpp"
+#include "mpi/lookouts.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/right_mpi.hpp"
+#include "mpi/roll_call.hpp"
 #include "mpi/session.hpp"
 
 namespace {
@@ -82,6 +84,7 @@ LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) 
 
 LC_INTERPOSE(Finalize, void) {
   LossAlarm::instance().note_finalizing();
+  lc::mpi::end_lookouts();
   const int code = LC_BLOCKING(LC_REAL(Finalize)());
   LossAlarm::instance().note_finalized();
   return code;
@@ -100,13 +103,15 @@ LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* s
   lc::mpi::Backlog::note_threads();
   const int code = LC_REAL_NEWER(Session_init)(hints, handler, session);
   if (code != MPI_SUCCESS) return code;
-  if (size_of_job(session) == 1) lc::mpi::require_job_of_one();
-  Process::instance().note_mpi_session_opened();
+  const int job_size = size_of_job(session);
+  if (job_size == 1) lc::mpi::require_job_of_one();
+  Process::instance().note_mpi_session_opened(job_size);
   return code;
 }
 
 // Without a world there is nothing to add the counts over, so each process prints its own.
 LC_INTERPOSE_NEWER(Session_finalize, void* session) {
+  if (Process::instance().mpi_sessions() == 1 && !Session::current()) lc::mpi::end_lookouts();
   const int code = LC_BLOCKING(LC_REAL_NEWER(Session_finalize)(session));
   if (code != MPI_SUCCESS || !Process::instance().note_mpi_session_closed()) return code;
   lc::mpi::CallCounts* counts = Process::instance().call_counts();
@@ -137,14 +142,16 @@ LC_INTERPOSE(Free_mem, void* buffer) {
 LC_INTERPOSE(Comm_free, MPI_Comm* comm) { return destruct(comm, LC_REAL(Comm_free)); }
 
 LC_INTERPOSE(Comm_disconnect, MPI_Comm* comm) {
+  if (comm) lc::mpi::end_lookouts_with(*comm);
   return LC_BLOCKING(destruct(comm, LC_REAL(Comm_disconnect)));
 }
 
-// See ulfm.hpp.
+// See ulfm.hpp. Open MPI revokes even in a job that was started without it.
 LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
   const int code = LC_REAL_NEWER(Comm_revoke)(comm);
   Session* session = Session::current();
-  if (code == MPI_SUCCESS && session && lc::mpi::Ulfm::is_on()) {
+  if (code == MPI_SUCCESS && session && lc::mpi::kOurKind == lc::MpiKind::kOpenMpi) {
+    lc::mpi::Ulfm::note_told();
     session->directory().find(comm)->revoke();
     session->request_pool()->drop_parked();  // Others may wait for a sum that this rank has freed.
   }
@@ -152,9 +159,33 @@ LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
 }
 
 LC_INTERPOSE_EXTENSION(Comm_shrink, MPI_Comm comm, MPI_Comm* made) {
-  return construct(
+  const int code = construct(
       comm, made, [&] { return LC_REAL_NEWER(Comm_shrink)(comm, made); },
       /*all_agree=*/lc::mpi::kOurKind == lc::MpiKind::kOpenMpi);
+  lc::mpi::Ulfm::note_told();
+  return code;
+}
+
+LC_INTERPOSE_NEWER(Comm_create_from_group, MPI_Group group, const char* tag, MPI_Info hints,
+                   MPI_Errhandler handler, MPI_Comm* made) {
+  LossAlarm::instance().note_handler(MPI_COMM_NULL, handler);
+  return lc::mpi::watch_over([&] {
+    int code = LC_REAL_NEWER(Comm_create_from_group)(group, tag, hints, handler, made);
+    if (code == MPI_SUCCESS) code = lc::mpi::call_roll(*made, /*from_groups=*/true);
+    if (code == MPI_SUCCESS) lc::mpi::look_out_in_session(*made, Process::instance().job_size());
+    return code;
+  });
+}
+
+LC_INTERPOSE_NEWER(Intercomm_create_from_groups, MPI_Group own, int leader, MPI_Group other,
+                   int other_leader, const char* tag, MPI_Info hints, MPI_Errhandler handler,
+                   MPI_Comm* made) {
+  LossAlarm::instance().note_handler(MPI_COMM_NULL, handler);
+  return lc::mpi::watch_over([&] {
+    const int code = LC_REAL_NEWER(Intercomm_create_from_groups)(own, leader, other, other_leader,
+                                                                 tag, hints, handler, made);
+    return code == MPI_SUCCESS ? lc::mpi::call_roll(*made, /*from_groups=*/true) : code;
+  });
 }
 
 LC_INTERPOSE(Comm_idup, MPI_Comm comm, MPI_Comm* made, MPI_Request* request) {

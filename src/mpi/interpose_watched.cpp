@@ -5,6 +5,7 @@
 #include "mpi/call_bytes.hpp"
 #include "mpi/forwarding.hpp"
 #include "mpi/group_calls.hpp"
+#include "mpi/lookouts.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/roll_call.hpp"
 
@@ -44,11 +45,13 @@ int on_window(MPI_Win window, Call call) {
 #define LC_ON_WINDOW(Name, count, window) LC_MOVES(Name, count, window, 0)
 
 // Survivors may take their time to start a replacement.
-#define LC_MEETS_ANOTHER_JOB(Name, count, comm, made)                \
-  LC_WRAP(Name, count) {                                             \
-    const lc::mpi::GroupCall watched(lc::mpi::members_of(comm));     \
-    const int code = LC_FORWARD(Name, count);                        \
-    return code == MPI_SUCCESS ? lc::mpi::call_roll(*(made)) : code; \
+#define LC_MEETS_ANOTHER_JOB(Name, count, comm, made, spawns)               \
+  LC_WRAP(Name, count) {                                                    \
+    const lc::mpi::GroupCall watched(lc::mpi::members_of(comm));            \
+    int code = LC_FORWARD(Name, count);                                     \
+    if (code == MPI_SUCCESS) code = lc::mpi::call_roll(*(made));            \
+    if (code == MPI_SUCCESS && (spawns)) lc::mpi::look_out_across(*(made)); \
+    return code;                                                            \
   }
 
 #define LC_COUNTED_CALLS(suffix)                                     \
@@ -87,10 +90,10 @@ LC_ON_WINDOW(Win_flush_local_all, 1, a0)
 LC_ON_WINDOW(Win_sync, 1, a0)
 LC_ON_WINDOW(Fetch_and_op, 7, a6)
 LC_ON_WINDOW(Compare_and_swap, 7, a6)
-LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5, a6)
-LC_MEETS_ANOTHER_JOB(Comm_spawn_multiple, 9, a6, a7)
-LC_MEETS_ANOTHER_JOB(Comm_accept, 5, a3, a4)
-LC_MEETS_ANOTHER_JOB(Comm_connect, 5, a3, a4)
+LC_MEETS_ANOTHER_JOB(Comm_spawn, 8, a5, a6, true)
+LC_MEETS_ANOTHER_JOB(Comm_spawn_multiple, 9, a6, a7, true)
+LC_MEETS_ANOTHER_JOB(Comm_accept, 5, a3, a4, false)
+LC_MEETS_ANOTHER_JOB(Comm_connect, 5, a3, a4, false)
 
 LC_WRAP(Win_free, 1) {
   return Windows::instance().free(a0, [&] { return LC_FORWARD(Win_free, 1); });

@@ -76,6 +76,7 @@ void LossAlarm::note_failure(Source& failed, lc_cause cause, const char* text) {
   const Source& source = of_world == LC_CAUSE_NONE || of_world == LC_CAUSE_LOST ? world_ : spare_;
   if (source.cause != LC_CAUSE_LOST || has_chosen_source_.exchange(true)) return;
   survivors_->note_first_loss(source.comm);
+  if (is_left_to_mpi()) Ulfm::note_loss(source.text.data());
   sound(source.text.data());
   if (program_handles_errors())
     survivors_->follow([this](const std::string& more) { note_further_loss(more); });
@@ -93,9 +94,9 @@ void LossAlarm::note_handler(MPI_Comm comm, MPI_Errhandler handler) {
   if (!is_fatal(handler)) handled_ = true;
 }
 
-// On the library's watchdog thread, or once that has let go of the world.
+// On a watchdog thread, or once that has let go of the world.
 void LossAlarm::sound(const char* text) {
-  if (lost_ || is_left_to_mpi()) return;
+  if (is_left_to_mpi() || is_sounding_.exchange(true)) return;
   std::snprintf(first_text_.data(), first_text_.size(), "%s", text);
   text_ = first_text_.data();
   untold_since_ = monotonic_now();
@@ -115,6 +116,7 @@ void LossAlarm::note_further_loss(const std::string& text) {
 }
 
 void LossAlarm::note_error_raised() {
+  Ulfm::note_told();
   if (!lost_) return;
   told_at_ = monotonic_now();
   untold_since_ = kNever;
@@ -134,10 +136,10 @@ int LossAlarm::raise(MPI_Comm comm) const { return raise_on(comm, text_.load());
 
 // If further losses cannot be noticed, probes are treated as a wait is.
 int LossAlarm::raise_if_untold(MPI_Comm comm) const {
-  if (!has_news()) return MPI_SUCCESS;
-  const bool is_due =
-      untold_since_.load() != kNever || (survivors_->has_lost_track() && !finalizing_ &&
-                                         monotonic_now() - told_at_.load() >= patience());
+  if (!has_news()) return Ulfm::raise_unnoticed_loss(comm);
+  const bool is_due = untold_since_.load() != kNever ||
+                      ((!has_chosen_source_ || survivors_->has_lost_track()) && !finalizing_ &&
+                       monotonic_now() - told_at_.load() >= patience());
   return is_due ? raise(comm) : MPI_SUCCESS;
 }
 
@@ -154,7 +156,7 @@ void LossAlarm::end_job_when_stuck() {
 }
 
 void LossAlarm::end_job(const char* text) const {
-  abort_job(finalizing_ ? MPI_COMM_NULL : MPI_COMM_WORLD, text,
+  abort_job(finalizing_ || !survivors_ ? MPI_COMM_NULL : MPI_COMM_WORLD, text,
             program_handles_errors() ? ". MPI is stuck in a call that cannot be interrupted" : "");
 }
 

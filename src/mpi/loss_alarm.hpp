@@ -9,7 +9,7 @@
 //   - Otherwise, waits and point-to-point calls are made by *polling* their nonblocking forms, and
 //     raise the error themselves. That cannot be done for a collective, whose two forms do not
 //     match. So such a call is only *watched*, and the thread ends the job if it is stuck.
-//   - Under ULFM, such a program hears of losses from MPI, and none of this happens.
+//   - Under ULFM, such a program hears of losses as ulfm.hpp says.
 //
 // We cannot tell whom a call waits for. So once the program has had the error, a call gets more
 // time, in which the survivors can still talk to each other. Calls whose members are known, and
@@ -63,10 +63,9 @@ class LossAlarm {
   void note_finalizing() { finalizing_ = true; }
   void note_finalized() { finalized_ = true; }
 
-  // Whether it has a handler, to which we must bring losses.
-  bool program_handles_errors() const {
-    return handled_.load(std::memory_order_relaxed) && !Ulfm::is_on();
-  }
+  bool has_handler() const { return handled_.load(std::memory_order_relaxed); }
+  // Whether we must bring all losses to it.
+  bool program_handles_errors() const { return has_handler() && !Ulfm::is_on(); }
   bool world_returns_errors() const { return world_returns_.load(std::memory_order_relaxed); }
 
   // Returns MPI's code. `test(done)` is a nonblocking call of the real MPI.
@@ -76,6 +75,7 @@ class LossAlarm {
       int done = 0;
       if (const int code = test(&done); done || code != MPI_SUCCESS) return code;
       Backlog::advance();
+      if (const int code = Ulfm::raise_unnoticed_loss(comm); code != MPI_SUCCESS) return code;
       if (!has_news()) continue;
       const Time now = monotonic_now();
       limit = std::min(limit, now + patience());
@@ -88,7 +88,9 @@ class LossAlarm {
   // Whether no call has told the program of the latest loss, though there has been time for one.
   bool is_overdue() const;
   // Only once it has sounded.
-  bool has_lost_any(std::span<const int> ranks) const { return survivors_->has_lost_any(ranks); }
+  bool has_lost_any(std::span<const int> ranks) const {
+    return has_chosen_source_ && survivors_->has_lost_any(ranks);
+  }
   const char* text() const { return text_; }
   int raise(MPI_Comm comm) const;
   // For a probe that has found nothing: a program that loops over one is blocked as well.
@@ -110,6 +112,7 @@ class LossAlarm {
 
   std::atomic<bool> handled_ = false;
   std::atomic<bool> world_returns_ = false;
+  std::atomic<bool> is_sounding_ = false;
   std::atomic<bool> lost_ = false;
   std::atomic<bool> told_ = false;           // Of any loss.
   std::atomic<Time> told_at_ = Time{};       // The last time.

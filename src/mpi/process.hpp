@@ -27,15 +27,21 @@ class Process {
   CallCounts* call_counts() { return summary_ ? &call_counts_ : nullptr; }
   Requests& requests() { return requests_; }
 
-  void note_mpi_session_opened() { ++mpi_sessions_; }
+  void note_mpi_session_opened(int job_size) {
+    job_size_ = job_size;
+    ++mpi_sessions_;
+  }
+  // As a session has told it.
+  int job_size() const { return job_size_; }
   // Returns whether it was the last.
   bool note_mpi_session_closed() { return --mpi_sessions_ == 0; }
-  bool has_mpi_sessions() const { return mpi_sessions_ > 0; }
+  int mpi_sessions() const { return mpi_sessions_; }
 
  private:
   std::mutex start_mutex_;
   std::atomic<bool> started_ = false;
   std::atomic<int> mpi_sessions_ = 0;
+  std::atomic<int> job_size_ = 0;
   Choice choice_;
   int summary_ = 0;
   CallCounts call_counts_;

@@ -139,7 +139,7 @@ int call_roll_of_world() {
 int call_roll(MPI_Comm comm, bool from_groups) {
   const Process& process = Process::instance();
   if (comm == MPI_COMM_NULL || !process.has_started()) return MPI_SUCCESS;
-  Greeting own{.of_a_session = from_groups && process.has_mpi_sessions() ? 1U : 0U};
+  Greeting own{.of_a_session = from_groups && process.mpi_sessions() > 0 ? 1U : 0U};
   for (size_t call = 0; int64_t & bytes : own.least_bytes_of_sums)
     bytes = process.choice().least_bytes[call++][static_cast<size_t>(Case::kExactSum)];
   try {

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/settings.hpp"
 #include "mpi/allocations.hpp"
+#include "mpi/lookouts.hpp"
 #include "mpi/loss_alarm.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/right_mpi.hpp"
@@ -31,14 +32,32 @@ void meet_ranks() {
     throw Error(LC_ERR_STARTUP, "MPI cannot reach all ranks");
 }
 
-void meet_parents() {
+MPI_Comm meet_parents() {
   MPI_Comm parents = MPI_COMM_NULL;
   PMPI_Comm_get_parent(&parents);
   if (call_roll(parents) != MPI_SUCCESS)
     throw Error(LC_ERR_STARTUP, "MPI cannot reach the ranks that have spawned this one");
+  return parents;
 }
 
 }  // namespace
+
+lc_comm* join_library(MPI_Comm comm, void (*idle)(void*), void* idle_context) {
+  lc_config config = LC_CONFIG_INIT;
+  config.allgather = allgather_over_mpi;
+  config.allgather_context = &comm;
+  config.idle = idle;
+  config.idle_context = idle_context;
+  // Plain MPI waits for a stopped rank, so the shim does unless some rank is told not to.
+  config.wait_for_stopped =
+      read_settings().wait_for_stopped || !environment_value("LATECOMER_WAIT_FOR_STOPPED");
+  LC_REAL(Allreduce)(MPI_IN_PLACE, &config.wait_for_stopped, 1, MPI_INT, MPI_MIN, comm);
+  PMPI_Comm_rank(comm, &config.rank);
+  PMPI_Comm_size(comm, &config.size);
+  lc_comm* joined = nullptr;
+  lc_init(&config, &joined);
+  return joined;
+}
 
 int Session::start() {
   try {
@@ -63,7 +82,7 @@ Session::Session() {
   Ulfm::detect();
   meet_ranks();
   agree_on_settings();
-  meet_parents();
+  MPI_Comm parents = meet_parents();
   // MPICH answers a probe of one rank without polling the network. Under ULFM, one of the world
   // would fail after a loss.
   LC_REAL(Comm_dup)(Ulfm::is_on() ? MPI_COMM_SELF : MPI_COMM_WORLD, &own_comm_);
@@ -75,33 +94,21 @@ Session::Session() {
   Allocations::instance().open(world());
   spare_ = copy_world();
   LossAlarm::instance().watch(world(), spare_);
+  look_out_across(parents);
 }
 
 // A launcher may forward a variable to some machines only.
 void Session::agree_on_settings() {
   Process::instance().start();
   Process::instance().agree_on_settings();
-  const Settings settings = read_settings();
-  deadline_ = settings.deadline;
-  // Plain MPI waits for a stopped rank, so the shim does unless some rank is told not to.
-  wait_for_stopped_ = settings.wait_for_stopped || !environment_value("LATECOMER_WAIT_FOR_STOPPED");
-  LC_REAL(Allreduce)(MPI_IN_PLACE, &wait_for_stopped_, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+  deadline_ = read_settings().deadline;
 }
 
 lc_comm* Session::join() {
-  MPI_Comm everyone = MPI_COMM_WORLD;
-  lc_config config = LC_CONFIG_INIT;
-  config.allgather = allgather_over_mpi;
-  config.allgather_context = &everyone;
   // Another rank may be blocked in a send that only this one's MPI can complete.
-  config.idle = [](void* self) { static_cast<Session*>(self)->keep_mpi_moving(); };
-  config.idle_context = this;
-  config.wait_for_stopped = wait_for_stopped_;
-  PMPI_Comm_rank(everyone, &config.rank);
-  PMPI_Comm_size(everyone, &config.size);
-  lc_comm* world = nullptr;
-  if (const lc_status status = lc_init(&config, &world); status != LC_OK)
-    throw Error(status, lc_last_error());
+  const auto idle = [](void* self) { static_cast<Session*>(self)->keep_mpi_moving(); };
+  lc_comm* world = join_library(MPI_COMM_WORLD, idle, this);
+  if (!world) throw Error(LC_ERR_STARTUP, lc_last_error());
   return world;
 }
 

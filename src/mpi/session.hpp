@@ -5,6 +5,10 @@
 
 namespace lc::mpi {
 
+// Collective. Starts a job of the library's with the ranks of `comm`, and with lc_config's idle
+// hook. Null if lc_init fails.
+lc_comm* join_library(MPI_Comm comm, void (*idle)(void*), void* idle_context);
+
 // The shim's state that depends on the world, from MPI_Init to MPI_Finalize.
 class Session {
  public:
@@ -40,7 +44,6 @@ class Session {
 
   static inline Session* running = nullptr;
 
-  int wait_for_stopped_ = 0;
   Duration deadline_{0};
   // Carries only letters, so a probe of it for another tag always polls.
   MPI_Comm own_comm_ = MPI_COMM_NULL;

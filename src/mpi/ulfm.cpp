@@ -1,6 +1,7 @@
 #include "mpi/ulfm.hpp"
 
 #include "base/clock.hpp"
+#include "mpi/group_calls.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/right_mpi.hpp"
 #include "mpi/session.hpp"
@@ -58,6 +59,17 @@ int Ulfm::code_for(lc_cause cause, MPI_Comm comm) {
   while (comm != MPI_COMM_NULL && !knows_of_a_loss(comm) && monotonic_now() < limit)
     Session::current()->keep_mpi_moving();
   return kProcessFailed;
+}
+
+int Ulfm::raise_if_due(MPI_Comm comm, const char* text) {
+  if (!Session::current() || LossAlarm::InFileCall::holds) return MPI_SUCCESS;
+  static const Time due = monotonic_now() + kLongestWaitForMpi;
+  if (knows_of_a_loss(MPI_COMM_WORLD)) note_told();
+  if (!untold_loss || monotonic_now() < due) return MPI_SUCCESS;
+  int inter = 0;
+  PMPI_Comm_test_inter(comm, &inter);
+  if (inter == 0 && !LossAlarm::instance().has_lost_any(*members_of(comm))) return MPI_SUCCESS;
+  return call_handler(comm, kProcessFailed, text);
 }
 
 // Open MPI gives no class if it finds the loss as it begins a later stage of the collective.

@@ -5,11 +5,14 @@
 // and *shrinks* them to the survivors. If a job was started with it, the shim changes in four ways:
 //
 //   - MPI tells of losses in its own calls, and only in those that need the lost rank. The alarm
-//     (loss_alarm.hpp) would fail the others too, so it stays silent.
+//     (loss_alarm.hpp) would fail the others too, so it stays silent. But MPI may never notice a
+//     rank that is frozen or cut off. If it has not, a call that is polled raises that loss, once.
 //   - A call that is taken fails with one of ULFM's two classes of error.
 //   - Revoking aborts the library's communicator, since ranks may be waiting there for this one.
 //   - A constructor may succeed on some ranks only. Those would wait for ever for the rest to set
 //     the communicator up, so only a shrink, on which all agree, does that.
+
+#include <atomic>
 
 #include "latecomer/latecomer.h"
 #include "mpi/real_mpi.hpp"
@@ -41,7 +44,20 @@ class Ulfm {
   // The code for a nonblocking collective of MPI's that has failed with `code`.
   static int code_for_round(int code);
 
+  // The world has lost a rank. From any thread, and `text` is never freed.
+  static void note_loss(const char* text) { untold_loss = text; }
+  // The program has had an error, or is making its repair.
+  static void note_told() { untold_loss = nullptr; }
+  // For a look at a call on `comm` that has found nothing. Returns the code for the program.
+  static int raise_unnoticed_loss(MPI_Comm comm) {
+    const char* text = untold_loss;
+    return text ? raise_if_due(comm, text) : MPI_SUCCESS;
+  }
+
  private:
+  static int raise_if_due(MPI_Comm comm, const char* text);
+
+  static inline std::atomic<const char*> untold_loss = nullptr;
   static inline bool on = false;
 };
 

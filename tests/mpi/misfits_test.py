@@ -47,18 +47,20 @@ class AnotherMpi(Misfits):
 
     def test_nor_under_one_that_states_no_size_or_behind_a_script(self):
         prterun = prefix("openmpi") / "bin/prterun", "--allow-run-as-root", "--map-by", ":oversubscribe", "--bind-to", "none"
+        # Hydra can die of SIGPIPE if it forwards the end of its input to ranks that have ended.
+        hydra = "sh", "-c", ': | mpiexec.mpich "$@" 0<>/dev/stdin', "sh"
         script = "sh", "-c", '"$@"; exit $?', "sh"
         for kind in "openmpi", "mpich":
             self.output_of(run(f"mpicc.{kind}", SOURCE, "-o", self.scratch / f"older_{kind}"))
-        for kind, launcher in [("mpich", prterun), ("openmpi", prterun), ("openmpi", ["mpiexec.mpich"]),
-                               ("openmpi", ["mpiexec.mpich", "-pmi-port"])]:
+        for kind, launcher in [("mpich", prterun), ("openmpi", prterun), ("openmpi", hydra),
+                               ("openmpi", [*hydra, "-pmi-port"])]:
             with self.subTest(kind, launcher=launcher):
                 # Two of Open MPI's lone processes that start at once can clash over one folder.
                 apart = "sh", "-c", f'TMPDIR=$(mktemp -d -p {self.scratch}) exec "$@"', "sh"
                 job = run(*launcher, "-n", 2, *apart, *script, "env", "UCX_TLS=self,sm", preload(kind), self.scratch / f"older_{kind}")
                 self.assert_refused(job, "a job of one rank")
         self.assert_totals(run(*prterun, "-n", 1, *script, "env", preload("openmpi"), self.build("openmpi")), [1])
-        self.assert_totals(run("mpiexec.mpich", "-pmi-port", "-n", 1, "env", "UCX_TLS=self,sm", preload("mpich"),
+        self.assert_totals(run(*hydra, "-pmi-port", "-n", 1, "env", "UCX_TLS=self,sm", preload("mpich"),
                                self.scratch / "older_mpich"), [1])
 
     def test_a_job_of_one_may_run_by_itself_or_inside_a_larger_step(self):

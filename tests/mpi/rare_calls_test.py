@@ -17,6 +17,9 @@ class RareCalls(ProgramTest):
         job = self.play(3, "revoke_after_a_free", "--with-ft ulfm --mca async_mpi_finalize 1")
         self.assertEqual(job.stdout.count("shrunk"), 2, job.stderr)
 
+    def test_a_revocation_counts_in_a_job_that_was_started_without_ulfm(self):
+        self.assertEqual(self.output_of(self.play(2, "use_a_revoked_communicator")).count("refused"), 2)
+
     def test_the_shim_offers_no_call_that_mpi_lacks(self):
         self.output_of(self.play(2, "look_for_a_newer_call"))
 

@@ -3,6 +3,7 @@
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <time.h>
 #include <unistd.h>
@@ -18,14 +19,20 @@ static int rank_in(MPI_Comm comm) {
   return rank;
 }
 
+static void freeze(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  dprintf(1, "stopping %d %f\n", getpid(), now.tv_sec + 1e-9 * now.tv_nsec);
+  raise(SIGSTOP);
+}
+
 /* The others wait for a message from those that freeze. */
 static void freeze_or_receive(MPI_Comm comm, int freezes) {
   double value = 1;
   MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm);
   if (freezes) {
     usleep(500000);
-    puts("frozen");
-    raise(SIGSTOP);
+    freeze();
   }
   if (MPI_Recv(&value, 1, MPI_DOUBLE, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE)) puts("lost");
 }
@@ -42,6 +49,27 @@ static void lose_spawned_ranks(void) {
   }
   MPI_Intercomm_merge(others, is_spawned, &all);
   freeze_or_receive(all, is_spawned);
+}
+
+/* The spawned rank ends at once. If it has disconnected, it first stands still for 2 s. */
+static void outlive_spawned_ranks(char* name) {
+  MPI_Comm others;
+  MPI_Comm_get_parent(&others);
+  const int is_spawned = others != MPI_COMM_NULL;
+  const int disconnects = strstr(name, "disconnected") != NULL;
+  char* arguments[] = {name, NULL};
+  if (!is_spawned) {
+    MPI_Comm_spawn(self, arguments, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &others,
+                   MPI_ERRCODES_IGNORE);
+  }
+  if (disconnects) MPI_Comm_disconnect(&others);
+  if (is_spawned) {
+    if (disconnects && system("kill -STOP $PPID; sleep 2; kill -CONT $PPID") != 0) abort();
+    return;
+  }
+  sleep(2);
+  MPI_Barrier(MPI_COMM_WORLD);
+  dprintf(1, "went on\n");
 }
 
 /* Prints the processor's time for blocks that fit the holes, and for longer ones. */
@@ -81,6 +109,21 @@ static MPI_Comm open_session(MPI_Session* session) {
   return comm;
 }
 
+static int wait_in_a_session(void) {
+  MPI_Session session;
+  MPI_Comm comm = open_session(&session);
+  MPI_Request request;
+  char text[MPI_MAX_ERROR_STRING];
+  int length;
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  MPI_Barrier(comm);
+  if (rank_in(comm) == 2) freeze();
+  MPI_Irecv(NULL, 0, MPI_INT, 2, 0, comm, &request);
+  MPI_Error_string(MPI_Wait(&request, MPI_STATUS_IGNORE), text, &length);
+  dprintf(1, "returned %s\n", text);
+  return pause();
+}
+
 /* Rank 1 starts its sum before MPI_Finalize, and rank 0 after it. */
 static int sum_across_finalize(void) {
   MPI_Session session;
@@ -110,6 +153,20 @@ static int sum_across_finalize(void) {
 }
 
 #ifdef OPEN_MPI
+static void use_a_revoked_communicator(void) {
+  MPI_Comm comm;
+  double value = 1;
+  int of_sum = 0;
+  int of_send = 0;
+  MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPIX_Comm_revoke(comm);
+  MPI_Error_class(MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm), &of_sum);
+  MPI_Error_class(MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, comm), &of_send);
+  if (of_sum == MPIX_ERR_REVOKED && of_send == MPIX_ERR_REVOKED) puts("refused");
+}
+
 /* Rank 1 waits for a sum with rank 0, which loses rank 2, frees its request and only then revokes.
  */
 static void revoke_after_a_free(void) {
@@ -175,19 +232,25 @@ int main(int argc, char** argv) {
     freeze_or_receive(comm, rank_in(comm) == 2);
     return 1;
   }
+  if (strcmp(name, "wait_in_a_session") == 0) return wait_in_a_session();
   MPI_Init(&argc, &argv);
   puts("started");
   if (strcmp(name, "sum_across_finalize") == 0) return sum_across_finalize();
   if (strcmp(name, "lose_spawned_ranks") == 0) lose_spawned_ranks();
+  if (strstr(name, "outlive")) outlive_spawned_ranks(argv[1]);
   if (strcmp(name, "allocate_among_holes") == 0) allocate_among_holes();
   if (strcmp(name, "lose_a_rank_with_a_handler") == 0) {
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     freeze_or_receive(MPI_COMM_WORLD, rank_in(MPI_COMM_WORLD) == 2);
+    MPI_Comm survivors;
+    MPIX_Comm_shrink(MPI_COMM_WORLD, &survivors);
+    puts("shrunk");
   }
 #if MPI_VERSION < 4
   if (strcmp(name, "look_for_a_newer_call") == 0) look_for_a_newer_call();
 #endif
 #ifdef OPEN_MPI
+  if (strcmp(name, "use_a_revoked_communicator") == 0) use_a_revoked_communicator();
   if (strcmp(name, "revoke_after_a_free") == 0) revoke_after_a_free();
 #endif
 #ifdef MPIX_STREAM_NULL

@@ -3,7 +3,8 @@
 lc_test(mpi_slots SOURCES digit_slots_test.cpp slots_test.cpp LINKS lc_mpi_calls PkgConfig::MPFR)
 
 function(sums_program name)
-  add_executable(${name} every_sum_test.cpp long_sums_test.cpp persistent_test.cpp sums_main.cpp)
+  add_executable(${name} every_sum_test.cpp long_sums_test.cpp persistent_test.cpp random_calls_test.cpp
+                         sums_main.cpp)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
                                            UNITY_BUILD ON)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)

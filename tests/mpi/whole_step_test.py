@@ -21,8 +21,11 @@ POINT_TO_POINT = "recv,ssend,sendrecv,probe,mprobe", "wait,waitall,waitany,waits
 class FrozenJob:
     def freeze(self, ranks, nodes, handler, calls, victims, *settings, within=()):
         """Starts a job, and returns when its victims stopped. Its lines gather in self.lines, timed."""
-        argv = [*within, LAUNCH, self.mpi, ranks, nodes, *settings, BIN.parent / "tests" / f"blocked_{self.mpi}",
-                handler, calls, *victims]
+        self.start(*within, LAUNCH, self.mpi, ranks, nodes, *settings, BIN.parent / "tests" / f"blocked_{self.mpi}",
+                   handler, calls, *victims)
+        return self.await_stops(len(victims))
+
+    def start(self, *argv):
         self.job = subprocess.Popen(list(map(str, argv)), stdin=subprocess.DEVNULL, text=True,
                                     stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         self.lines = []
@@ -30,7 +33,9 @@ class FrozenJob:
             target=lambda: self.lines.extend((time.monotonic(), line) for line in self.job.stdout))
         reader.start()
         self.addCleanup(self.end, self.job, self.lines, reader)
-        return min(float(found[2]) for _, found in self.await_lines(r"stopping (\d+) (\S+)", len(victims)))
+
+    def await_stops(self, count):
+        return min(float(found[2]) for _, found in self.await_lines(r"stopping (\d+) (\S+)", count))
 
     @staticmethod
     def end(job, lines, reader):
