@@ -12,10 +12,13 @@ To stop them all first could have made the kernel hang up on an orphaned group.
 
 **Two more ways, found by a second such tester.** A TERM that the launcher passed on ended `cat` before its reader had the signal. Every signal that is passed on now holds the pipes open, also by their readers' ends.
 And the kernel killed a rank that fed its program at the launcher's death, before the guardian came for the program. A rank's life now hangs on a pipe that the guardian holds, so that kills all at once.
-That costs each rank a descriptor, and it outlives a killed launcher by the guardian's look at `/proc`. To kill the guardian now kills the ranks, but for one that has closed the descriptor.
+That costs each rank a descriptor, and it outlives a killed launcher by the guardian's look at `/proc`. A rank that closes the descriptor outlives both if both are killed.
 The tests are `nor_for_a_program_that_its_rank_feeds` and the two after it. A signal that somebody else sends to the feeder first is beyond the launcher.
 
 The same tester's Ctrl-C on `feeder | latecomer run --hosts` showed rank 0 the end 0.2 s before the signal. The daemon now holds an end of input back until 1 s after a signal (`so_does_a_signal_that_ends_the_feeder`).
+
+A third tester killed launcher and guardian together, and the program outlived its feeding rank. Under `--max-restarts`, `lc_init` now claims a second such pipe (`so_does_its_program`).
+The launcher holds both too, unless it is short of descriptors, since the guardian's death alone had killed the job. Processes that read a socket get each signal first; that race has no test.
 
 ## Other losses in the launcher
 

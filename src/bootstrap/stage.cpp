@@ -275,6 +275,9 @@ void require_living_rank() {
     throw_errno(LC_ERR_RESOURCE, "create a file in memory");
   }
   is_marked = true;
+  // Or it could take the death of a rank that feeds it for the end of its input.
+  const int fuse = parse_number<int>(environment_value(kFuseFdVariable).value_or("")).value_or(-1);
+  if (::fcntl(fuse, F_GETSIG) == SIGKILL) ::fcntl(fuse, F_SETOWN, ::getpid());
   if (Header header; ::pread(stages_fd(), &header, sizeof header, 0) > 0 && header.has_ended) {
     throw Error(LC_ERR_STARTUP, "this program's rank has ended, and the launcher starts it anew");
   }

@@ -24,6 +24,8 @@
 namespace lc::bootstrap {
 
 inline constexpr const char* kStagesFdVariable = "LATECOMER_INTERNAL_STAGES_FD";
+// A descriptor whose owner the kernel kills together with the rank: see launch/reaper.hpp.
+inline constexpr const char* kFuseFdVariable = "LATECOMER_INTERNAL_FUSE_FD";
 // An empty file in memory, which a restartable process holds from its first stage on.
 inline constexpr const char* kProgramMark = "latecomer-program";
 

@@ -68,6 +68,21 @@ class Remains(Script):
         job.kill()
         wait_until(lambda: not Path(f"/proc/{rank}/fd/0").exists(), "the rank's end")
 
+    def test_so_does_its_program_where_a_replacement_could_go_on(self):
+        job = self.start(f"pgrep -P $PPID lc-guardian >guardian; {BIN.parent}/tests/rejoiner 1 >out & "
+                         "until [ -s out ]; do sleep 0.02; done; echo $! >program; wait", "-n", 1, "--max-restarts", 1)
+        program = os.pidfd_open(self.number_in("program"))
+        self.addCleanup(os.close, program)
+        os.kill(self.number_in("guardian"), signal.SIGKILL)
+        job.kill()
+        if not select.select([program], [], [], 30)[0]:
+            signal.pidfd_send_signal(program, signal.SIGKILL)
+            self.fail("it lives on")
+
+    def test_but_no_rank_dies_with_the_guardian_alone(self):
+        job = self.start("kill -9 $(pgrep -P $PPID lc-guardian); sleep 0.5", "-n", 1)
+        self.assertEqual(job.wait(60), 0)
+
     def test_a_term_reaches_a_reader_before_the_end_of_its_feeder(self):
         job = self.start("""
             exec 99< <(exec sleep 1000)

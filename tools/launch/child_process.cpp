@@ -41,8 +41,6 @@ void become(const ProcessSpec& spec, pid_t parent, char* const* arguments,
   } else if (spec.fuse) {
     ::fcntl(spec.fuse.get(), F_SETFD, 0);
     ::fcntl(spec.fuse.get(), F_SETOWN, ::getpid());
-    ::fcntl(spec.fuse.get(), F_SETSIG, SIGKILL);
-    ::fcntl(spec.fuse.get(), F_SETFL, O_ASYNC);
   } else {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   }

@@ -36,6 +36,7 @@ struct ProcessSpec {
   bool is_detached = false;
   // A pipe's reading end, opened for it alone. It dies with that's last writer, and not with us.
   Fd fuse{};
+  Fd programs_fuse{};  // Another, which a process below it may claim.
 };
 
 // The program could not be run. Carries the exit code that a shell would give.

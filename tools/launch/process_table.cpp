@@ -222,7 +222,14 @@ void signal_together(const std::vector<pid_t>& processes, int number) {
         kept_open[end.pipe] = Fd(::open(end.path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
     }
   }
-  for (const pid_t pid : processes) ::kill(pid, number);
+  std::vector<pid_t> in_turn = processes;  // A socket cannot be kept open so.
+  std::stable_partition(in_turn.begin(), in_turn.end(), [](pid_t pid) {
+    std::error_code gone;
+    return std::filesystem::read_symlink(proc_folder(pid) + "/fd/0", gone)
+        .native()
+        .starts_with("socket:");
+  });
+  for (const pid_t pid : in_turn) ::kill(pid, number);
 }
 
 std::vector<pid_t> children_of(pid_t pid) {

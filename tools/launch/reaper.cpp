@@ -1,5 +1,6 @@
 #include "launch/reaper.hpp"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -13,6 +14,7 @@
 #include "base/system_calls.hpp"
 #include "bootstrap/lone_rank.hpp"
 #include "bootstrap/rejoin_host.hpp"
+#include "bootstrap/stage.hpp"
 #include "bootstrap/variables.hpp"
 
 namespace lc::launch {
@@ -106,10 +108,10 @@ void shed_mark() {
 }
 
 // Until the launcher's end.
-std::map<JobRank, Fd> receive_fuses(int lifeline) {
-  std::map<JobRank, Fd> fuses;
+std::map<uint32_t, Fd> receive_fuses(int lifeline) {
+  std::map<uint32_t, Fd> fuses;
   while (true) {
-    FdEnvelope<JobRank> envelope;
+    FdEnvelope<uint32_t> envelope;
     if (::recvmsg(lifeline, &envelope.header, 0) <= 0) return fuses;
     int fd = -1;
     if (const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header))
@@ -146,16 +148,29 @@ Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
   canaries_ = Canaries(std::move(canaries.ours));
 }
 
-void Reaper::mark(JobRank rank, ProcessSpec& spec) const {
+void Reaper::mark(JobRank rank, ProcessSpec& spec) {
   spec.variables[kMarkVariable] = std::to_string(first_mark_ + rank);
   ::getrlimit(RLIMIT_LOCKS, &spec.file_locks);
   spec.file_locks.rlim_cur = std::min<rlim_t>(first_mark_ + rank, spec.file_locks.rlim_max);
-  // A pipe for each, since before Linux 5.6 any reader's end would set off all the others' fuses.
+  spec.fuse = lay_fuse(2 * rank);
+  if (!spec.fuse) return;
+  spec.programs_fuse = lay_fuse(2 * rank + 1);
+  spec.inherited_fds.push_back(spec.programs_fuse.get());
+  spec.variables[bootstrap::kFuseFdVariable] = std::to_string(spec.programs_fuse.get());
+}
+
+// A pipe for each, since before Linux 5.6 any reader's end would set off all the others' fuses.
+Fd Reaper::lay_fuse(uint32_t number) {
   auto [reader, writer] = open_pipe();
-  FdEnvelope<JobRank> envelope;
-  envelope.payload = rank;
+  FdEnvelope<uint32_t> envelope;
+  envelope.payload = number;
   envelope.enclose(writer.get());
-  if (::sendmsg(lifeline_.get(), &envelope.header, MSG_NOSIGNAL) > 0) spec.fuse = std::move(reader);
+  if (::sendmsg(lifeline_.get(), &envelope.header, MSG_NOSIGNAL) <= 0) return {};
+  ::fcntl(reader.get(), F_SETSIG, SIGKILL);
+  ::fcntl(reader.get(), F_SETFL, O_ASYNC);
+  // With our copy the job outlives the guardian. It must take no descriptor that the job needs.
+  if (writer.get() < ::sysconf(_SC_OPEN_MAX) / 8) fuses_[number] = std::move(writer);
+  return std::move(reader);
 }
 
 Reaper::ByRank Reaper::by_rank() const { return find_marked(ProcessTable(), first_mark_); }

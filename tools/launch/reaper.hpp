@@ -10,8 +10,8 @@
 // by a number that they inherit. That is in their environment, which they may clear or overwrite,
 // and also in their limit on file locks, which Linux keeps but has not enforced since 2.4.
 //
-// The kernel kills the ranks only once the guardian is gone. If it did so at the launcher's death,
-// their children would take that for the end of their input.
+// The kernel kills the ranks only once the guardian is gone too. If it did so at the launcher's
+// death, their children would take that for the end of their input.
 
 #include <filesystem>
 
@@ -32,7 +32,7 @@ class Reaper {
   Canaries& canaries() { return canaries_; }
 
   // Every rank must start so.
-  void mark(JobRank rank, ProcessSpec& spec) const;
+  void mark(JobRank rank, ProcessSpec& spec);
 
   // The job's, `apart_from` some ranks and their descendants. The last of all to end is our child
   // by then, so a SIGCHLD tells of it.
@@ -53,12 +53,14 @@ class Reaper {
 
  private:
   [[noreturn]] void watch_launcher(int lifeline, int canaries) const;
+  Fd lay_fuse(uint32_t number);
   void remove_folders() const;
 
   uint64_t first_mark_;  // Rank 0's. The other ranks' follow it.
   std::vector<std::filesystem::path> folders_;
   std::set<ProcessTable::Identity> spared_;
   Fd lifeline_;
+  std::map<uint32_t, Fd> fuses_;  // Their writing ends.
   Canaries canaries_;
   pid_t pid_ = -1;
 };
