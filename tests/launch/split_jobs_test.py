@@ -140,7 +140,9 @@ class MpirunInARank(Jobs):
         self.assert_sizes(launch("-n", 2, *ON_RANK_0, "env", "-u", "FLUX_JOB_ID", *command), [3] * 3)
 
     def test_a_sites_choice_of_clients_still_leaves_its_programs_to_us(self):
-        self.assert_sizes(run("env", *SETTINGS, "OMPI_MCA_pmix=^cray", LATECOMER, "run", "-n", 2, self.build_with_open_mpi_4()), [2, 2])
+        program = self.build_with_open_mpi_4()
+        for choice in "OMPI_MCA_pmix=^cray", "OMPI_MCA_pmix=", "OMPI_MCA_mca_param_files=none":
+            self.assert_sizes(run("env", *SETTINGS, choice, LATECOMER, "run", "-n", 2, program), [2, 2])
 
     def test_that_of_open_mpi_5_can_share_memory(self):
         mpi = prefix("openmpi")

@@ -43,7 +43,9 @@ Variables variables_that_choose_flux() {
   constexpr const char* kFile = "OMPI_MCA_mca_base_envar_file_prefix";
   constexpr const char* kPriority = "OMPI_MCA_pmix_flux_priority";
   static const std::string file = own_file("latecomer-openmpi.conf");
-  if (environment_value(kFile).value_or(file) != file || environment_value("OMPI_MCA_pmix") ||
+  if (environment_value(kFile).value_or(file) != file ||
+      ::getenv("OMPI_MCA_pmix") != nullptr ||  // NOLINT(concurrency-mt-unsafe): even if empty.
+      environment_value("OMPI_MCA_mca_param_files") == "none" ||
       environment_value("OMPI_MCA_mca_base_param_files") == "none") {
     return {{kPriority, "101"}};
   }
