@@ -11,3 +11,5 @@
 **Test.** `to_srun_too_as_where_slurm_signals_a_control_group` in `launch.WarningsOfSlurm`, on 22.05. For later versions we only read the source.
 
 **What failed.** At first the library also swallowed the INT by which `srun` ends its own thread, so `srun` outlived its step (`srun_still_ends_with_its_step`).
+
+An independent tester (a model) also found that a silent host's step outlived the command, which only killed its `srun`. It now has that end the step first (`a_silent_hosts_step_ends_with_the_command`).

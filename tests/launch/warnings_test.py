@@ -108,6 +108,15 @@ class WarningsOfSlurm(Counting, SlurmCluster):
         self.assertEqual(sum(name.startswith("python") for name in self.leftovers().values()), 2)
         self.assertEqual(self.end(job), 128 + signal.SIGTERM)
 
+    def test_a_silent_hosts_step_ends_with_the_command(self):
+        job = self.start("salloc", "--quiet", "--nodes=1", "sh", "-c", '"$@" & read x; kill $!; wait; read x', "sh",
+                         LATECOMER, "run", "--hosts", "slurm", "--grace", 1, "--", "sh", "-c", "echo up; exec sleep 1000",
+                         stdin=subprocess.PIPE)
+        self.assertEqual(job.stdout.readline(), "up\n")
+        kill_all([pid for pid, name in self.processes_on(*self.HOSTS).items() if name == "latecomer"], signal.SIGSTOP)
+        print(file=job.stdin, flush=True)
+        wait_until(lambda: "sleep" not in self.leftovers().values(), "the step's end")
+
     def test_srun_still_ends_with_its_step_and_at_the_signal_that_the_command_uses(self):
         job = self.start("salloc", "--quiet", "--nodes=1", LATECOMER, "run", "--hosts", "slurm", "--",
                          "sh", "-c", "echo up; exec sleep 1000")

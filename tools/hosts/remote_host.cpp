@@ -1,5 +1,7 @@
 #include "hosts/remote_host.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -107,6 +109,13 @@ void RemoteHost::await_end(Time deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   while (receive()) continue;  // Other hosts may have used up the time.
+  if (process_ && channel_.is_open() && shell_.is_slurm()) {
+    process_->terminate();  // An srun that is killed leaves its step running.
+    const Time limit = monotonic_now() + kPulsePeriod;
+    while (channel_.is_open() && bootstrap::await_events({fd()}, POLLIN, limit)) {
+      while (receive()) continue;
+    }
+  }
   if (process_ && !channel_.is_open()) process_->let_go();
   process_.reset();
 }
