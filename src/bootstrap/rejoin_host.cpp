@@ -111,6 +111,12 @@ void RejoinHost::note(Listener::ClientId client, Presence presence) {
     dismiss(client, {Failure{std::move(objection)}});
     return;
   }
+  if (!is_numbered(presence) && vacancies_.founders.contains(presence.launcher) &&
+      grant_of(own_.grants, presence.join.member) == nullptr) {
+    dismiss(client, {vacancies_.founding, vacancies_.founders.at(presence.launcher)});
+    vacancies_.lasted[presence.join.member] = Duration::zero();
+    return;
+  }
   const auto name = [](const Presence& of) {
     return std::tie(of.job, of.join.member, of.launcher);
   };
@@ -323,11 +329,13 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
                 .generation = is_new_job ? 1U : 0,
                 .job_commands = commands_of(selection.chosen),
                 .name = selection.name};
+  if (is_new_job) vacancies_.founding = admission_;
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
   for (const auto& [client, member] : clients_of(selection.chosen)) {
     const Presence& visitor = visitors_.at(client).presence;
     if (is_numbered(visitor)) continue;
     if (!is_new_job) vacancies_.granted.insert(member);
+    if (is_new_job) vacancies_.founders[visitor.launcher] = welcomes[member];
     vacancies_.lasted[member] = Duration::zero();
     Link link = dismiss(client, {admission_, welcomes[member]});
     if (is_new_job && has_room_for_tethers(own_.join))

@@ -82,6 +82,9 @@ struct Vacancies {
   std::set<uint32_t> granted;  // The members for which we have numbered a newcomer.
   Time claimed_until{0};       // Until then some newcomer may still be waiting for one.
   Tethers tethers;
+  // What the founders were told, by their names of then, since they may have missed it.
+  Admission founding;
+  std::map<uint64_t, Welcome> founders;
 };
 
 enum class Role : uint8_t {

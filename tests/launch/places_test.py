@@ -48,14 +48,17 @@ wait
 class JobWithSpares(unittest.TestCase):
     """Each machine is a network namespace, with one rank."""
 
-    def start(self, limit_s=FOR_EVER_S, hosts_prefix=()):
+    def start(self, limit_s=FOR_EVER_S, hosts_prefix=(), before_each=lambda node: None):
         if obstacle := netlab.why_unavailable():
             self.skipTest(obstacle)
         self.lab = self.enterContext(netlab.Lab(NODES + 3))
         self.limit_s = limit_s
         self.environment = os.environ | {"LATECOMER_JOB": "places", "LATECOMER_SECRET": secrets.token_hex(16)}
         host = self.launch(0, 0, prefix=hosts_prefix)
-        self.launchers = [host, *(self.launch(node, node) for node in range(1, NODES))]
+        self.launchers = [host]
+        for node in range(1, NODES):
+            before_each(node)
+            self.launchers.append(self.launch(node, node))
         self.lines = queue.Queue()
         threading.Thread(target=lambda: [self.lines.put(line.split()) for line in host.stdout], daemon=True).start()
         self.assert_next_world_has_spares()
@@ -133,6 +136,17 @@ class LostPlaces(JobWithSpares):
 
 
 class KeptPlaces(JobWithSpares):
+    def test_of_founders_that_have_missed_the_answer(self):
+        def cut_all_but_the_last(node):
+            if node != NODES - 1:
+                return
+            time.sleep(1)  # They are waiting by then.
+            heal = threading.Timer(AWAY_S, self.lab.heal, [self.cut_off(1, 2, 3)])
+            heal.start()
+            self.addCleanup(heal.join)
+
+        self.start(before_each=cut_all_but_the_last)
+
     def test_of_a_silent_machine_that_the_verdict_does_not_blame(self):
         self.start()
         self.signal_machine(1, signal.SIGSTOP)
