@@ -77,18 +77,23 @@ MpisLauncher::MpisLauncher()
 }
 
 std::optional<std::string> MpisLauncher::objection(bool mpi_speaks_pmi) const {
-  if (variable_) return *variable_ + " says that this process is not alone";
-  if ((offers_pmi_port_ && !mpi_speaks_pmi) ||
-      (pmix_namespace_ && pmix_namespace_ != environment_value("PMIX_NAMESPACE")))
-    return "this process has a launcher that may have started others";
+  const bool has_lost_pmix =
+      pmix_namespace_ && pmix_namespace_ != environment_value("PMIX_NAMESPACE");
 #ifdef LATECOMER_HAVE_PMIX
   try {
-    if (pmix_namespace_ && open_pmix_exchange(read_settings())->place().size > 1)
-      return "PMIx says that this process is not alone";
+    if (pmix_namespace_ && !has_lost_pmix) {
+      const std::unique_ptr<Exchange> pmix = open_pmix_exchange(read_settings());
+      // The first to fail has the others killed, and PMIx's server hangs if one is just connecting.
+      pmix->allgather(Bytes(1));
+      if (pmix->place().size > 1) return "PMIx says that this process is not alone";
+    }
   } catch (const Error& error) {
     return fmt::format("this process may not be alone ({})", error.what());
   }
 #endif
+  if (variable_) return *variable_ + " says that this process is not alone";
+  if ((offers_pmi_port_ && !mpi_speaks_pmi) || has_lost_pmix)
+    return "this process has a launcher that may have started others";
   return std::nullopt;
 }
 
