@@ -1,7 +1,13 @@
 """A shim that does not fit the job, or that some rank lacks, ends the job before any sum returns."""
 
+import os
 import re
+import subprocess
+import tempfile
+import time
 import unittest
+from contextlib import suppress
+from pathlib import Path
 
 from current_mpis_test import HERE, launch, mpicc, preload
 from prefixes import prefix
@@ -45,23 +51,36 @@ class AnotherMpi(Misfits):
             with self.subTest(way):
                 self.assert_refused(launch("openmpi", 2, 1, preload("mpich"), f"MEET={way}", program), "a job of one rank")
 
+    def reports_of(self, launcher, ranks, *program):
+        """Each rank's output and exit code. The launcher is not waited for: prterun can outlast ranks that never called it."""
+        folder = Path(tempfile.mkdtemp(dir=self.scratch))
+        # Two of Open MPI's lone processes that start at once can clash over one folder.
+        script = f'export TMPDIR=$(mktemp -d -p {folder}); cd $TMPDIR; env "$@" >out 2>&1; echo "code $?" >>out; mv out report'
+        argv = *launcher, "-n", ranks, "sh", "-c", script, "sh", "UCX_TLS=self,sm", *program
+        # Hydra can die of SIGPIPE if it forwards the end of its input to ranks that have ended.
+        with subprocess.Popen(list(map(str, argv)), stdin=subprocess.PIPE, env=os.environ | {"TMPDIR": str(folder)}) as job:
+            limit = time.monotonic() + 120
+            while len(reports := list(folder.glob("tmp.*/report"))) < ranks and time.monotonic() < limit:
+                time.sleep(0.02)
+            with suppress(subprocess.TimeoutExpired):
+                job.wait(2)
+            job.kill()
+        self.assertEqual(len(reports), ranks)
+        return [report.read_text() for report in reports]
+
     def test_nor_under_one_that_states_no_size_or_behind_a_script(self):
         prterun = prefix("openmpi") / "bin/prterun", "--allow-run-as-root", "--map-by", ":oversubscribe", "--bind-to", "none"
-        # Hydra can die of SIGPIPE if it forwards the end of its input to ranks that have ended.
-        hydra = "sh", "-c", ': | mpiexec.mpich "$@" 0<>/dev/stdin', "sh"
-        script = "sh", "-c", '"$@"; exit $?', "sh"
-        for kind in "openmpi", "mpich":
-            self.output_of(run(f"mpicc.{kind}", SOURCE, "-o", self.scratch / f"older_{kind}"))
-        for kind, launcher in [("mpich", prterun), ("openmpi", prterun), ("openmpi", hydra),
-                               ("openmpi", [*hydra, "-pmi-port"])]:
+        by_port = "mpiexec.mpich", "-pmi-port"
+        older = {kind: self.scratch / f"older_{kind}" for kind in ("openmpi", "mpich")}
+        for kind, program in older.items():
+            self.output_of(run(f"mpicc.{kind}", SOURCE, "-o", program))
+        for kind, launcher in ("mpich", prterun), ("openmpi", prterun), ("openmpi", ["mpiexec.mpich"]), ("openmpi", by_port):
             with self.subTest(kind, launcher=launcher):
-                # Two of Open MPI's lone processes that start at once can clash over one folder.
-                apart = "sh", "-c", f'TMPDIR=$(mktemp -d -p {self.scratch}) exec "$@"', "sh"
-                job = run(*launcher, "-n", 2, *apart, *script, "env", "UCX_TLS=self,sm", preload(kind), self.scratch / f"older_{kind}")
-                self.assert_refused(job, "a job of one rank")
-        self.assert_totals(run(*prterun, "-n", 1, *script, "env", preload("openmpi"), self.build("openmpi")), [1])
-        self.assert_totals(run(*hydra, "-pmi-port", "-n", 1, "env", "UCX_TLS=self,sm", preload("mpich"),
-                               self.scratch / "older_mpich"), [1])
+                for report in self.reports_of(launcher, 2, preload(kind), older[kind]):
+                    self.assertNotIn("total", report)
+                    self.assertRegex(report, "(?s)a job of one rank.*code [1-9]")
+        for kind, launcher, program in ("openmpi", prterun, self.build("openmpi")), ("mpich", by_port, older["mpich"]):
+            self.assertRegex(*self.reports_of(launcher, 1, preload(kind), program), "(?s)total 1\n.*code 0")
 
     def test_a_job_of_one_may_run_by_itself_or_inside_a_larger_step(self):
         for kind in "openmpi", "mpich":
