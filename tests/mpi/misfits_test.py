@@ -56,9 +56,12 @@ class AnotherMpi(Misfits):
         folder = Path(tempfile.mkdtemp(dir=self.scratch))
         # Two of Open MPI's lone processes that start at once can clash over one folder.
         script = f'export TMPDIR=$(mktemp -d -p {folder}); cd $TMPDIR; env "$@" >out 2>&1; echo "code $?" >>out; mv out report'
+        # The launcher may kill all ranks once one has ended.
+        script += f"; while [ -e report ] && [ $(ls ../tmp.*/report | wc -l) -lt {ranks} ]; do sleep 0.05; done"
         argv = *launcher, "-n", ranks, "sh", "-c", script, "sh", "UCX_TLS=self,sm", *program
         # Hydra can die of SIGPIPE if it forwards the end of its input to ranks that have ended.
-        with subprocess.Popen(list(map(str, argv)), stdin=subprocess.PIPE, env=os.environ | {"TMPDIR": str(folder)}) as job:
+        with subprocess.Popen(list(map(str, argv)), stdin=subprocess.PIPE, stderr=subprocess.DEVNULL,
+                              env=os.environ | {"TMPDIR": str(folder)}) as job:
             limit = time.monotonic() + 120
             while len(reports := list(folder.glob("tmp.*/report"))) < ranks and time.monotonic() < limit:
                 time.sleep(0.02)
