@@ -180,7 +180,7 @@ bool Link::is_drained() const {
 bool Link::try_to_drain(Time deadline) {
   // Closing with unread input resets the connection, and discards what the kernel has not sent.
   while (monotonic_now() < deadline) {
-    if (!receive()) return state_ != State::kOpen || is_drained();
+    if (!receive()) return state_ != State::kOpen || has_dropped_output_ || is_drained();
   }
   return true;
 }

@@ -8,7 +8,6 @@
 
 #include <bit>
 #include <map>
-#include <memory_resource>
 #include <mutex>
 
 namespace lc::runtime::buffer_table {
@@ -40,10 +39,18 @@ struct Users {
 
 struct Table {
   std::mutex mutex;
-  // So that a steady step allocates nothing. The default resource is the program's to set.
-  std::pmr::unsynchronized_pool_resource nodes{std::pmr::new_delete_resource()};
-  std::pmr::map<Range, Users> counts{&nodes};
+  std::map<Range, Users> counts;
+  // So that a steady step allocates nothing. The pools of libstdc++ can crash when memory runs out.
+  std::multimap<Range, Users> spare_nodes;
   std::atomic<bool> empty = true;
+
+  Users& users_of(const Range& range) {
+    if (spare_nodes.empty() || counts.contains(range)) return counts[range];
+    auto node = spare_nodes.extract(spare_nodes.begin());
+    node.key() = range;
+    node.mapped() = {};
+    return counts.insert(std::move(node)).position->second;
+  }
 
   template <typename Visit>
   void for_each_overlap(const Range& wanted, Visit visit) const {
@@ -109,7 +116,7 @@ void add(const Request& request, Access access, size_t& listed) {
   Table& all = table();
   const std::lock_guard lock(all.mutex);
   for_each_buffer(request, access, [&](ByteView bytes) {
-    Users& users = all.counts[range_of(bytes, request.comm, access)];
+    Users& users = all.users_of(range_of(bytes, request.comm, access));
     users = {users.count + 1, request.number};
     ++listed;
     all.empty.store(false, std::memory_order_relaxed);
@@ -123,7 +130,7 @@ void remove(const Request& request, Access access, size_t& listed) {
   for_each_buffer(request, access, [&](ByteView bytes) {
     if (listed == 0) return;
     const auto entry = all.counts.find(range_of(bytes, request.comm, access));
-    if (--entry->second.count == 0) all.counts.erase(entry);
+    if (--entry->second.count == 0) all.spare_nodes.insert(all.counts.extract(entry));
     --listed;
   });
   all.empty.store(all.counts.empty(), std::memory_order_release);
