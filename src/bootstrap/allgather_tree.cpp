@@ -139,15 +139,16 @@ void AllgatherTree::look_for_cuts() {
   }
 }
 
-void AllgatherTree::limit_outages(Duration limit, Time now) {
+bool AllgatherTree::poll_outage(Duration limit, Time now) {
   constexpr Duration kTwoKeepalives = std::chrono::seconds(2);
-  if (has_made_a_world_) return;
+  bool has_lasted = false;
   for (auto& [fd, peer] : peers_) {
     if (peer.kind == Kind::kLeaf || peer.said_goodbye) continue;
     const bool is_heard = !peer.mender && net::time_since_heard(fd) < kTwoKeepalives;
     peer.unheard_since = is_heard ? kNever : std::min(peer.unheard_since, now);
-    has_lost_a_neighbour_ |= now - peer.unheard_since >= limit;
+    has_lasted |= now - peer.unheard_since >= limit;
   }
+  return has_lasted;
 }
 
 void AllgatherTree::give_up_on(int fd, const std::string& reason) {
@@ -294,7 +295,6 @@ void AllgatherTree::end_round(Table table) {
   }
   in_round_ = false;
   finished_ = in_last_round_;
-  has_made_a_world_ |= finished_;
   if (finished_) end_vigil();
   round_ended_at_ = monotonic_now();
   table_due_ = monotonic_now() + kTableTimeout;

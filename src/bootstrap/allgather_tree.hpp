@@ -61,9 +61,8 @@ class AllgatherTree {
   void say_goodbye();
   // Whether a parent or a child has hung up without that.
   bool has_lost_a_neighbour() const { return has_lost_a_neighbour_; }
-  // For ranks that have no heartbeats, since they have not called lc_init: a neighbour that has
-  // been out of reach for `limit` counts so too. `now` is by the caller's clock.
-  void limit_outages(Duration limit, Time now);
+  // Whether one has been out of reach for `limit`. `now` is by the caller's clock.
+  bool poll_outage(Duration limit, Time now);
 
  private:
   enum class Kind { kParent, kChild, kLeaf };
@@ -106,7 +105,6 @@ class AllgatherTree {
   bool finished_ = false;
   bool has_lost_a_neighbour_ = false;
   bool is_leaving_ = false;
-  bool has_made_a_world_ = false;
   std::optional<Vigil> vigil_;
   Fd ticker_;  // While the vigil is kept.
   Time round_ended_at_{0};

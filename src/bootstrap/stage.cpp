@@ -43,6 +43,7 @@ struct Header {
   bool owes_a_stage = false;   // `program` has neither begun one nor ended well.
   pid_t program = 0;           // The latest to load the library while no other ran.
   struct stat input {};        // The latest program's.
+  bool has_made_a_world = false;
 };
 
 // What a rank has done under one name.
@@ -299,6 +300,12 @@ bool has_joined_a_stage(const Fd& file) {
   return ::pread(file.get(), &header, sizeof header, 0) < 0 || header.has_joined;
 }
 
+bool has_made_a_world(const Fd& file) {
+  Header header;
+  std::ignore = ::pread(file.get(), &header, sizeof header, 0);
+  return header.has_made_a_world;
+}
+
 struct stat input_of_latest_stage(const Fd& file) {
   Header header;
   std::ignore = ::pread(file.get(), &header, sizeof header, 0);
@@ -369,6 +376,11 @@ Stage common_stage(const Roster& roster) {
       fmt::format("this rank is at another stage of its script or program than {}: {}",
                   name_all("rank", elsewhere), reason);
   throw RanksMissing(text, std::move(elsewhere));
+}
+
+void note_world_made() {
+  if_the_file_is_there(
+      [](const StagesFile& file) { file.write(offsetof(Header, has_made_a_world), true); });
 }
 
 void note_stage_joined(Stage stage) {

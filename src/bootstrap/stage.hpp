@@ -33,6 +33,8 @@ inline constexpr const char* kProgramMark = "latecomer-program";
 Fd create_stages_file();
 // Whether an lc_init has succeeded with that file.
 bool has_joined_a_stage(const Fd& file);
+// Whether one has met the others, in whatever way.
+bool has_made_a_world(const Fd& file);
 // The standard input of the program that last called lc_init, or zeros.
 struct stat input_of_latest_stage(const Fd& file);
 // A process below the rank, which may yet fail before it has loaded the library.
@@ -44,6 +46,7 @@ void end_stages(const Fd& file);
 Stage begin_stage(const lc_config& config, const Settings& settings);
 // Throws RanksMissing, on all ranks alike, if there is none.
 Stage common_stage(const Roster& roster);
+void note_world_made();
 // For an lc_init that has succeeded under --max-restarts.
 void note_stage_joined(Stage stage);
 

@@ -99,6 +99,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   auto [transport, heap_file, doorbell] = join(discovery, rejoins, stage);
   local_files_.start_serving();
   stage_ = bootstrap::common_stage(roster_);
+  bootstrap::note_world_made();
   // By the fullest node, so that ranks with the same limits all fail alike.
   std::vector<uint32_t> ranks_on(roster_.hosts.size());
   for (const uint32_t node : roster_.node_of) ++ranks_on[node];

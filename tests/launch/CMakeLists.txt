@@ -6,6 +6,8 @@ add_executable(without_first_thread without_first_thread.cpp)
 target_link_libraries(without_first_thread PRIVATE latecomer)
 add_executable(init_twice init_twice.cpp)
 target_link_libraries(init_twice PRIVATE latecomer)
+add_executable(own_allgather own_allgather.cpp)
+target_link_libraries(own_allgather PRIVATE latecomer)
 add_executable(stages stages.cpp)
 target_link_libraries(stages PRIVATE latecomer)
 add_executable(rejoiner rejoiner.cpp)
@@ -16,7 +18,7 @@ add_executable(aligned_thread_local_data thread_local_data.cpp)
 target_link_libraries(aligned_thread_local_data PRIVATE latecomer)
 target_compile_definitions(aligned_thread_local_data PRIVATE ALIGNMENT_BYTES=8388608)
 set_target_properties(thread_local_data init_twice meet rejoiner stages without_streams without_first_thread
-                      aligned_thread_local_data
+                      aligned_thread_local_data own_allgather
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp

@@ -5,7 +5,7 @@ import time
 import unittest
 
 from open_bugs import expected_to_fail, promise
-from programs import LATECOMER, ProgramTest, run
+from programs import BIN, LATECOMER, ProgramTest, run
 
 # Each rank speaks PMI as MPI_Init does, and when it is told to, as MPI_Finalize does.
 JOB = """
@@ -86,6 +86,11 @@ class LongOutages(MpiJob):
 
     def test_so_does_a_death_that_shows_as_a_reset(self):
         self.assert_is_ended("reset; kill -9 $(cat up1); ip link set lo up")
+
+    def test_but_not_if_its_ranks_have_met_by_an_allgather_of_their_own(self):
+        job = self.play("ip link set lo down; ss -Htn; sleep 7; ip link set lo up; touch go0 go1", "LATECOMER_TIMEOUT=0.2",
+                        f"FIRST=eval ask init; {BIN.parent}/tests/own_allgather")
+        self.assertEqual(job.stdout.count("exit 0"), 2, job.stderr)
 
     def test_one_that_ends_in_time_does_not(self):
         job = self.play("ip link set lo down; ss -Htn; sleep 5; ip link set lo up; enter 0; enter 1")

@@ -198,15 +198,20 @@ class Launcher {
     if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node())
       shutdown_.handle_rank_ended_somewhere(now);
     shutdown_.handle_job_over(rejoin_.is_job_over(), now);
-    if (pmi_.any_in_session())
-      allgather_.limit_outages(15 * std::min<Duration>(settings_.timeout, 24h), now);
-    if (allgather_.has_lost_a_neighbour() && pmi_.any_in_session()) {
+    if (pmi_.any_in_session() && has_lost_a_launcher(now)) {
       end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
     }
     if (allgather_.aborted()) shutdown_.handle_abort(*allgather_.aborted(), now);
     survey_.handle_timers(now);
     shutdown_.handle_timers(now);
     advance_restarts(now);
+  }
+
+  // Ranks that use the library hear of a silent machine by themselves, and may go on without it.
+  bool has_lost_a_launcher(Time now) {
+    return allgather_.has_lost_a_neighbour() ||
+           (allgather_.poll_outage(15 * std::min<Duration>(settings_.timeout, 24h), now) &&
+            std::ranges::none_of(slots_, bootstrap::has_made_a_world, &RankSlot::stages));
   }
 
   void observe(JobRank rank, const std::vector<pid_t>& processes) {
