@@ -18,7 +18,7 @@ CRASHES_AFTER_A_LINE = f"if {FIRST}; then read line; kill -9 $$; fi; cat"
 class RestartsAndInput(ProgramTest):
     def play(self, line, script):
         """`job` in `line` runs `script` as a rank."""
-        job = 'latecomer=$0 script=$1; job() { "$latecomer" run -n 1 --max-restarts 2 -- bash -c "$script" "$@"; }\n'
+        job = 'latecomer=$0 script=$1; job() { "$latecomer" run -n 1 --max-restarts 2 $GRACE -- bash -c "$script" "$@"; }\n'
         return run("env", "-C", self.scratch, "bash", "-c", job + line, LATECOMER, script)
 
     def play_on(self, stdin, script):
@@ -115,7 +115,7 @@ class RestartsAndInput(ProgramTest):
                            ("IN=far/in job", "read line <$IN"), ("job", f"exec 99<f*/in; read -u 99; {AFTER_A_LOOK}"),
                            ("job", f"exec 99<>f*/in; read -u 99; {AFTER_A_LOOK}")):
             with self.subTest(reads):
-                ended = self.play(f"exec 3<>near 4<>far/in; seq 3 >&3; seq 3 >&4; {job} 3>&- 4>&-",
+                ended = self.play(f"GRACE=--grace=1; exec 3<>near 4<>far/in; seq 3 >&3; seq 3 >&4; {job} 3>&- 4>&-",
                                   f"{reads}; {FIRST} && exit 7; echo $line")
                 self.assertEqual((ended.stdout, ended.returncode), ("", 7))
                 self.assertIn("cannot be read again", ended.stderr)
@@ -128,6 +128,16 @@ class RestartsAndInput(ProgramTest):
         outsider = "until [ -e up ]; do sleep 0.02; done; : <in; exec <in; : >open; exec sleep 1000"
         self.output_of(self.play(f"mkfifo in; exec 3<>in; {{ {outsider}; }} & job 3>&-; code=$?; kill $!; exit $code",
                                  f": >up; until [ -e open ]; do sleep 0.02; done; ! {FIRST}"))
+
+    def test_also_one_that_opens_it_only_now_and_then(self):
+        consumer = "await up; head -n 1 in; : >read; await failed; sleep 1.5; head -n 1 in"
+        for keeper in "", "exec 3<>in;":
+            job = self.play(f"""cd $(mktemp -dp .); mkfifo in; {keeper} await() {{ until [ -e $1 ]; do sleep 0.02; done; }}
+                                export -f await; timeout 60 bash -c '{consumer}' 3>&- &
+                                {{ echo 1 >in; await read; echo 2 >in; }} 3>&- &
+                                GRACE=--grace=60; job 3>&- && wait || {{ kill %1; false; }}""",
+                            f": >up; until [ -e read ]; do sleep 0.02; done; sleep 0.2; : >failed; ! {FIRST}")
+            self.assertEqual(self.output_of(job), "1\n2\n")
 
     def test_or_another_rank_reads_it(self):
         os.mkfifo(self.scratch / "in")

@@ -318,7 +318,7 @@ class Launcher {
       const std::set<pid_t>& filters = processes[end.rank];
       if (!may_restart(end)) {
         handle_final_end(end);
-      } else if (filters.empty() || now >= due) {
+      } else if (now >= due || (filters.empty() && !input_.is_in_doubt(end.rank))) {
         lost_output_.handle_leftovers({filters.begin(), filters.end()});
         if (!filters.empty()) out_of_grace[end.rank] = std::nullopt;
         ready.push_back(std::move(end));

@@ -5,39 +5,25 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 
 #include "launch/child_process.hpp"
+#include "launch/command_text.hpp"
 
 namespace lc::launch {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kLongestScriptBytes = 64 * kKiB;
-
-// Empty unless it is a short file of text.
-std::string text_of(const std::string& path) {
-  std::error_code no_file;
-  const uintmax_t bytes = fs::file_size(path, no_file);
-  if (no_file || bytes > kLongestScriptBytes) return "";
-  std::string text(bytes, '\0');
-  std::ifstream(path).read(text.data(), std::ssize(text));
-  return text.find('\0') == std::string::npos ? text : "";
-}
-
 // It takes nothing out of the pipe.
-bool has_more_to_give(const std::string& path) {
-  const Fd pipe(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+bool has_more_to_give(const Fd& pipe) {
   const Ends scratch = open_pipe();
   const ssize_t count = ::tee(pipe.get(), scratch.theirs.get(), 1, SPLICE_F_NONBLOCK);
   return count > 0 || (count < 0 && errno == EAGAIN);
 }
 
-// Then it is some other process's.
-bool has_a_reader(const std::string& path) {
+bool has_a_reader(const std::string& path, bool may_write_too) {
   return std::ranges::any_of(ProcessTable().living(), [&](pid_t pid) {
-    return named_pipes_read_by(pid, /*may_write_too=*/false).contains(path);
+    return pid != ::getpid() && named_pipes_read_by(pid, may_write_too).contains(path);
   });
 }
 
@@ -50,10 +36,7 @@ NamedPipes::NamedPipes(std::span<const std::string> command) {
     if (entry.is_fifo(ignored)) watch(entry.path());
   }
   for (char* const* entry = environ; *entry != nullptr; ++entry) watch_those_named_in(*entry);
-  for (const std::string& word : command) {
-    watch_those_named_in(word);
-    watch_those_named_in(text_of(word));
-  }
+  watch_those_named_in(text_of_command(command));
 }
 
 // A colon parts no words, which leaves out make's pipe of tokens: that is named as `fifo:PATH`.
@@ -84,16 +67,46 @@ void NamedPipes::observe(JobRank rank, const std::vector<pid_t>& processes) {
   std::erase_if(seen, [&](const std::string& path) { return !is_a_ranks_own(path); });
 }
 
-std::optional<std::string> NamedPipes::half_read_by(JobRank rank) {
+// Those that were closed before the rank's end, and have no other reader that we know of.
+std::set<std::string> NamedPipes::unclaimed_after(JobRank rank) {
   for (inotify_event event{}; ::read(closings_.get(), &event, sizeof event) > 0;)
-    closed_.insert(watched_[event.wd]);
-  std::set<std::string> suspects = seen_[rank];
-  for (const std::string& path : closed_) {
-    const auto has_it = [&](const auto& other) { return other.second.contains(path); };
-    if (std::ranges::none_of(seen_, has_it) && !has_a_reader(path)) suspects.insert(path);
+    ++closed_[watched_[event.wd]];
+  Closings& before = closed_at_end_.try_emplace(rank, closed_).first->second;
+  std::set<std::string> paths;
+  for (auto& [path, count] : before) {
+    const auto has_it = [&, &pipe = path](const auto& other) {
+      return other.second.contains(pipe);
+    };
+    if (count != closed_[path] || std::ranges::any_of(seen_, has_it) ||
+        has_a_reader(path, /*may_write_too=*/false)) {
+      count = 0;
+    } else {
+      paths.insert(path);
+    }
   }
+  return paths;
+}
+
+bool NamedPipes::may_get_a_reader(JobRank rank) {
+  const std::set<std::string> paths = unclaimed_after(rank);
+  const auto is_kept_open = [](const std::string& path) {
+    return has_a_reader(path, /*may_write_too=*/true);
+  };
+  return !paths.empty() && (std::ranges::any_of(ProcessTable().living(), is_opening_a_pipe) ||
+                            std::ranges::any_of(paths, is_kept_open));
+}
+
+std::optional<std::string> NamedPipes::half_read_by(JobRank rank) {
+  std::set<std::string> suspects = unclaimed_after(rank);
+  closed_at_end_.erase(rank);
+  suspects.insert(seen_[rank].begin(), seen_[rank].end());
   for (const std::string& path : suspects) {
-    if (is_a_ranks_own(path) && has_more_to_give(path)) return path;
+    if (!is_a_ranks_own(path)) continue;
+    Fd pipe(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    if (!has_more_to_give(pipe)) continue;
+    // That has let in any writer which was waiting for a reader, and it may be another's.
+    if (!seen_[rank].contains(path)) kept_open_.push_back(std::move(pipe));
+    return path;
   }
   return std::nullopt;
 }
