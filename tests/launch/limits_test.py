@@ -15,6 +15,12 @@ class Limits(ProgramTest):
         self.output_of(run("prlimit", "--nofile=60", LATECOMER, "run", "-n", 1, "--max-restarts", 1000, "--",
                            "sh", "-c", "test $LATECOMER_RESTART_COUNT = 60"))
 
+    def test_no_rank_dies_with_the_guardian_though_descriptors_are_short(self):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        self.output_of(run("prlimit", "--nofile=60", LATECOMER, "run", "-n", 1, "--",
+                           "sh", "-c", "kill -9 $(pgrep -P $PPID lc-guardian); sleep 0.5"))
+
 
 if __name__ == "__main__":
     unittest.main()

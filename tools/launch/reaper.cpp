@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "base/environment.hpp"
-#include "base/fd_envelope.hpp"
 #include "base/system_calls.hpp"
 #include "bootstrap/lone_rank.hpp"
 #include "bootstrap/rejoin_host.hpp"
@@ -107,19 +106,6 @@ void shed_mark() {
   if (char* mark = std::getenv(kMarkVariable)) *mark = '\0';  // NOLINT(concurrency-mt-unsafe)
 }
 
-// Until the launcher's end.
-std::map<uint32_t, Fd> receive_fuses(int lifeline) {
-  std::map<uint32_t, Fd> fuses;
-  while (true) {
-    FdEnvelope<uint32_t> envelope;
-    if (::recvmsg(lifeline, &envelope.header, 0) <= 0) return fuses;
-    int fd = -1;
-    if (const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header))
-      std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
-    fuses[envelope.payload] = Fd(fd);
-  }
-}
-
 // Reaps those that have ended.
 bool have_children() {
   pid_t reaped = 0;
@@ -146,6 +132,7 @@ Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
   lifeline_ = std::move(lifeline.ours);
   canaries.theirs = Fd();
   canaries_ = Canaries(std::move(canaries.ours));
+  fuses_.emplace();
 }
 
 void Reaper::mark(JobRank rank, ProcessSpec& spec) {
@@ -162,14 +149,10 @@ void Reaper::mark(JobRank rank, ProcessSpec& spec) {
 // A pipe for each, since before Linux 5.6 any reader's end would set off all the others' fuses.
 Fd Reaper::lay_fuse(uint32_t number) {
   auto [reader, writer] = open_pipe();
-  FdEnvelope<uint32_t> envelope;
-  envelope.payload = number;
-  envelope.enclose(writer.get());
-  if (::sendmsg(lifeline_.get(), &envelope.header, MSG_NOSIGNAL) <= 0) return {};
+  if (!send_fuse(lifeline_, number, writer)) return {};
+  send_fuse(fuses_->socket(), number, writer);
   ::fcntl(reader.get(), F_SETSIG, SIGKILL);
   ::fcntl(reader.get(), F_SETFL, O_ASYNC);
-  // With our copy the job outlives the guardian. It must take no descriptor that the job needs.
-  if (writer.get() < ::sysconf(_SC_OPEN_MAX) / 8) fuses_[number] = std::move(writer);
   return std::move(reader);
 }
 

@@ -16,6 +16,7 @@
 #include <filesystem>
 
 #include "launch/canaries.hpp"
+#include "launch/fuse_keeper.hpp"
 #include "launch/process_table.hpp"
 
 namespace lc::launch {
@@ -60,7 +61,7 @@ class Reaper {
   std::vector<std::filesystem::path> folders_;
   std::set<ProcessTable::Identity> spared_;
   Fd lifeline_;
-  std::map<uint32_t, Fd> fuses_;  // Their writing ends.
+  std::optional<FuseKeeper> fuses_;
   Canaries canaries_;
   pid_t pid_ = -1;
 };
