@@ -74,6 +74,6 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunInARank)
   set_property(TEST launch.ExitCodeOpenBugs launch.InputOpenBugs
-               launch.ResetOpenBugs launch.StageOpenBugs
+               launch.ResetOpenBugs launch.StageOpenBugs launch.MpirunInARank
                launch.RemainsOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

@@ -8,6 +8,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from open_bugs import expected_to_fail, promise
 from prefixes import prefix
 from programs import BIN, LATECOMER, ProgramTest, run
 
@@ -143,6 +144,13 @@ class MpirunInARank(Jobs):
         program = self.build_with_open_mpi_4()
         for choice in "OMPI_MCA_pmix=^cray", "OMPI_MCA_pmix=", "OMPI_MCA_mca_param_files=none":
             self.assert_sizes(run("env", *SETTINGS, choice, LATECOMER, "run", "-n", 2, program), [2, 2])
+            self.assert_sizes(launch("-n", 2, "sh", "-c", f"export {choice}; exec {program}"), [2, 2])
+
+    @expected_to_fail
+    def test_so_does_a_choice_in_a_further_script(self):
+        (self.scratch / "module").write_text("export OMPI_MCA_pmix=^cray\n")
+        job = launch("-n", 2, "sh", "-c", f". {self.scratch}/module; exec {self.build_with_open_mpi_4()}")
+        promise(job.returncode == 0, "MPI_Init has failed")
 
     def test_that_of_open_mpi_5_can_share_memory(self):
         mpi = prefix("openmpi")

@@ -133,6 +133,7 @@ class Launcher {
     spec.inherited_fds = {link.theirs.get(), pmi.theirs.get(), rejoin_.ranks_fd()};
     spec.variables = rank_variables(placement, welcome_);
     reaper_.mark(placement.rank, spec);
+    spec.variables.insert(flux_variables_.begin(), flux_variables_.end());
     spec.variables.merge(mpi_folders_.variables(placement.node));
     spec.variables.merge(mpi_variables(placement, job_, bootstrap::count_ranks(welcome_.nodes),
                                        pmi.theirs.get(), options_.ranks > allowed_cpu_count()));
@@ -351,6 +352,7 @@ class Launcher {
   const rlimit open_files_;
   const bootstrap::Welcome welcome_;
   const uint64_t job_;
+  const Variables flux_variables_ = variables_that_choose_flux(options_.command);
   const MpiFolders mpi_folders_;
   const LogLosses log_losses_;
   Signals signals_;

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/environment.hpp"
 #include "bootstrap/rejoin_host.hpp"
+#include "launch/command_text.hpp"
 #include "launch/own_files.hpp"
 
 namespace lc::launch {
@@ -37,13 +40,22 @@ Variables variables_against_running_alone() {
   };
 }
 
+}  // namespace
+
 // Open MPI 4's programs must choose its client for Flux, but its mpirun crashes if it does. That
 // overrules a file's choice, and then goes by priority. Some settings would overrule our file too.
-Variables variables_that_choose_flux() {
+Variables variables_that_choose_flux(std::span<const std::string> command) {
   constexpr const char* kFile = "OMPI_MCA_mca_base_envar_file_prefix";
   constexpr const char* kPriority = "OMPI_MCA_pmix_flux_priority";
-  static const std::string file = own_file("latecomer-openmpi.conf");
-  if (environment_value(kFile).value_or(file) != file ||
+  const std::string file = own_file("latecomer-openmpi.conf");
+  const std::string text = text_of_command(command);
+  const auto names = [&](const char* word) { return text.find(word) != std::string::npos; };
+  const bool script_may_overrule =
+      std::ranges::any_of(std::array{kFile, "OMPI_MCA_pmix", "OMPI_MCA_mca_param_files",
+                                     "OMPI_MCA_mca_base_param_files"},
+                          names) &&
+      std::ranges::none_of(std::array{"mpirun", "mpiexec", "orterun"}, names);
+  if (script_may_overrule || environment_value(kFile).value_or(file) != file ||
       ::getenv("OMPI_MCA_pmix") != nullptr ||  // NOLINT(concurrency-mt-unsafe): even if empty.
       environment_value("OMPI_MCA_mca_param_files") == "none" ||
       environment_value("OMPI_MCA_mca_base_param_files") == "none") {
@@ -51,8 +63,6 @@ Variables variables_that_choose_flux() {
   }
   return {{kPriority, "1"}, {kFile, file}};
 }
-
-}  // namespace
 
 MpiFolders::MpiFolders() {
   const char* usual = ::access("/dev/shm", W_OK) == 0 ? "/dev/shm" : "/tmp";
@@ -97,7 +107,6 @@ Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t j
       // By this PSM and libfabric tell jobs apart. Open MPI would make it from that id.
       {"OMPI_MCA_orte_precondition_transports", fmt::format("{0:016x}-{0:016x}", job)},
   };
-  variables.merge(variables_that_choose_flux());
   if (job_ranks > 1) variables.merge(variables_against_running_alone());
   constexpr const char* kYield = "OMPI_MCA_mpi_yield_when_idle";
   if (oversubscribed && !environment_value(kYield)) variables.emplace(kYield, "1");

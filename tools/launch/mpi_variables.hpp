@@ -27,5 +27,7 @@ class MpiFolders {
 // so fail. Harmless to other programs. `job` is random, and the same on every machine.
 Variables mpi_variables(const RankPlacement& placement, uint64_t job, uint32_t job_ranks,
                         int pmi_fd, bool oversubscribed);
+// The rest of those, which depend on what the ranks run.
+Variables variables_that_choose_flux(std::span<const std::string> command);
 
 }  // namespace lc::launch

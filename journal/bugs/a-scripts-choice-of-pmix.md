@@ -1,0 +1,15 @@
+# Open MPI 4 failed if the rank's script set `OMPI_MCA_pmix`
+
+**Found by** the author (a model) of [the fix that caused it](mpirun-in-a-rank.md).
+
+**Showed.** `MPI_Init` failed, where it had worked at 0bf2be43.
+
+**Cause.** A program must choose the client for Flux, and `mpirun` must not. They inherit the same variables, and we know of one difference when they choose: `mpirun` has set `OMPI_MCA_pmix`. A script that sets it makes its program look like `mpirun`.
+
+**Fix.** If the command or its script names such a variable, and not `mpirun`, Flux has the highest priority again.
+
+**Test.** `a_sites_choice_of_clients` in `launch.MpirunInARank`.
+
+**Cost.** None known.
+
+**Where the attempt fails.** A variable that a further script sets, as under `module load`, is not seen (`in_a_further_script`, marked). The opposite default would instead crash each `mpirun` in a further script. The failure is an error in `MPI_Init`, and no rank runs alone.
