@@ -15,7 +15,7 @@ A third found that a command in the foreground was taken for one in the backgrou
 
 **Tests.** `launch.CollectedFilters`, and `so_does_one_that_is_killed_while_its_rank_runs` in `launch.Remains`.
 
-**Cost.** `filter & wait $! || fallback` gives 1. Write `{ filter || fallback; } &`.
+**Cost.** `filter & wait $! || fallback` gave 1, until [a later fix](a-handled-filter-fails-the-job.md).
 
 **What is left.**
 - A filter that lives only between two looks (marked in `launch.RemainsOpenBugs`), and older kernels. Only tracing the script would see those, and that disables setuid programs and debuggers.

@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <regex>
 
 #include "launch/child_process.hpp"
+#include "launch/command_text.hpp"
 
 namespace lc::launch {
 namespace {
@@ -45,6 +47,20 @@ bool is_in_the_background(pid_t pid, pid_t shell) {
           (std::ranges::all_of(children_of(pid), ignores_int) && !blocks(pid, SIGCHLD)));
 }
 
+// A shell makes the same system calls for `wait` and for `wait $! || ...`, so only its script can
+// tell. Whether that tests the status of a `wait` for each of its `&`.
+bool tests_every_wait(pid_t shell) {
+  static const std::regex kBackground(R"([^&|<>]&(?![&>]))");
+  static const std::regex kTestedWait(
+      R"(\b(if|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40} ?(\|\||&&|[;\n]\s{0,40}\w{1,40}=\$\?))");
+  const std::string text = text_of_command(arguments_of(shell));
+  const auto count = [&](const std::regex& pattern) {
+    return std::distance(std::sregex_iterator(text.begin(), text.end(), pattern), {});
+  };
+  const ptrdiff_t tested = count(kTestedWait);
+  return tested > 0 && tested == count(kBackground);
+}
+
 }  // namespace
 
 bool is_a_crash(int signal) {
@@ -67,7 +83,8 @@ void UnwaitedFilters::observe(JobRank rank, const std::vector<pid_t>& filters) {
       // A program asks for the status, or leaves it to us. That of a subshell says too little.
       if (!is_a_shell(parent) && !(is_a_shell(pid) && is_a_mere_fork(pid))) continue;
       const bool is_fed = feeds(parent, pid);
-      const bool is_waited_for = !is_fed && !is_in_the_background(pid, parent);
+      const bool is_waited_for =
+          is_in_the_background(pid, parent) ? tests_every_wait(parent) : !is_fed;
       const bool is_of_interest = !is_waited_for || filters_.contains(parent);
       // One that has just been forked may have yet to go into the background.
       if (!is_of_interest && is_a_mere_fork(pid)) continue;
