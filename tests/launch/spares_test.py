@@ -215,6 +215,15 @@ class SparesAndFiles(JobWithSpares):
         time.sleep(0.5)
         self.assertEqual(self.output_of(self.finish(job)).count("result"), 20000)
 
+    def test_one_that_has_nothing_to_deliver_and_loses_power_does_not_hold_up_the_end(self):
+        script = """case $(hostname)$LATECOMER_RESTART_COUNT in b0) exit 7;; b1) sleep 1000 & exit 7;; esac; exec "$0" """
+        job = self.start_job("--hosts", "a,b,c,spare1", "--spares", 1, "--grace", FOR_EVER_S, "--",
+                             "sh", "-c", script, BIN.parent / "tests/meet")
+        self.assertTrue(any("asks for the place" in line for line in job.stderr))
+        time.sleep(1)  # It has then been heard just before it is replaced.
+        self.lose_power("b")
+        self.assertEqual(job.wait(HANG_S), 0)
+
 
 class SparesAndTheCommandsLink(JobWithSpares):
     HOSTS = ("a", "b", "c", "spare1", "spare2")

@@ -69,8 +69,9 @@ class Head {
   struct Link {
     Machine& machine;
     RemoteHost& remote;
-    Time heard_of_at{0};  // Directly, or through another daemon.
-    Duration missed{0};   // For how long it has been silent with nothing else to wait for.
+    Time heard_of_at{0};   // Directly, or through another daemon.
+    Duration missed{0};    // For how long it has been silent with nothing else to wait for.
+    Time held_back_at{0};  // When its output last had to wait for our reader.
   };
 
   bool is_ending() const { return ending_since_ != kNever; }
@@ -112,6 +113,7 @@ class Head {
   void look_after(Link& link, Time now) {
     Machine& machine = link.machine;
     link.remote.handle_timers(now);
+    if (!link.remote.is_drained()) link.held_back_at = now;
     const bool was_connected = std::exchange(machine.is_connected, link.remote.is_connected());
     if (machine.state == kGone || machine.is_connected) return;
     if (!link.remote.is_over()) {
@@ -199,16 +201,23 @@ class Head {
       may_give_up |= each.state == kEnded && places_.has_a_place(each) && each.is_heard(now);
     for (const auto& [fd, link] : links_)
       may_give_up &= !link.machine.carries_job() || now - link.heard_of_at >= kUnheardAfter;
+    const bool hears_the_job = std::ranges::any_of(machines_, [&](const Machine& each) {
+      return places_.has_a_place(each) && each.is_heard(now);
+    });
     for (auto& [fd, link] : links_) {
-      const bool is_missed = may_give_up && link.heard_of_at != now && places_.awaits(link.machine);
+      // One that has been replaced is known not to be working.
+      const bool counts = may_give_up || (link.machine.state == kOusted && hears_the_job);
+      const bool is_missed = counts && link.heard_of_at != now && places_.awaits(link.machine);
       link.missed = is_missed ? link.missed + listened : Duration(0);
-      if (is_missed && link.missed >= patience_with(link))
+      if (may_give_up && is_missed && link.missed >= patience_with(link))
         places_.lose(link.machine, "giving up on the silent host");
     }
   }
 
   // The rows of "Silent hosts" in docs/hosts.md.
   Duration patience_with(const Link& link) const {
+    if (link.machine.state == kOusted && link.held_back_at + kUnheardAfter < link.machine.heard_at)
+      return 2 * kUnheardAfter;
     Time last_end{0};
     size_t failed = 0;
     for (const Machine& each : machines_) {
