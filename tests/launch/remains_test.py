@@ -195,6 +195,7 @@ class CollectedFilters(Script):
             ("exec 99> >(cat | { : >up; exec gzip >/dev/full; })", "exec true", 1),
             ("gzip <pipe >/dev/full & exec 99>pipe; : >up", "exec 99>&-; wait", 1),
             ("await go | gzip >/dev/full 2>up &", ": >go; wait", 1),
+            ("{ gzip <pipe >/dev/full && echo stored; } & exec 99>pipe; : >up", "exec 99>&-; wait", 1),
             ("true & other=$!; await go | gzip >/dev/full 2>up &", ": >go; wait $other || true", 1),
             ("exec 99> >(: >up; exec tac)", "kill -9 $!", 1))
 
@@ -206,6 +207,7 @@ class CollectedFilters(Script):
             ("{ await go | gzip >/dev/full 2>up || true; } &", ": >go", 0),
             ("gzip <pipe >/dev/full & exec 99>pipe; : >up", "exec 99>&-; wait $! || true", 0),
             ("await go | gzip >/dev/full 2>up &", ': >go; if ! wait "$!"; then :; fi', 0),
+            ("{ cat <pipe; exit 3; } & exec 99>pipe; : >up", "exec 99>&-; wait", 0),
             ("exec 99> >(: >up; exec cat)", "kill $!", 0),
             (f"true & echo | {sys.executable} -c 'import os; os.system(\"sleep 1\"); exit(3)' >up || true", ":", 0),
             ("true | sleep 1000 >up &", "kill -9 $!", 0))

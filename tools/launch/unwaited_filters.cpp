@@ -38,6 +38,8 @@ bool is_a_shell(pid_t pid) {
   return kShells.contains(name_of(pid)) || kShells.contains(program_of(pid));
 }
 
+bool is_a_subshell(pid_t pid) { return is_a_shell(pid) && is_a_mere_fork(pid); }
+
 // A script has those ignore both signals. So do `time` and `system`, but not for their children.
 // While `system` has none, it shows by a blocked SIGCHLD.
 bool is_in_the_background(pid_t pid, pid_t shell) {
@@ -52,7 +54,7 @@ bool is_in_the_background(pid_t pid, pid_t shell) {
 bool tests_every_wait(pid_t shell) {
   static const std::regex kBackground(R"([^&|<>]&(?![&>]))");
   static const std::regex kTestedWait(
-      R"(\b(if|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40} ?(\|\||&&|[;\n]\s{0,40}\w{1,40}=\$\?))");
+      R"((\bif|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40} ?(\|\||&&|[;\n]\s{0,40}\w{1,40}=\$\?))");
   const std::string text = text_of_command(arguments_of(shell));
   const auto count = [&](const std::regex& pattern) {
     return std::distance(std::sregex_iterator(text.begin(), text.end(), pattern), {});
@@ -78,28 +80,33 @@ bool may_answer_by_1(pid_t pid) {
 void UnwaitedFilters::observe(JobRank rank, const std::vector<pid_t>& filters) {
   note_ends();
   for (const pid_t pid : filters) {
-    const pid_t parent = parent_of(pid);
-    if (!filters_.contains(pid)) {
-      // A program asks for the status, or leaves it to us. That of a subshell says too little.
-      if (!is_a_shell(parent) && !(is_a_shell(pid) && is_a_mere_fork(pid))) continue;
-      const bool is_fed = feeds(parent, pid);
-      const bool is_waited_for =
-          is_in_the_background(pid, parent) ? tests_every_wait(parent) : !is_fed;
-      const bool is_of_interest = !is_waited_for || filters_.contains(parent);
-      // One that has just been forked may have yet to go into the background.
-      if (!is_of_interest && is_a_mere_fork(pid)) continue;
-      filters_[pid] = {
-          .rank = rank,
-          .pidfd = Fd(is_of_interest ? static_cast<int>(::syscall(kPidfdOpen, pid, 0)) : -1),
-          .subshell = is_waited_for ? parent : 0,
-          .is_fed_by_parent = is_fed};
-    }
+    consider(rank, pid);
     const bool may_answer = may_answer_by_1(pid);
     std::string name = name_of(pid);
-    if (name.empty()) continue;  // It has just gone.
+    if (!filters_.contains(pid) || name.empty()) continue;  // It may have just gone.
     filters_[pid].name = std::move(name);
     filters_[pid].may_answer = may_answer;
+    filters_[pid].reads_a_pipe = true;
   }
+}
+
+void UnwaitedFilters::consider(JobRank rank, pid_t pid) {
+  if (filters_.contains(pid)) return;
+  const pid_t parent = parent_of(pid);
+  // A program asks for the status, or leaves it to us. That of a subshell says too little.
+  if (!is_a_shell(parent) && !is_a_subshell(pid)) return;
+  if (is_a_subshell(parent)) consider(rank, parent);
+  const bool is_fed = feeds(parent, pid);
+  const bool is_waited_for = is_in_the_background(pid, parent) ? tests_every_wait(parent) : !is_fed;
+  const bool is_of_interest = !is_waited_for || filters_.contains(parent);
+  // One that has just been forked may have yet to go into the background.
+  if (!is_of_interest && is_a_mere_fork(pid)) return;
+  filters_[pid] = {
+      .rank = rank,
+      .pidfd = Fd(is_of_interest ? static_cast<int>(::syscall(kPidfdOpen, pid, 0)) : -1),
+      .name = name_of(pid),
+      .subshell = is_waited_for ? parent : 0,
+      .is_fed_by_parent = is_fed};
 }
 
 void UnwaitedFilters::forget(JobRank rank) {
@@ -131,6 +138,7 @@ void UnwaitedFilters::note_ends() {
 
 // SIGKILL is also what a lack of memory brings, and a script need only close a pipe that it feeds.
 bool UnwaitedFilters::has_failed(const Filter& filter, int status) {
+  if (!filter.reads_a_pipe && !filter.has_a_failed_child) return false;
   const int code = exit_code_of(status);
   return has_failed_by_itself(code, filter.may_answer && !filter.has_a_failed_child) ||
          is_a_crash(code - 128) || (filter.is_fed_by_parent && code - 128 == SIGKILL);

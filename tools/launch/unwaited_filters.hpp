@@ -39,8 +39,10 @@ class UnwaitedFilters {
     bool is_fed_by_parent = false;
     bool may_answer = false;
     bool has_a_failed_child = false;
+    bool reads_a_pipe = false;  // Otherwise it is only a subshell around one that does.
   };
 
+  void consider(JobRank rank, pid_t pid);
   void note_ends();
   static bool has_failed(const Filter& filter, int status);
 
