@@ -56,7 +56,7 @@ if(NOT LATECOMER_SANITIZE)
                    SparesAtTheStart SparesAtAHurriedStart SparesAndTheCommandsLink)
   set_tests_properties(launch.KeptPlaces launch.KeptSpares launch.LostPlaces launch.HostsThatFail
                        launch.SparesTakePlaces PROPERTIES PROCESSORS 1)  # They mostly wait.
-  lc_program_tests(launch outages_test.py Outages ResetsOfSsh LateResetsOfSsh)
+  lc_program_tests(launch outages_test.py Outages OutagesAmongMany ResetsOfSsh LateResetsOfSsh)
   lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart

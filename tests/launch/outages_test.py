@@ -60,6 +60,22 @@ class Outages(Job):
         self.assertEqual((self.output_of(finished), finished.stderr), ("done\ndone\n", ""))
 
 
+class OutagesAmongMany(Job):
+    HOSTS = tuple(f"h{number}" for number in range(17))
+
+    def test_any_host_can_say_that_a_silent_one_lives(self):
+        job = self.begin("case $RANK in 0) touch up0; await go; echo done;; 1) touch up1; await cut;; esac; exit 7",
+                         "--grace", 1, hosts=",".join(self.HOSTS))
+        time.sleep(1)
+        cut = self.cut_from_command(*set(self.HOSTS) - {"h1"})
+        (self.scratch / "cut").touch()
+        time.sleep(6)
+        self.lab.heal(cut)
+        self.go()
+        finished = self.finish(job)
+        self.assertEqual((finished.returncode, finished.stdout), (7, "done\n"), finished.stderr)
+
+
 class ResetsOfSsh(Job):
     def test_they_lose_and_repeat_no_byte(self):
         with (self.scratch / "out").open("wb") as out:

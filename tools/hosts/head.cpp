@@ -86,9 +86,8 @@ class Head {
 
   Peers peers() const {
     Peers peers;
-    const size_t stride = (machines_.size() - 1) / Hearsay::kMostPeers + 1;
-    for (size_t i = 0; i < machines_.size(); i += stride) {
-      if (machines_[i].rendezvous.port != 0) peers.daemons.push_back({machines_[i].rendezvous});
+    for (const Machine& each : machines_) {
+      if (each.rendezvous.port != 0) peers.daemons.push_back({each.rendezvous});
     }
     return peers;
   }
@@ -133,9 +132,12 @@ class Head {
     site_.host = machine.name;
     machine.send(site_);
   }
-  static void handle(Machine& machine, const Ready& ready) {
+  void handle(Machine& machine, const Ready& ready) {
     machine.state = kIdle;
     machine.rendezvous = ready.rendezvous;
+    for (const Machine& each : machines_) {
+      if (each.runs()) each.send(Peers{{{ready.rendezvous}}});
+    }
   }
   static void handle(Machine& machine, const Pulse& pulse) {
     machine.is_stopped = pulse.launcher_is_stopped;

@@ -14,16 +14,16 @@ namespace lc::hosts {
 
 class Hearsay {
  public:
-  static constexpr size_t kMostPeers = 16;
-
-  void handle(const Peers& peers) { peers_ = peers; }
-  void tell_peers(uint64_t own_name) const;
+  void handle(const Peers& peers);
+  // A few at each call, in turn: any of them may be the only one that the head hears.
+  void tell_peers(uint64_t own_name);
   // Listens from now on, if the port is free. Does not wait.
   std::optional<HeardOf> take(net::Endpoint own);
   void stop_listening() { socket_ = Fd(); }
 
  private:
-  Peers peers_;
+  std::vector<Rendezvous> peers_;
+  uint64_t told_ = 0;
   Fd socket_;
 };
 

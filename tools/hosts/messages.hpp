@@ -87,7 +87,7 @@ struct Recall {
   auto fields() { return std::tie(); }
 };
 
-// Where some of the job's daemons listen for each other.
+// Where more of the job's daemons listen for each other.
 struct Peers {
   std::vector<Rendezvous> daemons;
 
