@@ -13,6 +13,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from history import History
+from job import HANG_S
 from scenarios import Plan
 from trial import netlab, run_trial
 
@@ -23,6 +25,16 @@ def deny_priority_to_children():
     """The cross traffic, which is this process's own, keeps its priority."""
     if ctypes.CDLL(None).prctl(_PR_CAPBSET_DROP, _CAP_SYS_NICE, 0, 0, 0) != 0:
         sys.exit("Cannot drop CAP_SYS_NICE.")
+
+
+def hangs(history):
+    """The limit is for each recorded call, and for all that follows a vote to stop."""
+    for process in history.processes.values():
+        for member in process.members.values():
+            voted_at = min((call.started for call in member.calls if call.vote), default=process.exited)
+            waits_s = [process.exited - voted_at, *(call.returned - call.started for call in member.calls)]
+            if any(wait_s > HANG_S for wait_s in waits_s):
+                yield f"{member} stood still for over {HANG_S} s"
 
 
 def main():
@@ -48,6 +60,7 @@ def main():
     before = os.times()
     report = run_trial(plan, options.build.resolve(), folder)
     after = os.times()
+    report.run(hangs, History(folder / "job"))
     # Well under 1 if other programs had the same cores.
     share = (after.children_user + after.children_system) / (after.elapsed - before.elapsed) / cores
     for promise, text in report.violations:
