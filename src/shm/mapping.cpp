@@ -22,15 +22,31 @@ bool new_mappings_are_locked() {
 
 // A locked mapping that is accessible from the start takes all its pages. But a policy may forbid
 // mprotect to grant access, so that way is taken only if it must be.
-void* map_unlocked(int fd, uint64_t offset, uint64_t bytes, int protection) {
-  constexpr int kFlags = MAP_SHARED | MAP_NORESERVE;
-  if (!new_mappings_are_locked()) return ::mmap(nullptr, bytes, protection, kFlags, fd, offset);
-  void* base = ::mmap(nullptr, bytes, PROT_NONE, kFlags, fd, offset);
+void* map_unlocked(void* place, int fd, uint64_t offset, uint64_t bytes, int protection) {
+  const int flags = MAP_SHARED | MAP_NORESERVE | (place != nullptr ? MAP_FIXED : 0);
+  if (!new_mappings_are_locked()) return ::mmap(place, bytes, protection, flags, fd, offset);
+  void* base = ::mmap(place, bytes, PROT_NONE, flags, fd, offset);
   if (base == MAP_FAILED) return base;
   ::munlock(base, bytes);
   if (::mprotect(base, bytes, protection) == 0) return base;
-  ::munmap(base, bytes);
+  if (place == nullptr) ::munmap(base, bytes);
   return MAP_FAILED;
+}
+
+// At `place`, unless that is null.
+std::byte* map_shared(void* place, int fd, uint64_t offset, uint64_t bytes,
+                      Mapping::Access access) {
+  const int protection = (access == Mapping::Access::kNone ? 0 : PROT_READ) |
+                         (access == Mapping::Access::kReadWrite ? PROT_WRITE : 0);
+  void* base = map_unlocked(place, fd, offset, bytes, protection);
+  if (base == MAP_FAILED) {
+    throw_errno(LC_ERR_RESOURCE, fmt::format("map {} MiB more of shared memory{}",
+                                             ceil_div(bytes, kMiB), mention_address_space_limit()));
+  }
+  // A core dump would touch, and so allocate, every page.
+  ::madvise(base, bytes, MADV_DONTDUMP);
+  ::madvise(base, bytes, MADV_DONTFORK);
+  return static_cast<std::byte*>(base);
 }
 }  // namespace
 
@@ -42,16 +58,12 @@ std::span<std::byte> pages_of(ByteView bytes) {
 
 Mapping::Mapping(int fd, uint64_t offset, uint64_t bytes, Access access) {
   const uint64_t lead = within_page(offset);
-  const int protection = access == Access::kReadOnly ? PROT_READ : PROT_READ | PROT_WRITE;
-  void* base = map_unlocked(fd, offset - lead, lead + bytes, protection);
-  if (base == MAP_FAILED) {
-    throw_errno(LC_ERR_RESOURCE, fmt::format("map {} MiB more of shared memory{}",
-                                             ceil_div(bytes, kMiB), mention_address_space_limit()));
-  }
-  // A core dump would touch, and so allocate, every page.
-  ::madvise(base, lead + bytes, MADV_DONTDUMP);
-  ::madvise(base, lead + bytes, MADV_DONTFORK);
-  bytes_ = {static_cast<std::byte*>(base) + lead, bytes};
+  bytes_ = {map_shared(nullptr, fd, offset - lead, lead + bytes, access) + lead, bytes};
+}
+
+// Not by mprotect, which a policy may forbid to grant access.
+void Mapping::open(uint64_t first, uint64_t end, int fd, uint64_t offset, Access access) const {
+  map_shared(data() + first, fd, offset + first, end - first, access);
 }
 
 Mapping Mapping::anonymous(uint64_t bytes) {

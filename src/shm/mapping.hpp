@@ -14,7 +14,7 @@ std::span<std::byte> pages_of(ByteView bytes);
 // Owns one range of this process's address space. No child process can read or write a shared one.
 class Mapping {
  public:
-  enum class Access : uint8_t { kReadWrite, kReadOnly };
+  enum class Access : uint8_t { kReadWrite, kReadOnly, kNone };
 
   Mapping() = default;
   // `offset` need not be that of a page.
@@ -30,6 +30,8 @@ class Mapping {
 
   std::byte* data() const { return bytes_.data(); }
   uint64_t size() const { return bytes_.size(); }
+  // Grants access to some whole pages of a mapping that was made from `fd` and `offset` with none.
+  void open(uint64_t first, uint64_t end, int fd, uint64_t offset, Access access) const;
   // Moves the pages over those at `place` if the system lets it, and then no longer owns them.
   void move_to(const void* place);
 

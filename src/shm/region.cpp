@@ -20,6 +20,7 @@ constexpr uint64_t kLargestWindowBytes = 1024 * kMiB;
 constexpr uint64_t kSmallestWindowBytes = 4 * kMiB;
 // With this much more, a piece that starts in a window seldom needs another mapping.
 constexpr uint64_t kOverlapBytes = 2 * kMiB;
+constexpr uint64_t kOpeningBytes = 16 * kMiB;
 // A system call costs about as much as a fault.
 constexpr uint64_t kLeastMappedBytes = 2 * kPageBytes;
 constexpr int kPopulateRead = 22;  // Older headers lack MADV_POPULATE_READ.
@@ -48,13 +49,23 @@ Region::Region(int fd, Mapping::Access access) : fd_(fd), access_(access) {
 
 const Region::Window* Region::map(uint64_t offset, uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  auto window =
-      std::ranges::find_if(windows_, [&](auto& some) { return some.covers(offset, bytes); });
+  auto window = std::ranges::find_if(
+      windows_, [&](auto& some) { return some.covers(offset, bytes, some.mapping.size()); });
   if (window == windows_.end()) {
     const uint64_t first = offset - offset % window_bytes();
     const uint64_t length = round_up(offset + bytes + 1 - first, window_bytes()) + kOverlapBytes;
-    window = windows_.insert(windows_.begin(), {first, Mapping(fd_, first, length, access_),
-                                                std::vector<std::atomic<uint16_t>>(length / kMiB)});
+    windows_.emplace_front(first, Mapping(fd_, first, length, Mapping::Access::kNone));
+    window = windows_.begin();
+  }
+  const uint64_t wanted_bytes = std::min(
+      window->mapping.size(), round_up(offset + bytes + 1 - window->offset, kOpeningBytes));
+  if (wanted_bytes > window->open_bytes) {
+    const auto overlapped = [&](uint64_t end) {
+      return end == 0 ? 0 : std::min(end + kOverlapBytes, window->mapping.size());
+    };
+    if (const uint64_t from = overlapped(window->open_bytes); from < window->mapping.size())
+      window->mapping.open(from, overlapped(wanted_bytes), fd_, window->offset, access_);
+    window->open_bytes = wanted_bytes;
   }
   recent(offset) = &*window;
   return &*window;

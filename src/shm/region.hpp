@@ -25,7 +25,8 @@ enum class Nearby : uint8_t { kUnused, kMorePayloads };
 
 // A shared file, mapped in windows as it is used. They are large, unless `ulimit -v` makes address
 // space scarce. A mapping runs on past its window as far as any range that starts in it needs, and
-// stays as long as the region, because pointers into it are in use. Thread-safe.
+// stays as long as the region, because pointers into it are in use. It is opened only about as far
+// as it is used, because mlockall gives memory to every page that can be read. Thread-safe.
 class Region {
  public:
   // `fd` must outlive the region.
@@ -58,9 +59,13 @@ class Region {
     Mapping mapping;
     // For each megabyte, the sixteenths that map_pages() has mapped.
     mutable std::vector<std::atomic<uint16_t>> mapped;
+    std::atomic<uint64_t> open_bytes = 0;  // So is an overlap beyond them.
 
-    bool covers(uint64_t first, uint64_t bytes) const {
-      return first >= offset && first + bytes <= offset + mapping.size();
+    Window(uint64_t first, Mapping closed)
+        : offset(first), mapping(std::move(closed)), mapped(mapping.size() / kMiB) {}
+    // Whether the range lies within its first `length` bytes.
+    bool covers(uint64_t first, uint64_t bytes, uint64_t length) const {
+      return first >= offset && first + bytes <= offset + length;
     }
   };
 
@@ -69,7 +74,8 @@ class Region {
   }
   const Window& window_for(uint64_t offset, uint64_t bytes) {
     const Window* window = recent(offset).load(std::memory_order_acquire);
-    return window && window->covers(offset, bytes) ? *window : *map(offset, bytes);
+    const bool is_open = window && window->covers(offset, bytes, window->open_bytes);
+    return is_open ? *window : *map(offset, bytes);
   }
   const Window* map(uint64_t offset, uint64_t bytes);
 

@@ -39,7 +39,6 @@ class OddPrograms(Scene):
     def test_a_communicator_takes_little_memory_after_mlockall(self):
         self.promise_little_memory("lock_memory")
 
-    @expected_to_fail
     def test_a_communicator_takes_little_memory_in_a_later_mlockall(self):
         self.promise_little_memory("lock_present_memory")
 
