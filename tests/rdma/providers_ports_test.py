@@ -7,11 +7,27 @@ import socket
 import struct
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from fabric_jobs import FabricTest
 from programs import BIN, run
+
+GARBAGE_CALLS = 200
+
+
+def send_garbage(address):
+    """Returns how many connections have taken theirs."""
+    garbage = random.Random(1)
+    for call in range(GARBAGE_CALLS):
+        size = garbage.choice([8, 40, 100, 1400])
+        try:
+            with socket.create_connection(address, timeout=3) as stranger:
+                stranger.sendall(garbage.choice([garbage.randbytes(size), bytes(size)]))
+        except TimeoutError:
+            return call
+    return GARBAGE_CALLS
 
 
 def resident_mib(pid):
@@ -31,13 +47,15 @@ class ProvidersPorts(FabricTest):
 
 class Strangers(ProvidersPorts):
     def test_garbage_causes_no_error(self):
-        job = self.job(3, 3, "sums", 1, 300, 10)
-        garbage = random.Random(1)
-        for address in self.addresses(job, 0, "t") * 50:
-            size = garbage.choice([8, 40, 100, 1400])
-            with contextlib.suppress(OSError), socket.create_connection(address, timeout=0.01) as stranger:
-                stranger.sendall(garbage.choice([garbage.randbytes(size), bytes(size)]))
-        job.promise_ends("ok", 3, seconds=60)
+        sums_s = 10
+        job = self.job(3, 3, "sums", 1, 100 * sums_s, 10)
+        due = time.monotonic() + sums_s + 9
+        with ThreadPoolExecutor() as threads:
+            counts = sorted(threads.map(send_garbage, self.addresses(job, 0, "t")))
+        # Nobody can call the port that the rank sends from. The others are the provider's and our own.
+        self.assertEqual(counts, [0, GARBAGE_CALLS, GARBAGE_CALLS])
+        self.assertEqual(job.lines("END"), [])
+        job.promise_ends("ok", 3, seconds=due - time.monotonic())
 
     def test_one_who_shares_a_ranks_machine_is_sent_no_data(self):
         job = self.job(2, 2, "sums", 32768, 1000000, 10)
