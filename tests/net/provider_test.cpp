@@ -10,6 +10,7 @@
 #include "net/fabric/domain.hpp"
 #include "net/fabric/port.hpp"
 #include "net/fabric/seals.hpp"
+#include "net/socket.hpp"
 #include "net/transport_fixture.hpp"
 
 namespace lc::net::fabric {
@@ -20,7 +21,7 @@ class Stranger final : Card::Client {
  public:
   Stranger(const std::string& provider, const TransportAddress& victim, uint64_t tag)
       : card_(open_port(provider, kLoopback)) {
-    card_->start(*this, tag);
+    card_->start(*this, tag, JobKey{});
     route_ =
         card_->route_to(0, ByteView(victim.data).first(victim.bytes).last(name_bytes_)).value();
     region_ = card_->register_memory(garbage_, Access::kSource);
@@ -55,6 +56,38 @@ class Stranger final : Card::Client {
   Bytes garbage_ = pattern(900, 1);
   std::unique_ptr<Region> region_;
   std::mt19937_64 random_{1};
+};
+
+// It has taken the address of a rank that has gone, and grants every request for a connection.
+class Heir {
+ public:
+  explicit Heir(const TransportAddress& dead)
+      : listener_(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)) {
+    const auto name = WireReader(ByteView(dead.data).first(dead.bytes).last(sizeof(sockaddr_in)))
+                          .get<sockaddr_in>();
+    const int on = 1;
+    ::setsockopt(listener_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    EXPECT_EQ(::bind(listener_.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), 0);
+    ::listen(listener_.get(), 1);
+  }
+
+  void listen() {
+    if (!caller_) caller_ = accept_tcp(listener_.get());
+    Bytes bytes(64 * kKiB);
+    const ssize_t count = ::recv(caller_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+    if (count <= 0) return;
+    if (heard.empty()) {
+      bytes[1] = std::byte{1};  // This makes the provider's request its answer.
+      ::send(caller_.get(), bytes.data(), count, MSG_NOSIGNAL);
+    }
+    WireWriter(heard).put_raw(ByteView(bytes).first(count));
+  }
+
+  Bytes heard;
+
+ private:
+  Fd listener_;
+  Fd caller_;
 };
 
 class Provider : public TransportFixture {
@@ -128,6 +161,28 @@ TEST_P(Provider, GivesUpAcknowledgingToAPeerThatHasLeft) {
   b.paused = false;
   run_for(200ms);
   EXPECT_TRUE(run_until([&] { return b.transport->drained(); }, 10s));
+}
+
+using TcpProvider = Provider;
+INSTANTIATE_TEST_SUITE_P(All, TcpProvider,
+                         testing::Values("libfabric:net", "libfabric:tcp;ofi_rxm",
+                                         "libfabric:net;ofi_rxm"),
+                         transport_test_name);
+
+TEST_P(TcpProvider, ShowsNothingToWhoeverTakesTheAddressOfAPeerThatHasLeft) {
+  connect(a, b, 1);
+  const Bytes secret = pattern(9000, 1);
+  const Bytes start(secret.begin(), secret.begin() + 200);
+  a.transport->send(1, Lane::kBulk, {}, body_of(secret));
+  ASSERT_TRUE(run_until([&] { return b.frame_count == 1 && a.transport->drained(); }));
+  b.transport.reset();
+  Heir heir(addresses.at(1));
+  run_for(10ms);
+  a.transport->send(1, Lane::kControl, start, {});
+  a.transport->send(1, Lane::kBulk, {}, body_of(secret));
+  run_until([&] { return heir.listen(), false; }, 500ms);
+  EXPECT_GT(heir.heard.size(), start.size());
+  EXPECT_TRUE(std::ranges::search(heir.heard, start).empty());
 }
 
 // One poll leaves some of the packets with the provider. Freed memory is spoilt, so that any use

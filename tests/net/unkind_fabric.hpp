@@ -65,7 +65,9 @@ class UnkindFabric::UnkindCard final : public Card {
   bool is_hardware() const override { return fabric_.is_hardware; }
   uint64_t data_mask() const override { return is_hardware() ? UINT32_MAX : UINT64_MAX; }
   Bytes address() const override { return {bytes_of(index_).begin(), bytes_of(index_).end()}; }
-  void start(Client& its_client, uint64_t /*tag*/) override { client = &its_client; }
+  void start(Client& its_client, uint64_t /*tag*/, const JobKey& /*key*/) override {
+    client = &its_client;
+  }
   std::optional<Route> route_to(JobRank peer, ByteView address) override {
     return Route{WireReader(address).get<size_t>(), peer};
   }

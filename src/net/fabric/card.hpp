@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/types.hpp"
+#include "net/auth.hpp"
 
 namespace lc::net::fabric {
 
@@ -61,6 +62,8 @@ class Card {
     // The sources of our write will not be read again.
     virtual void on_written(Scratch& write) = 0;
     virtual void on_failed(JobRank peer, const std::string& why) = 0;
+    // What the card takes for this peer from now on may go over a new connection.
+    virtual void on_connecting(JobRank /*peer*/) {}
   };
 
   struct Source {
@@ -82,8 +85,9 @@ class Card {
   // The bits of a write's data that arrive: the lower 32, or all.
   virtual uint64_t data_mask() const = 0;
   virtual Bytes address() const = 0;
-  // Must precede every call below. Packets need not pass between cards whose tags differ.
-  virtual void start(Client& client, uint64_t tag) = 0;
+  // Must precede every call below. Packets need not pass between cards whose tags differ. Of a
+  // packet, a card with another key learns only the header.
+  virtual void start(Client& client, uint64_t tag, const JobKey& key) = 0;
   // Nothing if that is not the address of a card like this one.
   virtual std::optional<Route> route_to(JobRank peer, ByteView address) = 0;
   // Throws if it cannot. A region must be dropped before its card.

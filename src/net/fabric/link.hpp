@@ -18,6 +18,9 @@
 // What is not sealed (seals.hpp) is ignored. If it was the peer's, its serial leaves a gap beyond
 // which nothing is acknowledged, so the peer finds out. Each frame is kept until it has been
 // acknowledged, so that it can still take the detour (transport_health.cpp).
+//
+// Packets are encrypted, but writes are not, and a new connection may lead to whoever has taken a
+// dead peer's address. So writes then wait until the peer has acknowledged a new, empty packet.
 
 #include <map>
 
@@ -78,6 +81,7 @@ class Link {
   void expect_body();
   void request_acknowledgement();
   void handle_written(Sending& write);
+  void doubt_peer();
   // For a link that has been taken off the station's list of blocked ones. Returns whether the card
   // took anything.
   bool retry();
@@ -169,6 +173,9 @@ class Link {
   void write(Sending& sending, const SlotGrant& slot, const Subject& subject, ByteView head,
              ByteView body);
   void post_write(const Card::Write& write);
+  bool may_write() const { return writes_at_card_ < kMostWritesAtCard && doubt_ == Doubt::kNone; }
+  void challenge_peer();
+  void note_answer();
   void send_numbered(Content content, FrameId id, ByteView head, ByteView rest);
   void send_packet(Subject subject, ByteView head, ByteView rest);
   template <typename Note>
@@ -217,6 +224,8 @@ class Link {
     return std::min(serials_taken_.without_gap(), withheld_serials_.least() - 1);
   }
 
+  enum class Doubt : uint8_t { kNone, kNew, kChallenged };
+
   // What every frame touches comes first.
   Station& station_;
   Route route_;
@@ -234,6 +243,7 @@ class Link {
   bool is_set_aside_ = false;
   bool has_spoken_ = false;  // Since the last tick.
   uint8_t ticks_without_body_ = 0;
+  Doubt doubt_ = Doubt::kNone;
   uint32_t stalled_ticks_ = 0;
   uint64_t serials_sent_ = 0;  // Or sealed, at least.
   uint64_t serials_acknowledged_ = 0;
@@ -253,6 +263,7 @@ class Link {
   Inbox inbox_;
   InplaceVector<SlotGrant, Allowance::kMostForPeer> slots_;  // At the peer.
 
+  uint32_t challenge_ = 0;                   // The number of that packet.
   Bytes long_head_;                          // The parts so far.
   std::map<uint32_t, Bytes> early_packets_;  // By number.
   std::vector<OpenOffer> offers_;

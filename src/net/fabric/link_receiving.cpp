@@ -60,6 +60,7 @@ bool Link::take_notes(const Parsed& parsed) {
     return false;
   }
   serials_acknowledged_ = std::max(serials_acknowledged_, parsed.header.serials_taken);
+  if (doubt_ == Doubt::kChallenged) note_answer();
   if (!packets_beyond_limit_.empty()) release_packets();
   for (WireReader in(parsed.notes); !in.finished();) {
     const Tag tag = in.get<Tag>();

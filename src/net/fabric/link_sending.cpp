@@ -134,8 +134,7 @@ void Link::write(Sending& sending, const SlotGrant& slot, const Subject& subject
 }
 
 void Link::post_write(const Card::Write& write) {
-  if (blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard && station_.card.write(write))
-      [[likely]] {
+  if (blocked_writes_.empty() && may_write() && station_.card.write(write)) [[likely]] {
     ++writes_at_card_;
     return;
   }
@@ -148,6 +147,24 @@ void Link::handle_written(Sending& write) {
   if (backlog_bytes_ > 0) add_backlog(-int64_t{write.write_bytes});
   station_.sendings.end_write(write);
   if (!blocked_writes_.empty()) note_blocked();
+}
+
+void Link::doubt_peer() {
+  doubt_ = Doubt::kNew;
+  if (!blocked_writes_.empty()) note_blocked();
+}
+
+void Link::challenge_peer() {
+  doubt_ = Doubt::kChallenged;
+  challenge_ = packets_sent_;
+  send_packet({.content = Content::kPartOfHead}, {}, {});
+  request_acknowledgement();
+}
+
+void Link::note_answer() {
+  if (static_cast<int32_t>(packets_acknowledged_ - challenge_) <= 0) return;
+  doubt_ = Doubt::kNone;
+  note_blocked();
 }
 
 void Link::expect_body() {
@@ -255,14 +272,13 @@ bool Link::retry() {
     add_backlog(-std::ssize(blocked_packets_.front()));
     blocked_packets_.pop_front();
   }
-  const auto may_write = [&] {
-    return !blocked_writes_.empty() && writes_at_card_ < kMostWritesAtCard;
-  };
-  while (may_write() && station_.card.write(blocked_writes_.front())) {
+  const auto has_write = [&] { return !blocked_writes_.empty(); };
+  if (has_write() && doubt_ == Doubt::kNew && blocked_packets_.empty()) challenge_peer();
+  while (has_write() && may_write() && station_.card.write(blocked_writes_.front())) {
     ++writes_at_card_;
     blocked_writes_.drop_front();
   }
-  if (!blocked_packets_.empty() || may_write()) note_blocked();
+  if (!blocked_packets_.empty() || (has_write() && may_write())) note_blocked();
   return blocked_packets_.size() + blocked_writes_.size() < before;
 }
 

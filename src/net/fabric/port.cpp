@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <rdma/fi_rma.h>
 #include <rdma/fi_tagged.h>
+#include <sodium.h>
 
 #include <algorithm>
 #include <deque>
@@ -12,6 +13,7 @@
 #include "base/cache.hpp"
 #include "net/fabric/domain.hpp"
 #include "net/fabric/operations.hpp"
+#include "net/fabric/wire.hpp"
 #include "net/poller.hpp"
 
 namespace lc::net::fabric {
@@ -36,6 +38,15 @@ DataGoes how_data_goes(const Domain& domain) {
   return domain.is_rxm() ? DataGoes::kOnceDelivered : DataGoes::kWithIt;
 }
 
+// A provider may send to whoever has taken a peer's address. This encrypts or decrypts what follows
+// a packet's header. The nonce is the start of that: the packet's seal, and half of its password.
+void apply_cipher(std::span<std::byte> packet, const JobKey& key) {
+  if (packet.size() <= sizeof(Header)) return;
+  auto* header = reinterpret_cast<unsigned char*>(packet.data());
+  crypto_stream_chacha20_ietf_xor(header + sizeof(Header), header + sizeof(Header),
+                                  packet.size() - sizeof(Header), header, key.data());
+}
+
 class Port final : public Card {
  public:
   Port(const std::string& provider, uint32_t ip);
@@ -47,7 +58,7 @@ class Port final : public Card {
     return domain_.info().domain_attr->cq_data_size >= sizeof(uint64_t) ? UINT64_MAX : UINT32_MAX;
   }
   Bytes address() const override { return domain_.address(); }
-  void start(Client& client, uint64_t tag) override;
+  void start(Client& client, uint64_t tag, const JobKey& key) override;
   std::optional<Route> route_to(JobRank peer, ByteView address) override;
   std::unique_ptr<Region> register_memory(std::span<std::byte> bytes, Access access) override {
     return domain_.register_memory(bytes, access);
@@ -78,10 +89,10 @@ class Port final : public Card {
   bool post_second(const SecondWrite& second);
   void end_write(WriteOperation& part, ssize_t status);
   bool accepted(ssize_t status, Route to, const char* action) {
-    if (status != 0 && status != -FI_EAGAIN) report_failure(status, to, action);
+    if (status != 0) report_refusal(status, to, action);
     return status == 0;
   }
-  [[gnu::cold]] void report_failure(ssize_t status, Route to, const char* action);
+  [[gnu::cold]] void report_refusal(ssize_t status, Route to, const char* action);
   void post_receives() {
     if (for_ranks_.is_short()) post_receives(for_ranks_, tag_);
     if (for_strangers_.is_short()) post_receives(for_strangers_, std::nullopt);
@@ -101,6 +112,7 @@ class Port final : public Card {
   // With rxm and rxd, a long packet keeps its receive until its sender has finished, so a stranger
   // could take them all.
   std::optional<uint64_t> tag_;
+  JobKey key_{};
   Client* client_ = nullptr;
   std::vector<Slab> slabs_;
   std::deque<PacketOperation> operations_;
@@ -121,8 +133,9 @@ bool Port::is_hardware() const {
   return core == "verbs" || core == "efa" || core == "cxi" || core == "shm";
 }
 
-void Port::start(Client& client, uint64_t tag) {
+void Port::start(Client& client, uint64_t tag, const JobKey& key) {
   client_ = &client;
+  key_ = key;
   if (domain_.is_rxm() || name().ends_with(";ofi_rxd")) tag_ = tag;
   // In libfabric 1.17, these two crash if a packet is too long for its receive.
   const bool is_frail = name() == "net;ofi_rxm" || domain_.is_rxm_on_verbs();
@@ -171,13 +184,15 @@ void Port::add_slab() {
 bool Port::send(Route to, ByteView packet) {
   if (!domain_.is_enabled()) return accepted(-FI_EOPBADSTATE, to, "send");
   fid_ep* from = domain_.sender();
-  if (packet.size() <= most_injected_bytes_) {
-    return accepted(tag_ ? fi_tinject(from, packet.data(), packet.size(), to.address, *tag_)
-                         : fi_inject(from, packet.data(), packet.size(), to.address),
-                    to, "send");
-  }
   PacketOperation& send = begin(Operation::Kind::kSend, to);
   copy_bytes(packet, send.packet);
+  apply_cipher({send.packet, packet.size()}, key_);
+  if (packet.size() <= most_injected_bytes_) {
+    const ssize_t status = tag_ ? fi_tinject(from, send.packet, packet.size(), to.address, *tag_)
+                                : fi_inject(from, send.packet, packet.size(), to.address);
+    end(send);
+    return accepted(status, to, "send");
+  }
   const ssize_t status =
       tag_ ? fi_tsend(from, send.packet, packet.size(), send.descriptor, to.address, *tag_, &send)
            : fi_send(from, send.packet, packet.size(), send.descriptor, to.address, &send);
@@ -259,7 +274,9 @@ void Port::end_write(WriteOperation& part, ssize_t status) {
   client_->on_written(*std::launder(reinterpret_cast<Scratch*>(&whole)));
 }
 
-void Port::report_failure(ssize_t status, Route to, const char* action) {
+// A provider replaces a connection without a word, but says "later" while it does.
+void Port::report_refusal(ssize_t status, Route to, const char* action) {
+  if (status == -FI_EAGAIN) return client_->on_connecting(to.peer);
   client_->on_failed(to.peer, fmt::format("cannot {}: {}", action, describe_status(status)));
 }
 
@@ -320,7 +337,8 @@ void Port::complete(const fi_cq_data_entry& entry) {
   auto& operation = static_cast<PacketOperation&>(any);
   if (operation.kind == Operation::Kind::kReceive) {
     --operation.among->posted;
-    const ByteView packet(operation.packet, std::min(entry.len, kPacketBytes));
+    const std::span packet(operation.packet, std::min(entry.len, kPacketBytes));
+    apply_cipher(packet, key_);
     const bool is_data = data_goes_ != DataGoes::kWithIt && packet.size() == sizeof(uint64_t);
     is_data ? client_->on_landed(WireReader(packet).get<uint64_t>()) : client_->on_packet(packet);
   }

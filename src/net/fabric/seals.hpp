@@ -36,6 +36,7 @@ class Seals {
   const DigestKey& body_key() const { return body_key_; }
   // The same for the whole job. With it, a card can keep strangers away from its receives.
   uint64_t tag() const { return secret(Use::kTag, {}); }
+  JobKey packet_key() const { return derive_key(key_, "packets"); }
   uint64_t password(Direction way) const { return secret(Use::kPassword, way); }
   // Where a process starts to count its grants, so that a stranger must guess their marks.
   uint64_t first_grant(JobRank of) const { return secret(Use::kGrants, {of, of}); }

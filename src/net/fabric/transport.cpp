@@ -56,7 +56,8 @@ void FabricTransport::start(JobRank self, Directory directory, const JobKey& key
 
 // Not before it is needed, since it locks memory.
 void FabricTransport::start_card() {
-  if (!std::exchange(card_started_, true)) card_->start(*this, station_.seals.tag());
+  if (!std::exchange(card_started_, true))
+    card_->start(*this, station_.seals.tag(), station_.seals.packet_key());
 }
 
 FabricTransport::Peer& FabricTransport::add_peer(JobRank rank) {

@@ -93,6 +93,7 @@ class FabricTransport final : public Transport, Card::Client, Detour::Client {
     write.link->handle_written(write);
   }
   void on_failed(JobRank peer, const std::string& why) override;
+  void on_connecting(JobRank rank) override { peer(rank).doubt_peer(); }
 
   Link* link_from(JobRank rank) override;
   void on_stalled(JobRank stalled) override;
