@@ -35,7 +35,6 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
-  if (group_->runs_engine()) process_->engine().attach(group_);
 }
 
 Communicator::~Communicator() {
@@ -51,7 +50,6 @@ Communicator::~Communicator() {
     backlog_or_stop_.notify_one();
     streamer_.join();
   }
-  if (group_->runs_engine()) retry_on_bad_alloc([&] { process_->engine().detach(group_->id()); });
   monitor_.reset();
   status::CallPattern calls = history_.pattern();
   calls.waited_elsewhere = process_->waited_elsewhere();

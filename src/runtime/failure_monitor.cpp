@@ -29,6 +29,7 @@ void copy_withdrawals(const Group& parent, const Group& child) {
 }  // namespace
 
 FailureMonitor::~FailureMonitor() {
+  if (is_served_) retry_on_bad_alloc([&] { process_.engine().detach(group_->id()); });
   if (id_is_taken_) return;
   retry_on_bad_alloc([&] { process_.watchdog().leave(group_->id()); });
   withdraw();
@@ -46,6 +47,13 @@ void FailureMonitor::withdraw() {
 void FailureMonitor::begin(bool starting) {
   id_is_taken_ = !process_.watchdog().watch(registration(starting));
   if (id_is_taken_) throw Error(LC_ERR_RESOURCE, "the new communicator has the id of an older one");
+  have_served();
+}
+
+void FailureMonitor::have_served() {
+  if (is_served_ || !group_->runs_engine()) return;
+  process_.engine().attach(group_);
+  is_served_ = true;
 }
 
 void FailureMonitor::listen(Listener listener) {
@@ -150,6 +158,8 @@ std::optional<Watchdog::Registration> FailureMonitor::join_successor() {
   if (!lock || successor_taken_ || !has_successor()) return std::nullopt;
   try {
     make_successor();
+    // The program may shrink much later, or never. Till then the engine answers for its node.
+    successor_->have_served();
   } catch (const std::exception&) {
     return std::nullopt;  // The shrink will meet the same error, and report it.
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Registers one communicator with the Watchdog, and holds the outcome if it fails.
+// Registers one communicator with the Watchdog and the engine, and holds the outcome if it fails.
 //
 // After a failure, a survivor may call lc_comm_shrink minutes later than another. The early ones
 // need it meanwhile, to watch its neighbours and to make up a quorum, or a second loss would go
@@ -61,12 +61,14 @@ class FailureMonitor {
   Watchdog::Registration registration(bool starting);
   std::optional<Watchdog::Registration> join_successor();
   void make_successor();
+  void have_served();  // By this process's engine.
   void notify_if_failed();
   const std::vector<Rank>* blamed() const;
 
   Process& process_;
   std::shared_ptr<const Group> group_;
   bool id_is_taken_ = false;
+  bool is_served_ = false;
   protocol::recovery::LastUse last_use_;
   std::atomic<Seq> succeeded_ = 0;
 

@@ -93,6 +93,7 @@ void ProgressEngine::run() {
   // The thread may use any of the node's cores: its own rank's core is the busy one when that rank
   // is late.
   ::sched_setaffinity(0, sizeof(cpu_set_t), &deps_.core_budget.node_cpus);
+  schedule_like(rank_thread_);  // The watchdog, which outranks that, may have started it.
   ::prctl(PR_SET_TIMERSLACK, 1000);
   // With local completion every core computes, while other nodes wait for what this one has to
   // send.
@@ -139,6 +140,8 @@ bool ProgressEngine::take_threads_turn(bool may_sleep) {
 }
 
 bool ProgressEngine::take_turns(Time now, bool is_spared) {
+  // The caller's wait may have a limit, so it leaves a quarantine to the engine's own thread.
+  if (deps_.watchdog.is_in_quarantine(now)) return false;
   lease_.renew(now);
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
   if (!lock) {

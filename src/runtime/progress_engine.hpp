@@ -17,6 +17,7 @@
 
 #include "base/clock.hpp"
 #include "base/limits.hpp"
+#include "base/system_calls.hpp"
 #include "base/thread.hpp"
 #include "engine/driver_lease.hpp"
 #include "engine/rules.hpp"
@@ -154,6 +155,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   std::atomic<bool> has_sent_quickly_ = false;  // On Lane::kQuick, ever.
   std::atomic<uint64_t> flushes_wanted_ = 0;
   std::atomic<uint64_t> flushes_done_ = 0;
+  pid_t rank_thread_ = own_thread_id();
   BackgroundThread thread_;
   std::map<JobRank, IoThread> io_threads_;  // By the rank that lends its core.
   bool io_threads_refused_ = address_space_limit_bytes() != kUnlimited;

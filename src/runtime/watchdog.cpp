@@ -156,12 +156,16 @@ void Watchdog::report_lost(JobRank peer, const std::string& reason, Culprit culp
   wake();
 }
 
-void Watchdog::await_reading(Time now) {
+bool Watchdog::is_in_quarantine(Time now) {
   while (read_at_.load() < now - timing_.longest_unread) {
     wake();
     std::this_thread::sleep_for(kReadingPollPeriod);
   }
-  while (in_quarantine_) std::this_thread::sleep_for(kQuarantinePollPeriod);
+  return in_quarantine_;
+}
+
+void Watchdog::await_reading(Time now) {
+  while (is_in_quarantine(now)) std::this_thread::sleep_for(kQuarantinePollPeriod);
 }
 
 // A freeze ends the quarantine, so the ledger is read last.

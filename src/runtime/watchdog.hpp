@@ -91,6 +91,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   // in quarantine. Others may have given up on an operation meanwhile, and this node must then not
   // complete it.
   void await_reading(Time now);
+  bool is_in_quarantine(Time now);  // This waits only for the reading.
   // The same without waiting, for a rank that is about to return a success and has no outcome.
   bool may_return_success(const protocol::Ledger& ledger);
   // Leaves out this process's pauses and quarantines.

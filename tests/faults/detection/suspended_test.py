@@ -1,10 +1,12 @@
 """A job that is suspended whole, and whose nodes resume at different times."""
 
+import ctypes
+import signal
 import unittest
 from time import monotonic, sleep
 
 from open_bugs import promise
-from rank import summing
+from rank import lc, summing
 from wired_job import Job, wait_until
 
 
@@ -49,6 +51,32 @@ class UnevenResume(unittest.TestCase):
         job = self.suspend([1] * 2, [0], TIMEOUT="0.5s")
         job.promise_no_error(14.5)
         promise(wait_until(lambda: job.events("error"), monotonic() + 2.5), "the wait does not end")
+
+
+class LimitedWaits(unittest.TestCase):
+    def test_a_wait_keeps_its_limit_just_after_a_suspension(self):
+        def program(me):
+            request, done = ctypes.c_void_p(), ctypes.c_int()
+            comms = [me.derive(lc.lc_comm_dup, me.world) for _ in range(2)]
+            me.check(lc.lc_ibarrier(comms[me.rank], ctypes.byref(request)))
+            arguments = ctypes.byref(request), ctypes.c_double(0.001), ctypes.byref(done)
+            # The rank must come to the engine before the engine's own thread does.
+            while me.check(lc.lc_wait_for(*arguments)):
+                signal.raise_signal(signal.SIGSTOP)
+                began_at = monotonic()
+                me.check(lc.lc_wait_for(*arguments))
+                me.say("waited", seconds=monotonic() - began_at)
+                sleep(1.2)
+
+        with Job([1, 1], program, WAIT_FOR_STOPPED=1) as job:
+            job.start()
+            for _ in range(3):
+                job.await_set_up(lambda: job.is_stopped(0) and job.is_stopped(1))
+                sleep(2)
+                resumed_at = job.resume(job.ranks())
+                job.await_set_up(lambda since=resumed_at: job.all_have("waited", job.ranks(), since - 1))
+            longest_s = max(wait.seconds for wait in job.events("waited"))
+            promise(longest_s < 0.5, f"a wait of 1 ms took {longest_s:.2f} s")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,55 @@
+"""A survivor that carries its node's traffic comes late to the shrink, or never."""
+
+import threading
+import unittest
+from time import sleep
+
+from open_bugs import promise
+from rank import lc
+from wired_job import Job, promise_blame, wait_until
+
+
+class LateSurvivors(unittest.TestCase):
+    def shrink_without(self, late, shape, killed, copies=1, **settings):
+        """That rank shrinks only on `go`. Returns the job, once all the others are shrinking."""
+        def shrink(me, comm):
+            if (smaller := me.derive(lc.lc_comm_shrink, comm)) and me.sums(smaller, steps=1):
+                me.say("shrunk")
+
+        def program(me):
+            comms = [me.derive(lc.lc_comm_dup, me.world) for _ in range(copies)]
+            me.say("ready")
+            if me.rank == killed:
+                return
+            for comm in comms:
+                lc.lc_barrier(comm)
+            if me.rank == late:
+                me.await_go()
+            for comm in comms:
+                threading.Thread(target=shrink, args=(me, comm)).start()
+            me.say("shrinks")
+
+        job = self.enterContext(Job(shape, program, **settings))
+        job.start()
+        job.await_set_up(lambda: job.all_have("ready", job.ranks()))
+        job.kill([killed])
+        job.await_set_up(lambda: job.all_have("shrinks", job.ranks(but=[late, killed])))
+        return job
+
+    def test_the_deadline_names_a_first_rank_that_never_shrinks(self):
+        for late, killed in (2, 5), (3, 2):
+            job = self.shrink_without(late, [2, 2, 2], killed, DEADLINE=3)
+            due_at = job.events("shrinks")[0].at + 3
+            promise_blame(job.promise_errors(job.ranks(but=[late, killed]), due_at), [late - (killed < late)])
+
+    def test_a_shrink_outlasts_thousands_of_queries_for_a_late_survivor(self):
+        survivors, copies = 8, 40
+        job = self.shrink_without(0, [1] * (survivors + 1), survivors, copies)
+        sleep(20)
+        limit = job.go() + 30
+        promise(wait_until(lambda: len(job.events("shrunk")) == survivors * copies, limit),
+                f"{len(job.events('shrunk'))} shrinks have ended, and {len(job.events('error'))} failed")
+
+
+if __name__ == "__main__":
+    unittest.main()
