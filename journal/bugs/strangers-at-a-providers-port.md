@@ -9,10 +9,10 @@ peer's connection in `net`, so that the stranger was sent about 100 KB of the jo
 **Fix.** Over `net` and `tcp`, with or without rxm, all is sent from a second endpoint, and a socket filter drops every call to that endpoint's port. So data goes only over connections that the rank has opened.
 `udp;ofi_rxd` is refused outside the tests: an independent tester (a model) also crashed it with one damaged byte, inside the provider.
 
-**Why no handshake.** Reliable-datagram endpoints give their owner no say in whom they accept, and do not tell it when a connection is replaced. A handshake above them proves nothing about the connection that the next packet takes.
+**Why no handshake.** Reliable-datagram endpoints give their owner no say in whom they accept, and do not tell it when a connection is replaced. A handshake above them covers only connections that the sender's provider opens, and none that it accepts.
 Connected endpoints would allow one. That is a new port for verbs, with our own management of connections, and `efa`, `cxi` and `psm3` have none. It was not built.
 
-**Left open.** Verbs has no socket to filter. A provider may connect again to a dead rank's port, which a stranger can have taken. A flood still uses up memory. [SECURITY.md](../../SECURITY.md) says so.
+**Left open.** Verbs has no socket to filter. [A dead rank's port](dead-ranks-port-over-libfabric.md) has a fix of its own. A flood still uses up memory. [SECURITY.md](../../SECURITY.md) says so.
 
 **Test.** `rdma.providers_ports.Strangers`, and `faults.the_provider_that_a_damaged_header_would_crash_is_refused`. `rdma.providers_ports.Floods` is expected to fail.
 
