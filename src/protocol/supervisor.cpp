@@ -243,7 +243,7 @@ void Supervisor::handle(JobRank from, const StateGossip& gossip) {
     if (gossip.archived) keep_early(from, gossip);
     courier_.send(from, gossip.comm, encode(UnknownComm{gossip.comm, gossip.archived}));
   } else if (const std::optional<Rank> rank = found->second.member.rank_of(from)) {
-    recover(found->second).handle_gossip(*rank, gossip);
+    recover(found->second).handle_gossip(*rank, gossip, clock_.now());
   }
 }
 
@@ -391,8 +391,9 @@ void Supervisor::archive_recovery(const Watched& watched) {
       recovery.known().ended ? timing_.longest_linger : timing_.linger_after_failure;
   const Time until = std::min(recovery.give_up_at(), now + linger);
   for (const Rank rank : recovery.ranks_to_tell()) {
-    archive_.announce(member.id, recipients_on_node_of(member, rank), now, until,
-                      {member.on_line_with(rank), !recovery.results_are_settled()});
+    archive_.announce(
+        member.id, recipients_on_node_of(member, rank), now, until,
+        {member.on_line_with(rank), !recovery.results_are_settled(), recovery.backlog(now)});
   }
 }
 

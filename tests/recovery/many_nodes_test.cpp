@@ -16,6 +16,32 @@ TEST(ManyNodes, ThatShareFewCoresHaveTheVerdictInTime) {
   EXPECT_EQ(verdicts, 199);
 }
 
+// Their heartbeats alone come to 4 datagrams in a millisecond.
+TEST(ManyNodes, ThatShareASlowSwitchHaveTheVerdictInTime) {
+  NarrowJob job(64, 1);
+  job.switched_in_a_ms = 9;
+  job.stopped = {7, 8, 9, 10, 11, 13, 14, 15, 16, 17};
+  job.at(6).raise(mix(0), {LC_CAUSE_LOST, {7}}, 300ms);
+  job.run(2s);
+  for (JobRank rank = 0; rank < 64; ++rank) {
+    if (job.stopped.contains(rank)) continue;
+    ASSERT_TRUE(job.outcome_at(rank).agreed);
+    ASSERT_TRUE(std::ranges::equal(job.outcome_at(rank).complaint.blamed, job.stopped));
+  }
+}
+
+TEST(ManyNodes, ReportManyBrokenLinksInShortDatagrams) {
+  NarrowJob job(64, 1);
+  size_t longest = 0;
+  job.drops = [&](JobRank /*from*/, JobRank /*to*/, size_t packet_bytes) {
+    longest = std::max(longest, packet_bytes);
+    return false;
+  };
+  job.stopped = {7, 8, 9, 10, 11, 13, 14, 15, 16, 17};
+  job.run(2s);
+  EXPECT_LE(longest, 576);
+}
+
 TEST(ManyNodes, SayLittleWhileTheRollCallWaits) {
   NarrowJob job(64, 1);
   job.stopped = {10, 11};

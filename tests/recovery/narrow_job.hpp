@@ -41,6 +41,7 @@ class NarrowJob {
   // Processes wake up to a few milliseconds late, so that communicators fall out of step.
   void run(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += 1ms) {
+      pass_switch(switched_in_a_ms);
       const uint64_t before = datagrams;
       for (size_t i = 0; i < processes_.size() && datagrams - before < most_datagrams_in_a_ms;
            ++i) {
@@ -71,6 +72,7 @@ class NarrowJob {
   };
   uint64_t datagrams = 0;
   uint64_t most_datagrams_in_a_ms = UINT64_MAX;  // What the cores can do, which all nodes share.
+  size_t switched_in_a_ms = 0;  // Unless zero, all datagrams wait in one queue that passes so many.
 
  private:
   static constexpr size_t kHeaderBytes = 56;
@@ -82,12 +84,16 @@ class NarrowJob {
 
     void send(JobRank to, ByteView datagram) override {
       ++job.datagrams;
-      Process& peer = job.processes_[to];
+      job.switch_.emplace_back(self, to, Bytes(datagram.begin(), datagram.end()));
+      if (job.switched_in_a_ms == 0) job.pass_switch(1);
+    }
+
+    void receive(JobRank from, Bytes datagram) {
       const size_t packet_bytes = datagram.size() + kHeaderBytes;
-      if (job.drops(self, to, packet_bytes) || peer.charged_bytes > kBufferBytes) return;
+      if (job.drops(from, self, packet_bytes) || charged_bytes > kBufferBytes) return;
       // As Linux charges for it.
-      peer.charged_bytes += 256 + (packet_bytes < 200 ? 576 : std::bit_ceil(packet_bytes + 380));
-      peer.socket.emplace_back(self, Bytes(datagram.begin(), datagram.end()));
+      charged_bytes += 256 + (packet_bytes < 200 ? 576 : std::bit_ceil(packet_bytes + 380));
+      socket.emplace_back(from, std::move(datagram));
     }
 
     void step() {
@@ -108,6 +114,13 @@ class NarrowJob {
     std::map<CommId, Outcome> outcomes;
   };
 
+  void pass_switch(size_t most) {
+    for (; most > 0 && !switch_.empty(); --most, switch_.pop_front()) {
+      auto& [from, to, datagram] = switch_.front();
+      processes_[to].receive(from, std::move(datagram));
+    }
+  }
+
   static void commit(Ledger& ledger, bool is_witness, bool has_heard, ByteView result) {
     EXPECT_TRUE(ledger.acknowledge(1));
     if (is_witness || has_heard) ledger.record_result(1, result);
@@ -120,6 +133,7 @@ class NarrowJob {
   std::map<CommId, Bytes> results_;
   std::deque<NodeMemory> memories_;
   std::deque<Process> processes_;
+  std::deque<std::tuple<JobRank, JobRank, Bytes>> switch_;
   size_t turn_ = 0;
   Time now_{0};
 };

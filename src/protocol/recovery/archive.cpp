@@ -78,8 +78,8 @@ Time Archive::advance(Time now) {
       for (size_t i = 0; i < std::min(wanted, recipients.size()); ++i)
         send(recipients[turn++ % recipients.size()], at->first, true, which,
              manner.with_results || which == kLast);
-      due_at =
-          now < ends_at ? std::min(now + retry_gap(at->first, at->second, now), ends_at) : kNever;
+      const Duration gap = retry_gap(at->first, at->second, now) + 2 * manner.backlog;
+      due_at = now < ends_at ? std::min(now + gap, ends_at) : kNever;
     }
     next = std::min(next, due_at);
     at = due_at == kNever ? announcements_.erase(at) : std::next(at);

@@ -27,6 +27,7 @@ class Archive {
     // Few of the nodes that tell a silent one should, or one verdict's copies crowd out the next.
     bool goes_first;
     bool with_results;
+    Duration backlog;  // A try and its answer both wait in it.
   };
 
   Archive(const Timing& timing, Courier& courier) : timing_(timing), courier_(courier) {}

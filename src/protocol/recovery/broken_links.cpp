@@ -1,6 +1,7 @@
 #include "protocol/recovery/broken_links.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 #include <tuple>
 
@@ -10,6 +11,8 @@ namespace {
 
 using Sign = BrokenLink::Sign;
 using Standing = BrokenLink::Standing;
+
+constexpr int kStandings = static_cast<int>(Standing::kBeset) + 1;
 
 // A total order, so that merging is commutative.
 bool weighs_more(const BrokenLink& a, const BrokenLink& b) {
@@ -131,21 +134,31 @@ bool BrokenLinks::fits(uint32_t node_count) const {
       links_, [&](const BrokenLink& link) { return std::max(link.from, link.to) < node_count; });
 }
 
+// Tightly, since the Courier sends a second datagram after each that is not short.
 void BrokenLinks::encode(WireWriter& out) const {
-  out.put(static_cast<uint8_t>(links_.size()));
-  for (const BrokenLink& link : links_)
-    out.put(static_cast<uint8_t>(link.sign), link.reporters_total, link.from, link.to,
-            static_cast<uint8_t>(link.standing));
+  NodeId highest = 0;
+  for (const BrokenLink& link : links_) highest = std::max({highest, link.from, link.to});
+  const auto node_bytes = static_cast<uint8_t>(ceil_div(std::bit_width(highest), 8));
+  out.put(static_cast<uint8_t>(links_.size()), node_bytes);
+  for (const BrokenLink& link : links_) {
+    const int kind = static_cast<int>(link.sign) * kStandings + static_cast<int>(link.standing);
+    out.put(static_cast<uint8_t>(kind), link.reporters_total);
+    for (const NodeId node : {link.from, link.to})
+      out.put_raw(std::as_bytes(std::span(&node, 1)).first(node_bytes));
+  }
 }
 
 std::optional<BrokenLinks> BrokenLinks::decode(WireReader& in) {
   const auto count = in.get<uint8_t>();
+  const auto node_bytes = in.get<uint8_t>();
+  if (node_bytes > sizeof(NodeId)) return std::nullopt;
   BrokenLinks links;
   for (uint32_t i = 0; i < count; ++i) {
-    BrokenLink link{static_cast<Sign>(in.get<uint8_t>())};
-    in.get_into(link.reporters_total, link.from, link.to);
-    link.standing = static_cast<Standing>(in.get<uint8_t>());
-    if (link.standing > Standing::kBeset) return std::nullopt;
+    const auto kind = in.get<uint8_t>();
+    BrokenLink link{static_cast<Sign>(kind / kStandings), in.get<uint8_t>()};
+    link.standing = static_cast<Standing>(kind % kStandings);
+    for (NodeId* node : {&link.from, &link.to})
+      std::ranges::copy(in.get_raw(node_bytes), reinterpret_cast<std::byte*>(node));
     if (link.sign > Sign::kQuiet || (link.sign == Sign::kAway) != (link.from == link.to))
       return std::nullopt;
     links.insert(link);

@@ -53,7 +53,7 @@ struct BrokenLink {
 class BrokenLinks {
  public:
   static constexpr size_t kMostKept = 32;
-  static constexpr size_t kMostBytes = 1 + kMostKept * (3 + 2 * sizeof(NodeId));
+  static constexpr size_t kMostBytes = 2 + kMostKept * (2 + 2 * sizeof(NodeId));
 
   // These return whether anything changed. A node's `report` never weakens its earlier one of the
   // same link, and brings that one's total and standing up to date.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kNewsAtOnce = 4;
 constexpr int kRepeatsAtOnce = 2;
+constexpr int kWaitingInABacklog = 2;
 constexpr uint32_t kMaxUnanswered = 4;
 // Were every node isolated, the committee would get about this many datagrams in each interval.
 constexpr uint32_t kCommitteeBudget = 1024;
@@ -19,6 +20,7 @@ constexpr size_t kStrandedAtOnce = 4;
 Gossip::Gossip(const Membership& member, const Timing& timing)
     : member_(member),
       timing_(timing),
+      backlog_(member.board().link().lag),
       committee_turn_(member.node()),
       stranded_turn_(member.node()) {
   const Overlay overlay = member.overlay();
@@ -81,21 +83,40 @@ void Gossip::tell_all_again() {
 }
 
 Time Gossip::collect_due(bool isolated, Time now, std::vector<Rank>& due) {
-  // The turns are scattered, so that the nodes do not all begin with the same few.
-  std::ranges::sort(links_, {},
-                    [](const Link& link) { return std::tie(link.sent_at, link.turn, link.node); });
-  if (news_due_at_ <= now)
-    news_due_at_ = now + timing_.gossip_gap(address_links(true, kNewsAtOnce, now, due));
-  if (repeats_due_at_ <= now && address_links(false, kRepeatsAtOnce, now, due) > 0)
-    repeats_due_at_ = now + timing_.poll;
-  if (committee_due_at_ <= now) {
-    address_committee(isolated, now, due);
-    committee_due_at_ = now + timing_.repeat_gap(link_count());
-  }
+  if (rested_at(now) <= now) address_due(isolated, now, due);
   Time next = kNever;
   for (const Link& link : links_)
     next = std::min(next, std::max(due_at(link), link.has_news ? news_due_at_ : repeats_due_at_));
-  return next;
+  return std::max(next, rested_at(now));
+}
+
+Time Gossip::rested_at(Time now) const {
+  return sent_at_ + sent_to_ * std::min(backlog(now) / kWaitingInABacklog,
+                                        timing_.longest_rest(member_.layout->node_count()));
+}
+
+void Gossip::address_due(bool isolated, Time now, std::vector<Rank>& due) {
+  // The turns are scattered, so that the nodes do not all begin with the same few.
+  std::ranges::sort(links_, {},
+                    [](const Link& link) { return std::tie(link.sent_at, link.turn, link.node); });
+  int count = 0;
+  if (news_due_at_ <= now) {
+    const bool to_all = backlog_.usual_lag() >= timing_.slow_lag && backlog(now) < gap();
+    count = address_links(true, to_all ? link_count() : kNewsAtOnce, now, due);
+    news_due_at_ = now + timing_.gossip_gap(count);
+  }
+  if (repeats_due_at_ <= now) {
+    const int repeats = address_links(false, kRepeatsAtOnce, now, due);
+    if (repeats > 0) repeats_due_at_ = now + timing_.poll;
+    count += repeats;
+  }
+  if (committee_due_at_ <= now) {
+    count += address_committee(isolated, now, due);
+    committee_due_at_ = now + timing_.repeat_gap(link_count());
+  }
+  if (count == 0) return;
+  sent_at_ = now;
+  sent_to_ = count;
 }
 
 // Returns how many were due.
@@ -148,15 +169,19 @@ void Gossip::address(Link& link, Time now, std::vector<Rank>& due) const {
 }
 
 // A seat that has ended this node's isolation may be its only way of being heard, so one is kept.
-void Gossip::address_committee(bool isolated, Time now, std::vector<Rank>& due) {
-  uint32_t allowance = isolated ? ceil_div(kCommitteeBudget, member_.layout->node_count()) : 1;
-  for (size_t i = 0; i < far_seats_.size() && allowance > 0; ++i) {
+int Gossip::address_committee(bool isolated, Time now, std::vector<Rank>& due) {
+  const uint32_t most = isolated && backlog(now) < gap()
+                            ? ceil_div(kCommitteeBudget, member_.layout->node_count())
+                            : 1;
+  int count = 0;
+  for (size_t i = 0; i < far_seats_.size() && std::cmp_less(count, most); ++i) {
     Link& seat = far_seats_[committee_turn_++ % far_seats_.size()];
     if (!isolated && !seat.contact) continue;
     if (seat.unanswered >= kMaxUnanswered && now - *seat.sent_at < timing_.far_slow_gap) continue;
     address(seat, now, due);
-    --allowance;
+    ++count;
   }
+  return count;
 }
 
 }  // namespace lc::protocol::recovery

@@ -77,7 +77,7 @@ void Recovery::report(const BrokenLink& link) {
   learn(known_.report(link, member_.overlay().seat_of(link.from)));
 }
 
-void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
+void Recovery::handle_gossip(Rank from, const StateGossip& gossip, Time now) {
   if (!gossip.state.fits(member_.layout->rank_count())) return;
   if (!gossip.state.links.fits(member_.layout->node_count())) return;
   // Of a state whose results are needed but were left out, only the alarm counts.
@@ -98,6 +98,8 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip) {
     gossip_.declined(from);
   } else {
     gossip_.heard(from, gossip.wants_reply);
+    const int64_t lag_ms = int64_t{deadline_.age().real_ms} - gossip.age.real_ms;
+    gossip_.note_lag(std::chrono::milliseconds(lag_ms), now);
   }
   if (gossip.state.conclusive()) informed_.insert(node);
   if ((gossip.state.awake & own_seat()) != 0) echoes_.push_back(node);

@@ -37,7 +37,7 @@ class Recovery {
   void note_trouble(Time since) { deadline_.note_trouble(since); }
   void accuse(Side neighbour);
   void report(const BrokenLink& link);
-  void handle_gossip(Rank from, const StateGossip& gossip);
+  void handle_gossip(Rank from, const StateGossip& gossip, Time now);
   void handle_unknown_comm(Rank from);
   void handle_all_is_well(Rank from, Time now);
   void handle_withdrawal(Rank from);
@@ -63,6 +63,7 @@ class Recovery {
   bool in_overtime() const { return stage_ == Stage::kOvertime; }
   // A rank that was paused is promised the error of those who gave up meanwhile.
   Outcome outcome() const { return known_.outcome(shares_doubt()); }
+  Duration backlog(Time now) const { return gossip_.backlog(now); }
   // To whom this rank should pass on how it ended: one rank on each of some nodes.
   std::vector<Rank> ranks_to_tell() const;
 

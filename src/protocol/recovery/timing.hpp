@@ -83,6 +83,9 @@ struct Timing {
   Duration repeat_gap(int links) const { return unit * std::clamp(2 * links, 20, 50); }
   Duration slow_gap(int links) const { return unit * std::max(8 * links, 20); }
   Duration far_slow_gap = 300 * unit;  // The last, for a node that is no link.
+  // After each datagram, under a Backlog. The gossip of a few nodes is unlikely to be its cause.
+  Duration longest_rest(uint32_t nodes) const { return unit * std::min(nodes, 90U) / 3; }
+  Duration slow_lag = 50 * unit;  // From here on, a verdict's hops take much of its time.
   // How long a node may hear from no majority before it gossips straight to the committee. Where
   // those paths must be opened first they help little, and a thousand openings at once would delay
   // the ballot.
