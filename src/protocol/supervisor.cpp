@@ -266,12 +266,12 @@ void Supervisor::handle(JobRank from, const IndirectProbe& indirect) {
   const auto found = watched_.find(indirect.comm);
   const bool watching = found != watched_.end();
   if (watching ? found->second.recovery != nullptr : tell_if_over(from, indirect.comm)) return;
-  if (indirect.leg != IndirectProbe::Leg::kBackHome) {
+  if (!indirect.ahead.empty()) {
     IndirectProbe onward = indirect;
-    const JobRank next = take_next_leg(onward, from);
+    const JobRank next = onward.take_next_leg();
     return courier_.send(next, onward.comm, encode(onward));
   }
-  with_sender(indirect.comm, indirect.far_end, [&](Watched& watched, Rank peer) {
+  with_sender(indirect.comm, indirect.peer, [&](Watched& watched, Rank peer) {
     watched.indirect_probes.handle_answer(peer, indirect.sent_at, clock_.now());
   });
 }

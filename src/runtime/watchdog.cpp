@@ -278,8 +278,8 @@ void Watchdog::show_life_without_the_supervisor() {
     if (!message) continue;
     if (std::holds_alternative<recovery::Heartbeat>(*message)) watchers.insert(datagram->from);
     auto* probe = std::get_if<recovery::IndirectProbe>(&*message);
-    if (probe == nullptr || probe->leg == recovery::IndirectProbe::Leg::kBackHome) continue;
-    const JobRank next = recovery::take_next_leg(*probe, datagram->from);
+    if (probe == nullptr || probe->ahead.empty()) continue;
+    const JobRank next = probe->take_next_leg();
     send(next, encode(*probe));
   }
   const Bytes heartbeat = encode(recovery::ProxyHeartbeat{roster_.self, monotonic_now()});

@@ -72,12 +72,36 @@ TEST(Overlay, AGapInTheRingIsProbedOverPathsThatWereOpenBefore) {
     if (node < 7 || node == 12 || node >= 18) member.job_nodes.push_back(node);
   }
   member.layout = std::make_shared<Layout>(member.job_nodes);
-  const std::vector<NodeId> relays = member.relays_to(8);
+  std::vector<NodeId> relays;
+  for (const Membership::Relays& route : member.routes_to(8)) {
+    ASSERT_EQ(route.size(), 1);
+    relays.push_back(route.front());
+  }
   for (size_t i = 0; i < relays.size(); i += 2) {
     const std::vector<NodeId> open = Overlay(64, kCommitteeSeats).relays(12, 18);
     EXPECT_THAT(open, Contains(member.job_nodes[relays[i]]));
   }
   EXPECT_THAT(relays, testing::IsSupersetOf(member.overlay().relays(7, 8)));
+}
+
+// Nodes 25 and 39 are now 13 and 14, and no survivor was linked to both.
+TEST(Overlay, AWideGapIsProbedOverAChainOfSuchPaths) {
+  Membership member{.self = 13, .job_node_count = 64};
+  for (uint32_t node = 0; node < 64; ++node) {
+    if (node < 13 || node == 25 || node >= 39) member.job_nodes.push_back(node);
+  }
+  member.layout = std::make_shared<Layout>(member.job_nodes);
+  const std::vector<Membership::Relays> routes = member.routes_to(14);
+  const Overlay job(64, kCommitteeSeats);
+  ASSERT_FALSE(routes.empty());
+  for (size_t i = 0; i < routes.size(); i += 2) {
+    NodeId at = 25;
+    for (const NodeId relay : routes[i]) {
+      EXPECT_THAT(job.links(at), Contains(member.job_nodes[relay]));
+      at = member.job_nodes[relay];
+    }
+    EXPECT_THAT(job.links(at), Contains(39));
+  }
 }
 
 TEST(Overlay, TwoNodesKeepTheirOnlyLinkOnTheLine) {

@@ -32,7 +32,4 @@ class IndirectProbes {
   std::map<Rank, Peer> peers_;  // Those that have been probed.
 };
 
-// Readies a probe for the next leg of its way, and returns where that leads.
-JobRank take_next_leg(IndirectProbe& indirect, JobRank from);
-
 }  // namespace lc::protocol::recovery

@@ -1,6 +1,37 @@
 #include "protocol/recovery/membership.hpp"
 
+#include <map>
+
 namespace lc::protocol::recovery {
+
+namespace {
+
+using Relays = Membership::Relays;
+
+// A breadth-first search from the peer, along the whole job's links between members.
+std::vector<Relays> shortest_open_routes(const Membership& member, NodeId peer) {
+  const Overlay job(member.job_node_count, member.max_seats);
+  std::map<uint32_t, NodeId> unreached;
+  for (NodeId node = 0; node < member.job_nodes.size(); ++node) {
+    if (node != peer) unreached[member.job_nodes[node]] = node;
+  }
+  std::vector<Relays> found;
+  for (std::vector<Relays> routes(1); found.empty() && !routes.empty();) {
+    for (const Relays& route : std::exchange(routes, {})) {
+      for (const NodeId link : job.links(member.job_nodes[route.empty() ? peer : route.front()])) {
+        if (link == member.job_nodes[member.node()]) {
+          found.push_back(route);
+        } else if (const auto next = unreached.extract(link)) {
+          Relays& longer = routes.emplace_back(route);
+          longer.insert(longer.begin(), next.mapped());
+        }
+      }
+    }
+  }
+  return found;
+}
+
+}  // namespace
 
 std::vector<Rank> Membership::partners_of(Rank local) const {
   std::vector<Rank> ranks;
@@ -17,23 +48,16 @@ std::vector<Rank> Membership::partners_of(Rank local) const {
   return ranks;
 }
 
-std::vector<NodeId> Membership::relays_to(NodeId peer) const {
-  std::vector<NodeId> relays = overlay().relays(node(), peer);
-  if (job_nodes.empty()) return relays;
-  const Overlay job(job_node_count, max_seats);
-  const std::vector<NodeId> own = job.links(job_nodes[node()]);
-  if (std::ranges::binary_search(own, job_nodes[peer])) return relays;
-  std::vector<NodeId> open;
-  for (const NodeId link : job.links(job_nodes[peer])) {
-    const auto found = std::ranges::find(job_nodes, link);
-    if (found != job_nodes.end() && std::ranges::binary_search(own, link))
-      open.push_back(found - job_nodes.begin());
-  }
+std::vector<Relays> Membership::routes_to(NodeId peer) const {
+  std::vector<Relays> usual;
+  for (const NodeId relay : overlay().relays(node(), peer)) usual.push_back({relay});
+  if (job_nodes.empty()) return usual;
+  const std::vector<Relays> open = shortest_open_routes(*this, peer);
+  if (open.empty() || open.front().empty()) return usual;
   // Every other probe goes that way, since a few must be able to get lost.
-  if (open.empty()) return relays;
-  std::vector<NodeId> both;
-  for (size_t i = 0; i < std::max(relays.size(), open.size()); ++i)
-    both.insert(both.end(), {open[i % open.size()], relays[i % relays.size()]});
+  std::vector<Relays> both;
+  for (size_t i = 0; i < std::max(usual.size(), open.size()); ++i)
+    both.insert(both.end(), {open[i % open.size()], usual[i % usual.size()]});
   return both;
 }
 

@@ -58,8 +58,10 @@ struct Membership {
   bool on_line_with(Rank peer) const {
     return overlay().on_line(node(), layout->node_of(peer), seam);
   }
-  // As the Overlay's, and across a gap in the ring also those that were linked to both in the job.
-  std::vector<NodeId> relays_to(NodeId peer) const;
+  // Each of the Overlay's relays by itself. Across a gap in the ring, also the shortest chains of
+  // relays that were linked in the job.
+  using Relays = std::vector<NodeId>;
+  std::vector<Relays> routes_to(NodeId peer) const;
   RecoveryBoard board() const {
     return {shared, static_cast<uint32_t>(local_ranks().size()), layout->rank_count(),
             layout->local_index(self)};

@@ -28,8 +28,6 @@ std::optional<Message> decode_message(ByteView datagram) {
   if (!message) return std::nullopt;
   const auto* heartbeat = std::get_if<Heartbeat>(&*message);
   if (heartbeat && heartbeat->comms.size() > Heartbeat::kMaxComms) return std::nullopt;
-  const auto* probe = std::get_if<IndirectProbe>(&*message);
-  if (probe && probe->leg > IndirectProbe::Leg::kBackHome) return std::nullopt;
   return message;
 }
 

@@ -62,17 +62,21 @@ struct DeadlineNotice {
   bool operator==(const DeadlineNotice&) const = default;
 };
 
-// A probe that goes to its peer through a third process, the relay, and comes back the same way.
-// Nobody keeps anything for it.
+// A probe that goes to its peer through one or more other processes, the relays, and comes back the
+// same way. Nobody keeps anything for it.
 struct IndirectProbe {
-  enum class Leg : uint8_t { kToRelay, kToPeer, kBackToRelay, kBackHome };
-
-  Leg leg = Leg::kToRelay;
   CommId comm = 0;
-  JobRank far_end = 0;  // The one of the three that is not on this leg.
-  Time sent_at{};       // By the clock of the process that asks.
+  JobRank peer = 0;
+  Time sent_at{};              // By the clock of the process that asks.
+  std::vector<JobRank> ahead;  // Where it goes after this leg. Empty as it comes home.
 
-  auto fields() { return std::tie(leg, comm, far_end, sent_at); }
+  JobRank take_next_leg() {
+    const JobRank next = ahead.front();
+    ahead.erase(ahead.begin());
+    return next;
+  }
+
+  auto fields() { return std::tie(comm, peer, sent_at, ahead); }
   bool operator==(const IndirectProbe&) const = default;
 };
 
