@@ -342,10 +342,11 @@ void TcpDialer::on_dial_failed(Route route, int error, std::string why) {
 void TcpDialer::handle_refusal(ChannelId channel, Outage& outage, Time now) {
   if (outage.relayed) return;
   outage.refused_since = std::min(outage.refused_since, now);
-  if (outage.cause.closed ||
-      has_left_port(decode_tcp_address(directory_(channel.peer)).express, endpoint().ip) ||
-      now - std::max(outage.refused_since, outage.ponged_at) >= timeout_) {
-    report_loss(channel, outage, outage.failure, Culprit::kPeer);
+  const bool has_ended =
+      outage.cause.closed ||
+      has_left_port(decode_tcp_address(directory_(channel.peer)).express, endpoint().ip);
+  if (has_ended || now - std::max(outage.refused_since, outage.ponged_at) >= timeout_) {
+    report_loss(channel, outage, outage.failure, Culprit::kPeer, has_ended);
   } else if (outage.ponged_at > outage.refused_since) {
     outage.test.handle_refusal();
   }
@@ -363,14 +364,14 @@ void TcpDialer::on_relay_request(JobRank target, Fd caller) {
 }
 
 void TcpDialer::report_loss(ChannelId channel, const Outage& outage, std::string_view why,
-                            Culprit culprit) {
+                            Culprit culprit, bool is_final) {
   const std::string& before = outage.cause.why;
   client_.on_unreachable(
       channel.peer,
       {fmt::format("cannot connect from {} to {}: {}{}", to_string(endpoint()),
                    to_string(decode_tcp_address(directory_(channel.peer)).stream), why,
                    before.empty() ? "" : " (the last connection: " + before + ")"),
-       culprit});
+       culprit, is_final});
 }
 
 }  // namespace lc::net

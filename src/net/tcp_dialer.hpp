@@ -29,6 +29,7 @@ class TcpDialer final : TcpConnector::Client {
   struct Loss {
     std::string reason;
     Culprit culprit = Culprit::kPeer;
+    bool is_final = false;  // The peer has ended, or a stream cannot go on. An outage may pass.
   };
   // Its methods must not call the dialer.
   class Client {
@@ -125,7 +126,8 @@ class TcpDialer final : TcpConnector::Client {
   void judge(ChannelId channel, const Outage& outage, Time now);
   Duration time_to_open(const Outage& outage) const;
   Culprit cut_off_node(JobRank peer, const Outage& outage) const;
-  void report_loss(ChannelId channel, const Outage& outage, std::string_view why, Culprit culprit);
+  void report_loss(ChannelId channel, const Outage& outage, std::string_view why, Culprit culprit,
+                   bool is_final = false);
 
   Client& client_;
   ExpressLane& express_;

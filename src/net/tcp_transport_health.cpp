@@ -190,21 +190,19 @@ void TcpTransport::replace(Channel& channel, Time now, TcpDialer::Cause cause) {
       peer, {fmt::format("the connection from {} to {} ended: {}{}", to_string(dialer_.endpoint()),
                          to_string(decode_tcp_address(directory_(peer)).stream), cause.why,
                          hopeless ? ", and nothing gets through on new ones" : ""),
-             hopeless ? Culprit::kPeersNode : Culprit::kPeer});
+             hopeless ? Culprit::kPeersNode : Culprit::kPeer, !hopeless});
 }
 
 // A peer's last frames may wait on any lane, whichever of them ended first.
 void TcpTransport::report_losses(Receiver& receiver) {
   if (losses_to_report_.empty()) return;
   for (const JobRank peer : std::exchange(losses_to_report_, {})) {
-    const auto [reason, culprit] = lost_.at(peer);
-    const bool for_good = culprit == Culprit::kPeer;
+    const auto [reason, culprit, for_good] = lost_.at(peer);
     dialer_.give_up(peer, for_good);
     for (const Lane lane : kReliableLanes) drop_channel({peer, lane}, for_good, receiver);
     losses_to_report_.erase(peer);
     if (!for_good) lost_.erase(peer);
-    culprit == Culprit::kPeer ? receiver.on_lost(peer, reason)
-                              : receiver.on_cut_off(peer, reason, culprit);
+    for_good ? receiver.on_lost(peer, reason) : receiver.on_cut_off(peer, reason, culprit);
   }
 }
 

@@ -103,7 +103,7 @@ class Receiver {
   // The peer is out of reach, and frames may be lost. All that did arrive was delivered first.
   // This is final: whatever is sent to `peer` later is dropped, and reported here again.
   virtual void on_lost(JobRank peer, const std::string& reason) = 0;
-  // In place of that, if the peer is known to be running: so it is one of the nodes that is cut
+  // In place of that, if the peer may still be running: so it, or one of the two nodes, is cut
   // off. That need not be final. Whatever is sent later is delivered as usual, or reported again.
   // Earlier frames may then arrive after all, or be withdrawn.
   virtual void on_cut_off(JobRank peer, const std::string& reason, Culprit /*node*/) {

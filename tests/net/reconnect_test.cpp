@@ -224,6 +224,27 @@ TEST_P(Reconnect, APeerThatWasCutOffIsReachedAgainFromEitherEnd) {
   }
 }
 
+TEST_P(Reconnect, APeerThatAnsweredNothingAtAllIsReachedAgain) {
+  settings.timeout = 200ms;
+  start();
+  connect(*a, *b, 1);
+  for (const bool refused : {false, true}) {
+    if (refused) {
+      rule("input ip protocol tcp tcp flags & rst == 0 reject with tcp reset");
+    } else {
+      drop("input ip protocol tcp");
+    }
+    drop("input ip protocol udp");
+    a->losses.clear();
+    a->transport->send(1, Lane::kControl, pattern(8, 1), {});
+    time_to_loss();
+    heal();
+    const Frame later{0, pattern(8, refused ? 2 : 3)};
+    a->transport->send(1, Lane::kControl, later.head, {});
+    ASSERT_TRUE(run_until([&] { return !b->frames.empty() && b->frames.back() == later; }));
+  }
+}
+
 // The place of a body keeps all the memory of its communicator mapped.
 TEST_P(Reconnect, APeerThatIsCutOffHoldsNoPlaceForItsGoodParts) {
   start();
