@@ -55,6 +55,8 @@ void StoppedPeers::handle_own_pause(Duration length, Time now) {
   if (!around_.wait || !around_.probe_kernel || length < timing_.shortest_silence) return;
   resumed_at_ = now;
   resumed_nodes_.clear();
+  // A node may have run meanwhile, and spoken on the probes' connections.
+  for (const auto& [node, state] : probed_) around_.end_probes(node);
 }
 
 // What is read just after a pause has lain in the socket.

@@ -27,6 +27,18 @@ class UnevenResume(unittest.TestCase):
         job.resume([2, 5])
         job.promise_progress()
 
+    def test_a_late_node_may_run_while_the_others_are_suspended_again(self) -> None:
+        job = self.suspend([1] * 3, [0, 2])
+        job.promise_no_error(1.2)
+        job.stop([0, 2])
+        job.resume([1])
+        job.promise_no_error(1.5)
+        job.stop([1])
+        job.resume([0, 2])
+        job.promise_no_error(2.2)
+        job.resume([1])
+        job.promise_progress()
+
     def test_a_kill_on_a_suspended_node_is_reported_in_time_however_far_it_is(self):
         job = self.suspend([1, 1, 1, 2, 1, 1, 1], [0])
         job.promise_no_error(2.2)
