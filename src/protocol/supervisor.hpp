@@ -188,6 +188,7 @@ class Supervisor {
   Time last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const;
   void note_paths(Watched& watched);
   Time stalled_since(JobRank peer) const;
+  Duration time_in_long_queues(const Membership& member, Rank peer);
   Duration last_lag(const Membership& member, Rank peer, Duration silence);
   void suspect(Watched& watched, Rank peer, Duration silence, Time heard_at);
   void announce_queue(Watched& watched);

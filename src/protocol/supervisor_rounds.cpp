@@ -17,7 +17,7 @@ void Supervisor::run_round(Time now) {
   most_members_ = 0;
   for (const auto& [comm, watched] : watched_) {
     ingress_.pool(watched.member);
-    detector_.long_queues().pool(watched.member.board().link());
+    detector_.long_queues().pool(watched.member.board().link(), clock_.real_now());
     most_members_ = std::max(most_members_, watched.member.members.size());
   }
   ingress_.judge();

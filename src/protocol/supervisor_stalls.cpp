@@ -22,6 +22,14 @@ Time Supervisor::stalled_since(JobRank peer) const {
   return clock_.now() - began_at < timing_.give_up ? began_at : clock_.now();
 }
 
+// That an answer may need. A partner's heartbeats would have shown a queue as it grew.
+Duration Supervisor::time_in_long_queues(const Membership& member, Rank peer) {
+  const PathDelay& path = detector_.path_to(member.members[peer]);
+  const bool was_quick = std::ranges::count(member.partners(), peer) > 0 && path.is_known() &&
+                         path.round_trip() < timing_.lagging;
+  return was_quick ? Duration(0) : detector_.long_queues().round_trip(clock_.real_now());
+}
+
 // Only the path is in question, so any rank at its far end may answer.
 void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Membership& member = watched.member;
@@ -35,8 +43,9 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
                              ? timing_.startup_silence
                              : std::max(timing_.silence, longest - unseen);
   // While the answers may be behind a queue, partners' silence sets the limit.
+  const Duration in_queues = time_in_long_queues(member, peer);
   const bool queued =
-      is_behind_queue(now) || detector_.long_queues().units_left(clock_.real_now()) > 0;
+      is_behind_queue(now) || (in_queues > Duration(0) && unanswered < limit + in_queues);
   const Time since = stalled_since(process);
   // If the answers stop only later, that is a second fault, and the stall's time runs on.
   const Duration left_of_stall =

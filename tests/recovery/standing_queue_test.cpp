@@ -48,9 +48,10 @@ class StandingQueue : public testing::Test {
   }
 
   // As the transport reports data that is held up from now on.
-  void run_stalled(JobRank from, JobRank to, Duration span) {
+  void run_stalled(JobRank from, JobRank to, Duration span, Duration unnoticed = 200ms) {
     const Time end = now_ + span;
-    for (run(200ms); now_ < end; run(100ms)) processes_[from].supervisor.handle_stalled(to, now_);
+    for (run(unnoticed); now_ < end; run(100ms))
+      processes_[from].supervisor.handle_stalled(to, now_);
   }
 
   Duration queue{0};
@@ -142,6 +143,28 @@ TEST_F(StandingQueue, OnceItIsGoneADeadLinkIsReportedInTime) {
   dead_link = {6, kQueuedNode};
   run_stalled(last_rank_of(6), last_rank_of(kQueuedNode), 1900ms);
   EXPECT_EQ(errors[kWorld], kRanks);
+}
+
+TEST_F(StandingQueue, ADeadLinkThatWasKnownToBeQuickIsReportedInTime) {
+  build_queue(2s);
+  dead_link = {6, 7};
+  run_stalled(6 * kRanksPerNode, 7 * kRanksPerNode, 1900ms);
+  EXPECT_EQ(errors[kWorld], kRanks);
+}
+
+// Nodes 6 and 9 are no partners, so their data might be in that queue.
+TEST_F(StandingQueue, AnyOtherIsReportedLaterByOneRoundTrip) {
+  build_queue(2s);
+  dead_link = {6, 9};
+  run_stalled(last_rank_of(6), last_rank_of(9), 2s + 1900ms);
+  EXPECT_EQ(errors[kWorld], kRanks);
+}
+
+TEST_F(StandingQueue, DataThatStallsInItAsItGrowsEvictsNobody) {
+  build_queue(2s);
+  for (; queue < 6s; queue += 100ms)
+    run_stalled(last_rank_of(6), last_rank_of(kQueuedNode), 100ms, 0ms);
+  EXPECT_TRUE(errors.empty());
 }
 
 TEST_F(StandingQueue, ABriefPauseOfAnotherNodesWatchersEvictsNobody) {

@@ -38,7 +38,7 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
     // The first after a long gap may echo one that met a queue long ago.
     if (heartbeat.echo != 0 && peer.heard_at > now - timing_.silence)
       long_queues_.note_round_trip(peer.path.round_trip(), clock_.real_now());
-    long_queues_.note(heartbeat, clock_.real_now());
+    long_queues_.note(heartbeat.long_queue, clock_.real_now());
   }
   const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : kLongAgo;
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask),
@@ -145,7 +145,7 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
     peer.comms_named += most;
   }
   sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well,
-                                  echo_for(to), long_queues_.units_left(clock_.real_now())}));
+                                  echo_for(to), long_queues_.news(clock_.real_now())}));
 }
 
 }  // namespace lc::protocol::recovery

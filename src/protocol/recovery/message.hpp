@@ -12,6 +12,15 @@ namespace lc::protocol::recovery {
 // With its seal and headers this fills 576 bytes, which any path carries.
 inline constexpr size_t kShortDatagramBytes = 520;
 
+// See LongQueues. In units of Timing.
+struct LongQueueNews {
+  uint16_t round_trip_units = 0;
+  uint16_t units_left = 0;  // For how much longer that counts.
+
+  auto fields() { return std::tie(round_trip_units, units_left); }
+  bool operator==(const LongQueueNews&) const = default;
+};
+
 // "This process runs." It lists communicators in which the sender relies on the receiver, so that
 // one who knows that they are over can say so.
 struct Heartbeat {
@@ -25,11 +34,11 @@ struct Heartbeat {
   bool is_reply = false;  // Which shows that the path works both ways.
   // The sender hears the receiver, all ranks of its node run, and it knows of no failure.
   bool all_is_well = false;
-  uint64_t echo = 0;              // See PathDelay.
-  uint16_t long_queue_units = 0;  // See LongQueues.
+  uint64_t echo = 0;  // See PathDelay.
+  LongQueueNews long_queue;
 
   auto fields() {
-    return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo, long_queue_units);
+    return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo, long_queue);
   }
   bool operator==(const Heartbeat&) const = default;
 };

@@ -65,6 +65,7 @@ class RecoveryBoard {
     std::atomic<Duration> lag;  // The least that a rank's partners' heartbeats were on their way.
     std::atomic<Time> partners_heard_at;  // The first rank has heard each of its own since then.
     std::atomic<Time> long_queue_until;   // See LongQueues.
+    std::atomic<Duration> long_round_trip;
   };
   Link& link() const { return header().link; }
 
