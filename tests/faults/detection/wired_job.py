@@ -35,9 +35,8 @@ def wait_until(condition, limit):
 
 
 def may_be_a_false_alarm(error):
-    """lc_init ends with a collective, whose failure it reports under another status. It also finds cuts."""
-    return error.status == LC_ERR_FAILED or (
-        error.status == LC_ERR_STARTUP and any(text in error.text for text in ("collective #", "has been cut off")))
+    """lc_init ends with a collective, whose failure it reports under another status."""
+    return error.status == LC_ERR_FAILED or (error.status == LC_ERR_STARTUP and "collective #" in error.text)
 
 
 class Job(contextlib.ExitStack):
