@@ -28,3 +28,16 @@ every node that lacks a majority, or nears its deadline, appeals to them directl
 **Tests.** `recovery.ManyNodes.*` and `recovery.RollClosing.NobodyIsBlamedWhileAnswersKeepComing`.
 
 **Cost.** A lost datagram is repeated later in a job of over five nodes, though other links bring the same news. With two neighbours lost at 120 ms one way, 10 runs of 1,500 failed the simulation's checks, against 2 before. None of 300 did at 100 ms, and 90 ms are promised.
+
+## That cost is taken back
+
+We undid each part of the fix by itself. Of 1,500 seeds, 14 failed with all of it, 14 with the old repeats, 15 with the ballot as news for all, and 6 with a change going to all links at once.
+Telling four at a time adds up to 13 ms to each of a seat's hops, and at 120 ms there is no slack. So where heartbeats take 50 ms or more, a change goes to all links at once again, unless there is [a backlog](gossip-fills-a-shared-queue.md).
+
+| `fault_sim --queued 120 --pair --like SEED --seeds 60`, failures | seed 71 | seed 422 |
+|---|--:|--:|
+| 0bf2be43 | 16 | 4 |
+| four at a time | 40 | 21 |
+| all at once on a slow network | 17 | 5 |
+
+**Test.** `recovery.ManyNodes.TellAllLinksAtOnceOnASlowNetwork`.

@@ -18,5 +18,5 @@ if no relay serves (`faults.time_for_paths_to_open_does_not_delay_the_error_for_
 Now every other probe goes through a survivor that was linked to both ends in the whole job (`recovery.Overlay.AGapInTheRingIsProbedOverPathsThatWereOpenBefore`). With two gaps of 5 among 64 nodes,
 nobody is blamed any more. It costs a number for each node of a communicator, and half of the usual relays' turns across a gap.
 
-That fails where no such survivor exists, as is usual across 10 or 12 nodes, and `faults.a_shrink_that_leaves_two_wide_gaps_blames_nobody` now has such gaps. A longer chain of open paths may exist, and was not tried.
+That fails where no such survivor exists, as is usual across 10 or 12 nodes, and `faults.a_shrink_that_leaves_two_wide_gaps_blames_nobody` now has such gaps. [A longer chain](two-wide-gaps.md) of open paths has since cured that.
 Where none does, the silence is that of a cut. One promise has to give way, and we keep the 2 s. Keeping paths open across every possible gap would mean all paths, which is what such a network cannot bear.

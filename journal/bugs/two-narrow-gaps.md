@@ -11,7 +11,7 @@ And the shrink woke it while holding that mutex, so the watchdog, which has the 
 
 **A second way to fail.** Beside eight compilers on the same cores, the first loss had no verdict in 10 runs of 12. One process of ordinary priority carries all the test's packets, and [the gossip](gossip-overloads-shared-cores.md) swamped it.
 Round trips of 0.14 s in that recovery also left the shrunken job only 0.78 s of patience.
-Less gossip has not cured this: beside the parallel part of a whole CI, 8 runs of 22 still had no verdict. None blamed a healthy rank. CI plays this test alone.
+Less gossip did not cure this: beside the parallel part of a whole CI, 8 runs of 22 still had no verdict. [The gossip now backs off](gossip-fills-a-shared-queue.md). CI plays this test alone.
 
 **Test.** `Watchdog.NorIfItsProcessWatchesNobodyAsOthersBeginToWatchIt`. The test that found it is unchanged.
 

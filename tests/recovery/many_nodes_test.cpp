@@ -38,8 +38,22 @@ TEST(ManyNodes, ReportManyBrokenLinksInShortDatagrams) {
     return false;
   };
   job.stopped = {7, 8, 9, 10, 11, 13, 14, 15, 16, 17};
+  job.at(6).handle_lost(7, std::string(120, '.'), 300ms);  // As long as the transport's reasons.
   job.run(2s);
   EXPECT_LE(longest, 576);
+}
+
+TEST(ManyNodes, TellAllLinksAtOnceOnASlowNetwork) {
+  std::vector<JobRank> members(32);
+  std::iota(members.begin(), members.end(), 0);
+  const auto layout = std::make_shared<Layout>(members);
+  NodeMemory memory(*layout, 0);
+  const Membership member{1, 0, layout, members, &memory.ledger(), memory.board()};
+  member.board().link().lag = 100ms;
+  const Timing timing(2s, 60s);
+  std::vector<Rank> due;
+  Gossip(member, timing).collect_due(false, 1s, due);
+  EXPECT_EQ(due.size(), member.overlay().links(0).size());
 }
 
 TEST(ManyNodes, SayLittleWhileTheRollCallWaits) {

@@ -5,7 +5,7 @@ import unittest
 from time import monotonic, sleep
 
 from open_bugs import SpoiledSetUp, expected_to_fail
-from rank import summing
+from rank import Rank, lc, summing
 from wired_job import Job, promise_blame, wait_until
 
 
@@ -36,6 +36,28 @@ class LongWaits(unittest.TestCase):
         job.warm_up(0.5)
         job.network.cut_off([2], chance=0.3)
         job.promise_errors_or_progress(job.ranks(), job.network.cut_off([2], above_bytes=400))
+
+    @expected_to_fail
+    def test_a_cut_beside_a_long_queue_is_reported_in_time(self) -> None:
+        def pass_blocks_three_nodes_on(me: Rank) -> None:  # Those exchange no heartbeats.
+            is_queued = me.rank == 7
+            me.say("step")
+            me.rank = 5 * me.rank % 7
+            me.world = me.derive(lc.lc_comm_split, me.world, is_queued, me.rank)
+            while me.world and me.pass_block(4096):
+                me.await_go()
+
+        job = self.enterContext(Job([1] * 8, pass_blocks_three_nodes_on))
+        job.warm_up(0.3)
+        for node in 1, 4:
+            job.network.filter(node, "type filter hook input priority 0; tcp flags syn drop")  # No relay serves.
+        for _ in range(4):
+            job.network.delay([7], range(7), 0.33)
+            job.stay_healthy(0.6)
+        job.stay_healthy(1.2)
+        job.network.drop([1], [4])
+        job.network.drop([4], [1])
+        job.promise_errors([0], job.go())
 
 
 if __name__ == "__main__":
