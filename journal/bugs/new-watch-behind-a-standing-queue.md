@@ -19,7 +19,7 @@
 ## Those 20 s are gone
 
 The heartbeats now tell how long that round trip is, and a stall gets only that much more. A stall towards a heartbeat partner whose round trip was short gets nothing more: a growing queue would have shown in its heartbeats.
-So beside a queue of 2 s such a cut is an error within 1.9 s between partners, and within 3.9 s otherwise (*simulated*). It costs two more bytes in a heartbeat.
+So beside a queue of 2 s such a cut is an error within 1.9 s between partners, and within 3.9 s otherwise (*simulated*). In `faults.a_cut_beside_a_long_queue_is_reported_in_time`, beside 1.3 s, it took 2.85 s and not 20.1, so that test is marked. It costs two more bytes in a heartbeat.
 
 The rest cannot go. Take a path that has been idle, a known queue of 2 s, and two runs: in one the path crosses that queue, and in the other it is cut. Until a round trip has passed, all processes get the same packets in both.
 A quick answer through a relay would tell them apart only where the network is a tree, and would evict a healthy node elsewhere. Heartbeats on every path would, but those are a million paths among 1,000 nodes.

@@ -40,17 +40,15 @@ class LongWaits(unittest.TestCase):
     @expected_to_fail
     def test_a_cut_beside_a_long_queue_is_reported_in_time(self) -> None:
         def pass_blocks_three_nodes_on(me: Rank) -> None:  # Those exchange no heartbeats.
-            is_queued = me.rank == 7
+            me.world = me.derive(lc.lc_comm_split, me.world, me.rank // 7, 0)
             me.say("step")
-            me.rank = 5 * me.rank % 7
-            me.world = me.derive(lc.lc_comm_split, me.world, is_queued, me.rank)
-            while me.world and me.pass_block(4096):
+            while me.world and me.rank < 7 and me.pass_block(4096, stride=3):
                 me.await_go()
 
         job = self.enterContext(Job([1] * 8, pass_blocks_three_nodes_on))
         job.warm_up(0.3)
         for node in 1, 4:
-            job.network.filter(node, "type filter hook input priority 0; tcp flags syn drop")  # No relay serves.
+            job.network.filter(node, "type filter hook input priority 0; tcp flags == syn drop")  # No relay serves.
         for _ in range(4):
             job.network.delay([7], range(7), 0.33)
             job.stay_healthy(0.6)

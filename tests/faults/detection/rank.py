@@ -72,10 +72,10 @@ class Rank:
             sleep(0.005)
         return True
 
-    def pass_block(self, length):
+    def pass_block(self, length, stride=1):
         """A halo exchange round the ring of all ranks. Returns whether it succeeded."""
         size = lc.lc_comm_size(self.world)
-        left, right = (self.rank - 1) % size, (self.rank + 1) % size
+        left, right = (self.rank - stride) % size, (self.rank + stride) % size
         border, ghosts = (ctypes.create_string_buffer(bytes([fill]) * length, length) for fill in (self.rank, 255))
         send, receive = Block(right, ctypes.addressof(border), length), Block(left, ctypes.addressof(ghosts), length)
         one = ctypes.c_size_t(1)
