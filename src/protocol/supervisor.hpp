@@ -80,6 +80,8 @@ class Supervisor {
   // The driver has seen such signs for so long. The peer's silence now counts like anybody's.
   void end_startup_grace(JobRank peer, Duration absence, Time real_now);
 
+  // Whether that process is in a communicator whose peers are still watched.
+  bool needs(JobRank process) const;
   // Those that it watched in the last round, among whom are all who watch it from other nodes.
   const std::vector<JobRank>& watched_peers() const { return detector_.last_expected(); }
 

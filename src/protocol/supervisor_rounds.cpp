@@ -44,6 +44,12 @@ void Supervisor::run_round(Time now) {
   round_unfinished_ = false;
 }
 
+bool Supervisor::needs(JobRank process) const {
+  return std::ranges::any_of(watched_, [&](const auto& entry) {
+    return entry.second.phase() < Phase::kUrgent && entry.second.member.rank_of(process);
+  });
+}
+
 // Only the few ranks that have partners go to the trouble of finding out.
 bool Supervisor::node_is_well(Time now) const {
   for (const auto& [comm, watched] : watched_) {

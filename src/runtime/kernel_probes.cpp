@@ -21,7 +21,7 @@ bool KernelProbes::probe(uint32_t node, net::Rail rail, Sockets& sockets) const 
   if (sockets.empty()) {
     Sockets all;
     for (JobRank rank = 0; rank < roster_.cards.size(); ++rank) {
-      if (roster_.node_of[rank] == node) all.try_emplace(rank);
+      if (roster_.node_of[rank] == node && is_needed_(rank)) all.try_emplace(rank);
     }
     sockets = std::move(all);
   }

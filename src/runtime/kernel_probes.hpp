@@ -6,6 +6,7 @@
 // only the dead go on refusing. Otherwise one serves for all probes, since a stopped process's
 // queue of them is short.
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -16,7 +17,9 @@ namespace lc::runtime {
 
 class KernelProbes {
  public:
-  explicit KernelProbes(const bootstrap::Roster& roster) : roster_(roster) {}
+  // A process that `is_needed` no more, as after a shrink, may well have ended.
+  KernelProbes(const bootstrap::Roster& roster, std::function<bool(JobRank)> is_needed)
+      : roster_(roster), is_needed_(std::move(is_needed)) {}
 
   // Never waits, so call it again and again. Once all processes have answered a probe, it returns
   // the time of the call before, when some had not yet, and sends the next.
@@ -34,6 +37,7 @@ class KernelProbes {
   Fd connect_to(JobRank rank, net::Rail rail) const;
 
   const bootstrap::Roster& roster_;
+  const std::function<bool(JobRank)> is_needed_;
   std::map<uint32_t, Node> nodes_;
 };
 

@@ -138,7 +138,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   std::deque<std::pair<JobRank, Bytes>> unhandled_;  // Received while it waited for a mutex.
 
   std::timed_mutex mutex_;
-  KernelProbes kernel_probes_{roster_};
+  KernelProbes kernel_probes_{roster_, [this](JobRank rank) { return supervisor_.needs(rank); }};
   protocol::recovery::Supervisor supervisor_;
   StartWatch start_watch_;
   std::unordered_map<JobRank, ProcessState> local_processes_;

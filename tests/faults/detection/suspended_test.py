@@ -6,7 +6,7 @@ import unittest
 from time import monotonic, sleep
 
 from open_bugs import promise
-from rank import lc, summing
+from rank import Rank, lc, summing
 from wired_job import Job, wait_until
 
 
@@ -38,6 +38,25 @@ class UnevenResume(unittest.TestCase):
         job.promise_no_error(2.2)
         job.resume([1])
         job.promise_progress()
+
+    def test_a_suspended_node_may_have_lost_a_rank_earlier(self) -> None:
+        def program(me: Rank) -> None:
+            me.sums()
+            me.sums(me.derive(lc.lc_comm_shrink, me.world))
+
+        job = self.enterContext(Job([1, 2, 1], program, WAIT_FOR_STOPPED=1))
+        job.warm_up(0.4)
+        survivors = job.ranks(but=[2])
+        job.promise_errors(survivors, job.kill([2]))
+        failed_at = monotonic()
+        self.assertTrue(wait_until(lambda: job.all_have("step", survivors, failed_at), failed_at + 30))
+        job.stop(survivors)
+        sleep(1.6)
+        job.resume([0, 3])
+        sleep(2.2)
+        resumed_at = job.resume([1])
+        promise(wait_until(lambda: job.all_have("step", survivors, resumed_at + 1), resumed_at + 10),
+                f"the survivors do not go on: {job.events('error')[-1].text}")
 
     def test_a_kill_on_a_suspended_node_is_reported_in_time_however_far_it_is(self):
         job = self.suspend([1, 1, 1, 2, 1, 1, 1], [0])
