@@ -30,7 +30,7 @@ void Communicator::take_buffers(Request& request) {
 }
 
 bool Communicator::is_left_in_private_memory(const Request& request) const {
-  return !request.blocks && !process_->heap().offset_of(request.input());
+  return request.input_may_go || (!request.blocks && !process_->heap().offset_of(request.input()));
 }
 
 // Whatever this rank may do next, what it gives is the input that the start was given. The

@@ -128,7 +128,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
 
 Address InputStager::place_input(Seq seq, Request& request, const Operation& operation,
                                  ByteView input) {
-  if (may_read_in_place(group_.info, operation)) {
+  if (!request.input_may_go && may_read_in_place(group_.info, operation)) {
     if (const std::optional<uint64_t> offset = process_.heap().offset_of(request.input())) {
       request.read_in_place = true;
       return {Address::kHeap, local_index_, *offset + (input.data() - request.in)};

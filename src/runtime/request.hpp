@@ -29,7 +29,7 @@ struct Request {
   uint64_t counts_hash = 0;       // As in protocol::Operation.
   const std::byte* in = nullptr;  // This rank's part of the vector...
   protocol::ElementRange given;   // ...and where in the vector that lies.
-  bool input_may_go = false;  // Unless it is a library buffer, it lasts only as long as the start.
+  bool input_may_go = false;      // Even in a library buffer, it lasts only as long as the start.
   std::byte* out = nullptr;
   uint64_t out_bytes = 0;
   bool output_may_move = false;  // Nothing is copied out ahead: see `move_output`.

@@ -185,7 +185,7 @@ contains
     call ok(lc_alloc(world, 2 * n * 8, buffer))
     call c_f_pointer(buffer, grid, [n, 2])
 
-    ! A queued request has not read its input, so a change shows unless there was a copy.
+    ! Even a request that is queued has the input of its start.
     grid = 1
     if (rank /= 0) call ok(lc_barrier(gate))
     do i = 2, 21
@@ -195,8 +195,9 @@ contains
     if (rank == 0) grid = 5
     if (rank == 0) call ok(lc_barrier(gate))
     call ok(lc_wait_all(requests, grid))
-    call expect(all(grid == 7), "a library buffer was copied")
+    call expect(all(grid == 3), "a library buffer was read after its start")
 
+    grid(:, 1) = 7
     grid(:, 2) = 1
     call ok(lc_iallreduce(world, grid(:, 1), LC_SUM, requests(1)))
     call ok(lc_iallreduce(world, grid(:, 2), LC_SUM, requests(2)))
@@ -212,9 +213,27 @@ contains
   subroutine outputs_over_open_inputs()
     integer, parameter :: n = 100000
     real(c_double), pointer :: grid(:, :)
-    type(c_ptr) :: buffer
+    type cell
+      real(c_double) :: density, charge
+    end type
+    type(cell), pointer :: cells(:)
+    type(c_ptr) :: buffer, of_c
     type(lc_request) :: requests(2)
     real(c_double) :: x
+    interface
+      integer(c_int) function iallreduce_of_c(comm, in, out, count, type, op, request) &
+          bind(c, name="lc_iallreduce")
+        import
+        type(c_ptr), value :: comm, in, out
+        integer(c_int64_t), value :: count
+        integer(c_int), value :: type, op
+        type(c_ptr) :: request
+      end function
+      integer(c_int) function wait_of_c(request) bind(c, name="lc_wait")
+        import
+        type(c_ptr) :: request
+      end function
+    end interface
     call ok(lc_alloc(world, 2 * n * 8, buffer))
     call c_f_pointer(buffer, grid, [n, 2])
     grid(:, 1) = 7
@@ -224,16 +243,29 @@ contains
     call ok(lc_wait_all(requests, grid(:, 2), grid(:, 1)))
     call expect(all(grid(:, 2) == 21 .and. grid(:, 1) == 3), "inputs of two communicators")
 
-    ! Rank 1 shares its node, so its input is read in place.
+    ! Rank 1 shares its node, so the input of its request of C is read in place.
     call ok(lc_iallreduce(world, 1d0, LC_SUM, requests(1)))
     if (rank /= 1) call ok(lc_barrier(gate))
-    call ok(lc_iallreduce(world, grid(:, 2), LC_SUM, requests(2)))
+    call ok(iallreduce_of_c(world, c_loc(grid(1, 2)), buffer, int(n, 8), LC_FLOAT64, LC_SUM, of_c))
     if (rank == 1) then
       call expect(lc_wait(requests(1), grid(n, 2)) == LC_ERR_ARGUMENT, "an input still in use")
       call ok(lc_barrier(gate))
     end if
-    call ok(lc_wait_all(requests, x, grid(:, 1)))
+    call ok(lc_wait(requests(1), x))
+    call ok(wait_of_c(of_c))
     call expect(x == 3 .and. all(grid(:, 1) == 63), "the sums after a refused output")
+
+    ! GFortran writes its copy of a component back after the wait, into the second sum's input.
+    call c_f_pointer(buffer, cells, [n])
+    grid = 1
+    call ok(lc_iallreduce(world, cells%charge, LC_SUM, requests(1)))
+    if (rank /= 1) call ok(lc_barrier(gate))
+    call ok(lc_iallreduce(world, grid, LC_SUM, requests(2)))
+    if (rank == 1) call ok(lc_wait(requests(1), cells%density))
+    if (rank == 1) call ok(lc_barrier(gate))
+    if (rank /= 1) call ok(lc_wait(requests(1), cells%density))
+    call ok(lc_wait(requests(2), grid))
+    call expect(all(grid == 3), "an input under an output that is a component")
     call ok(lc_free(world, buffer))
   end subroutine
 

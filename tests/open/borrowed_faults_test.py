@@ -39,35 +39,6 @@ contains
 end program
 """
 
-# Rank 1 starts the second sum only after rank 0 has been given the first.
-COMPONENT = """
-program components
-  use latecomer
-  type cell
-    real(8) :: density, charge
-  end type
-  type(cell), pointer :: cells(:)
-  real(8), pointer :: grid(:)
-  real(8) :: row(1000) = 7, sums(2000)
-  type(c_ptr) :: world, gate, memory
-  type(lc_request) :: first, second
-  if (lc_init(world) /= LC_OK) error stop lc_last_error()
-  if (lc_comm_dup(world, gate) /= LC_OK) error stop lc_last_error()
-  if (lc_alloc(world, 16000, memory) /= LC_OK) error stop lc_last_error()
-  call c_f_pointer(memory, grid, [2000])
-  call c_f_pointer(memory, cells, [1000])
-  grid = 1
-  i = lc_iallreduce(world, row, LC_SUM, first)
-  if (lc_comm_rank(world) == 1) i = lc_barrier(gate)
-  i = lc_iallreduce(world, grid, LC_SUM, second)
-  if (lc_comm_rank(world) == 0) i = lc_wait(first, cells%density)
-  if (lc_comm_rank(world) == 0) i = lc_barrier(gate)
-  if (lc_wait(second, sums) /= LC_OK) error stop lc_last_error()
-  print "(a, i3)", "sums", nint(maxval(sums))
-  i = lc_comm_free(gate) + lc_comm_free(world)
-end program
-"""
-
 MPI_SUM = r"""
 #include <mpi.h>
 #include <stdio.h>
@@ -106,14 +77,16 @@ class BorrowedFaults(Scene):
         promise(sums == [expected] * 2, f"the ranks got {sums}")
 
     @expected_to_fail
+    def test_a_section_of_a_pointer_to_a_component_may_be_given(self):
+        text = POINTER.replace("call add_up(charges)", 'i = lc_allreduce(world, charges(2:), charges(:1), LC_SUM)\n'
+                                                       'print "(a, i3)", "sums", nint(atoms(1)%charge)')
+        self.compile("gfortran", "pointers.f90", text, *WITH_THE_MODULE)
+        self.promise_sums(["2"])
+
+    @expected_to_fail
     def test_a_pointer_to_a_component_may_pass_through_the_programs_own_procedure(self):
         self.compile("gfortran", "pointers.f90", POINTER, *WITH_THE_MODULE)
         self.promise_sums(["2", "2"])
-
-    @expected_to_fail
-    def test_an_output_that_is_a_component_overwrites_no_open_input(self):
-        self.compile("gfortran", "components.f90", COMPONENT, *WITH_THE_MODULE)
-        self.promise_sums(["2"])
 
     @expected_to_fail
     def test_quadruple_numbers_are_summed_under_open_mpi_4(self):
