@@ -26,8 +26,7 @@ These declarations of our argument were tried under GFortran 16:
 | `contiguous, target` | the pointer without its span |
 | `contiguous` | the right numbers, but a copy of every pointer and section, library buffers too. Two halos into one such field would then undo each other, and the source cannot declare this for some versions only. |
 
-**The risk that is left.** The word before an allocated array's component may happen to hold the size of just such a block. The pointer is then read as a plain array. That takes a program
-whose same call is refused for any other value of that word.
+**A flaw in that fix:** [a number of the program's could pass for a block's size](fortran-number-taken-for-a-size.md).
 
 **Tests.** `tests/examples/spans_test.f90`, and the test of forms with its 14 refusals again. `test_no_pointer_to_a_component_is_refused` is marked.
 

@@ -9,6 +9,10 @@ module spans
   type pair
     real(c_float) :: first = 1, second = 100
   end type
+  type ion
+    integer(c_int64_t) :: species = 0, number
+    real(c_double) :: charge = 1
+  end type
   type(c_ptr) :: world
   type(atom), target :: saved(4)
 
@@ -32,11 +36,7 @@ contains
     real(c_double), intent(in), target :: numbers(:)
     real(c_double), allocatable :: x(:)
     x = cshift(numbers, 1)
-    if (size(x) >= 6) then
-      call ok(lc_allreduce(world, x, x, LC_SUM))
-    else if (.not. succeeded(lc_allreduce(world, x, x, LC_SUM), "under 48 bytes")) then
-      return
-    end if
+    call ok(lc_allreduce(world, x, x, LC_SUM))
     call expect(all(x == 3 * cshift(numbers, 1)), "an intrinsic's result")
     if (succeeded(lc_allreduce(world, x(2:), x(2:), LC_SUM), "a section")) &
         call expect(x(2) == 9 * numbers(3) .and. x(size(x)) == 9 * numbers(1), "a section of one")
@@ -71,6 +71,23 @@ contains
     call point_at_firsts(firsts, pairs)
     if (succeeded(lc_allreduce(world, firsts, firsts, LC_SUM), "a first component")) &
         call expect(all(pairs%first == 3 .and. pairs%second == 100), "a first component")
+  end subroutine
+
+  ! Some number looks like the size that malloc would keep before six plain charges.
+  subroutine behind_a_number(number)
+    integer, intent(in) :: number
+    type(ion), allocatable, target :: ions(:)
+    real(c_double), pointer :: charges(:)
+    allocate(ions(6), source=ion(number=number))
+    call point_at_charges(charges, ions)
+    if (succeeded(lc_allreduce(world, charges, charges, LC_SUM), "behind a number")) &
+        call expect(all(ions%charge == 3 .and. ions%number == number), "behind a number")
+  end subroutine
+
+  subroutine point_at_charges(charges, ions)
+    real(c_double), pointer, intent(out) :: charges(:)
+    type(ion), target :: ions(:)
+    charges => ions%charge
   end subroutine
 
   subroutine point_at_firsts(firsts, pairs)
@@ -119,6 +136,9 @@ program spans_test
   if (succeeded(sum_through_a_pointer(on_heap), "a pointer into the heap")) continue
   do i = 1, 20
     call of_a_first_component(i)
+  end do
+  do i = 1, 100
+    call behind_a_number(i)
   end do
   call ok(lc_comm_free(world))
 

@@ -5,9 +5,11 @@
 
 #include <dlfcn.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
-#include <cstring>
+#include <fstream>
 #include <span>
+#include <sstream>
 
 #include "base/host_memory.hpp"
 #include "base/types.hpp"
@@ -41,24 +43,58 @@ bool would_be_mapped(const View& view, int64_t span_bytes) {
 }
 
 // The C library keeps a block's size, and three flags, in the word before it. It adds a header, and
-// pads the block to 16 bytes, or by a rest that is too short to use, or to a page of its own.
-// A block with room for `spread_bytes` may as well hold the array of a pointer's first component.
-bool fills_a_block_from_malloc(std::byte* address, uint64_t bytes, uint64_t spread_bytes) {
-  constexpr uint64_t kAlignment = 16;
-  constexpr uint64_t kFlags = 7;
-  constexpr uint64_t kHasOwnPages = 2;
-  uint64_t word = 0;
-  if (reinterpret_cast<uintptr_t>(address) % kAlignment != 0) return false;
-  if (!is_mapped(address - sizeof word, sizeof word)) return false;
-  std::memcpy(&word, address - sizeof word, sizeof word);
-  if ((word & ~kFlags) >= spread_bytes + sizeof word) return false;
-  if ((word & kHasOwnPages) != 0) {
-    return reinterpret_cast<uintptr_t>(address) % shm::kPageBytes == kAlignment &&
-           word - kHasOwnPages ==
-               round_up(round_up(bytes + sizeof word, kAlignment) + sizeof word, shm::kPageBytes);
+// pads the block to 16 bytes, or by a rest that is too short to use, or to pages of its own.
+constexpr uint64_t kAlignment = 16;
+constexpr uint64_t kWordBytes = 8;
+constexpr uint64_t kFlags = 7;
+constexpr uint64_t kHasOwnPages = 2;
+
+[[gnu::no_sanitize_address]] uint64_t word_before(const std::byte* address) {
+  return reinterpret_cast<const volatile uint64_t*>(address)[-1];
+}
+
+// 0 if it is not known.
+uintptr_t start_of_heap() {
+  constexpr int kFieldsAfterName = 45;  // Up to start_brk, in proc(5).
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat"), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string field;
+  for (int i = 0; i < kFieldsAfterName; ++i) fields >> field;
+  return fields ? round_up(std::stoull(field), kAlignment) : 0;
+}
+
+// The word before a component is the program's, and may look like a size. So this goes by the sizes
+// of all the blocks from the heap's first. Another thread may be changing those, hence the tries.
+bool starts_a_block_of_the_heap(const std::byte* address, uint64_t offset) {
+  constexpr int kTries = 3;
+  const std::byte* heap = address - offset;
+  for (int i = 0; i < kTries; ++i) {
+    uint64_t block = kAlignment;
+    while (block < offset) {
+      const uint64_t size = word_before(heap + block) & ~kFlags;
+      if (size == 0 || size % kAlignment != 0 || size > offset - block) break;
+      block += size;
+    }
+    if (block == offset) return true;
   }
-  const uint64_t least = std::max(round_up(bytes + sizeof word, kAlignment), 2 * kAlignment);
-  return (word & ~kFlags) == least || (word & ~kFlags) == least + kAlignment;
+  return false;
+}
+
+// A block with room for `spread_bytes` may as well hold the array of a pointer's first component.
+bool fills_a_block_from_malloc(const std::byte* address, uint64_t bytes, uint64_t spread_bytes) {
+  static const uintptr_t heap = start_of_heap();
+  const auto number = reinterpret_cast<uintptr_t>(address);
+  const uint64_t least = std::max(round_up(bytes + kWordBytes, kAlignment), 2 * kAlignment);
+  if (heap != 0 && heap < number && address < ::sbrk(0)) {
+    if (number % kAlignment != 0) return false;
+    const uint64_t size = word_before(address) & ~kFlags;
+    return (size == least || size == least + kAlignment) && size < spread_bytes + kWordBytes &&
+           starts_a_block_of_the_heap(address, number - heap);
+  }
+  const uint64_t size = round_up(least + kWordBytes, shm::kPageBytes);
+  return number % shm::kPageBytes == kAlignment && word_before(address) == size + kHasOwnPages &&
+         word_before(address - kWordBytes) == 0 && size < spread_bytes + kWordBytes;
 }
 
 // For the program's own `contiguous, target :: x(..)`, GFortran 16 makes a second descriptor, and
@@ -88,8 +124,7 @@ int64_t true_span(const View& view, int64_t span_bytes) {
       reinterpret_cast<uintptr_t>(view.address) - reinterpret_cast<uintptr_t>(frame);
   if (Dl_info object{}; height < callers.size_bytes() || ::dladdr(view.address, &object) != 0)
     return callers.empty() || has_a_plain_twin(view, callers) ? kNoTelling : span_bytes;
-  const uint64_t spread_bytes = (count - 1) * span_bytes + view.element_bytes;
-  return fills_a_block_from_malloc(view.address, count * view.element_bytes, spread_bytes)
+  return fills_a_block_from_malloc(view.address, count * view.element_bytes, count * span_bytes)
              ? view.element_bytes
              : kNoTelling;
 }
