@@ -7,6 +7,6 @@
 **Cause.** A sparse sum has new indices and values. `copy_` gave those to the view that the back end was handed, and not to the tensor behind it.
 
 **Fix.** `x.data` and `x.detach()` hold the very tensors of `x`'s indices and values, so those are now set in place. A real view's complex base gets the sum too.
-In inference mode a view does not know its base, so there `all_reduce` is kept from making one. A `view_as_real` that the program itself makes in that mode gets the sum alone: nothing leads from it to its base.
+In inference mode a view does not know its base: [that took a second fix](torch-sparse-view-in-inference-mode.md).
 
 **Test.** `Results` in `torch.Surroundings`.

@@ -512,15 +512,6 @@ class OpenBugs(ProgramTest):
         promise("sum 101" not in output, "different steps were summed with each other")
 
     @expected_to_fail
-    def test_a_sum_of_a_real_view_reaches_its_sparse_tensor_in_inference_mode(self):
-        output = self.output_of(run_job(2, 1, *program("""
-            with torch.inference_mode():
-                dist.all_reduce(view := torch.view_as_real(own := torch.tensor([1j]).to_sparse()))
-            print("view", view.to_dense().sum().item(), "own", own.to_dense().item())""")))
-        self.assertIn("view 2.0", output)
-        promise("own 2j" in output, "only the view has the sum")
-
-    @expected_to_fail
     def test_a_survivor_may_make_its_group_again_with_a_restarted_rank(self):
         finished = run_job(2, 1, *with_model("""
             signal.alarm(30)

@@ -9,7 +9,7 @@ from __future__ import annotations
 import inspect
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import partial, update_wrapper, wraps
+from functools import partial, update_wrapper
 from types import FunctionType
 from typing import Any
 
@@ -72,26 +72,6 @@ def _guarded_context(usual: Any, find_group: Finder) -> Any:
         finish(steps, arguments, keywords)
 
     return run
-
-
-def _guarded_sum(usual: Any, find_group: Finder) -> Any:
-    """`all_reduce` passes a complex tensor on as a real view. A sparse sum must reach the tensor itself,
-    which a view of inference mode does not know. So that one passes as it is."""
-    @wraps(usual)
-    def run(*arguments: Any, **keywords: Any) -> Any:
-        tensor: Any = arguments[0] if arguments else keywords.get("tensor")
-        if not (type(tensor) is torch.Tensor and tensor.is_sparse and tensor.is_inference() and tensor.is_complex()
-                and (group := find_group(arguments, keywords)) != dist.GroupMember.NON_GROUP_MEMBER
-                and our_backend_of(group) is not None):
-            return usual(*arguments, **keywords)
-        tensor.is_complex = lambda: False
-        try:
-            return usual(*arguments, **keywords)
-        finally:
-            del tensor.is_complex
-
-    _never_compile_alone(run)
-    return _guarded(run, find_group)
 
 
 def _group_of_function(usual: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
@@ -185,7 +165,7 @@ def guard_collectives() -> None:
                  for each in _collectives_of(module).values() if type(each) is FunctionType}
     for function in functions:
         if "group" in inspect.signature(function).parameters:
-            _guard_function(function, _guarded_sum if function is inspect.unwrap(c10d.all_reduce) else _guarded)
+            _guard_function(function)
     _guard_function(inspect.unwrap(c10d._coalescing_manager), _guarded_context)
     for owner in dist.ProcessGroup, torch._C._distributed_c10d.Backend:
         for name, method in _collectives_of(owner).items():

@@ -2,6 +2,9 @@
 // that. Then those are a dense sum.
 
 #include <ATen/native/SparseTensorUtils.h>
+#include <torch/library.h>
+
+#include <set>
 
 #include "backend.hpp"
 
@@ -28,7 +31,41 @@ void write_sparse(const Tensor& target, const Tensor& indices, const Tensor& val
   }
 }
 
+// What a real or complex view of a sparse tensor was made of. PyTorch's own record of that is
+// missing in inference mode.
+struct Viewed final : c10::BackendMeta {
+  explicit Viewed(Tensor tensor) : base(std::move(tensor)) {}
+  const Tensor base;
+};
+
+template <typename Operator>
+Tensor view_that_knows_its_base(c10::DispatchKeySet keys, const Tensor& base) {
+  constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER,
+                                       c10::DispatchKey::BackendSelect);
+  Tensor view = Operator::redispatch(keys & kLater, base);
+  if (view.is_sparse() && view.is_cpu())
+    view.unsafeGetTensorImpl()->set_backend_meta(c10::make_intrusive<Viewed>(base));
+  return view;
+}
+
+void write_with_bases(Tensor target, const Tensor& indices, Tensor values) {
+  std::set<const c10::TensorImpl*> written;  // An assignment to `x.data` can close a circle.
+  while (written.insert(target.unsafeGetTensorImpl()).second) {
+    write_sparse(target, indices, values);
+    const auto* viewed = dynamic_cast<Viewed*>(target.unsafeGetTensorImpl()->get_backend_meta());
+    if (!viewed || viewed->base.is_complex() == target.is_complex()) return;
+    target = Tensor(viewed->base);
+    values = target.is_complex() ? at::view_as_complex(values) : at::view_as_real(values);
+  }
+}
+
 }  // namespace
+
+// Every call passes this key, and neither operator has a kernel for it.
+TORCH_LIBRARY_IMPL(aten, BackendSelect, library) {
+  library.impl("view_as_real", TORCH_FN(view_that_knows_its_base<at::_ops::view_as_real>));
+  library.impl("view_as_complex", TORCH_FN(view_that_knows_its_base<at::_ops::view_as_complex>));
+}
 
 void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
                               const c10d::AllreduceOptions& options) {
@@ -83,11 +120,7 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
   }
   call.allreduce(totals, options.reduceOp);
   call.afterwards([several, entries, total = totals[0]] {
-    for (const Tensor& tensor : several) {
-      write_sparse(tensor, entries, total);
-      if (tensor.is_view() && tensor._base().is_complex() && !tensor.is_complex())
-        write_sparse(Tensor(tensor._base()), entries, at::view_as_complex(total));
-    }
+    for (const Tensor& tensor : several) write_with_bases(tensor, entries, total);
   });
 }
 
