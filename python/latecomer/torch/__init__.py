@@ -18,6 +18,7 @@ from ._futures import give_callbacks_turns
 from ._group import create
 from ._meeting import watch_gloo_groups
 from ._refusals import guard_collectives
+from ._sharded import keep_sharded_tensors_on_the_cpu
 from ._startup import add_store_to_launcher
 from ._tracers import mend_tracers
 
@@ -35,3 +36,4 @@ hook_new_groups()
 add_dispatch_rules()
 guard_collectives()
 mend_tracers()
+keep_sharded_tensors_on_the_cpu()

@@ -1,5 +1,7 @@
 #include "collective.hpp"
 
+#include <ATen/MemoryOverlap.h>
+
 #include <algorithm>
 
 #include "place.hpp"
@@ -45,6 +47,8 @@ void add_block(auto& list, int rank, std::byte* data, const Tensor& tensor) {
 const Tensors& Collective::writes(const Tensors& outputs) {
   for (const Tensor& each : outputs) {
     if (each.is_sparse() || checked(each).numel() == 0) continue;
+    require(at::has_internal_overlap(each) != at::MemOverlap::Yes,
+            "an expanded tensor has no room for a result: pass its .contiguous()");
     const auto [first, end] = extent_of(each);
     firsts_.push_back(first);
     ends_.push_back(end);
@@ -145,7 +149,7 @@ void Collective::exchange(const Blocks& sends, const Blocks& receives) {
 void Collective::read_inputs() {
   if (copies_.empty()) return;
   const Unobserved unobserved;
-  for (const auto& [source, target] : copies_) target.copy_(source);
+  for (const auto& [source, target] : copies_) copy_values(source, target);
   has_read_inputs_ = true;
 }
 
@@ -226,8 +230,9 @@ Tensor Collective::copy_of(const Tensor& tensor, at::ScalarType type) {
 }
 
 void Collective::copy_afterwards(const Tensor& source, const Tensor& target) {
-  afterwards(
-      [source, memory = target.variable_data()] { memory.copy_(source.reshape(memory.sizes())); });
+  afterwards([source, memory = target.variable_data()] {
+    copy_values(source.reshape(memory.sizes()), memory);
+  });
 }
 
 std::byte* Collective::input(const Tensor& tensor, at::ScalarType type, const void* in_place_at) {

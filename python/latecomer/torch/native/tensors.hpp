@@ -57,6 +57,13 @@ inline bool is_plain(const Tensor& tensor) {
   return checked(tensor).is_contiguous() && !tensor.is_conj() && !tensor.is_neg();
 }
 
+// PyTorch cannot copy its types of under a byte, though each element has a byte to itself.
+inline void copy_values(const Tensor& source, const Tensor& target) {
+  const bool as_bytes = source.dtype() == target.dtype() && source.element_size() == 1 &&
+                        !source.is_neg() && !target.is_neg();
+  as_bytes ? target.view(at::kByte).copy_(source.view(at::kByte)) : target.copy_(source);
+}
+
 // The address of its first byte, and of the one after its last. It must not be empty.
 inline std::pair<uintptr_t, uintptr_t> extent_of(const Tensor& tensor) {
   int64_t last = 0;
