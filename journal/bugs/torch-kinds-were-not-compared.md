@@ -9,7 +9,7 @@
 **Fix.** The words that the ranks compare beside each collective now hold its kind and its number of calls, and a label says which call it is for. Forms that mean the same, such as `all_gather` and `all_gather_single`, are one kind,
 since one rank may be compiled and another not. The rank with fewer calls aborts the group, and the other reports that as the mismatch.
 
-`complex64` still matches twice as many `float32`: PyTorch hands the back end the same real view for both, and each rank gets the sum of the parts.
+[Complex and real tensors](torch-complex-matched-reals.md) were told apart later.
 
 **Cost.** Nine words instead of seven.
 

@@ -78,6 +78,14 @@ class MendedCallbacks(CallbacksTest):
                 second.then(lambda _: 1 / 0 and total(1))
             show(lambda: total([10, 1][rank]))""")
 
+    def test_a_callback_may_wait_for_one_of_another_group_that_uses_its_own(self):
+        self.promise_success("""
+            def late(group, callback):  # So that rank 0's callback cannot run within its line.
+                time.sleep(0.3 * rank)
+                return start(group).then(callback)
+            one, other = impatient_groups(2)
+            show(late(one, lambda _: late(other, lambda _: total(1, one)).wait()).wait)""")
+
     def test_each_callback_may_add_the_next_for_long(self):
         self.promise_success("""
             causes = []
@@ -156,15 +164,6 @@ class OpenCallbacks(CallbacksTest):
             if rank == 0:
                 first.then(lambda _: 1 / 0)
             show(lambda: total(1))""")
-
-    @expected_to_fail
-    def test_a_callback_may_wait_for_one_of_another_group_that_uses_its_own(self):
-        self.promise_success("""
-            def late(group, callback):  # So that rank 0's callback cannot run within its line.
-                time.sleep(0.3 * rank)
-                return start(group).then(callback)
-            one, other = impatient_groups(2)
-            show(late(one, lambda _: late(other, lambda _: total(1, one)).wait()).wait)""")
 
     @expected_to_fail
     def test_a_callback_that_uses_another_group_does_not_wait_for_a_logger_of_a_third(self):

@@ -36,6 +36,7 @@ _plain_collect_all = torch._C._collect_all
 _plain_get_future = torch.distributed.Work.get_future
 
 _POLL_S = 0.001
+_LOOK_FOR_DEADLOCK_S = 0.005
 _PATIENCE_S = 1
 
 
@@ -278,9 +279,19 @@ def _done(future: Any) -> bool:
     return is_done
 
 
+def _wait_in_another_groups_callback(gate: Gate, position: int, future: Any) -> None:
+    has_ended = threading.Event()
+    _plain_add_done_callback(future, lambda _: has_ended.set())
+    while not (has_ended.wait(_LOOK_FOR_DEADLOCK_S) or _plain_done(future)):
+        gate.avoid_deadlock(position, lambda: _plain_done(future))
+
+
 def _wait(future: Any) -> Any:
-    if gate := _turn_of.get(future, _NO_TURN)[0]:
+    gate, position = _turn_of.get(future, _NO_TURN)
+    if gate:
         gate.advance_until(lambda: _plain_done(future))
+        if _thread.origin and not _plain_done(future):
+            _wait_in_another_groups_callback(gate, position, future)
     try:
         return _plain_wait(future)
     finally:

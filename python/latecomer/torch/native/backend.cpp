@@ -2,6 +2,8 @@
 
 #include <pybind11/stl.h>
 
+#include "numbers.hpp"
+
 namespace lc::pytorch {
 
 namespace {
@@ -19,6 +21,7 @@ const Item& only(const std::vector<Item>& items) {
 
 WorkPointer Backend::issue(OpType type, const char* title, const auto& options, const auto& plan) {
   ++calls_of_thread;
+  const Numbers numbers = std::exchange(given_numbers, Numbers::kUnknown);
   const WithoutGil without_gil;
   const std::shared_ptr<Gate> gate = members()->gate;
   const Milliseconds timeout =
@@ -30,6 +33,7 @@ WorkPointer Backend::issue(OpType type, const char* title, const auto& options, 
     const Unobserved unobserved;
     outputs = plan(*collective);
     description.origin = origin_of(*collective);
+    description.origin.numbers = numbers;
   } catch (const py::error_already_set&) {
     gate->abort();  // Ctrl-C has come between two steps, and the others have seen the first.
     throw;

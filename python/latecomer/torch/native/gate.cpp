@@ -7,6 +7,7 @@ namespace lc::pytorch {
 namespace {
 
 const std::thread::id kNobody;
+constexpr Clock::duration kLookForDeadlock = Milliseconds(5);
 constexpr const char* kDestroyed = "the group has been destroyed";
 constexpr const char* kPlacesDiffer =
     "the calls differ: ranks have issued this collective from different places, after a callback "
@@ -14,10 +15,14 @@ constexpr const char* kPlacesDiffer =
 constexpr const char* kKindsDiffer =
     "the calls differ: ranks have made different kinds of collective, or given different lists of "
     "tensors";
+constexpr const char* kNumbersDiffer =
+    "the calls differ: some ranks have given complex tensors, and others real ones";
 constexpr const char* kPassed =
     "the calls differ, or may: a callback has issued this collective before an earlier one of the "
     "same function has started. End your own futures in the order of their callbacks, and drop "
     "none";
+
+thread_local Gate* served = nullptr;  // By this thread.
 
 void run_signal_handlers() {
   const py::gil_scoped_acquire gil;
@@ -27,6 +32,7 @@ void run_signal_handlers() {
 }  // namespace
 
 void Gate::serve() {
+  served = this;
   Lock lock(mutex_);
   while (!is_over_) {
     work_for_thread_.wait(lock,
@@ -36,6 +42,7 @@ void Gate::serve() {
     ender_ = kNobody;
     is_over_ |= is_finishing_;
   }
+  served = nullptr;
 }
 
 void Gate::finish() {
@@ -80,6 +87,7 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
   if (origin && origin->added) origin->added = disturbances_.take_added();
   if (origin && !is_own_thread()) latest_caller_ = ::pthread_self();
   turn->position_ = ++turns_;
+  turn->issuer_ = served;
   // On the thread that ends turns, it comes from the callback whose turn it is.
   const bool is_held = !origin || (has_callbacks() && !is_own_thread());
   is_held ? held_.push_back(turn) : issue(turn);
@@ -92,7 +100,8 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
 bool Gate::wait_for(const Turn& turn, Clock::time_point limit) {
   if (is_own_thread()) advance_until([&] { return turn.has_ended(); });
   for (Clock::time_point now = Clock::now(); !turn.has_ended() && now < limit; now = Clock::now()) {
-    wait_briefly_for(turn, std::min(kLongestWait, limit - now));
+    avoid_deadlock(turn.position(), [&] { return turn.has_ended(); });
+    wait_briefly_for(turn, std::min(served ? kLookForDeadlock : kLongestWait, limit - now));
     if (!turn.has_ended()) run_signal_handlers();
   }
   return turn.has_ended();
@@ -122,6 +131,35 @@ void Gate::advance_until(const std::function<bool()>& done) {
     if (!(is_own_thread() || is_over_) || !has_turns()) return;
     end_next(lock, kLongestWait);
   }
+}
+
+void Gate::avoid_deadlock(uint64_t position, const std::function<bool()>& done) {
+  if (!served || served == this) return;
+  Lock lock(mutex_);
+  for (const std::shared_ptr<Turn>& turn : held_) {
+    if (turn->issuer_ != served) continue;
+    if (!turn->origin() || turn->position_ > position) break;
+    turn->holds_up_issuer_ = true;
+  }
+  lock.unlock();
+  served->release_thread_of(*this, done);
+}
+
+// What a callback issues in another group is labelled, so it can take no other collective's place.
+void Gate::release_thread_of(const Gate& other, const std::function<bool()>& unless) {
+  const auto holds_it_up = [&](const std::shared_ptr<Turn>& turn) {
+    return turn->issuer_ == &other && turn->holds_up_issuer_;
+  };
+  if (const Lock lock(mutex_); std::ranges::none_of(held_, holds_it_up)) return;
+  if (unless()) return;
+  Lock lock(mutex_);
+  std::shared_ptr<Turn> last;
+  for (const std::shared_ptr<Turn>& turn : held_) {
+    if (holds_it_up(turn)) issue(last = turn);
+  }
+  std::erase_if(held_, holds_it_up);
+  lock.unlock();
+  advance_until([&] { return !last || last->has_ended(); });
 }
 
 void Gate::issue(std::shared_ptr<Turn> turn) {
@@ -182,6 +220,7 @@ void Gate::require_same_places(const Place& place, const Origin& origin) {
     disturbances_.note_passing_unlike();
   if (place.differs() || place.anyone_passes())
     stop_.emplace(Error::kMismatch, place.differs() ? kPlacesDiffer : kPassed);
+  if (place.numbers_differ()) stop_.emplace(Error::kMismatch, kNumbersDiffer);
   if (place.kinds_differ()) stop_.emplace(Error::kMismatch, kKindsDiffer);
   if (!stop_ || stop_->kind != Error::kMismatch) return;
   const Error mismatch = *stop_;

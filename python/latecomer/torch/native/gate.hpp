@@ -42,6 +42,8 @@ using Milliseconds = std::chrono::milliseconds;
 // No wait is longer, so that Ctrl-C, the exit and timeouts are noticed.
 inline constexpr Clock::duration kLongestWait = Milliseconds(100);
 
+class Gate;
+
 class Turn {
  public:
   virtual ~Turn() = default;
@@ -77,6 +79,8 @@ class Turn {
   std::atomic<bool> has_ended_ = false;
   uint64_t position_ = 0;
   std::atomic<Ender> ender_ = kAnyone;
+  const Gate* issuer_ = nullptr;  // If the thread of a group has asked for it.
+  bool holds_up_issuer_ = false;
 };
 
 class Gate {
@@ -106,6 +110,9 @@ class Gate {
   bool wait_for(const Turn& turn, Clock::time_point limit = Clock::time_point::max());
   // A callback that waits for a later turn brings forward all the turns up to that one.
   void advance_until(const std::function<bool()>& done);
+  // Call it again and again while waiting for that position here, on the thread of another group.
+  // If this group's thread waits for collectives that the other holds, they are brought forward.
+  void avoid_deadlock(uint64_t position, const std::function<bool()>& done);
 
   bool is_own_thread() const { return ender_ == std::this_thread::get_id(); }
   pthread_t latest_caller() const { return latest_caller_; }  // Of a collective, outside callbacks.
@@ -136,6 +143,7 @@ class Gate {
   bool has_turns() const { return !held_.empty() || !issued_.empty(); }
   void issue(std::shared_ptr<Turn> turn);
   void issue_first_held();
+  void release_thread_of(const Gate& other, const std::function<bool()>& unless);
   void end_next(Lock& lock, Clock::duration patience, bool is_waiter = false);
   void wait_briefly_for(const Turn& turn, Clock::duration patience);
 

@@ -7,13 +7,16 @@
 // override. It owns nothing during the call, in which Python's exit may end a daemon thread.
 
 #include "backend.hpp"
+#include "numbers.hpp"
 
 namespace lc::pytorch {
 
 inline PyObject* call_guarded(PyObject* pair, PyObject* arguments, PyObject* keywords) {
   const uint64_t before = calls_of_thread;
-  if (PyObject* result = PyObject_Call(PyTuple_GET_ITEM(pair, 0), arguments, keywords))
-    return result;
+  const Numbers outer = std::exchange(given_numbers, numbers_among(arguments, keywords));
+  PyObject* result = PyObject_Call(PyTuple_GET_ITEM(pair, 0), arguments, keywords);
+  given_numbers = outer;
+  if (result) return result;
   PyObject *type = nullptr, *error = nullptr, *traceback = nullptr;
   PyErr_Fetch(&type, &error, &traceback);
   PyObject* outcome = PyObject_CallFunction(PyTuple_GET_ITEM(pair, 1), "nOO",

@@ -78,6 +78,7 @@ void bind_gate(py::module_& module) {
       .def("finish_for_exit", &Gate::finish_for_exit, kWithoutGil)
       .def("fail_if_stuck", &Gate::fail_if_stuck, kWithoutGil)
       .def("advance_until", &Gate::advance_until, kWithoutGil)
+      .def("avoid_deadlock", &Gate::avoid_deadlock, kWithoutGil)
       .def("is_idle", &Gate::is_idle, kWithoutGil)
       .def("callback_has_returned", &Gate::callback_has_returned, kWithoutGil)
       .def("note_added", &Gate::note_added, kWithoutGil)

@@ -31,12 +31,15 @@ inline int64_t digest_of(const std::string& text) {
   return static_cast<int64_t>(std::hash<std::string>()(text) >> 4);
 }
 
+enum class Numbers { kUnknown, kReal, kComplex };
+
 // What is known of a collective at the line that asks for it.
 struct Origin {
   std::optional<int64_t> callback;  // The name of the one that asks, unless the program does.
   std::optional<int64_t> added;     // For the program's: the callbacks since its last collective.
   bool insists = false;             // Even if this rank has kept the order.
   bool passes = false;  // An earlier callback, so that its name may be another's on other ranks.
+  Numbers numbers = Numbers::kUnknown;
 };
 
 class Place {
@@ -49,6 +52,8 @@ class Place {
     words_ = {origin.insists,  is_named ? name : kAnything, is_named ? -name : kAnything,
               follows_failure, origin.added.value_or(0),    -origin.added.value_or(0),
               origin.passes};
+    words_[kReal] = origin.numbers == Numbers::kReal;
+    words_[kComplex] = origin.numbers == Numbers::kComplex;
   }
 
   void set_kind(const std::string& kind) {
@@ -60,6 +65,7 @@ class Place {
   auto& words() { return words_; }
 
   bool kinds_differ() const { return differ_at(kKind); }
+  bool numbers_differ() const { return words_[kReal] && words_[kComplex]; }
   bool callbacks_differ() const { return differ_at(kAdded); }
   bool anyone_passes() const { return words_[kPasses] != 0; }
   bool differs() const {
@@ -68,11 +74,20 @@ class Place {
 
  private:
   // A digest is followed by its negative, whose maximum tells the lowest.
-  enum Word { kInsists = 0, kName = 1, kFollowsFailure = 3, kAdded = 4, kPasses = 6, kKind = 7 };
+  enum Word {
+    kInsists = 0,
+    kName = 1,
+    kFollowsFailure = 3,
+    kAdded = 4,
+    kPasses = 6,
+    kKind = 7,
+    kReal = 9,
+    kComplex = 10
+  };
 
   bool differ_at(Word word) const { return words_[word] != -words_[word + 1]; }
 
-  std::array<int64_t, kKind + 2> words_{};
+  std::array<int64_t, kComplex + 1> words_{};
 };
 
 // What may have taken this rank out of the text's order, in one group.
