@@ -13,4 +13,4 @@ Short waits in Gloo would need no thread, but one that times out closes the grou
 
 **What failed.** At first a receive from any rank failed at any loss. A tester of the fix found that it stayed posted in Gloo, and swallowed a survivor's next message. It now fails only once all others are lost.
 
-**Left.** A communicator reports only its first failure.
+**Later fixes:** [a second loss](torch-second-loss.md), [a message on its way](torch-message-given-up-on-its-way.md), [no quorum](torch-living-ranks-without-a-quorum.md) and [partners that have exited](torch-receive-outlasts-all-partners.md).

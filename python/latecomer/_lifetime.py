@@ -76,6 +76,7 @@ class Handle:
         self.stays = False  # It is closed, but will be freed later.
         self.has_told_of_failure = False
         self.outlasts_main_thread = False  # An uncaught exception aborts it only once all threads have ended.
+        self.is_aborted_at_exit = False  # So the exit waits for no other rank.
         self.results: weakref.WeakSet[Loan] = weakref.WeakSet()
         self._is_there = True  # The pointer may be used.
         self._users: dict[object, int] = {}  # The calls under way, and their threads.
@@ -301,7 +302,9 @@ class Handle:
                 self.abandon()
                 return False
             time.sleep(_POLL_S)
-        if not self._has_said_farewell:
+        if self.is_aborted_at_exit:
+            self.abort()
+        elif not self._has_said_farewell:
             # So that a rank that is still at work gets an error, whichever communicator it waits on.
             with contextlib.suppress(Error):
                 self.use(self._say_farewell, [_IS_EXITING])

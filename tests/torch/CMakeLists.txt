@@ -9,7 +9,10 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(torch store_test.py Store Restarts)
   lc_program_tests(torch open_callbacks_test.py MendedCallbacks OpenCallbacks)
   lc_program_tests(torch graphs_test.py Graphs Surroundings Parallelism)
-  lc_program_tests(torch losses_test.py FrozenStore Survivors Messages Exceptions OpenLosses)
+  lc_program_tests(torch losses_test.py FrozenStore Survivors Messages TimedMessages Exceptions SecondLosses
+                   OpenLosses)
+  set_property(TEST torch.TimedMessages torch.SecondLosses APPEND PROPERTY LABELS serial lane)
+  set_tests_properties(torch.TimedMessages torch.SecondLosses PROPERTIES RUN_SERIAL TRUE)
   lc_program_tests(torch install_test.py Install)
   set_tests_properties(torch.Install PROPERTIES PROCESSORS 2)  # Mostly one process.
   set_property(TEST torch.OpenBugs torch.OpenCallbacks torch.OpenLosses APPEND PROPERTY LABELS open-bugs)

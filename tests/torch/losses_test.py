@@ -4,7 +4,7 @@ import unittest
 
 from jobs_test import program, setUpModule  # noqa: F401
 from open_bugs import expected_to_fail, promise
-from programs import ProgramTest, run_job
+from programs import LATECOMER, ProgramTest, run, run_job
 
 # Rank 1 stops rank 0, and kills it in the last of its exit handlers.
 WITH_A_SERVER = """
@@ -113,6 +113,43 @@ class Messages(ProgramTest):
             rank == 1 and os.kill(pid[0], signal.SIGKILL)"""))
         self.assertEqual([*map(finished.stdout.count, ("lost rank 0", "from 1", "right"))], [2, 1, 6], finished)
 
+    def test_a_receive_from_any_rank_fails_once_all_have_exited_or_are_lost(self):
+        for leave in "sys.exit()", "os.kill(os.getpid(), signal.SIGKILL)":
+            finished = run_job(3, 1, *program(f"""
+                signal.alarm(60)
+                if rank:
+                    dist.send(torch.ones(1), 0), rank == 2 and {leave}
+                while rank == 0:
+                    print("from", dist.recv(torch.ones(1)), flush=True)"""))
+            self.assertEqual(finished.stdout.count("from"), 2, finished)
+            self.assertRegex(finished.stderr, "Error: .*(have exited|lost rank 2)")
+
+
+class TimedMessages(ProgramTest):
+    def test_they_go_on_between_survivors_that_have_no_quorum(self):
+        finished = run_job(4, 4, *program("""
+            signal.alarm(120)
+            try:
+                dist.barrier(), rank < 2 and os.kill(os.getpid(), signal.SIGKILL), dist.barrier()
+            except latecomer.Error as error:
+                print("agreed:", error.agreed)
+            own = torch.tensor(rank)
+            dist.recv(own, 3) if rank == 2 else (time.sleep(1), dist.send(own, 2))
+            print("holds", own.item())"""))
+        self.assertEqual([*map(finished.stdout.count, ("agreed: False", "holds 3"))], [2, 2], finished)
+
+    def test_one_that_is_on_its_way_arrives_though_its_sender_has_ended(self):
+        slowly = ("unshare", "--net", "sh", "-ec", """PATH=$PATH:/usr/sbin; ip link set lo up mtu 1500
+            tc qdisc add dev lo root tbf rate 4mbit burst 16k limit 4m; exec "$@" """, "sh")
+        if run(*slowly, "true").returncode:
+            self.skipTest("needs a network namespace and tc")
+        finished = run(*slowly, LATECOMER, "run", "-n", 2, "--", *program("""
+            own = torch.full([100_000], rank)
+            dist.barrier()
+            rank and (dist.send(own, 0), os._exit(0))
+            dist.recv(own, 1), print("sum", own.sum().item())"""))
+        self.assertIn("sum 100000", finished.stdout, finished)
+
 
 class Exceptions(ProgramTest):
     def test_threads_may_finish_a_checkpoint_after_one_that_is_uncaught(self):
@@ -155,8 +192,7 @@ class Exceptions(ProgramTest):
         self.assertEqual(finished.returncode, 1, finished)
 
 
-class OpenLosses(ProgramTest):
-    @expected_to_fail
+class SecondLosses(ProgramTest):
     def test_a_second_death_ends_the_wait_for_a_group_of_survivors(self):
         finished = run_job(3, 1, *program(f"""
             dist.destroy_process_group()
@@ -167,8 +203,48 @@ class OpenLosses(ProgramTest):
                 pass
             rank == 2 or os.kill(os.getpid(), signal.SIGKILL)
             dist.new_group([1, 2], datetime.timedelta(seconds=3))"""))
-        self.assertIn("in new_group", finished.stderr)
-        promise("ranks came" not in finished.stderr, "only the timeout ended the wait")
+        self.assertRegex(finished.stderr, "the group cannot be made: .*lost rank.* 1")
+
+    def test_a_second_rank_that_freezes_ends_every_wait_for_it_and_no_other(self):
+        finished = run_job(5, 3, *program("""
+            signal.alarm(120)
+            dist.broadcast_object_list(pid := [os.getpid()], 4)
+            group = dist.new_group([1, 2, 3, 4])
+            try:
+                dist.barrier(), rank == 3 and os.kill(os.getpid(), signal.SIGKILL), dist.barrier()
+            except RuntimeError:
+                rank == 4 and (time.sleep(0.5), os.kill(pid[0], signal.SIGSTOP))
+            try:
+                (lambda: dist.new_group([0, 4]), lambda: dist.recv(torch.ones(1), 4, group),
+                 lambda: dist.send(torch.ones(1), 4))[rank]()
+            except RuntimeError as error:
+                print(error, flush=True)
+            for _ in range(2):
+                work = dist.isend(torch.tensor(rank), (rank + 1) % 3)
+                dist.recv(got := torch.tensor(9), (rank - 1) % 3), work.wait()
+            print("right" * (got.item() == (rank - 1) % 3), flush=True)
+            rank or os.kill(pid[0], signal.SIGKILL)"""))
+        self.assertEqual([*map(finished.stdout.count, ("also lost rank 4", "right"))], [3, 3], finished)
+
+
+class OpenLosses(ProgramTest):
+    @expected_to_fail
+    def test_a_second_loss_is_noticed_though_the_default_group_is_gloos(self):
+        finished = run_job(3, 1, *program("""
+            dist.destroy_process_group(), dist.init_process_group("gloo")
+            dist.broadcast_object_list(pid := [os.getpid()], 1)
+            group = dist.new_group(backend="latecomer")
+            try:
+                dist.barrier(group), rank or os.kill(os.getpid(), signal.SIGKILL), dist.barrier(group)
+            except RuntimeError:
+                rank == 1 and os.kill(pid[0], signal.SIGSTOP)
+            group.set_timeout(datetime.timedelta(seconds=3))
+            try:
+                dist.recv(torch.ones(1), 1, group)
+            finally:
+                os.kill(pid[0], signal.SIGKILL)"""))
+        self.assertIn("in recv", finished.stderr)
+        promise("Timed out" not in finished.stderr, "only the timeout ended the wait")
 
 
 if __name__ == "__main__":

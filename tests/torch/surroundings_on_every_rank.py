@@ -14,6 +14,8 @@ import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
 from every_rank import RANK, Test
 from torch.distributed import distributed_c10d as c10d
+from torch.distributed._shard import sharded_tensor
+from torch.distributed._shard.sharding_spec import ChunkShardingSpec
 from torch.multiprocessing.reductions import StorageWeakRef
 
 
@@ -103,6 +105,27 @@ class Callbacks(Test):
                 earlier.wait()
             self.assertEqual((ended.then(lambda _, group=group: total(10, group)).wait(), earlier.wait()), (20, 2))
 
+    def test_one_may_wait_for_a_callback_of_another_group_that_uses_its_own(self):
+        def inner(_):
+            first = dist.all_reduce(sums[0], group=one, async_op=True)
+            wait(dist.all_reduce(sums[1], group=one, async_op=True)), first.wait()
+
+        def outer(_):
+            time.sleep(0.05 * (RANK == late))
+            future = (work := start(other)).get_future().then(inner)
+            (work if by_handle else future).wait()
+
+        def wait(work):
+            (work if by_handle else work.get_future()).wait()
+
+        one, other = (dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2))
+        for by_handle, late in itertools.product((False, True), (0, 1)):
+            sums = [torch.tensor(value) for value in (1, 10, 100)]
+            time.sleep(0.05 * RANK)
+            start(one).get_future().then(outer)
+            dist.all_reduce(sums[2], group=one)
+            self.assertEqual(sums, [2, 20, 200])
+
     def test_none_runs_within_a_later_call_of_the_program(self):
         other, seen = dist.new_group(), set()
         for step in range(300):
@@ -133,8 +156,9 @@ class Results(Test):
     def test_a_sparse_sum_reaches_the_tensor_of_which_it_was_given_a_view(self):
         views = [(dtype, view) for dtype in (torch.float32, torch.complex64)
                  for view in (lambda x: x, lambda x: x.data, torch.detach)]
-        for (dtype, view), is_inference in [*itertools.product(views, (False, True)),
-                                            ((torch.complex128, torch.view_as_real), False)]:
+        views += [(torch.complex128, view) for view in (torch.view_as_real, lambda x: torch.view_as_real(x).detach(),
+                                                        lambda x: torch.view_as_real(x.data))]
+        for (dtype, view), is_inference in itertools.product(views, (False, True)):
             with torch.inference_mode(is_inference):
                 unit = torch.tensor(1 + 2j if dtype.is_complex else 1, dtype=dtype)
                 own = (torch.tensor([1, RANK, 0]) * unit).to_sparse()
@@ -142,6 +166,25 @@ class Results(Test):
                 dist.all_reduce(view(own), async_op=True).wait()
                 self.assert_same(own.to_dense(), torch.tensor([2, 1, 0]) * unit)
                 self.assert_same(values, unit.expand(1 + RANK))
+
+    def test_and_the_real_one_of_a_complex_view(self):
+        for is_inference in False, True:
+            with torch.inference_mode(is_inference):
+                own = torch.tensor([[1.0, 2], [RANK, RANK]]).to_sparse(1)
+                dist.all_reduce(torch.view_as_complex(own))
+                self.assertEqual(own.to_dense().tolist(), [[2, 4], [1, 1]])
+
+    def test_types_of_under_a_byte_are_moved(self):
+        for dtype in torch.int4, torch.uint1:
+            rows = torch.full([3, 2], RANK, dtype=torch.uint8)
+            dist.all_gather(list(rows.T.view(dtype)), rows[:, 0].view(dtype))
+            self.assertEqual(rows.tolist(), [[0, 1]] * 3)
+            dist.send(rows[:2, 1].view(dtype), 0) if RANK else dist.recv(rows[:, 0].view(dtype), 1)
+            self.assertEqual(rows[:, 0].tolist(), [1 - RANK, 1 - RANK, 0])
+
+    def test_a_rank_without_a_shard_has_its_sharded_tensor_on_the_cpu(self):
+        whole = sharded_tensor.ones(ChunkShardingSpec(0, ["rank:0/cpu"]), 2, 2)
+        self.assertEqual((whole.device.type, whole.to(torch.float64).dtype), ("cpu", torch.float64))
 
     def test_a_sparse_tensor_needs_no_dimension(self):
         for values in (0.0, 0.0), (0.0, 2.0), (1.0, 2.0):
@@ -196,6 +239,15 @@ class Results(Test):
             work.wait()
         self.assertEqual(rows.tolist(), [[1]] * 3)
 
+    def test_or_any_later_message_of_its_sender(self):
+        for source in 1, None:
+            own = torch.full([1000], RANK)
+            work = dist.send(own, 0, tag=1) if RANK else dist.irecv(own, source, tag=1)
+            (dist.send if RANK else dist.recv)(torch.ones(1), 1 - RANK, tag=2)
+            total = own.sum().item()
+            RANK or work.wait()
+            self.assertEqual(total, 1000)
+
     def test_a_completed_work_has_its_value(self):
         for _ in range(2000):
             future = (work := start()).get_future()
@@ -221,9 +273,33 @@ class Kinds(Test):
                       (dist.barrier, lambda g: dist.all_reduce(one().to_sparse(), group=g)),
                       (lambda g: dist.gather(one(), two(), 0, g), lambda g: dist.scatter(one(), two(), 1, g)),
                       (coalesced(torch.int8, torch.int32), coalesced(torch.int32, torch.int8))]:
-            with self.assertRaises(latecomer.Error) as caught:
-                calls[RANK](dist.new_group(pg_options={"point_to_point": False}))
-            self.assertEqual(caught.exception.cause, "mismatch")
+            self.assert_mismatch(calls[RANK])
+
+    def assert_mismatch(self, call):
+        with self.assertRaises(latecomer.Error) as caught:
+            call(dist.new_group(pg_options={"point_to_point": False}))
+        self.assertEqual(caught.exception.cause, "mismatch")
+
+    def test_a_complex_tensor_does_not_match_twice_as_many_reals(self):
+        own = torch.ones(2) if RANK else torch.tensor([1j])
+        self.assert_mismatch(lambda g: dist.all_reduce(own, group=g))
+        self.assert_mismatch(lambda g: dist.broadcast(tensor=own, src=0, group=g))
+        self.assert_mismatch(lambda g: dist.all_gather([own.clone(), own.clone()], own, g))
+
+    def test_but_a_real_view_matches_either(self):
+        for other, is_inference in itertools.product((torch.tensor([1 + 1j]), torch.ones(1, 2)), (False, True)):
+            with torch.inference_mode(is_inference):
+                dist.all_reduce(own := torch.view_as_real(torch.tensor([1 + 1j])) if RANK else other.clone())
+                self.assertEqual(own.view(torch.float32).flatten().tolist(), [2, 2])
+
+    def test_an_expanded_output_is_refused_before_any_rank_has_succeeded(self):
+        def broadcast(group):
+            if RANK:
+                self.assertRaisesRegex(latecomer.ArgumentError, "expanded", dist.broadcast, own, 0, group)
+            dist.broadcast(own.clone() if RANK else own, 0, group)
+
+        own = torch.ones(1).expand(2)
+        self.assert_mismatch(broadcast)
 
 
 class MonitoredBarrier(Test):

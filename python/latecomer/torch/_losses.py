@@ -21,6 +21,7 @@ from .._errors import Error
 from .._interruptible import Result
 from .._lifetime import Handle
 from .._native import CAUSES, Notify, lib
+from ._survivors import follow_survivors, later_loss
 
 _LEAST_PATIENCE_S = 10  # A group's timeout may be shorter than a busy machine's delays.
 _PATIENCE_AFTER_A_LOSS_S = 1
@@ -39,6 +40,8 @@ def _note_failure(cause: int, text: bytes, key: int) -> None:
 def set_world(comm: Handle | None) -> None:
     global _world
     _world = comm
+    if comm:
+        follow_survivors(comm)
 
 
 def world() -> Handle | None:
@@ -58,7 +61,13 @@ def loss_in(comm: Handle, ranks: Collection[int]) -> str | None:
     if not (ranks and (text := loss_of(comm))):
         return None
     comm.use_if_there(lib.lc_find_survivors, survives := (c_int * comm.size)())
-    return text if any(rank < comm.size and not survives[rank] for rank in ranks) else None
+    return text if any(rank < comm.size and not survives[rank] for rank in ranks) else later_loss(comm, ranks)
+
+
+def has_verdict(comm: Handle) -> bool:
+    answers: list[int] = []
+    comm.use_if_there(lambda pointer: answers.append(lib.lc_find_survivors(pointer, (c_int * comm.size)())))
+    return any(answers)
 
 
 def loss_among(ranks: Collection[int]) -> str | None:

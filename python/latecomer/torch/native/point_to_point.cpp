@@ -5,110 +5,96 @@
 #include <future>
 #include <set>
 
+#include "message.hpp"
+
 namespace lc::pytorch {
 
 namespace {
 
+using std::chrono::milliseconds;
+
 constexpr int kBarrierTag = 0x7a7ec0de;
-constexpr std::chrono::milliseconds kLookForLosses(25);
-
-// Gloo moves plain bytes, so a message starts with this.
-struct Header {
-  int64_t type;
-  int64_t count;
-};
-
-Tensor message_for(const Tensor& tensor) {
-  return at::empty({static_cast<int64_t>(sizeof(Header) + checked(tensor).nbytes())}, at::kByte);
-}
-
-Header& header_of(const Tensor& message) { return *static_cast<Header*>(message.data_ptr()); }
-
-Tensor body_of(const Tensor& message, const Tensor& like) {
-  return at::from_blob(&header_of(message) + 1, like.sizes(), like.scalar_type());
-}
-
-void unpack(const Tensor& message, const Tensor& tensor) {
-  const Unobserved unobserved;
-  const Header header = header_of(message);
-  if (header.type != static_cast<int64_t>(tensor.scalar_type())) {
-    throw Error(Error::kOther, c10::str("the tensor to receive is of torch.",
-                                        c10::getDtypeNames(tensor.scalar_type()).first,
-                                        ", but the one that was sent is not"));
-  }
-  const Tensor body = body_of(message, tensor);
-  if (header.count < tensor.numel())  // Gloo allows that.
-    body.view(-1).slice(0, header.count).copy_(tensor.reshape(-1).slice(0, header.count));
-  tensor.variable_data().copy_(body);  // As with Gloo, autograd does not count this write.
-}
-
-struct Partner {
-  std::optional<int> rank;  // Any will do.
-  PythonObject find_loss;
-
-  std::optional<std::string> loss() const {
-    const py::gil_scoped_acquire gil;
-    return (*find_loss)(rank).cast<std::optional<std::string>>();
-  }
-};
+constexpr int kQuestionTag = kBarrierTag + 1;
+constexpr milliseconds kLookForLosses(25);
+constexpr milliseconds kTimeToAnswer(100);
+constexpr milliseconds kLongestStall(1000);  // Of a message that a lost rank has left on its way.
 
 // Gloo does not notice a partner that is frozen or cut off, and a wait that times out closes all
-// its connections. So another thread waits there.
-bool wait_unless_lost(c10d::Work& work, const Partner& partner, std::chrono::milliseconds timeout) {
+// its connections. So another thread waits there. Returns whether the work has ended.
+bool wait_unless(c10d::Work& work, milliseconds timeout, const auto& gives_up) {
   std::future<bool> has_ended = std::async(std::launch::async, [&] { return work.wait(timeout); });
-  std::optional<std::string> loss;  // What was sent before it has one more turn to arrive.
   while (has_ended.wait_for(kLookForLosses) == std::future_status::timeout) {
-    if (loss) {
-      work.abort();
-      if (has_ended.get()) return true;
-      throw Error(Error::kOther, *loss);
-    }
-    loss = partner.loss();
+    if (!gives_up()) continue;
+    work.abort();
+    break;
   }
   return has_ended.get();
 }
 
+}  // namespace
+
 // Gloo's own handle would wait only for as long as it had to connect.
-class Transfer final : public c10d::Work {
+class PointToPoint::Transfer final : public c10d::Work {
  public:
-  // `target` is undefined for a send.
-  Transfer(WorkPointer work, Partner partner, Tensor message, Tensor target,
-           std::chrono::milliseconds timeout, std::function<void(int source)> on_arrival = {})
+  // `target` is undefined for a send. Without a `partner`, any will do.
+  Transfer(WorkPointer work, std::optional<int> partner, Tensor message, Tensor target,
+           milliseconds timeout, std::shared_ptr<PointToPoint> owner)
       : c10d::Work(-1, work->retrieveOpType()),
         work_(std::move(work)),
-        partner_(std::move(partner)),
+        partner_(partner),
         message_(std::move(message)),
         target_(std::move(target)),
         timeout_(timeout),
-        on_arrival_(std::move(on_arrival)) {}
+        owner_(std::move(owner)) {}
 
   bool wait(std::chrono::milliseconds timeout) override {
     const WithoutGil without_gil;
-    const std::lock_guard one_waiter(waiting_);
-    if (const WorkPointer work = open_work()) {
-      if (!wait_unless_lost(*work, partner_, timeout == kNoTimeout ? timeout_ : timeout))
-        return false;
-      if (target_.defined()) source_ = work->sourceRank();
-      {
-        const std::lock_guard lock(mutex_);
-        work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
-      }
-      if (on_arrival_) on_arrival_(source_);
-      try {
-        if (target_.defined()) unpack(message_, target_);
-      } catch (...) {
-        finishAndThrow(std::current_exception());
-      }
-      finish();
-    }
+    if (!end(timeout)) return false;
+    owner_->deliver_from(partner_.value_or(source_));
     return c10d::Work::wait(kNoTimeout);
   }
+
+  // Returns false if it has been aborted.
+  bool end(std::chrono::milliseconds timeout) {
+    const std::lock_guard one_waiter(waiting_);
+    const WorkPointer work = open_work();
+    if (!work) return true;
+    if (!wait_unless_lost(*work, timeout == kNoTimeout ? timeout_ : timeout)) return false;
+    if (target_.defined()) source_ = work->sourceRank();
+    {
+      const std::lock_guard lock(mutex_);
+      work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
+    }
+    try {
+      if (target_.defined()) unpack(message_, target_);
+      finish();
+    } catch (...) {
+      finish(std::current_exception());
+    }
+    return true;
+  }
+
   int sourceRank() const override { return source_; }
   void abort() override {
     if (const WorkPointer work = open_work()) work->abort();
   }
 
+  std::unique_ptr<Arrival> arrival;  // Of a receive.
+
  private:
+  bool wait_unless_lost(c10d::Work& work, milliseconds timeout) {
+    std::optional<std::string> loss;  // What was sent before it has one more turn to arrive.
+    const auto gives_up = [&] {
+      const bool is_arriving = owner_->is_arriving_from(partner_);
+      if (loss) return !is_arriving;
+      loss = owner_->loss_of(partner_);
+      return false;
+    };
+    if (wait_unless(work, timeout, gives_up)) return true;
+    if (loss) throw Error(Error::kOther, *loss);
+    return false;
+  }
+
   WorkPointer open_work() const {
     const std::lock_guard lock(mutex_);
     return work_;
@@ -117,14 +103,25 @@ class Transfer final : public c10d::Work {
   std::mutex waiting_;
   WorkPointer work_;
   std::atomic<int> source_ = -1;
-  const Partner partner_;
+  const std::optional<int> partner_;
   const Tensor message_;
   const Tensor target_;
   const std::chrono::milliseconds timeout_;
-  const std::function<void(int)> on_arrival_;
+  const std::shared_ptr<PointToPoint> owner_;
 };
 
-}  // namespace
+PointToPoint::PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle,
+                           PythonObject store, PythonObject find_loss)
+    : store_(std::move(store)),
+      find_loss_(std::move(find_loss)),
+      gloo_(std::move(gloo)),
+      obstacle_(std::move(obstacle)) {
+  const Unobserved unobserved;
+  const at::DisableRecordFunctionGuard unrecorded;
+  Tensors room{at::empty({1}, at::kByte)};
+  for (int other = 1; gloo_ && other < gloo_->getSize(); ++other)
+    answers_.push_back(gloo_->recvAnysource(room, kQuestionTag));
+}
 
 c10::intrusive_ptr<c10d::Backend> PointToPoint::gloo() {
   const std::lock_guard lock(mutex_);
@@ -133,9 +130,15 @@ c10::intrusive_ptr<c10d::Backend> PointToPoint::gloo() {
 }
 
 void PointToPoint::close() {
+  PythonObject store;  // Or a handle that the program keeps would keep its server.
   c10::intrusive_ptr<c10d::Backend> closing;
+  std::vector<WorkPointer> answers;
+  std::map<int, Question> questions;
   const std::lock_guard lock(mutex_);
+  store_.swap(store);
   gloo_.swap(closing);
+  answers_.swap(answers);
+  questions_.swap(questions);
   obstacle_ = "the group has been destroyed";
 }
 
@@ -143,52 +146,100 @@ WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,
                                std::chrono::milliseconds timeout) {
   const Unobserved unobserved;
   Tensors messages{message_for(tensor)};
-  header_of(messages[0]) = {static_cast<int64_t>(tensor.scalar_type()), tensor.numel()};
-  body_of(messages[0], tensor).copy_(tensor);
+  header_of(messages[0]) = {static_cast<int32_t>(tensor.scalar_type()), gloo()->getRank(),
+                            tensor.numel()};
+  copy_values(tensor, body_of(messages[0], tensor));
   const at::DisableRecordFunctionGuard unrecorded;  // Gloo's record could outlive its profile.
-  return c10::make_intrusive<Transfer>(gloo()->send(messages, to, tag), Partner{to, find_loss_},
-                                       messages[0], Tensor(), timeout);
+  return c10::make_intrusive<Transfer>(gloo()->send(messages, to, tag), to, messages[0], Tensor(),
+                                       timeout, shared_from_this());
 }
 
 WorkPointer PointToPoint::receive(const Tensor& tensor, std::optional<int> from, int tag,
                                   std::chrono::milliseconds timeout) {
   const Unobserved unobserved;
   Tensors messages{message_for(tensor)};
+  auto arrival = std::make_unique<Arrival>(messages[0]);
   const at::DisableRecordFunctionGuard unrecorded;
   WorkPointer work =
       from ? gloo()->recv(messages, *from, tag) : gloo()->recvAnysource(messages, tag);
-  const uint64_t number = ++receive_count_;
-  work = c10::make_intrusive<Transfer>(std::move(work), Partner{from, find_loss_}, messages[0],
-                                       tensor.variable_data(), timeout,
-                                       [self = weak_from_this(), tag, number](int source) {
-                                         if (const auto own = self.lock())
-                                           own->deliver_before(source, tag, number);
-                                       });
+  auto transfer = c10::make_intrusive<Transfer>(
+      std::move(work), from, messages[0], tensor.variable_data(), timeout, shared_from_this());
+  transfer->arrival = std::move(arrival);
   const std::lock_guard lock(mutex_);
-  if (from) receives_.push_back({*from, tag, number, c10::weak_intrusive_ptr(work)});
-  return work;
+  receives_.emplace_back(WorkPointer(transfer));
+  return transfer;
 }
 
-void PointToPoint::deliver_before(int from, int tag, uint64_t number) {
-  std::vector<WorkPointer> arrived;
+std::vector<c10::intrusive_ptr<PointToPoint::Transfer>> PointToPoint::receives_begun_by(
+    std::optional<int> rank) {
+  std::vector<c10::intrusive_ptr<Transfer>> open;
   std::unique_lock lock(mutex_);
-  receives_.remove_if([&](const Receive& each) {
-    if (each.from != from || each.tag != tag || each.number > number) return each.work.expired();
-    if (each.number < number) arrived.push_back(each.work.lock());
-    return true;
+  std::erase_if(receives_, [&](const auto& each) {
+    const auto& work = open.emplace_back(c10::static_intrusive_pointer_cast<Transfer>(each.lock()));
+    return !work || work->isCompleted();
   });
   lock.unlock();
-  for (const WorkPointer& work : arrived) {
+  std::erase_if(open, [&](const auto& work) {
+    const int sender = work ? work->arrival->sender() : kNoSender;
+    return sender == kNoSender || sender != rank.value_or(sender);
+  });
+  return open;
+}
+
+void PointToPoint::deliver_from(int rank) {
+  for (const auto& receive : receives_begun_by(rank)) {
     try {
-      if (work) work->wait();
+      receive->end(kNoTimeout);
     } catch (const std::exception&) {  // That is for its own wait to tell.
     }
   }
 }
 
+bool PointToPoint::is_arriving_from(std::optional<int> rank) {
+  return std::ranges::count_if(receives_begun_by(rank), [](const auto& receive) {
+           return receive->arrival->latest_progress() + kLongestStall >
+                  std::chrono::steady_clock::now();
+         }) > 0;
+}
+
+std::optional<std::string> PointToPoint::loss_of(std::optional<int> rank) {
+  using Loss = std::pair<std::string, std::vector<int>>;
+  std::optional<Loss> loss;
+  {
+    const py::gil_scoped_acquire gil;
+    loss = (*find_loss_)(rank).cast<std::optional<Loss>>();
+  }
+  if (!loss || any_may_answer(loss->second)) return std::nullopt;
+  return loss->first;
+}
+
+// Gloo sends only once the receiver's thread has said that it has room, so a send's end shows that
+// the rank can be reached, whatever its program is doing.
+PointToPoint::Question::Question(c10d::Backend& gloo, int rank) {
+  const Unobserved unobserved;
+  const at::DisableRecordFunctionGuard unrecorded;
+  Tensors message{at::zeros({1}, at::kByte)};
+  send = gloo.send(message, rank, kQuestionTag);
+  answer = std::async(std::launch::async, [this] { return send->wait(std::chrono::years(1)); });
+}
+
+bool PointToPoint::any_may_answer(const std::vector<int>& ranks) {
+  const std::lock_guard lock(mutex_);
+  return gloo_ &&
+         std::ranges::count_if(ranks, [&](int rank) {
+           try {
+             const Question& question = questions_.try_emplace(rank, *gloo_, rank).first->second;
+             return question.answer.wait_for(milliseconds(0)) == std::future_status::ready
+                        ? question.answer.get()
+                        : std::chrono::steady_clock::now() < question.asked + kTimeToAnswer;
+           } catch (const std::exception&) {
+             return false;
+           }
+         }) > 0;
+}
+
 void PointToPoint::monitor_barrier(int size, std::chrono::milliseconds timeout,
                                    bool waits_for_all) {
-  using std::chrono::milliseconds;
   const auto limit = std::chrono::steady_clock::now() + timeout;
   const Unobserved unobserved;
   const Tensor nothing = at::empty({0}, at::kByte);

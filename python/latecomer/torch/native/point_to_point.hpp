@@ -2,7 +2,8 @@
 
 // send and recv, which the library does not have. They go through a Gloo group of the same ranks.
 
-#include <list>
+#include <future>
+#include <map>
 #include <mutex>
 #include <torch/csrc/distributed/c10d/Backend.hpp>
 
@@ -15,13 +16,10 @@ using WorkPointer = c10::intrusive_ptr<c10d::Work>;
 class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
  public:
   // Without `gloo`, `obstacle` says why. Gloo does not keep a `store` alive that is Python's.
-  // `find_loss` is a function from a rank, or None for any, to the text of its loss, or None.
+  // `find_loss` takes a rank, or None for all. Unless that is still there, it returns the text of
+  // the loss, and the ranks of which it is only a guess.
   PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store,
-               PythonObject find_loss)
-      : store_(std::move(store)),
-        find_loss_(std::move(find_loss)),
-        gloo_(std::move(gloo)),
-        obstacle_(std::move(obstacle)) {}
+               PythonObject find_loss);
 
   void close();
 
@@ -35,24 +33,34 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
   void enter_barrier(int rank, std::chrono::milliseconds timeout);
 
  private:
-  struct Receive {
-    int from;
-    int tag;
-    uint64_t number;
-    c10::weak_intrusive_ptr<c10d::Work> work;
+  class Transfer;
+  // Whether a rank is still there. Each can be asked only once.
+  struct Question {
+    Question(c10d::Backend& gloo, int rank);
+    ~Question() { send->abort(); }
+
+    const std::chrono::steady_clock::time_point asked = std::chrono::steady_clock::now();
+    WorkPointer send;
+    std::shared_future<bool> answer;
   };
 
   c10::intrusive_ptr<c10d::Backend> gloo();
-  // Those of one rank and tag arrive in order, and Gloo would have filled their tensors by now.
-  void deliver_before(int from, int tag, uint64_t number);
+  // A rank's messages arrive in order, and Gloo would have filled their tensors by now.
+  void deliver_from(int rank);
+  // For these three, no rank means all.
+  std::vector<c10::intrusive_ptr<Transfer>> receives_begun_by(std::optional<int> rank);
+  bool is_arriving_from(std::optional<int> rank);
+  std::optional<std::string> loss_of(std::optional<int> rank);
+  bool any_may_answer(const std::vector<int>& ranks);
 
   PythonObject store_;
   PythonObject find_loss_;
   std::mutex mutex_;
   c10::intrusive_ptr<c10d::Backend> gloo_;
   std::string obstacle_;
-  std::list<Receive> receives_;  // The open ones from a named rank, oldest first.
-  std::atomic<uint64_t> receive_count_ = 0;
+  std::vector<c10::weak_intrusive_ptr<c10d::Work>> receives_;  // The open ones, oldest first.
+  std::vector<WorkPointer> answers_;  // A receive for each other rank's question.
+  std::map<int, Question> questions_;
 };
 
 }  // namespace lc::pytorch
