@@ -9,3 +9,5 @@
 **Fix.** The whole draft is copied over it. If that fails too, the draft stays, and the error names it.
 
 **Test.** `a_file_that_is_mounted_is_overwritten` in `cli.Outputs`.
+
+**Cost.** Such an output is not replaced in one step.

@@ -9,3 +9,5 @@
 **Fix.** The limit only lengthens the start-up timeout, and a kill comes before any complaint.
 
 **Test.** `bench.Rehearsal`, unchanged.
+
+**Cost.** None is known. Nothing was timed.

@@ -9,3 +9,5 @@
 **Fix.** Gaps are also indexed by length, and the shortest that fits is taken.
 
 **Test.** `test_holes_do_not_slow_mpi_alloc_mem`.
+
+**Cost.** A second index of the gaps, not timed.

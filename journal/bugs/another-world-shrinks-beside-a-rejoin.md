@@ -13,3 +13,5 @@ Worlds have a generation, and the process knows the latest.
 **Left,** and [mended later](two-rejoins-through-one-handle.md): two rejoins from one failed world made two worlds of one generation.
 
 **Test.** `runtime.rivals`.
+
+**Cost.** Exactly half of the ranks can no longer shrink a caller's world.

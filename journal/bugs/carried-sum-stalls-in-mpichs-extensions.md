@@ -9,3 +9,5 @@
 **Fix.** The shim defines those that are collective, block, or test a request.
 
 **Test.** `test_a_carried_sum_goes_on_during_mpichs_own_calls` in `mpi.RareCalls`. `mpi.EveryCall` now goes through the `MPIX_` names too.
+
+**Cost.** None is known. Nothing was timed.

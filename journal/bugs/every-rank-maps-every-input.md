@@ -1,5 +1,7 @@
 # With many ranks on a core, a free took seconds
 
+**Found by** a developer (a model), in the largest run.
+
 **Showed.** In [all runs of 8,192 ranks](../the-largest-run.md), freeing a failed communicator took over 2 s. That also put off the ranks' next calls, and so their next errors.
 
 **Cause.** Any rank may fold any piece, so each mapped all inputs of its node. 128 ranks with vectors of 4 MiB had 58 GiB mapped, or 15 million entries of page tables.

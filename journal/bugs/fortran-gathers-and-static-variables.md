@@ -11,3 +11,5 @@
 | An empty expression was refused as the input that sets the count. | GFortran 12 to 16 describe it just as an `x(0:*)`, and `a(n:n-2)` as an `x(*)`. | It is taken for empty if a blocking call's output plainly is. Otherwise a forgotten count would sum nothing, with success. |
 
 **Tests.** `tests/examples/types_test.f90`, also under that option.
+
+**Cost.** None is known. Nothing was timed.

@@ -7,3 +7,5 @@
 **Cause and fix.** The argument was `intent(out)`, and started as null. It is now `intent(inout)`, and starts as the caller's value.
 
 **Test.** `pending_keeps_a_shared_result` in `tests/examples/lifetimes_test.f90`.
+
+**Cost.** None is known. Nothing was timed.

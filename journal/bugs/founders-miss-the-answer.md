@@ -9,3 +9,5 @@
 **Fix.** Node 0 remembers its answers by those names, and repeats one unless the place has been granted to another since.
 
 **Test.** `of_founders_that_have_missed_the_answer` in `launch.KeptPlaces`.
+
+**Cost.** None is known. Nothing was timed.

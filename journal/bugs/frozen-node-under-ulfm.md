@@ -13,3 +13,5 @@ A receive from any source polls a probe, because its nonblocking form has anothe
 with the others, as the manual says it does.
 
 **Test.** In `mpi.RareLosses`: `test_under_ulfm_a_receive_hears_of_a_frozen_node`, and, marked in `mpi.OpenLosses`, `test_under_ulfm_a_shrink_leaves_a_frozen_node_out`.
+
+**Cost.** Those calls poll under ULFM. That was not timed.

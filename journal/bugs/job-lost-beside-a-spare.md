@@ -18,3 +18,5 @@ so the command need not know whether the job was founded meanwhile. The port has
 - **`--hosts slurm` gave a host one task's cores,** or did not start, because `srun` reads the allocation's variables as options. They are kept from it, and given to the ranks.
   Test: `a_hosts_ranks_have_the_cores_of_all_its_tasks`. Those for GPUs, and Slurm after 22.05, were not run.
   We read Slurm's source from 23.02 to the start of 27.05. Only cores for a task or a GPU outvote `--whole` there, and all variables that set those, or that clash with our options, are among the ones kept from `srun`.
+
+**Cost.** None is known. Nothing was timed.

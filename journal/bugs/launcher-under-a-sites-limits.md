@@ -8,3 +8,5 @@
 | No job started if `ulimit -s` exceeded `ulimit -v` | Each thread took a stack of that size | The threads of all commands take 8 MiB |
 
 **Test.** `launch.Limits`.
+
+**Cost.** None is known. Nothing was timed.

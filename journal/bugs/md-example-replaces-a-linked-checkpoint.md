@@ -9,3 +9,5 @@
 **Fix.** The draft goes beside the link's target, which need not exist yet. The example awaits the verdict.
 
 **Test.** `examples.Checkpoint`, and `examples.LateVerdict`, in which a preloaded hook refuses the early shrink.
+
+**Cost.** None is known. Nothing was timed.

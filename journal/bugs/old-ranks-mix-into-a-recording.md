@@ -10,3 +10,5 @@
 On a shared disk their ranks move them to the same folder, so a rename that replaces nothing cannot take a new file.
 
 **Tests.** `files_of_two_jobs_are_not_played_as_one` and the one before it, in `cli.Recordings`.
+
+**Cost.** The files have one more row, which scripts must skip.

@@ -9,3 +9,5 @@
 **Fix.** The node's board counts news: what another node's gossip has taught, and steps of the ballot. Only that count prolongs the wait.
 
 **Test.** `Supervisor.ItsOwnComplaintsDoNotProlongItsWaitForAVerdict`. The tester's case gives up after 1.71 s. `faults.full_size` has not had 200 runs in a row.
+
+**Cost.** None is known. Nothing was timed.

@@ -9,3 +9,5 @@
 **Fix.** All three name `new_delete_resource`. The same tester found that the Python package could not be imported once the main thread had ended, since a module that it imports registers an exit handler. That import may now fail.
 
 **Tests.** `Callers.KeepTheirDefaultMemoryResourceToThemselves`, `python.Leaving`.
+
+**Cost.** None is known. Nothing was timed.

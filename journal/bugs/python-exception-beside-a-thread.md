@@ -9,3 +9,5 @@
 **Fix.** The abort is also registered with `threading`, to run before that wait and before that of a thread pool. `sys.exit(1)` beside such a thread is not covered: Python shows its code to nobody until the threads have ended.
 
 **Test.** `python.Leaving`.
+
+**Cost.** None is known. Nothing was timed.

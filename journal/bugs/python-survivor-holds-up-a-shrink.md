@@ -11,3 +11,5 @@
 A shared result lies in the communicator's own memory. So the package also calls `lc_comm_withdraw`, which tells the others as a free does.
 
 **Test.** `python.Leaving`.
+
+**Cost.** Those buffers outlast their communicator.

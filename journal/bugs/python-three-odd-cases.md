@@ -9,3 +9,5 @@
 | A signal's handler ran in inference mode during a sparse sum. | That sum waits within the mode in which calls are planned. | Its waits leave the mode. |
 
 **Test.** `Fields` in `python.Jobs`, and `Results` in `torch.Surroundings`.
+
+**Cost.** None is known. Nothing was timed.

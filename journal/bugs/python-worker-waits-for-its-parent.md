@@ -13,3 +13,5 @@
 That thread is the library's, which is told the exit status. With one of Python's, a rank that then exited with an error still waited for the other's exit handlers.
 
 **Test.** `python.Leaving`, and the marked `python.OpenLeaving`.
+
+**Cost.** None is known. Nothing was timed.

@@ -9,3 +9,5 @@
 **Fix.** Under Open MPI, a revocation always aborts the library's communicator. A send to `MPI_PROC_NULL` goes to the blocking call.
 
 **Test.** `test_a_revocation_counts_in_a_job_that_was_started_without_ulfm` in `mpi.RareCalls`.
+
+**Cost.** None is known. Nothing was timed.

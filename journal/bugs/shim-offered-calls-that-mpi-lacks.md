@@ -9,3 +9,5 @@
 **Fix.** As it is loaded, it hides each of its symbols that MPI has under neither the standard's name nor an extension's, and clears the weak references that were already bound to them.
 
 **Test.** `test_the_shim_offers_no_call_that_mpi_lacks`, by a weak symbol and by `dlsym`.
+
+**Cost.** A search for each symbol as the shim is loaded, not timed.

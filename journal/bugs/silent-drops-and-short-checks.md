@@ -13,3 +13,5 @@ Each now fails the communicator as an internal error, and so does a result that 
 or is filled behind its old lines (`HaloBundles.AreTakenAgainOnlyWhenTheirOperationIsOver`).
 
 **Not added:** a check that no task or fold is open at a commit. A paused rank may rightly still be in a fold whose result is thrown away.
+
+**Cost.** A comparison for each seal, and three more tags in Python's labels. Neither was timed by itself.

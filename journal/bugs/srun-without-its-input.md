@@ -11,3 +11,5 @@ the step's only connection for streams, and both went on waiting for the task. W
 Under such a load 255 jobs of 255 then ran. Five steps printed that error, and just those were started again.
 
 **Test.** `a_step_that_gets_no_input_is_started_again` in `launch.HostsOfSlurm`, whose first `srun` is deaf. It replaces a marked test that seldom showed the bug.
+
+**Cost.** A step whose prolog takes over 5 s is started more than once.

@@ -13,3 +13,5 @@
 **What failed.** At first the library also swallowed the INT by which `srun` ends its own thread, so `srun` outlived its step (`srun_still_ends_with_its_step`).
 
 An independent tester (a model) also found that a silent host's step outlived the command, which only killed its `srun`. It now has that end the step first (`a_silent_hosts_step_ends_with_the_command`).
+
+**Cost.** One more library to install.

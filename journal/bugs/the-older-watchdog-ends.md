@@ -1,5 +1,7 @@
 # After a rejoin, a rank that lacked a core was taken for dead
 
+**Found by** a developer (a model), after the largest run.
+
 **Showed.** Among 8,192 ranks, a cut just after a rejoin [blamed 47 healthy ones](../the-largest-run.md). This bug fits that, but we did not play that run again.
 
 **Cause.** A rank whose watchdog has no core is vouched for by its neighbours, who ask the kernel. They keep open the status file of the first thread that has the watchdog's name.
@@ -12,3 +14,5 @@ None was blocked in the kernel, also with an allocator that was set to map and u
 **Fix.** If that thread has ended and its process has not, the neighbour looks for another of the name. Without one, the process still counts as gone.
 
 **Tests.** `faults.a_starved_rank_keeps_its_proxy_after_freeing_an_older_world`, in which the old code evicts the rank, and `ProcessState.AnotherThreadOfTheNameTakesThePlaceOfOneThatEnds`.
+
+**Cost.** None is known. Nothing was timed.

@@ -9,3 +9,5 @@
 **Fix.** `is_completed` asks the future.
 
 **Test.** `Results` in `torch.Surroundings`.
+
+**Cost.** None is known. Nothing was timed.

@@ -9,3 +9,5 @@
 **Fix.** They write through `variable_data()`.
 
 **Test.** `Results` in `torch.Surroundings`.
+
+**Cost.** None is known. Nothing was timed.

@@ -9,3 +9,5 @@
 **Fix.** It lets go of Gloo's after the wait. A handle that was never waited for, or a Gloo group of the program's own, still keeps its sockets until Python drops it.
 
 **Test.** `torch.Survivors`.
+
+**Cost.** None is known. Nothing was timed.

@@ -10,3 +10,5 @@ And with `fullgraph` and `suppress_errors`, a rejected step took no place, so st
 **Fix.** We follow the compiler's own rule: its catching frame is on the stack, breaks of the graph are no errors, and the error is soft or suppressed.
 
 **Test.** Two more of `Rejections` in `torch.Graphs`.
+
+**Cost.** None is known. Nothing was timed.

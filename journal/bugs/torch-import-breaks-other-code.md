@@ -9,3 +9,5 @@
 **Fix.** Both keep the form of what they wrap. A second world of ours is also no longer taken for a part of the first.
 
 **Test.** `OtherBackEnds` in `torch.Surroundings`.
+
+**Cost.** None is known. Nothing was timed.

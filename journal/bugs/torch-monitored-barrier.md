@@ -9,3 +9,5 @@
 **Fix.** It is made of our own transfers, with the tag 0x7a7ec0de. The other ranks wait for the longer of its timeout and the group's.
 
 **Test.** `MonitoredBarrier` in `torch.Surroundings`.
+
+**Cost.** One tag is no longer free for programs.

@@ -9,3 +9,5 @@
 **Fix.** Numbers that are not the launcher's are refused, before any wait. PyTorch itself refuses such a program too, for want of a store.
 
 **Test.** `torch.Store`.
+
+**Cost.** None is known. Nothing was timed.

@@ -10,3 +10,5 @@
 In inference mode a view does not know its base: [that took a second fix](torch-sparse-view-in-inference-mode.md).
 
 **Test.** `Results` in `torch.Surroundings`.
+
+**Cost.** `x.detach()` now sees a sparse sum of `x`.

@@ -10,3 +10,5 @@
 An export raises if a collective's input derives from a fake tensor that it took for a constant.
 
 **Test.** `Tracers` in `torch.Surroundings`.
+
+**Cost.** None is known. Nothing was timed.

@@ -8,3 +8,5 @@
 | A failed `lc_init` took 20 s to return, in about one sweep of four. | The kernel had refused a write, so the link had dropped its output. Its farewell waited for that to arrive. | Such a link has nothing left to wait for. |
 
 **Test.** `shortage.every_site`, unchanged. `runtime.steady_step_*` checks that the table still allocates nothing.
+
+**Cost.** None is known. Nothing was timed.

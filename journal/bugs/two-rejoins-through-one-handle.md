@@ -11,3 +11,5 @@ was born superseded by its own rejoin, and could never be shrunk.
 Two lines then have worlds of one age, which must both stay shrinkable. But a second tester shrank one that had failed *before* the other's rejoin, so a shrink also compares those two times.
 
 **Test.** `runtime.rivals`.
+
+**Cost.** None is known. Nothing was timed.
