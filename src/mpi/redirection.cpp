@@ -2,12 +2,15 @@
 
 #include <dlfcn.h>
 #include <mpi.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
 #include <cstdlib>
+#include <fstream>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 
@@ -64,35 +67,63 @@ bool redirect(const LoadedObject& object, const Functions& functions) {
   return allowed;
 }
 
-// Its constructor has run before the shim's, when dlsym still gave MPI's own functions.
-bool may_pass_the_shim_by(const void* wrapper, const std::string& profiled_name) {
-  const LoadedObject library = *LoadedObject::holding(wrapper);
-  const auto imports = [&](std::string_view name) {
-    return std::ranges::any_of(library.references(), [&](const auto& reference) {
-      return name == library.name_of(reference.symbol);
-    });
-  };
-  return imports("dlsym") && !imports(profiled_name);
+// A wrapper's constructor has run before the shim's, when dlsym still gave MPI's own functions.
+[[gnu::no_sanitize("address")]] void redirect_kept(std::span<void*> words,
+                                                   const Functions& functions) {
+  const auto all = functions | std::views::values;
+  const auto [lowest, highest] = std::ranges::minmax(all, {}, &Function::real);
+  for (void*& word : words) {
+    if (word < lowest.real || word > highest.real) continue;
+    const auto found = std::ranges::find(all, word, &Function::real);
+    const auto is_here = [&](const Function& function) { return &function.real == &word; };
+    if (found != all.end() && std::ranges::none_of(all, is_here)) word = (*found).ours;
+  }
 }
 
-// A library behind the shim that wraps an MPI_ name gets that back, and reaches the shim by the
-// PMPI_ one. It may change what calls mean, so it must not see only those that the shim lacks.
+void redirect_kept_on_heap(const Functions& functions) {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    void* start = nullptr;
+    void* end = nullptr;
+    char rest = 0;
+    if (!line.ends_with("[heap]") ||
+        std::sscanf(line.c_str(), "%p-%p rw%c", &start, &end, &rest) < 3)
+      continue;
+    end = std::clamp(::sbrk(0), start, end);
+    redirect_kept({static_cast<void**>(start), static_cast<void**>(end)}, functions);
+  }
+}
+
+// The program's own constructors run after the shim's.
+bool may_help_a_wrapper(const LoadedObject& object, const LoadedObject& shim) {
+  return *object.path() != '\0' && object.path() != shim.path() &&
+         std::ranges::any_of(object.references(),
+                             [&](const auto& reference) {
+                               const std::string_view name = object.name_of(reference.symbol);
+                               return name == "dlsym" || name == "dlvsym";
+                             }) &&
+         !defines_mpi(object);
+}
+
+// A library behind the shim that wraps a name gets that back, and finds the shim where it looks for
+// MPI. It may change what calls mean, so it must not see only those that the shim lacks.
 bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
   bool allowed = true;
   std::map<std::string_view, void*> wrappers;
   for (LoadedObject::Symbol& symbol : shim.exported_symbols()) {
-    const std::string_view name = shim.name_of(symbol);
-    const auto is_wrapped = [&](const std::string& some) {
-      return functions.contains(some) && dlsym(RTLD_NEXT, some.c_str()) != functions.at(some).real;
-    };
-    const std::string profiled_name = "P" + std::string(name);
-    if (!name.starts_with("MPI") || !is_wrapped(name.data()) || is_wrapped(profiled_name)) continue;
-    void* wrapper = dlsym(RTLD_NEXT, name.data());
-    if (may_pass_the_shim_by(wrapper, profiled_name)) continue;
-    wrappers[name] = wrapper;
-    allowed &= shim.redefine(symbol, wrapper);
+    const auto function = functions.find(shim.name_of(symbol));
+    void* next = function == functions.end() ? nullptr : dlsym(RTLD_NEXT, shim.name_of(symbol));
+    if (!next || next == function->second.real || defines_mpi(*LoadedObject::holding(next)))
+      continue;
+    wrappers[function->first] = next;
+    allowed &= shim.redefine(symbol, next);
   }
+  if (wrappers.empty()) return true;
+  redirect_kept_on_heap(functions);
   for (const LoadedObject& object : LoadedObject::all()) {
+    if (std::ranges::any_of(wrappers, [&](auto& one) { return object.holds(one.second); }) ||
+        may_help_a_wrapper(object, shim))
+      redirect_kept(object.variables(), functions);
     for (const LoadedObject::Reference& reference : object.references()) {
       const auto wrapper = wrappers.find(object.name_of(reference.symbol));
       if (wrapper != wrappers.end() && reference.target == functions.at(wrapper->first).ours)
@@ -100,6 +131,16 @@ bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
     }
   }
   return allowed;
+}
+
+// The shim lies beneath all wrappers, also in the calls that it makes and does not define.
+void pass_wrappers_by(const LoadedObject& shim) {
+  void* mpi = handle_of(mpi_library_in(RTLD_DEFAULT));
+  for (const LoadedObject::Reference& reference : shim.references()) {
+    const char* name = shim.name_of(reference.symbol);
+    void* real = is_of_mpi(name) ? dlsym(mpi, name) : nullptr;
+    if (real && real != dlsym(RTLD_DEFAULT, name)) shim.rebind(reference, real);
+  }
 }
 
 // By its standard name, or by the one that it had as an extension.
@@ -146,6 +187,7 @@ Functions redirect_everything() {
     refuse_if_the_program_calls(shim);
     return functions;
   }
+  pass_wrappers_by(shim);
   if (!yield_to_wrappers(shim, functions)) {
     std::fputs("latecomer: a library wraps MPI's calls; preload it before the shim\n", stderr);
     std::exit(EXIT_FAILURE);

@@ -16,12 +16,6 @@ constexpr std::array kShimNames{"openmpi", "mpich", "abi"};
 // Neither the shim nor a profiler has a reason to define it.
 constexpr const char* kOnlyInMpi = "PMPI_Get_library_version";
 
-bool defines_mpi(const LoadedObject& object) {
-  return std::ranges::any_of(object.exported_symbols(), [&](const LoadedObject::Symbol& symbol) {
-    return std::string_view(object.name_of(symbol)) == kOnlyInMpi;
-  });
-}
-
 [[noreturn]] void refuse(const std::string& text) {
   std::fprintf(stderr, "latecomer: %s\n", text.c_str());
   std::exit(EXIT_FAILURE);
@@ -33,6 +27,12 @@ const bootstrap::MpisLauncher& launcher() {
 }
 
 }  // namespace
+
+bool defines_mpi(const LoadedObject& object) {
+  return std::ranges::any_of(object.exported_symbols(), [&](const LoadedObject::Symbol& symbol) {
+    return std::string_view(object.name_of(symbol)) == kOnlyInMpi;
+  });
+}
 
 LoadedObject shim_library() {
   return LoadedObject::holding(reinterpret_cast<void*>(&shim_library)).value();

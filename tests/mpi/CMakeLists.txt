@@ -41,7 +41,7 @@ function(shim_programs mpi)
                              main.cpp memory_test.cpp pairs_test.cpp point_to_point_test.cpp requests_test.cpp
                              shortage_test.cpp)
   target_include_directories(${mpi}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/include)
-  target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} mpi::${mpi} GTest::gmock)
+  target_link_libraries(${mpi}_test PRIVATE latecomer-${mpi} mpi::${mpi} lc_base GTest::gmock)
   foreach(name blocked traffic)
     add_executable(${name}_${mpi} ${name}.c)
     target_link_libraries(${name}_${mpi} PRIVATE latecomer-${mpi} mpi::${mpi})

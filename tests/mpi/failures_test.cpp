@@ -5,17 +5,8 @@
 #include <csignal>
 #include <thread>
 
+#include "base/loaded_object.hpp"
 #include "mpi/job.hpp"
-
-static bool unpacking_stops_short = false;
-
-// The shim finds this one before MPI's.
-extern "C" [[gnu::visibility("default")]] int PMPI_Unpack(const void* in, int bytes, int* position,
-                                                          void* out, int count, MPI_Datatype type,
-                                                          MPI_Comm comm) {
-  const auto real = reinterpret_cast<decltype(&PMPI_Unpack)>(dlsym(RTLD_NEXT, "PMPI_Unpack"));
-  return real(in, bytes, position, out, unpacking_stops_short ? 0 : count, type, comm);
-}
 
 namespace lc::test {
 namespace {
@@ -102,17 +93,30 @@ TEST_F(Failures, NoWayOfAskingReportsAFailedRequestAsSuccess) {
   EXPECT_EQ(MPI_Waitsome(1, &request, &count, &index, MPI_STATUSES_IGNORE), MPI_ERR_IN_STATUS);
 }
 
+int unpack_nothing(const void* in, int bytes, int* position, void* out, int /*count*/,
+                   MPI_Datatype type, MPI_Comm comm) {
+  return PMPI_Unpack(in, bytes, position, out, 0, type, comm);
+}
+
+void let_the_shim_unpack_by(decltype(&PMPI_Unpack) unpack) {
+  const LoadedObject shim = LoadedObject::holding(dlsym(RTLD_DEFAULT, "PMPI_Init")).value();
+  for (const LoadedObject::Reference& reference : shim.references()) {
+    if (std::string_view(shim.name_of(reference.symbol)) == "PMPI_Unpack")
+      shim.rebind(reference, reinterpret_cast<void*>(unpack));
+  }
+}
+
 TEST_F(Failures, ABlockThatMpiUnpacksOnlyInPartIsAnError) {
   MPI_Datatype pair = MPI_DATATYPE_NULL;
   MPI_Type_contiguous(2, MPI_DOUBLE, &pair);
   MPI_Type_commit(&pair);
-  unpacking_stops_short = true;
+  let_the_shim_unpack_by(unpack_nothing);
   MPI_Request request = MPI_REQUEST_NULL;
   MPI_Ibcast(values, 1, pair, 0, comm, &request);
   EXPECT_EQ(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS, rank == 0);
   const int code = MPI_Bcast(values, 1, pair, 0, comm);
   EXPECT_TRUE(rank == 0 || code != MPI_SUCCESS);
-  unpacking_stops_short = false;
+  let_the_shim_unpack_by(PMPI_Unpack);
   MPI_Type_free(&pair);
 }
 

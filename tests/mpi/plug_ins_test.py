@@ -56,19 +56,29 @@ class PlugIns:
             self.build("mpicc", "profiler.c", f"{name}.so", "-shared", f"-DWRAPS_{name}")
             self.assert_exact(self.launch(f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so {self.folder}/{name}.so"))
 
-    def output_of_a_wrapped_sum(self, *options):
+    def wrapped_job(self, source, *options):
         self.build("mpicc", "profiler.c", "wrapper.so", "-shared", *options)
-        self.build("mpicc", "../packaging/with_shim/sum.c", "wrapped", self.folder / "wrapper.so")
-        finished = run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
-                       f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "wrapped")
+        self.build("mpicc", source, "wrapped", self.folder / "wrapper.so")
+        return run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
+                   f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "wrapped")
+
+    def assert_wrapped_and_taken(self, *options):
+        finished = self.wrapped_job("../packaging/with_shim/sum.c", *options)
         self.assertRegex(finished.stderr, " allreduce +3 taken")
-        return self.output_of(finished)
+        self.assertEqual(self.output_of(finished).count("wrapped"), 3)
 
     def test_a_linked_wrapper_keeps_the_calls_that_the_shim_takes(self):
-        self.assertEqual(self.output_of_a_wrapped_sum().count("wrapped"), 3)
+        self.assert_wrapped_and_taken()
+        self.assert_wrapped_and_taken("-DWRAPS_PMPI")
 
     def test_one_that_has_looked_mpi_up_takes_no_sum_past_the_shim(self):
-        self.output_of_a_wrapped_sum("-DLOOKS_EARLY")
+        self.assert_wrapped_and_taken("-DKEEPS_IN=&variable")
+        self.assert_wrapped_and_taken("-DKEEPS_IN=malloc(8)", "-DWRAPS_PMPI")
+        self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable")
+        self.assert_wrapped_and_taken("-DHAS_A_HELPER", self.folder / "helper.so")
+
+    def test_a_wrapper_of_pmpi_names_may_change_what_the_world_is(self):
+        self.assertEqual(self.output_of(self.wrapped_job("first_sum.c", "-DWRAPS_PMPI", "-DALONE")).count("total 1\n"), 3)
 
     def test_if_mpi_comes_before_the_shim(self):
         mpi = re.search(r"lib(mpi|mpich)\.so\S*", run("ldd", self.folder / "plain").stdout)[0]

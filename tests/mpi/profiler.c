@@ -1,28 +1,48 @@
-/* A profiler that wraps a call by its MPI_ name, or with -DWRAPS_PMPI by its PMPI_ name. */
+/* A library that wraps a call by its MPI_ name, or with -DWRAPS_PMPI by both. With -DKEEPS_IN=PLACE
+ * its constructor looks MPI up, and with -DHAS_A_HELPER another library's does. With -DALONE it
+ * gives each rank a world of its own. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
 
 #ifdef WRAPS_PMPI
-int PMPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
-                   MPI_Comm comm) {
-  __typeof__(PMPI_Allreduce)* next = dlsym(RTLD_NEXT, "PMPI_Allreduce");
-  return next(in, out, count, type, op, comm);
-}
-#elif defined(LOOKS_EARLY)
-static __typeof__(MPI_Allreduce)* next;
-
-__attribute__((constructor)) static void look(void) { next = dlsym(RTLD_NEXT, "MPI_Allreduce"); }
-
-int MPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
-                  MPI_Comm comm) {
-  return next(in, out, count, type, op, comm);
-}
+#pragma weak PMPI_Allreduce = MPI_Allreduce
+#pragma weak PMPI_Comm_size = MPI_Comm_size
+#define NEXT(Name) ((__typeof__(&MPI_##Name))dlsym(RTLD_NEXT, "PMPI_" #Name))
 #else
+#define NEXT(Name) PMPI_##Name
+#endif
+
+#ifdef ALONE
+#define MEANT(comm) ((comm) == MPI_COMM_WORLD ? MPI_COMM_SELF : (comm))
+#else
+#define MEANT(comm) (comm)
+#endif
+
+#ifdef KEEPS_IN
+__typeof__(&MPI_Allreduce) variable, *kept;
+
+__attribute__((constructor)) static void look(void) {
+  kept = KEEPS_IN;
+  Dl_info mpi;
+  dladdr(PMPI_Get_library_version, &mpi);
+  *kept = dlsym(dlopen(mpi.dli_fname, RTLD_LAZY), "MPI_Allreduce");
+}
+#define ALLREDUCE (*kept)
+#elif defined(HAS_A_HELPER)
+extern __typeof__(&MPI_Allreduce)* kept;
+#define ALLREDUCE (*kept)
+#else
+#define ALLREDUCE NEXT(Allreduce)
+#endif
+
 int MPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_Op op,
                   MPI_Comm comm) {
   puts("wrapped");
-  return PMPI_Allreduce(in, out, count, type, op, comm);
+  return ALLREDUCE(in, out, count, type, op, MEANT(comm));
 }
-#endif
+
+int MPI_Comm_size(MPI_Comm comm, int* size) { return NEXT(Comm_size)(MEANT(comm), size); }

@@ -51,17 +51,6 @@ int main(void) {
 }
 """
 
-# It gives each rank a world of its own.
-WRAPPER = """
-#include <dlfcn.h>
-#include <mpi.h>
-#pragma weak MPI_Allreduce = PMPI_Allreduce
-int PMPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_Op op, MPI_Comm comm) {
-  __typeof__(PMPI_Allreduce)* next = dlsym(RTLD_NEXT, "PMPI_Allreduce");
-  return next(in, out, count, type, op, comm == MPI_COMM_WORLD ? MPI_COMM_SELF : comm);
-}
-"""
-
 
 class BorrowedFaults(Scene):
     def compile(self, compiler, name, text, *options):
@@ -92,13 +81,6 @@ class BorrowedFaults(Scene):
     def test_quadruple_numbers_are_summed_under_open_mpi_4(self):
         self.compile("mpicc.openmpi", "sum.c", MPI_SUM, "-DNUMBER=_Float128", "-DTYPE=MPI_REAL16")
         self.promise_sums(["3"], SHIM)
-
-    @expected_to_fail
-    def test_a_linked_wrapper_of_pmpi_names_is_not_bypassed(self):
-        wrapper = self.scratch / "wrapper.so"
-        self.compile("mpicc.openmpi", "wrapper.c", WRAPPER, "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", wrapper)
-        self.compile("mpicc.openmpi", "sum.c", MPI_SUM, "-DNUMBER=double", "-DTYPE=MPI_DOUBLE", "-Wl,--no-as-needed", wrapper)
-        self.promise_sums(["1.5"], SHIM)
 
 
 if __name__ == "__main__":
