@@ -6,12 +6,11 @@
 
 **Cause.** The greetings went over the program's own communicator.
 
-**Fix.** The ranks first make a communicator by `MPI_Comm_create_group`, and greet each other on that. In MPICH this call matches only itself, with the same tag. Open MPI sends it as the program's own messages,
-so the shim calls `ompi_comm_create_group`, which Open MPI 4 and 5 export, with a negative tag. No call of a program's matches that.
+**Fix.** Under Open MPI the greetings go by `ompi_coll_base_sendrecv_actual`, which versions 4 and 5 export, with a negative tag. No call of a program's matches that, on any communicator.
+In MPICH, `MPI_Comm_create_group` matches only itself, with the same tag, so the ranks greet each other on a communicator that it makes. An intercommunicator is first merged, which matches only constructors.
 
-**Left.** MPI has no such call for an intercommunicator. So a spawned or connected rank without the shim can still get the greeting, if its first collective on that communicator is `MPI_Alltoallw`.
-Whatever is sent first there matches some call. Only a barrier carries no data, and that would let the commonest first call return too early.
+At first the fix left intercommunicators out, and a spawned rank without the shim still got 1.1e219 for a 1.
 
-**Test.** `alltoallw` in `mpi.RankWithoutTheShim`.
+**Test.** `alltoallw` in `mpi.RankWithoutTheShim`, for ranks of the world and for spawned ones.
 
-**Cost.** One communicator is made and freed in `MPI_Init`, and in `MPI_Comm_create_from_group`.
+**Cost.** Under MPICH, one or two communicators are made and freed wherever processes first meet. It was not timed.

@@ -1,14 +1,16 @@
 #include "mpi/roll_call.hpp"
 
 #include <condition_variable>
-#include <numeric>
+#include <random>
 
 #include "base/settings.hpp"
 #include "mpi/loss_alarm.hpp"
 #include "mpi/process.hpp"
 
-// What Open MPI's MPI_Comm_create_group calls once it has checked its arguments.
-extern "C" int ompi_comm_create_group(MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* made);
+// Open MPI's MPI_Sendrecv for its own collectives, which checks no argument.
+extern "C" int ompi_coll_base_sendrecv_actual(const void*, size_t, MPI_Datatype, int, int, void*,
+                                              size_t, MPI_Datatype, int, int, MPI_Comm,
+                                              MPI_Status*);
 
 namespace lc::mpi {
 
@@ -24,7 +26,9 @@ constexpr const char* kOtherChoice =
 struct Greeting {
   uint64_t mark = 0x6d69'6873'2d63'6c01;
   std::array<int64_t, static_cast<size_t>(Call::kReduceScatterBlock) + 1> least_bytes_of_sums{};
-  uint64_t of_a_session = 0;  // By the word of any rank that the sender has heard of.
+  // These are the greatest of all ranks that the sender has heard of.
+  uint64_t of_a_session = 0;
+  uint64_t name = 0;
 };
 
 // Ends the job if it lasts too long.
@@ -61,72 +65,88 @@ class TimeLimit {
   BackgroundThread thread_;
 };
 
-// `ranks` is the size of the group that `targets` and `sources` are in.
-int greet(MPI_Comm comm, int ranks, Greeting& own, const std::vector<int>& targets,
-          const std::vector<int>& sources) {
-  std::vector<int> sent(ranks);
-  std::vector<int> received(ranks);
-  std::vector<int> offsets(ranks);
-  const std::vector<int> zeros(ranks);
-  const std::vector<MPI_Datatype> types(ranks, MPI_BYTE);
-  std::vector<Greeting> heard;
-  for (const int target : targets) sent[target] = sizeof own;
-  for (const int source : sources) {
-    received[source] = sizeof own;
-    offsets[source] = heard.size() * sizeof own;
-    heard.push_back({.mark = 0});
-  }
-  const int code = LC_REAL(Alltoallw)(&own, sent.data(), zeros.data(), types.data(), heard.data(),
-                                      received.data(), offsets.data(), types.data(), comm);
-  if (code != MPI_SUCCESS) return code;
-  for (const Greeting& theirs : heard) {
-    if (theirs.mark != own.mark) abort_job(comm, kNoAnswer);
-    if (theirs.least_bytes_of_sums != own.least_bytes_of_sums) abort_job(comm, kOtherChoice);
-    own.of_a_session |= theirs.of_a_session;
-  }
-  return code;
-}
+// The standard's calls allow only tags that the program may use, and Open MPI sends those of
+// MPI_Comm_create_group as the program's own messages. MPI_ANY_TAG matches no negative one.
+constexpr int kTag = 32'717;
 
-// The standard's call allows only tags that the program may use, and Open MPI sends those as the
-// program's own messages. MPI_ANY_TAG matches no negative one.
-int copy_unseen(MPI_Comm comm, MPI_Comm* copy) {
-  constexpr int kTag = 32'717;
-  MPI_Group all = MPI_GROUP_NULL;
-  PMPI_Comm_group(comm, &all);
+int greet(MPI_Comm comm, Greeting& own, int target, int source) {
+  Greeting theirs{.mark = 0};
 #if defined(OPEN_MPI) && !defined(MPI_ABI_VERSION)
-  const int code =
-      ompi_comm_create_group(comm, all, -kTag, copy) == 0 ? MPI_SUCCESS : MPI_ERR_OTHER;
+  if (ompi_coll_base_sendrecv_actual(&own, sizeof own, MPI_BYTE, target, -kTag, &theirs, sizeof own,
+                                     MPI_BYTE, source, -kTag, comm, MPI_STATUS_IGNORE) != 0) {
+    PMPI_Comm_call_errhandler(comm, MPI_ERR_OTHER);
+    return MPI_ERR_OTHER;
+  }
 #else
-  const int code = LC_REAL(Comm_create_group)(comm, all, kTag, copy);
+  const int code = LC_REAL(Sendrecv)(&own, sizeof own, MPI_BYTE, target, kTag, &theirs, sizeof own,
+                                     MPI_BYTE, source, kTag, comm, MPI_STATUS_IGNORE);
+  if (code != MPI_SUCCESS) return code;
 #endif
-  PMPI_Group_free(&all);
+  if (theirs.mark != own.mark) abort_job(comm, kNoAnswer);
+  if (theirs.least_bytes_of_sums != own.least_bytes_of_sums) abort_job(comm, kOtherChoice);
+  own.of_a_session |= theirs.of_a_session;
+  own.name = std::max(own.name, theirs.name);
+  return MPI_SUCCESS;
+}
+
+int greet_one_group(MPI_Comm comm, Greeting& own) {
+  int rank = 0;
+  int ranks = 0;
+  PMPI_Comm_rank(comm, &rank);
+  int code = PMPI_Comm_size(comm, &ranks);
+  for (int step = 1; step < ranks && code == MPI_SUCCESS; step *= 2)
+    code = greet(comm, own, (rank + step) % ranks, (rank + ranks - step) % ranks);
   return code;
 }
 
-int hear_of_one_group(MPI_Comm comm, int rank, int ranks, Greeting& own) {
-  MPI_Comm copy = MPI_COMM_NULL;
-  int code = ranks == 1 ? MPI_SUCCESS : copy_unseen(comm, &copy);
-  for (int step = 1; step < ranks && code == MPI_SUCCESS; step *= 2)
-    code = greet(copy, ranks, own, {(rank + step) % ranks}, {(rank + ranks - step) % ranks});
-  if (copy != MPI_COMM_NULL) LC_REAL(Comm_free)(&copy);
+#if defined(OPEN_MPI) && !defined(MPI_ABI_VERSION)
+
+int hear_of_one_group(MPI_Comm comm, Greeting& own) { return greet_one_group(comm, own); }
+
+// Through the first ranks of the two groups, no two ranks are over three steps apart.
+int hear_of_two_groups(MPI_Comm comm, Greeting& own) {
+  int rank = 0;
+  int partners = 1;
+  int code = PMPI_Comm_rank(comm, &rank);
+  if (rank == 0) PMPI_Comm_remote_size(comm, &partners);
+  for (int turn = 0; turn < 3 * partners && code == MPI_SUCCESS; ++turn)
+    code = greet(comm, own, turn % partners, turn % partners);
   return code;
 }
+
+#else
+
+int hear_of_one_group(MPI_Comm comm, Greeting& own) {
+  MPI_Group all = MPI_GROUP_NULL;
+  MPI_Comm copy = MPI_COMM_NULL;
+  PMPI_Comm_group(comm, &all);
+  int code = LC_REAL(Comm_create_group)(comm, all, kTag, &copy);
+  PMPI_Group_free(&all);
+  if (code != MPI_SUCCESS) return code;
+  code = greet_one_group(copy, own);
+  LC_REAL(Comm_free)(&copy);
+  return code;
+}
+
+int hear_of_two_groups(MPI_Comm comm, Greeting& own) {
+  MPI_Comm all = MPI_COMM_NULL;
+  int code = LC_REAL(Intercomm_merge)(comm, 0, &all);
+  if (code != MPI_SUCCESS) return code;
+  code = hear_of_one_group(all, own);
+  LC_REAL(Comm_free)(&all);
+  return code;
+}
+
+#endif
 
 int hear_of_all(MPI_Comm comm, Greeting& own) {
   int inter = 0;
-  int rank = 0;
   int ranks = 0;
   PMPI_Comm_test_inter(comm, &inter);
-  PMPI_Comm_rank(comm, &rank);
-  int code = (inter ? PMPI_Comm_remote_size : PMPI_Comm_size)(comm, &ranks);
+  PMPI_Comm_size(comm, &ranks);
+  if (!inter && ranks == 1) return MPI_SUCCESS;
   const TimeLimit limit(comm);
-  if (!inter) return hear_of_one_group(comm, rank, ranks, own);
-  // Through the first ranks of the two groups, no two ranks are over three steps apart.
-  std::vector<int> partners(rank == 0 ? ranks : 1);
-  std::iota(partners.begin(), partners.end(), 0);
-  for (int step = 0; step < 3 && code == MPI_SUCCESS; ++step)
-    code = greet(comm, ranks, own, partners, partners);
-  return code;
+  return (inter ? hear_of_two_groups : hear_of_one_group)(comm, own);
 }
 
 }  // namespace
@@ -143,8 +163,10 @@ int call_roll(MPI_Comm comm, bool from_groups) {
   for (size_t call = 0; int64_t & bytes : own.least_bytes_of_sums)
     bytes = process.choice().least_bytes[call++][static_cast<size_t>(Case::kExactSum)];
   try {
+    std::random_device entropy;
+    own.name = std::uniform_int_distribution<uint64_t>()(entropy);
     const int code = hear_of_all(comm, own);
-    note_origin(comm, {.of_a_session = own.of_a_session != 0});
+    note_origin(comm, {.of_a_session = own.of_a_session != 0, .name = own.name});
     return code;
   } catch (const std::exception& error) {
     abort_job(comm, error.what());

@@ -5,11 +5,11 @@
 // makes a communicator from none, they first show each other that they have the shim.
 //
 // A rank without the shim must get no data from that. A send matches MPI_ANY_TAG, and most
-// constructors are made of allreduces. But MPI_Comm_create_group matches only itself, with the same
-// tag. So the ranks make a communicator by that, and greet each other on it. An intercommunicator
-// has no such call, and carries the greetings itself. They are sent by MPI_Alltoallw, which is rare
-// and no sum, and matches no other collective. No rank goes on before it has heard of all. If that
-// takes LATECOMER_STARTUP_TIMEOUT, the job ends.
+// constructors are made of allreduces. So under Open MPI the greetings have a tag that no program
+// can name. Elsewhere, MPI_Intercomm_merge matches only constructors, and MPI_Comm_create_group
+// only itself, with the same tag. So the ranks make a communicator by those, and greet each other
+// on it. No rank goes on before it has heard of all. If that takes LATECOMER_STARTUP_TIMEOUT, the
+// job ends.
 
 #include "mpi/real_mpi.hpp"
 

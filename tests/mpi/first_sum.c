@@ -1,5 +1,6 @@
-/* Meets the other ranks in the way that $MEET says, and prints how many a sum counts. With
- * -DLIBRARY it is a library, and with -DCALLER the program that reaches MPI only through that. */
+/* Meets the other ranks in the way that $MEET says, and prints how many a sum counts. It spawns its
+ * arguments, if any. With -DLIBRARY it is a library, and with -DCALLER the program that reaches MPI
+ * only through that. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -22,15 +23,19 @@ static void print_total(MPI_Comm comm) {
   dprintf(1, "total %g\n", all[0]);
 }
 
-/* For three ranks in a ring. */
+/* For three ranks in all, of which each sends to the next, or to all of the other group. */
 static void print_what_the_neighbour_sends(MPI_Comm comm) {
-  double own[5] = {1}, theirs[5];
-  int rank, sent[3] = {0}, received[3] = {0}, offsets[3] = {0};
+  enum { kCount = 8 };
+  double own[kCount] = {1}, theirs[3 * kCount];
+  int rank, inter, sent[3] = {0}, received[3] = {0}, zeros[3] = {0};
+  const int offsets[3] = {0, sizeof own, 2 * sizeof own};
   const MPI_Datatype types[3] = {MPI_DOUBLE, MPI_DOUBLE, MPI_DOUBLE};
   MPI_Comm_rank(comm, &rank);
-  sent[(rank + 1) % 3] = received[(rank + 2) % 3] = 5;
-  MPI_Alltoallw(own, sent, offsets, types, theirs, received, offsets, types, comm);
-  dprintf(1, "total %g\n", theirs[0]);
+  MPI_Comm_test_inter(comm, &inter);
+  sent[(rank + 1) % 3] = received[(rank + 2) % 3] = kCount;
+  for (int other = 0; inter && other < 3; ++other) sent[other] = received[other] = kCount;
+  MPI_Alltoallw(own, sent, zeros, types, theirs, received, offsets, types, comm);
+  dprintf(1, "total %g\n", theirs[inter ? 0 : (rank + 2) % 3 * kCount]);
 }
 
 int count_ranks(char** arguments) {
@@ -52,11 +57,14 @@ int count_ranks(char** arguments) {
   MPI_Comm_get_parent(&parents);
   if (parents != MPI_COMM_NULL) {
     comm = parents;
-  } else if (meets_by("spawn")) {
+  } else if (arguments[1]) {
     MPI_Comm_spawn(arguments[1], arguments + 2, 2, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &comm,
                    MPI_ERRCODES_IGNORE);
-  } else if (meets_by("dup")) {
-    MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+  }
+  if (meets_by("dup")) {
+    MPI_Comm_dup(comm, &comm);
+  } else if (meets_by("merge")) {
+    MPI_Intercomm_merge(comm, 0, &comm);
   } else if (meets_by("alltoallw")) {
     print_what_the_neighbour_sends(comm);
   } else if (meets_by("any_message")) {
@@ -65,6 +73,7 @@ int count_ranks(char** arguments) {
   }
   print_total(comm);
   if (comm != MPI_COMM_WORLD) MPI_Comm_disconnect(&comm);
+  if (getenv("SKIP_EXIT_HANDLERS")) _Exit(MPI_Finalize());
   return MPI_Finalize();
 }
 #endif
