@@ -42,6 +42,8 @@ std::unique_ptr<Exchange> open_caller_exchange(const lc_config& config);
 // Through another project's launcher. The second exists only if PMIx was found at build time.
 std::unique_ptr<Exchange> open_pmi_exchange(const Settings& settings);
 std::unique_ptr<Exchange> open_pmix_exchange(const Settings& settings);
+// Waits for all ranks, and leaves no session of PMIx open.
+Place visit_pmix(const Settings& settings);
 
 // Chooses by the configuration and the environment.
 std::unique_ptr<Exchange> find_exchange(const lc_config& config, const Settings& settings);

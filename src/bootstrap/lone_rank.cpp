@@ -81,12 +81,9 @@ std::optional<std::string> MpisLauncher::objection(bool mpi_speaks_pmi) const {
       pmix_namespace_ && pmix_namespace_ != environment_value("PMIX_NAMESPACE");
 #ifdef LATECOMER_HAVE_PMIX
   try {
-    if (pmix_namespace_ && !has_lost_pmix) {
-      const std::unique_ptr<Exchange> pmix = open_pmix_exchange(read_settings());
-      // The first to fail has the others killed, and PMIx's server hangs if one is just connecting.
-      pmix->allgather(Bytes(1));
-      if (pmix->place().size > 1) return "PMIx says that this process is not alone";
-    }
+    // The first to fail has the others killed, and PMIx's server hangs if one is just connecting.
+    if (pmix_namespace_ && !has_lost_pmix && visit_pmix(read_settings()).size > 1)
+      return "PMIx says that this process is not alone";
   } catch (const Error& error) {
     return fmt::format("this process may not be alone ({})", error.what());
   }

@@ -136,4 +136,10 @@ std::unique_ptr<Exchange> open_pmix_exchange(const Settings& settings) {
   return std::make_unique<PmixExchange>(session, settings.startup_timeout);
 }
 
+Place visit_pmix(const Settings& settings) {
+  Session session;
+  session.allgather(Bytes(1), settings.startup_timeout);
+  return session.place();
+}
+
 }  // namespace lc::bootstrap
