@@ -7,9 +7,9 @@
 **Cause.** The shim started the library only in `MPI_Init`, over the ranks of that world.
 
 **Fix.** It starts the library again, only to listen (`src/mpi/lookouts.hpp`): over parents and their spawned ranks, and over a session's first communicator of all ranks. A loss there sounds the same alarm.
-A rank that disconnects or finalizes aborts that communicator, which is no loss. It cannot free it in order, since spawned ranks may end long before their parents.
+A rank that disconnects or finalizes [leaves it](clean-departure-taken-for-a-loss.md), which is no loss.
 
-**Left.** After that the others are not watched either. Jobs that meet by `MPI_Comm_connect` get no lookout, since a server may mean to outlive its clients, and the alarm would limit all its later calls.
+**Left.** Jobs that meet by `MPI_Comm_connect` get no lookout, since a server may mean to outlive its clients, and the alarm would limit all its later calls.
 
 **Test.** `mpi.RareLosses`.
 

@@ -12,5 +12,4 @@ probes, and to calls whose members are known. Where no shrink is possible, probe
 
 **Cost.** Nothing before a loss. After one, a thread and a communicator that last until the exit. A rank that had entered `MPI_Finalize` by the first loss counts as lost too.
 
-**Still open.** The library lets no rank go on without a quorum, so a further loss within its node is not noticed. It can keep a call on that node's own file or window
-waiting (`mpi.OpenBugs`). Giving such calls a time limit instead [ended jobs that were writing a checkpoint](checkpoint-of-survivors-ended.md).
+A further loss within a node that has no quorum has [its own page](second-loss-without-a-quorum.md).

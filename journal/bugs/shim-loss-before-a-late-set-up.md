@@ -14,7 +14,7 @@ For the same reason `LATECOMER_DEADLINE` did not hold in that call.
 **Fix.** The set-up makes no collective of MPI's. The members exchange polled messages on the shim's own communicator (`src/mpi/meeting.hpp`). Each names the communicator and the step, so a late one matches nothing, also among threads.
 The name comes from the constructor's vote, or for `MPI_Comm_idup` from the parent's name. A member's loss or the deadline ends the wait, and fails all later calls that would be taken there. The loss of another rank does not.
 
-**Left.** A communicator from `MPI_Comm_create_from_group` has no name, and under ULFM there is no such mail. Those set-ups still wait in MPI. The deadline's error names the rank that was awaited, which may itself be waiting.
+**Left.** Under ULFM there is no such mail, and the set-up still waits in MPI. The deadline's error names the rank that was awaited, which may itself be waiting.
 
 **Test.** In `tests/mpi/whole_step_test.py`: `test_the_first_sum_on_a_communicator_returns_the_loss_of_a_member`, `test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one` and `test_the_deadline_holds_in_the_sum_that_sets_a_communicator_up`.
 

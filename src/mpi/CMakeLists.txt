@@ -33,6 +33,7 @@ function(lc_mpi_shim name title)
     interpose_sends.cpp
     interpose_session.cpp
     interpose_watched.cpp
+    lookout.cpp
     lookouts.cpp
     loss_alarm.cpp
     meeting.cpp
@@ -51,8 +52,8 @@ function(lc_mpi_shim name title)
     ulfm.cpp)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(latecomer-${name} PRIVATE latecomer lc_bootstrap lc_mpi_calls mpi::${name} ${CMAKE_DL_LIBS})
-  # Never unloaded, since MPI's symbols point into it.
-  target_link_options(latecomer-${name} PRIVATE LINKER:-z,nodelete
+  # Never unloaded, since MPI's symbols point into it. Its own calls must reach no wrapper.
+  target_link_options(latecomer-${name} PRIVATE LINKER:-z,nodelete,-Bsymbolic-functions
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 endfunction()
 

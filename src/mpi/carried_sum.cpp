@@ -168,6 +168,8 @@ void CarriedSum::give_up(int mpi_code) {
 
 void CarriedSum::advance(size_t most) {
   while (!under_way_.empty()) {
+    if (forbids_progress && LC_REAL_NEWER(Request_is_complete)(under_way_.front().request) == 0)
+      break;
     int done = 0;
     const int code = LC_REAL(Test)(&under_way_.front().request, &done, MPI_STATUS_IGNORE);
     if (code != MPI_SUCCESS) return give_up(code);

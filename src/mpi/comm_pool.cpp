@@ -43,7 +43,10 @@ int allgather_over_mpi(const void* mine, void* all, size_t bytes, void* context)
 lc_comm* CommPool::lease(Venue& venue, const std::vector<int>& members, size_t limit) {
   Ballot& ballot = venue.ballot;
   lc_comm* offered = fill_in(ballot, members, limit);
-  if (vote(venue, members.size()) != MPI_SUCCESS) {
+  // A late member can finish a meeting's vote from the letters of those who have given up since. It
+  // must not go on to MPI alone, and they do not vote again.
+  if (vote(venue, members.size()) != MPI_SUCCESS ||
+      (ballot.full && venue.meeting && vote(venue, members.size()) != MPI_SUCCESS)) {
     // Other members may have got through, and would wait in it for this one.
     if (offered) park(offered, /*usable=*/false);
     throw Error(LC_ERR_STARTUP, "MPI failed while a communicator was being set up");

@@ -8,6 +8,8 @@
 #include "base/error.hpp"
 #include "base/fingerprint.hpp"
 #include "mpi/blocking_call.hpp"
+#include "mpi/newer_calls.hpp"
+#include "mpi/right_mpi.hpp"
 #include "mpi/session.hpp"
 
 namespace lc::mpi {
@@ -194,6 +196,8 @@ bool Communicator::lease(size_t limit, CommPool::Venue& venue) {
   }
   try {
     const Ulfm::Unheard unheard(comm_);
+    if (Ulfm::is_on() && Ulfm::knows_of_a_loss(comm_))
+      throw Error(LC_ERR_FAILED, "a member is lost");
     lc_comm* leased = pool_->lease(venue, *members, limit);
     if (!leased) return false;
     const std::lock_guard lock(revoking_);
@@ -223,6 +227,13 @@ void Communicator::revoke() {
   for (const auto& child : children_) {
     if (const auto alive = child.lock()) alive->revoke();
   }
+}
+
+void Communicator::pass_revocation_to(MPI_Comm copy) const {
+  static const bool mpi_revokes = kOurKind == MpiKind::kOpenMpi && find_newer("Comm_is_revoked");
+  int revoked = revoked_ ? 1 : 0;
+  if (mpi_revokes && !is_freed()) LC_REAL_NEWER(Comm_is_revoked)(comm_, &revoked);
+  if (revoked != 0) LC_REAL_NEWER(Comm_revoke)(copy);
 }
 
 int Communicator::raise(const std::string& text) const {

@@ -28,6 +28,8 @@ struct Neighbourhood {
 // no lock. Requests keep it alive after the program has freed it.
 class Communicator {
  public:
+  // Stands for any on which no call can be taken.
+  Communicator() : comm_(MPI_COMM_NULL), disposition_(Disposition::kForeignComm) {}
   // MPI_COMM_WORLD.
   explicit Communicator(lc_comm* world);
   Communicator(MPI_Comm comm, std::shared_ptr<CommPool> pool);
@@ -62,6 +64,8 @@ class Communicator {
   void note_freed() { freed_ = true; }
   // Fails the library's communicator on all ranks, and those of its persistent sums. Thread-safe.
   void revoke();
+  // Revokes `copy` if any member has revoked this one.
+  void pass_revocation_to(MPI_Comm copy) const;
 
   // Each calls the error handler, and returns the code for the program. The second is for a call
   // that the library has failed.

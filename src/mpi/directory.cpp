@@ -3,6 +3,9 @@
 #include <string_view>
 #include <utility>
 
+#include "mpi/newer_calls.hpp"
+#include "mpi/right_mpi.hpp"
+
 namespace lc::mpi {
 
 namespace {
@@ -47,6 +50,14 @@ bool is_overdue(MPI_Comm comm) {
   return false;
 }
 
+bool is_of_threads(MPI_Comm comm) {
+  static const bool mpi_has_such =
+      kOurKind == MpiKind::kMpich && find_newer("Comm_test_threadcomm") != nullptr;
+  int is_such = 0;
+  if (mpi_has_such) LC_REAL_NEWER(Comm_test_threadcomm)(comm, &is_such);
+  return is_such != 0;
+}
+
 int forget(MPI_Comm comm, int /*key*/, void* attribute, void* /*context*/) {
   const std::unique_ptr<Attribute> owner(static_cast<Attribute*>(attribute));
   if (Freeing* freeing = freeing_of(comm)) {
@@ -78,6 +89,7 @@ const std::shared_ptr<Communicator>& Directory::find(MPI_Comm comm) {
   // Calls on a bad handle are MPI's to refuse, and it gets all those of one rank.
   if (PMPI_Comm_get_attr(comm, key_, &attribute, &found) != MPI_SUCCESS) return self_;
   if (!found) {
+    if (is_of_threads(comm)) return of_threads_;
     attribute = new Attribute(std::make_shared<Communicator>(comm, pool_));
     PMPI_Comm_set_attr(comm, key_, attribute);
   }

@@ -24,6 +24,8 @@ class Directory {
   // MPI_Finalize frees these two.
   std::shared_ptr<Communicator> world_;
   std::shared_ptr<Communicator> self_;
+  // For those whose ranks are threads, which would all set the attribute at once.
+  std::shared_ptr<Communicator> of_threads_ = std::make_shared<Communicator>();
   int key_ = MPI_KEYVAL_INVALID;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mpi/lookouts.hpp"
 #include "mpi/session.hpp"
 
 namespace lc::mpi {
@@ -23,11 +24,16 @@ OpenCalls& open_calls() {
 
 Members members_of(MPI_Comm comm) {
   int size = 0;
-  if (!Session::current() || comm == MPI_COMM_NULL || PMPI_Comm_size(comm, &size) != MPI_SUCCESS)
-    return nullptr;
-  auto members = std::make_shared<std::vector<int>>(world_ranks_in(comm, size));
-  std::erase(*members, MPI_UNDEFINED);
-  return members;
+  if (comm == MPI_COMM_NULL || PMPI_Comm_size(comm, &size) != MPI_SUCCESS) return nullptr;
+  std::vector<int> members =
+      Session::current() ? world_ranks_in(comm, size) : std::vector<int>(size, MPI_UNDEFINED);
+  std::vector<int> outsiders;
+  for (int rank = 0; rank < size; ++rank) {
+    if (members[rank] == MPI_UNDEFINED) outsiders.push_back(rank);
+  }
+  if (std::erase(members, MPI_UNDEFINED) > 0)
+    std::ranges::copy(numbers_in_lookouts(comm, outsiders), std::back_inserter(members));
+  return members.empty() ? nullptr : std::make_shared<std::vector<int>>(std::move(members));
 }
 
 const Members& anyone() {

@@ -12,7 +12,7 @@
 
 namespace lc::mpi {
 
-// Ranks of the world. Null if there are none to watch.
+// Ranks of the world, and others by their numbers (lookouts.hpp). Null if there are none to watch.
 using Members = std::shared_ptr<const std::vector<int>>;
 
 Members members_of(MPI_Comm comm);

@@ -91,7 +91,8 @@ int InterceptedCall::carry_blocking(const FloatSum& sum) const {
 }
 
 MaybeStatus InterceptedCall::carry(const FloatSum& sum,
-                                   const std::shared_ptr<CarriedSum>& restarted) {
+                                   const std::shared_ptr<CarriedSum>& restarted,
+                                   const std::shared_ptr<Communicator>& copied) {
   const Disposition chosen =
       process_.choice().disposition(call_, Case::kExactSum, sum.chosen_bytes);
   carried_ = chosen == Disposition::kTaken;
@@ -105,6 +106,7 @@ MaybeStatus InterceptedCall::carry(const FloatSum& sum,
     if (restarted) restarted->rewind();
     const auto pending = std::make_shared<Pending>();
     pending->carrier = sum.comm;
+    pending->copied = session_ ? copied : nullptr;  // Otherwise its free would go unnoticed.
     pending->carried = restarted ? restarted : std::make_shared<CarriedSum>(sum);
     *request_ = process_.requests().add(pending);
     Backlog::add(pending->carried);

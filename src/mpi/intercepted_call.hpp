@@ -73,7 +73,9 @@ class InterceptedCall {
     return disposition_ == Disposition::kDatatype || disposition_ >= Disposition::kHuge;
   }
   // Unless the choice leaves it out. `restarted` is null, or the sum as a persistent request.
-  MaybeStatus carry(const FloatSum& sum, const std::shared_ptr<CarriedSum>& restarted = nullptr);
+  // For `copied`, see Pending.
+  MaybeStatus carry(const FloatSum& sum, const std::shared_ptr<CarriedSum>& restarted = nullptr,
+                    const std::shared_ptr<Communicator>& copied = nullptr);
 
  private:
   bool accept(int64_t bytes);

@@ -172,8 +172,10 @@ LC_WRAP(Recv_init, 7) {
 #else
 // It returns the answer, and no code.
 LC_INTERPOSE_EXTENSION(Request_is_complete, MPI_Request request) {
+  const bool before = std::exchange(lc::mpi::forbids_progress, true);
   Batch batch(known_requests(), 1, &request);
   batch.settle(WaitMode::kTest);
+  lc::mpi::forbids_progress = before;
   return LC_REAL_NEWER(Request_is_complete)(request);
 }
 

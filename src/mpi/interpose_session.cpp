@@ -84,7 +84,6 @@ LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) 
 
 LC_INTERPOSE(Finalize, void) {
   LossAlarm::instance().note_finalizing();
-  lc::mpi::end_lookouts();
   const int code = LC_BLOCKING(LC_REAL(Finalize)());
   LossAlarm::instance().note_finalized();
   return code;
@@ -103,6 +102,7 @@ LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* s
   lc::mpi::Backlog::note_threads();
   const int code = LC_REAL_NEWER(Session_init)(hints, handler, session);
   if (code != MPI_SUCCESS) return code;
+  lc::mpi::Ulfm::detect();
   const int job_size = size_of_job(session);
   if (job_size == 1) lc::mpi::require_job_of_one();
   Process::instance().note_mpi_session_opened(job_size);
@@ -111,10 +111,15 @@ LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* s
 
 // Without a world there is nothing to add the counts over, so each process prints its own.
 LC_INTERPOSE_NEWER(Session_finalize, void* session) {
-  if (Process::instance().mpi_sessions() == 1 && !Session::current()) lc::mpi::end_lookouts();
+  Process& process = Process::instance();
+  const bool is_last = process.note_mpi_session_closed();
+  // Left afterwards: MPICH's next session can hang if the ranks come unevenly to this call.
+  lc::mpi::EndingLookouts ending;
+  if (is_last && !Session::current()) ending = lc::mpi::end_lookouts();
   const int code = LC_BLOCKING(LC_REAL_NEWER(Session_finalize)(session));
-  if (code != MPI_SUCCESS || !Process::instance().note_mpi_session_closed()) return code;
-  lc::mpi::CallCounts* counts = Process::instance().call_counts();
+  if (code != MPI_SUCCESS) process.note_mpi_session_opened(process.job_size());
+  if (code != MPI_SUCCESS || !is_last) return code;
+  lc::mpi::CallCounts* counts = process.call_counts();
   const std::string lines = counts && !Session::current() ? counts->describe() : "";
   if (lines.empty()) return code;
   counts->clear();
@@ -159,9 +164,13 @@ LC_INTERPOSE_EXTENSION(Comm_revoke, MPI_Comm comm) {
 }
 
 LC_INTERPOSE_EXTENSION(Comm_shrink, MPI_Comm comm, MPI_Comm* made) {
-  const int code = construct(
-      comm, made, [&] { return LC_REAL_NEWER(Comm_shrink)(comm, made); },
-      /*all_agree=*/lc::mpi::kOurKind == lc::MpiKind::kOpenMpi);
+  const auto shrink = [&] {
+    const int code = LC_REAL_NEWER(Comm_shrink)(comm, made);
+    if (code == MPI_SUCCESS) lc::mpi::Ulfm::share_losses(*made);
+    return code;
+  };
+  const int code = construct(comm, made, shrink,
+                             /*all_agree=*/lc::mpi::kOurKind == lc::MpiKind::kOpenMpi);
   lc::mpi::Ulfm::note_told();
   return code;
 }

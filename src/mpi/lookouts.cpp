@@ -1,5 +1,6 @@
 #include "mpi/lookouts.hpp"
 
+#include <algorithm>
 #include <list>
 #include <mutex>
 
@@ -13,18 +14,18 @@ namespace {
 // Each has threads and sockets of its own.
 constexpr size_t kMostLookouts = 8;
 
-struct Lookout {
-  Lookout(lc_comm* joined, MPI_Group foreign) : comm(joined), others(foreign) {}
-
-  lc_comm* comm;
+struct Entry {
+  std::unique_ptr<Lookout> lookout;
+  int first_number;  // Of its first rank. The others' count down from that.
   MPI_Group others;  // The ranks of another job.
-  std::atomic<bool> was_aborted = false;
+  MPI_Group all = MPI_GROUP_NULL;
 };
 
 struct Lookouts {
   std::mutex mutex;
-  std::list<Lookout> open;
+  std::list<Entry> open;
   size_t starting = 0;
+  int next_number = -1;
 };
 
 // Never destroyed: a program may finalize in a handler that runs at its exit.
@@ -34,38 +35,49 @@ Lookouts& lookouts() {
 }
 
 template <typename Condition>
-void end_if(Condition ends) {
+EndingLookouts end_if(Condition ends) {
+  EndingLookouts ending;
   const std::lock_guard lock(lookouts().mutex);
-  lookouts().open.remove_if([&](Lookout& lookout) {
-    if (!ends(lookout)) return false;
-    lc_comm_on_failure(lookout.comm, nullptr, nullptr);
-    lc_comm_abort(lookout.comm);
-    lc_comm_free(lookout.comm);
-    if (lookout.others != MPI_GROUP_NULL) PMPI_Group_free(&lookout.others);
+  lookouts().open.remove_if([&](Entry& entry) {
+    if (!ends(entry)) return false;
+    ending.push_back(std::move(entry.lookout));
+    PMPI_Group_free(&entry.all);
+    if (entry.others != MPI_GROUP_NULL) PMPI_Group_free(&entry.others);
     return true;
   });
+  return ending;
 }
 
-void on_failure(lc_cause cause, const char* text, void* lookout) {
-  if (cause == LC_CAUSE_LOST) return LossAlarm::instance().sound(text);
-  static_cast<Lookout*>(lookout)->was_aborted = true;
+std::unique_ptr<Lookout> start(MPI_Comm comm, bool goes_on) {
+  lc_comm* joined = join_library(
+      comm, [](void*) {}, nullptr);
+  lc_comm* bell = joined ? copy_joined(joined, comm) : nullptr;
+  try {
+    if (bell) return std::make_unique<Lookout>(joined, bell, goes_on);
+  } catch (const std::exception&) {
+    lc_comm_abort(bell);
+  }
+  lc_comm_free(joined);
+  lc_comm_free(bell);
+  return nullptr;
 }
 
 // Unless a rank has `most` already. Takes `others` over.
 void open(MPI_Comm comm, size_t most, MPI_Group others) {
-  end_if([](const Lookout& lookout) { return lookout.was_aborted.load(); });
+  end_if([](const Entry& entry) { return entry.lookout->is_over(); });
   std::unique_lock lock(lookouts().mutex);
   int has_room = lookouts().open.size() + lookouts().starting++ < most ? 1 : 0;
   lock.unlock();
   const int code = LC_REAL(Allreduce)(MPI_IN_PLACE, &has_room, 1, MPI_INT, MPI_MIN, comm);
-  lc_comm* joined = nullptr;
-  if (code == MPI_SUCCESS && has_room != 0)
-    joined = join_library(
-        comm, [](void*) {}, nullptr);
+  std::unique_ptr<Lookout> lookout;
+  if (code == MPI_SUCCESS && has_room != 0) lookout = start(comm, others == MPI_GROUP_NULL);
   lock.lock();
   --lookouts().starting;
-  if (joined) {
-    lc_comm_on_failure(joined, on_failure, &lookouts().open.emplace_back(joined, others));
+  if (lookout) {
+    Entry& entry =
+        lookouts().open.emplace_back(Entry{std::move(lookout), lookouts().next_number, others});
+    lookouts().next_number -= entry.lookout->size();
+    PMPI_Comm_group(comm, &entry.all);
   } else if (others != MPI_GROUP_NULL) {
     PMPI_Group_free(&others);
   }
@@ -100,21 +112,45 @@ void look_out_across(MPI_Comm spawned) {
 void look_out_in_session(MPI_Comm comm, int job_size) {
   int size = 0;
   if (comm != MPI_COMM_NULL) PMPI_Comm_size(comm, &size);
-  if (size > 1 && origin_of(comm).of_a_session)
+  if (size > 1 && origin_of(comm).of_a_session && !Ulfm::is_on())
     open(comm, size == job_size && !Session::current() ? 1 : 0, MPI_GROUP_NULL);
 }
 
-void end_lookouts() {
-  end_if([](const Lookout&) { return true; });
+std::vector<int> numbers_in_lookouts(MPI_Comm comm, std::span<const int> ranks) {
+  std::vector<int> numbers;
+  std::vector<int> places(ranks.size());
+  MPI_Group group = MPI_GROUP_NULL;
+  PMPI_Comm_group(comm, &group);
+  const std::lock_guard lock(lookouts().mutex);
+  for (const Entry& entry : lookouts().open) {
+    PMPI_Group_translate_ranks(group, ranks.size(), ranks.data(), entry.all, places.data());
+    for (const int place : places) {
+      if (place != MPI_UNDEFINED) numbers.push_back(entry.first_number - place);
+    }
+  }
+  PMPI_Group_free(&group);
+  return numbers;
+}
+
+bool lookouts_have_lost(int number) {
+  const std::lock_guard lock(lookouts().mutex);
+  return std::ranges::any_of(lookouts().open, [&](const Entry& entry) {
+    const int place = entry.first_number - number;
+    return place >= 0 && place < entry.lookout->size() && entry.lookout->has_lost(place);
+  });
+}
+
+EndingLookouts end_lookouts() {
+  return end_if([](const Entry&) { return true; });
 }
 
 void end_lookouts_with(MPI_Comm comm) {
-  end_if([&](const Lookout& lookout) {
+  end_if([&](const Entry& entry) {
     int inter = 0;
-    if (lookout.others == MPI_GROUP_NULL || comm == MPI_COMM_NULL) return false;
+    if (entry.others == MPI_GROUP_NULL || comm == MPI_COMM_NULL) return false;
     PMPI_Comm_test_inter(comm, &inter);
-    return has_any_of(lookout.others, comm, PMPI_Comm_group) ||
-           (inter != 0 && has_any_of(lookout.others, comm, PMPI_Comm_remote_group));
+    return has_any_of(entry.others, comm, PMPI_Comm_group) ||
+           (inter != 0 && has_any_of(entry.others, comm, PMPI_Comm_remote_group));
   });
 }
 

@@ -10,8 +10,10 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "base/out_of_memory.hpp"
 #include "mpi/communicator.hpp"
 #include "mpi/group_calls.hpp"
+#include "mpi/lookouts.hpp"
 
 namespace lc::mpi {
 
@@ -54,12 +56,12 @@ void wait_until_stderr_is_read() {
 
 constinit LossAlarm LossAlarm::only;
 
-void LossAlarm::watch(lc_comm* world, lc_comm* spare) {
+void LossAlarm::watch(lc_comm* world, lc_comm* spare, lc_comm* node) {
   MPI_Errhandler initial = MPI_ERRHANDLER_NULL;
   PMPI_Comm_get_errhandler(MPI_COMM_WORLD, &initial);
   note_handler(MPI_COMM_WORLD, initial);
   PMPI_Errhandler_free(&initial);
-  survivors_ = new Survivors(lc_comm_size(world));
+  survivors_ = new Survivors(lc_comm_size(world), node);
   world_.comm = world;
   spare_.comm = spare;
   const auto on_failure = [](lc_cause cause, const char* text, void* source) {
@@ -77,7 +79,7 @@ void LossAlarm::note_failure(Source& failed, lc_cause cause, const char* text) {
   if (source.cause != LC_CAUSE_LOST || has_chosen_source_.exchange(true)) return;
   survivors_->note_first_loss(source.comm);
   if (is_left_to_mpi()) Ulfm::note_loss(source.text.data());
-  sound(source.text.data());
+  note_loss(source.text.data());
   if (program_handles_errors())
     survivors_->follow([this](const std::string& more) { note_further_loss(more); });
 }
@@ -110,6 +112,11 @@ void LossAlarm::sound(const char* text) {
   }
 }
 
+void LossAlarm::note_loss(const char* text) {
+  if (!lost_) return sound(text);
+  if_memory_allows([&] { note_further_loss(text); });
+}
+
 void LossAlarm::note_further_loss(const std::string& text) {
   text_ = (new std::string(text + ". Before that, " + text_.load()))->c_str();
   untold_since_ = monotonic_now();
@@ -121,6 +128,12 @@ void LossAlarm::note_error_raised() {
   told_at_ = monotonic_now();
   untold_since_ = kNever;
   told_ = true;
+}
+
+bool LossAlarm::has_lost_any(std::span<const int> ranks) const {
+  return std::ranges::any_of(ranks, [&](int rank) {
+    return rank < 0 ? lookouts_have_lost(rank) : has_chosen_source_ && survivors_->has_lost(rank);
+  });
 }
 
 bool LossAlarm::is_overdue() const {

@@ -49,12 +49,15 @@ class LossAlarm {
   static LossAlarm& instance() { return only; }
 
   // A communicator fails only once. So `spare`, of the same ranks, is for no call: it reports
-  // losses if the world has failed for another cause.
-  void watch(lc_comm* world, lc_comm* spare);
+  // losses if the world has failed for another cause. For `node`, see survivors.hpp.
+  void watch(lc_comm* world, lc_comm* spare, lc_comm* node);
   // Before those are freed.
   void release();
+  bool keeps_node() const { return survivors_->has_followed(); }
   // Only the first call counts.
   void sound(const char* text);
+  // Sounds it, or else makes this loss news.
+  void note_loss(const char* text);
   bool has_sounded() const { return lost_; }
   bool has_news() const { return lost_ && !InFileCall::holds; }
   [[noreturn]] void end_job(const char* text) const;
@@ -87,10 +90,8 @@ class LossAlarm {
   bool has_told() const { return told_; }
   // Whether no call has told the program of the latest loss, though there has been time for one.
   bool is_overdue() const;
-  // Only once it has sounded.
-  bool has_lost_any(std::span<const int> ranks) const {
-    return has_chosen_source_ && survivors_->has_lost_any(ranks);
-  }
+  // Only once it has sounded. Negative ranks are the numbers of lookouts.hpp.
+  bool has_lost_any(std::span<const int> ranks) const;
   const char* text() const { return text_; }
   int raise(MPI_Comm comm) const;
   // For a probe that has found nothing: a program that loops over one is blocked as well.

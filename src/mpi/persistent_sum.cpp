@@ -28,6 +28,7 @@ class PersistentSum : public Persistent {
     MPI_Comm copy = MPI_COMM_NULL;
     const int code = LC_REAL(Comm_split)(programs_comm_, 0, 0, &copy);
     if (code == MPI_SUCCESS) sum_.comm = copy;
+    if (Session* session = Session::current()) copied_ = session->directory().find(programs_comm_);
     return code;
   }
 
@@ -40,7 +41,7 @@ class PersistentSum : public Persistent {
  private:
   int take_or_carry(MPI_Request* request) const {
     InterceptedCall intercepted(call_, own_comm_, disposition_, request, type_and_op_);
-    return *(intercepted.open() ? take(intercepted) : intercepted.carry(sum_, restarted_));
+    return *(intercepted.open() ? take(intercepted) : intercepted.carry(sum_, restarted_, copied_));
   }
 
   Disposition lease() {
@@ -70,6 +71,7 @@ class PersistentSum : public Persistent {
   MPI_Comm programs_comm_;
   Disposition disposition_ = Disposition::kNoWorld;
   std::shared_ptr<Communicator> own_comm_;
+  std::shared_ptr<Communicator> copied_;
   std::shared_ptr<CarriedSum> restarted_;
 };
 

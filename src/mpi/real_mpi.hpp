@@ -14,6 +14,9 @@
 
 namespace lc::mpi {
 
+// Set on a thread of the shim's own, and during a call that MPI's progress may have led to.
+[[gnu::tls_model("initial-exec")]] inline constinit thread_local bool forbids_progress = false;
+
 template <auto* Ours>
 auto* next_definition(const char* name) {
   static auto* const next = reinterpret_cast<decltype(Ours)>(real_definition(name));

@@ -42,6 +42,7 @@ void settle_taken(Pending& pending, Pending::WaitMode mode) {
 // request.
 void test_carried(Pending& pending) {
   CarriedSum& sum = *pending.carried;
+  if (pending.copied) pending.copied->pass_revocation_to(pending.carrier);
   Backlog::advance();
   const bool is_ours = !sum.in_backlog;
   if (is_ours) sum.advance(0);
@@ -73,10 +74,18 @@ void settle_carried(Pending& pending, Pending::WaitMode mode) {
 }  // namespace
 
 void Pending::settle(WaitMode mode) {
-  if (is_settled()) return;
-  const Meter::Scope scope(carried ? Route::kCarried : Route::kTaken);
-  (carried ? settle_carried : settle_taken)(*this, mode);
-  if (is_settled()) PMPI_Grequest_complete(handle);
+  // An error handler may have jumped out of an earlier wait.
+  const User self = forbids_progress ? User::kLooker : User::kWaiter;
+  for (User found = User::kNone; !user.compare_exchange_strong(found, self); found = User::kNone) {
+    if (self == User::kLooker) return;
+    if (found == User::kWaiter) break;
+  }
+  if (!is_settled()) {
+    const Meter::Scope scope(carried ? Route::kCarried : Route::kTaken);
+    (carried ? settle_carried : settle_taken)(*this, mode);
+    if (is_settled()) PMPI_Grequest_complete(handle);
+  }
+  user.store(User::kNone, std::memory_order_release);
 }
 
 int Pending::raise() const {

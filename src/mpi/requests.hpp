@@ -25,7 +25,6 @@ namespace lc::mpi {
 class CarriedSum;
 class Requests;
 
-// MPI lets only one thread at a time wait for a request, so this needs no lock.
 struct Pending {
   enum class WaitMode : uint8_t { kTest, kWait, kWaitUntilALoss };
 
@@ -41,11 +40,15 @@ struct Pending {
 
   // If it is carried.
   MPI_Comm carrier = MPI_COMM_NULL;
-  std::shared_ptr<CarriedSum> carried;  // Null once settled.
-  int mpi_code = MPI_SUCCESS;           // See CarriedSum::mpi_code.
-  Time gives_up_at = kNever;            // After a loss.
+  std::shared_ptr<Communicator> copied;  // Unless the carrier is the program's own.
+  std::shared_ptr<CarriedSum> carried;   // Null once settled.
+  int mpi_code = MPI_SUCCESS;            // See CarriedSum::mpi_code.
+  Time gives_up_at = kNever;             // After a loss.
 
   std::optional<std::string> error;
+  // Only one thread at a time may wait for a request, but MPICH's tasks may look at it meanwhile.
+  enum class User : uint8_t { kNone, kLooker, kWaiter };
+  std::atomic<User> user = User::kNone;
   Requests* owner = nullptr;
   MPI_Request handle = MPI_REQUEST_NULL;
 };

@@ -59,6 +59,15 @@ lc_comm* join_library(MPI_Comm comm, void (*idle)(void*), void* idle_context) {
   return joined;
 }
 
+// Not by lc_comm_dup, which would count among the program's collectives.
+lc_comm* copy_joined(lc_comm* joined, MPI_Comm comm) {
+  std::vector<int> ranks(lc_comm_size(joined));
+  std::iota(ranks.begin(), ranks.end(), 0);
+  lc_comm* copy = nullptr;
+  lc_comm_create(joined, ranks.data(), ranks.size(), allgather_over_mpi, &comm, &copy);
+  return copy;
+}
+
 int Session::start() {
   try {
     // Never deleted: MPI may free a request or a communicator of ours after we have stopped.
@@ -92,8 +101,10 @@ Session::Session() {
   request_pool_ = std::make_shared<CommPool>(world());
   directory_.emplace(pool_);
   Allocations::instance().open(world());
-  spare_ = copy_world();
-  LossAlarm::instance().watch(world(), spare_);
+  spare_ = copy_joined(world(), MPI_COMM_WORLD);
+  if (!spare_) throw Error(LC_ERR_STARTUP, lc_last_error());
+  node_ = join_own_node();
+  LossAlarm::instance().watch(world(), spare_, node_);
   look_out_across(parents);
 }
 
@@ -112,19 +123,21 @@ lc_comm* Session::join() {
   return world;
 }
 
-// Not by lc_comm_dup, which would count among the program's collectives.
-lc_comm* Session::copy_world() const {
-  MPI_Comm everyone = MPI_COMM_WORLD;
-  const std::vector<int> ranks = world_ranks_in(everyone, lc_comm_size(world()));
-  lc_comm* copy = nullptr;
-  const lc_status status =
-      lc_comm_create(world(), ranks.data(), ranks.size(), allgather_over_mpi, &everyone, &copy);
-  if (status != LC_OK) throw Error(status, lc_last_error());
-  return copy;
+// Null if it is of no use, or cannot be made.
+lc_comm* Session::join_own_node() {
+  const int own = lc_comm_node(world(), lc_comm_rank(world()));
+  std::vector<int> ranks = world_ranks_in(MPI_COMM_WORLD, lc_comm_size(world()));
+  const size_t elsewhere =
+      std::erase_if(ranks, [&](int rank) { return lc_comm_node(world(), rank) != own; });
+  if (!mailbox_ || elsewhere == 0 || ranks.size() == 1) return nullptr;
+  Meeting meeting(*mailbox_, /*name=*/0, ranks, Duration(0), [] { return std::nullopt; });
+  lc_comm* node = nullptr;
+  lc_comm_create(world(), ranks.data(), ranks.size(), Meeting::allgather, &meeting, &node);
+  return node;
 }
 
 void Session::keep_mpi_moving() const {
-  if (Survivors::is_own_thread()) return;
+  if (forbids_progress) return;
   Backlog::advance();
   int found = 0;
   LC_REAL(Iprobe)(MPI_ANY_SOURCE, Mailbox::kTag + 1, own_comm_, &found, MPI_STATUS_IGNORE);
@@ -157,6 +170,10 @@ void Session::free_world() {
   if ((had_failed || fails_now) && lc_barrier(spare_) != LC_OK &&
       (fails_now || cause_of_failure(spare_) == LC_CAUSE_LOST))
     LossAlarm::instance().sound(lc_last_error());
+  if (node_ && !LossAlarm::instance().keeps_node()) {
+    if (had_failed || fails_now) lc_comm_abort(node_);  // Another rank may keep it.
+    lc_comm_free(node_);
+  }
   lc_comm_free(spare_);
 }
 
@@ -167,6 +184,7 @@ void Session::stop() {
   request_pool_->close();
   const std::string transport = lc_comm_transport(world());
   free_world();
+  end_lookouts();  // Only now can no other job be waiting for a rank of this one.
   CallCounts* counts = Process::instance().call_counts();
   if (counts && !LossAlarm::instance().has_sounded()) print_summary(*counts, transport);
   LC_REAL(Comm_free)(&own_comm_);

@@ -8,6 +8,8 @@ namespace lc::mpi {
 // Collective. Starts a job of the library's with the ranks of `comm`, and with lc_config's idle
 // hook. Null if lc_init fails.
 lc_comm* join_library(MPI_Comm comm, void (*idle)(void*), void* idle_context);
+// Collective. Null if it fails.
+lc_comm* copy_joined(lc_comm* joined, MPI_Comm comm);
 
 // The shim's state that depends on the world, from MPI_Init to MPI_Finalize.
 class Session {
@@ -36,7 +38,7 @@ class Session {
   Session();
   void agree_on_settings();
   lc_comm* join();
-  lc_comm* copy_world() const;
+  lc_comm* join_own_node();
   void await_everyone(Duration deadline);
   void free_world();
   void stop();
@@ -50,7 +52,9 @@ class Session {
   std::optional<Mailbox> mailbox_;
   std::shared_ptr<CommPool> pool_;
   std::shared_ptr<CommPool> request_pool_;
-  lc_comm* spare_ = nullptr;  // See LossAlarm::watch.
+  // See LossAlarm::watch.
+  lc_comm* spare_ = nullptr;
+  lc_comm* node_ = nullptr;
   std::optional<Directory> directory_;
 };
 

@@ -3,18 +3,14 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <algorithm>
-#include <numeric>
-
 #include "latecomer/extension.h"
+#include "mpi/real_mpi.hpp"
 
 namespace lc::mpi {
 
 namespace {
 
 constexpr std::chrono::milliseconds kLookPeriod{5};
-
-[[gnu::tls_model("initial-exec")]] constinit thread_local bool follows = false;
 
 lc_comm* shrunk(lc_comm* failed) {
   lc_comm* smaller = nullptr;
@@ -23,29 +19,27 @@ lc_comm* shrunk(lc_comm* failed) {
 
 }  // namespace
 
-Survivors::Survivors(int size) : survives_(size), lost_later_(size) {}
+Survivors::Survivors(int size, lc_comm* node) : node_(node), survives_(size), lost_later_(size) {}
 
 void Survivors::note_first_loss(lc_comm* world) {
   world_ = world;
   lc_find_survivors(world, survives_.data());
 }
 
-bool Survivors::has_lost_any(std::span<const int> ranks) const {
-  return std::ranges::any_of(ranks,
-                             [&](int rank) { return survives_[rank] == 0 || lost_later_[rank]; });
-}
-
 void Survivors::follow(std::function<void(const std::string&)> on_loss) {
+  has_followed_ = true;
   uses_world_ = true;
   try {
     thread_.start("lc-survivors", [this, on_loss = std::move(on_loss)] {
-      follows = true;
+      forbids_progress = true;
       lc_comm* first = shrunk(world_);
       uses_world_ = false;
       try {
         run(first, on_loss);
+        lost_track_ = true;
+        run(node_, on_loss);
       } catch (const std::bad_alloc&) {
-        // As without a quorum.
+        // Further losses go unnoticed.
       }
       lost_track_ = true;
     });
@@ -60,22 +54,17 @@ void Survivors::release_world() const {
   while (uses_world_) std::this_thread::sleep_for(kLookPeriod);
 }
 
-bool Survivors::is_own_thread() { return follows; }
-
 void Survivors::run(lc_comm* comm, const std::function<void(const std::string&)>& on_loss) {
-  std::vector<int> members(survives_.size());
-  std::iota(members.begin(), members.end(), 0);
-  std::erase_if(members, [&](int rank) { return survives_[rank] == 0; });
   for (; comm != nullptr && await_loss(comm); comm = shrunk(comm)) {
-    std::vector<int> survives(members.size());
+    std::vector<int> survives(lc_comm_size(comm));
     lc_find_survivors(comm, survives.data());
     std::vector<std::string> names;
-    for (int index = 0; index < std::ssize(members); ++index) {
-      if (survives[index] != 0) continue;
-      lost_later_[members[index]] = true;
-      names.push_back(fmt::format("rank {} on {}", members[index], lc_comm_host(comm, index)));
+    for (int index = 0; index < std::ssize(survives); ++index) {
+      const int rank = lc_comm_job_rank(comm, index);
+      if (survives[index] != 0 || has_lost(rank)) continue;
+      lost_later_[rank] = true;
+      names.push_back(fmt::format("rank {} on {}", rank, lc_comm_host(comm, index)));
     }
-    std::erase_if(members, [&](int rank) { return lost_later_[rank].load(); });
     if (!names.empty()) on_loss(fmt::format("this rank has also lost {}", fmt::join(names, ", ")));
   }
 }

@@ -4,11 +4,12 @@
 //
 // A communicator reports only its first failure. So after one, a thread of every survivor shrinks
 // the world, and listens to the result, and so on. No call of the program's uses those
-// communicators. They are never freed: a rank that left one would count as lost.
+// communicators. They are never freed: a rank that left one would count as lost. Without a quorum
+// there is no shrink, and all other nodes count as lost. The thread then goes on with a
+// communicator of its own node, which always has one.
 
 #include <atomic>
 #include <functional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -20,22 +21,23 @@ namespace lc::mpi {
 // Thread-safe. Never destroyed, since its thread may outlive main.
 class Survivors {
  public:
-  explicit Survivors(int size);
+  // `node` has the ranks of this node, or is null.
+  Survivors(int size, lc_comm* node);
 
   // `world` has all ranks. May be called in its lc_failure_fn.
   void note_first_loss(lc_comm* world);
-  bool has_lost_any(std::span<const int> ranks) const;
+  bool has_lost(int rank) const { return survives_[rank] == 0 || lost_later_[rank]; }
 
   // After the first loss. Starts the thread, which gives `on_loss` the text of each further one.
   void follow(std::function<void(const std::string&)> on_loss);
+  // If so, `node` must not be freed.
+  bool has_followed() const { return has_followed_; }
   // Returns once the world may be freed. Its listener must have been dropped.
   void release_world() const;
   // The other ranks may exit from now on.
   void stop_following() { stopped_ = true; }
-  // Whether a further loss would go unnoticed, as it does without a quorum.
+  // Whether a further loss on another node would go unnoticed, as it does without a quorum.
   bool has_lost_track() const { return lost_track_; }
-  // Whether this is that thread, which must not enter MPI.
-  static bool is_own_thread();
 
  private:
   void run(lc_comm* comm, const std::function<void(const std::string&)>& on_loss);
@@ -43,10 +45,12 @@ class Survivors {
   bool await_loss(lc_comm* comm);
 
   lc_comm* world_ = nullptr;
+  lc_comm* node_;
   BackgroundThread thread_;
   std::vector<int> survives_;  // The first loss, by rank. Written once.
   std::vector<std::atomic<bool>> lost_later_;
   std::atomic<lc_cause> cause_ = LC_CAUSE_NONE;  // Of the latest communicator's failure.
+  std::atomic<bool> has_followed_ = false;
   std::atomic<bool> uses_world_ = false;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> lost_track_ = false;

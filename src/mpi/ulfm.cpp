@@ -11,14 +11,15 @@ namespace lc::mpi {
 namespace {
 
 // Open MPI 5's numbers, which the mpi.h of the Open MPI 4 that we may be built with lacks.
-constexpr int kFaultToleranceKey = 12;
 constexpr int kProcessFailed = 75;
 constexpr int kRevoked = 77;
 
 // The library may take 1.85 s of the 2 s to report a loss.
 constexpr Duration kLongestWaitForMpi = std::chrono::milliseconds(100);
 
-bool knows_of_a_loss(MPI_Comm comm) {
+}  // namespace
+
+bool Ulfm::knows_of_a_loss(MPI_Comm comm) {
   MPI_Group failed = MPI_GROUP_EMPTY;
   int size = 0;
   LC_REAL_NEWER(Comm_get_failed)(comm, &failed);
@@ -27,7 +28,11 @@ bool knows_of_a_loss(MPI_Comm comm) {
   return size > 0;
 }
 
-}  // namespace
+void Ulfm::share_losses(MPI_Comm comm) {
+  const Unheard unheard(comm);
+  int flag = 0;
+  if (on) LC_REAL_NEWER(Comm_agree)(comm, &flag);
+}
 
 Ulfm::Unheard::Unheard(MPI_Comm comm) : comm_(comm) {
   if (!on) return;
@@ -42,11 +47,10 @@ Ulfm::Unheard::~Unheard() {
 }
 
 void Ulfm::detect() {
-  if (kOurKind != MpiKind::kOpenMpi || !find_newer("Comm_shrink")) return;
-  const int* value = nullptr;
-  int found = 0;
-  PMPI_Comm_get_attr(MPI_COMM_WORLD, kFaultToleranceKey, &value, &found);
-  on = found != 0 && *value != 0;
+  if (kOurKind != MpiKind::kOpenMpi) return;
+  // A program of sessions has no world, whose attribute would tell.
+  const void* enabled = dlsym(RTLD_DEFAULT, "ompi_ftmpi_enabled");
+  on = enabled != nullptr && *static_cast<const bool*>(enabled);
 }
 
 int Ulfm::code_for(lc_cause cause, MPI_Comm comm) {

@@ -38,6 +38,12 @@ class Ulfm {
   static void detect();
   static bool is_on() { return on; }
 
+  // Whether MPI has reported the loss of a member to this rank.
+  static bool knows_of_a_loss(MPI_Comm comm);
+  // Collective. Open MPI may fail a collective on only some ranks, and leave the rest waiting, if a
+  // member died while `comm` was being made. After this, all know of such a loss.
+  static void share_losses(MPI_Comm comm);
+
   // The code for a call whose library communicator has failed for `cause`, LC_CAUSE_LOST or
   // LC_CAUSE_ABORTED. MPI's queries on `comm`, unless that is null, then say the same.
   static int code_for(lc_cause cause, MPI_Comm comm);

@@ -39,6 +39,10 @@ static void prepare(int rank, int victim, int is_victim, const char* calls) {
     MPI_File_open(side, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   }
   if (strstr(calls, "own_sum")) MPI_Comm_split(world, is_victim, 0, &side);
+  for (int i = 0; strstr(calls, "in_a_crowd") && i < 128; ++i) {
+    MPI_Comm_dup(world, &side);
+    MPI_Barrier(side);
+  }
   /* Only the first eight are set up as they are made. */
   for (int i = 0; strstr(calls, "first_sum") && i < 9; ++i)
     MPI_Comm_split(world, is_victim && !strstr(calls, "sum_of"), 0, &side);

@@ -1,26 +1,15 @@
 """The open bugs of programs that use MPI."""
 
-import time
 import unittest
 from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, ProgramTest, run
-from whole_step_test import DEADLINE_S, FrozenJob
+from whole_step_test import FrozenJob
 
 
 class OpenBugs(FrozenJob, ProgramTest):
     mpi = "openmpi"
-
-    @expected_to_fail
-    def test_without_a_quorum_a_second_loss_ends_a_call_on_one_nodes_window(self):
-        # Ranks 0 and 1 share a node, and the others have one each.
-        nodes = "sh", "-c", '[ $LATECOMER_NODE = 1 ] && LATECOMER_NODE=0; exec "$@"', "sh"
-        self.freeze(4, 4, "return", "lose_another_in_a_fence", [2, 3], f"FILE={self.scratch}/file",
-                    "LATECOMER_WAIT_FOR_STOPPED=0", *nodes)
-        self.await_lines("stopping", 3)
-        time.sleep(DEADLINE_S)
-        promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "the fence went on")
 
     def promise_no_success(self, call):
         self.freeze(3, 3, "return", f"{call},{call},nothing", [2])
@@ -34,6 +23,17 @@ class OpenBugs(FrozenJob, ProgramTest):
     @expected_to_fail
     def test_a_carried_sum_succeeds_on_all_ranks_or_none(self):
         self.promise_no_success("intercomm_sum")
+
+    @expected_to_fail
+    def test_a_wrapper_that_hides_mpis_address_takes_no_sum_past_the_shim(self):
+        here, wrapper, program = Path(__file__).parent, self.scratch / "wrapper.so", self.scratch / "program"
+        place = "-DKEEPS_IN=mmap(0, 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)"
+        self.output_of(run("mpicc.openmpi", "-shared", "-fPIC", place, here / "profiler.c", "-o", wrapper))
+        self.output_of(run("mpicc.openmpi", here / "first_sum.c", wrapper, "-o", program))
+        job = run(here / "launch", "openmpi", 2, 1, "LATECOMER_MPI_SUMMARY=1",
+                  f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so", program)
+        self.assertIn("total 2", self.output_of(job))
+        promise(" 2 taken" in job.stderr, "MPI has rounded the sum")
 
     @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):

@@ -17,6 +17,10 @@ class RareCalls(ProgramTest):
         job = self.play(3, "revoke_after_a_free", "--with-ft ulfm --mca async_mpi_finalize 1")
         self.assertEqual(job.stdout.count("shrunk"), 2, job.stderr)
 
+    def test_and_one_that_is_carried_in_several_rounds(self):
+        job = self.play(3, "revoke_a_long_persistent_sum", "--with-ft ulfm --mca async_mpi_finalize 1")
+        self.assertEqual(job.stdout.count("refused"), 2, job.stderr)
+
     def test_a_revocation_counts_in_a_job_that_was_started_without_ulfm(self):
         self.assertEqual(self.output_of(self.play(2, "use_a_revoked_communicator")).count("refused"), 2)
 
@@ -25,6 +29,15 @@ class RareCalls(ProgramTest):
 
     def test_a_carried_sum_goes_on_during_mpichs_own_calls(self):
         self.assertEqual(self.output_of(self.play(2, "sum_beside_extensions", mpi="mpich")).count("total 2\n"), 8)
+
+    def test_sums_among_mpichs_threads_are_exact(self):
+        self.assertEqual(self.output_of(self.play(2, "sum_among_threads", mpi="mpich")).count("total 2\n"), 8)
+
+    def test_two_threads_may_finalize_the_last_sessions_at_once(self):
+        self.output_of(self.play(2, "finalize_sessions_in_two_threads"))
+
+    def test_a_task_of_mpichs_may_look_at_a_sums_request(self):
+        self.assertEqual(self.output_of(self.play(2, "sum_beside_a_task", mpi="mpich")).count("total 4\n"), 2)
 
     def test_holes_do_not_slow_mpi_alloc_mem(self):
         output = self.output_of(self.play(1, "allocate_among_holes"))

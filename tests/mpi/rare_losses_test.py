@@ -1,5 +1,6 @@
 """Frozen nodes under ULFM, in programs of sessions, and among spawned ranks."""
 
+import shutil
 import time
 import unittest
 from pathlib import Path
@@ -39,6 +40,50 @@ class RareLosses(RareJob):
     def test_parents_hear_of_the_loss_of_spawned_ranks(self):
         self.start(*self.command("mpich", 2, 1, "lose_spawned_ranks", f"-genv {preload('mpich')}"))
         self.assert_hears_of(2)
+
+    def test_also_if_one_of_those_has_entered_mpi_finalize(self):
+        self.start(*self.command("mpich", 2, 1, "lose_spawned_ranks_while_finalizing", f"-genv {preload('mpich')}"))
+        self.assert_hears_of(2)
+
+    def test_the_first_sum_on_a_communicator_from_a_group_returns_the_loss_of_a_member(self):
+        self.start(*self.command("openmpi", 3, 3, "lose_a_rank_before_a_groups_first_sum"))
+        self.assert_hears_of(1)
+        self.await_lines("returned .*lost rank 2 ", 2)
+
+    def test_with_a_handler_a_call_on_a_file_of_theirs_ends_the_job(self):
+        file = f"FILE={self.scratch}/file"
+        self.start(*self.command("openmpi", 3, 3, "lose_a_rank_of_a_session", f"-x {file}"))
+        self.assert_hears_of(1)
+        self.start(*self.command("mpich", 2, 1, "lose_spawned_ranks", f"-genv {preload('mpich')} -genv {file}"))
+        self.assert_hears_of(2)
+
+    def test_ranks_of_a_session_watch_each_other_after_others_have_left(self):
+        self.start(*self.command("openmpi", 3, 3, "leave_a_session_and_lose_a_rank"))
+        self.assert_hears_of(1)
+
+    def test_a_session_is_watched_until_mpi_has_finalized_it(self):
+        self.start(*self.command("openmpi", 3, 3, "leave_a_session", "-x STICK_IN_FINALIZE=1"))
+        self.assert_hears_of(1)
+
+    def test_ranks_that_leave_during_a_brief_cut_are_not_lost(self):
+        if not shutil.which("nft") or run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs nftables and a network namespace")
+        # The kernel ends the cut, so a busy machine cannot lengthen it.
+        cut = ("nft 'table ip cut { set ports { type inet_service; flags interval, timeout; "
+               "elements = { 20000-20099 timeout 380ms }; }; chain in { type filter hook input priority 0; "
+               "th sport @ports drop; th dport @ports drop; }; }'")
+        *launcher, program, name = self.command("openmpi", 5, 5, "leave_a_session")
+        own_ports = "sh", "-c", 'LATECOMER_PORTS=2${LATECOMER_NODE}000-2${LATECOMER_NODE}099 exec "$@"', "sh"
+        self.output_of(run("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
+                           *launcher, f"CUT={cut}", *own_ports, program, name))
+
+    def test_a_probe_hears_of_a_loss_in_the_world_after_that_of_a_spawned_rank(self):
+        self.start(*self.command("mpich", 3, 3, "lose_a_child_and_then_a_parent", f"-genv {preload('mpich')}"))
+        self.await_lines("told again", 2)
+
+    def test_under_ulfm_a_program_of_sessions_outlives_a_rank(self):
+        self.start(*self.command("openmpi", 3, 1, "outlive_a_rank_of_a_session", ULFM))
+        self.await_lines("total 2", 2)
 
     def test_with_a_handler_a_wait_in_a_session_returns_the_error(self):
         for mpi in "openmpi", "mpich":

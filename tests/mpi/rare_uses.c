@@ -1,6 +1,8 @@
 /* `rare_uses NAME`: correct programs for the less used parts of MPI. */
+#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <mpi.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -26,29 +28,61 @@ static void freeze(void) {
   raise(SIGSTOP);
 }
 
-/* The others wait for a message from those that freeze. */
+static void freeze_on(int unused) { freeze(); }
+
+/* The others wait for a message from those that freeze, or for them to open $FILE. */
 static void freeze_or_receive(MPI_Comm comm, int freezes) {
   double value = 1;
+  MPI_File file;
+  if (getenv("FILE")) MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
   MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm);
   if (freezes) {
     usleep(500000);
     freeze();
   }
+  if (getenv("FILE"))
+    MPI_File_open(comm, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   if (MPI_Recv(&value, 1, MPI_DOUBLE, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE)) puts("lost");
 }
 
-static void lose_spawned_ranks(void) {
+static void lose_spawned_ranks(char* name) {
   MPI_Comm others;
   MPI_Comm all;
   MPI_Comm_get_parent(&others);
   const int is_spawned = others != MPI_COMM_NULL;
-  char* arguments[] = {"lose_spawned_ranks", NULL};
+  char* arguments[] = {name, NULL};
   if (!is_spawned) {
     MPI_Comm_spawn(self, arguments, 2, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &others,
                    MPI_ERRCODES_IGNORE);
   }
   MPI_Intercomm_merge(others, is_spawned, &all);
-  freeze_or_receive(all, is_spawned);
+  /* One of the two may be in MPI_Finalize when their node freezes. */
+  const int finalizes = strstr(name, "finalizing") && rank_in(all) == 3;
+  MPI_Comm_split(all, finalizes, 0, &all);
+  if (!finalizes) return freeze_or_receive(all, is_spawned);
+  signal(SIGALRM, freeze_on);
+  ualarm(500000, 0);
+}
+
+static void lose_a_child_and_then_a_parent(char* name) {
+  MPI_Comm others;
+  char* arguments[] = {name, NULL};
+  MPI_Comm_get_parent(&others);
+  const int is_spawned = others != MPI_COMM_NULL;
+  if (!is_spawned) {
+    MPI_Comm_spawn(self, arguments, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &others,
+                   MPI_ERRCODES_IGNORE);
+  }
+  MPI_Intercomm_merge(others, is_spawned, &others);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_set_errhandler(others, MPI_ERRORS_RETURN);
+  freeze_or_receive(others, is_spawned);
+  if (rank_in(MPI_COMM_WORLD) == 2) freeze();
+  sleep(2);
+  for (int found; MPI_Iprobe(2, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE) == MPI_SUCCESS;) {
+  }
+  puts("told again");
+  pause();
 }
 
 /* The spawned rank ends at once. If it has disconnected, it first stands still for 2 s. */
@@ -109,19 +143,84 @@ static MPI_Comm open_session(MPI_Session* session) {
   return comm;
 }
 
+static int report_and_stay(int code) {
+  char text[MPI_MAX_ERROR_STRING];
+  int length;
+  MPI_Error_string(code, text, &length);
+  dprintf(1, "returned %s\n", text);
+  return pause();
+}
+
 static int wait_in_a_session(void) {
   MPI_Session session;
   MPI_Comm comm = open_session(&session);
   MPI_Request request;
-  char text[MPI_MAX_ERROR_STRING];
-  int length;
   MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
   MPI_Barrier(comm);
   if (rank_in(comm) == 2) freeze();
   MPI_Irecv(NULL, 0, MPI_INT, 2, 0, comm, &request);
-  MPI_Error_string(MPI_Wait(&request, MPI_STATUS_IGNORE), text, &length);
-  dprintf(1, "returned %s\n", text);
-  return pause();
+  return report_and_stay(MPI_Wait(&request, MPI_STATUS_IGNORE));
+}
+
+/* Slows Open MPI's MPI_Session_finalize, so that two overlap, or loses a rank in it. */
+int ompi_mpi_instance_finalize(void* session) {
+  if (getenv("STICK_IN_FINALIZE")) {
+    if (strcmp(getenv("OMPI_COMM_WORLD_RANK"), "2") == 0) freeze();
+    pause();
+  }
+  usleep(200000);
+  return ((int (*)(void*))dlsym(RTLD_NEXT, __func__))(session);
+}
+
+static void* finalize_session(void* session) {
+  MPI_Session_finalize(session);
+  return NULL;
+}
+
+/* Rank 0 stays until it would have missed the other. */
+static int finalize_sessions_in_two_threads(void) {
+  MPI_Session first, second;
+  MPI_Info hints;
+  pthread_t thread;
+  MPI_Info_create(&hints);
+  MPI_Info_set(hints, "thread_level", "MPI_THREAD_MULTIPLE");
+  MPI_Session_init(hints, MPI_ERRORS_ARE_FATAL, &first);
+  MPI_Info_free(&hints);
+  MPI_Comm comm = open_session(&second);
+  const int rank = rank_in(comm);
+  MPI_Comm_free(&comm);
+  if (rank == 0) sleep(2);
+  pthread_create(&thread, NULL, finalize_session, &first);
+  finalize_session(&second);
+  return pthread_join(thread, NULL);
+}
+
+/* Rank 0 stays. The others leave after it has run $CUT, or else rank 1 stays too and freezes. */
+static int leave_a_session(int loses) {
+  MPI_Session session;
+  MPI_Comm comm = open_session(&session);
+  const int rank = rank_in(comm);
+  if (rank == 0 && getenv("CUT") && system(getenv("CUT")) != 0) abort();
+  MPI_Barrier(comm);
+  MPI_Comm_free(&comm);
+  if (rank == 0) sleep(loses ? 100 : 3);
+  if (rank == 1 && loses) {
+    sleep(1);
+    freeze();
+  }
+  return MPI_Session_finalize(&session);
+}
+
+static void lose_a_rank_before_a_groups_first_sum(void) {
+  MPI_Group group;
+  MPI_Comm comm;
+  double value = 1;
+  MPI_Comm_group(MPI_COMM_WORLD, &group);
+  MPI_Comm_create_from_group(group, "ours", MPI_INFO_NULL, MPI_ERRORS_RETURN, &comm);
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank_in(comm) == 2) freeze();
+  report_and_stay(MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm));
 }
 
 /* Rank 1 starts its sum before MPI_Finalize, and rank 0 after it. */
@@ -167,6 +266,39 @@ static void use_a_revoked_communicator(void) {
   if (of_sum == MPIX_ERR_REVOKED && of_send == MPIX_ERR_REVOKED) puts("refused");
 }
 
+static void revoke_a_long_persistent_sum(void) {
+  enum { kCount = 30000 };
+  static long double numbers[kCount];
+  MPI_Comm comm;
+  MPI_Request sum;
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+  MPI_Allreduce_init(MPI_IN_PLACE, numbers, kCount, MPI_LONG_DOUBLE, MPI_SUM, comm, MPI_INFO_NULL,
+                     &sum);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (rank_in(comm) == 0) {
+    MPIX_Comm_revoke(comm);
+  } else if (MPI_Start(&sum) == MPIX_ERR_REVOKED ||
+             MPI_Wait(&sum, MPI_STATUS_IGNORE) == MPIX_ERR_REVOKED) {
+    puts("refused");
+  }
+}
+
+static int outlive_a_rank_of_a_session(void) {
+  MPI_Session session;
+  MPI_Comm comm = open_session(&session);
+  double value = 1;
+  int flag = 1;
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  MPIX_Comm_agree(comm, &flag);
+  if (rank_in(comm) == 2) raise(SIGKILL);
+  MPIX_Comm_shrink(comm, &comm);
+  if (rank_in(comm) == 1) sleep(2);
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm);
+  printf("total %g\n", value);
+  return pause();
+}
+
 /* Rank 1 waits for a sum with rank 0, which loses rank 2, frees its request and only then revokes.
  */
 static void revoke_after_a_free(void) {
@@ -198,6 +330,58 @@ static void revoke_after_a_free(void) {
 #endif
 
 #ifdef MPIX_STREAM_NULL
+static void* sum_as_a_thread(void* threads) {
+  static const double terms[] = {1e300, 1, -1e300, 1};
+  MPI_Comm comms[2] = {*(MPI_Comm*)threads};
+  MPIX_Threadcomm_start(comms[0]);
+  MPI_Comm_dup(comms[0], &comms[1]);
+  for (int i = 0; i < 2; ++i) {
+    double sum = 0;
+    MPI_Barrier(comms[i]);
+    MPI_Allreduce(&terms[rank_in(comms[i])], &sum, 1, MPI_DOUBLE, MPI_SUM, comms[i]);
+    printf("total %g\n", sum);
+  }
+  MPI_Comm_free(&comms[1]);
+  MPIX_Threadcomm_finish(comms[0]);
+  return NULL;
+}
+
+static void sum_among_threads(void) {
+  MPI_Comm threads;
+  pthread_t thread;
+  MPIX_Threadcomm_init(MPI_COMM_WORLD, 2, &threads);
+  pthread_create(&thread, NULL, sum_as_a_thread, &threads);
+  sum_as_a_thread(&threads);
+  pthread_join(thread, NULL);
+  MPIX_Threadcomm_free(&threads);
+}
+
+static MPI_Request watched;
+static int is_seen;
+
+static int look_at_the_sum(MPIX_Async_thing unused) {
+  static int depth;
+  if (depth++ > 0) abort();
+  is_seen = MPIX_Request_is_complete(watched);
+  --depth;
+  return is_seen ? MPIX_ASYNC_DONE : MPIX_ASYNC_NOPROGRESS;
+}
+
+static void await_by_a_task(void* number, MPI_Datatype type) {
+  MPI_Iallreduce(MPI_IN_PLACE, number, 1, type, MPI_SUM, MPI_COMM_WORLD, &watched);
+  MPIX_Async_start(look_at_the_sum, NULL, MPIX_STREAM_NULL);
+  for (is_seen = 0; !is_seen;) MPIX_Stream_progress(MPIX_STREAM_NULL);
+  MPI_Wait(&watched, MPI_STATUS_IGNORE);
+}
+
+static void sum_beside_a_task(void) {
+  double taken = 1;
+  long double carried = 1;
+  await_by_a_task(&taken, MPI_DOUBLE);
+  await_by_a_task(&carried, MPI_LONG_DOUBLE);
+  printf("total %Lg\n", taken + carried);
+}
+
 /* Rank 0 waits for a sum of many rounds before each of MPICH's own calls, and rank 1 after it. */
 static void sum_beside_extensions(void) {
   enum { kCount = 70000 };
@@ -233,10 +417,17 @@ int main(int argc, char** argv) {
     return 1;
   }
   if (strcmp(name, "wait_in_a_session") == 0) return wait_in_a_session();
+  if (strstr(name, "sessions_in_two_threads")) return finalize_sessions_in_two_threads();
+  if (strstr(name, "leave_a_session")) return leave_a_session(strstr(name, "lose") != NULL);
+#ifdef OPEN_MPI
+  if (strcmp(name, "outlive_a_rank_of_a_session") == 0) return outlive_a_rank_of_a_session();
+#endif
   MPI_Init(&argc, &argv);
   puts("started");
   if (strcmp(name, "sum_across_finalize") == 0) return sum_across_finalize();
-  if (strcmp(name, "lose_spawned_ranks") == 0) lose_spawned_ranks();
+  if (strstr(name, "lose_spawned_ranks")) lose_spawned_ranks(argv[1]);
+  if (strstr(name, "a_groups_first_sum")) lose_a_rank_before_a_groups_first_sum();
+  if (strstr(name, "then_a_parent")) lose_a_child_and_then_a_parent(argv[1]);
   if (strstr(name, "outlive")) outlive_spawned_ranks(argv[1]);
   if (strcmp(name, "allocate_among_holes") == 0) allocate_among_holes();
   if (strcmp(name, "lose_a_rank_with_a_handler") == 0) {
@@ -252,9 +443,12 @@ int main(int argc, char** argv) {
 #ifdef OPEN_MPI
   if (strcmp(name, "use_a_revoked_communicator") == 0) use_a_revoked_communicator();
   if (strcmp(name, "revoke_after_a_free") == 0) revoke_after_a_free();
+  if (strcmp(name, "revoke_a_long_persistent_sum") == 0) revoke_a_long_persistent_sum();
 #endif
 #ifdef MPIX_STREAM_NULL
   if (strcmp(name, "sum_beside_extensions") == 0) sum_beside_extensions();
+  if (strcmp(name, "sum_among_threads") == 0) sum_among_threads();
+  if (strcmp(name, "sum_beside_a_task") == 0) sum_beside_a_task();
 #endif
   return MPI_Finalize();
 }

@@ -15,6 +15,7 @@ from programs import BIN, ProgramTest, run
 
 LAUNCH = Path(__file__).with_name("launch")
 DEADLINE_S = 2
+PATIENCE_TO_FINALIZE_S = 10
 POINT_TO_POINT = "recv,ssend,sendrecv,probe,mprobe", "wait,waitall,waitany,waitsome,test"
 
 
@@ -191,6 +192,13 @@ class Errors(FrozenJob):
         self.freeze(4, 4, "return", "lose_another_in_a_fence", [2], f"FILE={self.scratch}/file")
         self.assert_job_ends(self.latest_stop(2), "rank 1 .*cannot be interrupted")
 
+    def test_without_a_quorum_a_second_loss_ends_a_call_on_one_nodes_window(self):
+        # Ranks 0 and 1 share a node, and the others have one each.
+        nodes = "sh", "-c", '[ $LATECOMER_NODE = 1 ] && LATECOMER_NODE=0; exec "$@"', "sh"
+        self.freeze(4, 4, "return", "lose_another_in_a_fence", [2, 3], f"FILE={self.scratch}/file",
+                    "LATECOMER_WAIT_FOR_STOPPED=0", *nodes)
+        self.assert_job_ends(self.latest_stop(3), "rank 1 .*cannot be interrupted")
+
     def test_other_calls_that_cannot_return_end_the_job(self):
         for call in "intercomm_create", "intercomm_merge", "fence", "file":
             with self.subTest(call):
@@ -232,8 +240,14 @@ class OpenMpiErrors(Errors, ProgramTest):
     mpi = "openmpi"
 
     def test_a_loss_ends_a_finalize_that_has_outlasted_the_deadline_after_an_error(self):
-        self.freeze(3, 3, "return", "finalize_long_after_a_mismatch", [2], "LATECOMER_DEADLINE=0.5s")
-        self.await_lines("lost rank 2 .*cannot be interrupted", 1)
+        stopped_at = self.freeze(3, 3, "return", "finalize_long_after_a_mismatch", [2], "LATECOMER_DEADLINE=0.5s")
+        (at, _), *_ = self.await_lines("lost rank 2 .*cannot be interrupted", 1)
+        self.assertLess(at - stopped_at, 2 * DEADLINE_S + PATIENCE_TO_FINALIZE_S)
+
+    def test_the_deadline_holds_beyond_the_communicators_that_can_be_set_up(self):
+        self.freeze(3, 1, "return", "first_sum_in_a_crowd,late_first_sum", [2], "LATECOMER_DEADLINE=2s")
+        for _, found in self.await_lines("returned [01] .*", 2):
+            self.assertIn("waited in vain for rank 1", found[0])
 
     # Debian's MPICH cannot connect jobs.
     def test_a_meeting_with_another_job_that_cannot_return_ends_the_job(self):

@@ -1,0 +1,71 @@
+#include "mpi/lookout.hpp"
+
+#include "latecomer/extension.h"
+#include "mpi/loss_alarm.hpp"
+
+namespace lc::mpi {
+
+Lookout::Lookout(lc_comm* comm, lc_comm* bell, bool goes_on)
+    : goes_on_(goes_on),
+      comm_(comm),
+      survives_(lc_comm_size(comm)),
+      lost_(survives_.size()),
+      bell_(bell) {
+  thread_.start("lc-lookout", [this] {
+    while (comm_ != nullptr) {
+      listen();
+      rung_by_.wait(LC_CAUSE_NONE);
+      answer_bell();
+    }
+    is_over_ = true;
+  });
+}
+
+Lookout::~Lookout() {
+  leaves_ = true;
+  if (const std::lock_guard lock(bell_mutex_); bell_ != nullptr) lc_comm_abort(bell_);
+  thread_.join();
+}
+
+void Lookout::listen() {
+  const auto on_failure = [](lc_cause cause, const char* text, void* self) {
+    static_cast<Lookout*>(self)->note_failure(cause, text);
+  };
+  const auto on_ring = [](lc_cause cause, const char*, void* self) {
+    static_cast<Lookout*>(self)->rung_by_ = cause;
+    static_cast<Lookout*>(self)->rung_by_.notify_one();
+  };
+  rung_by_ = LC_CAUSE_NONE;
+  lc_comm_on_failure(comm_, on_failure, this);
+  lc_comm_on_failure(bell_, on_ring, this);
+  if (leaves_) lc_comm_abort(bell_);
+}
+
+void Lookout::note_failure(lc_cause cause, const char* text) {
+  if (cause != LC_CAUSE_LOST) return;
+  lc_find_survivors(comm_, survives_.data());
+  for (int rank = 0; rank < lc_comm_size(comm_); ++rank)
+    lost_[lc_comm_job_rank(comm_, rank)] = survives_[rank] == 0;
+  has_lost_any_ = true;
+  LossAlarm::instance().note_loss(text);
+}
+
+void Lookout::answer_bell() {
+  // A loss fails the bell too, and a free would drop the listener before that has heard of it.
+  if (rung_by_ == LC_CAUSE_LOST) lc_barrier(comm_);
+  is_over_ = !goes_on_;
+  lc_comm* rest = nullptr;
+  lc_comm* bell = nullptr;
+  if (goes_on_) lc_comm_split(comm_, leaves_ ? -1 : 0, 0, &rest);
+  lc_comm_free(comm_);
+  if (rest && (lc_comm_size(rest) == 1 || lc_comm_dup(rest, &bell) != LC_OK))
+    lc_comm_free(std::exchange(rest, nullptr));
+  comm_ = rest;
+  {
+    const std::lock_guard lock(bell_mutex_);
+    std::swap(bell, bell_);
+  }
+  lc_comm_free(bell);
+}
+
+}  // namespace lc::mpi
