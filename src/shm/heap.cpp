@@ -20,6 +20,7 @@ void* Heap::allocate(uint64_t bytes) {
   // Pages are found only when touched, so without this an absurd size would succeed here.
   const uint64_t machine_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
   const uint64_t length = round_up(std::max<uint64_t>(bytes, 1), ::sysconf(_SC_PAGESIZE));
+  const std::lock_guard change(change_mutex_);
   const std::lock_guard lock(mutex_);
   std::erase_if(freed_, [&](std::byte* data) { return reclaim_unless_in_use(data); });
   const std::optional<uint64_t> gap = gaps_.find(length);
@@ -40,6 +41,7 @@ void* Heap::allocate(uint64_t bytes) {
 }
 
 bool Heap::free(void* buffer) {
+  const std::lock_guard change(change_mutex_);
   const std::lock_guard lock(mutex_);
   auto* data = static_cast<std::byte*>(buffer);
   if (!buffers_.contains(data) || freed_.contains(data)) return false;
@@ -68,11 +70,12 @@ std::optional<uint64_t> Heap::offset_of(ByteView bytes) const {
 }
 
 void Heap::before_fork() noexcept {
-  mutex_.lock();
+  change_mutex_.lock();
   for (auto& [data, buffer] : buffers_) {
     buffer.copy_for_child = copy_of(data, buffer);
     buffer.own_mapping.before_fork();
   }
+  mutex_.lock();
   region_.before_fork();
 }
 
@@ -101,6 +104,7 @@ void Heap::after_fork(bool in_child) noexcept {
     buffer.copy_for_child = {};
   }
   mutex_.unlock();
+  change_mutex_.unlock();
 }
 
 }  // namespace lc::shm

@@ -42,6 +42,7 @@ class Heap final : public CopiedAtFork {
   uint64_t shared_bytes_;
   uint64_t capacity_bytes_;
   bool (*is_in_use_)(ByteView);
+  std::mutex change_mutex_;  // A fork's long copy holds only this, so other threads' calls go on.
   mutable std::mutex mutex_;
   std::map<std::byte*, Buffer, std::less<>> buffers_;
   std::set<std::byte*> freed_;  // Those of the buffers that were in use then.

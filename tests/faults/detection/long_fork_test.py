@@ -1,12 +1,14 @@
-"""A rank that is alone on its node forks for longer than the timeout."""
+"""A rank forks for a long time."""
 
 import ctypes
 import mmap
 import os
+import signal
 import threading
 import unittest
+from time import monotonic
 
-from rank import libc
+from rank import lc, libc
 from wired_job import Job
 
 _MADV_POPULATE_READ = 22
@@ -43,6 +45,30 @@ class LongFork(unittest.TestCase):
 
     def test_a_long_fork_that_stalls_the_others_vectors_evicts_nobody(self):
         self.fork_and_sum(1 << 20)
+
+    def test_a_fork_that_copies_library_buffers_holds_up_no_other_threads_sums(self):
+        def fork(me):
+            buffer, length = ctypes.c_void_p(), 2 << 30
+            me.check(lc.lc_alloc(me.world, ctypes.c_size_t(length), ctypes.byref(buffer)))
+            ctypes.memset(buffer, 1, length)
+            began_at = monotonic()
+            if (child := libc.fork()) == 0:
+                os._exit(0)
+            me.say("forked", began_at=began_at)
+            if child > 0:
+                os.kill(child, signal.SIGKILL)  # It may wait for Python's lock.
+
+        def program(me):
+            if me.rank == 1:
+                threading.Thread(target=fork, args=(me,)).start()
+            me.sums(count=10000)
+
+        with Job([2], program) as job:
+            job.start()
+            job.await_set_up(lambda: job.events("forked"))
+            (forked,) = job.events("forked")
+            steps = [step for step in job.events("step", forked.began_at) if step.rank == 1 and step.at < forked.at]
+            self.assertGreater(len(steps), 4)
 
     def test_the_child_of_a_long_fork_may_start_threads_and_fork_again(self):
         def in_a_child(function):
