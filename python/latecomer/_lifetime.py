@@ -364,6 +364,10 @@ def keep_until_exit(anything: object) -> None:
     pythonapi.Py_IncRef(py_object(anything))
 
 
+def has_communicators() -> bool:
+    return bool(_handles)
+
+
 def has_uncaught_exception() -> bool:
     return hasattr(sys, "last_value") and not hasattr(sys, "ps1")
 

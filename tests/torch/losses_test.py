@@ -91,6 +91,18 @@ class Survivors(ProgramTest):
             except RuntimeError:
                 print("failed")"""))))
 
+    def test_nor_does_an_open_one_or_a_group_of_gloos(self):
+        output = self.output_of(run_job(3, 1, *program("""
+            signal.alarm(60)
+            threading.Thread(target=lambda: time.sleep(100), daemon=True).start()
+            dist.barrier(gloo := dist.new_group(backend="gloo"))
+            try:
+                work = (lambda: dist.irecv(torch.ones(1), 1), lambda: dist.recv(torch.ones(1), 0),
+                        lambda: dist.recv(torch.ones(1), 0, gloo))[rank]()
+            except RuntimeError:
+                print("failed")""")))
+        self.assertEqual(output.count("failed"), 2)
+
 
 class Messages(ProgramTest):
     def test_they_fail_with_a_frozen_partner_and_go_on_between_survivors(self):

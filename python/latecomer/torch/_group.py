@@ -13,7 +13,7 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from .._errors import ArgumentError
-from .._lifetime import Handle
+from .._lifetime import Handle, has_communicators
 from .._native import lib
 from . import _backend, _leaving, _losses
 from ._flight_recorder import record_while_alive
@@ -101,9 +101,11 @@ def create(options: Any, own_options: Any) -> Any:
 @atexit.register
 def _leave() -> None:
     for group in list(_groups):
-        group.point_to_point.close()
+        group.point_to_point.close_for_exit()
     if _groups:
         _leaving.announce()
+    if has_communicators():
+        _leaving.hang_up_after_python()
 
 
 os.register_at_fork(after_in_child=_groups.clear)

@@ -10,6 +10,7 @@ import atexit
 import contextlib
 import fcntl
 import os
+import weakref
 from datetime import timedelta
 from typing import Collection
 
@@ -17,6 +18,7 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from .._lifetime import keep_until_exit
+from . import _backend
 from ._losses import BoundedStore, loss_among, world
 
 _FIRST_EXITS = "latecomer/exits"
@@ -26,6 +28,7 @@ _presence: int | None = None
 _own_files: set[str] = set()  # Of all such stores.
 _exits = _FIRST_EXITS  # The key of their count. Each has an entry, with one more than its rank.
 _forgotten_exits: int | None = None
+_process_groups: weakref.WeakSet[dist.ProcessGroup] = weakref.WeakSet()  # A model may keep a destroyed one.
 
 
 def forget_earlier_attempts(default_store: dist.Store, timeout: timedelta) -> None:
@@ -53,6 +56,20 @@ def _store_of_exits(default_store: dist.Store, members: Collection[int], timeout
 
 def _everyone() -> range:
     return range(dist.get_world_size() if dist.is_initialized() else 0)
+
+
+def note_group(group: object) -> None:
+    if isinstance(group, dist.ProcessGroup):
+        _process_groups.add(group)
+
+
+def hang_up_after_python() -> None:
+    """See native/hang_up.hpp."""
+    for group in list(_process_groups):
+        for backend in {group._get_backend(device) for device in group._device_types}:
+            if backend.name() == "gloo":
+                _backend.hang_up_later(backend)
+    _backend.hang_up_after_python()
 
 
 def announce() -> None:

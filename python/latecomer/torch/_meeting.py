@@ -19,7 +19,7 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from .._errors import Error
-from ._leaving import is_watched, who_is_gone
+from ._leaving import is_watched, note_group, who_is_gone
 from ._losses import BoundedStore, failure_to_start, loss_among, unless_lost
 
 _TICKETS = "latecomer/tickets"
@@ -122,7 +122,12 @@ def watch_gloo_groups() -> None:
         if "gloo" in backend and "latecomer" not in backend and rank is not None and global_ranks and is_watched():
             timeout = given.get("timeout") or dist.default_pg_timeout
             meet(Members(dist.PrefixStore(name, store), rank, size, timeout, global_ranks))
-            return unless_lost(lambda: plain(*arguments, **keywords), lambda: loss_among(global_ranks))
-        return plain(*arguments, **keywords)
+            made = unless_lost(lambda: plain(*arguments, **keywords), lambda: loss_among(global_ranks))
+        else:
+            made = plain(*arguments, **keywords)
+        note_group(made[0])
+        return made
 
     c10d._new_process_group_helper = make
+    for group in c10d._world.pg_map:
+        note_group(group)

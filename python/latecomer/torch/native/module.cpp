@@ -6,6 +6,7 @@
 
 #include "backend.hpp"
 #include "guard.hpp"
+#include "hang_up.hpp"
 
 namespace lc::pytorch {
 
@@ -103,8 +104,10 @@ PYBIND11_MODULE(_backend, module) {
         return std::make_shared<PointToPoint>(gloo.value_or(nullptr), std::move(obstacle),
                                               share(std::move(store)), share(std::move(find_loss)));
       }))
-      .def("close", &PointToPoint::close, kWithoutGil);
+      .def("close_for_exit", &PointToPoint::close_for_exit, kWithoutGil);
   module.def("guard", guard);
+  module.def("hang_up_later", [](const BackendPointer& gloo) { HangUp::instance().add(*gloo); });
+  module.def("hang_up_after_python", HangUp::after_python);
   module.def("calls_of_thread", [] { return calls_of_thread; });
   module.def("accepted_calls_of_thread", [] { return accepted_calls_of_thread; });
   module.def("set_functional", [](bool is) { is_functional = is; });

@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "hang_up.hpp"
 #include "message.hpp"
 
 namespace lc::pytorch {
@@ -40,6 +41,7 @@ class PointToPoint::Transfer final : public c10d::Work {
   Transfer(WorkPointer work, std::optional<int> partner, Tensor message, Tensor target,
            milliseconds timeout, std::shared_ptr<PointToPoint> owner)
       : c10d::Work(-1, work->retrieveOpType()),
+        gloo_(owner->gloo()),
         work_(std::move(work)),
         partner_(partner),
         message_(std::move(message)),
@@ -65,6 +67,7 @@ class PointToPoint::Transfer final : public c10d::Work {
       const std::lock_guard lock(mutex_);
       work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
     }
+    gloo_.reset();
     try {
       if (target_.defined()) unpack(message_, target_);
       finish();
@@ -101,6 +104,7 @@ class PointToPoint::Transfer final : public c10d::Work {
   }
 
   std::mutex waiting_;
+  c10::intrusive_ptr<c10d::Backend> gloo_;  // So the exit sees that a handle is open.
   WorkPointer work_;
   std::atomic<int> source_ = -1;
   const std::optional<int> partner_;
@@ -134,12 +138,22 @@ void PointToPoint::close() {
   c10::intrusive_ptr<c10d::Backend> closing;
   std::vector<WorkPointer> answers;
   std::map<int, Question> questions;
+  decltype(receives_) receives;  // Even a weak pointer keeps a dropped one from its destructor.
   const std::lock_guard lock(mutex_);
   store_.swap(store);
   gloo_.swap(closing);
   answers_.swap(answers);
   questions_.swap(questions);
+  receives_.swap(receives);
   obstacle_ = "the group has been destroyed";
+}
+
+void PointToPoint::close_for_exit() {
+  std::unique_lock lock(mutex_);
+  const c10::intrusive_ptr<c10d::Backend> closing = gloo_;
+  lock.unlock();
+  close();
+  if (closing.use_count() > 1) HangUp::instance().add(*closing);
 }
 
 WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,

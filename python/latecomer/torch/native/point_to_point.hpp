@@ -22,6 +22,7 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
                PythonObject find_loss);
 
   void close();
+  void close_for_exit();
 
   WorkPointer send(const Tensor& tensor, int to, int tag, std::chrono::milliseconds timeout);
   WorkPointer receive(const Tensor& tensor, std::optional<int> from, int tag,
