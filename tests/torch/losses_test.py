@@ -129,6 +129,7 @@ class Messages(ProgramTest):
         for leave in "sys.exit()", "os.kill(os.getpid(), signal.SIGKILL)":
             finished = run_job(3, 1, *program(f"""
                 signal.alarm(60)
+                dist.barrier()
                 if rank:
                     dist.send(torch.ones(1), 0), rank == 2 and {leave}
                 while rank == 0:
@@ -141,8 +142,12 @@ class TimedMessages(ProgramTest):
     def test_they_go_on_between_survivors_that_have_no_quorum(self):
         finished = run_job(4, 4, *program("""
             signal.alarm(120)
+            dist.all_gather_object(pids := [None] * 4, os.getpid())
             try:
-                dist.barrier(), rank < 2 and os.kill(os.getpid(), signal.SIGKILL), dist.barrier()
+                dist.barrier()
+                for each in (signal.SIGSTOP, signal.SIGKILL) * (rank == 2):  # So neither votes on the other.
+                    os.kill(pids[0], each), os.kill(pids[1], each)
+                dist.barrier()
             except latecomer.Error as error:
                 print("agreed:", error.agreed)
             own = torch.tensor(rank)
