@@ -8,6 +8,6 @@
 
 **Fix.** The shrink is followed by `MPIX_Comm_agree`, after which all know of such a death. No rank votes on a communicator that it knows to have lost a member.
 
-**Test.** `test_ranks_may_die_at_any_time_also_during_a_repair` in `mpi.Ulfm` meets it only by chance.
+**Test.** `test_under_ulfm_a_shrink_ends_though_a_rank_dies_in_it` in `mpi.RareLosses`. None of 100 of the tester's jobs hung.
 
 **Cost.** One more agreement in each shrink. It was not timed.

@@ -5,6 +5,7 @@
 #include <cfloat>
 
 #include "mpi/right_mpi.hpp"
+#include "mpi/session.hpp"
 
 namespace lc::mpi {
 
@@ -131,6 +132,14 @@ bool is_fortrans_widest(MPI_Datatype datatype) {
 bool mpi_sums_as_long_double(MPI_Datatype datatype) {
   // MPICH's named types never are, and it may end the job if it is asked for their sum.
   if (kOurKind != MpiKind::kOpenMpi && combiner_of(datatype) == MPI_COMBINER_NAMED) return false;
+  // Open MPI 5 crashes in that without a world. Its named types never are either.
+  if (kOurKind == MpiKind::kOpenMpi && !Session::current() &&
+      Process::instance().mpi_sessions() > 0) {
+    if (combiner_of(datatype) == MPI_COMBINER_NAMED) return false;
+    std::array<int, 2> digits_and_range{};
+    PMPI_Type_get_contents(datatype, 2, 0, 0, digits_and_range.data(), nullptr, nullptr);
+    return digits_and_range[0] <= LDBL_DIG;
+  }
   static const std::array<long double, 2> term{1.5};
   std::array<long double, 2> sum = term;
   PMPI_Reduce_local(term.data(), sum.data(), 1, datatype, MPI_SUM);

@@ -39,6 +39,9 @@ class RareCalls(ProgramTest):
     def test_a_task_of_mpichs_may_look_at_a_sums_request(self):
         self.assertEqual(self.output_of(self.play(2, "sum_beside_a_task", mpi="mpich")).count("total 4\n"), 2)
 
+    def test_a_program_of_sessions_may_sum_quadruple_numbers(self):
+        self.assertEqual(self.output_of(self.play(2, "sum_wide_numbers_in_a_session")).count("total 3\n"), 2)
+
     def test_holes_do_not_slow_mpi_alloc_mem(self):
         output = self.output_of(self.play(1, "allocate_among_holes"))
         fitting_s, longer_s = map(float, re.findall(r"took (\S+) s", output))

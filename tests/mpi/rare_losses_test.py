@@ -85,6 +85,10 @@ class RareLosses(RareJob):
         self.start(*self.command("openmpi", 3, 1, "outlive_a_rank_of_a_session", ULFM))
         self.await_lines("total 2", 2)
 
+    def test_under_ulfm_a_shrink_ends_though_a_rank_dies_in_it(self):
+        self.start(*self.command("openmpi", 5, 1, "die_during_a_shrink", ULFM))
+        self.await_lines("shrunk", 4)
+
     def test_with_a_handler_a_wait_in_a_session_returns_the_error(self):
         for mpi in "openmpi", "mpich":
             with self.subTest(mpi):

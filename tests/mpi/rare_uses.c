@@ -284,6 +284,37 @@ static void revoke_a_long_persistent_sum(void) {
   }
 }
 
+static int dies_in_a_constructor;
+
+/* Open MPI's shrink calls it once it has chosen the members. */
+int ompi_comm_nextcid(void* made, void* old, void* bridge, void* own, void* other, int first,
+                      int mode) {
+  if (dies_in_a_constructor) raise(SIGKILL);
+  __typeof__(&ompi_comm_nextcid) real = dlsym(RTLD_NEXT, __func__);
+  return real(made, old, bridge, own, other, first, mode);
+}
+
+static void die_during_a_shrink(void) {
+  MPI_Comm comm;
+  int flag = 1;
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
+  dies_in_a_constructor = rank_in(MPI_COMM_WORLD) == 3;
+  if (MPIX_Comm_shrink(MPI_COMM_WORLD, &comm) == MPI_SUCCESS) puts("shrunk");
+  MPIX_Comm_agree(comm, &flag);
+  pause();
+}
+
+static int sum_wide_numbers_in_a_session(void) {
+  MPI_Session session;
+  MPI_Comm comm = open_session(&session);
+  _Float128 value = 1.5;
+  MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_REAL16, MPI_SUM, comm);
+  printf("total %g\n", (double)value);
+  MPI_Comm_free(&comm);
+  return MPI_Session_finalize(&session);
+}
+
 static int outlive_a_rank_of_a_session(void) {
   MPI_Session session;
   MPI_Comm comm = open_session(&session);
@@ -421,6 +452,7 @@ int main(int argc, char** argv) {
   if (strstr(name, "leave_a_session")) return leave_a_session(strstr(name, "lose") != NULL);
 #ifdef OPEN_MPI
   if (strcmp(name, "outlive_a_rank_of_a_session") == 0) return outlive_a_rank_of_a_session();
+  if (strstr(name, "wide_numbers")) return sum_wide_numbers_in_a_session();
 #endif
   MPI_Init(&argc, &argv);
   puts("started");
@@ -443,6 +475,7 @@ int main(int argc, char** argv) {
 #ifdef OPEN_MPI
   if (strcmp(name, "use_a_revoked_communicator") == 0) use_a_revoked_communicator();
   if (strcmp(name, "revoke_after_a_free") == 0) revoke_after_a_free();
+  if (strcmp(name, "die_during_a_shrink") == 0) die_during_a_shrink();
   if (strcmp(name, "revoke_a_long_persistent_sum") == 0) revoke_a_long_persistent_sum();
 #endif
 #ifdef MPIX_STREAM_NULL
