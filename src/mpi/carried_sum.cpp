@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "mpi/newer_calls.hpp"
+#include "mpi/right_mpi.hpp"
 #include "mpi/ulfm.hpp"
 
 namespace lc::mpi {
@@ -12,11 +13,13 @@ namespace {
 constexpr uint64_t kRoundBytes = kMiB;
 // Below this, the widest slots cost less than another collective.
 constexpr uint64_t kLeastBytesToMeasure = 32 * kKiB;
+// Of a slot. Open MPI 4's component coll/sm hangs or crashes on a larger element.
+constexpr size_t kMostBlockingBytes = kOurKind == MpiKind::kOpenMpi ? 4 * kKiB : SIZE_MAX;
 
-std::unique_ptr<SlotLayout> slots_for(const FloatSum& sum, std::optional<Exponents> exponents) {
+std::unique_ptr<SlotLayout> slots_for(const FloatSum& sum, std::optional<Exponents> exponents,
+                                      size_t most_bytes = SIZE_MAX) {
   if (sum.format) return std::make_unique<DigitSlots>(*sum.format, sum.count, sum.ranks, exponents);
-  if (exponents) return std::make_unique<Slots>(sum.type, sum.count, sum.ranks, *exponents);
-  return std::make_unique<Slots>(sum.type, sum.count, sum.ranks);
+  return std::make_unique<Slots>(sum.type, sum.count, sum.ranks, exponents, most_bytes);
 }
 
 template <typename Layout>
@@ -53,11 +56,11 @@ std::string text_of(int code) {
 
 int CarriedSum::run(const FloatSum& sum) {
   sum.require_host_buffers();
-  std::unique_ptr<SlotLayout> slots = slots_for(sum, std::nullopt);
+  std::unique_ptr<SlotLayout> slots = slots_for(sum, std::nullopt, kMostBlockingBytes);
   if (slots->size() * slots->bytes_each() >= kLeastBytesToMeasure && !sum.has_bystanders) {
     Exponents exponents = exponents_of(sum.format.value_or(format_of(sum.type)), sum.in);
     if (const int code = agree_on(exponents, sum); code != MPI_SUCCESS) return code;
-    slots = slots_for(sum, exponents);
+    slots = slots_for(sum, exponents, kMostBlockingBytes);
   }
   CarriedSum self(sum, std::move(slots));
   while (!self.has_started_all()) {

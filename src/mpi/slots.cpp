@@ -54,9 +54,17 @@ bool add_partials(ByteView term, std::span<std::byte> sum) {
 
 }  // namespace
 
-Slots::Slots(lc_type type, uint64_t count, int ranks, std::optional<Exponents> exponents)
-    : SlotLayout(format_of(type), count, kBlockElements,
-                 body_bytes_for(type, std::min(count, kBlockElements), ranks, exponents)) {}
+Slots::Slots(lc_type type, uint64_t count, int ranks, std::optional<Exponents> exponents,
+             size_t most_bytes)
+    : Slots(kBlockElements, type, count, ranks, exponents) {
+  for (uint64_t fewer = kBlockElements / 2; fewer > 0 && bytes_each() > most_bytes; fewer /= 2)
+    *this = Slots(fewer, type, count, ranks, exponents);
+}
+
+Slots::Slots(uint64_t block_count, lc_type type, uint64_t count, int ranks,
+             std::optional<Exponents> exponents)
+    : SlotLayout(format_of(type), count, block_count,
+                 body_bytes_for(type, std::min(count, block_count), ranks, exponents)) {}
 
 void Slots::add(ByteView term, std::span<std::byte> sum) { add_by(add_partials, term, sum); }
 

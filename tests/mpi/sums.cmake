@@ -29,6 +29,8 @@ function(sums_tests name mpi)
              --mca btl self,tcp --mca btl_tcp_if_include lo --mca mpi_yield_when_idle 1 -n 3
              -x LATECOMER_INTERFACE=lo ${program} --gtest_filter=Spawned.* single)
     mpi_test(${name}_sums_crowd ${launch} ${mpi} 4 1 ${program} --gtest_filter=Crowd.* single)
+    mpi_test(${name}_sums_by_coll_sm ${launch} ${mpi} 4 1 OMPI_MCA_coll_sm_priority=100 ${program}
+             --gtest_filter=*Intercomm* single)
   endif()
 endfunction()
 
