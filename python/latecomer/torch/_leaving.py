@@ -133,3 +133,6 @@ def exited_among(members: Collection[int], timeout: timedelta) -> list[int]:
     if is_first and _has_no_server(default_store) and (not world() or loss_among(_everyone())):
         gone += [other for other in members if other != dist.get_rank() and _has_ended(other)]
     return [rank for rank in gone if rank in members]
+
+
+os.register_at_fork(after_in_child=_process_groups.clear)
