@@ -33,6 +33,14 @@ class OddTensors(Scene):
         promise("holds 1" in output, "it was still empty after a barrier")
 
     @expected_to_fail
+    def test_a_complex_tensor_does_not_match_pairs_of_reals_in_inference_mode(self):
+        output = self.outcome("""
+            with contextlib.suppress(RuntimeError), torch.inference_mode():
+                dist.all_reduce(torch.ones(2) if rank else torch.tensor([1j]))
+                print("matched")""")
+        promise("matched" not in output, "they were summed with each other")
+
+    @expected_to_fail
     def test_a_wait_for_a_handle_with_a_callback_awaits_no_later_collective(self):
         output = self.outcome("""
             side = dist.new_group()

@@ -246,6 +246,16 @@ class SecondLosses(ProgramTest):
 
 class OpenLosses(ProgramTest):
     @expected_to_fail
+    def test_an_exit_is_not_hidden_by_a_receive_that_is_open_after_the_destroy(self):
+        finished = run_job(2, 1, *program("""
+            threading.Thread(target=lambda: time.sleep(100), daemon=True).start()
+            dist.barrier(), dist.group.WORLD.set_timeout(datetime.timedelta(seconds=4))
+            work = dist.irecv(torch.ones(1), 1 - rank)
+            dist.destroy_process_group() if rank else work.wait()"""))
+        self.assertIn("RuntimeError", finished.stderr)
+        promise("Timed out" not in finished.stderr, "only the timeout ended the wait")
+
+    @expected_to_fail
     def test_a_second_loss_is_noticed_though_the_default_group_is_gloos(self):
         finished = run_job(3, 1, *program("""
             dist.destroy_process_group(), dist.init_process_group("gloo")

@@ -166,6 +166,15 @@ class OpenCallbacks(CallbacksTest):
             show(lambda: total(1))""")
 
     @expected_to_fail
+    def test_callbacks_of_three_groups_may_wait_in_a_circle(self):
+        self.promise_success("""
+            def late(group, callback):  # So that rank 0's callback cannot run within its line.
+                time.sleep(0.3 * rank)
+                return start(group).then(callback).wait()
+            one, other, third = impatient_groups(3)
+            show(lambda: late(one, lambda _: late(other, lambda _: late(third, lambda _: total(1, one)))))""")
+
+    @expected_to_fail
     def test_a_callback_that_uses_another_group_does_not_wait_for_a_logger_of_a_third(self):
         self.promise_success("""
             one, other, third = impatient_groups(3)
