@@ -92,3 +92,9 @@ A module for another PyTorch is an error, not rebuilt: two environments may shar
 - The digest of "no callbacks added" became zero, which also stood for "from a callback". An old test of a failed callback caught the wrong sum.
 - On 1.13, a barrier after `new_group` hid that we made a group without Gloo when a member died as that connected.
 - A handle kept the very exception that it raised, whose traceback held the handle. The collector cannot see such a cycle through C++, so every failure leaked the program's frames. It now raises a copy.
+
+## PyTorch's own tests
+
+We played the 285 tests of `distributed_test.py`, which comes with PyTorch 2.14.1, on three ranks: as they are for Gloo, and with ours in its place. 195 were skipped on both, most for want of a GPU.
+Gloo passed the other 90, and we passed 85. Two of the five expect a back end's name, and three the words of Gloo's errors, where ours raised as they should.
+That release's `test_c10d_gloo.py` was not played.

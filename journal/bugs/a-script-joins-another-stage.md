@@ -29,4 +29,7 @@ Nor can a restart that skips to other arguments of the same program or interpret
 
 That PyTorch's survivors are refused is a regression, which a tester of the fix found. We kept it, since the wrong sums were worse (`torch.OpenBugs.test_a_survivor_may_make_its_group_again_with_a_restarted_rank`).
 
+We later tried to keep the communicator that opens PyTorch's store, and to rejoin through it in the next `init_process_group`. A survivor that tried again then met the restarted rank, and the sum was right.
+But one that went on to its second world was summed with the restarted rank's first: 101, for values of 100 and 1. The two make the same calls from the same line, so it was dropped.
+
 The counts were later [replaced by names](equal-counts-join-two-stages.md).

@@ -16,5 +16,8 @@ To write both halos into both copies would be wrong for two fields with equal va
 
 **Left.** A copy also undoes an output in a part of the same component, as in `lc_wait_all(requests, a(1)%x, a%x)`. All that shows of this is that one old value of the first is among those of the second,
 as in most right programs that start from zeros.
+With `a` all zeros, that call and the right `lc_wait_all(requests, a(1)%x, a%y)` pass the same address and the same copy. The first needs the new value in the copy, and the second must not have it.
+So only a refusal of both would do. We built it: a call was refused if a copy's unwritten part held an old value of an earlier output. It also refused `(energy, a%x)` and two halos into `(a%x, a%y)`,
+which are the commonest uses, and was dropped. For `bind(c)`, which makes no copy, GFortran 16 damages an allocated array just as 12 does.
 
 **Test.** `tests/examples/two_halos.f90`.

@@ -8,9 +8,10 @@
 
 **Fix.** It now says that it is exiting, and the others free on a thread, since that rank comes only after its exit handlers.
 
-**Still open:** a rank that waits for another's process *before* it frees. The exiting rank cannot just leave after some time: it may carry its node's traffic for groups that it is not in.
+**Still open:** a rank that waits for another's process *before* it frees. We tried to let the exiting rank abort its communicators after a second, and go. The wait ended, and a communicator of the three other ranks went on working.
+But their `free` of the world raised, as it then would in every right program whose rank 0 writes its output at the end. A real cure needs a way to leave a communicator without failing it, which the protocol lacks.
 
-That thread is the library's, which is told the exit status. With one of Python's, a rank that then exited with an error still waited for the other's exit handlers.
+The freeing thread is the library's, which is told the exit status. With one of Python's, a rank that then exited with an error still waited for the other's exit handlers.
 
 **Test.** `python.Leaving`, and the marked `python.OpenLeaving`.
 

@@ -14,3 +14,12 @@
 Running the callback ahead of them would break the manual's promise that it sees their results, and a wrong value is worse than a timeout. A callback that waits for the program to pass that wait now deadlocks, as on Gloo.
 
 **What failed.** At first each derived future kept the handle. A tester of the fix saw a log of small futures keep every step's tensor.
+
+Two cures for the deadlock were tried, as wrappers of the wait that act after one second. Each ended it. Each also gave a wrong value when the other rank was merely 2 s late for the second sum.
+
+| After a second, the wait | The program reads, for 1 | The callback reads of the second sum, for 2 |
+|---|---|---|
+| returns without the callback | **2** | 2 |
+| runs the callback early | 1 | **1** |
+
+No other patience would do, since a rank that is late and one that waits for ours look the same from here.

@@ -16,7 +16,9 @@ that it had returned, they first waited for what stood behind callbacks. Both te
 - `multiprocessing` joins its children in an older handler. The others had no error from `sys.exit(1)` for as long as a child lived.
 - A program that kept `gc.get_objects()` ran none of our handlers. Its rank was lost, once by SIGSEGV.
 
-Each now has a test, in `torch.Exits` or `python.Lifetimes`. Nor had that attempt covered `sys.exit` and `destroy_process_group`:
+No order of the handlers can serve both: an older one that waits for a child needs the others told of the exit first, and one that issues a collective needs them not to be.
+
+Each of the three now has a test, in `torch.Exits` or `python.Lifetimes`. Nor had that attempt covered `sys.exit` and `destroy_process_group`:
 
 - `sys.exit(0)` and `sys.exit(1)` leave the frame alike.
 - Letting the destroy wait for the callbacks deadlocked `test_nothing_takes_the_place_of_a_collective_whose_callback_found_the_group_destroyed`.

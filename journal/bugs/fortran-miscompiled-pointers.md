@@ -1,0 +1,18 @@
+# GFortran passes some pointers to a component wrongly
+
+**Found by** the test of forms, for a program's own procedure. An independent tester (a model) of the clients found the section.
+
+**Showed.** Another procedure has set `q => atoms%charge`, with 40 bytes an atom. The module sums other components, with `LC_OK`.
+
+**Cause.** We dumped what GFortran 12 and 16 pass. Both give the same:
+
+| Argument | Address | Span | Equal, in every field, to |
+|---|---|---|---|
+| `q` | the first charge | 40 | |
+| `q`, through the program's own `x(:)` | the first charge | 8 | a plain array there, such as a component `atoms(1)%history` |
+| `q(2:)` | 8 bytes after the first charge | 40 | a pointer to the next component of `atoms(1:)` |
+
+**The module cannot tell.** Both twins are right programs, and memory does not show a type's components. In the second row the span is lost before our procedure is called, so no declaration of ours matters.
+For the third, `contiguous` would have the compiler copy every pointer and section, and [a copy undoes other outputs](fortran-two-halos-into-one-field.md). `bind(c)` damages allocated arrays.
+
+**Tests,** marked: two in `open.BorrowedFaults`.
