@@ -78,3 +78,14 @@ The two builds ran in turn, five times each, on an idle virtual EPYC of 32 cores
 The step is `latecomer bench` on `one-late`, with 600 steps and 24 ranks on 4 nodes. The sum is `latecomer bench --sweep -b 8 -e 8 -n 20000` on 16 ranks.
 
 The later fixes, up to 0aa1f400, added nothing that five more such runs could show. In the order of the rows, 0bf2be43 had medians of 7,828, 4,378, 3.2, 64 and 109 us, and 0aa1f400 had 7,838, 4,297, 4.5, 78 and 132.
+
+At cded7144, libfabric's packets are [encrypted too](bugs/dead-ranks-port-over-libfabric.md). Five runs each in turn, with 16 ranks on 4 nodes, 400 steps and library buffers. All ranges overlap.
+
+| | 0bf2be43 | cded7144 |
+|---|--:|--:|
+| median step, TCP | 4,133 (4,020 to 4,345) | 4,233 (3,917 to 4,279) |
+| median step, `libfabric:net` | 8,293 (7,418 to 8,520) | 8,324 (8,010 to 8,465) |
+| 8-byte sum, TCP | 60 (49 to 75) | 70 (62 to 72) |
+| 8-byte sum, `libfabric:net` | 82 (79 to 107) | 89 (81 to 109) |
+
+The simulator's costs do not include that cipher.
