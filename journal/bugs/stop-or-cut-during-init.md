@@ -21,3 +21,6 @@ A firewall dropped the fresh calls to a child's own port: they now go to one of 
 **Not built.** Heartbeats on the tree's TCP links would find a stopped rank that nobody can see. But at 20% loss TCP's own back-off makes such silences, by our estimate in many starts, and so does a starved process.
 
 **Left open.** Before the last round: a stop that no running launcher or neighbour can see and pass on, and any loss within PMI, PMIx or the caller's allgather. The caller's allgather cannot be left at all.
+
+Nor can the others be kept to 2 s beside the promise that a slow start is waited for. A rank that has reached nobody has sent no packet, whether it is dead or has yet to start.
+And of a machine whose processes are all stopped, only the kernel answers, just as when those wait for a core or for a file server.

@@ -21,3 +21,6 @@ a pause that the rank's own node sees, take no longer. Heartbeats are 8 bytes lo
 A queue of 1 s between two halves of 16 nodes on two cores evicts too (`faults.a_sudden_queue_between_halves_on_too_few_cores_evicts_nobody`). The watchdogs are not starved: under `SCHED_FIFO` it failed in 3 runs of 3.
 The alarm comes from a pair whose data has stalled, and whose probes go unanswered for 1.45 s. Over a hundred pairs probe, the queue is full, and only the first five probes of each could be answered in time, so we infer that some pair loses all five.
 Probing twice as often still failed in 3 runs of 6, and loads that queue further, so we did not keep it.
+
+Later we let a stall wait for [the longest round trip in the job](new-watch-behind-a-standing-queue.md) from 0.65 s on, and not from 1.2 s. Then 3 runs of 4 failed, against 4 of 4.
+The alarm only moved to heartbeat partners, whose patience is 0.65 s behind such a queue. It would also have made cuts late beside shorter queues, so we did not keep it.

@@ -51,3 +51,6 @@ Then we counted only when calls began. An independent tester showed that with 65
 - **Overloaded cores.** We ran every watchdog under `SCHED_FIFO`, which is the most that a priority can give. With 28 nodes of 60 communicators on four busy cores, the verdict was still missed in 3 runs of 3.
 
 The last two would need one ballot for all of a process's communicators, which have different members and so different quorums.
+
+We later tried the nearest small thing: all of a process's recoveries took their steps together, every 30 ms, so as to share datagrams. With 28 nodes of 60 communicators on four busy cores, 3 runs of 3 still missed the verdict, as did 3 of 3 with [the backlog](gossip-fills-a-shared-queue.md) alone.
+A profile of the watchdogs there is flat: the costliest function has 5% of their time. So we see no cheap saving either. One ballot for all was not built.

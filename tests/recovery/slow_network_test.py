@@ -24,11 +24,17 @@ class SlowNetwork(unittest.TestCase):
         broken = re.search(r"seed \d+: doubt: .*", output)
         promise(not broken, broken and broken[0])
 
-    @expected_to_fail
     def test_some_rank_may_shrink_at_400_ms_one_way(self):
-        output = run(BIN.parent / "tests/fault_sim", "--shrink", "--queued", 400, "--seeds", 100,
-                     "--most-failures", 100, "--threads", 4).stdout
-        self.assertIn("100 runs", output)
+        self.shrink(100, "--queued", 400)
+
+    @expected_to_fail
+    def test_all_of_32_nodes_may_shrink_at_200_ms_one_way(self) -> None:
+        self.shrink(8, "--queued", 200, "--like", 13440028, "--first", 13440028)
+
+    def shrink(self, seeds: int, *which: object) -> None:
+        output = run(BIN.parent / "tests/fault_sim", "--shrink", *which, "--seeds", seeds,
+                     "--most-failures", seeds, "--threads", 4).stdout
+        self.assertIn(f"{seeds} runs", output)
         broken = re.findall(r"FAILED seed \d+: shrink: a survivor cannot go on", output)
         self.assertEqual(output.count("FAILED"), len(broken), output)
         promise(not broken, broken)

@@ -68,6 +68,7 @@ bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Ti
     return open_ballot(known, member_.self);
   }
   if (own_ballot && known.proposed < known.ballot && overlay.is_majority(known.promised)) {
+    if (!shares_doubt && would_strand_survivors(known, deadline - now)) return false;
     known.propose(known.ballot,
                   known.proposed != 0 ? known.proposal : make_verdict(known, shares_doubt));
     return true;
@@ -151,6 +152,16 @@ Duration Coordinator::ballot_timeout(const RecoveryState& known) const {
   const Duration round_trip = found == round_trips_.end() ? first_round_trip_ : found->second;
   return std::clamp(round_trip * 3 / 2, timing_.stalled_ballot, timing_.longest_stalled_ballot) *
          (known.abandoned() ? round_of(known.ballot) + 1 : 1);
+}
+
+// If a proposal cannot be decided in time, all ranks fail what they have not seen commit, and none
+// may go on from a verdict that lets it succeed. One that is made in overtime allows for that.
+bool Coordinator::would_strand_survivors(const RecoveryState& known, Duration time_left) const {
+  if (known.proposed != 0 || known.safe_last_success() == known.committed) return false;
+  const Overlay overlay = member_.overlay();
+  const Duration lag = member_.board().link().lag;
+  return lag >= timing_.lagging && time_left < 2 * lag &&
+         !overlay.is_majority(overlay.seat_of(member_.node()));
 }
 
 // A verdict that blames nobody lets all ranks try again. Once that gets them no further than the

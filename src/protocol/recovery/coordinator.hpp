@@ -39,6 +39,7 @@ class Coordinator {
   bool ready(const RecoveryState& known, Time now, Time deadline) const;
   bool ballot_due(const RecoveryState& known, Time now);
   Duration ballot_timeout(const RecoveryState& known) const;
+  bool would_strand_survivors(const RecoveryState& known, Duration time_left) const;
   Verdict make_verdict(const RecoveryState& known, bool shares_doubt) const;
 
   const Membership& member_;
