@@ -84,6 +84,9 @@ class Supervisor {
   bool needs(JobRank process) const;
   // Those that it watched in the last round, among whom are all who watch it from other nodes.
   const std::vector<JobRank>& watched_peers() const { return detector_.last_expected(); }
+  // Those whose data may be held up here, and who would then soon probe: each communicator's first
+  // ranks on other nodes.
+  std::vector<JobRank> peers_that_may_stall() const;
 
   // Whether this process is just back from a long pause, and must not yet complete any operation.
   bool in_quarantine() const;

@@ -69,6 +69,19 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
 }
 
+std::vector<JobRank> Supervisor::peers_that_may_stall() const {
+  if (timing_.path_setup > Duration(0)) return {};
+  std::set<JobRank> peers;
+  for (const auto& [comm, watched] : watched_) {
+    const Membership& member = watched.member;
+    for (NodeId node = 0; node < member.layout->node_count(); ++node) {
+      if (node != member.node())
+        peers.insert(member.members[member.layout->ranks_on(node).front()]);
+    }
+  }
+  return {peers.begin(), peers.end()};
+}
+
 // Any node may have data stalled in this one's queue, and its probes with it. The way out is free,
 // so they are answered before they arrive. If paths open slowly, stalls are given that time
 // instead.

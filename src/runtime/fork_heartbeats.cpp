@@ -30,15 +30,6 @@ constexpr size_t kUncopiedPages = 3;
 
 size_t page_bytes() { return ::getpagesize(); }
 
-std::vector<JobRank> first_ranks_of_other_nodes(const bootstrap::Roster& roster) {
-  std::set<uint32_t> nodes{roster.node_of[roster.self]};
-  std::vector<JobRank> ranks;
-  for (JobRank rank = 0; rank < roster.node_of.size(); ++rank) {
-    if (nodes.insert(roster.node_of[rank]).second) ranks.push_back(rank);
-  }
-  return ranks;
-}
-
 // It allocates nothing, since an allocator's own fork handler may have locked that.
 Duration estimate_fork_time() {
   constexpr std::string_view kLabel = "VmPTE:";
@@ -80,11 +71,8 @@ void ForkHeartbeats::after_fork(bool in_child) noexcept {
 
 // Any node's data may stall at this process, so probes are answered unread, as from behind a queue.
 std::vector<ForkHeartbeats::Round> ForkHeartbeats::seal_rounds(
-    net::DatagramSocket& socket, const bootstrap::Roster& roster,
-    std::span<const JobRank> peers) const {
-  const std::vector<JobRank> others = timing_.path_setup > Duration(0)
-                                          ? std::vector<JobRank>()
-                                          : first_ranks_of_other_nodes(roster);
+    net::DatagramSocket& socket, std::span<const JobRank> peers,
+    std::span<const JobRank> others) const {
   std::vector<Round> rounds(kMostRounds);
   Time due_at = monotonic_now();
   size_t turn = 0;
@@ -100,12 +88,11 @@ std::vector<ForkHeartbeats::Round> ForkHeartbeats::seal_rounds(
   return rounds;
 }
 
-void ForkHeartbeats::send_while_forking(net::DatagramSocket& socket,
-                                        const bootstrap::Roster& roster,
-                                        std::span<const JobRank> peers) {
+void ForkHeartbeats::send_while_forking(net::DatagramSocket& socket, std::span<const JobRank> peers,
+                                        std::span<const JobRank> others) {
   const uint64_t fork = under_way_;
   if (fork == 0 || fork == ready_for_) return;
-  const std::vector<Round> rounds = seal_rounds(socket, roster, peers);
+  const std::vector<Round> rounds = seal_rounds(socket, peers, others);
   end_restartable_sequences();
   // The child needs what the C library keeps at the top of each thread's stack.
   [[maybe_unused]] void* volatile distance = alloca(kUncopiedPages * page_bytes());

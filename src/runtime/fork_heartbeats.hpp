@@ -11,7 +11,6 @@
 #include <atomic>
 #include <functional>
 
-#include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
 #include "protocol/recovery/timing.hpp"
 #include "runtime/fork.hpp"
@@ -23,10 +22,11 @@ class ForkHeartbeats final : shm::CopiedAtFork {
   ForkHeartbeats(const protocol::recovery::Timing& timing, std::function<void()> wake_watchdog)
       : timing_(timing), wake_watchdog_(std::move(wake_watchdog)) {}
 
-  // For the watchdog thread, which must hold no lock. Returns at once, unless a long fork is about
-  // to begin.
-  void send_while_forking(net::DatagramSocket& socket, const bootstrap::Roster& roster,
-                          std::span<const JobRank> peers);
+  // Whether a long fork is about to begin.
+  bool are_needed() const { return under_way_ > ready_for_; }
+  // For the watchdog thread, which must hold no lock. The `others` take turns.
+  void send_while_forking(net::DatagramSocket& socket, std::span<const JobRank> peers,
+                          std::span<const JobRank> others);
 
  private:
   struct Round {
@@ -34,8 +34,8 @@ class ForkHeartbeats final : shm::CopiedAtFork {
     std::vector<net::DatagramSocket::Sealed> packets;
   };
 
-  std::vector<Round> seal_rounds(net::DatagramSocket& socket, const bootstrap::Roster& roster,
-                                 std::span<const JobRank> peers) const;
+  std::vector<Round> seal_rounds(net::DatagramSocket& socket, std::span<const JobRank> peers,
+                                 std::span<const JobRank> others) const;
   void before_fork() noexcept override;
   void after_fork(bool in_child) noexcept override;
   void send_from_uncopied_stack(std::span<const Round> rounds, uint64_t fork);

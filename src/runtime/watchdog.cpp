@@ -245,7 +245,7 @@ void Watchdog::run() {
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;
-      fork_heartbeats_.send_while_forking(socket_, roster_, peers_);
+      if (fork_heartbeats_.are_needed()) show_life_during_a_fork();
       priority_.follow_rank(monotonic_now());
       sleep_until(*due_at);
     } catch (const std::exception&) {
@@ -284,6 +284,13 @@ void Watchdog::show_life_without_the_supervisor() {
   }
   const Bytes heartbeat = encode(recovery::ProxyHeartbeat{roster_.self, monotonic_now()});
   for (const JobRank peer : watchers) send(peer, heartbeat);
+}
+
+void Watchdog::show_life_during_a_fork() {
+  std::unique_lock lock = lock_without_falling_silent(mutex_);
+  const std::vector<JobRank> others = supervisor_.peers_that_may_stall();
+  lock.unlock();
+  fork_heartbeats_.send_while_forking(socket_, peers_, others);
 }
 
 // Returns when to come again, unless the process may exit.

@@ -108,6 +108,7 @@ class Watchdog : protocol::recovery::DatagramSink {
   void run();
   std::unique_lock<std::timed_mutex> lock_without_falling_silent(std::timed_mutex& mutex);
   void show_life_without_the_supervisor();
+  void show_life_during_a_fork();
   std::optional<Time> work();
   void look_for_closed_peers();
   void receive();

@@ -8,7 +8,7 @@ import threading
 import unittest
 from time import monotonic
 
-from rank import lc, libc
+from rank import Rank, lc, libc
 from wired_job import Job
 
 _MADV_POPULATE_READ = 22
@@ -35,7 +35,7 @@ class LongFork(unittest.TestCase):
                 os._exit(0)
             me.sums(count=count)
 
-        with Job([1] * 3, program, lambda me: me.rank == 2 and map_page_tables(32 << 30), TIMEOUT="0.5s") as job:
+        with Job([1] * 3, program, lambda me: me.rank == 2 and map_page_tables(96 << 30), TIMEOUT="1s") as job:
             job.warm_up(0.3)
             job.go()
             job.promise_progress()
@@ -69,6 +69,20 @@ class LongFork(unittest.TestCase):
             (forked,) = job.events("forked")
             steps = [step for step in job.events("step", forked.began_at) if step.rank == 1 and step.at < forked.at]
             self.assertGreater(len(steps), 4)
+
+    def test_a_long_fork_may_stall_a_rank_that_is_not_its_nodes_first(self) -> None:
+        def program(me: Rank) -> None:
+            part = me.derive(lc.lc_comm_split, me.world, min(me.rank, 1), 0)
+            me.say("step")
+            me.await_go()
+            if me.rank == 4 and os.fork() == 0:  # It exchanges no heartbeats with rank 1.
+                os._exit(0)
+            me.sums(part, count=1 << 20)
+
+        with Job([2] + [1] * 6, program, lambda me: me.rank == 4 and map_page_tables(96 << 30), TIMEOUT="1s") as job:
+            job.warm_up(0.3)
+            job.go()
+            job.promise_progress()
 
     def test_the_child_of_a_long_fork_may_start_threads_and_fork_again(self):
         def in_a_child(function):
