@@ -8,6 +8,8 @@
 
 **Fix.** Both operators get a kernel that notes a sparse view's base in the view. The sum is written along that chain. The detour that kept `all_reduce` from making a view is gone.
 
+**What failed.** A tester (a model) of the fix refilled the base with `copy_`, which parts it from the view, and the sum still overwrote it. Now they must share their values, and do so again after the sum.
+
 **Test.** `Results` in `torch.Surroundings`.
 
 **Cost.** One more step of the dispatcher in those two operators, not timed. In inference mode too, such a view keeps its base alive.

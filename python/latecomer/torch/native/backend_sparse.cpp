@@ -4,7 +4,7 @@
 #include <ATen/native/SparseTensorUtils.h>
 #include <torch/library.h>
 
-#include <set>
+#include <span>
 
 #include "backend.hpp"
 
@@ -48,14 +48,30 @@ Tensor view_that_knows_its_base(c10::DispatchKeySet keys, const Tensor& base) {
   return view;
 }
 
-void write_with_bases(Tensor target, const Tensor& indices, Tensor values) {
-  std::set<const c10::TensorImpl*> written;  // An assignment to `x.data` can close a circle.
-  while (written.insert(target.unsafeGetTensorImpl()).second) {
-    write_sparse(target, indices, values);
-    const auto* viewed = dynamic_cast<Viewed*>(target.unsafeGetTensorImpl()->get_backend_meta());
-    if (!viewed || viewed->base.is_complex() == target.is_complex()) return;
-    target = Tensor(viewed->base);
-    values = target.is_complex() ? at::view_as_complex(values) : at::view_as_real(values);
+Tensor values_of(const Tensor& sparse) { return at::sparse::get_sparse_impl(sparse)->values(); }
+
+// Undefined unless they still share their values: `copy_` into either parts them.
+Tensor base_of(const Tensor& view) {
+  const auto* viewed = dynamic_cast<Viewed*>(view.unsafeGetTensorImpl()->get_backend_meta());
+  const bool shares = viewed && viewed->base.is_complex() != view.is_complex() &&
+                      values_of(viewed->base).is_alias_of(values_of(view));
+  return shares ? viewed->base : Tensor();
+}
+
+void write_with_bases(const Tensor& target, const Tensor& indices, const Tensor& values) {
+  Tensors chain{target};
+  for (Tensor base = base_of(target); base.defined(); base = base_of(base)) {
+    // An assignment to `x.data` can close a circle.
+    if (std::ranges::any_of(chain, [&](const Tensor& each) { return each.is_same(base); })) break;
+    chain.push_back(base);
+  }
+  write_sparse(target, indices, values);
+  Tensor shared = values_of(target);
+  for (const Tensor& base : std::span(chain).subspan(1)) {
+    const Unobserved unobserved;
+    shared = base.is_complex() ? at::view_as_complex(shared) : at::view_as_real(shared);
+    write_sparse(base, indices, shared);
+    values_of(base).set_(shared);
   }
 }
 
