@@ -6,8 +6,10 @@
 
 **Cause.** Only ranks that a verdict blamed were counted.
 
-**Fix.** So are those that have announced their exit in the store, half a second later, for the sake of their last messages.
+**Fix.** So are those whose connection has closed. Gloo tells that only to a receive that names the rank, so a group keeps one open for each.
 
-**Test.** `torch.Messages`.
+**What failed.** At first the wait read the exits in the store. A tester (a model) of that found that it believed those of an earlier run, and stalled for 10 s while another thread waited in the store.
 
-**Cost.** Two requests a second to the store, and one for each exit, during such a wait.
+**Test.** `torch.Messages`, and `test_a_receive_from_any_rank_ignores_the_exits_of_an_earlier_run`.
+
+**Cost.** One more open receive for each other rank.

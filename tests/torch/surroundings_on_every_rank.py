@@ -174,6 +174,22 @@ class Results(Test):
                 dist.all_reduce(torch.view_as_complex(own))
                 self.assertEqual(own.to_dense().tolist(), [[2, 4], [1, 1]])
 
+    def test_for_as_long_as_the_two_share_their_values(self):
+        for is_inference in False, True:
+            with torch.inference_mode(is_inference):
+                view = torch.view_as_complex(own := torch.ones(1, 2).to_sparse(1))
+                dist.all_reduce(view), dist.all_reduce(view)
+                self.assertEqual(own.to_dense().tolist(), [[4, 4]])
+                own.copy_(own * 2), dist.all_reduce(view), dist.all_reduce(view)
+                self.assertEqual(own.to_dense().tolist(), [[8, 8]])
+
+    def test_a_receive_from_any_rank_ignores_the_exits_of_an_earlier_run(self):
+        with mock.patch("latecomer.torch._leaving._exits", "latecomer/of-an-earlier-run"):
+            latecomer.torch._leaving.announce()
+            own = torch.tensor(RANK)
+            (time.sleep(1.5), dist.send(own, 0)) if RANK else dist.recv(own)
+        self.assertEqual(own, 1)
+
     def test_types_of_under_a_byte_are_moved(self):
         for dtype in torch.int4, torch.uint1:
             rows = torch.full([3, 2], RANK, dtype=torch.uint8)

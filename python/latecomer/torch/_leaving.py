@@ -122,17 +122,13 @@ def who_is_gone(members: Collection[int], timeout: timedelta) -> str | None:
         return None
     if loss := loss_among(members):
         return loss
-    return next((f"rank {rank} exited early" for rank in exited_among(members, timeout)), None)
-
-
-def exited_among(members: Collection[int], timeout: timedelta) -> list[int]:
     store = _store_of_exits(default_store := c10d._get_default_store(), members, timeout)
     is_first = _exits == _FIRST_EXITS
     entries = range((is_first and _forgotten_exits or 0) + 1, store.add(_exits, 0) + 1)
     gone = [store.add(f"{_exits}/{entry}", 0) - 1 for entry in entries]
     if is_first and _has_no_server(default_store) and (not world() or loss_among(_everyone())):
         gone += [other for other in members if other != dist.get_rank() and _has_ended(other)]
-    return [rank for rank in gone if rank in members]
+    return next((f"rank {rank} exited early" for rank in gone if rank in members), None)
 
 
 os.register_at_fork(after_in_child=_process_groups.clear)

@@ -16,6 +16,8 @@ using std::chrono::milliseconds;
 
 constexpr int kBarrierTag = 0x7a7ec0de;
 constexpr int kQuestionTag = kBarrierTag + 1;
+constexpr int kNeverSentTag = kBarrierTag + 2;
+constexpr milliseconds kTimeToWake(500);  // For the wait that a last message has ended.
 constexpr milliseconds kLookForLosses(25);
 constexpr milliseconds kTimeToAnswer(100);
 constexpr milliseconds kLongestStall(1000);  // Of a message that a lost rank has left on its way.
@@ -88,8 +90,8 @@ class PointToPoint::Transfer final : public c10d::Work {
   bool wait_unless_lost(c10d::Work& work, milliseconds timeout) {
     std::optional<std::string> loss;  // What was sent before it has one more turn to arrive.
     const auto gives_up = [&] {
-      const bool is_arriving = owner_->is_arriving_from(partner_);
-      if (loss) return !is_arriving;
+      if (owner_->is_arriving_from(partner_)) return false;
+      if (loss) return true;
       loss = owner_->loss_of(partner_);
       return false;
     };
@@ -125,6 +127,14 @@ PointToPoint::PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string o
   Tensors room{at::empty({1}, at::kByte)};
   for (int other = 1; gloo_ && other < gloo_->getSize(); ++other)
     answers_.push_back(gloo_->recvAnysource(room, kQuestionTag));
+  for (int rank = 0; gloo_ && rank < gloo_->getSize(); ++rank) {
+    if (rank == gloo_->getRank()) continue;
+    Connection& connection = connections_[rank];
+    try {
+      connection.receive = gloo_->recv(room, rank, kNeverSentTag);
+    } catch (const std::exception&) {  // That rank has gone already.
+    }
+  }
 }
 
 c10::intrusive_ptr<c10d::Backend> PointToPoint::gloo() {
@@ -138,12 +148,14 @@ void PointToPoint::close() {
   c10::intrusive_ptr<c10d::Backend> closing;
   std::vector<WorkPointer> answers;
   std::map<int, Question> questions;
+  std::map<int, Connection> connections;
   decltype(receives_) receives;  // Even a weak pointer keeps a dropped one from its destructor.
   const std::lock_guard lock(mutex_);
   store_.swap(store);
   gloo_.swap(closing);
   answers_.swap(answers);
   questions_.swap(questions);
+  connections_.swap(connections);
   receives_.swap(receives);
   obstacle_ = "the group has been destroyed";
 }
@@ -216,12 +228,30 @@ bool PointToPoint::is_arriving_from(std::optional<int> rank) {
          }) > 0;
 }
 
+std::vector<int> PointToPoint::connected_ranks() {
+  const auto now = std::chrono::steady_clock::now();
+  std::vector<int> ranks;
+  const std::lock_guard lock(mutex_);
+  for (auto& [rank, connection] : connections_) {
+    try {
+      if (connection.receive) connection.receive->abort(), connection.receive->wait();
+    } catch (const std::exception&) {
+      connection = {.closed = now};
+    }
+    if (connection.receive || now < connection.closed + kTimeToWake) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 std::optional<std::string> PointToPoint::loss_of(std::optional<int> rank) {
+  const std::vector<int> partners = rank ? std::vector{*rank} : connected_ranks();
+  if (const std::lock_guard lock(mutex_); partners.empty())
+    return gloo_ ? std::optional<std::string>("all the other ranks have exited") : std::nullopt;
   using Loss = std::pair<std::string, std::vector<int>>;
   std::optional<Loss> loss;
   {
     const py::gil_scoped_acquire gil;
-    loss = (*find_loss_)(rank).cast<std::optional<Loss>>();
+    loss = (*find_loss_)(partners).cast<std::optional<Loss>>();
   }
   if (!loss || any_may_answer(loss->second)) return std::nullopt;
   return loss->first;

@@ -16,8 +16,8 @@ using WorkPointer = c10::intrusive_ptr<c10d::Work>;
 class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
  public:
   // Without `gloo`, `obstacle` says why. Gloo does not keep a `store` alive that is Python's.
-  // `find_loss` takes a rank, or None for all. Unless that is still there, it returns the text of
-  // the loss, and the ranks of which it is only a guess.
+  // `find_loss` takes a list of ranks. If all are lost, it returns the text of that, and those of
+  // them for which it is only a guess.
   PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store,
                PythonObject find_loss);
 
@@ -35,6 +35,11 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
 
  private:
   class Transfer;
+  // Gloo tells of a connection's end only to a receive that names its rank.
+  struct Connection {
+    WorkPointer receive;  // Nothing is sent to it. Null once it has failed.
+    std::chrono::steady_clock::time_point closed;
+  };
   // Whether a rank is still there. Each can be asked only once.
   struct Question {
     Question(c10d::Backend& gloo, int rank);
@@ -52,6 +57,7 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
   std::vector<c10::intrusive_ptr<Transfer>> receives_begun_by(std::optional<int> rank);
   bool is_arriving_from(std::optional<int> rank);
   std::optional<std::string> loss_of(std::optional<int> rank);
+  std::vector<int> connected_ranks();
   bool any_may_answer(const std::vector<int>& ranks);
 
   PythonObject store_;
@@ -62,6 +68,7 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
   std::vector<c10::weak_intrusive_ptr<c10d::Work>> receives_;  // The open ones, oldest first.
   std::vector<WorkPointer> answers_;  // A receive for each other rank's question.
   std::map<int, Question> questions_;
+  std::map<int, Connection> connections_;
 };
 
 }  // namespace lc::pytorch
