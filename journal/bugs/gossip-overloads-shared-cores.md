@@ -22,7 +22,8 @@ A node now sends about 50 datagrams of gossip. These jobs had 250 nodes, and ran
 | 4 busy cores, of which the job needs 2 to 3 without a fault | 6 of 6 | **2 of 6** |
 
 **Still open.** In those two, errors took up to 5.6 s, against 4.0 s at worst before, and six healthy ranks were refused the shrink. Exactly 27 ranks were late, so we infer that the seats are swamped:
-every node that lacks a majority, or nears its deadline, appeals to them directly. Holding that back while a node's links still answer has not been tried.
+every node that lacks a majority, or nears its deadline, appeals to them directly. Under [a backlog](gossip-fills-a-shared-queue.md), a node now appeals to one seat at a time.
+With that, 1 of 50 jobs of 250 nodes on 8 cores went wrong, beside a whole CI and simulations on those cores: 11 errors were late, the last after 3.05 s, 75 had no verdict, and 4 healthy ranks were refused. That job was not traced.
 `faults.the_recovery_of_200_nodes_does_not_overload_their_cores` is still expected to fail.
 
 **Tests.** `recovery.ManyNodes.*` and `recovery.RollClosing.NobodyIsBlamedWhileAnswersKeepComing`.

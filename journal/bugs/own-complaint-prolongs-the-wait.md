@@ -8,6 +8,6 @@
 
 **Fix.** The node's board counts news: what another node's gossip has taught, and steps of the ballot. Only that count prolongs the wait.
 
-**Test.** `Supervisor.ItsOwnComplaintsDoNotProlongItsWaitForAVerdict`. The tester's case gives up after 1.71 s. `faults.full_size` has not had 200 runs in a row.
+**Test.** `Supervisor.ItsOwnComplaintsDoNotProlongItsWaitForAVerdict`. The tester's case gives up after 1.71 s. The first plan of `faults.full_size` has since passed 200 runs of 200, four at a time on four cores beside a whole CI.
 
 **Cost.** None is known. Nothing was timed.

@@ -150,5 +150,23 @@ TEST(StoppedPeers, AnOperationThatIsOnlySlowOutlastsTheDeadlineAndBriefStops) {
   expect_harmless(job, {0});
 }
 
+TEST(KernelProbing, BeginsAfreshOnceARunningNodeWouldBeHeard) {
+  struct Mute : DatagramSink {
+    void send(JobRank /*to*/, ByteView /*datagram*/) override {}
+  } sink;
+  const Timing timing(2s, 60s);
+  const std::vector<uint32_t> node_of{0, 1};
+  bool has_spoken = false;
+  const auto probe = [&](uint32_t /*node*/, Time now) {
+    has_spoken |= now < 100ms;  // It is stopped only then.
+    return has_spoken ? std::nullopt : std::optional(now);
+  };
+  StoppedPeers peers(timing, sink,
+                     {true, 0, node_of, {}, probe, [&](uint32_t /*node*/) { has_spoken = false; }});
+  peers.handle_own_pause(2s, 0s);
+  for (Time now = 0s; now < 300ms; now += timing.probe) peers.check(1, timing.indirect + now, now);
+  EXPECT_TRUE(peers.is_suspended(1, 300ms));
+}
+
 }  // namespace
 }  // namespace lc::protocol::recovery

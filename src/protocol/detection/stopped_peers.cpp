@@ -55,8 +55,6 @@ void StoppedPeers::handle_own_pause(Duration length, Time now) {
   if (!around_.wait || !around_.probe_kernel || length < timing_.shortest_silence) return;
   resumed_at_ = now;
   resumed_nodes_.clear();
-  // A node may have run meanwhile, and spoken on the probes' connections.
-  for (const auto& [node, state] : probed_) around_.end_probes(node);
 }
 
 // What is read just after a pause has lain in the socket.
@@ -81,6 +79,9 @@ bool StoppedPeers::may_be_suspended(JobRank peer, Time now) const {
 // Returns when it last answered.
 Time StoppedPeers::probe_kernel(uint32_t node, Time now) {
   Probed& state = probed_[node];
+  // Until then the node may have run without being `heard`, and spoken on the probes' connections.
+  const Time heard_from = resumed_at_ + timing_.overdue;
+  if (state.polled_at < heard_from && now >= heard_from) around_.end_probes(node);
   if (now - state.polled_at >= timing_.quick_probe) {
     state.polled_at = now;
     state.answered_at = around_.probe_kernel(node, now).value_or(state.answered_at);

@@ -34,6 +34,7 @@ class UnevenResume(unittest.TestCase):
         job.resume([1])
         job.promise_no_error(1.5)
         job.stop([1])
+        job.await_set_up(lambda: job.is_stopped(1))  # One that freezes after the others resume is lost.
         job.resume([0, 2])
         job.promise_no_error(2.2)
         job.resume([1])
