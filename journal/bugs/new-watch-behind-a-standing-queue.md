@@ -18,10 +18,16 @@
 
 ## Those 20 s are gone
 
-The heartbeats now tell how long that round trip is, and a stall gets only that much more. A stall towards a heartbeat partner whose round trip was short gets nothing more: a growing queue would have shown in its heartbeats.
-So beside a queue of 2 s such a cut is an error within 1.9 s between partners, and within 3.9 s otherwise (*simulated*). In `faults.a_cut_beside_a_long_queue_is_reported_in_time`, beside 1.3 s, it took 2.85 s and not 20.1, so that test is marked. It costs two more bytes in a heartbeat.
+The heartbeats now tell how long that round trip is, and a stall gets only twice that much more. A stall towards a heartbeat partner whose round trip was short gets nothing more: a growing queue would have shown in its heartbeats.
+So beside a queue of 2 s such a cut is an error within 1.9 s between partners, and within 5.9 s otherwise (*simulated*). In `faults.a_cut_beside_a_long_queue_is_reported_in_time`, beside 1.3 s, it takes 4.2 s and not 20.1, so that test is marked. It costs two more bytes in a heartbeat.
 
 The rest cannot go. Take a path that has been idle, a known queue of 2 s, and two runs: in one the path crosses that queue, and in the other it is cut. Until a round trip has passed, all processes get the same packets in both.
 A quick answer through a relay would tell them apart only where the network is a tree, and would evict a healthy node elsewhere. Heartbeats on every path would, but those are a million paths among 1,000 nodes.
 
-**Tests.** `recovery.StandingQueue.ADeadLinkThatWasKnownToBeQuickIsReportedInTime`, `.AnyOtherIsReportedLaterByOneRoundTrip`, and `.DataThatStallsInItAsItGrowsEvictsNobody` for the other side.
+**Tests.** `recovery.StandingQueue.ADeadLinkThatWasKnownToBeQuickIsReportedInTime`, `.AnyOtherIsReportedLaterByTwoRoundTrips`, and `.DataThatStallsInItAsItGrowsEvictsNobody` for the other side.
+
+**What failed.** At first a stall got one round trip more, and that job's error took 2.85 s. An independent tester (a model) of the fix evicted a node in 3 jobs of 3, with a queue of 3.3 s at each end of a path: partners measure only one of the two (`.DataThatStallsBetweenTwoOfThemEvictsNobody`).
+A path through three or more such queues, no two of which any partners cross, can still evict.
+
+**Still open.** The tester also showed that two queues of 1 s evict, as they did before: neither is long enough to be told of. Telling of them from 0.6 s on would make cuts late beside one such queue, for the reason above. It was not tried on this case.
+`faults.two_queues_of_a_second_on_one_path_evict_nobody` is expected to fail.

@@ -22,12 +22,13 @@ Time Supervisor::stalled_since(JobRank peer) const {
   return clock_.now() - began_at < timing_.give_up ? began_at : clock_.now();
 }
 
-// That an answer may need. A partner's heartbeats would have shown a queue as it grew.
+// That an answer may need. A partner's heartbeats would have shown a queue as it grew. Any other
+// path may cross the queues of both its ends, which were measured apart.
 Duration Supervisor::time_in_long_queues(const Membership& member, Rank peer) {
   const PathDelay& path = detector_.path_to(member.members[peer]);
   const bool was_quick = std::ranges::count(member.partners(), peer) > 0 && path.is_known() &&
                          path.round_trip() < timing_.lagging;
-  return was_quick ? Duration(0) : detector_.long_queues().round_trip(clock_.real_now());
+  return was_quick ? Duration(0) : 2 * detector_.long_queues().round_trip(clock_.real_now());
 }
 
 // Only the path is in question, so any rank at its far end may answer.

@@ -55,6 +55,7 @@ class StandingQueue : public testing::Test {
   }
 
   Duration queue{0};
+  std::set<NodeId> queued{kQueuedNode};
   std::set<JobRank> stopped;
   std::set<NodeId> dead_link;  // Its two ends.
   std::map<CommId, uint32_t> errors;
@@ -74,7 +75,7 @@ class StandingQueue : public testing::Test {
       const NodeId there = to / kRanksPerNode;
       if (job.dead_link == std::set{here, there}) return;
       job.processes_[to].socket.emplace(
-          job.now_ + (here == kQueuedNode && there != here ? job.queue : 0s),
+          job.now_ + (job.queued.contains(here) && there != here ? job.queue : 0s),
           std::pair(self, Bytes(datagram.begin(), datagram.end())));
     }
 
@@ -153,11 +154,18 @@ TEST_F(StandingQueue, ADeadLinkThatWasKnownToBeQuickIsReportedInTime) {
 }
 
 // Nodes 6 and 9 are no partners, so their data might be in that queue.
-TEST_F(StandingQueue, AnyOtherIsReportedLaterByOneRoundTrip) {
+TEST_F(StandingQueue, AnyOtherIsReportedLaterByTwoRoundTrips) {
   build_queue(2s);
   dead_link = {6, 9};
-  run_stalled(last_rank_of(6), last_rank_of(9), 2s + 1900ms);
+  run_stalled(last_rank_of(6), last_rank_of(9), 4s + 1900ms);
   EXPECT_EQ(errors[kWorld], kRanks);
+}
+
+TEST_F(StandingQueue, DataThatStallsBetweenTwoOfThemEvictsNobody) {
+  queued.insert(6);
+  build_queue(3s);
+  run_stalled(last_rank_of(6), last_rank_of(kQueuedNode), 8s);
+  EXPECT_TRUE(errors.empty());
 }
 
 TEST_F(StandingQueue, DataThatStallsInItAsItGrowsEvictsNobody) {

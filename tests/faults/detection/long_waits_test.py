@@ -18,6 +18,13 @@ def sum_twice_a_second(me):
         sleep(0.5)
 
 
+def pass_blocks_three_nodes_on(me: Rank) -> None:  # Those exchange no heartbeats.
+    me.world = me.derive(lc.lc_comm_split, me.world, me.rank // 7, 0)
+    me.say("step")
+    while me.world and me.rank < 7 and me.pass_block(4096, stride=3):
+        me.await_go()
+
+
 class LongWaits(unittest.TestCase):
     @expected_to_fail
     def test_the_recovery_of_200_nodes_does_not_overload_their_cores(self):
@@ -39,12 +46,6 @@ class LongWaits(unittest.TestCase):
 
     @expected_to_fail
     def test_a_cut_beside_a_long_queue_is_reported_in_time(self) -> None:
-        def pass_blocks_three_nodes_on(me: Rank) -> None:  # Those exchange no heartbeats.
-            me.world = me.derive(lc.lc_comm_split, me.world, me.rank // 7, 0)
-            me.say("step")
-            while me.world and me.rank < 7 and me.pass_block(4096, stride=3):
-                me.await_go()
-
         job = self.enterContext(Job([1] * 8, pass_blocks_three_nodes_on))
         job.warm_up(0.3)
         for node in 1, 4:
@@ -56,6 +57,16 @@ class LongWaits(unittest.TestCase):
         job.network.drop([1], [4])
         job.network.drop([4], [1])
         job.promise_errors([0], job.go())
+
+    @expected_to_fail
+    def test_two_queues_of_a_second_on_one_path_evict_nobody(self) -> None:
+        job = self.enterContext(Job([1] * 8, pass_blocks_three_nodes_on))
+        job.warm_up(0.3)
+        for _ in range(4):
+            job.network.delay([1, 4], job.network.everyone, 0.25)
+            job.stay_healthy(0.6)
+        job.go()
+        job.promise_no_error(3)
 
 
 if __name__ == "__main__":
