@@ -6,7 +6,11 @@
 
 **Cause.** Only the watchdog joined the new communicator without the program. The engine got it in the shrink. Till then it answered no query for absent ranks, and kept the last 4,096 messages. A query a second from each child pushed out the reports for the opening barrier, which nobody sends twice.
 
-**Fix.** The engine is given a communicator whenever the watchdog is. Its thread takes the rank's priority, since the watchdog may now be the one to start it.
+**Fix.** The engine is given a communicator whenever the watchdog is. A rank that becomes its node's first starts its engine when it gets the error.
+
+**What failed.** At first the watchdog started that thread. An independent tester (a model) of the fix had the rank load a library slowly meanwhile. A thread's start waits for the loader, so the heartbeats stopped, and the rank was evicted.
+
+**Left.** The deadline does not name a new first rank that has been stuck since before the error.
 
 **Tests.** `tests/faults/detection/late_survivors_test.py`. Both fail without the fix.
 

@@ -81,12 +81,6 @@ void BackgroundThread::start(const char* name, std::function<void()> body) {
   thread_ = thread;
 }
 
-void schedule_like(pid_t thread) {
-  SchedulingAttributes attributes{};
-  if (::syscall(SYS_sched_getattr, thread, &attributes, sizeof attributes, 0) == 0)
-    ::syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
 void prefer_short_time_slices() {
   SchedulingAttributes attributes{};
   if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;

@@ -27,9 +27,6 @@ class BackgroundThread {
   std::optional<pthread_t> thread_;
 };
 
-// Gives the calling thread the policy and priority of another, if that still exists.
-void schedule_like(pid_t thread);
-
 // Asks Linux, from 6.12 on, to give the calling thread its share of a busy core in short slices and
 // so without much delay. This needs no privilege, and does not enlarge that share.
 void prefer_short_time_slices();

@@ -81,9 +81,15 @@ void ProgressEngine::attach(std::shared_ptr<const Group> group) {
 
 void ProgressEngine::detach(CommId id) { submit({id, nullptr}); }
 
-void ProgressEngine::submit(Command command) {
+void ProgressEngine::start() {
   const std::lock_guard lock(mutex_);
-  if (!thread_.joinable()) thread_.start("lc-engine", [this] { run(); });
+  if (!has_started_) thread_.start("lc-engine", [this] { run(); });
+  has_started_ = true;
+}
+
+void ProgressEngine::submit(Command command) {
+  start();
+  const std::lock_guard lock(mutex_);
   commands_.push_back(std::move(command));
   commands_waiting_ = true;
   deps_.self.wake_engine();
@@ -93,7 +99,6 @@ void ProgressEngine::run() {
   // The thread may use any of the node's cores: its own rank's core is the busy one when that rank
   // is late.
   ::sched_setaffinity(0, sizeof(cpu_set_t), &deps_.core_budget.node_cpus);
-  schedule_like(rank_thread_);  // The watchdog, which outranks that, may have started it.
   ::prctl(PR_SET_TIMERSLACK, 1000);
   // With local completion every core computes, while other nodes wait for what this one has to
   // send.

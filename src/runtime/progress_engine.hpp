@@ -17,7 +17,6 @@
 
 #include "base/clock.hpp"
 #include "base/limits.hpp"
-#include "base/system_calls.hpp"
 #include "base/thread.hpp"
 #include "engine/driver_lease.hpp"
 #include "engine/rules.hpp"
@@ -49,7 +48,9 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   // First lets what has been sent reach its peers, for a short while at most.
   ~ProgressEngine() override;
 
-  // These three may be called from any thread.
+  // These may be called from any thread. The first `attach` starts the engine too.
+  void start();
+  bool has_started() const { return has_started_; }
   void attach(std::shared_ptr<const Group> group);
   void detach(CommId id);
   // Waits briefly until the messages so far would outlive this process. An exit does that too.
@@ -155,7 +156,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   std::atomic<bool> has_sent_quickly_ = false;  // On Lane::kQuick, ever.
   std::atomic<uint64_t> flushes_wanted_ = 0;
   std::atomic<uint64_t> flushes_done_ = 0;
-  pid_t rank_thread_ = own_thread_id();
+  std::atomic<bool> has_started_ = false;
   BackgroundThread thread_;
   std::map<JobRank, IoThread> io_threads_;  // By the rank that lends its core.
   bool io_threads_refused_ = address_space_limit_bytes() != kUnlimited;

@@ -4,13 +4,13 @@ import threading
 import unittest
 from time import sleep
 
-from open_bugs import promise
+from open_bugs import expected_to_fail, promise
 from rank import lc
 from wired_job import Job, promise_blame, wait_until
 
 
 class LateSurvivors(unittest.TestCase):
-    def shrink_without(self, late, shape, killed, copies=1, **settings):
+    def shrink_without(self, late, shape, killed, copies=1, stuck=None, **settings):
         """That rank shrinks only on `go`. Returns the job, once all the others are shrinking."""
         def shrink(me, comm):
             if (smaller := me.derive(lc.lc_comm_shrink, comm)) and me.sums(smaller, steps=1):
@@ -19,7 +19,7 @@ class LateSurvivors(unittest.TestCase):
         def program(me):
             comms = [me.derive(lc.lc_comm_dup, me.world) for _ in range(copies)]
             me.say("ready")
-            if me.rank == killed:
+            if me.rank in (killed, stuck):
                 return
             for comm in comms:
                 lc.lc_barrier(comm)
@@ -36,11 +36,18 @@ class LateSurvivors(unittest.TestCase):
         job.await_set_up(lambda: job.all_have("shrinks", job.ranks(but=[late, killed])))
         return job
 
+    def promise_deadline(self, late, killed, **how):
+        job = self.shrink_without(late, [2, 2, 2], killed, DEADLINE=3, **how)
+        due_at = job.events("shrinks")[0].at + 3
+        promise_blame(job.promise_errors(job.ranks(but=[late, killed]), due_at), [late - (killed < late)])
+
     def test_the_deadline_names_a_first_rank_that_never_shrinks(self):
-        for late, killed in (2, 5), (3, 2):
-            job = self.shrink_without(late, [2, 2, 2], killed, DEADLINE=3)
-            due_at = job.events("shrinks")[0].at + 3
-            promise_blame(job.promise_errors(job.ranks(but=[late, killed]), due_at), [late - (killed < late)])
+        self.promise_deadline(late=2, killed=5)
+        self.promise_deadline(late=3, killed=2)
+
+    @expected_to_fail
+    def test_the_deadline_names_a_new_first_rank_that_never_got_the_error(self):
+        self.promise_deadline(late=3, killed=2, stuck=3)
 
     def test_a_shrink_outlasts_thousands_of_queries_for_a_late_survivor(self):
         survivors, copies = 8, 40
