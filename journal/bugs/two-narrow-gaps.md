@@ -16,3 +16,9 @@ Less gossip did not cure this: beside the parallel part of a whole CI, 8 runs of
 **Test.** `Watchdog.NorIfItsProcessWatchesNobodyAsOthersBeginToWatchIt`. The test that found it is unchanged.
 
 **Cost.** None, until a watchdog has waited for 50 ms.
+
+## The first symptom is back, and is not traced
+
+With that gossip, 100 runs beside a whole CI all had their first verdict. But the 32nd and the 85th blamed the healthy rank 8, after rank 9 had heard nothing for 1,311 and 1,339 ms. The first of them blamed five more.
+Those are CI's words again, so the mutex was not the cause, or not the only one. It was rank 9 that complained all three times, and rank 8 is the first after the second gap. So we do not take it for a random stall.
+The next step is to log what node 18 sends and what node 19 receives, and the length of node 18's queue into the carrier.
