@@ -85,19 +85,6 @@ std::vector<LoadedObject::Reference> LoadedObject::references() const {
   return references;
 }
 
-std::span<void*> LoadedObject::variables() const {
-  uint64_t start = 0;
-  uint64_t end = 0;
-  for (const Elf64_Phdr& segment : segments()) {
-    if (segment.p_type == PT_GNU_RELRO) start = std::max(start, segment.p_vaddr + segment.p_memsz);
-    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
-    start = std::max(start, segment.p_vaddr);
-    end = segment.p_vaddr + segment.p_memsz;
-  }
-  start -= start % sizeof(void*);
-  return {at<void*>(start), (std::max(start, end) - start) / sizeof(void*)};
-}
-
 bool LoadedObject::redefine(Symbol& symbol, void* address) const {
   return write(&symbol.st_value, offset_of(address));
 }

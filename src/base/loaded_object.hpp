@@ -30,8 +30,6 @@ class LoadedObject {
   const char* name_of(const Symbol& symbol) const { return names_ + symbol.st_name; }
   void* address_of(const Symbol& symbol) const { return at<void>(symbol.st_value); }
   std::vector<Reference> references() const;
-  // The words of its last segment that stay writable.
-  std::span<void*> variables() const;
 
   // These return false if the system forbids the change. `address` may be in any object.
   bool redefine(Symbol& symbol, void* address) const;

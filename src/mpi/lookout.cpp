@@ -27,22 +27,34 @@ Lookout::~Lookout() {
   thread_.join();
 }
 
-void Lookout::listen() {
+// A call can return a loss before the listener has it, and a free would drop that. So this is also
+// called before each free: it reports a failure that is known.
+void Lookout::listen_for_losses() {
   const auto on_failure = [](lc_cause cause, const char* text, void* self) {
     static_cast<Lookout*>(self)->note_failure(cause, text);
   };
+  lc_comm_on_failure(comm_, on_failure, this);
+}
+
+void Lookout::replace_comm(lc_comm* next) {
+  listen_for_losses();
+  lc_comm_free(comm_);
+  comm_ = next;
+}
+
+void Lookout::listen() {
   const auto on_ring = [](lc_cause cause, const char*, void* self) {
     static_cast<Lookout*>(self)->rung_by_ = cause;
     static_cast<Lookout*>(self)->rung_by_.notify_one();
   };
   rung_by_ = LC_CAUSE_NONE;
-  lc_comm_on_failure(comm_, on_failure, this);
+  listen_for_losses();
   lc_comm_on_failure(bell_, on_ring, this);
   if (leaves_) lc_comm_abort(bell_);
 }
 
 void Lookout::note_failure(lc_cause cause, const char* text) {
-  if (cause != LC_CAUSE_LOST) return;
+  if (cause != LC_CAUSE_LOST || has_lost_any_) return;
   lc_find_survivors(comm_, survives_.data());
   for (int rank = 0; rank < lc_comm_size(comm_); ++rank)
     lost_[lc_comm_job_rank(comm_, rank)] = survives_[rank] == 0;
@@ -51,16 +63,14 @@ void Lookout::note_failure(lc_cause cause, const char* text) {
 }
 
 void Lookout::answer_bell() {
-  // A loss fails the bell too, and a free would drop the listener before that has heard of it.
+  // A loss fails the bell too, and perhaps first.
   if (rung_by_ == LC_CAUSE_LOST) lc_barrier(comm_);
   is_over_ = !goes_on_;
   lc_comm* rest = nullptr;
   lc_comm* bell = nullptr;
   if (goes_on_) lc_comm_split(comm_, leaves_ ? -1 : 0, 0, &rest);
-  lc_comm_free(comm_);
-  if (rest && (lc_comm_size(rest) == 1 || lc_comm_dup(rest, &bell) != LC_OK))
-    lc_comm_free(std::exchange(rest, nullptr));
-  comm_ = rest;
+  replace_comm(rest);
+  if (rest && (lc_comm_size(rest) == 1 || lc_comm_dup(rest, &bell) != LC_OK)) replace_comm(nullptr);
   {
     const std::lock_guard lock(bell_mutex_);
     std::swap(bell, bell_);

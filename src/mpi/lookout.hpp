@@ -29,6 +29,8 @@ class Lookout {
   bool is_over() const { return is_over_ && !has_lost_any_; }
 
  private:
+  void listen_for_losses();
+  void replace_comm(lc_comm* next);
   void listen();
   void note_failure(lc_cause cause, const char* text);
   void answer_bell();

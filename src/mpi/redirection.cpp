@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <mpi.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -67,42 +68,46 @@ bool redirect(const LoadedObject& object, const Functions& functions) {
   return allowed;
 }
 
-// A wrapper's constructor has run before the shim's, when dlsym still gave MPI's own functions.
-[[gnu::no_sanitize("address")]] void redirect_kept(std::span<void*> words,
-                                                   const Functions& functions) {
+bool is_ours_or_mpis(void* const* word, const Functions& functions) {
+  if (const std::optional<LoadedObject> object = LoadedObject::holding(word))
+    return shim_library().holds(word) || defines_mpi(*object);
+  return std::ranges::any_of(functions, [&](const auto& one) { return &one.second.real == word; });
+}
+
+[[gnu::no_sanitize_address]] void redirect_words(std::span<void*> words,
+                                                 const Functions& functions) {
   const auto all = functions | std::views::values;
-  const auto [lowest, highest] = std::ranges::minmax(all, {}, &Function::real);
+  static const auto range = std::ranges::minmax(all, {}, &Function::real);
   for (void*& word : words) {
-    if (word < lowest.real || word > highest.real) continue;
-    const auto found = std::ranges::find(all, word, &Function::real);
-    const auto is_here = [&](const Function& function) { return &function.real == &word; };
-    if (found != all.end() && std::ranges::none_of(all, is_here)) word = (*found).ours;
+    void* const kept = word;
+    if (kept < range.min.real || kept > range.max.real) continue;
+    const auto found = std::ranges::find(all, kept, &Function::real);
+    if (found != all.end() && !is_ours_or_mpis(&word, functions)) word = (*found).ours;
   }
 }
 
-void redirect_kept_on_heap(const Functions& functions) {
+// A wrapper's constructor has run before the shim's, when dlsym still gave MPI's own functions. It
+// may keep those in any page of variables or of anonymous memory that is in use.
+void redirect_kept_addresses(const Functions& functions) {
+  constexpr size_t kMostBytes = size_t{1} << 34;  // More is a sanitizer's.
+  const size_t page_words = ::getpagesize() / sizeof(void*);
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     void* start = nullptr;
     void* end = nullptr;
-    char rest = 0;
-    if (!line.ends_with("[heap]") ||
-        std::sscanf(line.c_str(), "%p-%p rw%c", &start, &end, &rest) < 3)
-      continue;
-    end = std::clamp(::sbrk(0), start, end);
-    redirect_kept({static_cast<void**>(start), static_cast<void**>(end)}, functions);
+    int writable = 0;
+    int anonymous = 0;
+    std::sscanf(line.c_str(), "%p-%p rw-p%n %*x 00:00 0%n", &start, &end, &writable, &anonymous);
+    const std::span words(static_cast<void**>(start), static_cast<void**>(end));
+    if (writable == 0 || line.ends_with("[stack]") || words.size_bytes() > kMostBytes) continue;
+    if (Dl_info library{}; anonymous == 0 && ::dladdr(start, &library) == 0) continue;
+    std::vector<unsigned char> pages(words.size() / page_words);
+    ::mincore(start, words.size_bytes(), pages.data());  // It stops where a heap has shrunk since.
+    for (size_t page = 0; page < pages.size(); ++page) {
+      if (pages[page] % 2 != 0)
+        redirect_words(words.subspan(page * page_words, page_words), functions);
+    }
   }
-}
-
-// The program's own constructors run after the shim's.
-bool may_help_a_wrapper(const LoadedObject& object, const LoadedObject& shim) {
-  return *object.path() != '\0' && object.path() != shim.path() &&
-         std::ranges::any_of(object.references(),
-                             [&](const auto& reference) {
-                               const std::string_view name = object.name_of(reference.symbol);
-                               return name == "dlsym" || name == "dlvsym";
-                             }) &&
-         !defines_mpi(object);
 }
 
 // A library behind the shim that wraps a name gets that back, and finds the shim where it looks for
@@ -119,17 +124,14 @@ bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
     allowed &= shim.redefine(symbol, next);
   }
   if (wrappers.empty()) return true;
-  redirect_kept_on_heap(functions);
   for (const LoadedObject& object : LoadedObject::all()) {
-    if (std::ranges::any_of(wrappers, [&](auto& one) { return object.holds(one.second); }) ||
-        may_help_a_wrapper(object, shim))
-      redirect_kept(object.variables(), functions);
     for (const LoadedObject::Reference& reference : object.references()) {
       const auto wrapper = wrappers.find(object.name_of(reference.symbol));
       if (wrapper != wrappers.end() && reference.target == functions.at(wrapper->first).ours)
         allowed &= object.rebind(reference, wrapper->second);
     }
   }
+  redirect_kept_addresses(functions);
   return allowed;
 }
 

@@ -25,17 +25,6 @@ class OpenBugs(FrozenJob, ProgramTest):
         self.promise_no_success("intercomm_sum")
 
     @expected_to_fail
-    def test_a_wrapper_that_hides_mpis_address_takes_no_sum_past_the_shim(self):
-        here, wrapper, program = Path(__file__).parent, self.scratch / "wrapper.so", self.scratch / "program"
-        place = "-DKEEPS_IN=mmap(0, 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)"
-        self.output_of(run("mpicc.openmpi", "-shared", "-fPIC", place, here / "profiler.c", "-o", wrapper))
-        self.output_of(run("mpicc.openmpi", here / "first_sum.c", wrapper, "-o", program))
-        job = run(here / "launch", "openmpi", 2, 1, "LATECOMER_MPI_SUMMARY=1",
-                  f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so", program)
-        self.assertIn("total 2", self.output_of(job))
-        promise(" 2 taken" in job.stderr, "MPI has rounded the sum")
-
-    @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):
         program = BIN.parent / "tests/serialized_openmpi"
         outcome = self.output_of(run(Path(__file__).with_name("launch"), "openmpi", 2, 1, program)).strip()

@@ -72,8 +72,11 @@ class PlugIns:
         self.assert_wrapped_and_taken("-DWRAPS_PMPI")
 
     def test_one_that_has_looked_mpi_up_takes_no_sum_past_the_shim(self):
-        self.assert_wrapped_and_taken("-DKEEPS_IN=&variable")
+        for place in "&variable", "&of_the_thread", "calloc(1, 1 << 20)":
+            self.assert_wrapped_and_taken(f"-DKEEPS_IN={place}")
         self.assert_wrapped_and_taken("-DKEEPS_IN=malloc(8)", "-DWRAPS_PMPI")
+        self.assert_wrapped_and_taken("-DKEEPS_IN=&variable", "-Wl,--section-start=.bss=0x100000,--section-start=.far=0x200000")
+        self.assert_wrapped_and_taken("-DKEEPS_IN=(mprotect(guard, sizeof guard, PROT_NONE), &variable)")
         self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable")
         self.assert_wrapped_and_taken("-DHAS_A_HELPER", self.folder / "helper.so")
 

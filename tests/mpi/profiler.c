@@ -24,6 +24,9 @@
 
 #ifdef KEEPS_IN
 __typeof__(&MPI_Allreduce) variable, *kept;
+_Thread_local __typeof__(&MPI_Allreduce) of_the_thread;
+_Alignas(4096) char guard[4096];
+__attribute__((section(".far"))) int in_a_later_segment = 1;
 
 __attribute__((constructor)) static void look(void) {
   kept = KEEPS_IN;

@@ -5,7 +5,7 @@ import time
 import unittest
 from pathlib import Path
 
-from current_mpis_test import DEADLINE_S, mpicc, preload
+from current_mpis_test import DEADLINE_S, launch, mpicc, preload
 from open_bugs import expected_to_fail, promise
 from prefixes import prefix
 from programs import ProgramTest, run
@@ -18,7 +18,7 @@ ULFM = "--with-ft ulfm --mca async_mpi_finalize 1"
 class RareJob(FrozenJob, ProgramTest):
     def command(self, mpi, ranks, nodes, name, options=""):
         program = self.scratch / "rare_uses"
-        self.output_of(mpicc(mpi, HERE.parent / "mpi/rare_uses.c", "-o", program))
+        self.output_of(mpicc(mpi, HERE.parent / "mpi/rare_uses.c", "-rdynamic", "-o", program))
         return ("env", f"MPIEXEC={prefix(mpi)}/bin/mpiexec", f"MPIEXEC_OPTIONS={options}", HERE.parent / "mpi/launch", mpi,
                 ranks, nodes, preload(mpi), program, name)
 
@@ -59,6 +59,10 @@ class RareLosses(RareJob):
 
     def test_ranks_of_a_session_watch_each_other_after_others_have_left(self):
         self.start(*self.command("openmpi", 3, 3, "leave_a_session_and_lose_a_rank"))
+        self.assert_hears_of(1)
+
+    def test_or_while_one_leaves(self):
+        self.start(*self.command("openmpi", 4, 4, "leave_a_session_and_lose_a_rank", "-x FREEZE_IN_THE_LOOKOUT=1"))
         self.assert_hears_of(1)
 
     def test_a_session_is_watched_until_mpi_has_finalized_it(self):
@@ -105,6 +109,14 @@ class RareLosses(RareJob):
 
 
 class OpenLosses(RareJob):
+    @expected_to_fail
+    def test_under_ulfm_the_deadline_holds_in_a_first_sum(self):
+        program = self.scratch / "ulfm"
+        self.output_of(mpicc("openmpi", HERE / "ulfm.c", "-o", program))
+        job = launch("openmpi", 2, 1, preload("openmpi"), program, "deadline", options=ULFM)
+        self.assertIn("finished", job.stdout)
+        promise("missed" in job.stdout, "the sum outlasted the deadline")
+
     @expected_to_fail
     def test_under_ulfm_a_shrink_leaves_a_frozen_node_out(self):
         self.start(*self.command("openmpi", 3, 3, "lose_a_rank_with_a_handler", ULFM))

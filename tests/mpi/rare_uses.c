@@ -195,6 +195,12 @@ static int finalize_sessions_in_two_threads(void) {
   return pthread_join(thread, NULL);
 }
 
+/* The shim calls it on the ranks that stay. */
+int lc_comm_dup(void* comm, void* copy) {
+  if (getenv("FREEZE_IN_THE_LOOKOUT") && strcmp(getenv("OMPI_COMM_WORLD_RANK"), "1") == 0) freeze();
+  return ((int (*)(void*, void*))dlsym(RTLD_NEXT, __func__))(comm, copy);
+}
+
 /* Rank 0 stays. The others leave after it has run $CUT, or else rank 1 stays too and freezes. */
 static int leave_a_session(int loses) {
   MPI_Session session;

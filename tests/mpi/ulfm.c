@@ -184,12 +184,25 @@ static MPI_Comm stand_by(void) {
   return others;
 }
 
+static MPI_Comm miss_the_deadline(void) {
+  MPI_Comm comm;
+  double value = 1;
+  MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+  if (me == 0) sleep(4);
+  if (MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm)) puts("missed");
+  int good = 1;
+  MPIX_Comm_agree(comm, &good);
+  return comm;
+}
+
 int main(int argc, char** argv) {
+  if (strcmp(argv[1], "deadline") == 0) setenv("LATECOMER_DEADLINE", "2s", 1);
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_rank(MPI_COMM_WORLD, &me);
   scenario = argv[1];
   const MPI_Comm comm = is("revoked")      ? revoke_healthy()
+                        : is("deadline")   ? miss_the_deadline()
                         : is("any_time")   ? outlive_at_any_time(argc - 2, argv + 2)
                         : is("bystanders") ? stand_by()
                                            : outlive(argc - 2, argv + 2);
