@@ -21,3 +21,8 @@ gives the others an error, and does not end the job. That costs two barriers a s
 
 A tester's lead, that a survivor under MPICH sometimes logs no error after a kill during a carried sum, is Hydra's doing, as far as a like program shows: it kills all ranks as soon as one has ended.
 Survivors had logged their error in 1 job of 6. With a script that hid the death from Hydra for 1.5 s, all had in 6 of 6.
+
+**Tried in the shim.** Two of the library's barriers enclosed each blocking gather, scatter, all-to-all and scan. The first marked test then passed, and the second did not. But a program hung whose root receives a message before its gather, while the sender sends it after.
+The standard does not promise that this ends, but it does under the shim today, and the manual says that ranks usually go on early. Any agreement would hang it, since no rank may succeed before all have entered. So this was not kept.
+
+**Not tried.** A short nonblocking sum of `long double` on a communicator that is set up could be agreed, as an allgather of the library's.

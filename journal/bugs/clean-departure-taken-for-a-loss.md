@@ -12,3 +12,6 @@ In a session they first split off those who stay, who had gone unwatched from th
 **Test.** `test_ranks_that_leave_during_a_brief_cut_are_not_lost` and `test_ranks_of_a_session_watch_each_other_after_others_have_left` in `mpi.RareLosses`.
 
 **Cost.** A sleeping thread and an idle communicator for each lookout. A rank that leaves waits for one that is stopped and waited for.
+
+**Later.** A tester of this fix froze a node during that split, and the lookout ended in silence. It now reports a known loss before each free (`test_or_while_one_leaves`).
+It still ends at its first loss. Shrinking it has not been tried.

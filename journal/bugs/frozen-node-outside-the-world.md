@@ -14,3 +14,5 @@ A rank that disconnects or finalizes [leaves it](clean-departure-taken-for-a-los
 **Test.** `mpi.RareLosses`.
 
 **Cost.** The threads, sockets and memory of one more `lc_init`. Fourteen spawns took 7.6 s with it and 8.3 s without, in one run each on a busy machine.
+
+**Tried.** With a lookout for `MPI_Comm_connect` too, a client of one rank that was stopped for 3 s ended its server, which was not waiting for it. Without one, both finish. So this was not kept.

@@ -15,3 +15,8 @@ with the others, as the manual says it does.
 **Test.** In `mpi.RareLosses`: `test_under_ulfm_a_receive_hears_of_a_frozen_node`, and, marked in `mpi.OpenLosses`, `test_under_ulfm_a_shrink_leaves_a_frozen_node_out`.
 
 **Cost.** Those calls poll under ULFM. That was not timed.
+
+**Tried.** After an agreed verdict, the shim told Open MPI that the rank had failed, by `ompi_errhandler_proc_failed_internal`. The marked test then passed. But a rank that was paused for 3 s was left out for good, and hung after its error, so that the job never ended.
+Today that job finishes on all ranks, so this was not kept. Telling MPI only after a much longer silence would need a sign that a blamed rank is back, and a way to end it. That has not been tried.
+
+**Also open,** from an independent tester (a model) of the shim: a wait raises this loss on the world, whose handler may be fatal. The shim does not know a request's communicator. No fix was tried.

@@ -9,7 +9,8 @@
 **Fix.** As it is loaded, the shim points each of its `MPI_` and `PMPI_` names at the wrapper behind it, if there is one. The wrapper then finds the shim wherever it looks for MPI, so sums stay exact.
 The shim's own calls are bound past all wrappers. One that wrapped `PMPI_Comm_size` had made it refuse the job, or crash.
 
-A wrapper's constructor runs before the shim's, when `dlsym` still gives MPI's own functions. So the shim replaces those addresses on the heap, and in the variables of the wrapper and of any library that imports `dlsym`.
+A wrapper's constructor runs before the shim's, when `dlsym` still gives MPI's own functions. So the shim replaces those addresses in all variables and anonymous pages that are in use, other than MPI's own.
+A first version searched only the heap and one segment, and a tester of it had sums rounded by a large block, a thread's variable and `patchelf`.
 
 **What failed.** Passing over each call of a wrapper that imports `dlsym`, and not that call's `PMPI_` name. Another tester's ensemble was half bypassed again, since its `MPI_Init` called `PMPI_Init_thread`.
 
@@ -17,5 +18,5 @@ A wrapper's constructor runs before the shim's, when `dlsym` still gives MPI's o
 
 **Cost.** A program with such a wrapper has that memory read once, before `main`. It was not timed.
 
-**Left.** If the constructor keeps the address elsewhere, as in a mapping of its own or under another `malloc`, the wrapper gets its calls but MPI rounds those sums
-(`test_a_wrapper_that_hides_mpis_address_takes_no_sum_past_the_shim`, marked).
+**Left.** If only a library links the wrapper and MPI, the shim's own dependency puts MPI first, so no wrapper is found (`test_a_wrapper_that_only_a_library_links_gets_its_calls`, marked).
+Looking for wrappers among all loaded objects has not been tried.

@@ -12,3 +12,12 @@
 
 **Cost.** Quadruple numbers under Open MPI 4.1 give garbage again, as they do without the shim. One type stands for two formats there, and the bytes cannot tell them apart:
 a quadruple 1.5 is a valid `long double` 0 with something in its padding. We follow the programs that work today.
+
+**Tried.** Fortran's entries get only an address, so `real(10)` and `real(16)` arrive alike. The one other sign is where the handle came from. A trial made `MPI_Type_match_size` give `MPI_LONG_DOUBLE`, and took the named type for quadruple. For 1.5 + 1.5:
+
+| | `real(10)`, named | `real(10)`, matched | `real(16)`, named | `real(16)`, matched |
+|---|--:|--:|--:|--:|
+| Today | 3 | 3 | 0 | 0 |
+| The trial | 1.5 | 3 | 3 | 0 |
+
+It mends one program, and silently breaks one that works. No rule can serve all four, since each pair can make the same call with the same bytes.

@@ -11,3 +11,5 @@
 **Test.** `test_a_task_of_mpichs_may_look_at_a_sums_request` in `mpi.RareCalls`.
 
 **Cost.** An atomic exchange in each wait or test of one of our requests. It was not timed.
+
+**Left.** On a progress thread, such a task can wait for the backlog's mutex while its holder waits for MPICH's lock of tasks. A tester of the fix saw that in 4 jobs of 5, and in 1 of 5 before it. Only trying that mutex should mend it, but was not tested.

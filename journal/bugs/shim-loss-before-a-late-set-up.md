@@ -19,3 +19,6 @@ The name comes from the constructor's vote, or for `MPI_Comm_idup` from the pare
 **Test.** In `tests/mpi/whole_step_test.py`: `test_the_first_sum_on_a_communicator_returns_the_loss_of_a_member`, `test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one` and `test_the_deadline_holds_in_the_sum_that_sets_a_communicator_up`.
 
 **Cost.** The vote is an allgather of 32 bytes a rank, and no longer an allreduce.
+
+**Tried under ULFM.** Communicators were named after their parents, a revocation or a known loss ended the meeting, and the mailbox acknowledged losses. The deadline then held. But after a non-member's death, the survivors' first sum hung in 11 jobs of 12, with a rank waiting for a letter.
+We did not trace why, and did not keep it. Probing each sender by its rank has not been tried. `test_under_ulfm_the_deadline_holds_in_a_first_sum` is marked.

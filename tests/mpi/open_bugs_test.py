@@ -25,6 +25,17 @@ class OpenBugs(FrozenJob, ProgramTest):
         self.promise_no_success("intercomm_sum")
 
     @expected_to_fail
+    def test_a_wrapper_that_only_a_library_links_gets_its_calls(self):
+        here = Path(__file__).parent
+        wrapper, library, program = (self.scratch / name for name in ("wrapper.so", "library.so", "program"))
+        shared = "mpicc.openmpi", "-shared", "-fPIC"
+        self.output_of(run(*shared, "-DALONE", here / "profiler.c", "-o", wrapper))
+        self.output_of(run(*shared, "-DLIBRARY", here / "first_sum.c", wrapper, "-o", library))
+        self.output_of(run("mpicc.openmpi", "-DCALLER", here / "first_sum.c", "-Wl,--as-needed", library, "-o", program))
+        output = self.output_of(run(here / "launch", "openmpi", 2, 1, f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so", program))
+        promise(output.count("total 1\n") == 2, "the wrapper was bypassed")
+
+    @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):
         program = BIN.parent / "tests/serialized_openmpi"
         outcome = self.output_of(run(Path(__file__).with_name("launch"), "openmpi", 2, 1, program)).strip()
