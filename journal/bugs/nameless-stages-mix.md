@@ -19,12 +19,16 @@ A Python program may import for seconds before it loads ours, and fail there. Th
 If one rank has run in vain the very command at which another now is, all are refused. To count every failed child lost: a script may run `test` or `grep` on some ranks only.
 It costs 16 bytes for each rank at start-up. The test is `nor_if_the_launcher_has_seen_one`.
 
+An independent tester (a model) of the operator's tools then pushed the failed command out of those three by other commands. The file now keeps 64, and those of the rank's present program go first.
+A rank that is found ahead also counts an early failure, or the next stages would have mixed. The test is `that_holds_after_other_commands`.
+
 ## What is left
 
 Each has a marked test in `mpi.NamelessOpenBugs`.
 
 - **A failure that none of our code sees:** before the library is loaded, if it is over between two of the launcher's looks or the ranks' arguments differ, or under another launcher, which gives a rank no file. Only the script learns how its child has ended.
   The launcher could trace the script, which excludes debuggers. It could also see in `/proc` that the script has had a child, but so has any that calls `mkdir`, and those must start without a name. Neither was built.
+- **A loop over one command,** by the same tester. A rank that fails before loading the library and goes on to the next turn runs the same commands, with the same ends, as one that tries the same turn again. The second is right, and must meet the others.
 - **Two jobs of one name.** Node 0 of one and node 1 of the other have the same commands, environments and packets as one right job with those two commands. No rule can refuse the first and start the second.
   [Two attempts](next-job-takes-a-place.md) were undone for that reason.
 - **A plain MPI program whose environment was cleared.** None of our code runs in it, and it never calls the launcher. From outside it is a script's serial tool, for which clearing the environment is the usual way.

@@ -30,9 +30,10 @@ constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
 
 struct Sighting {
   uint64_t command = 0;
+  uint64_t program = 0;
   int64_t pid = 0;
 };
-using Sightings = std::array<Sighting, 8>;  // The latest first.
+using Sightings = std::array<Sighting, 64>;  // The latest first.
 
 // The file is a Header and then a list of Uses. It begins empty, which stands for zeros.
 struct Header {
@@ -131,6 +132,10 @@ std::optional<std::string> command_of(const std::string& process) {
     command.append(chunk.data(), bytes);
   }
   return bytes < 0 ? std::nullopt : std::optional(command);
+}
+
+uint64_t program_in(std::string_view command) {
+  return digest("program", command.substr(0, command.find('\0')));
 }
 
 std::string own_command() {
@@ -232,7 +237,12 @@ Stage with_commands(Stage stage) {
     file.write(file.find(command).second, Use{command, own_process()});
     stage.command = static_cast<uint32_t>(command);
     size_t count = 0;
-    for (const Sighting& each : file.settled_header().sightings) {
+    Sightings sightings = file.settled_header().sightings;
+    // Few fit into a card, and the script's tools are the least likely to have been a stage.
+    std::ranges::stable_partition(
+        sightings,
+        [own = program_in(own_command())](const Sighting& each) { return each.program == own; });
+    for (const Sighting& each : sightings) {
       if (count < stage.skipped.size() && has_ended(static_cast<pid_t>(each.pid)) &&
           file.find(each.command).first.process == 0)
         stage.skipped[count++] = static_cast<uint32_t>(each.command);
@@ -252,6 +262,13 @@ std::vector<JobRank> ranks_ahead(const Roster& roster) {
     if (std::ranges::any_of(roster.cards[rank].stage.skipped, is_anothers)) ahead.push_back(rank);
   }
   return ahead;
+}
+
+// So that the rank stays ahead when the others have gone on from that command.
+void count_early_failure() {
+  if_the_file_is_there([](const StagesFile& file) {
+    file.write<uint8_t>(offsetof(Header, early_failures), file.settled_header().early_failures + 1);
+  });
 }
 
 // Nameless stages have only their number, so they may follow each other while that can be trusted.
@@ -316,7 +333,7 @@ void note_sighting(const Fd& file, pid_t pid) {
   const std::string command = command_of(std::to_string(pid)).value_or("");
   Sightings all{};
   if (command.empty() || ::pread(file.get(), &all, sizeof all, 0) < 0) return;
-  const Sighting latest{digest("sighting", command), pid};
+  const Sighting latest{digest("sighting", command), program_in(command), pid};
   auto* replaced = std::find_if(all.begin(), all.end() - 1, [&](const Sighting& each) {
     return each.command == latest.command || each.pid == pid;
   });
@@ -359,6 +376,7 @@ Stage common_stage(const Roster& roster) {
   if (elsewhere.empty()) {
     elsewhere = ranks_ahead(roster);
     names_differ = true;
+    if (std::ranges::count(elsewhere, roster.self) > 0) count_early_failure();
   }
   if (elsewhere.empty()) return own;
   const char* reason =

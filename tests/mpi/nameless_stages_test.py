@@ -52,6 +52,11 @@ class NamelessStages(Nameless):
         self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
         self.assertEqual(self.met(f'{slow}" meet $RANK; meet $((1 - RANK))'), ["0", "0", "1", "1"], self.job.stderr)
 
+    def test_that_holds_after_other_commands_and_for_later_stages(self):
+        fails = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/0" meet a; sleep 0.5; sleep 0.6; sleep 0.7'
+        self.assertEqual(self.met(f"if [ $RANK = 0 ]; then meet a; meet b; else {fails}; meet b; meet c; fi"), [])
+        self.assertEqual(self.job.stderr.count(MISMATCH), 4, self.job.stderr)
+
     def test_ranks_go_on_if_all_have_failed(self):
         self.assertEqual(self.met(f"ON=01 {KILL} meet a; meet b$RANK"), ["b0", "b1"], self.job.stderr)
 
@@ -75,6 +80,11 @@ class NamelessOpenBugs(Nameless):
     def test_a_program_that_fails_unseen_before_it_loads_the_library_is_not_replaced_by_the_next(self):
         met = self.met("if [ $RANK = 0 ]; then meet a; else ./missing a; meet b; fi")
         promise(met == [], f"{met} have met")
+
+    @expected_to_fail
+    def test_nor_by_the_next_turn_of_a_loop(self):
+        met = self.met('[ $RANK = 0 ] || FIRST="import time; time.sleep(1); 1/0" TURN=1 meet a; TURN=$((RANK + 1)) meet a')
+        promise(met == [], "two turns have met")
 
     @expected_to_fail
     def test_two_jobs_that_were_given_one_name_do_not_mix(self):
