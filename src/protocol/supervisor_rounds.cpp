@@ -243,6 +243,9 @@ void Supervisor::probe_through_relays(Watched& watched, Rank peer, Duration sile
 Detector::Silence Supervisor::measure_silence(const Membership& member, Rank peer,
                                               Detector::Contact contact, Time now) {
   const JobRank process = member.members[peer];
+  // Or its first heartbeat would make all the probes count that it has missed while it started.
+  if (contact == Detector::Contact::kProbes && may_be_starting(member, peer))
+    contact = Detector::Contact::kHeartbeats;
   const Detector::Silence silence = detector_.expect(process, member.id, contact, now);
   const std::optional<Time> stopped_at = stopped_.check(process, silence.total, now);
   return stopped_at ? detector_.excuse(process, *stopped_at, contact, now) : silence;

@@ -121,27 +121,40 @@ class BeforeTheFirstHeartbeat(unittest.TestCase):
             job.resume([2])
             job.promise_progress()
 
-    def test_a_rank_may_leave_the_last_round_late_despite_a_firewalls_rejects(self):
-        board, barrier = mmap.mmap(-1, 1 << 12), multiprocessing.Barrier(3)
+    @contextlib.contextmanager
+    def job_with_a_rank_held_in_the_last_round(self, shape, held):
+        ranks = sum(shape)
+        board, barrier = mmap.mmap(-1, 1 << 12), multiprocessing.Barrier(ranks)
 
         def prepare(me):
             @Allgather
             def allgather(mine, everyones, size, _):
                 board[me.rank * size:(me.rank + 1) * size] = own = ctypes.string_at(mine, size)
                 barrier.wait()
-                ctypes.memmove(everyones, board[:3 * size], 3 * size)
+                ctypes.memmove(everyones, board[:ranks * size], ranks * size)
                 barrier.wait()
-                if me.rank == 2 and any(own[-2:]):  # That marks the last round.
+                if me.rank == held and any(own[-2:]):  # That marks the last round.
                     me.say("held")
                     me.await_go()
                 return 0
 
-            config = Config(ctypes.sizeof(Config), allgather, None, me.rank, 3)
+            config = Config(ctypes.sizeof(Config), allgather, None, me.rank, ranks)
             me.init = lambda: me.check(lc.lc_init(ctypes.byref(config), ctypes.byref(me.world)))
 
-        with Job([1] * 3, prepare=prepare) as job:
+        with Job(shape, prepare=prepare) as job:
             job.start()
             job.await_set_up(lambda: job.events("held"))
+            yield job
+
+    def test_a_rank_may_leave_the_last_round_late_while_it_is_probed_from_afar(self):
+        with self.job_with_a_rank_held_in_the_last_round([1, 4, 1, 1, 1], 0) as job:
+            job.network.delay([0], job.network.others([0]), 0.06)
+            job.promise_no_error(2)
+            job.go()
+            job.promise_progress()
+
+    def test_a_rank_may_leave_the_last_round_late_despite_a_firewalls_rejects(self):
+        with self.job_with_a_rank_held_in_the_last_round([1] * 3, 2) as job:
             reject(job, 2, 0.3)
             job.promise_no_error(3)
             job.go()
