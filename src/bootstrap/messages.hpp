@@ -219,10 +219,11 @@ struct Admission {
   uint64_t job = 0;
   uint64_t generation = 0;  // Zero for a replacement that is only being given its numbers.
   Lineup lineup;
-  Commands job_commands;  // These two come...
-  JobName name;           // ...with a launcher's numbers.
+  Commands job_commands;      // These two come...
+  JobName name;               // ...with a launcher's numbers.
+  uint64_t predecessors = 0;  // At least as many as have had its place.
 
-  auto fields() { return std::tie(job, generation, lineup, job_commands, name); }
+  auto fields() { return std::tie(job, generation, lineup, job_commands, name, predecessors); }
 };
 
 // From a launcher to a rank that has asked to rejoin: all have, so start-up begins.

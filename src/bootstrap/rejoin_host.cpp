@@ -331,17 +331,22 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
                 .name = selection.name};
   if (is_new_job) vacancies_.founding = admission_;
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
+  // The host's own place is not granted, but each world with a new host has a new generation.
+  const uint64_t own_predecessors =
+      std::ranges::max(selection.chosen, {}, &Presence::generation)->generation;
   for (const auto& [client, member] : clients_of(selection.chosen)) {
     const Presence& visitor = visitors_.at(client).presence;
     if (is_numbered(visitor)) continue;
     if (!is_new_job) vacancies_.granted.insert(member);
     if (is_new_job) vacancies_.founders[visitor.launcher] = welcomes[member];
     vacancies_.lasted[member] = Duration::zero();
+    if (!is_new_job) admission_.predecessors = grant_of(selection.grants, member)->number + 1;
     Link link = dismiss(client, {admission_, welcomes[member]});
     if (is_new_job && has_room_for_tethers(own_.join))
       vacancies_.tethers.add_founder(member, std::move(link));
   }
   if (is_numbered(own_)) return std::nullopt;
+  admission_.predecessors = own_predecessors;
   return JoinResult{.welcome = std::move(welcomes.front())};
 }
 

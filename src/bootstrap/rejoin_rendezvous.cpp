@@ -83,6 +83,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Rol
     own_.generation = answer->admission.generation;
     own_.lineups = {Lineup()};
   }
+  predecessors_ = answer->admission.predecessors;
   own_.job_commands = answer->admission.job_commands;
   own_.join.name = answer->admission.name;
   set_numbers(answer->admission.job, std::move(answer->joined.welcome));

@@ -108,6 +108,7 @@ class RejoinRendezvous {
   const Welcome& first_welcome() const { return first_; }
   // Random, and the same for all its launchers.
   uint64_t job() const { return own_.job; }
+  uint64_t predecessors() const { return predecessors_; }
   uint32_t members() const { return rendezvous_.members; }
   uint32_t own_ranks() const { return rendezvous_.ranks; }
 
@@ -156,6 +157,7 @@ class RejoinRendezvous {
   Welcome first_;
   Presence own_;
   std::vector<Link> tethers_;  // The latest that the host has confirmed, and any since.
+  uint64_t predecessors_ = 0;
   uint64_t tethers_made_ = 0;
   bool has_shared_end_ = false;
   uint64_t generation_tried_ = 0;

@@ -202,7 +202,7 @@ TEST_F(FrozenLauncher, IsTurnedAwayOnceTheSparesScriptHasBegunAsARestart) {
   freeze("12", "FIRST='echo $LATECOMER_RESTART_COUNT; sleep 1000'");
   ASSERT_TRUE(eventually([&] { return !spare_->out().empty(); }));
   ::kill(old_->pid(), SIGCONT);
-  EXPECT_EQ(spare_->out(), "[1] 1\n");
+  EXPECT_EQ(spare_->out(), "[1] 2\n");
   EXPECT_GT(host_->wait(), 0);
   EXPECT_EQ(Views().add(*old_).keys.size(), 1);
 }

@@ -1,6 +1,8 @@
 """`--spares`: which hosts lose their places, and how soon."""
 
+import os
 import queue
+import select
 import signal
 import subprocess
 import sys
@@ -204,6 +206,17 @@ class SparesAndFiles(JobWithSpares):
         self.signal_job_on("c", signal.SIGTERM)
         self.assert_next_world_has_spares(2)
 
+    def test_also_if_the_signal_finds_only_the_daemon_left(self):
+        self.begin("a,b,c,spare1", before='"$@"; exit 0;')
+        daemon, launcher = sorted((pid for pid, name in self.processes_on("c").items() if name == "latecomer"),
+                                  key=lambda pid: len(os.listdir(f"/proc/{pid}/task")))
+        ended = os.pidfd_open(launcher)
+        self.addCleanup(os.close, ended)
+        self.signal_ranks_on("c", signal.SIGKILL)
+        select.select([ended], [], [], HANG_S)
+        os.kill(daemon, signal.SIGTERM)
+        self.assert_next_world_has_spares(2)
+
     def test_a_replaced_host_still_delivers_what_its_ranks_have_written(self):
         script = """case $(hostname)$LATECOMER_RESTART_COUNT in
                       b0) seq -f 'result %.0f' 20000; exit 7;; b1) exit 7;; spare*) touch replaced;; esac; exec "$0" """
@@ -249,6 +262,17 @@ class SparesAndTheCommandsLink(JobWithSpares):
         time.sleep(18)  # Three turns of 5 s: a spare for node 1, one for node 0, and one for node 1 again.
         self.assertEqual(self.starts(), ["a 0", "b 0"])
 
+    def test_a_spare_is_no_first_start_if_the_founders_ranks_have_run_unheard(self):
+        apart = self.lab.cut([0], [2])
+        self.launch("a,b,c,spare1", before=SparesAndFiles.NOTE + "[ $(hostname) != b ] || sleep 1000;")
+        wait_until(lambda: list(self.processes_on("b").values()).count("latecomer") >= 2, "the launcher")
+        self.lab.cut([1], [self.names.index("login")])
+        self.lab.heal(apart)
+        wait_until(lambda: len(self.starts()) == 3, "the ranks")
+        self.lose_power("b")
+        self.assert_next_world_has_spares(1)
+        self.assertEqual(self.starts(), ["a 0", "b 0", "c 0", "spare1 2"])
+
     def test_a_waiting_spare_keeps_no_warning_for_its_ranks(self):
         self.begin("a,b,c,spare1", before=SparesAndFiles.NOTE + "sleep 0.5; trap '' USR1;")
         self.signal_job_on("c", signal.SIGSTOP)
@@ -257,7 +281,7 @@ class SparesAndTheCommandsLink(JobWithSpares):
         time.sleep(1)
         self.signal_job_on("c", signal.SIGKILL)
         self.assert_next_world_has_spares(2)
-        self.assertEqual(self.starts(), ["a 0", "b 0", "c 0", "spare1 1"])
+        self.assertEqual(self.starts(), ["a 0", "b 0", "c 0", "spare1 2"])
 
 
 class SparesLeavePlaces(JobWithSpares):

@@ -153,6 +153,7 @@ class Head {
   void handle(Machine& machine, const launch::Report& report) { places_.handle(machine, report); }
   void handle(Machine& machine, const Ended& ended) { places_.handle(machine, ended); }
   void handle(Machine& machine, const Signal& signal) {
+    Places::handle(machine, signal);
     if (!is_ending())
       say(fmt::format("the daemon on {} was {}", machine.name,
                       launch::describe_status(signal.number)));

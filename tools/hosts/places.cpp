@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "launch/signal_merger.hpp"
+
 namespace lc::hosts {
 namespace {
 
@@ -42,6 +44,10 @@ SpareRule::Sign sign_of(const Machine& holder, Time now) {
   return holder.is_in_job ? kUnheard : kFailed;
 }
 
+bool may_be_shut_down(const Machine& machine, Time now) {
+  return machine.has_finished_a_rank && now - machine.finished_at < launch::SignalMerger::kWindow;
+}
+
 void dismiss(Machine& machine) {
   machine.state = kGone;
   machine.send(Goodbye{});
@@ -68,6 +74,7 @@ void Places::handle(Machine& machine, const launch::Report& report) {
     machine.failure = std::min(machine.failure, {failed->kind, machine.heard_at});
   const auto* finished = std::get_if<launch::Finished>(&report);
   if (finished != nullptr && machine.state == kHolding) {
+    if (!machine.has_finished_a_rank) machine.finished_at = machine.heard_at;
     machine.has_finished_a_rank = !finished->is_withdrawn;
     if (machine.has_finished_a_rank) recall(places_[machine.node].claimant);
   }
@@ -131,6 +138,15 @@ void Places::handle(Machine& machine, const Ended& ended) {
       !has_a_place(machine) && (machine.state == kRecalled || has_tired) ? kIdle : kEnded;
 }
 
+// A shutdown may reach the ranks first, so that their launcher is gone before it can take back
+// their Finished.
+void Places::handle(Machine& machine, const Signal& signal) {
+  if (!may_be_shut_down(machine, machine.heard_at)) return;
+  machine.has_finished_a_rank = false;
+  machine.exit_code = 128 + signal.number;
+  machine.failure = {FailureKind::kDeath, machine.heard_at};
+}
+
 void Places::lose(Machine& machine, const std::string& what) {
   if (machine.state != kEnded) say_(what + " " + machine.name);
   if (machine.runs()) note_end(machine, kHostLost, {FailureKind::kDeath, machine.heard_at});
@@ -140,7 +156,7 @@ void Places::lose(Machine& machine, const std::string& what) {
 void Places::note_end(Machine& machine, int exit_code, Machine::Failure failure) {
   if (machine.state == kClaiming) places_[machine.node].claimant = nullptr;
   if (machine.state != kHolding) return;
-  machine.exit_code = exit_code;
+  if (exit_code != 0) machine.exit_code = exit_code;
   machine.failure = std::min(machine.failure, failure);
 }
 
@@ -193,7 +209,7 @@ void Places::note_final_losses(Time now) {
   for (const Place& place : places_) {
     if (place.holder->runs()) continue;
     ++vacant;
-    has_finished |= place.holder->has_finished_a_rank;
+    has_finished |= place.holder->has_finished_a_rank && !may_be_shut_down(*place.holder, now);
     const bool is_hopeless = vacant > spares || !awaits_a_stand_in(now);
     if (place.starts == 0 && is_hopeless && !failed_start_) failed_start_ = place.holder->exit_code;
   }
@@ -231,7 +247,7 @@ void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time n
   options.launchers = places_.size();
   options.replacement = role == kReplacement;
   options.stands_in = role == kStandIn;
-  options.earlier_starts = places_[node].starts;
+  options.earlier_starts = std::max<uint32_t>(places_[node].starts, places_[node].may_have_run);
   machine.state = places_[node].holder == &machine ? kHolding : kClaiming;
   machine.node = node;
   machine.role = role;
@@ -239,6 +255,7 @@ void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time n
   machine.started_at = machine.in_touch_at = now;
   machine.is_met = machine.has_started_ranks = false;
   machine.is_in_job = role == kFounder;
+  machine.exit_code = 0;
   machine.failure = Machine::kNoFailure;
   machine.send(Rendezvous{node_0()->rendezvous});
   machine.send(Start{std::move(options)});
@@ -330,6 +347,9 @@ void Places::send_spares(Time now) {
 
 void Places::send_spare(Machine& spare, uint32_t node, Time now) {
   const bootstrap::Role role = is_founded_ ? kReplacement : kStandIn;
+  const Machine& holder = *places_[node].holder;
+  places_[node].may_have_run |= is_founded_ && holder.role != kReplacement &&
+                                holder.ended_at == Time(0) && !holder.is_heard(now);
   if (node != 0) {
     say_(fmt::format("the spare {} asks for the place of node {}", spare.name, node));
     places_[node].claimant = &spare;
@@ -347,7 +367,10 @@ void Places::give_place_to(Machine& machine) {
   Place& place = places_[machine.node];
   if (place.claimant != &machine) recall(place.claimant);
   place.claimant = nullptr;
-  if (std::exchange(machine.state, kHolding) == kRecalled) machine.failure = Machine::kNoFailure;
+  if (std::exchange(machine.state, kHolding) == kRecalled) {
+    machine.exit_code = 0;
+    machine.failure = Machine::kNoFailure;
+  }
   Machine& old = *std::exchange(place.holder, &machine);
   if (&old == &machine) return;
   say_(fmt::format("{} takes the place of {} as node {}", machine.name, old.name, machine.node));

@@ -48,6 +48,7 @@ struct Machine {
   uint32_t node = 0;
   bootstrap::Role role = bootstrap::Role::kFounder;
   Time started_at{0};
+  Time finished_at{0};  // Its first rank.
   Time ended_at{0};
   bool is_met = false;  // Node 0 answers it.
   Time in_touch_at{0};  // With both node 0 and us.
@@ -71,9 +72,10 @@ class Places {
   Places(const Job& job, const Settings& settings, std::deque<Machine>& machines, InputFeed& input,
          launch::Voice say);
 
-  // These two came at the machine's `heard_at`.
+  // These three came at the machine's `heard_at`.
   void handle(Machine& machine, const launch::Report& report);
   void handle(Machine& machine, const Ended& ended);
+  static void handle(Machine& machine, const Signal& signal);
   // `what` is said before the host's name.
   void lose(Machine& machine, const std::string& what);
   // Starts the launchers that are needed now, and ends those that are not.
@@ -96,8 +98,9 @@ class Places {
   struct Place {
     Machine* holder = nullptr;
     Machine* claimant = nullptr;
-    uint64_t generation = 0;  // Of its latest world.
-    uint32_t starts = 0;      // The most that one of its ranks has had.
+    uint64_t generation = 0;    // Of its latest world.
+    uint32_t starts = 0;        // The most that one of its ranks has had.
+    bool may_have_run = false;  // Its founder fell silent before it could say so.
   };
 
   void handle_started(Machine& machine, uint32_t starts);

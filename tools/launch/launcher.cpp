@@ -58,6 +58,7 @@ class Launcher {
         open_files_(open_files),
         welcome_(met.rejoin.first_welcome()),
         job_(met.rejoin.job()),
+        predecessors_(met.rejoin.predecessors()),
         reaper_(bootstrap::count_ranks(welcome_.nodes), mpi_folders_.tops()),
         allgather_(std::move(met.tree), bootstrap::count_ranks(welcome_.nodes), name_),
         rejoin_(std::move(met.rejoin), settings, overseer, name_),
@@ -141,7 +142,7 @@ class Launcher {
     spec.variables[bootstrap::kRejoinFdVariable] = std::to_string(rejoin_.ranks_fd());
     spec.variables[LogLosses::kVariable] = log_losses_.address();
     spec.inherited_fds.push_back(log_losses_.ranks_fd());
-    const uint32_t earlier_starts = options_.earlier_starts + slot.restarts;
+    const uint32_t earlier_starts = first_restart_count() + slot.restarts;
     spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(earlier_starts);
     slot.was_in_a_world |= slot.stages && bootstrap::has_joined_a_stage(slot.stages);
     const Fd& stages = slot.stages = bootstrap::create_stages_file();
@@ -155,6 +156,13 @@ class Launcher {
     running_[spawn(spec)] = placement.rank;
     if (slot.restarts > 0 || slots_.size() == 1) overseer_.tell(Started{earlier_starts + 1});
     pmi_.add_rank(placement.rank, std::move(pmi.ours));
+  }
+
+  // A machine that has been replaced may be alive, and use up all its restarts unheard.
+  uint32_t first_restart_count() const {
+    if (options_.earlier_starts == 0) return 0;
+    const uint64_t taken = predecessors_ * (options_.max_restarts + uint64_t{1});
+    return std::max<uint64_t>(options_.earlier_starts, std::min<uint64_t>(taken, 1 << 30));
   }
 
   // Rank 0 has a terminal to itself if it needs no label, so that prompts and progress bars work.
@@ -352,6 +360,7 @@ class Launcher {
   const rlimit open_files_;
   const bootstrap::Welcome welcome_;
   const uint64_t job_;
+  const uint64_t predecessors_;
   const Variables flux_variables_ = variables_that_choose_flux(options_.command);
   const MpiFolders mpi_folders_;
   const LogLosses log_losses_;
