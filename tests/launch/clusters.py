@@ -95,6 +95,10 @@ class Cluster(ProgramTest):
                 continue
         return found
 
+    def daemon_and_launcher_on(self, name):
+        both = [pid for pid, command in self.processes_on(name).items() if command == "latecomer"]
+        return sorted(both, key=lambda pid: len(os.listdir(f"/proc/{pid}/task")))  # The daemon has one thread.
+
     def leftovers(self):
         return {pid: name for pid, name in self.processes_on(*self.names).items() if pid not in self.at_rest}
 

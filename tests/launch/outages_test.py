@@ -48,6 +48,16 @@ class Outages(Job):
         finished = self.finish(job)
         self.assertEqual((finished.returncode, finished.stdout), (7, "done\ndone\n"), finished.stderr)
 
+    def test_a_term_that_arrives_only_as_its_host_is_given_up_still_gives_the_grace(self):
+        job = self.begin("trap 'sleep 0.2; touch saved$RANK; exit' TERM; touch up$RANK; await go", "--grace", 5)
+        daemon = self.daemon_and_launcher_on("b")[0]
+        os.kill(daemon, signal.SIGSTOP)
+        job.terminate()
+        self.assertTrue(any("giving up" in line for line in job.stderr))
+        time.sleep(0.2)
+        os.kill(daemon, signal.SIGCONT)
+        wait_until((self.scratch / "saved1").exists, "the checkpoint")
+
     def test_the_end_of_one_job_ends_no_other_that_could_share_its_ssh(self):
         config = self.scratch / "ssh_config"
         config.write_text(f"ControlMaster auto\nControlPath {self.scratch}/%h\n{config.read_text()}")

@@ -208,8 +208,7 @@ class SparesAndFiles(JobWithSpares):
 
     def test_also_if_the_signal_finds_only_the_daemon_left(self):
         self.begin("a,b,c,spare1", before='"$@"; exit 0;')
-        daemon, launcher = sorted((pid for pid, name in self.processes_on("c").items() if name == "latecomer"),
-                                  key=lambda pid: len(os.listdir(f"/proc/{pid}/task")))
+        daemon, launcher = self.daemon_and_launcher_on("c")
         ended = os.pidfd_open(launcher)
         self.addCleanup(os.close, ended)
         self.signal_ranks_on("c", signal.SIGKILL)

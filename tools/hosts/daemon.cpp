@@ -167,7 +167,12 @@ class Daemon {
   void handle(const Peers& peers) { hearsay_.handle(peers); }
   void handle(const NodeLost&) { launcher_.tell_of_a_lost_node(); }
   void handle(const Oust&) { launcher_.kill_ranks(); }
-  void handle(const Goodbye&) { is_over_ = true; }
+  void handle(const Goodbye& goodbye) {
+    is_over_ |= !goodbye.keeps_grace || !is_ending_;
+    if (is_over_) return;
+    head_.disconnect();
+    gives_up_at_ = Time(0);
+  }
   void handle(const Signal& signal) { pass_on(signal.number, Route::kHead); }
   void handle(const Recall&) {
     pass_reports_on();

@@ -106,7 +106,9 @@ struct Oust {
 
 // Kill what there is, and end.
 struct Goodbye {
-  auto fields() { return std::tie(); }
+  bool keeps_grace = false;  // Of ranks that have been told to end.
+
+  auto fields() { return std::tie(keeps_grace); }
 };
 
 // ---- Both ways ----

@@ -50,7 +50,7 @@ bool may_be_shut_down(const Machine& machine, Time now) {
 
 void dismiss(Machine& machine) {
   machine.state = kGone;
-  machine.send(Goodbye{});
+  machine.send(Goodbye{.keeps_grace = true});
 }
 
 }  // namespace
