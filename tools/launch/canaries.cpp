@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <poll.h>
-#include <sys/prctl.h>
 
 #include "base/clock.hpp"
 #include "base/environment.hpp"
@@ -20,7 +19,6 @@ void start_canary(Route route) {
       R"(while hit=; read x || [ "$hit" ]; do :; done)",
       ::getppid(), Signals::encode(0, route), fmt::join(kRanksSignals, " "));
   if (::fork() != 0) return;
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::dup2(STDOUT_FILENO, STDIN_FILENO);
   const sigset_t none = signal_set({});
   ::sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -11,8 +11,8 @@
 
 namespace lc::launch {
 
-// It reports on the caller's standard output, and dies with the caller. That is the launcher's
-// child, and has one thread.
+// It reports on the caller's standard output, and ends with the launcher. The caller is the
+// launcher's child, and has one thread.
 void start_canary(Route route);
 
 // The launcher's end.

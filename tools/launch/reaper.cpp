@@ -132,6 +132,7 @@ Reaper::Reaper(uint32_t job_ranks, std::vector<std::filesystem::path> folders)
   lifeline_ = std::move(lifeline.ours);
   canaries.theirs = Fd();
   canaries_ = Canaries(std::move(canaries.ours));
+  for (const pid_t canary : children_of(pid_)) canary_processes_.insert(identity_of(canary));
   fuses_.emplace();
 }
 
@@ -188,6 +189,7 @@ void Reaper::watch_launcher(int lifeline, int canaries) const {
 
   [[maybe_unused]] const auto kept_open = receive_fuses(STDIN_FILENO);
   kill_marked(first_mark_, [](const auto&... /*nobody*/) {});
+  for (const pid_t canary : children_of(::getpid())) ::kill(canary, SIGKILL);
   remove_folders();
   ::_exit(EXIT_SUCCESS);
 }
@@ -195,6 +197,7 @@ void Reaper::watch_launcher(int lifeline, int canaries) const {
 std::vector<pid_t> Reaper::processes(const RunningRanks& apart_from) const {
   const ProcessTable table;
   std::set<ProcessTable::Identity> left_out = spared_;
+  left_out.insert(canary_processes_.begin(), canary_processes_.end());
   for (const auto& [pid, rank] : apart_from) {
     if (table.contains(pid)) left_out.insert(table.identity(pid));
   }
@@ -215,6 +218,7 @@ void Reaper::sweep() {
     ::kill(reaper, SIGKILL);
     ::waitpid(reaper, nullptr, 0);
   }
+  canary_processes_.clear();
   for (int i = 0; i < kMaxSweeps && have_children() && signal(SIGKILL); ++i) {
     std::this_thread::sleep_for(kSweepPause);
   }

@@ -63,6 +63,7 @@ class Reaper {
   Fd lifeline_;
   std::optional<FuseKeeper> fuses_;
   Canaries canaries_;
+  std::set<ProcessTable::Identity> canary_processes_;  // They may outlive the guardian.
   pid_t pid_ = -1;
 };
 
