@@ -17,4 +17,7 @@ Jobs that have called `lc_init` are exempt, since their survivors hear of the lo
 
 **Cost.** A plain MPI job no longer outlasts an outage of over 30 s between its launchers, unless the timeout is raised.
 
-**What is left.** If node 0 itself is lost for good, nobody tells a launcher whose ranks are all stopped.
+**After the loss of node 0,** nobody tells the other launchers. If its tether was closed in good order and it had half of the ranks, nobody can replace it, so they take the job for over (`that_nobody_can_replace`).
+
+**What is left.** Any other node 0 may be replaced, for as long as some survivor's rejoin waits, and that limit is the program's. The stopped ranks may then be resumed with the only copy of their state.
+Until that replacement calls, their launcher sees the same as if all the others had died. So no time limit can end the one job without destroying the other. A silent node 0 may also be merely cut off from a suspended job.

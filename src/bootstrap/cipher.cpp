@@ -11,7 +11,8 @@
 namespace lc::bootstrap {
 namespace {
 
-constexpr std::array<char, 8> kMagic = {'l', 'c', 's', 't', 'a', 'r', 't', kVersion};
+constexpr std::array<char, 7> kMagic = {'l', 'c', 's', 't', 'a', 'r', 't'};
+constexpr std::array<unsigned char, 32> kNobodysKey{9};  // The curve's base point.
 constexpr size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 
 unsigned char* chars(Bytes& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
@@ -21,23 +22,32 @@ const unsigned char* chars(ByteView bytes) {
 
 }  // namespace
 
-Cipher::Cipher(Role role, const net::JobKey& key) : role_(role), key_(key) {
+Cipher::Cipher(Role role, const net::JobKey& key) : role_(role), key_(key), version_(kVersion) {
   crypto_kx_seed_keypair(public_key_.data(), private_key_.data(), net::random_key().data());
 }
 
 Bytes Cipher::greeting() const {
   Bytes bytes;
-  WireWriter(bytes).put(kMagic, public_key_);
+  WireWriter(bytes).put(kMagic, version_, public_key_);
   return bytes;
 }
 
+Bytes Cipher::question_for(char version) {
+  Bytes bytes;
+  WireWriter(bytes).put(kMagic, version, kNobodysKey);
+  return bytes;
+}
+
+bool Cipher::has_met_another_version() const { return version_ != kVersion; }
+
 bool Cipher::accept_greeting(ByteView greeting) {
   WireReader reader(greeting);
-  const auto magic = reader.get<std::array<char, 8>>();
-  const bool ours = magic == kMagic;
-  has_met_another_version_ = !ours && std::equal(kMagic.begin(), kMagic.end() - 1, magic.begin());
+  const bool ours = reader.get<std::array<char, kMagic.size()>>() == kMagic;
+  const auto version = reader.get<char>();
   const auto theirs = reader.get<decltype(public_key_)>();
   if (!ours || !reader.finished()) return false;
+  if (version != kVersion && (role_ == Role::kCaller || theirs == kNobodysKey)) return false;
+  version_ = version;
 
   const auto exchange =
       role_ == Role::kCaller ? crypto_kx_client_session_keys : crypto_kx_server_session_keys;

@@ -20,10 +20,13 @@ class Cipher {
 
   Role role() const { return role_; }
   Bytes greeting() const;
+  // A greeting that only an answerer of that very version returns.
+  static Bytes question_for(char version);
   // Must succeed before anything is sealed or opened.
   bool accept_greeting(ByteView greeting);
   bool greeted() const { return greeted_; }
-  bool has_met_another_version() const { return has_met_another_version_; }
+  // An answerer then greets in that version, so that it can refuse the caller in words.
+  bool has_met_another_version() const;
 
   // For a connection that takes this one's place. Only the two ends know it.
   net::JobKey next_key() const;
@@ -45,7 +48,7 @@ class Cipher {
   std::array<unsigned char, 32> public_key_{};
   std::array<unsigned char, 32> private_key_{};
   bool greeted_ = false;
-  bool has_met_another_version_ = false;
+  char version_;
   Direction sending_;
   Direction receiving_;
 };

@@ -78,6 +78,18 @@ net::Connecting connect_patiently(net::Endpoint to, Duration period,
   return {.error = ETIMEDOUT};
 }
 
+bool has_the_previous_version(net::Endpoint listener) {
+  const Time deadline = monotonic_now() + kLongestPause;
+  const Fd socket = connect_once(listener, deadline).socket;
+  Bytes frame;
+  WireWriter(frame).put_sized(Cipher::question_for(kVersion - 1));
+  std::array<std::byte, 12> answer{};  // As far as the version.
+  return socket && net::send_some(socket.get(), frame) > 0 &&
+         await_events({socket.get()}, POLLIN, deadline) &&
+         ::read(socket.get(), answer.data(), answer.size()) > 0 &&
+         std::equal(answer.begin(), answer.end(), frame.begin());
+}
+
 net::Endpoint await_address(const HostPort& name, Time deadline) {
   for (;; std::this_thread::sleep_for(kLongestPause)) {
     try {
@@ -117,6 +129,8 @@ Link dial(const net::Endpoint& to, const net::JobKey& key, Time deadline, const 
       do {
         if (link.await_greeting(std::min(deadline, monotonic_now() + kSlice))) return link;
       } while (link.state() == Link::State::kOpen && goes_on(deadline));
+      if (link.state() == Link::State::kClosed && has_the_previous_version(to))
+        throw Error(LC_ERR_STARTUP, kAnotherVersion);
     }
     if (monotonic_now() + pause >= deadline) {
       throw Error(LC_ERR_STARTUP,

@@ -31,6 +31,9 @@ Link dial(const net::Endpoint& to, const net::JobKey& key, Time deadline, const 
 // The same for a name, which the name service may learn only later, or may still have wrong.
 Link dial(const HostPort& to, const net::JobKey& key, Time deadline, const std::string& whom);
 
+// That version hangs up on ours without a word, so it is called again in its own.
+bool has_the_previous_version(net::Endpoint listener);
+
 // Waits for the name service to know it. At the deadline it throws.
 net::Endpoint await_address(const HostPort& name, Time deadline);
 

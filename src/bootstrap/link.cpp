@@ -153,6 +153,11 @@ std::optional<Message> Link::handle_frame(ByteView frame) {
     return std::nullopt;
   }
   if (!std::exchange(trusted_, true) && ends_.role == Cipher::Role::kAnswerer) pulse();
+  if (cipher_ && cipher_->has_met_another_version()) {
+    send(Failure{kAnotherVersion});
+    state_ = State::kGarbled;
+    return std::nullopt;
+  }
   if (opened && std::ranges::equal(*opened, kPulse)) return std::nullopt;
   auto message = from_bytes<Message>(opened ? *opened : frame);
   if (!message) state_ = State::kGarbled;

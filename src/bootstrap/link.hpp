@@ -8,6 +8,9 @@
 
 namespace lc::bootstrap {
 
+inline constexpr const char* kAnotherVersion =
+    "the rendezvous has another version of Latecomer: install the same one on every machine";
+
 // Messages over a stream socket. Each frame follows its length. Over a network the first frame
 // each way is a Cipher's greeting and the rest are sealed. The caller must prove itself first, so
 // that merely connecting earns nothing to test guesses of the secret against; an answerer that

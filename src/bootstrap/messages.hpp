@@ -222,8 +222,11 @@ struct Admission {
   Commands job_commands;      // These two come...
   JobName name;               // ...with a launcher's numbers.
   uint64_t predecessors = 0;  // At least as many as have had its place.
+  uint8_t keeps_tethers = 0;
 
-  auto fields() { return std::tie(job, generation, lineup, job_commands, name, predecessors); }
+  auto fields() {
+    return std::tie(job, generation, lineup, job_commands, name, predecessors, keeps_tethers);
+  }
 };
 
 // From a launcher to a rank that has asked to rejoin: all have, so start-up begins.

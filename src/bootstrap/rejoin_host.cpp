@@ -328,7 +328,8 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
   admission_ = {.job = is_new_job ? random_id() : selection.job,
                 .generation = is_new_job ? 1U : 0,
                 .job_commands = commands_of(selection.chosen),
-                .name = selection.name};
+                .name = selection.name,
+                .keeps_tethers = has_room_for_tethers(own_.join)};
   if (is_new_job) vacancies_.founding = admission_;
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
   // The host's own place is not granted, but each world with a new host has a new generation.

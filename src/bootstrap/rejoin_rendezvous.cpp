@@ -84,6 +84,7 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Rol
     own_.lineups = {Lineup()};
   }
   predecessors_ = answer->admission.predecessors;
+  host_keeps_tethers_ = answer->admission.keeps_tethers != 0;
   own_.job_commands = answer->admission.job_commands;
   own_.join.name = answer->admission.name;
   set_numbers(answer->admission.job, std::move(answer->joined.welcome));
@@ -132,9 +133,14 @@ Time RejoinRendezvous::next_look_in() const {
   return own_.replaceable != 0 ? monotonic_now() + look_in_period(rendezvous_.members) : kNever;
 }
 
+bool RejoinRendezvous::has_lost_the_majority() const {
+  return host_keeps_tethers_ && !tethers_.empty() && std::ranges::all_of(tethers_, was_closed) &&
+         is_majority(first_.nodes.front().ranks_each, own_.job_ranks, /*with_rank_zero=*/true);
+}
+
 bool RejoinRendezvous::share_end(bool is_over) {
   if (has_shared_end_) return true;
-  if (!is_over && std::ranges::none_of(tethers_, has_brought_end) &&
+  if (!is_over && !has_lost_the_majority() && std::ranges::none_of(tethers_, has_brought_end) &&
       !vacancies_.tethers.have_brought_end())
     return false;
   std::ranges::for_each(tethers_, announce_end);
@@ -180,6 +186,8 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::visit_host(WaitingRank
     std::optional<Link> host;
     try {
       host = call_host(ranks, longest_silence(rendezvous_.members, settings_));
+    } catch (const Refused&) {
+      throw;
     } catch (const Error& error) {
       ranks.inform(attendance_without_host(error.what()));
       continue;
@@ -219,8 +227,10 @@ Link RejoinRendezvous::call(WaitingRanks& ranks, Duration time_limit) {
     throw Error(LC_ERR_STARTUP, std::generic_category().message(attempt.error));
   }
   Link link(std::move(attempt.socket), Cipher::Role::kCaller, key_);
-  if (!link.await_greeting(monotonic_now() + time_limit)) throw Error(LC_ERR_STARTUP, "no answer");
-  return link;
+  if (link.await_greeting(monotonic_now() + time_limit)) return link;
+  if (!is_numbered(own_) && link.state() == Link::State::kClosed && has_the_previous_version(to))
+    throw Refused(kAnotherVersion);
+  throw Error(LC_ERR_STARTUP, "no answer");
 }
 
 // The tether comes first, so that the host has it before it admits us.

@@ -136,6 +136,8 @@ class RejoinRendezvous {
     JoinResult joined;
   };
 
+  // Whether the host has ended with so many of the ranks that nobody can replace it.
+  bool has_lost_the_majority() const;
   void set_numbers(uint64_t job, Welcome welcome);
   std::optional<Answer> attend(WaitingRanks& ranks, Duration time_limit);
   std::optional<Answer> visit_host(WaitingRanks& ranks, Duration time_limit);
@@ -159,6 +161,7 @@ class RejoinRendezvous {
   std::vector<Link> tethers_;  // The latest that the host has confirmed, and any since.
   uint64_t predecessors_ = 0;
   uint64_t tethers_made_ = 0;
+  bool host_keeps_tethers_ = false;
   bool has_shared_end_ = false;
   uint64_t generation_tried_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "bootstrap/tethers.hpp"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -53,6 +54,11 @@ bool has_brought_end(const Link& tether) {
   std::string text(bytes, '\0');
   return bytes > 0 && ::recv(tether.fd(), text.data(), bytes, MSG_DONTWAIT) > 0 &&
          text.find(kEndMark) != std::string::npos;
+}
+
+bool was_closed(const Link& tether) {
+  pollfd state{tether.fd(), POLLRDHUP, 0};
+  return ::poll(&state, 1, 0) == 1 && state.revents == POLLRDHUP;
 }
 
 bool Tethers::have_brought_end() {

@@ -22,6 +22,8 @@ bool has_room_for_tethers(const Join& host);
 
 void announce_end(const Link& tether);
 bool has_brought_end(const Link& tether);
+// By the other end's kernel, in good order.
+bool was_closed(const Link& tether);
 
 // What has become of a launcher. The later, the more reason to wait for it.
 enum class Fate {

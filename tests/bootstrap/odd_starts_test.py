@@ -1,9 +1,11 @@
 """Starts with few ports, without IPv4, and with two releases."""
 
 import shutil
+import socketserver
+import threading
 import unittest
 
-from programs import BIN, ProgramTest, run
+from programs import BIN, LATECOMER, ProgramTest, run
 
 PROGRAM = BIN / "example-allreduce"
 PAIR = ["env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "MASTER_ADDR=127.0.0.1", "WORLD_SIZE=2"]
@@ -44,6 +46,25 @@ class OddStarts(ProgramTest):
         job = run(*PAIR, "MASTER_PORT=29500", "RANK=0", "LATECOMER_STARTUP_TIMEOUT=3", "unshare", "--net", "bash", "-c",
                   caller, PROGRAM)
         self.assertRegex(job.stdout + job.stderr, "rank 1 did not come.*a caller has another version of Latecomer")
+
+    def test_a_caller_gives_up_at_once_on_a_rendezvous_of_the_previous_release(self):
+        class PreviousRelease(socketserver.StreamRequestHandler):
+            ours = b""
+
+            def handle(self):  # It hangs up on our greeting, and returns one with a lower version.
+                greeting = self.rfile.read(44)
+                PreviousRelease.ours = max(self.ours, greeting[:12])
+                if greeting[:12] < self.ours:
+                    self.wfile.write(greeting)
+
+        server = self.enterContext(socketserver.TCPServer(("127.0.0.1", 0), PreviousRelease))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        port = server.server_address[1]
+        launcher = (LATECOMER, "run", "-n", 1, "--node", 1, "--nodes", 2, "--rendezvous", f"127.0.0.1:{port}")
+        for start in (), launcher, (*launcher, "--max-restarts", 1):
+            job = run(*PAIR, f"MASTER_PORT={port}", "RANK=1", "LATECOMER_STARTUP_TIMEOUT=20", *start, PROGRAM)
+            self.assertIn("the rendezvous has another version", job.stdout + job.stderr)
 
 
 if __name__ == "__main__":

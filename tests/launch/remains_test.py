@@ -32,6 +32,17 @@ class Script(ProgramTest):
         wait_until(lambda: file.exists() and file.read_text(), name)
         return int(file.read_text())
 
+    def code_after_node_0_was_killed(self, nodes, limit_s):
+        if run("unshare", "--net", "true").returncode != 0:
+            self.skipTest("needs root")
+        return run("env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", f"""
+            ip link set lo up
+            node() {{ timeout {limit_s} "$0" run -n 1 --node $1 --nodes {nodes} --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+                       --grace 0.5 sh -c "$2"; }}
+            for other in $(seq 2 {nodes - 1}); do node $other 'kill -STOP $$' & done
+            node 0 'until [ -e {self.scratch}/up ]; do sleep 0.02; done; kill -9 $PPID' &
+            node 1 ': >{self.scratch}/up; kill -STOP $$'""", LATECOMER).returncode
+
 
 class Remains(Script):
     def assert_no_end_of_input(self, victim, *options):
@@ -82,6 +93,11 @@ class Remains(Script):
     def test_but_no_rank_dies_with_the_guardian_alone(self):
         job = self.start("kill -9 $(pgrep -P $PPID lc-guardian); sleep 0.5", "-n", 1)
         self.assertEqual(job.wait(60), 0)
+
+    def test_nor_does_it_then_get_a_signal_twice(self):
+        job = self.start("trap 'echo 1 >>signals' USR1; kill -9 $(pgrep -P $PPID lc-guardian); sleep 0.5; kill -USR1 0; sleep 1", "-n", 1)
+        job.wait(60)
+        self.assertEqual((self.scratch / "signals").read_text(), "1\n")
 
     def test_a_term_reaches_a_reader_before_the_end_of_its_feeder(self):
         job = self.start("""
@@ -162,6 +178,9 @@ class Remains(Script):
             node host 0 & node old 1; sleep 1; touch gone; node new 1 --replacement; wait""", LATECOMER, rank, BIN.parent / "tests/meet")
         self.assertEqual(job.stdout.count("survived"), 2, job.stderr)
 
+    def test_they_do_after_the_end_of_a_node_0_that_nobody_can_replace(self):
+        self.assertEqual(self.code_after_node_0_was_killed(2, 30), 128 + signal.SIGKILL)
+
     def test_a_suspension_uses_up_no_grace(self):
         job = self.start("echo $$ >rank; { await go; sleep 0.2; } &", "-n", 1, "--grace", 5)
         wait_until(lambda: not Path(f"/proc/{self.number_in('rank')}").exists(), "the rank's end")
@@ -220,15 +239,8 @@ class RemainsOpenBugs(Script):
         promise(job.wait(60) != 0, "the result is lost, with exit code 0")
 
     @expected_to_fail
-    def test_launchers_by_hand_kill_what_was_left_stopped_after_node_0_was_killed(self):
-        if run("unshare", "--net", "true").returncode != 0:
-            self.skipTest("needs root")
-        job = run("env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", """
-            ip link set lo up
-            node() { timeout 5 "$0" run -n 1 --node $1 --nodes 2 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
-                       --grace 0.5 sh -c "$2"; }
-            node 0 'kill -9 $PPID' & node 1 'kill -STOP $$'""", LATECOMER)
-        promise(job.returncode == 128 + signal.SIGKILL, "the launcher went on waiting")
+    def test_launchers_by_hand_kill_what_was_left_stopped_after_node_0_was_killed_of_three(self):
+        promise(self.code_after_node_0_was_killed(3, 5) == 128 + signal.SIGKILL, "the launcher went on waiting")
 
 
 if __name__ == "__main__":
