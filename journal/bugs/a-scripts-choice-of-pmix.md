@@ -6,10 +6,10 @@
 
 **Cause.** A program must choose the client for Flux, and `mpirun` must not. They inherit the same variables, and we know of one difference when they choose: `mpirun` has set `OMPI_MCA_pmix`. A script that sets it makes its program look like `mpirun`.
 
-**Fix.** If the command or its script names such a variable, and not `mpirun`, Flux has the highest priority again.
+**Fix.** If the command or its script sets such a variable, and does not name `mpirun`, Flux has the highest priority again.
 
 **Test.** `a_sites_choice_of_clients` in `launch.MpirunInARank`.
 
-**Cost.** None known.
+**Cost.** If a script sets one and a further script runs `mpirun`, that needs `env -u FLUX_JOB_ID`, as when the variable is set for the job.
 
 **Where the attempt fails.** A variable that a further script sets, as under `module load`, is not seen (`in_a_further_script`, marked). The opposite default would instead crash each `mpirun` in a further script. The failure is an error in `MPI_Init`, and no rank runs alone.

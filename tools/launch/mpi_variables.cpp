@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <algorithm>
+#include <regex>
 
 #include "base/environment.hpp"
 #include "bootstrap/rejoin_host.hpp"
@@ -49,12 +49,10 @@ Variables variables_that_choose_flux(std::span<const std::string> command) {
   constexpr const char* kPriority = "OMPI_MCA_pmix_flux_priority";
   const std::string file = own_file("latecomer-openmpi.conf");
   const std::string text = text_of_command(command);
-  const auto names = [&](const char* word) { return text.find(word) != std::string::npos; };
-  const bool script_may_overrule =
-      std::ranges::any_of(std::array{kFile, "OMPI_MCA_pmix", "OMPI_MCA_mca_param_files",
-                                     "OMPI_MCA_mca_base_param_files"},
-                          names) &&
-      std::ranges::none_of(std::array{"mpirun", "mpiexec", "orterun"}, names);
+  const std::regex setting(
+      R"(OMPI_MCA_(pmix=|mca_base_envar_file_prefix=|mca_(base_)?param_files=["']?none))");
+  const bool script_may_overrule = std::regex_search(text, setting) &&
+                                   !std::regex_search(text, std::regex("mpirun|mpiexec|orterun"));
   if (script_may_overrule || environment_value(kFile).value_or(file) != file ||
       ::getenv("OMPI_MCA_pmix") != nullptr ||  // NOLINT(concurrency-mt-unsafe): even if empty.
       environment_value("OMPI_MCA_mca_param_files") == "none" ||
