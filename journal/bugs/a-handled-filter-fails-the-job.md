@@ -6,11 +6,11 @@
 
 **Cause.** The launcher learns the status of every background filter. A shell collects all its children alike, so nothing outside it shows whether the script has asked.
 
-**Fix.** The launcher reads that shell's script. If it tests as many `wait $...` as it has `&`, it answers for those filters, as for commands in the foreground.
+**Fix.** The launcher reads that shell's script. If each `&` is followed by a tested `wait $...`, before the next one and within its loop or function, it answers for those filters, as for commands in the foreground.
 
-**Option that lost** (reasoned). To excuse any script with one tested `wait` would hide the failure of its second filter.
+**What failed.** At first we only counted both. An independent tester (a model) of the fix hid a failure behind two `wait`s for one process, and behind a loop, and had a right script fail for an `&` in a comment.
 
-**Tests.** Three cases in `launch.CollectedFilters`.
+**Tests.** Five cases in `launch.CollectedFilters`.
 
 **Cost.** One reading of the script for each background filter that is seen. A script that keeps the status and then ignores it loses output with code 0, as at 0bf2be43.
-Where the counts differ, as with one loop of `wait` for two `&` or an `&` in a comment, a failure still gives 1.
+With two background processes at once, a failure that is handled still gives 1 (`two_filters_at_once`, marked).

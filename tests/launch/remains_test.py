@@ -216,6 +216,7 @@ class CollectedFilters(Script):
             ("await go | gzip >/dev/full 2>up &", ": >go; wait", 1),
             ("{ gzip <pipe >/dev/full && echo stored; } & exec 99>pipe; : >up", "exec 99>&-; wait", 1),
             ("true & other=$!; await go | gzip >/dev/full 2>up &", ": >go; wait $other || true", 1),
+            ("for to in full null; do await go | gzip >/dev/$to 2>up & done", ": >go; wait $! || exit; wait", 1),
             ("exec 99> >(: >up; exec tac)", "kill -9 $!", 1))
 
     def test_an_answer_does_not_nor_a_failure_that_the_script_has_dealt_with(self):
@@ -226,6 +227,7 @@ class CollectedFilters(Script):
             ("{ await go | gzip >/dev/full 2>up || true; } &", ": >go", 0),
             ("gzip <pipe >/dev/full & exec 99>pipe; : >up", "exec 99>&-; wait $! || true", 0),
             ("await go | gzip >/dev/full 2>up &", ': >go; if ! wait "$!"; then :; fi', 0),
+            ("await go | gzip >/dev/full 2>up &\n# Pack & store", ": >go; wait $!; if [ $? != 0 ]; then :; fi", 0),
             ("{ cat <pipe; exit 3; } & exec 99>pipe; : >up", "exec 99>&-; wait", 0),
             ("exec 99> >(: >up; exec cat)", "kill $!", 0),
             (f"true & echo | {sys.executable} -c 'import os; os.system(\"sleep 1\"); exit(3)' >up || true", ":", 0),
@@ -237,6 +239,12 @@ class RemainsOpenBugs(Script):
     def test_a_filter_that_fails_before_the_launcher_has_seen_it_fails_the_job(self):
         job = self.start("echo result > >(gzip >/dev/full); while [ -e /proc/$! ]; do sleep 0.02; done", "-n", 1)
         promise(job.wait(60) != 0, "the result is lost, with exit code 0")
+
+    @expected_to_fail
+    def test_a_script_may_answer_for_two_filters_at_once(self):
+        job = self.start(f"""await go | cat & first=$!; await go | gzip >/dev/full 2>up &
+                             {AFTER_A_LOOK}; : >go; wait $first || true; wait $! || true""", "-n", 1)
+        promise(job.wait(60) == 0, "the job has failed")
 
     @expected_to_fail
     def test_launchers_by_hand_kill_what_was_left_stopped_after_node_0_was_killed_of_three(self):

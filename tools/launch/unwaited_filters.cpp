@@ -50,17 +50,22 @@ bool is_in_the_background(pid_t pid, pid_t shell) {
 }
 
 // A shell makes the same system calls for `wait` and for `wait $! || ...`, so only its script can
-// tell. Whether that tests the status of a `wait` for each of its `&`.
+// tell. Whether each `&` in that is followed by a `wait` whose status is tested, before the next
+// `&` and before the end of a loop or function.
 bool tests_every_wait(pid_t shell) {
-  static const std::regex kBackground(R"([^&|<>]&(?![&>]))");
-  static const std::regex kTestedWait(
-      R"((\bif|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40} ?(\|\||&&|[;\n]\s{0,40}\w{1,40}=\$\?))");
+  static const std::regex kToken(
+      R"(([^&|<>]&(?![&>]))|([;\s](?:done\b|\}))|)"
+      R"(((?:\bif|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40} ?(?:\|\||&&|[;\n][^;\n$&]{1,60}\$\?))|)"
+      R"(\n[ \t]{0,40}#[^\n]{0,200})");
   const std::string text = text_of_command(arguments_of(shell));
-  const auto count = [&](const std::regex& pattern) {
-    return std::distance(std::sregex_iterator(text.begin(), text.end(), pattern), {});
-  };
-  const ptrdiff_t tested = count(kTestedWait);
-  return tested > 0 && tested == count(kBackground);
+  bool has_tested = false;
+  bool owes_a_test = false;
+  for (std::sregex_iterator token(text.begin(), text.end(), kToken), end; token != end; ++token) {
+    if (owes_a_test && ((*token)[1].matched || (*token)[2].matched)) return false;
+    owes_a_test |= (*token)[1].matched;
+    if ((*token)[3].matched) has_tested |= std::exchange(owes_a_test, false);
+  }
+  return has_tested && !owes_a_test;
 }
 
 }  // namespace
