@@ -6,10 +6,13 @@
 
 **Cause.** The kernel does not say who has closed a pipe, and one without a reader at that instant was taken for the rank's. To see whether it had a writer, the launcher opened it, which lets in one that waits.
 
-**Fix.** If any process waits to open a pipe, or keeps this one open, the restart waits for up to `--grace`. A pipe that is read meanwhile is another's. Only then does the launcher open it, and after a refusal it keeps it open.
+**Fix, in part.** After such a refusal the launcher keeps the pipe open, so the writer lives on for as long as the launcher does.
+
+**What failed.** We let the restart wait for up to `--grace`, and took a pipe that was read meanwhile for another's. The tester's cases passed. A second tester then had two ranks take tasks from one pipe:
+the other rank's next read cleared the dead one, whose task was lost with exit code 0. The kernel does not say whether a reader is a rank, so we undid that, and the refusal stays (`opens_now_and_then`, marked).
 
 **Option that lost** (reasoned). To blame only pipes that the rank was seen with would give a rank that reads briefly the rest of its input again, with exit code 0.
 
-**Test.** `also_one_that_opens_it_only_now_and_then` in `launch.RestartsAndInput`.
+**Test.** `kills_no_writer` in `launch.RestartsAndInput`.
 
-**Cost.** That wait, also before a refusal. A reader that pauses for longer than `--grace` still cannot be told from the dead rank, and the restart is refused.
+**Cost.** That writer no longer waits for its reader, so frames can run together. What is unread when the launcher ends is lost.

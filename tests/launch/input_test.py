@@ -18,7 +18,7 @@ CRASHES_AFTER_A_LINE = f"if {FIRST}; then read line; kill -9 $$; fi; cat"
 class RestartsAndInput(ProgramTest):
     def play(self, line, script):
         """`job` in `line` runs `script` as a rank."""
-        job = 'latecomer=$0 script=$1; job() { "$latecomer" run -n 1 --max-restarts 2 $GRACE -- bash -c "$script" "$@"; }\n'
+        job = 'latecomer=$0 script=$1; job() { "$latecomer" run -n 1 --max-restarts 2 -- bash -c "$script" "$@"; }\n'
         return run("env", "-C", self.scratch, "bash", "-c", job + line, LATECOMER, script)
 
     def play_on(self, stdin, script):
@@ -115,7 +115,7 @@ class RestartsAndInput(ProgramTest):
                            ("IN=far/in job", "read line <$IN"), ("job", f"exec 99<f*/in; read -u 99; {AFTER_A_LOOK}"),
                            ("job", f"exec 99<>f*/in; read -u 99; {AFTER_A_LOOK}")):
             with self.subTest(reads):
-                ended = self.play(f"GRACE=--grace=1; exec 3<>near 4<>far/in; seq 3 >&3; seq 3 >&4; {job} 3>&- 4>&-",
+                ended = self.play(f"exec 3<>near 4<>far/in; seq 3 >&3; seq 3 >&4; {job} 3>&- 4>&-",
                                   f"{reads}; {FIRST} && exit 7; echo $line")
                 self.assertEqual((ended.stdout, ended.returncode), ("", 7))
                 self.assertIn("cannot be read again", ended.stderr)
@@ -129,15 +129,14 @@ class RestartsAndInput(ProgramTest):
         self.output_of(self.play(f"mkfifo in; exec 3<>in; {{ {outsider}; }} & job 3>&-; code=$?; kill $!; exit $code",
                                  f": >up; until [ -e open ]; do sleep 0.02; done; ! {FIRST}"))
 
-    def test_also_one_that_opens_it_only_now_and_then(self):
-        consumer = "await up; head -n 1 in; : >read; await failed; sleep 1.5; head -n 1 in"
-        for keeper in "", "exec 3<>in;":
-            job = self.play(f"""cd $(mktemp -dp .); mkfifo in; {keeper} await() {{ until [ -e $1 ]; do sleep 0.02; done; }}
-                                export -f await; timeout 60 bash -c '{consumer}' 3>&- &
-                                {{ echo 1 >in; await read; echo 2 >in; }} 3>&- &
-                                GRACE=--grace=60; job 3>&- && wait || {{ kill %1; false; }}""",
-                            f": >up; until [ -e read ]; do sleep 0.02; done; sleep 0.2; : >failed; ! {FIRST}")
-            self.assertEqual(self.output_of(job), "1\n2\n")
+    def test_the_look_at_anothers_pipe_kills_no_writer_that_waits_for_its_reader(self):
+        writer = "await up; echo 1 >in & cat in; { exec 3>in; sleep 0.5; echo 2 >&3; } & sleep 0.2; : >waits; wait $!; echo $?; : >end"
+        script = "if [ $RANK = 0 ]; then : >up; await waits; exit 7; fi; await end"
+        job = run("env", "-C", self.scratch, "bash", "-c", f"""
+            await() {{ until [ -e $1 ]; do sleep 0.02; done; }}; export -f await; mkfifo in
+            timeout 30 bash -c '{writer}' || {{ echo it never got in; : >end; }} &
+            "$0" run -n 2 --max-restarts 1 bash -c '{script}'; wait""", LATECOMER)
+        self.assertIn(job.stdout, ("1\n0\n", "1\nit never got in\n"), job.stderr)
 
     def test_or_another_rank_reads_it(self):
         os.mkfifo(self.scratch / "in")

@@ -29,6 +29,14 @@ class InputOpenBugs(ProgramTest):
         job = run(LATECOMER, "run", "-n", 1, "--max-restarts", 1, "--", "sh", "-c", rank, self.scratch)
         promise("first" in job.stdout or job.returncode != 0, f"it succeeded with {job.stdout}")
 
+    @expected_to_fail
+    def test_a_pipe_that_an_outsider_opens_now_and_then_hinders_no_restart(self):
+        rank = ": >up; until [ -e read ]; do sleep 0.02; done; [ $LATECOMER_RESTART_COUNT = 1 ]"
+        job = run("env", "-C", self.scratch, "sh", "-c", """
+            mkfifo in; exec 3<>in; { until [ -e up ]; do sleep 0.02; done; : <in; : >read; } &
+            "$@" 3>&-""", "sh", LATECOMER, "run", "-n", 1, "--max-restarts", 1, "--", "sh", "-c", rank)
+        promise(job.returncode == 0, job.stderr)
+
 
 if __name__ == "__main__":
     unittest.main()

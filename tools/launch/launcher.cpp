@@ -327,7 +327,7 @@ class Launcher {
       const std::set<pid_t>& filters = processes[end.rank];
       if (!may_restart(end)) {
         handle_final_end(end);
-      } else if (now >= due || (filters.empty() && !input_.is_in_doubt(end.rank))) {
+      } else if (filters.empty() || now >= due) {
         lost_output_.handle_leftovers({filters.begin(), filters.end()});
         if (!filters.empty()) out_of_grace[end.rank] = std::nullopt;
         ready.push_back(std::move(end));

@@ -21,9 +21,10 @@ bool has_more_to_give(const Fd& pipe) {
   return count > 0 || (count < 0 && errno == EAGAIN);
 }
 
-bool has_a_reader(const std::string& path, bool may_write_too) {
+// Then it is some other process's.
+bool has_a_reader(const std::string& path) {
   return std::ranges::any_of(ProcessTable().living(), [&](pid_t pid) {
-    return pid != ::getpid() && named_pipes_read_by(pid, may_write_too).contains(path);
+    return pid != ::getpid() && named_pipes_read_by(pid, /*may_write_too=*/false).contains(path);
   });
 }
 
@@ -67,39 +68,14 @@ void NamedPipes::observe(JobRank rank, const std::vector<pid_t>& processes) {
   std::erase_if(seen, [&](const std::string& path) { return !is_a_ranks_own(path); });
 }
 
-// Those that were closed before the rank's end, and have no other reader that we know of.
-std::set<std::string> NamedPipes::unclaimed_after(JobRank rank) {
-  for (inotify_event event{}; ::read(closings_.get(), &event, sizeof event) > 0;)
-    ++closed_[watched_[event.wd]];
-  Closings& before = closed_at_end_.try_emplace(rank, closed_).first->second;
-  std::set<std::string> paths;
-  for (auto& [path, count] : before) {
-    const auto has_it = [&, &pipe = path](const auto& other) {
-      return other.second.contains(pipe);
-    };
-    if (count != closed_[path] || std::ranges::any_of(seen_, has_it) ||
-        has_a_reader(path, /*may_write_too=*/false)) {
-      count = 0;
-    } else {
-      paths.insert(path);
-    }
-  }
-  return paths;
-}
-
-bool NamedPipes::may_get_a_reader(JobRank rank) {
-  const std::set<std::string> paths = unclaimed_after(rank);
-  const auto is_kept_open = [](const std::string& path) {
-    return has_a_reader(path, /*may_write_too=*/true);
-  };
-  return !paths.empty() && (std::ranges::any_of(ProcessTable().living(), is_opening_a_pipe) ||
-                            std::ranges::any_of(paths, is_kept_open));
-}
-
 std::optional<std::string> NamedPipes::half_read_by(JobRank rank) {
-  std::set<std::string> suspects = unclaimed_after(rank);
-  closed_at_end_.erase(rank);
-  suspects.insert(seen_[rank].begin(), seen_[rank].end());
+  for (inotify_event event{}; ::read(closings_.get(), &event, sizeof event) > 0;)
+    closed_.insert(watched_[event.wd]);
+  std::set<std::string> suspects = seen_[rank];
+  for (const std::string& path : closed_) {
+    const auto has_it = [&](const auto& other) { return other.second.contains(path); };
+    if (std::ranges::none_of(seen_, has_it) && !has_a_reader(path)) suspects.insert(path);
+  }
   for (const std::string& path : suspects) {
     if (!is_a_ranks_own(path)) continue;
     Fd pipe(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));

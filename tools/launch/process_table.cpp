@@ -182,12 +182,6 @@ std::set<std::string> named_pipes_read_by(pid_t pid, bool may_write_too) {
   return paths;
 }
 
-bool is_opening_a_pipe(pid_t pid) {
-  std::string function;
-  std::ifstream(fmt::format("/proc/{}/wchan", pid)) >> function;
-  return function == "wait_for_partner" || function == "fifo_open";
-}
-
 Pipe pipe_of(const struct stat& file) {
   return {major(file.st_dev), minor(file.st_dev), file.st_ino};
 }

@@ -21,8 +21,6 @@ class RankInput {
   void observe(JobRank rank, const std::vector<pid_t>& processes) {
     if (named_pipes_) named_pipes_->observe(rank, processes);
   }
-  // Whether its restart should wait, since a pipe may yet turn out to be another's.
-  bool is_in_doubt(JobRank rank) { return named_pipes_ && named_pipes_->may_get_a_reader(rank); }
   // May start a thread. Throws if this is a restart, and the rank cannot have its input again.
   void prepare(JobRank rank, bool is_restart);
   // Returns why rank 0 has not had all of its input, if so.
