@@ -8,6 +8,18 @@
 #include "base/system_calls.hpp"
 
 namespace lc::launch {
+namespace {
+
+// A container may forbid it.
+bool get_a_table_of_descriptors() {
+#ifdef __SANITIZE_THREAD__
+  return false;  // That takes equal numbers in two tables for one descriptor.
+#else
+  return ::unshare(CLONE_FILES) == 0;
+#endif
+}
+
+}  // namespace
 
 bool send_fuse(const Fd& socket, uint32_t number, const Fd& writing_end) {
   FdEnvelope<uint32_t> envelope;
@@ -30,7 +42,7 @@ std::map<uint32_t, Fd> receive_fuses(int socket, long below) {
 
 FuseKeeper::FuseKeeper() {
   std::packaged_task<bool()> set_apart([socket = socket_.theirs.get()] {
-    if (::unshare(CLONE_FILES) != 0) return false;  // A container may forbid that.
+    if (!get_a_table_of_descriptors()) return false;
     ::dup2(socket, STDIN_FILENO);
     close_descriptors_from(STDIN_FILENO + 1);
     return true;
