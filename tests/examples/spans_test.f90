@@ -42,6 +42,32 @@ contains
         call expect(x(2) == 9 * numbers(3) .and. x(size(x)) == 9 * numbers(1), "a section of one")
   end subroutine
 
+  ! Its blocks are from another heap.
+  subroutine on_another_thread()
+    integer(c_long) :: thread
+    interface
+      integer(c_int) function pthread_create(thread, attributes, start, argument) bind(c)
+        import
+        integer(c_long) :: thread
+        type(c_ptr), value :: attributes, argument
+        type(c_funptr), value :: start
+      end function
+      integer(c_int) function pthread_join(thread, result) bind(c)
+        import
+        integer(c_long), value :: thread
+        type(c_ptr), value :: result
+      end function
+    end interface
+    call expect(pthread_create(thread, c_null_ptr, c_funloc(of_a_thread), c_null_ptr) == 0, "a thread")
+    call expect(pthread_join(thread, c_null_ptr) == 0, "its end")
+  end subroutine
+
+  subroutine of_a_thread() bind(c)
+    real(c_double), save :: numbers(4) = [1, 2, 3, 4]
+    call fill_stack(16_8)
+    call of_an_intrinsic(numbers)
+  end subroutine
+
   subroutine of_any_rank(numbers)
     real(c_double), intent(in), target :: numbers(:)
     call without_gaps(numbers)
@@ -132,6 +158,7 @@ program spans_test
 
   call ok(sum_through_a_pointer(saved))
   call on_the_stack()
+  call on_another_thread()
   allocate(on_heap(4))
   if (succeeded(sum_through_a_pointer(on_heap), "a pointer into the heap")) continue
   do i = 1, 20

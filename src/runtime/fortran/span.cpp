@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <optional>
 #include <span>
 #include <sstream>
 
@@ -64,33 +65,59 @@ uintptr_t start_of_heap() {
   return fields ? round_up(std::stoull(field), kAlignment) : 0;
 }
 
+struct PlaceInHeap {
+  uint64_t offset;
+  uint64_t most_header_bytes;  // What the C library keeps before the heap's first block.
+};
+
+// Other threads have aligned heaps, whose third word is their size. A block that one has made and
+// another frees is soon reused by that other, so any thread's array can lie there.
+std::optional<PlaceInHeap> place_in_heap(std::byte* address) {
+  constexpr uint64_t kThreadHeapBytes = 64 * kMiB;
+  constexpr uint64_t kMostHeaderBytes = 2256;  // It differs between versions.
+  static const uintptr_t main_heap = start_of_heap();
+  const auto number = reinterpret_cast<uintptr_t>(address);
+  if (main_heap != 0 && main_heap < number && address < ::sbrk(0)) return {{number - main_heap, 0}};
+  const uint64_t offset = number % kThreadHeapBytes;
+  try {
+    require_host_memory(address - offset, "a heap");
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+  if (!is_mapped(address - offset, offset + 1)) return std::nullopt;
+  const uint64_t size = word_before(address - offset + 3 * kWordBytes);
+  if (size <= offset || size > kThreadHeapBytes || size % shm::kPageBytes != 0) return std::nullopt;
+  return {{offset, kMostHeaderBytes}};
+}
+
 // The word before a component is the program's, and may look like a size. So this goes by the sizes
 // of all the blocks from the heap's first. Another thread may be changing those, hence the tries.
-bool starts_a_block_of_the_heap(const std::byte* address, uint64_t offset) {
+bool starts_a_block(const std::byte* address, PlaceInHeap place) {
   constexpr int kTries = 3;
-  const std::byte* heap = address - offset;
-  for (int i = 0; i < kTries; ++i) {
-    uint64_t block = kAlignment;
-    while (block < offset) {
-      const uint64_t size = word_before(heap + block) & ~kFlags;
-      if (size == 0 || size % kAlignment != 0 || size > offset - block) break;
+  const auto leads_there = [&](uint64_t block) {
+    while (block < place.offset) {
+      const uint64_t size = word_before(address - place.offset + block) & ~kFlags;
+      if (size == 0 || size % kAlignment != 0 || size > place.offset - block) break;
       block += size;
     }
-    if (block == offset) return true;
+    return block == place.offset;
+  };
+  for (int i = 0; i < kTries; ++i) {
+    for (uint64_t header = 0; header <= place.most_header_bytes; header += kAlignment)
+      if (leads_there(header + kAlignment)) return true;
   }
   return false;
 }
 
 // A block with room for `spread_bytes` may as well hold the array of a pointer's first component.
-bool fills_a_block_from_malloc(const std::byte* address, uint64_t bytes, uint64_t spread_bytes) {
-  static const uintptr_t heap = start_of_heap();
+bool fills_a_block_from_malloc(std::byte* address, uint64_t bytes, uint64_t spread_bytes) {
   const auto number = reinterpret_cast<uintptr_t>(address);
   const uint64_t least = std::max(round_up(bytes + kWordBytes, kAlignment), 2 * kAlignment);
-  if (heap != 0 && heap < number && address < ::sbrk(0)) {
-    if (number % kAlignment != 0) return false;
+  if (const std::optional<PlaceInHeap> place = place_in_heap(address)) {
+    if (number % kAlignment != 0 || place->offset == 0) return false;
     const uint64_t size = word_before(address) & ~kFlags;
     return (size == least || size == least + kAlignment) && size < spread_bytes + kWordBytes &&
-           starts_a_block_of_the_heap(address, number - heap);
+           starts_a_block(address, *place);
   }
   const uint64_t size = round_up(least + kWordBytes, shm::kPageBytes);
   return number % shm::kPageBytes == kAlignment && word_before(address) == size + kHasOwnPages &&
