@@ -175,7 +175,7 @@ class ExitCodes(Script):
                 with self.subTest(name=name, whom=whom):
                     job = self.play(f"""
                         ulimit -c 0; trap 'trap "" {name}; echo saved; exit 0' {name}; kill -{name} {whom}
-                        while :; do sleep 0.01; done""")
+                        while :; do :; done""")  # Bash can lose an INT as a child ends.
                     self.assertEqual((job.stdout, job.returncode), ("saved\n", 128 + number), job.stderr)
 
     def test_also_if_it_comes_after_the_last_rank(self):
