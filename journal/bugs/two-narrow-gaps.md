@@ -17,8 +17,16 @@ Less gossip did not cure this: beside the parallel part of a whole CI, 8 runs of
 
 **Cost.** None, until a watchdog has waited for 50 ms.
 
-## The first symptom is back, and is not traced
+## The first symptom came back: the blamed rank was dead
 
-With that gossip, 100 runs beside a whole CI all had their first verdict. But the 32nd and the 85th blamed the healthy rank 8, after rank 9 had heard nothing for 1,311 and 1,339 ms. The first of them blamed five more.
-Those are CI's words again, so the mutex was not the cause, or not the only one. It was rank 9 that complained all three times, and rank 8 is the first after the second gap. So we do not take it for a random stall.
-The next step is to log what node 18 sends and what node 19 receives, and the length of node 18's queue into the carrier.
+With that gossip, 2 runs of 114 beside a whole CI again blamed rank 8, after rank 9 had heard nothing for 1.3 s. So the mutex was not CI's cause.
+
+**Trace.** A build logged every datagram of every watchdog. One of its 36 runs under load failed in those words. Its shrunken job had 61 ranks and not 54, and seven of the ten victims had gossiped for 40 ms after the other three were dead.
+
+**Cause: the harness.** `Job.kill` sent ten signals in a loop. The first death wakes all nodes, on four cores, and so the loop can lose its core. The victims that were left answered the roll call, rightly stayed in the job, and were killed then.
+The shrunken job rightly blamed them. If only the last one is late, node 17 is rank 8 and node 18 is rank 9. We had read these numbers as nodes 18 and 19, as if all ten were gone, and so looked for a silent healthy node in three attempts.
+With a sleep of 0.1 s before the last kill, 2 runs of 3 failed in CI's very words. In the third the loop had lost its core earlier as well.
+
+**Fix.** `Job.kill` puts several victims into one process group, and kills that. No other test kills more than one rank at a time. The test's limits, workload and assertions are unchanged.
+
+**Cost.** None: the library is unchanged.

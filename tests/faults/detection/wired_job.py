@@ -146,7 +146,13 @@ class Job(contextlib.ExitStack):
         return monotonic()
 
     def kill(self, ranks):
-        return self._end([self.pids[rank] for rank in ranks])
+        """Several die by one system call, as a group. Or the last might live to answer the roll call for the first."""
+        first, *others = (self.pids[rank] for rank in ranks)
+        for pid in others:
+            os.setpgid(pid, first)
+        if others:
+            os.killpg(first, signal.SIGKILL)
+        return self._end([first, *others])
 
     def stop(self, ranks):
         return self._signal(ranks, signal.SIGSTOP)
