@@ -29,6 +29,7 @@ uint32_t forks = 0;
 
 void before_fork() {
   followers().mutex.lock();
+  for (shm::CopiedAtFork* memory : followers().outer) memory->copy_for_child();
   for (shm::CopiedAtFork* memory : followers().outer) memory->before_fork();
   for (shm::CopiedAtFork* each : followers().innermost) each->before_fork();
 }

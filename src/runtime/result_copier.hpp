@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <mutex>
-#include <unordered_map>
 
 #include "runtime/fork.hpp"
 #include "runtime/group.hpp"
@@ -41,6 +41,7 @@ class ResultCopier final : shm::CopiedAtFork {
     shm::Mapping copy_for_child;
   };
 
+  void copy_for_child() noexcept override;
   void before_fork() noexcept override;
   void after_fork(bool in_child) noexcept override;
   protocol::ElementRange wanted(const protocol::Operation& operation) const;
@@ -65,7 +66,7 @@ class ResultCopier final : shm::CopiedAtFork {
   shm::RankState& rank_state_;
   std::array<shm::PieceFlags::Taken, protocol::kWindow> copied_{};  // Ahead, by slot.
   std::mutex held_mutex_;  // Against a fork by another thread.
-  std::unordered_map<const void*, Held> held_;
+  std::map<const void*, Held> held_;
   std::vector<Held> released_;  // By the user, but still needed by the node.
   ForkFollower fork_follower_{*this};
 };

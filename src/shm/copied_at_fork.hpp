@@ -8,6 +8,8 @@ namespace lc::shm {
 // Wherever it has no copy, for lack of memory or because nothing was held there, the child faults.
 class CopiedAtFork {
  public:
+  // Comes first and may take long, so it holds up no other thread's collective.
+  virtual void copy_for_child() noexcept {}
   // Both by the thread that forks. Between them, no other can change what is held.
   virtual void before_fork() noexcept = 0;
   virtual void after_fork(bool in_child) noexcept = 0;

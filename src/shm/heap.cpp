@@ -69,12 +69,15 @@ std::optional<uint64_t> Heap::offset_of(ByteView bytes) const {
   return buffer.offset + inside;
 }
 
-void Heap::before_fork() noexcept {
+void Heap::copy_for_child() noexcept {
   change_mutex_.lock();
   for (auto& [data, buffer] : buffers_) {
     buffer.copy_for_child = copy_of(data, buffer);
     buffer.own_mapping.before_fork();
   }
+}
+
+void Heap::before_fork() noexcept {
   mutex_.lock();
   region_.before_fork();
 }

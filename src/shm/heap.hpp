@@ -24,6 +24,7 @@ class Heap final : public CopiedAtFork {
   // Where `bytes` is in the heap's region, if it lies within one library buffer that is shared.
   std::optional<uint64_t> offset_of(ByteView bytes) const;
 
+  void copy_for_child() noexcept override;
   void before_fork() noexcept override;
   void after_fork(bool in_child) noexcept override;
 

@@ -6,9 +6,9 @@ import os
 import signal
 import threading
 import unittest
-from time import monotonic
+from time import monotonic, sleep
 
-from rank import Rank, lc, libc
+from rank import LC_FLOAT64, LC_SUM, Rank, lc, libc
 from wired_job import Job
 
 _MADV_POPULATE_READ = 22
@@ -24,6 +24,15 @@ def map_page_tables(length, piece=32 << 20):
                                                 mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0)))
             libc.madvise(address, ctypes.c_size_t(piece), _MADV_POPULATE_READ)
             ctypes.memset(address, 1, 1)  # Or `fork` would leave the tables to be filled again.
+
+
+def fork(me):
+    began_at = monotonic()
+    if (child := libc.fork()) == 0:
+        os._exit(0)
+    me.say("forked", began_at=began_at)
+    if child > 0:
+        os.kill(child, signal.SIGKILL)  # It may wait for Python's lock.
 
 
 class LongFork(unittest.TestCase):
@@ -46,29 +55,45 @@ class LongFork(unittest.TestCase):
     def test_a_long_fork_that_stalls_the_others_vectors_evicts_nobody(self):
         self.fork_and_sum(1 << 20)
 
-    def test_a_fork_that_copies_library_buffers_holds_up_no_other_threads_sums(self):
-        def fork(me):
-            buffer, length = ctypes.c_void_p(), 2 << 30
-            me.check(lc.lc_alloc(me.world, ctypes.c_size_t(length), ctypes.byref(buffer)))
-            ctypes.memset(buffer, 1, length)
-            began_at = monotonic()
-            if (child := libc.fork()) == 0:
-                os._exit(0)
-            me.say("forked", began_at=began_at)
-            if child > 0:
-                os.kill(child, signal.SIGKILL)  # It may wait for Python's lock.
-
-        def program(me):
-            if me.rank == 1:
-                threading.Thread(target=fork, args=(me,)).start()
-            me.sums(count=10000)
-
+    def promise_steps_during_a_fork(self, program):
         with Job([2], program) as job:
             job.start()
             job.await_set_up(lambda: job.events("forked"))
             (forked,) = job.events("forked")
             steps = [step for step in job.events("step", forked.began_at) if step.rank == 1 and step.at < forked.at]
             self.assertGreater(len(steps), 4)
+
+    def test_a_fork_that_copies_library_buffers_holds_up_no_other_threads_sums(self):
+        def fill_and_fork(me):
+            buffer, length = ctypes.c_void_p(), 2 << 30
+            me.check(lc.lc_alloc(me.world, ctypes.c_size_t(length), ctypes.byref(buffer)))
+            ctypes.memset(buffer, 1, length)
+            fork(me)
+
+        def program(me):
+            if me.rank == 1:
+                threading.Thread(target=fill_and_fork, args=(me,)).start()
+            me.sums(count=10000)
+
+        self.promise_steps_during_a_fork(program)
+
+    def test_a_fork_that_copies_shared_results_holds_up_no_other_threads_sums(self):
+        def program(me):
+            values, result = (ctypes.c_double * (1 << 21))(), ctypes.c_void_p()
+
+            def share(count):
+                arguments = ctypes.byref(result), ctypes.c_uint64(count), LC_FLOAT64, LC_SUM
+                return me.check(lc.lc_allreduce_shared(me.world, values, *arguments))
+
+            for _ in range(64):
+                share(len(values))
+            if me.rank == 1:
+                threading.Thread(target=fork, args=(me,)).start()
+            while share(10000) and me.check(lc.lc_release(me.world, result)):
+                me.say("step")
+                sleep(0.005)
+
+        self.promise_steps_during_a_fork(program)
 
     def test_a_long_fork_may_stall_a_rank_that_is_not_its_nodes_first(self) -> None:
         def program(me: Rank) -> None:
