@@ -180,6 +180,7 @@ TEST_P(TcpProvider, ShowsNothingToWhoeverTakesTheAddressOfAPeerThatHasLeft) {
   run_for(10ms);
   a.transport->send(1, Lane::kControl, start, {});
   a.transport->send(1, Lane::kBulk, {}, body_of(secret));
+  run_until([&] { return heir.listen(), heir.heard.size() > start.size(); });
   run_until([&] { return heir.listen(), false; }, 500ms);
   EXPECT_GT(heir.heard.size(), start.size());
   EXPECT_TRUE(std::ranges::search(heir.heard, start).empty());

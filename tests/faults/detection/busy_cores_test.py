@@ -31,12 +31,15 @@ class BusyCores(unittest.TestCase):
         os.sched_setaffinity(0, cores - self.busy_core)
         self.addCleanup(os.sched_setaffinity, 0, cores)
 
-    def test_a_real_time_rank_is_not_evicted_for_computing(self):
+    def require_real_time(self, priority):
         try:
-            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
         except PermissionError:
             self.skipTest("real-time priorities are refused")
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+
+    def test_a_real_time_rank_is_not_evicted_for_computing(self):
+        self.require_real_time(1)
 
         def prepare(me):
             if me.rank == 2:
@@ -55,11 +58,7 @@ class BusyCores(unittest.TestCase):
             job.promise_progress()
 
     def play_real_time_rank(self, priority, after_init, neighbours=0, confined=False, in_worker=False, **settings):
-        try:
-            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
-        except PermissionError:
-            self.skipTest("real-time priorities are refused")
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        self.require_real_time(priority)
 
         def prepare(me):
             if me.rank >= 2:
@@ -109,11 +108,7 @@ class BusyCores(unittest.TestCase):
         self.play_real_time_rank(99, after_init=False, confined=True)
 
     def test_a_starved_rank_keeps_its_proxy_after_freeing_an_older_world(self):
-        try:
-            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(99))
-        except PermissionError:
-            self.skipTest("real-time priorities are refused")
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        self.require_real_time(99)
 
         def prepare(me):
             if me.rank == 2:
