@@ -19,3 +19,5 @@ Two ways round were considered.
 The same holds for any exception that skips a call on one rank: that rank shows just what it would if it had nothing to skip.
 
 **Tests,** marked as expected to fail: the first two of `torch.OpenCallbacks`, and the first of `torch.OpenBugs`.
+
+**Cost.** None, since the product is unchanged.

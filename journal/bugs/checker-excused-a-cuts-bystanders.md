@@ -7,3 +7,5 @@
 **Fix.** Where a cut leaves a majority on one side and all other nodes on the other, it excuses no blame for that majority.
 
 **Test.** `test_blame_for_a_bystander_of_one_cut_among_several` in `faults.checker`.
+
+**Cost.** None: only the checker has changed.

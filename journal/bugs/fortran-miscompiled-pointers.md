@@ -16,3 +16,5 @@
 For the third, `contiguous` would have the compiler copy every pointer and section, and [a copy undoes other outputs](fortran-two-halos-into-one-field.md). `bind(c)` damages allocated arrays.
 
 **Tests,** marked: two in `open.BorrowedFaults`.
+
+**Cost.** None, since the product is unchanged.

@@ -11,3 +11,5 @@
 **Not kept.** It takes the documented saving from every right program, and helps none of them. A checksum cannot stand in for the copy: other ranks read at any time before the commit, while the writer need not be in the library.
 
 **Test.** `test_a_write_into_a_library_buffer_in_flight_spoils_no_sum` is expected to fail.
+
+**Cost.** None, since the product is unchanged.

@@ -1,5 +1,7 @@
 # Under other launchers, a recording that is cut short gives no exit code
 
+**Found by** a developer (a model), as what was left of [the launcher's lost output](launcher-loses-output.md).
+
 It is still open, after [an attempt that was undone](launcher-loses-output.md). This is why no better timing of that attempt can work.
 
 `mpirun` and its like take no word from a rank but its exit code, and answer a failure by killing all other ranks. So a rank may fail only once no other has results left to save.
@@ -10,3 +12,5 @@ No code of ours is left in rank 0 by then, and it may be on another machine, so 
 So it says on standard error that the file is cut short, and leaves the code alone. The rows that were written stay usable. `latecomer run` has a channel of its own, and gives 1.
 
 **Test.** `launch.ExitCodeOpenBugs` stays marked.
+
+**Cost.** None, since the product is unchanged.

@@ -1,6 +1,8 @@
 # A proposal just before the deadline left no rank that might shrink
 
-**Showed.** A marked test, left by [overtime](../overtime.md). At 400 ms one way, all survivors were refused in 5 simulated jobs of 200.
+**Found by** a marked test, left by [overtime](../overtime.md).
+
+**Showed.** At 400 ms one way, all survivors were refused in 5 simulated jobs of 200.
 
 **Cause.** The proposal let a call succeed that nobody had seen commit. It could not be decided in time, so all ranks failed that call, and then differed from the verdict.
 

@@ -1,5 +1,7 @@
 # An unreadable buffer at a remembered address crashed the rank
 
+**Found by** CI, by chance.
+
 **Showed.** `runtime.one_node` once crashed on its mock of a GPU's memory, which had been mapped where a freed buffer began. c2d6a585 has the same bug.
 
 **Cause.** `require_host_memory` asked the kernel about an address once, and remembered 1,024 that had passed. Nothing told it of `munmap` or `mprotect`.

@@ -11,3 +11,5 @@
 
 The soak's old form was wrong: a step takes about 35 s there, so a job that votes after every third cannot stop within 60 s, whatever the library does.
 With a vote after each step, a step and the exit together must fit into the 60 s. The steps, the load and the seed are as before.
+
+**Cost.** `pauses.slots` plays four times the seeds. The product is unchanged.

@@ -11,3 +11,5 @@ But none of their output reached the job's file, and ten seconds later the job s
 A standby command would have to take over the daemons without their `srun`, and write the job's file itself. It could still not give the job an exit code.
 
 **Test.** `a_spare_replaces_node_0_under_sbatch` stays marked. `salloc` on a login node avoids the problem.
+
+**Cost.** None, since the product is unchanged.

@@ -13,3 +13,5 @@ Only the program can tell them apart. In C it does so by calling `lc_comm_rejoin
 **Remedy.** Let all ranks exit on the error. They are restarted together, as under `torchrun`.
 
 **Test.** `test_a_survivor_may_make_its_group_again_with_a_restarted_rank` in `tests/torch/jobs_test.py`, expected to fail.
+
+**Cost.** None, since the product is unchanged.
