@@ -68,6 +68,7 @@ class Checker {
         if (call->error) check_error(*call->error);
       }
     }
+    if (lacking_verdict_) throw *lacking_verdict_;
   }
 
  private:
@@ -136,8 +137,12 @@ class Checker {
     const bool shares_doubt = gave_up_at_ < error.known_at &&
                               stopped_during(rank_, error.known_at - kTimeout, error.known_at) &&
                               !stopped_during(rank_, first_verdict_at_, error.known_at);
-    require(!error.in_doubt || shares_doubt, "doubt: in doubt with a quorum in reach");
-    require(gave_up_at_ < error.known_at, "doubt: no verdict with a quorum in reach");
+    try {
+      require(!error.in_doubt || shares_doubt, "doubt: in doubt with a quorum in reach");
+      require(gave_up_at_ < error.known_at, "doubt: no verdict with a quorum in reach");
+    } catch (const Violation& violation) {
+      if (!lacking_verdict_) lacking_verdict_ = violation;
+    }
   }
 
   void check_verdict(const History::Error& error) {
@@ -351,6 +356,8 @@ class Checker {
   Time first_verdict_at_ = kNever;
   std::set<const Strike*> splits_;  // Cuts that count from their start, in use or not.
   const History::Error* verdict_ = nullptr;
+  // Reported last: nearly all runs on a slow network have it, and it must hide nothing else.
+  std::optional<Violation> lacking_verdict_;
 
   // Of the call being checked.
   Seq seq_ = 0;
