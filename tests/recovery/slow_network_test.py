@@ -47,15 +47,17 @@ class SlowNetwork(unittest.TestCase):
     def test_a_verdict_names_the_lost_rank_at_400_ms_one_way(self):
         self.play_at_400_ms((50,), "identity: a lost rank is not blamed")
 
+    @expected_to_fail
+    def test_errors_have_a_verdict_at_400_ms_one_way(self) -> None:
+        self.play_at_400_ms((1, 2, 3), "with a quorum in reach")
+
     def play_at_400_ms(self, seeds, bug):
         output = "".join(run(BIN.parent / "tests/fault_sim", "--queued", 400, "--first", seed, "--seeds", 1).stdout
                          for seed in seeds)
         self.assertEqual(len(re.findall(r"^1 runs", output, re.M)), len(seeds), output)
-        # A run reports only its first violation, and at this delay nearly all lack a verdict too.
-        no_verdict = output.count("with a quorum in reach")
-        self.assertEqual(output.count("FAILED"), output.count(bug) + no_verdict, output)
+        # That nearly all lack a verdict is another bug, which a run reports only if it has no other.
+        self.assertNotRegex(output, f"FAILED(?!.*({bug}|with a quorum in reach))")
         promise(bug not in output, bug)
-        promise(not no_verdict, "an error has no verdict")
 
     def play(self, seeds, *which):
         output = run(BIN.parent / "tests/fault_sim", "--queued", 200, *which, "--seeds", seeds,

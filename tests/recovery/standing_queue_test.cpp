@@ -153,11 +153,12 @@ TEST_F(StandingQueue, ADeadLinkThatWasKnownToBeQuickIsReportedInTime) {
   EXPECT_EQ(errors[kWorld], kRanks);
 }
 
-// Nodes 6 and 9 are no partners, so their data might be in that queue.
+// Nodes 6 and 9 are no partners, so their data might be in such a queue at each end, as in the next
+// test. The limit is that of docs/failures.md: the timeout, and twice the long round trip.
 TEST_F(StandingQueue, AnyOtherIsReportedLaterByTwoRoundTrips) {
   build_queue(2s);
   dead_link = {6, 9};
-  run_stalled(last_rank_of(6), last_rank_of(9), 4s + 1900ms);
+  run_stalled(last_rank_of(6), last_rank_of(9), 2 * queue + 1900ms);
   EXPECT_EQ(errors[kWorld], kRanks);
 }
 

@@ -36,7 +36,7 @@ def fork(me):
 
 
 class LongFork(unittest.TestCase):
-    def fork_and_sum(self, count):
+    def fork_and_sum(self, count, gib=32, timeout="0.5s"):
         def program(me):
             me.say("step")
             me.await_go()
@@ -44,7 +44,7 @@ class LongFork(unittest.TestCase):
                 os._exit(0)
             me.sums(count=count)
 
-        with Job([1] * 3, program, lambda me: me.rank == 2 and map_page_tables(96 << 30), TIMEOUT="1s") as job:
+        with Job([1] * 3, program, lambda me: me.rank == 2 and map_page_tables(gib << 30), TIMEOUT=timeout) as job:
             job.warm_up(0.3)
             job.go()
             job.promise_progress()
@@ -54,6 +54,12 @@ class LongFork(unittest.TestCase):
 
     def test_a_long_fork_that_stalls_the_others_vectors_evicts_nobody(self):
         self.fork_and_sum(1 << 20)
+
+    def test_a_long_fork_of_96_gib_evicts_nobody(self) -> None:
+        self.fork_and_sum(1, 96, "1s")
+
+    def test_a_long_fork_of_96_gib_that_stalls_the_others_vectors_evicts_nobody(self) -> None:
+        self.fork_and_sum(1 << 20, 96, "1s")
 
     def promise_steps_during_a_fork(self, program):
         with Job([2], program) as job:
