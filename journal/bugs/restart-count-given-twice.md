@@ -6,11 +6,21 @@
 
 **Cause.** A replacement began at 1, and a spare after the last start of which the command had heard. A machine that is cut off restarts its ranks unheard.
 
-**Fix.** Each holder of a place has a range of its own, of `--max-restarts` + 1 counts. The number of its grant says which, or for node 0 the job's generation.
+**Fix.** Each holder of a place has a range of its own, of `--max-restarts` + 1 counts. The number of its grant says which.
 A spare has 0 only if the founder is known not to have started ranks.
 
 **Tests.** `launch.FrozenLauncher.IsTurnedAwayOnceTheSparesScriptHasBegunAsARestart`, which expected the count 1, and `no_first_start` in `launch.SparesAndTheCommandsLink`.
 
 **Cost.** Counts have gaps. A spare whose founder lost power just before its ranks started is taken for a restart.
 
-**What is left.** Two replacements of node 0 by hand share a range if the first was in no world.
+## Node 0
+
+**Found by** the author (a model) of that fix for replacements by hand, and by a second such tester under `--spares`, where one spare emptied the other's log.
+
+**Cause.** Node 0's range went by the job's generation, which a replacement that was in no world does not raise.
+
+**Fix.** A new node 0 grants itself the place, and starts its ranks once all other launchers know of that. Such a grant turns nobody away: the place still goes with the address.
+
+**Test.** `launch.Restarts.TwoReplacementsOfNode0HaveCountsOfTheirOwn*`.
+
+**Cost.** One more exchange with the other launchers before a new node 0 starts its ranks. `launch.SparesInTime` keeps its limit.

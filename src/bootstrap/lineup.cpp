@@ -139,9 +139,10 @@ const Grant* grant_of(const Grants& grants, uint32_t member) {
   return found != grants.end() && found->member == member ? &*found : nullptr;
 }
 
+// The host's place goes with its address, so those grants only count its holders.
 bool is_ousted(const Grants& grants, uint32_t member, uint64_t launcher) {
   const Grant* grant = grant_of(grants, member);
-  return grant != nullptr && grant->launcher != launcher;
+  return member != 0 && grant != nullptr && grant->launcher != launcher;
 }
 
 void merge_grants(Grants& known, const Grants& heard) {

@@ -164,8 +164,7 @@ Selection RejoinHost::select() {
 // Nobody starts ranks before all others know of the grant, since our successor learns it from them.
 bool RejoinHost::grant_places(Selection& selection) {
   if (selection.job == 0) return true;
-  const auto others = std::span(selection.chosen).subspan(1);
-  for (const Presence* each : others) {
+  for (const Presence* each : selection.chosen) {
     const Grant* latest = grant_of(selection.grants, each->join.member);
     if (is_numbered(*each) || (latest != nullptr && latest->launcher == each->launcher)) continue;
     const uint32_t number = latest == nullptr ? 0 : latest->number + 1;
@@ -173,7 +172,7 @@ bool RejoinHost::grant_places(Selection& selection) {
     for (auto& [client, visitor] : visitors_) visitor.answered = false;
   }
   own_.grants = selection.grants;
-  return std::ranges::all_of(others, [&](const Presence* each) {
+  return std::ranges::all_of(std::span(selection.chosen).subspan(1), [&](const Presence* each) {
     return !is_numbered(*each) || each->grants == selection.grants;
   });
 }
@@ -332,22 +331,22 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
                 .keeps_tethers = has_room_for_tethers(own_.join)};
   if (is_new_job) vacancies_.founding = admission_;
   std::vector<Welcome> welcomes = RendezvousHost::number_ranks(joins_of(selection));
-  // The host's own place is not granted, but each world with a new host has a new generation.
-  const uint64_t own_predecessors =
-      std::ranges::max(selection.chosen, {}, &Presence::generation)->generation;
+  const auto predecessors_of = [&](uint32_t member) {
+    return is_new_job ? 0 : grant_of(selection.grants, member)->number + 1;
+  };
   for (const auto& [client, member] : clients_of(selection.chosen)) {
     const Presence& visitor = visitors_.at(client).presence;
     if (is_numbered(visitor)) continue;
     if (!is_new_job) vacancies_.granted.insert(member);
     if (is_new_job) vacancies_.founders[visitor.launcher] = welcomes[member];
     vacancies_.lasted[member] = Duration::zero();
-    if (!is_new_job) admission_.predecessors = grant_of(selection.grants, member)->number + 1;
+    admission_.predecessors = predecessors_of(member);
     Link link = dismiss(client, {admission_, welcomes[member]});
     if (is_new_job && has_room_for_tethers(own_.join))
       vacancies_.tethers.add_founder(member, std::move(link));
   }
   if (is_numbered(own_)) return std::nullopt;
-  admission_.predecessors = own_predecessors;
+  admission_.predecessors = predecessors_of(0);
   return JoinResult{.welcome = std::move(welcomes.front())};
 }
 

@@ -158,6 +158,25 @@ TEST(Restarts, NorOfOneThatWasSilentOnlyWhileTheSpareWasToo) {
   }));
 }
 
+TEST(Restarts, TwoReplacementsOfNode0HaveCountsOfTheirOwnThoughTheFirstWasInNoWorld) {
+  Job job;
+  const std::string rest = "-n 1 --max-restarts 1 -- sh -c 'eval \"$RUN\"' " + kMeet;
+  const std::string variables = kPatient + "LATECOMER_TIMEOUT=60 RUN=";
+  Command* host = &job.launcher(0, 3, rest, variables + "'$0; exec sleep 1000'");
+  for (const int node : {1, 2}) {
+    job.launcher(node, 3, rest, variables + "'$0; until $0; do :; done'");
+  }
+  for (const char* count : {"2\n", "4\n"}) {
+    ASSERT_TRUE(eventually([&] { return !host->out().empty(); }));
+    ::kill(host->pid(), SIGKILL);
+    host->wait();
+    host = &job.launcher(0, 3, "--replacement " + rest,
+                         variables + "'echo $LATECOMER_RESTART_COUNT; exec sleep 1000'");
+    ASSERT_TRUE(eventually([&] { return !host->out().empty(); })) << host->err();
+    EXPECT_EQ(host->out(), count);
+  }
+}
+
 // Node 1's launcher is frozen, node 0's rank has asked to rejoin, and a spare is waiting.
 class FrozenLauncher : public ::testing::Test {
  protected:
