@@ -233,7 +233,7 @@ class HostsBySsh(SshCluster):
         os.close(terminal)
 
     def test_usr1_is_passed_on_and_ends_nothing(self):
-        script = "trap 'echo saved; exit 0' USR1; echo up; read never <>fifo$RANK"
+        script = "trap 'echo saved; exit 0' USR1; echo up; while :; do read -t 0.05 <>fifo$RANK; done"
         for rank in range(2):
             os.mkfifo(self.scratch / f"fifo{rank}")
         job = self.start_job("--hosts", "a,b", "--", "bash", "-c", script)
@@ -300,6 +300,11 @@ class HostsOfSlurm(SlurmCluster):
             f'#!/bin/sh\nmkdir deaf 2>/dev/null && {{ cat >/dev/null; exit; }}\nexec {shutil.which("srun")} "$@"\n')
         (self.scratch / "srun").chmod(0o755)
         self.assertEqual(self.output_of(self.finish(self.allocate("--", "echo", "up"))), "up\n" * 3)
+
+    def test_a_wish_for_verbose_steps_is_left_to_the_ranks(self):
+        job = self.start("salloc", "--quiet", "--nodes=1", "env", "SLURM_DEBUG=1", LATECOMER, "run", "--hosts", "slurm", "--",
+                         "sh", "-c", "echo $SLURM_DEBUG")
+        self.assertEqual(self.output_of(self.finish(job)), "1\n")
 
     def test_a_hosts_ranks_have_the_cores_of_all_its_tasks(self):
         script = "[ $RANK != 0 ] || { echo each $SRUN_CPUS_PER_TASK; scontrol show step $SLURM_JOB_ID.$SLURM_STEP_ID; }"

@@ -37,12 +37,13 @@ class RemoteShell {
 };
 
 // What an allocation says about one task or about all hosts, and srun would apply to our step,
-// which is all of one host. They are kept from srun, and given to the ranks.
+// which is all of one host, and what clashes with our options. They are kept from srun, and given
+// to the ranks.
 inline constexpr std::array kStepVariables = {
     "SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK",  "SLURM_TRES_PER_TASK",  "SLURM_CPUS_PER_GPU",
     "SLURM_GPUS",          "SLURM_GPUS_PER_TASK", "SLURM_NTASKS_PER_GPU", "SLURM_GPU_BIND",
     "SLURM_TRES_BIND",     "SLURM_EXACT",         "SLURM_EXCLUSIVE",      "SLURM_LABELIO",
-    "SLURM_UNBUFFEREDIO"};
+    "SLURM_UNBUFFEREDIO",  "SLURM_DEBUG"};
 
 // That line. It runs this program by the path that it has here, with `name` in `variable`.
 std::string daemon_script(const char* variable, uint64_t name);
