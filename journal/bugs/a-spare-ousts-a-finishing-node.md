@@ -10,6 +10,6 @@
 
 **Test.** `a_node_on_which_a_rank_has_finished_gets_no_spare` in `launch.SparesAndFiles`.
 
-**What failed.** A second tester showed that a host which is shut down then got no spare, if its rank exits with 0 at TERM. That is no finish now, also if the launcher's own TERM comes up to 1 s later (`but_one_that_is_shut_down_does`).
+**What failed.** A second tester showed that a host which is shut down then got no spare, if its rank exits with 0 at TERM. That is no finish now, also if the launcher's own TERM comes up to 1 s later (`launch.Shutdowns`).
 
 **Cost.** A node on which a rank has finished gets no spare.

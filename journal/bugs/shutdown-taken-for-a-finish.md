@@ -8,6 +8,17 @@
 
 **Fix.** The command does so too, when the daemon reports its own signal.
 
-**Test.** `only_the_daemon_left` in `launch.SparesAndFiles`.
+**Test.** `only_the_daemon_left` in `launch.Shutdowns`.
 
 **Cost.** The other hosts hear 1 s later that a node has finished, and so may kill stopped ranks that much later.
+
+## Two more, by a second such tester
+
+| Showed | Cause | Fix |
+|---|---|---|
+| A job that had finished gave 143, if the command was suspended while a host finished and was shut down long afterwards. The fix above brought this | The second was measured between the times at which the command heard of both | The daemon measures it |
+| The job was still lost if the shutdown ended ssh before the daemon | The daemon's word had no way out | A host whose connection ends for good, and that was last heard within 1 s of its finish, gets a spare if the others wait for it. Its exit code stays, so a script may end by powering its host off |
+
+**Tests.** The last two of `launch.Shutdowns`. That class now has cores of its own, since a busy machine can use up the second.
+
+**Cost.** A host that has truly finished, and is lost in that way within the second, has its ranks run again if the others rejoin. If ssh cannot be started again, the spare comes 10 s later.

@@ -33,6 +33,11 @@ target_compile_definitions(launch_test PRIVATE
   TEST_PROGRAMS="${PROJECT_BINARY_DIR}/tests"
   WITH_SLURM="${CMAKE_CURRENT_SOURCE_DIR}/with-slurm"
   $<$<BOOL:${PMIX_FOUND}>:HAVE_PMIX>)
+# It judges a deadline, and is discovered only when CTest runs.
+file(CONFIGURE OUTPUT lanes.cmake CONTENT [[
+set_tests_properties(launch.Namespaces.AKillDuringTheTrialOfAddressesIsReportedInTime
+                     PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)]])
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/lanes.cmake)
 
 # Built by each MPI's own compiler, as a user's program would be. An uninstrumented program cannot
 # load our PMI library if that has sanitizers in it.
@@ -53,14 +58,14 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
   lc_program_tests(launch hosts_test.py HostsOnOneMachine HostsBySsh HostsThatFail HostsOfSlurm)
   lc_program_tests(launch spares_test.py SparesInTime SparesTakePlaces SparesLeavePlaces SparesAndFiles
-                   SparesAtTheStart SparesAtAHurriedStart SparesAndTheCommandsLink)
+                   SparesAtTheStart SparesAtAHurriedStart Shutdowns SparesAndTheCommandsLink)
   set_tests_properties(launch.KeptPlaces launch.KeptSpares launch.LostPlaces launch.HostsThatFail
                        launch.SparesTakePlaces PROPERTIES PROCESSORS 1)  # They mostly wait.
   lc_program_tests(launch outages_test.py Outages OutagesAmongMany ResetsOfSsh LateResetsOfSsh)
   lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart
-                       launch.LateResetsOfSsh launch.SparesAndTheCommandsLink
+                       launch.LateResetsOfSsh launch.Shutdowns launch.SparesAndTheCommandsLink
                        launch.WarningsOnOneMachine launch.WarningsBySsh launch.WarningsOfSlurm
                        PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch resets_test.py Resets LongOutages ResetOpenBugs)

@@ -201,21 +201,6 @@ class SparesAndFiles(JobWithSpares):
         job = self.job("--hosts", "a,b,spare1", "-n", 2, "--spares", 1, "--", "sh", "-c", script, BIN.parent / "tests/meet")
         self.assertEqual((job.returncode, self.starts_of(2), self.starts_of(3)), (7, ["b 0"], ["b 0"]), job.stderr)
 
-    def test_but_one_that_is_shut_down_does_though_its_rank_exits_with_0(self):
-        self.begin("a,b,c,spare1", before='trap "exit 0" TERM; "$@" & wait;')
-        self.signal_job_on("c", signal.SIGTERM)
-        self.assert_next_world_has_spares(2)
-
-    def test_also_if_the_signal_finds_only_the_daemon_left(self):
-        self.begin("a,b,c,spare1", before='"$@"; exit 0;')
-        daemon, launcher = self.daemon_and_launcher_on("c")
-        ended = os.pidfd_open(launcher)
-        self.addCleanup(os.close, ended)
-        self.signal_ranks_on("c", signal.SIGKILL)
-        select.select([ended], [], [], HANG_S)
-        os.kill(daemon, signal.SIGTERM)
-        self.assert_next_world_has_spares(2)
-
     def test_a_replaced_host_still_delivers_what_its_ranks_have_written(self):
         script = """case $(hostname)$LATECOMER_RESTART_COUNT in
                       b0) seq -f 'result %.0f' 20000; exit 7;; b1) exit 7;; spare*) touch replaced;; esac; exec "$0" """
@@ -235,6 +220,51 @@ class SparesAndFiles(JobWithSpares):
         time.sleep(1)  # It has then been heard just before it is replaced.
         self.lose_power("b")
         self.assertEqual(job.wait(HANG_S), 0)
+
+
+class Shutdowns(JobWithSpares):
+    """A finish is taken back for only a second, so these need cores of their own."""
+
+    HOSTS = ("a", "b", "c", "spare1")
+
+    def test_a_host_gets_a_spare_though_its_rank_exits_with_0(self):
+        self.begin("a,b,c,spare1", before='trap "exit 0" TERM; "$@" & wait;')
+        self.signal_job_on("c", signal.SIGTERM)
+        self.assert_next_world_has_spares(2)
+
+    def test_also_if_the_signal_finds_only_the_daemon_left(self):
+        self.begin("a,b,c,spare1", before='"$@"; exit 0;')
+        daemon, launcher = self.daemon_and_launcher_on("c")
+        ended = os.pidfd_open(launcher)
+        self.addCleanup(os.close, ended)
+        self.signal_ranks_on("c", signal.SIGKILL)
+        select.select([ended], [], [], HANG_S)
+        os.kill(daemon, signal.SIGTERM)
+        self.assert_next_world_has_spares(2)
+
+    def test_or_if_the_daemon_cannot_tell_of_it(self):
+        self.begin("a,b,c,spare1", before='"$@"; exit 0;')
+        ended = os.pidfd_open(self.daemon_and_launcher_on("c")[1])
+        self.addCleanup(os.close, ended)
+        self.signal_ranks_on("c", signal.SIGKILL)
+        select.select([ended], [], [], HANG_S)
+        time.sleep(0.1)  # The command hears of the finish.
+        self.signal_job_on("c", signal.SIGKILL)
+        self.assert_next_world_has_spares(2)
+
+    def test_then_a_later_one_leaves_the_finish_though_the_command_hears_of_both_at_once(self):
+        job = self.start_job("--hosts", "a,b", "--", "sh", "-c", ": >up$RANK; until [ -e go$RANK ]; do sleep 0.05; done")
+        wait_until((self.scratch / "up1").exists, "the rank")
+        daemon, launcher = self.daemon_and_launcher_on("b")
+        job.send_signal(signal.SIGSTOP)
+        (self.scratch / "go1").touch()
+        wait_until(lambda: launcher not in self.processes_on("b"), "the finish")
+        time.sleep(2)
+        os.kill(daemon, signal.SIGTERM)
+        wait_until(lambda: daemon not in self.processes_on("b"), "the daemon's end")
+        job.send_signal(signal.SIGCONT)
+        (self.scratch / "go0").touch()
+        self.output_of(self.finish(job))
 
 
 class SparesAndTheCommandsLink(JobWithSpares):

@@ -109,7 +109,8 @@ class Daemon {
       if (signal->number == SIGCHLD) continue;
       pass_on(signal->number, Route::kDaemon);
       if (!launch::ends_the_job(signal->number)) continue;
-      head_.send(Signal{signal->number});
+      head_.send(Signal{signal->number, finished_at_ && monotonic_now() - *finished_at_ <
+                                                            launch::SignalMerger::kWindow});
       is_over_ |= !launcher_.runs() && !status_;
     }
     if (const std::optional<int> status = launcher_.reap()) status_ = status;
@@ -154,6 +155,7 @@ class Daemon {
     if (options.launcher != 0 && !may_be_recalled) port_ = Fd();
     hearsay_.stop_listening();
     has_launched_ = true;
+    finished_at_.reset();
     input_ends_at_ = kNever;
     std::array<Fd, 3> streams = launcher_.start(options);
     for (const Fd& stream : streams) watcher_.watch(stream.get());
@@ -198,8 +200,11 @@ class Daemon {
   }
 
   void pass_reports_on() {
-    while (const std::optional<launch::Report> report = launcher_.take_report())
+    while (const std::optional<launch::Report> report = launcher_.take_report()) {
+      if (std::holds_alternative<launch::Finished>(*report) && !finished_at_)
+        finished_at_ = monotonic_now();
       head_.send(*report);
+    }
   }
 
   // Returns whether the head has taken all that there is so far.
@@ -227,8 +232,9 @@ class Daemon {
 
   LauncherProcess launcher_;
   bool has_launched_ = false;
-  bool is_ending_ = false;     // By a signal.
-  std::optional<int> status_;  // Of a launcher that has ended, until the head has been told.
+  bool is_ending_ = false;           // By a signal.
+  std::optional<int> status_;        // Of a launcher that has ended, until the head has been told.
+  std::optional<Time> finished_at_;  // Its first rank.
   Sink input_;
   Time signals_due_by_{0};  // At the ranks.
   Time input_ends_at_ = kNever;

@@ -116,8 +116,9 @@ struct Goodbye {
 // For the launcher. From a daemon, it is one that somebody on that host has sent to end it.
 struct Signal {
   int32_t number = 0;
+  bool is_just_after_a_finish = false;  // By the daemon's clock: the head may hear both late.
 
-  auto fields() { return std::tie(number); }
+  auto fields() { return std::tie(number, is_just_after_a_finish); }
 };
 
 // A part of a standard stream, or its end if empty. The next part must wait for a Taken, so that a

@@ -36,7 +36,7 @@ bool is_spoiled(const Machine& holder) {
 
 SpareRule::Sign sign_of(const Machine& holder, Time now) {
   using enum SpareRule::Sign;
-  if (holder.has_finished_a_rank) return kFinished;
+  if (holder.has_finished_a_rank) return holder.has_vanished ? kFailed : kFinished;
   if (!holder.runs()) return holder.exit_code == 0 ? kFinished : kFailed;
   // The end of its connection says nothing, since the head calls again.
   if (now - holder.heard_at < kUnheardAfter && !holder.is_stopped) return kRuns;
@@ -141,8 +141,7 @@ void Places::handle(Machine& machine, const Ended& ended) {
 // A shutdown may reach the ranks first, so that their launcher is gone before it can take back
 // their Finished.
 void Places::handle(Machine& machine, const Signal& signal) {
-  if (!may_be_shut_down(machine, machine.heard_at)) return;
-  machine.has_finished_a_rank = false;
+  if (!signal.is_just_after_a_finish || !std::exchange(machine.has_finished_a_rank, false)) return;
   machine.exit_code = 128 + signal.number;
   machine.failure = {FailureKind::kDeath, machine.heard_at};
 }
@@ -150,6 +149,8 @@ void Places::handle(Machine& machine, const Signal& signal) {
 void Places::lose(Machine& machine, const std::string& what) {
   if (machine.state != kEnded) say_(what + " " + machine.name);
   if (machine.runs()) note_end(machine, kHostLost, {FailureKind::kDeath, machine.heard_at});
+  // A shutdown may also end the remote shell before the daemon can tell of its signal.
+  machine.has_vanished = !machine.is_connected && may_be_shut_down(machine, machine.heard_at);
   dismiss(machine);
 }
 

@@ -54,6 +54,7 @@ struct Machine {
   Time in_touch_at{0};  // With both node 0 and us.
   bool has_started_ranks = false;
   bool has_finished_a_rank = false;  // A spare would run that again, and overwrite its results.
+  bool has_vanished = false;         // Just after that, so it may have been shut down.
   bool is_in_job = false;            // A replacement is only once it has been in a world.
   bool is_stopped = false;
   int exit_code = 0;
