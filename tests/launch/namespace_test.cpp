@@ -170,7 +170,9 @@ TEST_F(Namespaces, AKillDuringTheTrialOfAddressesIsReportedInTime) {
     const Time killed_at = monotonic_now();
     ASSERT_EQ(job.wait(), 0);
     EXPECT_LT((monotonic_now() - killed_at) / std::chrono::milliseconds(1), 2000) << start;
-    EXPECT_THAT(job.err(), ContainsRegex("the job cannot form: (a process .* has ended|rank 1)"));
+    // The kernel resets the connection of a process that dies with unread input.
+    EXPECT_THAT(job.err(), ContainsRegex("the job cannot form: (a process .* has ended|rank 1|"
+                                         "a connection of rank 0 was reset)"));
   }
 }
 

@@ -21,14 +21,22 @@ static int rank_in(MPI_Comm comm) {
   return rank;
 }
 
-static void freeze(void) {
+static int neighbour; /* A process that freezes with this one. */
+
+static void announce_stop(int pid) {
   struct timespec now;
   clock_gettime(CLOCK_MONOTONIC, &now);
-  dprintf(1, "stopping %d %f\n", getpid(), now.tv_sec + 1e-9 * now.tv_nsec);
-  raise(SIGSTOP);
+  dprintf(1, "stopping %d %f\n", pid, now.tv_sec + 1e-9 * now.tv_nsec);
 }
 
-static void freeze_on(int unused) { freeze(); }
+static void freeze(void) {
+  if (neighbour != 0) {
+    announce_stop(neighbour);
+    kill(neighbour, SIGSTOP);
+  }
+  announce_stop(getpid());
+  raise(SIGSTOP);
+}
 
 /* The others wait for a message from those that freeze, or for them to open $FILE. */
 static void freeze_or_receive(MPI_Comm comm, int freezes) {
@@ -58,10 +66,10 @@ static void lose_spawned_ranks(char* name) {
   MPI_Intercomm_merge(others, is_spawned, &all);
   /* One of the two may be in MPI_Finalize when their node freezes. */
   const int finalizes = strstr(name, "finalizing") && rank_in(all) == 3;
+  if (finalizes) neighbour = getpid();
+  if (strstr(name, "finalizing")) MPI_Bcast(&neighbour, 1, MPI_INT, 3, all);
   MPI_Comm_split(all, finalizes, 0, &all);
-  if (!finalizes) return freeze_or_receive(all, is_spawned);
-  signal(SIGALRM, freeze_on);
-  ualarm(500000, 0);
+  if (!finalizes) freeze_or_receive(all, is_spawned);
 }
 
 static void lose_a_child_and_then_a_parent(char* name) {
