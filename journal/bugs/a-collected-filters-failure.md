@@ -18,6 +18,6 @@ A third found that a command in the foreground was taken for one in the backgrou
 **Cost.** `filter & wait $! || fallback` gave 1, until [a later fix](a-handled-filter-fails-the-job.md).
 
 **What is left.**
-- A filter that lives only between two looks (marked in `launch.RemainsOpenBugs`), and older kernels. Only tracing the script would see those, and that disables setuid programs and debuggers.
+- A filter that lives only between two looks (marked in `launch.RemainsOpenBugs`), and older kernels. Only [tracing the script](tracing-a-ranks-script.md) sees those.
 - A command in the foreground. Its status goes to the script, and `a | b; true` makes the same system calls as `a | b || true`.
 - TERM from outside, which the kernel does not tell from the script's own `kill $!`.

@@ -30,3 +30,16 @@ The launcher holds both too, unless it is short of descriptors, since the guardi
 | After a suspension, a filter was killed at once | The grace ran on | The launcher's clock leaves out the time for which it overslept |
 | A replaced host's output was dropped if the reader was behind (`launch.SparesAndFiles`) | The command hung up at once | It kills the ranks, and drains a host that it still hears |
 | A replaced machine ousted its replacement (`bootstrap.Launchers.OneForWhichAlone*`) | A try that succeeded for it alone had the next try's generation | A change of lineup raises the generation above all that were tried. The messages are unchanged |
+
+## A feeder that somebody else signals: tried in vain
+
+A prototype ran as the rank, around its script. It looked at the processes as the launcher does, held each pipe between two of them open until it knew how the writer had ended, and killed the reader if that was by a signal.
+
+| Case | Without | With |
+|---|---|---|
+| TERM from outside to the feeder of `wc -l`, after 40 lines | 40, code 0 | Code 137, as wanted |
+| A feeder that is signalled between two looks | 40, code 0 | The same |
+| A script that ends its `tail -f` by `kill`, so that `wc -l` finishes | 100, code 0 | **The result is lost,** code 137 |
+| 20 times `x=$(sleep .1)` | 2.1 s | 3.3 s |
+
+The first and third cases leave the same status, and the kernel does not keep the sender. So it was not kept. `launch.InputOpenBugs` has a marked test.

@@ -18,4 +18,4 @@ The looks used to become ever rarer. They now level off at four a second, or at 
 
 **Cost.** Those looks. With restarts, one listing of the working folder, and a `statx` for each word with a slash. A writer that serves the whole input again to each reader cannot be told from one that goes on, so its rank is refused too.
 
-**What is left.** A pipe that is named in none of those places, or is opened for writing too, and that is open only between two looks. `launch.InputOpenBugs` has a marked test.
+**What is left.** A pipe that is named in none of those places, or is opened for writing too, and that is open only between two looks. `launch.InputOpenBugs` has a marked test, and [tracing](tracing-a-ranks-script.md) was tried.

@@ -27,7 +27,7 @@ A rank that is found ahead also counts an early failure, or the next stages woul
 Each has a marked test in `mpi.NamelessOpenBugs`.
 
 - **A failure that none of our code sees:** before the library is loaded, if it is over between two of the launcher's looks or the ranks' arguments differ, or under another launcher, which gives a rank no file. Only the script learns how its child has ended.
-  The launcher could trace the script, which excludes debuggers. It could also see in `/proc` that the script has had a child, but so has any that calls `mkdir`, and those must start without a name. Neither was built.
+  [Tracing the script](tracing-a-ranks-script.md) was tried. The launcher could also see in `/proc` that the script has had a child, but so has any that calls `mkdir`, and those must start without a name.
 - **A loop over one command,** by the same tester. A rank that fails before loading the library and goes on to the next turn runs the same commands, with the same ends, as one that tries the same turn again. The second is right, and must meet the others.
 - **Two jobs of one name.** Node 0 of one and node 1 of the other have the same commands, environments and packets as one right job with those two commands. No rule can refuse the first and start the second.
   [Two attempts](next-job-takes-a-place.md) were undone for that reason.

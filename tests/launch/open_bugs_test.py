@@ -30,6 +30,13 @@ class InputOpenBugs(ProgramTest):
         promise("first" in job.stdout or job.returncode != 0, f"it succeeded with {job.stdout}")
 
     @expected_to_fail
+    def test_a_feeder_that_another_process_signals_gives_no_end_of_input(self):
+        job = run("env", "-C", self.scratch, "sh", "-c", """
+            { until [ -s feeder ]; do sleep 0.02; done; kill $(cat feeder); } & "$@"
+            """, "sh", LATECOMER, "run", "-n", 1, "--", "sh", "-c", "sh -c 'seq 40; echo $$ >feeder; exec sleep 1000' | wc -l")
+        promise(job.returncode != 0, f"it succeeded with {job.stdout}")
+
+    @expected_to_fail
     def test_a_pipe_that_an_outsider_opens_now_and_then_hinders_no_restart(self):
         rank = ": >up; until [ -e read ]; do sleep 0.02; done; [ $LATECOMER_RESTART_COUNT = 1 ]"
         job = run("env", "-C", self.scratch, "sh", "-c", """
