@@ -1,6 +1,6 @@
 # fmt is used header-only so that the preloadable library does not depend on it.
 lc_component(base SOURCES log_file.cpp check.cpp environment.cpp error.cpp exported_fd.cpp fd.cpp host_memory.cpp limits.cpp
-             folder.cpp loaded_object.cpp out_of_memory.cpp settings.cpp spool.cpp thread.cpp
+             folder.cpp loaded_object.cpp loader_walks.cpp out_of_memory.cpp settings.cpp spool.cpp thread.cpp
              LINKS fmt::fmt-header-only Threads::Threads)
 
 # The archive is preferred, so that the preloadable library brings no dependency into a program.

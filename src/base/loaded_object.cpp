@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/loader_walks.hpp"
+
 namespace lc {
 
 namespace {
@@ -34,7 +36,11 @@ std::vector<LoadedObject> LoadedObject::all() {
     found.push_back(LoadedObject(*info));
     return 0;
   };
-  while (dl_iterate_phdr(add, &objects) != 0) {
+  const auto walk = [&] {
+    const std::lock_guard lock(loader_walk_mutex());
+    return dl_iterate_phdr(add, &objects);
+  };
+  while (walk() != 0) {
     objects.clear();
     objects.reserve(4 * objects.capacity() + 4);
   }
@@ -51,6 +57,7 @@ std::optional<LoadedObject> LoadedObject::holding(const void* address) {
     if (const LoadedObject object(*info); object.holds(sought)) found = object;
     return found ? 1 : 0;
   };
+  const std::lock_guard lock(loader_walk_mutex());
   dl_iterate_phdr(look, &search);
   return search.found;
 }

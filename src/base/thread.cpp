@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "base/loader_walks.hpp"
 #include "base/types.hpp"
 
 namespace lc {
@@ -44,6 +45,7 @@ size_t thread_local_bytes() {
     return 0;
   };
   size_t total = 0;
+  const std::lock_guard lock(loader_walk_mutex());
   ::dl_iterate_phdr(add, &total);
   return total;
 }
@@ -59,13 +61,14 @@ void BackgroundThread::start(const char* name, std::function<void()> body) {
     self->body_();
     return nullptr;
   };
+  const size_t stack_bytes = kStackBytes + thread_local_bytes();
   sigset_t all{};
   sigset_t before{};
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
   pthread_attr_t attributes{};
   pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kStackBytes + thread_local_bytes());
+  pthread_attr_setstacksize(&attributes, stack_bytes);
   pthread_t thread{};
   const int code = pthread_create(&thread, &attributes, run, this);
   pthread_attr_destroy(&attributes);

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/host_memory.hpp"
+#include "base/loader_walks.hpp"
 #include "base/mpi_kind.hpp"
 #include "runtime/float_modes.hpp"
 
@@ -44,7 +45,8 @@ bool mpi_may_be_new(uint64_t& loads_seen) {
     if (now == before) return -1;
     return std::string_view(object->dlpi_name).find("/libmpi") != std::string_view::npos ? 1 : 0;
   };
-  return ::dl_iterate_phdr(visit, &search) > 0;
+  const std::unique_lock lock(loader_walk_mutex(), std::try_to_lock);
+  return lock && ::dl_iterate_phdr(visit, &search) > 0;
 }
 
 }  // namespace

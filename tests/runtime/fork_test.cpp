@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -164,6 +165,24 @@ TEST_F(Fork, AResultThatIsOnlyReadyStaysToo) {
              release_and_go_on(result);
            });
 }
+
+// The sanitizers' own locks do not outlast a fork beside other threads.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+TEST_F(Fork, AChildMayLoadALibraryThoughAnotherThreadWasTesting) {
+  lc_request* request = nullptr;
+  if (rank == 0) {
+    lc_ibarrier(comm.get(), &request);
+    const std::jthread tester([&](const std::stop_token& stop) {
+      for (int done = 0; !stop.stop_requested();) lc_test(&request, &done);
+    });
+    const auto loads = [] { return dlopen("libanl.so.1", RTLD_NOW) != nullptr; };
+    for (int i = 0; i < 300 && !HasFailure(); ++i) EXPECT_EQ(status_of_child(loads), 0);
+  }
+  world().barrier();
+  if (rank != 0) lc_ibarrier(comm.get(), &request);
+  EXPECT_EQ(lc_wait(&request), LC_OK);
+}
+#endif
 
 TEST_F(Fork, AnotherThreadMayForkAtAnyMoment) {
   std::array<std::span<const double>, 2> results = {shared_sum(20'000, 0)};
