@@ -63,7 +63,6 @@ void Communicator::fail_all(Time now) noexcept {
     retry_on_bad_alloc(
         [&] { named_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
     monitor_->note_failure(queue_.front()->last_seq);
-    if_memory_allows([&] { monitor_->inherit_engine(); });
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
     const bool doubt = in_doubt(*queue_.front());

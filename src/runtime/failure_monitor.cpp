@@ -56,16 +56,6 @@ void FailureMonitor::have_served() {
   is_served_ = true;
 }
 
-void FailureMonitor::inherit_engine() {
-  if (group_->info.single_node() || !has_successor() || process_.engine().has_started()) return;
-  const auto survives = [&](Rank rank) { return !std::ranges::binary_search(*blamed(), rank); };
-  if (std::ranges::any_of(group_->info.local_ranks().first(group_->local_index()), survives))
-    return;
-  process_.engine().start();
-  const std::lock_guard lock(mutex_);
-  if (successor_) successor_->have_served();
-}
-
 void FailureMonitor::listen(Listener listener) {
   {
     const std::lock_guard lock(listener_mutex_);
@@ -169,8 +159,7 @@ std::optional<Watchdog::Registration> FailureMonitor::join_successor() {
   try {
     make_successor();
     // The program may shrink much later, or never. Till then the engine answers for its node.
-    // But this thread must start no other: that waits for any library that is being loaded.
-    if (process_.engine().has_started()) successor_->have_served();
+    successor_->have_served();
   } catch (const std::exception&) {
     return std::nullopt;  // The shrink will meet the same error, and report it.
   }

@@ -49,8 +49,6 @@ class FailureMonitor {
   void await_late_verdict();
   // Whether a verdict lets this rank go on.
   bool has_successor() const;
-  // Starts the engine, if this rank will be the first of its node. Not for the watchdog's thread.
-  void inherit_engine();
   // Returns null the second time.
   std::shared_ptr<FailureMonitor> take_successor();
   bool successor_taken();

@@ -126,6 +126,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *watchdog_,
                                    *paths_},
       std::move(transport));
+  if (std::ranges::max(roster_.node_of) > 0) engine_->start();
 }
 
 Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,

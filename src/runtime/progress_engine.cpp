@@ -68,7 +68,11 @@ ProgressEngine::~ProgressEngine() {
   delist_for_exit();
   if (!thread_.joinable()) return;
   io_threads_.clear();
-  stopping_ = true;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  standby_ends_.notify_one();
   hand_back();
   deps_.self.wake_engine();
   thread_.join();
@@ -82,16 +86,22 @@ void ProgressEngine::attach(std::shared_ptr<const Group> group) {
 void ProgressEngine::detach(CommId id) { submit({id, nullptr}); }
 
 void ProgressEngine::start() {
-  const std::lock_guard lock(mutex_);
-  if (!has_started_) thread_.start("lc-engine", [this] { run(); });
-  has_started_ = true;
+  thread_.start("lc-standby", [this] {
+    std::unique_lock lock(mutex_);
+    standby_ends_.wait(lock, [&] { return has_served_ || stopping_; });
+    if (!has_served_) return;
+    lock.unlock();
+    ::prctl(PR_SET_NAME, "lc-engine");
+    run();
+  });
 }
 
 void ProgressEngine::submit(Command command) {
-  start();
   const std::lock_guard lock(mutex_);
   commands_.push_back(std::move(command));
   commands_waiting_ = true;
+  has_served_ = true;
+  standby_ends_.notify_one();
   deps_.self.wake_engine();
 }
 
@@ -194,7 +204,7 @@ bool ProgressEngine::start_io_threads(const Group& group) {
   const CoreBudget& budget = deps_.core_budget;
   std::optional<cpu_set_t> free_cpus;
   if (budget.node_cores >= 2 * std::ssize(ranks)) free_cpus = budget.node_cpus;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(io_threads_mutex_);
   try {
     for (uint32_t i = 1; !io_threads_refused_ && i < ranks.size() && i < engine::kMostCoresAtLink;
          ++i) {

@@ -9,6 +9,7 @@
 // Other waiting ranks lend their cores to I/O threads, for which a turn posts its long reads and
 // writes. A turn holds a lock, but those do not.
 
+#include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -48,9 +49,10 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   // First lets what has been sent reach its peers, for a short while at most.
   ~ProgressEngine() override;
 
-  // These may be called from any thread. The first `attach` starts the engine too.
+  // The thread stands by until the first `attach`. A loss can make any rank its node's first, and a
+  // thread that was started only then would wait for whatever library is being loaded.
   void start();
-  bool has_started() const { return has_started_; }
+  // These three may be called from any thread.
   void attach(std::shared_ptr<const Group> group);
   void detach(CommId id);
   // Waits briefly until the messages so far would outlive this process. An exit does that too.
@@ -150,14 +152,16 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   const bool shares_slots_;
 
   std::mutex mutex_;
+  std::condition_variable standby_ends_;
+  bool has_served_ = false;
   std::vector<Command> commands_;
   std::atomic<bool> commands_waiting_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> has_sent_quickly_ = false;  // On Lane::kQuick, ever.
   std::atomic<uint64_t> flushes_wanted_ = 0;
   std::atomic<uint64_t> flushes_done_ = 0;
-  std::atomic<bool> has_started_ = false;
   BackgroundThread thread_;
+  std::mutex io_threads_mutex_;
   std::map<JobRank, IoThread> io_threads_;  // By the rank that lends its core.
   bool io_threads_refused_ = address_space_limit_bytes() != kUnlimited;
   std::atomic<uint32_t> io_threads_at_work_ = 0;

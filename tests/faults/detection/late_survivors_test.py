@@ -1,11 +1,13 @@
 """A survivor that carries its node's traffic comes late to the shrink, or never."""
 
+import os
+import tempfile
 import threading
 import unittest
 from time import sleep
 
 from open_bugs import expected_to_fail, promise
-from rank import lc
+from rank import lc, libc
 from wired_job import Job, promise_blame, wait_until
 
 
@@ -45,9 +47,34 @@ class LateSurvivors(unittest.TestCase):
         self.promise_deadline(late=2, killed=5)
         self.promise_deadline(late=3, killed=2)
 
-    @expected_to_fail
     def test_the_deadline_names_a_new_first_rank_that_never_got_the_error(self):
         self.promise_deadline(late=3, killed=2, stuck=3)
+
+    def kill_during_a_load(self, has_had_an_error):
+        library = os.path.join(self.enterContext(tempfile.TemporaryDirectory()), "slow.so")
+        os.mkfifo(library)
+
+        def program(me):
+            me.sums(steps=1)
+            for name in "lc_last_error", "lc_comm_failure":
+                getattr(lc, name)  # A later look-up would wait for the load too.
+            if has_had_an_error:
+                lc.lc_barrier(None)
+            if me.rank == 3:
+                threading.Thread(target=libc.dlopen, args=(library.encode(), os.RTLD_NOW)).start()
+            me.sums()
+
+        with Job([2, 2, 2], program) as job:
+            job.warm_up()
+            with open(library, "wb"):  # The load now waits for its first bytes.
+                job.promise_errors(job.ranks(but=[2]), job.kill([2]))
+
+    def test_a_new_first_rank_has_its_error_while_another_thread_loads_a_library(self):
+        self.kill_during_a_load(has_had_an_error=True)
+
+    @expected_to_fail
+    def test_a_threads_first_error_waits_for_no_load(self):
+        self.kill_during_a_load(has_had_an_error=False)
 
     def test_a_shrink_outlasts_thousands_of_queries_for_a_late_survivor(self):
         survivors, copies = 8, 40
