@@ -10,7 +10,7 @@
 
 **What failed.** At first the watchdog started that thread. An independent tester (a model) of the fix had the rank load a library slowly meanwhile. A thread's start waits for the loader, so the heartbeats stopped, and the rank was evicted.
 
-Then the rank started it as it got the error. A later tester (a model) showed that the same slow load now held up that error, for 5 s. And a rank that was stuck before the error started none, so the deadline did not name it.
+Then the rank started it as it got the error. A later tester (a model) showed that the same slow load now held up that error, for 5 s. And a rank that was stuck before the error started none, so the deadline did not name it. Nor did one whose verdict came late, or that had two communicators.
 
 **Left.** Where our library was opened by `dlopen`, a thread's first exception waits for such a load, within glibc's `__tls_get_addr`. That has a marked test. By reading, so does the start of the I/O threads.
 

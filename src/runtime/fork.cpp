@@ -2,10 +2,13 @@
 
 #include <pthread.h>
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
 #include "base/fd.hpp"
+#include "base/loader_walks.hpp"
+#include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
 
@@ -26,6 +29,7 @@ Followers& followers() {
 // Between the first process that used the library and this one. Changes only while a new child has
 // its one thread.
 uint32_t forks = 0;
+std::atomic<bool> has_been_a_rank = false;
 
 void before_fork() {
   followers().mutex.lock();
@@ -46,18 +50,28 @@ void in_child() {
   followers().innermost.clear();
   for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(true);
   followers().outer.clear();
-  disconnect_owned_descriptors();
+  if (has_been_a_rank) disconnect_owned_descriptors();
   followers().mutex.unlock();
 }
+
+void follow_forks() {
+  [[maybe_unused]] static const bool installed = [] {
+    followers();
+    loader_walk_mutex();
+    if (::pthread_atfork(before_fork, in_parent, in_child) != 0) throw std::bad_alloc();
+    return true;
+  }();
+}
+
+// The first handlers to be registered prepare last. So those of the program, which may wait for a
+// collective to end, have run before ours take the locks that it needs.
+[[gnu::constructor]] void at_load() { if_memory_allows(follow_forks); }
 
 }  // namespace
 
 ForkGuard::ForkGuard() : forks_(forks) {
-  [[maybe_unused]] static const bool installed = [] {
-    followers();
-    if (::pthread_atfork(before_fork, in_parent, in_child) != 0) throw std::bad_alloc();
-    return true;
-  }();
+  follow_forks();
+  has_been_a_rank = true;
 }
 
 bool ForkGuard::inherited() const { return forks_ != forks; }

@@ -85,6 +85,17 @@ static void turn_undumpable(void) {
   sum_on_a_copy();
 }
 
+/* As a handler that waits for another thread's step would. */
+static void sum_before_fork(void) {
+  static double grid[1 << 19];
+  must(lc_allreduce(world, grid, grid, 1 << 19, LC_FLOAT64, LC_SUM));
+}
+
+static void fork_with_handler(void) {
+  alarm(20);
+  if (fork() == 0) _exit(0);
+}
+
 /* The one that is not correct. */
 static void write_in_flight(void) {
   lc_comm* gate = NULL;
@@ -107,6 +118,7 @@ int main(int argc, char** argv) {
   lc_config config = LC_CONFIG_INIT;
   if (strcmp(argv[1], "test_while_idle") == 0) config.idle = poll_request;
   if (strcmp(argv[1], "free_beside_a_wait") == 0) config.idle = linger;
+  if (strcmp(argv[1], "fork_with_handler") == 0) pthread_atfork(sum_before_fork, NULL, NULL);
   must(lc_init(&config, &world));
   puts("started");
   if (strcmp(argv[1], "free_beside_a_wait") == 0) free_beside_a_wait();
@@ -115,6 +127,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "lock_present_memory") == 0) lock_memory(MCL_CURRENT);
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
   if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();
+  if (strcmp(argv[1], "fork_with_handler") == 0) fork_with_handler();
   must(lc_comm_free(world));
   return 0;
 }

@@ -20,6 +20,9 @@ class OddPrograms(Scene):
     def test_a_communicator_may_be_freed_beside_a_waiting_thread(self):
         self.promise_success("free_beside_a_wait", within=("env", "MALLOC_PERTURB_=85"))
 
+    def test_a_programs_fork_handler_may_wait_for_a_sum(self):
+        self.promise_success("fork_with_handler")
+
     def test_an_idle_callback_may_test_a_request(self):
         self.promise_success("test_while_idle", within=("prlimit", f"--stack={1 << 21}"))
 
