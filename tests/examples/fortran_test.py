@@ -169,6 +169,9 @@ class CurrentGFortran(WithCompiler, ProgramTest):
         cls.compiler = prefix("gfortran") / "bin/gfortran"
         super().setUpClass()
 
+    def test_an_unset_span_is_mended_while_another_thread_frees_memory(self):
+        self.output_of(run_job(1, 1, self.build("-O0", "-fopenmp", HERE / "checks.f90", HERE / "beside_a_thread.f90")))
+
     @expected_to_fail
     def test_no_pointer_to_a_component_is_refused(self):
         output = self.output_of(run_job(3, 2, self.build("-O0", HERE / "checks.f90", HERE / "spans_test.f90")))

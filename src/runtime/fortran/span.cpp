@@ -4,14 +4,18 @@
 // block from malloc, so where the array lies tells most of them apart.
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <optional>
 #include <span>
 #include <sstream>
+#include <thread>
 
+#include "base/fd.hpp"
 #include "base/host_memory.hpp"
 #include "base/types.hpp"
 #include "latecomer/extension.h"
@@ -70,30 +74,44 @@ struct PlaceInHeap {
   uint64_t most_header_bytes;  // What the C library keeps before the heap's first block.
 };
 
-// Other threads have aligned heaps, whose third word is their size. A block that one has made and
-// another frees is soon reused by that other, so any thread's array can lie there.
+// Through a pipe, since the memory may be another thread's, which can unmap it at any moment.
+bool copy_if_readable(const std::byte* from, std::span<uint64_t> words) {
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) return false;
+  const Fd reader(ends[0]);
+  const Fd writer(ends[1]);
+  const auto bytes = static_cast<ssize_t>(words.size_bytes());
+  // Not `write`, whose buffer the sanitizers would read.
+  return ::syscall(SYS_write, writer.get(), from, bytes) == bytes &&
+         ::read(reader.get(), words.data(), bytes) == bytes;
+}
+
+// Other threads have aligned heaps. Each begins with the address of its arena, which follows these
+// words in some heap, and its third word is its size. A block that one thread has made and another
+// frees is soon reused by that other, so any thread's array can lie there.
 std::optional<PlaceInHeap> place_in_heap(std::byte* address) {
   constexpr uint64_t kThreadHeapBytes = 64 * kMiB;
-  constexpr uint64_t kMostHeaderBytes = 2256;  // It differs between versions.
+  constexpr uint64_t kMostHeaderBytes = 2256;  // These two differ between versions.
+  constexpr uint64_t kMostBytesBeforeArena = 64;
   static const uintptr_t main_heap = start_of_heap();
   const auto number = reinterpret_cast<uintptr_t>(address);
   if (main_heap != 0 && main_heap < number && address < ::sbrk(0)) return {{number - main_heap, 0}};
   const uint64_t offset = number % kThreadHeapBytes;
-  try {
-    require_host_memory(address - offset, "a heap");
-  } catch (const std::exception&) {
+  std::array<uint64_t, 3> words{};
+  if (!copy_if_readable(address - offset, words)) return std::nullopt;
+  const auto [arena, previous_heap, size] = words;
+  if (arena < kThreadHeapBytes || arena % kThreadHeapBytes > kMostBytesBeforeArena ||
+      previous_heap % kThreadHeapBytes != 0 || size <= offset || size > kThreadHeapBytes ||
+      size % shm::kPageBytes != 0)
     return std::nullopt;
-  }
-  if (!is_mapped(address - offset, offset + 1)) return std::nullopt;
-  const uint64_t size = word_before(address - offset + 3 * kWordBytes);
-  if (size <= offset || size > kThreadHeapBytes || size % shm::kPageBytes != 0) return std::nullopt;
   return {{offset, kMostHeaderBytes}};
 }
 
 // The word before a component is the program's, and may look like a size. So this goes by the sizes
-// of all the blocks from the heap's first. Another thread may be changing those, hence the tries.
+// of all the blocks from the heap's first. Another thread may be changing those, and may lose its
+// core meanwhile, hence the tries and the pauses.
 bool starts_a_block(const std::byte* address, PlaceInHeap place) {
-  constexpr int kTries = 3;
+  constexpr int kTries = 6;
   const auto leads_there = [&](uint64_t block) {
     while (block < place.offset) {
       const uint64_t size = word_before(address - place.offset + block) & ~kFlags;
@@ -103,6 +121,7 @@ bool starts_a_block(const std::byte* address, PlaceInHeap place) {
     return block == place.offset;
   };
   for (int i = 0; i < kTries; ++i) {
+    if (i > 0) std::this_thread::sleep_for(std::chrono::milliseconds(1 << i));
     for (uint64_t header = 0; header <= place.most_header_bytes; header += kAlignment)
       if (leads_there(header + kAlignment)) return true;
   }
