@@ -97,7 +97,7 @@ void Collective::reduce_scatter(const Tensors& blocks, const Tensor& target,
   }
   const Tensor whole = blocks[0].new_empty({size_, blocks[0].numel()});
   for (int rank = 0; rank < size_; ++rank)
-    copies_.emplace_back(blocks[rank], whole[rank].view(blocks[rank].sizes()));
+    copy_before(blocks[rank], whole[rank].view(blocks[rank].sizes()));
   reduce_scatter(whole, target, op);
 }
 
@@ -154,6 +154,11 @@ void Collective::read_inputs() {
 }
 
 const std::vector<Collective::Call>& Collective::prepare() {
+  for (const auto& [storage, address] : kept_) {
+    require(storage.data() == address,
+            "a tensor's storage was resized before its collective's turn: wait for the callback "
+            "that does so, and then make the call");
+  }
   if (!has_read_inputs_) read_inputs();
   if (!label_.empty()) calls_.insert(calls_.begin(), comparison_of_labels());
   return calls_;
@@ -225,11 +230,20 @@ ptrdiff_t Collective::overlaps(const Tensor& tensor) const {
          (std::ranges::upper_bound(ends_, first) - ends_.begin());
 }
 
+void Collective::copy_before(const Tensor& source, const Tensor& target) {
+  footprint_.read_before.add(source);
+  copies_.emplace_back(source, target);
+}
+
 Tensor Collective::copy_of(const Tensor& tensor, at::ScalarType type) {
-  return copies_.emplace_back(tensor, at::empty(tensor.sizes(), type)).second;
+  const Tensor copy = at::empty(tensor.sizes(), type);
+  copy_before(tensor, copy);
+  return copy;
 }
 
 void Collective::copy_afterwards(const Tensor& source, const Tensor& target) {
+  footprint_.read_after.add(source);
+  footprint_.written_after.add(target);
   afterwards([source, memory = target.variable_data()] {
     copy_values(source.reshape(memory.sizes()), memory);
   });
@@ -238,20 +252,22 @@ void Collective::copy_afterwards(const Tensor& source, const Tensor& target) {
 std::byte* Collective::input(const Tensor& tensor, at::ScalarType type, const void* in_place_at) {
   const bool serves = !copies_inputs_ && is_plain(tensor) && type == tensor.scalar_type() &&
                       overlaps(tensor) <= (tensor.data_ptr() == in_place_at ? 1 : 0);
-  return keep(serves ? tensor : copy_of(tensor, type));
+  return keep(serves ? tensor : copy_of(tensor, type), footprint_.inputs);
 }
 
 std::byte* Collective::output(const Tensor& tensor, at::ScalarType type) {
   if (is_plain(tensor) && type == tensor.scalar_type() && overlaps(tensor) <= 1)
-    return keep(tensor);
+    return keep(tensor, footprint_.outputs);
   const Tensor plain = at::empty(tensor.sizes(), type);
   copy_afterwards(plain, tensor);
-  return keep(plain);
+  return keep(plain, footprint_.outputs);
 }
 
-std::byte* Collective::keep(const Tensor& tensor) {
-  kept_.push_back(tensor.storage());
-  return static_cast<std::byte*>(tensor.data_ptr());
+std::byte* Collective::keep(const Tensor& tensor, Extents& use) {
+  use.add(tensor);
+  auto* data = static_cast<std::byte*>(tensor.data_ptr());
+  kept_.emplace_back(tensor.storage(), tensor.storage().data());
+  return data;
 }
 
 }  // namespace lc::pytorch

@@ -8,7 +8,7 @@
 
 #include <functional>
 
-#include "tensors.hpp"
+#include "footprint.hpp"
 
 namespace lc::pytorch {
 
@@ -45,6 +45,9 @@ class Collective {
   }
   void afterwards(std::function<void()> step) { steps_.push_back(std::move(step)); }
 
+  const Footprint& footprint() const { return footprint_; }
+  bool owes_copy_of_inputs() const { return copies_inputs_ && !has_read_inputs_; }
+
   // Makes the first copies.
   void read_inputs();
   // In its turn, since a callback may write the inputs until then. Reads those that are unread.
@@ -74,18 +77,21 @@ class Collective {
 
   // The number of outputs that it may share memory with.
   ptrdiff_t overlaps(const Tensor& tensor) const;
+  void copy_before(const Tensor& source, const Tensor& target);
   Tensor copy_of(const Tensor& tensor, at::ScalarType type);
   void copy_afterwards(const Tensor& source, const Tensor& target);
   // The memory to give to the library.
   std::byte* input(const Tensor& tensor, at::ScalarType type, const void* in_place_at = nullptr);
   std::byte* output(const Tensor& tensor, at::ScalarType type);
-  std::byte* keep(const Tensor& tensor);
+  std::byte* keep(const Tensor& tensor, Extents& use);
 
   int rank_;
   int size_;
   c10::SmallVector<uintptr_t, 2> firsts_;  // These two hold the outputs' extents, each ascending.
   c10::SmallVector<uintptr_t, 2> ends_;
-  c10::SmallVector<c10::Storage, 2> kept_;  // `x.data = y` would take it from the tensor.
+  // `x.data = y` would take it from the tensor. Each has the address that it had at the call.
+  c10::SmallVector<std::pair<c10::Storage, const void*>, 2> kept_;
+  Footprint footprint_;
   bool copies_inputs_ = false;
   bool has_read_inputs_ = false;
   std::vector<std::pair<Tensor, Tensor>> copies_;  // Each a source and its target.

@@ -67,7 +67,7 @@ Tensor Collective::gathered_rows(const Tensors& several, at::ScalarType type) {
   const Tensor rows = at::empty({size_ * count, several[0].numel()}, type);
   const Tensor own = rows.narrow(0, rank_ * count, count);
   for (int64_t row = 0; row < count; ++row)
-    copies_.emplace_back(several[row], own[row].view(several[row].sizes()));
+    copy_before(several[row], own[row].view(several[row].sizes()));
   add_label(c10::str(count, " tensors"));
   allgather(own, rows);
   return rows;

@@ -24,6 +24,8 @@ constexpr const char* kPassed =
 
 thread_local Gate* served = nullptr;  // By this thread.
 
+bool has_copies(const Footprint* footprint) { return footprint && footprint->has_copies(); }
+
 void run_signal_handlers() {
   const py::gil_scoped_acquire gil;
   if (PyErr_CheckSignals() != 0) throw py::error_already_set();
@@ -89,12 +91,20 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
   turn->position_ = ++turns_;
   turn->issuer_ = served;
   // On the thread that ends turns, it comes from the callback whose turn it is.
-  const bool is_held = !origin || (has_callbacks() && !is_own_thread());
+  const bool is_held =
+      !origin || (!is_own_thread() && (is_closed() || must_follow_an_open_one(*turn)));
   is_held ? held_.push_back(turn) : issue(turn);
   const bool must_end_it = is_own_thread() || is_over_;
   lock.unlock();
   if (must_end_it) return advance_until([&] { return turn->has_ended(); });
   if (is_held || !caller_waits) work_for_thread_.notify_one();
+}
+
+bool Gate::holds_without_a_callback(const Turn& turn) {
+  const Lock lock(mutex_);
+  const auto first = std::ranges::find_if(
+      held_, [&](const auto& each) { return each.get() == &turn || !each->origin(); });
+  return running_callbacks_ == 0 && first != held_.end() && first->get() == &turn;
 }
 
 bool Gate::wait_for(const Turn& turn, Clock::time_point limit) {
@@ -164,7 +174,7 @@ void Gate::release_thread_of(const Gate& other, const std::function<bool()>& unl
 
 void Gate::issue(std::shared_ptr<Turn> turn) {
   if (const Origin* origin = turn->origin()) {
-    ++open_collectives_;
+    open_with_copies_ += has_copies(open_.emplace_back(turn->footprint()));
     stop_ ? turn->turn_away(*stop_)
           : turn->issue(disturbances_.place_of(*origin, running_callbacks_ > 0));
   } else {
@@ -176,6 +186,19 @@ void Gate::issue(std::shared_ptr<Turn> turn) {
 void Gate::issue_first_held() {
   issue(std::move(held_.front()));
   held_.pop_front();
+}
+
+void Gate::issue_all_that_may_start() {
+  while (running_callbacks_ == 0 && !held_.empty() && held_.front()->origin() &&
+         !must_follow_an_open_one(*held_.front()))
+    issue_first_held();
+}
+
+bool Gate::must_follow_an_open_one(const Turn& turn) const {
+  const Footprint* own = turn.footprint();
+  return own && (own->has_copies() || open_with_copies_ > 0) &&
+         std::ranges::any_of(
+             open_, [&](const Footprint* open) { return open && own->must_follow(*open); });
 }
 
 void Gate::end_next(Lock& lock, Clock::duration patience, bool is_waiter) {
@@ -200,7 +223,7 @@ void Gate::end_next(Lock& lock, Clock::duration patience, bool is_waiter) {
 
 bool Gate::is_idle() {
   const Lock lock(mutex_);
-  return open_collectives_ == 0 && !has_callbacks();
+  return open_.empty() && !is_closed();
 }
 
 void Gate::note_seen(uint64_t position) {
@@ -240,9 +263,11 @@ Error Gate::error_of(lc_status status, const std::string& text, uint64_t number)
           share(error)};
 }
 
-void Gate::collective_has_ended() {
+void Gate::collective_has_ended(const Turn& turn) {
   const Lock lock(mutex_);
-  --open_collectives_;
+  open_with_copies_ -= has_copies(turn.footprint());
+  open_.erase(std::ranges::find(open_, turn.footprint()));
+  issue_all_that_may_start();
 }
 
 void Gate::callback_has_returned() {
@@ -251,7 +276,7 @@ void Gate::callback_has_returned() {
   // It may have found its group destroyed, and later collectives must not take the place of its
   // own.
   if (!held_.empty() && is_finishing_ && !stop_) stop_.emplace(Error::kOther, kDestroyed);
-  while (running_callbacks_ == 0 && !held_.empty() && held_.front()->origin()) issue_first_held();
+  issue_all_that_may_start();
 }
 
 void Gate::note_added(const std::string& function) {

@@ -9,6 +9,8 @@
 // its callback on the spot. But the gate holds collectives and never their callers, so a callback
 // may wait for something that the program does later.
 //
+// It also holds a collective whose memory an open one has not finished with (footprint.hpp).
+//
 // One thread at a time ends turns. That is the group's own for all that may run a callback, which
 // must not find itself under the modes of some other caller. A collective whose future nobody has
 // asked for is also ended by whoever waits, so a blocking call involves no second thread.
@@ -31,6 +33,7 @@
 #include <thread>
 
 #include "errors.hpp"
+#include "footprint.hpp"
 #include "latecomer/latecomer.h"
 #include "place.hpp"
 
@@ -68,7 +71,8 @@ class Turn {
   }
   virtual bool has_outcome() const { return has_ended_; }
 
-  virtual Origin* origin() { return nullptr; }  // Null for a callback.
+  virtual Origin* origin() { return nullptr; }                    // Null for a callback.
+  virtual const Footprint* footprint() const { return nullptr; }  // Until it ends.
   // Waits for nothing. Once the group has stopped, a collective gets the reason instead.
   virtual void issue(const Place&) noexcept {}
   virtual void turn_away(const Error&) noexcept {}
@@ -106,6 +110,7 @@ class Gate {
 
   // A caller that is about to wait for the turn saves waking the group's thread.
   void add(const std::shared_ptr<Turn>& turn, bool caller_waits);
+  bool holds_without_a_callback(const Turn& turn);
   // Returns whether the turn has ended. Ctrl-C throws. Either way the turn goes on.
   bool wait_for(const Turn& turn, Clock::time_point limit = Clock::time_point::max());
   // A callback that waits for a later turn brings forward all the turns up to that one.
@@ -129,7 +134,7 @@ class Gate {
   bool has_failed() const { return first_failed_ != 0; }
 
   // Each is said before the turn's future ends, so that whoever waits for that is not held back.
-  void collective_has_ended();
+  void collective_has_ended(const Turn& turn);
   void callback_has_returned();
 
   void note_added(const std::string& function);
@@ -139,10 +144,12 @@ class Gate {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  bool has_callbacks() const { return !held_.empty() || running_callbacks_ > 0; }
+  bool is_closed() const { return !held_.empty() || running_callbacks_ > 0; }
   bool has_turns() const { return !held_.empty() || !issued_.empty(); }
   void issue(std::shared_ptr<Turn> turn);
   void issue_first_held();
+  void issue_all_that_may_start();
+  bool must_follow_an_open_one(const Turn& turn) const;
   void release_thread_of(const Gate& other, const std::function<bool()>& unless);
   void end_next(Lock& lock, Clock::duration patience, bool is_waiter = false);
   void wait_briefly_for(const Turn& turn, Clock::duration patience);
@@ -162,9 +169,10 @@ class Gate {
   std::condition_variable work_for_thread_;
   std::condition_variable news_for_waiters_;
   std::deque<std::shared_ptr<Turn>> issued_;
-  std::deque<std::shared_ptr<Turn>> held_;  // From the first callback on.
-  int open_collectives_ = 0;                // Issued, and without an outcome.
-  int running_callbacks_ = 0;               // More than one if a callback waits for a later turn.
+  std::deque<std::shared_ptr<Turn>> held_;  // From the first that must wait on.
+  std::deque<const Footprint*> open_;  // Of those issued, and without an outcome. Some are null.
+  int open_with_copies_ = 0;
+  int running_callbacks_ = 0;  // More than one if a callback waits for a later turn.
   // Unless that is waiting for a collective of this group.
   std::optional<Clock::time_point> in_callback_since_;
   uint64_t turns_ = 0;

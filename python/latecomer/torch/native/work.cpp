@@ -36,8 +36,9 @@ void Work::take_turn(bool blocks) {
     if (end) end();
   });
   const auto self = c10::intrusive_ptr<Work>::reclaim_copy(this);
+  const bool owes_copy = collective_ && collective_->owes_copy_of_inputs();
   gate_->add({std::make_shared<c10::intrusive_ptr<Work>>(self), this}, blocks);
-  if (blocks) gate_->wait_for(*this);
+  if (blocks || (owes_copy && gate_->holds_without_a_callback(*this))) gate_->wait_for(*this);
   if (was_refused_) throw gate_->error_of(status_, error_text_, description_.number);
 }
 
@@ -142,12 +143,12 @@ void Work::end() noexcept {
   } catch (...) {
     error = std::current_exception();
   }
+  gate_->collective_has_ended(*this);
   if (requests_.empty()) {
     collective_.reset();
   } else {
     c10::raw::intrusive_ptr::incref(static_cast<c10d::Work*>(this));  // The library still writes.
   }
-  gate_->collective_has_ended();
   finish(error);
   error ? future_->setError(error) : future_->markCompleted(outputs_);
 }

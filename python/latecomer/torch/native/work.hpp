@@ -50,6 +50,9 @@ class Work final : public c10d::Work, public Turn {
  private:
   bool has_outcome() const override { return future_->completed(); }
   Origin* origin() override { return &description_.origin; }
+  const Footprint* footprint() const override {
+    return collective_ ? &collective_->footprint() : nullptr;
+  }
   void issue(const Place& place) noexcept override;
   void turn_away(const Error& reason) noexcept override;
   bool await(Clock::duration patience) noexcept override;
