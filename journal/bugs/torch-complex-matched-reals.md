@@ -10,8 +10,10 @@
 
 **What lost.** To go by a view's base would have needed no guard. But `view_as_real(z)` on the root and a plain buffer elsewhere is a right program.
 
-**Left.** In inference mode, every real tensor whose last size is 2 may be such a view. `send` and `recv` still take pairs of reals for complex numbers, as Gloo does.
+Inference mode keeps no record of views, so at first any real tensor of pairs matched there. Now `view_as_real` marks its result, and a tensor also counts as a view if another shares its storage.
+
+**Left.** In inference mode, a slice of a real view is a mismatch against a complex tensor once the view and its base are gone. `send` and `recv` still take pairs of reals for complex numbers, as Gloo does.
 
 **Test.** `Kinds` in `torch.Surroundings`.
 
-**Cost.** Eleven words instead of nine, and a look at each argument. Not timed.
+**Cost.** Eleven words instead of nine, a look at each argument, and a mark for each such view in inference mode. Not timed.

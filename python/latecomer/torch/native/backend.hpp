@@ -14,6 +14,8 @@ using StorePointer = c10::intrusive_ptr<c10d::Store>;
 inline thread_local bool is_in_callback = false;
 // Set round a functional reduce_scatter, which takes its input's value at its line.
 inline thread_local bool is_functional = false;
+// Set by the guards round PyTorch's collectives (guard.hpp).
+inline thread_local bool is_guarded = false;
 // The collectives that have reached any back end of ours from this thread.
 inline thread_local uint64_t calls_of_thread = 0;
 // Those of them that were not refused, and its transfers.

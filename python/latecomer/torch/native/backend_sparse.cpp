@@ -18,8 +18,7 @@ void write_sparse(const Tensor& target, const Tensor& indices, const Tensor& val
   const c10::InferenceMode like_it(target.is_inference());  // Or it could not be written later.
   const at::NoGradGuard no_grad;
   const at::SparseTensorImpl& parts = *at::sparse::get_sparse_impl(target);
-  if (const auto holders = parts.values().use_count();
-      holders > 1 && holders == parts.indices().use_count()) {
+  if (parts.values().use_count() > 1 && parts.indices().use_count() > 1) {
     const Unobserved unobserved;
     parts.indices().set_(indices.clone());
     parts.values().set_(values.clone());
@@ -36,6 +35,7 @@ void write_sparse(const Tensor& target, const Tensor& indices, const Tensor& val
 struct Viewed final : c10::BackendMeta {
   explicit Viewed(Tensor tensor) : base(std::move(tensor)) {}
   const Tensor base;
+  bool stands_in = is_guarded;  // PyTorch has made it, to pass on a complex argument.
 };
 
 template <typename Operator>
@@ -43,24 +43,46 @@ Tensor view_that_knows_its_base(c10::DispatchKeySet keys, const Tensor& base) {
   constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER,
                                        c10::DispatchKey::BackendSelect);
   Tensor view = Operator::redispatch(keys & kLater, base);
-  if (view.is_sparse() && view.is_cpu())
+  if (!view.is_cpu()) return view;
+  if (view.is_sparse()) {
     view.unsafeGetTensorImpl()->set_backend_meta(c10::make_intrusive<Viewed>(base));
+  } else if (view.is_inference()) {  // For numbers.hpp.
+    view.unsafeGetTensorImpl()->set_backend_meta(c10::make_intrusive<c10::BackendMeta>());
+  }
   return view;
 }
 
 Tensor values_of(const Tensor& sparse) { return at::sparse::get_sparse_impl(sparse)->values(); }
 
+Viewed* record_of(const Tensor& view) {
+  return dynamic_cast<Viewed*>(view.unsafeGetTensorImpl()->get_backend_meta());
+}
+
+// An earlier callback or sum may give a complex argument new values, after its view was made.
+Tensor argument_behind(const Tensor& tensor) {
+  Viewed* viewed = record_of(tensor);
+  const bool stands_in = viewed && std::exchange(viewed->stands_in, false);
+  return stands_in && viewed->base.is_complex() ? viewed->base : tensor;
+}
+
+Tensor like(const Tensor& model, const Tensor& values) {
+  if (model.is_complex() == values.is_complex()) return values;
+  return model.is_complex() ? at::view_as_complex(values) : at::view_as_real(values);
+}
+
 // Undefined unless they still share their values: `copy_` into either parts them.
 Tensor base_of(const Tensor& view) {
-  const auto* viewed = dynamic_cast<Viewed*>(view.unsafeGetTensorImpl()->get_backend_meta());
+  const auto* viewed = record_of(view);
   const bool shares = viewed && viewed->base.is_complex() != view.is_complex() &&
                       values_of(viewed->base).is_alias_of(values_of(view));
   return shares ? viewed->base : Tensor();
 }
 
-void write_with_bases(const Tensor& target, const Tensor& indices, const Tensor& values) {
-  Tensors chain{target};
-  for (Tensor base = base_of(target); base.defined(); base = base_of(base)) {
+void write_with_bases(const Tensor& target, const Tensor& argument, const Tensor& indices,
+                      const Tensor& values) {
+  Tensors chain{target, argument};
+  if (argument.is_same(target)) chain.pop_back();
+  for (Tensor base = base_of(argument); base.defined(); base = base_of(base)) {
     // An assignment to `x.data` can close a circle.
     if (std::ranges::any_of(chain, [&](const Tensor& each) { return each.is_same(base); })) break;
     chain.push_back(base);
@@ -69,7 +91,7 @@ void write_with_bases(const Tensor& target, const Tensor& indices, const Tensor&
   Tensor shared = values_of(target);
   for (const Tensor& base : std::span(chain).subspan(1)) {
     const Unobserved unobserved;
-    shared = base.is_complex() ? at::view_as_complex(shared) : at::view_as_real(shared);
+    shared = like(base, shared);
     write_sparse(base, indices, shared);
     values_of(base).set_(shared);
   }
@@ -103,11 +125,11 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
     return everyones;
   };
   run(&Collective::barrier, options.timeout);  // An earlier callback may still write the tensor.
-  Tensors values, index_lists;
+  Tensors arguments, values, index_lists;
   for (const Tensor& each : several) {
     const DefaultFloatModes modes;
-    const Tensor own = each.detach().coalesce();
-    values.push_back(own._values());
+    const Tensor own = arguments.emplace_back(argument_behind(each)).detach().coalesce();
+    values.push_back(like(each, own._values()));
     index_lists.push_back(checked(own._indices()));
   }
   const Tensor indices = at::cat(index_lists, 1);
@@ -135,8 +157,9 @@ void Backend::plan_sparse_sum(Collective& call, const Tensors& several,
     places = places.slice(0, each.size(0));
   }
   call.allreduce(totals, options.reduceOp);
-  call.afterwards([several, entries, total = totals[0]] {
-    for (const Tensor& tensor : several) write_with_bases(tensor, entries, total);
+  call.afterwards([several, arguments, entries, total = totals[0]] {
+    for (size_t index = 0; index < several.size(); ++index)
+      write_with_bases(several[index], arguments[index], entries, total);
   });
 }
 

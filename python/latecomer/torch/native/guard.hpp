@@ -14,7 +14,9 @@ namespace lc::pytorch {
 inline PyObject* call_guarded(PyObject* pair, PyObject* arguments, PyObject* keywords) {
   const uint64_t before = calls_of_thread;
   const Numbers outer = std::exchange(given_numbers, numbers_among(arguments, keywords));
+  const bool was_guarded = std::exchange(is_guarded, true);
   PyObject* result = PyObject_Call(PyTuple_GET_ITEM(pair, 0), arguments, keywords);
+  is_guarded = was_guarded;
   given_numbers = outer;
   if (result) return result;
   PyObject *type = nullptr, *error = nullptr, *traceback = nullptr;

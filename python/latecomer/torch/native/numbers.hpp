@@ -12,6 +12,13 @@ namespace lc::pytorch {
 // Of the call that this thread is in.
 inline thread_local Numbers given_numbers = Numbers::kUnknown;
 
+// Inference mode keeps no record of views. But view_as_real marks its own (backend_sparse.cpp).
+inline bool may_be_a_view(const at::Tensor& tensor) {
+  if (!tensor.is_inference()) return tensor.is_view();
+  return tensor.unsafeGetTensorImpl()->get_backend_meta() ||
+         (tensor.has_storage() && tensor.unsafeGetTensorImpl()->unsafe_storage().use_count() > 1);
+}
+
 inline Numbers numbers_of(const at::Tensor& tensor) {
   if (tensor.is_nested() || tensor.unsafeGetTensorImpl()->has_symbolic_sizes_strides() ||
       tensor.numel() == 0)
@@ -21,7 +28,7 @@ inline Numbers numbers_of(const at::Tensor& tensor) {
   if (tensor.dim() == 0 || tensor.size(-1) != 2) return Numbers::kReal;
   // It may be the view that an outer call has made, or a graph, or the program itself.
   if (given_numbers == Numbers::kComplex) return Numbers::kComplex;
-  return tensor.is_view() || tensor.is_inference() ? Numbers::kUnknown : Numbers::kReal;
+  return may_be_a_view(tensor) ? Numbers::kUnknown : Numbers::kReal;
 }
 
 // What all the tensors among a call's arguments, and in their lists, have in common.
