@@ -20,8 +20,16 @@ struct Header {
   int64_t count;
 };
 
-inline Tensor message_for(const Tensor& tensor) {
-  return at::empty({static_cast<int64_t>(sizeof(Header) + checked(tensor).nbytes())}, at::kByte);
+inline int64_t message_bytes(const Tensor& tensor) {
+  return static_cast<int64_t>(sizeof(Header) + checked(tensor).nbytes());
+}
+
+// Gloo aborts the process if a message is longer than its room, as one of a wider type would be.
+inline Tensor room_for(const Tensor& tensor) {
+  constexpr int64_t kWidestBytes = 16;
+  constexpr int64_t kMostSpareBytes = 1 << 20;
+  const int64_t spare = tensor.numel() * (kWidestBytes - tensor.element_size());
+  return at::empty({message_bytes(tensor) + std::min(spare, kMostSpareBytes)}, at::kByte);
 }
 
 inline Header& header_of(const Tensor& message) {
@@ -39,6 +47,10 @@ inline void unpack(const Tensor& message, const Tensor& tensor) {
     throw Error(Error::kOther, c10::str("the tensor to receive is of torch.",
                                         c10::getDtypeNames(tensor.scalar_type()).first,
                                         ", but the one that was sent is not"));
+  }
+  if (header.count > tensor.numel()) {
+    throw Error(Error::kOther, c10::str("the tensor to receive has ", tensor.numel(),
+                                        " elements, but ", header.count, " were sent"));
   }
   const Tensor body = body_of(message, tensor);
   if (header.count < tensor.numel()) {  // Gloo allows that.

@@ -171,7 +171,7 @@ void PointToPoint::close_for_exit() {
 WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,
                                std::chrono::milliseconds timeout) {
   const Unobserved unobserved;
-  Tensors messages{message_for(tensor)};
+  Tensors messages{at::empty({message_bytes(tensor)}, at::kByte)};
   header_of(messages[0]) = {static_cast<int32_t>(tensor.scalar_type()), gloo()->getRank(),
                             tensor.numel()};
   copy_values(tensor, body_of(messages[0], tensor));
@@ -183,8 +183,8 @@ WorkPointer PointToPoint::send(const Tensor& tensor, int to, int tag,
 WorkPointer PointToPoint::receive(const Tensor& tensor, std::optional<int> from, int tag,
                                   std::chrono::milliseconds timeout) {
   const Unobserved unobserved;
-  Tensors messages{message_for(tensor)};
-  auto arrival = std::make_unique<Arrival>(messages[0]);
+  Tensors messages{room_for(tensor)};
+  auto arrival = std::make_unique<Arrival>(messages[0].narrow(0, 0, message_bytes(tensor)));
   const at::DisableRecordFunctionGuard unrecorded;
   WorkPointer work =
       from ? gloo()->recv(messages, *from, tag) : gloo()->recvAnysource(messages, tag);
