@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import partial
 from typing import Any
@@ -43,7 +45,34 @@ def point_to_point_for(members: Members, comm: Handle, wanted: bool | None) -> _
     return _backend.PointToPoint(gloo, obstacle, members.store, partial(_loss_of_all, comm))
 
 
+def _sockets() -> set[tuple[int, str]]:
+    found = set()
+    with suppress(OSError):
+        for name in os.listdir("/proc/self/fd"):
+            with suppress(OSError):
+                found.add((int(name), os.readlink(f"/proc/self/fd/{name}")))
+    return {each for each in found if each[1].startswith("socket:")}
+
+
+@contextmanager
+def _new_sockets_kept_from_children() -> Iterator[None]:
+    """A program that this rank starts would inherit Gloo's, and so hide the rank's exit."""
+    older = _sockets()
+    yield
+    for descriptor, _ in _sockets() - older:
+        with suppress(OSError):
+            os.set_inheritable(descriptor, False)
+
+
+@_new_sockets_kept_from_children()
 def _connect(members: Members, timeout: timedelta) -> Any:
+    gloo = _make_gloo(members, timeout)
+    # Or a rank could destroy the group while others still connect. The flight recorder would note a plain barrier.
+    gloo.monitored_barrier(timeout)
+    return gloo
+
+
+def _make_gloo(members: Members, timeout: timedelta) -> Any:
     place = members.store, members.rank, members.size
     route = os.environ.get("LATECOMER_INTERNAL_ROUTE")
     if route is None or "GLOO_SOCKET_IFNAME" in os.environ:
