@@ -1,5 +1,6 @@
 """Feeds PyTorch's flight recorder, but only if it is given a size: it takes a stack trace in every call."""
 
+import inspect
 import os
 import weakref
 from typing import Any
@@ -22,7 +23,8 @@ def hook_new_groups() -> None:
     """A group takes a hook only once PyTorch has finished making it."""
     def make(*arguments: Any, **keywords: Any) -> Any:
         group, store = plain(*arguments, **keywords)
-        if (owner := _owners.pop(getattr(group, "group_name", ""), None)) is not None:
+        name = inspect.signature(plain).bind(*arguments, **keywords).arguments["group_name"]
+        if (owner := _owners.pop(name, None)) is not None:
             _hooks[owner] = FlightRecorderHook.attach(group)
         return group, store
 
