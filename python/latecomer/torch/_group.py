@@ -80,10 +80,10 @@ class Reconfigurer:
 def create(options: Any, own_options: Any) -> Any:
     """Only a group's members come here. `options` is PyTorch's _DistributedBackendOptions."""
     is_default = not dist.is_initialized()
-    _leaving.forget_earlier_attempts(options.process_group.get_group_store() if is_default
-                                     else c10d._get_default_store(), options.timeout)
     if is_default:
         _leaving.renumber_ranks(None)
+    _leaving.forget_earlier_attempts(options.process_group.get_group_store() if is_default
+                                     else c10d._get_default_store(), options.timeout, is_default)
     ranks = options.global_ranks_in_group  # Empty for a world, of which a library may make a second.
     members = Members(options.store, options.group_rank, options.group_size, options.timeout, ranks)
     wanted = own_options.get("point_to_point") if isinstance(own_options, dict) else None

@@ -31,10 +31,12 @@ _forgotten_exits: int | None = None
 _process_groups: weakref.WeakSet[dist.ProcessGroup] = weakref.WeakSet()  # A model may keep a destroyed one.
 
 
-def forget_earlier_attempts(default_store: dist.Store, timeout: timedelta) -> None:
-    """torchrun keeps one store for all the attempts of a job."""
+def forget_earlier_attempts(default_store: dist.Store, timeout: timedelta, is_new_world: bool) -> None:
+    """torchrun keeps one store for all the attempts of a job, and so may a program of the user's."""
     global _forgotten_exits
-    if _forgotten_exits is None and dist.is_torchelastic_launched():
+    if is_new_world and _has_no_server(default_store):  # It is new, and tells even of exits before the world is made.
+        _forgotten_exits = 0
+    elif is_new_world or (_forgotten_exits is None and dist.is_torchelastic_launched()):
         _forgotten_exits = _store_of_exits(default_store, (), timeout).add(_exits, 0)
 
 

@@ -27,14 +27,13 @@ _LEAST_PATIENCE_S = 10  # A group's timeout may be shorter than a busy machine's
 _PATIENCE_AFTER_A_LOSS_S = 1
 _USUAL_SERVER = 0
 
-_losses: dict[int, str] = {}  # By the thread that has asked.
+_failures: dict[int, str | None] = {}  # By the thread that has asked. Only a loss has its text.
 _world: Handle | None = None  # Of the latest default group that was ours.
 
 
 @Notify
 def _note_failure(cause: int, text: bytes, key: int) -> None:
-    if CAUSES[cause] in ("lost", "aborted"):
-        _losses[key] = text.decode(errors="replace")
+    _failures[key] = text.decode(errors="replace") if CAUSES[cause] in ("lost", "aborted") else None
 
 
 def set_world(comm: Handle | None) -> None:
@@ -49,17 +48,22 @@ def world() -> Handle | None:
     return _world if dist.is_initialized() and "latecomer" in dist.get_backend() else None
 
 
-def loss_of(comm: Handle) -> str | None:
+def _failure_of(comm: Handle) -> tuple[bool, str | None]:
     # The library tells at once of a failure that it knows.
     comm.use_if_there(lib.lc_comm_on_failure, _note_failure, threading.get_ident())
     comm.use_if_there(lib.lc_comm_on_failure, None, None)
-    return _losses.pop(threading.get_ident(), None)
+    return threading.get_ident() in _failures, _failures.pop(threading.get_ident(), None)
+
+
+def loss_of(comm: Handle) -> str | None:
+    return _failure_of(comm)[1]
 
 
 def loss_in(comm: Handle, ranks: Collection[int]) -> str | None:
     """Its failure, if this rank can no longer count on one of these."""
-    if not (ranks and (text := loss_of(comm))):
-        return None
+    has_failed, text = _failure_of(comm) if ranks else (False, None)
+    if not text:
+        return later_loss(comm, ranks) if has_failed else None
     comm.use_if_there(lib.lc_find_survivors, survives := (c_int * comm.size)())
     return text if any(rank < comm.size and not survives[rank] for rank in ranks) else later_loss(comm, ranks)
 

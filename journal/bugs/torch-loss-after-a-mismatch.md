@@ -1,0 +1,15 @@
+# After a timeout or a mismatch, `recv` did not notice a loss
+
+**Found by** an independent tester (a model) of the clients.
+
+**Showed.** A program caught such an error, and went on with messages. A partner then froze, and the wait for it took the group's timeout.
+
+**Cause.** [Later losses](torch-second-loss.md) were looked up only if the first failure had been a loss.
+
+**Fix.** They are after any failure.
+
+**Left.** A rank that a timeout has blamed is not among the survivors, who watch only each other.
+
+**Test.** `test_a_loss_is_noticed_after_a_mismatch`.
+
+**Cost.** None is known.
