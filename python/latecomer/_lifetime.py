@@ -369,7 +369,9 @@ def has_communicators() -> bool:
 
 
 def has_uncaught_exception() -> bool:
-    return hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+    """Whoever prints an exception that it handles may note it too, but from within some caller."""
+    traceback = getattr(sys, "last_traceback", None)
+    return traceback is not None and traceback.tb_frame.f_back is None and not hasattr(sys, "ps1")
 
 
 def abort_after_uncaught_exception(spares_threads: bool = False) -> None:

@@ -96,6 +96,13 @@ class Leaving(ProgramTest):
                 print(error.cause)""")
             self.assertEqual(finished.stdout.count("aborted"), 2, finished)
 
+    def test_one_that_was_printed_and_handled_aborts_nothing(self):
+        output = self.output_of(run_ranks(HELPERS + """
+            import atexit, code
+            comm.rank or code.InteractiveInterpreter().runsource("1 / 0")
+            atexit.register(lambda last=comm.dup(): print("sum", last.allreduce(1)))"""))
+        self.assertEqual(output.count("sum 3"), 3)
+
 
 class OpenLeaving(ProgramTest):
     @expected_to_fail
