@@ -33,12 +33,15 @@ class OddTensors(Scene):
         promise("holds 1" in output, "it was still empty after a barrier")
 
     @expected_to_fail
-    def test_a_complex_tensor_does_not_match_pairs_of_reals_in_inference_mode(self):
+    def test_a_sum_takes_the_data_that_an_earlier_callback_has_given_its_tensor(self):
         output = self.outcome("""
-            with contextlib.suppress(RuntimeError), torch.inference_mode():
-                dist.all_reduce(torch.ones(2) if rank else torch.tensor([1j]))
-                print("matched")""")
-        promise("matched" not in output, "they were summed with each other")
+            own = torch.zeros(1)
+            rank and dist.recv(own, 0)
+            dist.barrier(async_op=True).get_future().then(lambda _: setattr(own, "data", torch.ones(1)))
+            work = dist.all_reduce(own, async_op=True)
+            rank or dist.send(own, 1)
+            work.wait(), print("holds", own.item())""")
+        promise(output.count("holds 2") == 2, "the tensor's earlier memory was summed")
 
     @expected_to_fail
     def test_a_wait_for_a_handle_with_a_callback_awaits_no_later_collective(self):

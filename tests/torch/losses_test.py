@@ -6,21 +6,44 @@ from jobs_test import program, setUpModule  # noqa: F401
 from open_bugs import expected_to_fail, promise
 from programs import LATECOMER, ProgramTest, run, run_job
 
-# Rank 1 stops rank 0, and kills it in the last of its exit handlers.
-WITH_A_SERVER = """
+STORES_PATIENCE_S = 9  # A request to a silent store is given up after 10 s.
+IN_A_SERVERS_STORE = """
             pids = [None] * dist.get_world_size()
             dist.all_gather_object(pids, os.getpid())
             store = None if rank else dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
             dist.broadcast_object_list(port := [None if rank else store.port])
             store = store or dist.TCPStore("127.0.0.1", port[0])
             dist.destroy_process_group()
-            dist.init_process_group("latecomer", store=store, rank=rank, world_size=len(pids))
+            dist.init_process_group("{}", store=store, rank=rank, world_size=len(pids))"""
+# Rank 1 stops rank 0, and kills it in the last of its exit handlers.
+WITH_A_SERVER = IN_A_SERVERS_STORE.format("latecomer") + """
             dist.barrier()
             if rank == 0:
                 time.sleep(100)
             sys.last_words = lambda: (print("it has left", flush=True), os.kill(pids[0], signal.SIGKILL))
             signal.alarm(60)
             os.kill(pids[0], signal.SIGSTOP)"""
+# Other traffic keeps a queue of 1 s. Rank 1 ends while its message is in that.
+BEHIND_A_QUEUE = """
+            import itertools, socket
+            def keep_a_queue(start_s=time.monotonic() - 1, packets_a_second=346):
+                (other := socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", 0))
+                for count in itertools.count():
+                    time.sleep(max(0, start_s + count / packets_a_second - time.monotonic()))
+                    socket.socket(type=socket.SOCK_DGRAM).sendto(bytes(1400), other.getsockname())
+            own = torch.tensor(rank)
+            if rank:
+                threading.Thread(target=keep_a_queue, daemon=True).start(), time.sleep(0.1)
+                dist.send(own, 0), {}
+            dist.recv(own), print("holds", own.item())"""
+
+
+def over_a_slow_link(script):
+    slowly = ("unshare", "--net", "sh", "-ec", """PATH=$PATH:/usr/sbin; ip link set lo up mtu 1500
+        tc qdisc add dev lo root tbf rate 4mbit burst 16k limit 4m; exec "$@" """, "sh")
+    if run(*slowly, "true").returncode:
+        raise unittest.SkipTest("needs a network namespace and tc")
+    return run(*slowly, LATECOMER, "run", "-n", 2, "--", *program(script))
 
 
 class FrozenStore(ProgramTest):
@@ -103,6 +126,27 @@ class Survivors(ProgramTest):
                 print("failed")""")))
         self.assertEqual(output.count("failed"), 2)
 
+    def test_nor_does_a_receive_that_has_failed(self):
+        output = self.output_of(run_job(3, 1, *program("""
+            signal.alarm(60)
+            threading.Thread(target=lambda: time.sleep(100), daemon=True).start()
+            dist.barrier()
+            try:
+                rank and dist.recv(torch.ones(1), rank - 1)
+            except RuntimeError:
+                print("failed")""")))
+        self.assertEqual(output.count("failed"), 2)
+
+    def test_nor_does_a_program_that_the_rank_has_started(self):
+        self.assertIn("failed", self.output_of(run_job(2, 1, *program(f"""
+            signal.alarm(60)
+            rank and os.system("while [ -d {self.scratch} -a ! -e {self.scratch}/end ]; do sleep 0.1; done &")
+            dist.barrier()
+            try:
+                rank or dist.recv(torch.ones(1), 1)
+            except RuntimeError:
+                print("failed"), open("{self.scratch}/end", "w")"""))))
+
 
 class Messages(ProgramTest):
     def test_they_fail_with_a_frozen_partner_and_go_on_between_survivors(self):
@@ -137,6 +181,30 @@ class Messages(ProgramTest):
             self.assertEqual(finished.stdout.count("from"), 2, finished)
             self.assertRegex(finished.stderr, "Error: .*(have exited|lost rank 2)")
 
+    def test_it_does_not_wait_for_a_thread_that_waits_in_the_store(self):
+        output = self.output_of(run_job(2, 1, *program(IN_A_SERVERS_STORE.format("latecomer") + """
+            rank or threading.Thread(target=store.wait, args=[["stop"]]).start()
+            dist.barrier(), time.sleep(1 + rank)
+            start_s = time.monotonic()
+            dist.send(torch.ones(1), 0) if rank else dist.recv(torch.ones(1))
+            rank or print("took", time.monotonic() - start_s)
+            dist.barrier(), rank and store.set("stop", "1")""")))
+        self.assertLess(float(output.split("took")[1]), STORES_PATIENCE_S)
+
+    def test_nor_for_the_store_of_a_frozen_rank_if_the_default_group_is_gloos(self):
+        finished = run_job(2, 1, *program(IN_A_SERVERS_STORE.format("gloo") + """
+            dist.barrier(ours := dist.new_group(backend="latecomer")), dist.barrier()
+            rank or time.sleep(60)
+            threading.Timer(1, os.kill, [pids[0], signal.SIGSTOP]).start()
+            start_s = time.monotonic()
+            try:
+                dist.recv(torch.ones(1), group=ours)
+            except RuntimeError as error:
+                print(error, "took", time.monotonic() - start_s, flush=True)
+            os.kill(pids[0], signal.SIGKILL)"""))
+        self.assertIn("lost rank 0", finished.stdout, finished)
+        self.assertLess(float(finished.stdout.split("took")[1]), STORES_PATIENCE_S)
+
 
 class TimedMessages(ProgramTest):
     def test_they_go_on_between_survivors_that_have_no_quorum(self):
@@ -156,16 +224,16 @@ class TimedMessages(ProgramTest):
         self.assertEqual([*map(finished.stdout.count, ("agreed: False", "holds 3"))], [2, 2], finished)
 
     def test_one_that_is_on_its_way_arrives_though_its_sender_has_ended(self):
-        slowly = ("unshare", "--net", "sh", "-ec", """PATH=$PATH:/usr/sbin; ip link set lo up mtu 1500
-            tc qdisc add dev lo root tbf rate 4mbit burst 16k limit 4m; exec "$@" """, "sh")
-        if run(*slowly, "true").returncode:
-            self.skipTest("needs a network namespace and tc")
-        finished = run(*slowly, LATECOMER, "run", "-n", 2, "--", *program("""
+        finished = over_a_slow_link("""
             own = torch.full([100_000], rank)
             dist.barrier()
             rank and (dist.send(own, 0), os._exit(0))
-            dist.recv(own, 1), print("sum", own.sum().item())"""))
+            dist.recv(own, 1), print("sum", own.sum().item())""")
         self.assertIn("sum 100000", finished.stdout, finished)
+
+    def test_so_does_one_in_a_queue_for_a_receive_from_any_rank(self):
+        finished = over_a_slow_link(BEHIND_A_QUEUE.format("sys.exit()"))
+        self.assertIn("holds 1", finished.stdout, finished)
 
 
 class Exceptions(ProgramTest):
@@ -243,8 +311,64 @@ class SecondLosses(ProgramTest):
             rank or os.kill(pid[0], signal.SIGKILL)"""))
         self.assertEqual([*map(finished.stdout.count, ("also lost rank 4", "right"))], [3, 3], finished)
 
+    def test_a_loss_is_noticed_after_a_mismatch(self):
+        finished = run_job(3, 1, *program("""
+            signal.alarm(60)
+            dist.broadcast_object_list(pid := [os.getpid()], 1)
+            try:
+                dist.all_reduce(torch.ones(1 + (rank == 2)))
+            except RuntimeError:
+                time.sleep(2)
+            rank == 1 and os.kill(pid[0], signal.SIGSTOP)
+            try:
+                rank or dist.recv(torch.ones(1), 1)
+            except RuntimeError as error:
+                print(error, flush=True)
+            dist.recv(torch.ones(1), 2) if rank == 0 else dist.send(torch.ones(1), 0)
+            rank or os.kill(pid[0], signal.SIGKILL)"""))
+        self.assertIn("lost rank 1", finished.stdout, finished)
+
 
 class OpenLosses(ProgramTest):
+    @expected_to_fail
+    def test_an_exit_is_not_hidden_by_a_forked_child(self):
+        finished = run_job(2, 1, *program("""
+            dist.barrier(), dist.group.WORLD.set_timeout(datetime.timedelta(seconds=3))
+            if rank and os.fork() == 0:
+                time.sleep(4), os._exit(0)
+            rank or dist.recv(torch.ones(1), 1)"""))
+        self.assertIn("in recv", finished.stderr)
+        promise("Timed out" not in finished.stderr, "only the timeout ended the wait")
+
+    @expected_to_fail
+    def test_a_receive_from_any_rank_passes_over_one_that_was_lost_within_its_send(self):
+        finished = run_job(3, 1, *program("""
+            dist.barrier(), dist.group.WORLD.set_timeout(datetime.timedelta(seconds=5))
+            if rank == 1:
+                _work = dist.isend(torch.ones(1), 0)
+                dist.send(torch.ones(1), 0, tag=1), os.kill(os.getpid(), signal.SIGKILL)
+            rank or dist.recv(torch.ones(1), 1, tag=1)
+            try:
+                dist.barrier()
+            except RuntimeError:
+                print("has noticed", flush=True)
+            dist.send(torch.ones(1), 0) if rank else print("from", dist.recv(torch.ones(1)))"""))
+        self.assertEqual(finished.stdout.count("has noticed"), 2, finished)
+        promise("from 2" in finished.stdout, "the living rank's message was not delivered")
+
+    @expected_to_fail
+    def test_a_lost_ranks_last_message_may_wait_in_a_queue(self):
+        finished = over_a_slow_link(BEHIND_A_QUEUE.format("os._exit(0)"))
+        self.assertRegex(finished.stdout + finished.stderr, "holds 1|lost rank 1")
+        promise("holds 1" in finished.stdout, "it was given up")
+
+    @expected_to_fail
+    def test_a_message_that_is_far_too_long_is_an_error(self):
+        finished = run_job(2, 1, *program("""
+            dist.send(torch.ones(1000), 0) if rank else dist.recv(torch.ones(1), 1)"""))
+        self.assertNotEqual(finished.returncode, 0)
+        promise("the tensor to receive" in finished.stderr, "Gloo aborted the receiver")
+
     @expected_to_fail
     def test_an_exit_is_not_hidden_by_a_receive_that_is_open_after_the_destroy(self):
         finished = run_job(2, 1, *program("""

@@ -48,6 +48,20 @@ class Restarts(ProgramTest):
         finished = run("env", "GLOO_SOCKET_IFNAME=lo", *PYTHON, *TORCHRUN, "--nproc_per_node=2", "--max_restarts=3", script)
         self.assertEqual(re.findall(r"attempt \d has \d", self.output_of(finished)), ["attempt 3 has 2"] * 2)
 
+    def test_nor_does_an_earlier_run_without_torchrun(self):
+        for delay_s in 0, 1:
+            self.output_of(run_job(2, 1, *program(f"""
+                dist.destroy_process_group()
+                dist.init_process_group("latecomer", store=dist.FileStore("{self.scratch / 'store'}"), rank=rank, world_size=2)
+                time.sleep({delay_s} * rank)
+                dist.barrier(dist.new_group([0, 1]))""")))
+
+    def test_a_group_may_be_destroyed_as_soon_as_it_is_made(self):
+        self.output_of(run_job(4, 1, *program("""
+            signal.alarm(120)
+            for _ in range(40):
+                dist.destroy_process_group(dist.new_group(pg_options={"point_to_point": True}))""")))
+
     def test_survivors_may_reconfigure_their_group_with_a_rank_that_was_outside(self):
         finished = run_job(4, 2, *program(f"""
             store = dist.FileStore("{self.scratch / 'store'}")

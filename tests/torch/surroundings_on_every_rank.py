@@ -126,6 +126,14 @@ class Callbacks(Test):
             dist.all_reduce(sums[2], group=one)
             self.assertEqual(sums, [2, 20, 200])
 
+    def test_a_sum_behind_one_that_moves_its_storage_is_refused(self):
+        def start_both():
+            start(group).get_future().then(lambda _: RANK or own.untyped_storage().resize_(8000))
+            return dist.all_reduce(own, group=group, async_op=True)
+
+        own, group = torch.zeros(1000), dist.new_group()
+        self.assertRaisesRegex(latecomer.Error, "" if RANK else "resized", in_turn(start_both).wait)
+
     def test_none_runs_within_a_later_call_of_the_program(self):
         other, seen = dist.new_group(), set()
         for step in range(300):
@@ -182,6 +190,36 @@ class Results(Test):
                 self.assertEqual(own.to_dense().tolist(), [[4, 4]])
                 own.copy_(own * 2), dist.all_reduce(view), dist.all_reduce(view)
                 self.assertEqual(own.to_dense().tolist(), [[8, 8]])
+
+    def test_a_complex_sparse_sum_takes_what_earlier_turns_leave(self):
+        def one_at(index):
+            return (torch.arange(3) == index).to(torch.complex128).to_sparse()
+
+        def add_and_sum(own):
+            start().get_future().then(lambda _: (time.sleep(0.1), own.add_(one_at(2))))
+            return own
+
+        for is_inference in False, True:
+            with torch.inference_mode(is_inference):
+                time.sleep(0.1 * RANK)
+                dist.all_reduce(own := one_at(RANK), async_op=True), dist.all_reduce(own)
+                self.assertEqual(own.to_dense().tolist(), [2, 2, 0])
+        dist.all_reduce(own := in_turn(lambda: add_and_sum(one_at(RANK))))
+        self.assertEqual(own.to_dense().tolist(), [1, 1, 2])
+
+    def test_a_sparse_sum_reaches_a_tensor_whose_parts_the_program_holds(self):
+        for part in torch.Tensor._values, torch.Tensor._indices:
+            with torch.inference_mode():
+                _held = part(own := torch.tensor([RANK, 1 - RANK]).to_sparse())
+                dist.all_reduce(own.detach())
+                self.assertEqual(own.to_dense().tolist(), [1, 1])
+
+    def test_a_message_that_is_wider_or_longer_than_its_tensor_is_an_error(self):
+        for sent in torch.ones(4, dtype=torch.float64), torch.ones(4, dtype=torch.complex128), torch.ones(5):
+            if RANK:
+                dist.send(sent, 0)
+            else:
+                self.assertRaisesRegex(RuntimeError, "the tensor to receive", dist.recv, torch.ones(4), 1)
 
     def test_a_receive_from_any_rank_ignores_the_exits_of_an_earlier_run(self):
         with mock.patch("latecomer.torch._leaving._exits", "latecomer/of-an-earlier-run"):
@@ -272,6 +310,55 @@ class Results(Test):
             self.assertTrue(future.done())
 
 
+class Chains(Test):
+    """Calls on the memory of open ones give the result of the order of issue, though some go through copies."""
+
+    LAYOUTS = ((torch.float32, 1), (torch.float32, 2), (torch.int16, 1))
+    CALLS = (lambda x, y, **how: dist.broadcast(x, 1, **how),
+             lambda x, y, **how: dist.all_reduce(x, **how),
+             lambda x, y, **how: dist.all_reduce(x, dist.ReduceOp.PRODUCT, **how),
+             lambda x, y, **how: dist.all_gather([x[:1], x[1:]], y[:1], **how),
+             lambda x, y, **how: dist.all_gather_single(y, x[1:], **how),
+             lambda x, y, **how: dist.all_to_all_single(y, x, **how))
+
+    def tensors(self, dtype, step):
+        return [torch.empty_strided([2], [step], dtype=dtype).copy_(torch.tensor([1, 2]) + RANK + first) for first in (0, 4)]
+
+    def test_any_two_calls_and_a_third(self):
+        def chain(calls, tensors, is_behind_a_callback):
+            if is_behind_a_callback:
+                start().get_future().then(id)
+            return [call(*tensors, async_op=True) for call in calls]
+
+        for layout, *calls, is_behind in itertools.product(self.LAYOUTS, self.CALLS, self.CALLS, (False, True)):
+            calls.append(calls[0])
+            expected, actual = self.tensors(*layout), self.tensors(*layout)
+            for call in calls:
+                call(*expected)
+            in_turn(lambda calls=calls, actual=actual, is_behind=is_behind: chain(calls, actual, is_behind))[-1].wait()
+            self.assert_same(actual, expected)
+
+    def test_a_reduce_scatter_takes_an_open_calls_output_and_then_leaves_its_input_to_the_program(self):
+        own, other, totals = torch.ones(2, dtype=torch.int16), torch.ones(2), torch.zeros(1)
+        time.sleep(0.1 * RANK)
+        dist.all_reduce(own, async_op=True)
+        dist.reduce_scatter_single(total := own.new_zeros(1), own, async_op=True)
+        dist.all_reduce(own, async_op=True), dist.all_reduce(own, async_op=True)
+        work = dist.reduce_scatter_single(totals, other, async_op=True)
+        other.zero_(), work.wait()
+        self.assertEqual((total.item(), totals.item()), (4, 2))
+
+    def test_columns_of_one_matrix_do_not_wait_for_each_other(self):
+        def start_all():
+            for columns in matrix[:, 0], matrix[:, 1:3]:
+                dist.all_reduce(columns, async_op=True)
+            return dist.reduce_scatter_single(total, matrix[:, 3], async_op=True)
+
+        matrix, total = torch.ones(2, 4), torch.zeros(1)
+        in_turn(start_all).wait()
+        self.assertEqual((matrix.tolist(), total.item()), ([[2, 2, 2, 1]] * 2, 2))
+
+
 class Kinds(Test):
     def test_calls_that_only_begin_alike_are_a_mismatch_on_both_ranks(self):
         def one(dtype=torch.float32):
@@ -297,16 +384,24 @@ class Kinds(Test):
         self.assertEqual(caught.exception.cause, "mismatch")
 
     def test_a_complex_tensor_does_not_match_twice_as_many_reals(self):
-        own = torch.ones(2) if RANK else torch.tensor([1j])
-        self.assert_mismatch(lambda g: dist.all_reduce(own, group=g))
-        self.assert_mismatch(lambda g: dist.broadcast(tensor=own, src=0, group=g))
-        self.assert_mismatch(lambda g: dist.all_gather([own.clone(), own.clone()], own, g))
+        for is_inference in False, True:
+            with torch.inference_mode(is_inference):
+                own = torch.ones(2) if RANK else torch.tensor([1j])
+                self.assert_mismatch(lambda g, own=own: dist.all_reduce(own, group=g))
+                self.assert_mismatch(lambda g, own=own: dist.broadcast(tensor=own, src=0, group=g))
+                self.assert_mismatch(lambda g, own=own: dist.all_gather([own.clone(), own.clone()], own, g))
 
     def test_but_a_real_view_matches_either(self):
         for other, is_inference in itertools.product((torch.tensor([1 + 1j]), torch.ones(1, 2)), (False, True)):
             with torch.inference_mode(is_inference):
                 dist.all_reduce(own := torch.view_as_real(torch.tensor([1 + 1j])) if RANK else other.clone())
                 self.assertEqual(own.view(torch.float32).flatten().tolist(), [2, 2])
+
+    def test_and_so_does_a_part_of_one(self):
+        with torch.inference_mode():
+            whole = torch.tensor([1j, 1 + 1j])
+            dist.all_reduce(torch.view_as_real(whole)[1:] if RANK else whole[1:])
+            self.assertEqual(whole.tolist(), [1j, 2 + 2j])
 
     def test_an_expanded_output_is_refused_before_any_rank_has_succeeded(self):
         def broadcast(group):
@@ -378,6 +473,14 @@ class OtherBackEnds(Test):
             c10d._world.pg_group_ranks[group] = {0: 1, 1: 0}
             dist.broadcast(own := torch.tensor(RANK), group=group, group_src=0)
             self.assertEqual(own, 1)
+
+    def test_one_may_be_a_subclass_of_process_group(self):
+        class Own(dist.ProcessGroup):
+            def getBackendName(self):
+                return "own"
+
+        dist.Backend.register_backend("own", lambda _store, rank, size, _timeout: Own(rank, size), devices=["cpu"])
+        self.assertEqual(dist.new_group(backend="own").rank(), RANK)
 
     def test_coalescing_compiles_into_one_graph(self):
         def total(x):
