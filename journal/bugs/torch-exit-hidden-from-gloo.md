@@ -11,6 +11,6 @@ An `atexit` handler would be too early, since older ones may use those groups.
 
 **Left.** A handle that is still open after `destroy_process_group`, and a `get` in a store that the exiting rank serves.
 
-**Test.** `test_nor_does_an_open_one_or_a_group_of_gloos` in `torch.Survivors`.
+**Test.** `test_nor_does_an_open_one_or_a_group_of_gloos` and `test_nor_does_a_receive_that_has_failed` in `torch.Survivors`.
 
-**Cost.** A thread during the exit.
+**Cost.** A thread during the exit. A collective of Gloo's that the exiting rank has not waited for now fails on a rank that comes over half a second later. It does so with Gloo alone, too, and had worked only because the rank stayed.

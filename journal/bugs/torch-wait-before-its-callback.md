@@ -23,3 +23,6 @@ Two cures for the deadlock were tried, as wrappers of the wait that act after on
 | runs the callback early | 1 | **1** |
 
 No other patience would do, since a rank that is late and one that waits for ours look the same from here.
+
+**No fix exists.** For that program, three things are asked. The callback comes after the second collective, as the released manual promises. The wait comes after the callback, as on Gloo. And the second collective comes after the wait, since the other rank joins it only then.
+That is a circle, so one must go. Giving up either of the first two gives a wrong value in programs that look the same up to that wait. The changelog has the step for the third.
