@@ -16,7 +16,7 @@ class UnderLauncher : public TestWithParam<std::pair<const char*, const char*>> 
 
 TEST_P(UnderLauncher, RanksMeetTwiceWithNothingConfigured) {
   const std::string launcher = GetParam().second;
-  Command job(fmt::format("command -v {} || exit {}; exec {} -n 3 {} 2",
+  Command job(fmt::format("command -v {} || exit {}; exec " WITH_OPEN_INPUT "{} -n 3 {} 2",
                           launcher.substr(0, launcher.find(' ')), kSkipped, launcher, kMeet));
   if (job.wait() == kSkipped) GTEST_SKIP() << "not available here: " << job.err();
   EXPECT_EQ(job.wait(), 0) << job.err();
@@ -34,12 +34,15 @@ INSTANTIATE_TEST_SUITE_P(
            // Each passes on the variables of the one around it.
            std::pair("openmpi_in_mpich",
                      "mpiexec.mpich -n 1 mpirun.openmpi --allow-run-as-root --oversubscribe"),
-           std::pair("mpich_in_openmpi", "mpirun.openmpi --allow-run-as-root -n 1 mpiexec.mpich"),
+           std::pair("mpich_in_openmpi",
+                     "mpirun.openmpi --allow-run-as-root -n 1 " WITH_OPEN_INPUT "mpiexec.mpich"),
            std::pair("mpich_port_in_openmpi",
-                     "mpirun.openmpi --allow-run-as-root -n 1 mpiexec.mpich -pmi-port"),
+                     "mpirun.openmpi --allow-run-as-root -n 1 " WITH_OPEN_INPUT
+                     "mpiexec.mpich -pmi-port"),
            std::pair("slurm_pmix", WITH_SLURM " srun --mpi=pmix"),
 #endif
-           std::pair("mpich_port_in_mpich", "mpiexec.mpich -n 1 mpiexec.mpich -pmi-port"),
+           std::pair("mpich_port_in_mpich",
+                     "mpiexec.mpich -n 1 " WITH_OPEN_INPUT "mpiexec.mpich -pmi-port"),
            std::pair("slurm_pmi2", WITH_SLURM " srun --mpi=pmi2"),
            std::pair("slurm_port", WITH_SLURM
                      " env LATECOMER_SECRET=ours MASTER_ADDR=localhost MASTER_PORT=7000 srun")),

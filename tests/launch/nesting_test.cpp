@@ -70,8 +70,7 @@ class OtherLauncher : public TestWithParam<std::pair<const char*, const char*>> 
   }
 
   const std::string launcher_ = GetParam().second;
-  // MPICH's dies of SIGPIPE if its ranks end before it has passed on the end of its input.
-  const std::string three_ = R"(sh -c ': | "$@" 0<>/dev/stdin' sh )" + launcher_ + " -n 3 ";
+  const std::string three_ = WITH_OPEN_INPUT + launcher_ + " -n 3 ";
 };
 
 TEST_P(OtherLauncher, IsNotSplitByVariablesThatWereLeftOver) {
