@@ -92,6 +92,7 @@ These parts were measured on two to six cores of a busy machine:
 
 - [A cut that held up nothing](bugs/cut-after-a-kernel-took-all.md).
 - `launch.OtherLauncher` was skipped if `mpiexec.mpich -pmi-port -n 1 true` failed. With 16 at once on two cores, 30 of 3,000 died of SIGPIPE. With `cat`, which waits for the end of its input, none of 3,000 did.
+- `mpiexec.mpich` once died of SIGPIPE in `launch.UnderLauncher`'s `mpich_in_openmpi`. It writes the end of its input to its proxy whenever that comes, and a launcher around it closes that input in its own time. With the end up to 2 ms after the ranks' last line, 40 jobs of 250 failed in that write, though by `EBADF` and not by the signal. With input that stayed open, none of 250 did. Those tests and `tests/mpi/launch` now give it such input.
 - `bench.PlayerTest.RecordsALateRankAndTheStepThatWaitedForIt` once found 31000 less than 31000, in a difference of doubles. It compares whole nanoseconds. The failure was not reproduced.
 
 ## Before that: lint beside the fault tests
