@@ -3,9 +3,12 @@
 // Calls on a file or a window wait only for its members. They are watched as loss_alarm.hpp says,
 // but only if one of those is lost: a long call among survivors may be writing the checkpoint.
 
+#include <pthread.h>
+
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "mpi/loss_alarm.hpp"
@@ -34,9 +37,15 @@ class GroupCall {
   static StuckTimes count_stuck_time(Duration period);
 
  private:
+  bool has_had_a_turn();
+
   Backlog::Blocked blocked_;
   Members members_;
   Duration stuck_for_{0};
+  pthread_t thread_ = ::pthread_self();
+  pid_t thread_id_ = 0;
+  std::optional<Duration> first_cpu_time_;
+  std::atomic<bool> has_returned_ = false;
 };
 
 // For a call that cannot be polled, and whose members are not known.

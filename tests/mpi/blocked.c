@@ -1,9 +1,10 @@
 /* A job in which one rank stops while the others are blocked in MPI's own calls, for
  * whole_step_test.py. Usage: blocked fatal|return CALL VICTIM... The victims print their pids and
  * the time, and stop. */
-#define _POSIX_C_SOURCE 200809L
+#define _GNU_SOURCE
 #include <mpi.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -121,6 +122,24 @@ static int fetch_until_set(void) {
   return code;
 }
 
+static void* hog(void* unused) {
+  for (const double end_s = now_s() + 3; now_s() < end_s;) {
+  }
+  return unused;
+}
+
+/* For 3 s, the thread gets its core only a few times a second. */
+static int fetch_while_starved(void) {
+  cpu_set_t core;
+  pthread_t thread;
+  CPU_ZERO(&core);
+  CPU_SET(sched_getcpu(), &core);
+  if (sched_setaffinity(0, sizeof core, &core) != 0 ||
+      pthread_create(&thread, NULL, hog, NULL) != 0 || nice(19) < 0)
+    abort();
+  return fetch_until_set();
+}
+
 static void stop(void) {
   printf("stopping %d %f\n", getpid(), now_s());
   fflush(stdout);
@@ -193,6 +212,7 @@ static int block_on(int victim, const char* call) {
   if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);
   if (strstr(call, "lose_another")) return lose_another(victim, call);
   if (!strcmp(call, "fetch")) return fetch_until_set();
+  if (!strcmp(call, "starved_fetch")) return fetch_while_starved();
   if (!strcmp(call, "accept")) return MPI_Comm_accept("", MPI_INFO_NULL, victim, world, &bridge);
   while (!strcmp(call, "iprobe") && code == MPI_SUCCESS)
     code = MPI_Iprobe(victim, 0, world, &done, &status);

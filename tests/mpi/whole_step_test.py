@@ -168,6 +168,10 @@ class Errors(FrozenJob):
         (_, found), = self.await_lines(r"returned 0 (\S+) ", 1)
         self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
 
+    def test_one_that_only_waits_for_its_core_is_not_taken_for_stuck(self):
+        self.freeze(3, 3, "return", "starved_fetch,nothing,nothing", [2])
+        self.await_lines(r"returned 0 .*lost rank 2 ", 1)
+
     def test_a_loop_over_a_test_hears_of_the_loss_again(self):
         self.freeze(3, 3, "return", "test_again,wait", [2])
         (_, again), = self.await_lines(r"returned 0 (\S+) .*lost rank 2 ", 1)
