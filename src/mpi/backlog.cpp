@@ -48,7 +48,10 @@ void Backlog::advance_while_it_holds(MPI_Comm comm) {
 
 void Backlog::start_rounds(size_t most) {
   if (is_starting_rounds) return;
-  const std::lock_guard lock(queue().mutex);
+  // The holder may be waiting for a lock of MPI's that this thread has.
+  const auto lock = forbids_progress ? std::unique_lock(queue().mutex, std::try_to_lock)
+                                     : std::unique_lock(queue().mutex);
+  if (!lock) return;
   is_starting_rounds = true;
   std::vector<MPI_Comm> held_up;
   auto& sums = queue().sums;

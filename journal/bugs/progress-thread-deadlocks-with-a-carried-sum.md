@@ -1,0 +1,13 @@
+# A progress thread's task deadlocked with a long carried sum
+
+**Found by** an independent tester (a model) of the MPI shim's fixes.
+
+**Showed.** Under MPICH 5, a task called `MPIX_Request_is_complete` on a progress thread while the main thread waited for a sum of 100,000 `long double`. Four jobs of five hung.
+
+**Cause.** The waiter held the backlog's lock, and its `MPI_Test` waited for MPICH's lock of tasks. The task held that, and waited for the backlog's.
+
+**Fix.** A task leaves the backlog alone while another thread advances it.
+
+**Test.** `test_a_progress_threads_task_may_look_at_a_request_during_a_long_sum` in `mpi.RareCalls`.
+
+**Cost.** None known.
