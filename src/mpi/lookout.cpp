@@ -12,6 +12,7 @@ Lookout::Lookout(lc_comm* comm, lc_comm* bell, bool goes_on)
       lost_(survives_.size()),
       bell_(bell) {
   thread_.start("lc-lookout", [this] {
+    if (bell_ == nullptr) replace_comm(nullptr);
     while (comm_ != nullptr) {
       listen();
       rung_by_.wait(LC_CAUSE_NONE);

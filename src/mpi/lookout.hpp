@@ -18,6 +18,7 @@ namespace lc::mpi {
 class Lookout {
  public:
   // Takes both over. If it `goes_on`, those who stay still watch each other after a rank has left.
+  // Without a bell, it only reports a loss that has kept that from being made.
   Lookout(lc_comm* comm, lc_comm* bell, bool goes_on);
   Lookout(const Lookout&) = delete;
   // Leaves.

@@ -48,14 +48,18 @@ EndingLookouts end_if(Condition ends) {
   return ending;
 }
 
+// No call of MPI's may follow lc_init. That can fail on only some ranks, and their program's next
+// collective would then match it.
 std::unique_ptr<Lookout> start(MPI_Comm comm, bool goes_on) {
   lc_comm* joined = join_library(
       comm, [](void*) {}, nullptr);
-  lc_comm* bell = joined ? copy_joined(joined, comm) : nullptr;
+  if (!joined) return nullptr;
+  lc_comm* bell = nullptr;
+  lc_comm_dup(joined, &bell);
   try {
-    if (bell) return std::make_unique<Lookout>(joined, bell, goes_on);
+    return std::make_unique<Lookout>(joined, bell, goes_on);
   } catch (const std::exception&) {
-    lc_comm_abort(bell);
+    if (bell) lc_comm_abort(bell);
   }
   lc_comm_free(joined);
   lc_comm_free(bell);

@@ -40,6 +40,17 @@ MPI_Comm meet_parents() {
   return parents;
 }
 
+// Not by lc_comm_dup, which would count among the program's collectives.
+lc_comm* copy_of(lc_comm* world) {
+  std::vector<int> ranks(lc_comm_size(world));
+  std::iota(ranks.begin(), ranks.end(), 0);
+  MPI_Comm comm = MPI_COMM_WORLD;
+  lc_comm* copy = nullptr;
+  if (lc_comm_create(world, ranks.data(), ranks.size(), allgather_over_mpi, &comm, &copy) != LC_OK)
+    throw Error(LC_ERR_STARTUP, lc_last_error());
+  return copy;
+}
+
 }  // namespace
 
 lc_comm* join_library(MPI_Comm comm, void (*idle)(void*), void* idle_context) {
@@ -57,15 +68,6 @@ lc_comm* join_library(MPI_Comm comm, void (*idle)(void*), void* idle_context) {
   lc_comm* joined = nullptr;
   lc_init(&config, &joined);
   return joined;
-}
-
-// Not by lc_comm_dup, which would count among the program's collectives.
-lc_comm* copy_joined(lc_comm* joined, MPI_Comm comm) {
-  std::vector<int> ranks(lc_comm_size(joined));
-  std::iota(ranks.begin(), ranks.end(), 0);
-  lc_comm* copy = nullptr;
-  lc_comm_create(joined, ranks.data(), ranks.size(), allgather_over_mpi, &comm, &copy);
-  return copy;
 }
 
 int Session::start() {
@@ -101,8 +103,7 @@ Session::Session() {
   request_pool_ = std::make_shared<CommPool>(world());
   directory_.emplace(pool_);
   Allocations::instance().open(world());
-  spare_ = copy_joined(world(), MPI_COMM_WORLD);
-  if (!spare_) throw Error(LC_ERR_STARTUP, lc_last_error());
+  spare_ = copy_of(world());
   node_ = join_own_node();
   LossAlarm::instance().watch(world(), spare_, node_);
   look_out_across(parents);
@@ -120,6 +121,11 @@ lc_comm* Session::join() {
   const auto idle = [](void* self) { static_cast<Session*>(self)->keep_mpi_moving(); };
   lc_comm* world = join_library(MPI_COMM_WORLD, idle, this);
   if (!world) throw Error(LC_ERR_STARTUP, lc_last_error());
+  // Until the alarm watches it, since the rest of the start waits in MPI.
+  const auto on_failure = [](lc_cause cause, const char* text, void*) {
+    if (cause == LC_CAUSE_LOST) LossAlarm::instance().sound(text);
+  };
+  lc_comm_on_failure(world, on_failure, nullptr);
   return world;
 }
 

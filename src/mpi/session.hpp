@@ -8,8 +8,6 @@ namespace lc::mpi {
 // Collective. Starts a job of the library's with the ranks of `comm`, and with lc_config's idle
 // hook. Null if lc_init fails.
 lc_comm* join_library(MPI_Comm comm, void (*idle)(void*), void* idle_context);
-// Collective. Null if it fails.
-lc_comm* copy_joined(lc_comm* joined, MPI_Comm comm);
 
 // The shim's state that depends on the world, from MPI_Init to MPI_Finalize.
 class Session {
