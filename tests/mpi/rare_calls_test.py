@@ -34,10 +34,13 @@ class RareCalls(ProgramTest):
         self.assertEqual(self.output_of(self.play(2, "sum_among_threads", mpi="mpich")).count("total 2\n"), 8)
 
     def test_two_threads_may_finalize_the_last_sessions_at_once(self):
-        self.output_of(self.play(2, "finalize_sessions_in_two_threads"))
+        self.assertEqual(self.output_of(self.play(2, "finalize_sessions_in_two_threads")).count("slowed"), 4)
 
     def test_a_task_of_mpichs_may_look_at_a_sums_request(self):
         self.assertEqual(self.output_of(self.play(2, "sum_beside_a_task", mpi="mpich")).count("total 4\n"), 2)
+
+    def test_a_progress_threads_task_may_look_at_a_request_during_a_long_sum(self):
+        self.assertEqual(self.output_of(self.play(2, "sum_beside_a_progress_thread", mpi="mpich")).count("total 8\n"), 2)
 
     def test_a_program_of_sessions_may_sum_quadruple_numbers(self):
         self.assertEqual(self.output_of(self.play(2, "sum_wide_numbers_in_a_session")).count("total 3\n"), 2)

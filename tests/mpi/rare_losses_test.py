@@ -69,20 +69,35 @@ class RareLosses(RareJob):
         self.start(*self.command("openmpi", 3, 3, "leave_a_session", "-x STICK_IN_FINALIZE=1"))
         self.assert_hears_of(1)
 
+    def test_a_loss_just_after_the_library_has_started_ends_the_job(self):
+        for name in "lose_a_rank_with_a_handler", "gather_in_a_session":
+            with self.subTest(name):
+                self.start(*self.command("openmpi", 3, 3, name, "-x FREEZE_AFTER_LC_INIT=1"))
+                self.assert_hears_of(1)
+                self.doCleanups()
+                self.setUp()
+
+    def test_if_it_starts_on_only_some_ranks_of_a_session_their_calls_still_match(self):
+        self.start(*self.command("openmpi", 3, 3, "gather_in_a_session", "-x FAIL_LC_INIT=1"))
+        self.await_lines("failed", 1)
+        self.await_lines("total 3", 3)
+
     def test_ranks_that_leave_during_a_brief_cut_are_not_lost(self):
         if not shutil.which("nft") or run("unshare", "--net", "true").returncode != 0:
             self.skipTest("needs nftables and a network namespace")
         # The kernel ends the cut, so a busy machine cannot lengthen it.
         cut = ("nft 'table ip cut { set ports { type inet_service; flags interval, timeout; "
                "elements = { 20000-20099 timeout 380ms }; }; chain in { type filter hook input priority 0; "
-               "th sport @ports drop; th dport @ports drop; }; }'")
+               "th sport @ports counter drop; th dport @ports counter drop; }; }'")
         *launcher, program, name = self.command("openmpi", 5, 5, "leave_a_session")
         own_ports = "sh", "-c", 'LATECOMER_PORTS=2${LATECOMER_NODE}000-2${LATECOMER_NODE}099 exec "$@"', "sh"
-        self.output_of(run("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
-                           *launcher, f"CUT={cut}", *own_ports, program, name))
+        job = run("unshare", "--net", "sh", "-c", 'ip link set lo up && "$@" && nft list ruleset', "sh",
+                  *launcher, f"CUT={cut}", *own_ports, program, name)
+        self.assertRegex(self.output_of(job), "counter packets [1-9]")
 
     def test_a_probe_hears_of_a_loss_in_the_world_after_that_of_a_spawned_rank(self):
         self.start(*self.command("mpich", 3, 3, "lose_a_child_and_then_a_parent", f"-genv {preload('mpich')}"))
+        self.await_stops(2)
         self.await_lines("told again", 2)
 
     def test_under_ulfm_a_program_of_sessions_outlives_a_rank(self):
@@ -91,6 +106,7 @@ class RareLosses(RareJob):
 
     def test_under_ulfm_a_shrink_ends_though_a_rank_dies_in_it(self):
         self.start(*self.command("openmpi", 5, 1, "die_during_a_shrink", ULFM))
+        self.await_lines("dying", 1)
         self.await_lines("shrunk", 4)
 
     def test_with_a_handler_a_wait_in_a_session_returns_the_error(self):

@@ -176,6 +176,7 @@ int ompi_mpi_instance_finalize(void* session) {
     if (strcmp(getenv("OMPI_COMM_WORLD_RANK"), "2") == 0) freeze();
     pause();
   }
+  dprintf(1, "slowed\n");
   usleep(200000);
   return ((int (*)(void*))dlsym(RTLD_NEXT, __func__))(session);
 }
@@ -203,10 +204,35 @@ static int finalize_sessions_in_two_threads(void) {
   return pthread_join(thread, NULL);
 }
 
-/* The shim calls it on the ranks that stay. */
+static int strikes_rank_1(const char* fault) {
+  return getenv(fault) && strcmp(getenv("OMPI_COMM_WORLD_RANK"), "1") == 0;
+}
+
+/* The shim calls it as it begins to watch, and later on the ranks that stay. */
 int lc_comm_dup(void* comm, void* copy) {
-  if (getenv("FREEZE_IN_THE_LOOKOUT") && strcmp(getenv("OMPI_COMM_WORLD_RANK"), "1") == 0) freeze();
+  static _Atomic int calls;
+  if (strikes_rank_1("FREEZE_IN_THE_LOOKOUT") && calls++ > 0) freeze();
   return ((int (*)(void*, void*))dlsym(RTLD_NEXT, __func__))(comm, copy);
+}
+
+/* A cut as it commits can fail it on one rank alone. */
+int lc_init(void* config, void** world) {
+  const int status = ((int (*)(void*, void**))dlsym(RTLD_NEXT, __func__))(config, world);
+  if (strikes_rank_1("FREEZE_AFTER_LC_INIT")) freeze();
+  if (!strikes_rank_1("FAIL_LC_INIT")) return status;
+  puts("failed");
+  ((int (*)(void*))dlsym(RTLD_NEXT, "lc_comm_abort"))(*world);
+  *world = NULL;
+  return 1;
+}
+
+static int gather_in_a_session(void) {
+  MPI_Session session;
+  MPI_Comm comm = open_session(&session);
+  static char own[1000] = {1}, all[3][sizeof own];
+  MPI_Allgather(own, sizeof own, MPI_CHAR, all, sizeof own, MPI_CHAR, comm);
+  printf("total %d\n", all[0][0] + all[1][0] + all[2][0]);
+  return pause();
 }
 
 /* Rank 0 stays. The others leave after it has run $CUT, or else rank 1 stays too and freezes. */
@@ -219,7 +245,7 @@ static int leave_a_session(int loses) {
   MPI_Comm_free(&comm);
   if (rank == 0) sleep(loses ? 100 : 3);
   if (rank == 1 && loses) {
-    sleep(1);
+    sleep(getenv("FREEZE_IN_THE_LOOKOUT") ? 100 : 1);
     freeze();
   }
   return MPI_Session_finalize(&session);
@@ -303,7 +329,10 @@ static int dies_in_a_constructor;
 /* Open MPI's shrink calls it once it has chosen the members. */
 int ompi_comm_nextcid(void* made, void* old, void* bridge, void* own, void* other, int first,
                       int mode) {
-  if (dies_in_a_constructor) raise(SIGKILL);
+  if (dies_in_a_constructor) {
+    puts("dying");
+    raise(SIGKILL);
+  }
   __typeof__(&ompi_comm_nextcid) real = dlsym(RTLD_NEXT, __func__);
   return real(made, old, bridge, own, other, first, mode);
 }
@@ -427,6 +456,38 @@ static void sum_beside_a_task(void) {
   printf("total %Lg\n", taken + carried);
 }
 
+static _Atomic int progress_ends;
+
+static int look_at_no_request(MPIX_Async_thing unused) {
+  usleep(1000); /* So that the other thread comes to wait for MPICH's lock of tasks. */
+  MPIX_Request_is_complete(MPI_REQUEST_NULL);
+  return progress_ends ? MPIX_ASYNC_DONE : MPIX_ASYNC_NOPROGRESS;
+}
+
+static void* make_progress(void* unused) {
+  while (!progress_ends) MPIX_Stream_progress(MPIX_STREAM_NULL);
+  return NULL;
+}
+
+static int sum_beside_a_progress_thread(void) {
+  enum { kCount = 70000 };
+  static long double numbers[kCount] = {1};
+  int level;
+  pthread_t thread;
+  MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &level);
+  MPIX_Async_start(look_at_no_request, NULL, MPIX_STREAM_NULL);
+  pthread_create(&thread, NULL, make_progress, NULL);
+  for (int times = 0; times < 3; ++times) {
+    MPI_Request sum;
+    MPI_Iallreduce(MPI_IN_PLACE, numbers, kCount, MPI_LONG_DOUBLE, MPI_SUM, MPI_COMM_WORLD, &sum);
+    MPI_Wait(&sum, MPI_STATUS_IGNORE);
+  }
+  progress_ends = 1;
+  pthread_join(thread, NULL);
+  printf("total %Lg\n", numbers[0]);
+  return MPI_Finalize();
+}
+
 /* Rank 0 waits for a sum of many rounds before each of MPICH's own calls, and rank 1 after it. */
 static void sum_beside_extensions(void) {
   enum { kCount = 70000 };
@@ -462,11 +523,15 @@ int main(int argc, char** argv) {
     return 1;
   }
   if (strcmp(name, "wait_in_a_session") == 0) return wait_in_a_session();
+  if (strcmp(name, "gather_in_a_session") == 0) return gather_in_a_session();
   if (strstr(name, "sessions_in_two_threads")) return finalize_sessions_in_two_threads();
   if (strstr(name, "leave_a_session")) return leave_a_session(strstr(name, "lose") != NULL);
 #ifdef OPEN_MPI
   if (strcmp(name, "outlive_a_rank_of_a_session") == 0) return outlive_a_rank_of_a_session();
   if (strstr(name, "wide_numbers")) return sum_wide_numbers_in_a_session();
+#endif
+#ifdef MPIX_STREAM_NULL
+  if (strcmp(name, "sum_beside_a_progress_thread") == 0) return sum_beside_a_progress_thread();
 #endif
   MPI_Init(&argc, &argv);
   puts("started");
