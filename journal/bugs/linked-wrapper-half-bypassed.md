@@ -18,5 +18,4 @@ A first version searched only the heap and one segment, and a tester of it had s
 
 **Cost.** A program with such a wrapper has that memory read once, before `main`. It was not timed.
 
-**Left.** If only a library links the wrapper and MPI, the shim's own dependency puts MPI first, so no wrapper is found (`test_a_wrapper_that_only_a_library_links_gets_its_calls`, marked).
-Looking for wrappers among all loaded objects has not been tried.
+**Later.** [A wrapper that only a library links](wrapper-displaced-by-the-shims-mpi.md), and [a library that wraps nothing](address-of-mpis-kept-by-a-constructor.md).

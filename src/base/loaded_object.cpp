@@ -73,6 +73,13 @@ T* LoadedObject::table(int64_t tag) const {
 LoadedObject::LoadedObject(const dl_phdr_info& info)
     : info_(info), symbols_(table<Symbol>(DT_SYMTAB)), names_(table<char>(DT_STRTAB)) {}
 
+std::vector<std::string_view> LoadedObject::needed_names() const {
+  std::vector<std::string_view> names;
+  for (const Elf64_Dyn& entry : dynamic_entries())
+    if (entry.d_tag == DT_NEEDED) names.emplace_back(names_ + entry.d_un.d_val);
+  return names;
+}
+
 std::span<LoadedObject::Symbol> LoadedObject::exported_symbols() const {
   if (const uint32_t* hash = table<uint32_t>(DT_GNU_HASH)) return in_gnu_hash(hash, symbols_);
   return {symbols_, table<uint32_t>(DT_HASH)[1]};
@@ -110,12 +117,18 @@ const Elf64_Phdr* LoadedObject::segment_at(const void* address) const {
   return nullptr;
 }
 
-uint64_t LoadedObject::dynamic_entry(int64_t tag) const {
+std::span<const Elf64_Dyn> LoadedObject::dynamic_entries() const {
   for (const Elf64_Phdr& segment : segments()) {
     if (segment.p_type != PT_DYNAMIC) continue;
-    for (const Elf64_Dyn* entry = at<Elf64_Dyn>(segment.p_vaddr); entry->d_tag != DT_NULL; ++entry)
-      if (entry->d_tag == tag) return entry->d_un.d_val;
+    const Elf64_Dyn* first = at<Elf64_Dyn>(segment.p_vaddr);
+    return {first, std::ranges::find(first, std::unreachable_sentinel, DT_NULL, &Elf64_Dyn::d_tag)};
   }
+  return {};
+}
+
+uint64_t LoadedObject::dynamic_entry(int64_t tag) const {
+  for (const Elf64_Dyn& entry : dynamic_entries())
+    if (entry.d_tag == tag) return entry.d_un.d_val;
   return 0;
 }
 

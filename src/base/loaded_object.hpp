@@ -25,6 +25,9 @@ class LoadedObject {
 
   const char* path() const { return info_.dlpi_name; }
   bool holds(const void* address) const { return segment_at(address) != nullptr; }
+  // As the linker has left it. The object must hold `address`.
+  int protection_at(const void* address) const;
+  std::vector<std::string_view> needed_names() const;
 
   std::span<Symbol> exported_symbols() const;
   const char* name_of(const Symbol& symbol) const { return names_ + symbol.st_name; }
@@ -48,10 +51,10 @@ class LoadedObject {
   }
   std::span<const Elf64_Phdr> segments() const { return {info_.dlpi_phdr, info_.dlpi_phnum}; }
   const Elf64_Phdr* segment_at(const void* address) const;
+  std::span<const Elf64_Dyn> dynamic_entries() const;
   uint64_t dynamic_entry(int64_t tag) const;  // Zero if there is none.
   template <typename T>
   T* table(int64_t tag) const;
-  int protection_at(const void* address) const;
   bool write(void* word, uint64_t value) const;
 
   dl_phdr_info info_;

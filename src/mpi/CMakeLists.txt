@@ -18,6 +18,7 @@ function(lc_mpi_shim name title)
     comm_pool.cpp
     communicator.cpp
     directory.cpp
+    displaced_wrappers.cpp
     float_sum.cpp
     fortran_requests.cpp
     group_calls.cpp
@@ -33,6 +34,7 @@ function(lc_mpi_shim name title)
     interpose_sends.cpp
     interpose_session.cpp
     interpose_watched.cpp
+    kept_addresses.cpp
     lookout.cpp
     lookouts.cpp
     loss_alarm.cpp

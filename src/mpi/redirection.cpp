@@ -2,37 +2,24 @@
 
 #include <dlfcn.h>
 #include <mpi.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
 #include <cstdlib>
-#include <fstream>
 #include <map>
-#include <ranges>
 #include <set>
 #include <string>
 
 #include "base/loaded_object.hpp"
 #include "base/settings.hpp"
+#include "mpi/displaced_wrappers.hpp"
+#include "mpi/kept_addresses.hpp"
 #include "mpi/right_mpi.hpp"
 
 namespace lc::mpi {
 
 namespace {
-
-struct Function {
-  void* real;
-  void* ours;
-};
-
-using Functions = std::map<std::string_view, Function>;
-
-bool is_of_mpi(std::string_view name) {
-  return name.starts_with("MPI") || name.starts_with("PMPI");
-}
 
 // Not by RTLD_NEXT, which may give a profiler's wrappers and so leave MPI's own symbols as they
 // are.
@@ -68,48 +55,6 @@ bool redirect(const LoadedObject& object, const Functions& functions) {
   return allowed;
 }
 
-bool is_ours_or_mpis(void* const* word, const Functions& functions) {
-  if (const std::optional<LoadedObject> object = LoadedObject::holding(word))
-    return shim_library().holds(word) || defines_mpi(*object);
-  return std::ranges::any_of(functions, [&](const auto& one) { return &one.second.real == word; });
-}
-
-[[gnu::no_sanitize_address]] void redirect_words(std::span<void*> words,
-                                                 const Functions& functions) {
-  const auto all = functions | std::views::values;
-  static const auto range = std::ranges::minmax(all, {}, &Function::real);
-  for (void*& word : words) {
-    void* const kept = word;
-    if (kept < range.min.real || kept > range.max.real) continue;
-    const auto found = std::ranges::find(all, kept, &Function::real);
-    if (found != all.end() && !is_ours_or_mpis(&word, functions)) word = (*found).ours;
-  }
-}
-
-// A wrapper's constructor has run before the shim's, when dlsym still gave MPI's own functions. It
-// may keep those in any page of variables or of anonymous memory that is in use.
-void redirect_kept_addresses(const Functions& functions) {
-  constexpr size_t kMostBytes = size_t{1} << 34;  // More is a sanitizer's.
-  const size_t page_words = ::getpagesize() / sizeof(void*);
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    void* start = nullptr;
-    void* end = nullptr;
-    int writable = 0;
-    int anonymous = 0;
-    std::sscanf(line.c_str(), "%p-%p rw-p%n %*x 00:00 0%n", &start, &end, &writable, &anonymous);
-    const std::span words(static_cast<void**>(start), static_cast<void**>(end));
-    if (writable == 0 || line.ends_with("[stack]") || words.size_bytes() > kMostBytes) continue;
-    if (Dl_info library{}; anonymous == 0 && ::dladdr(start, &library) == 0) continue;
-    std::vector<unsigned char> pages(words.size() / page_words);
-    ::mincore(start, words.size_bytes(), pages.data());  // It stops where a heap has shrunk since.
-    for (size_t page = 0; page < pages.size(); ++page) {
-      if (pages[page] % 2 != 0)
-        redirect_words(words.subspan(page * page_words, page_words), functions);
-    }
-  }
-}
-
 // A library behind the shim that wraps a name gets that back, and finds the shim where it looks for
 // MPI. It may change what calls mean, so it must not see only those that the shim lacks.
 bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
@@ -131,7 +76,6 @@ bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
         allowed &= object.rebind(reference, wrapper->second);
     }
   }
-  redirect_kept_addresses(functions);
   return allowed;
 }
 
@@ -190,10 +134,11 @@ Functions redirect_everything() {
     return functions;
   }
   pass_wrappers_by(shim);
-  if (!yield_to_wrappers(shim, functions)) {
+  if (!restore_displaced_wrappers() || !yield_to_wrappers(shim, functions)) {
     std::fputs("latecomer: a library wraps MPI's calls; preload it before the shim\n", stderr);
     std::exit(EXIT_FAILURE);
   }
+  redirect_kept_addresses(functions);
   for (const LoadedObject& object : LoadedObject::all()) {
     if (redirect(object, functions) || !read_settings().mpi_plug_ins) continue;
     std::fprintf(stderr,

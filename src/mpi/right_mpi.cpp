@@ -28,6 +28,10 @@ const bootstrap::MpisLauncher& launcher() {
 
 }  // namespace
 
+bool is_of_mpi(std::string_view name) {
+  return name.starts_with("MPI") || name.starts_with("PMPI");
+}
+
 bool defines_mpi(const LoadedObject& object) {
   return std::ranges::any_of(object.exported_symbols(), [&](const LoadedObject::Symbol& symbol) {
     return std::string_view(object.name_of(symbol)) == kOnlyInMpi;

@@ -15,6 +15,7 @@ inline constexpr MpiKind kOurKind = MpiKind::kOpenMpi;
 inline constexpr MpiKind kOurKind = MpiKind::kMpich;
 #endif
 
+bool is_of_mpi(std::string_view name);
 bool defines_mpi(const LoadedObject& object);
 LoadedObject shim_library();
 // MPI's own library, as a search by dlsym from `handle` finds it. There must be one.

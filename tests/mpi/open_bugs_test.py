@@ -1,11 +1,14 @@
 """The open bugs of programs that use MPI."""
 
+import sys
 import unittest
 from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, ProgramTest, run
 from whole_step_test import FrozenJob
+
+HERE = Path(__file__).parent
 
 
 class OpenBugs(FrozenJob, ProgramTest):
@@ -24,16 +27,28 @@ class OpenBugs(FrozenJob, ProgramTest):
     def test_a_carried_sum_succeeds_on_all_ranks_or_none(self):
         self.promise_no_success("intercomm_sum")
 
-    @expected_to_fail
-    def test_a_wrapper_that_only_a_library_links_gets_its_calls(self):
-        here = Path(__file__).parent
-        wrapper, library, program = (self.scratch / name for name in ("wrapper.so", "library.so", "program"))
+    def build_wrapped_library(self, *options):
+        wrapper, library = self.scratch / "wrapper.so", self.scratch / "library.so"
         shared = "mpicc.openmpi", "-shared", "-fPIC"
-        self.output_of(run(*shared, "-DALONE", here / "profiler.c", "-o", wrapper))
-        self.output_of(run(*shared, "-DLIBRARY", here / "first_sum.c", wrapper, "-o", library))
-        self.output_of(run("mpicc.openmpi", "-DCALLER", here / "first_sum.c", "-Wl,--as-needed", library, "-o", program))
-        output = self.output_of(run(here / "launch", "openmpi", 2, 1, f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so", program))
-        promise(output.count("total 1\n") == 2, "the wrapper was bypassed")
+        self.output_of(run(*shared, "-DALONE", *options, HERE / "profiler.c", "-o", wrapper))
+        self.output_of(run(*shared, "-DLIBRARY", HERE / "first_sum.c", wrapper, "-o", library))
+        return library
+
+    def promise_wrapped(self, *program):
+        self.assertEqual(self.output_of(run(HERE / "launch", "openmpi", 2, 1, *program)).count("total 1\n"), 2)
+        job = run(HERE / "launch", "openmpi", 2, 1, f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so", *program)
+        promise(job.stdout.count("total 1\n") == 2, job.stdout + job.stderr)
+
+    @expected_to_fail
+    def test_a_wrapper_that_is_opened_later_gets_its_calls(self):
+        script = "from ctypes import *; import sys; CDLL(sys.argv[1], RTLD_GLOBAL).count_ranks((c_char_p * 2)())"
+        self.promise_wrapped(sys.executable, "-c", script, self.build_wrapped_library())
+
+    @expected_to_fail
+    def test_a_wrapper_that_only_a_library_links_may_use_dlsym(self):
+        library, program = self.build_wrapped_library("-DWRAPS_PMPI"), self.scratch / "program"
+        self.output_of(run("mpicc.openmpi", "-DCALLER", HERE / "first_sum.c", "-Wl,--as-needed", library, "-o", program))
+        self.promise_wrapped(program)
 
     @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):

@@ -80,12 +80,51 @@ class PlugIns:
         self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable")
         self.assert_wrapped_and_taken("-DHAS_A_HELPER", self.folder / "helper.so")
 
+    def test_nor_does_one_that_has_made_its_table_read_only(self):
+        for page in "(void*)guard", "(void*)initialised", "mmap(0, 1, PROT_WRITE | PROT_READ, MAP_PRIVATE | MAP_ANON, -1, 0)":
+            self.assert_wrapped_and_taken(f"-DKEEPS_IN={page}", "-DSEALS")
+
+    def test_nor_does_a_library_that_has_done_so_and_wraps_nothing(self):
+        self.build("mpicc", "profiler.c", "adapter.so", "-shared", "-DKEEPS_IN=&variable", "-DWRAPS_NOTHING")
+        self.build("mpicc", "first_sum.c", "adapted", "-DMPI_Allreduce=adapted_allreduce", self.folder / "adapter.so")
+        finished = run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
+                       f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "adapted")
+        self.assertEqual(self.output_of(finished).count("wrapped"), 3)
+        self.assertRegex(finished.stderr, " allreduce +3 taken")
+
     def test_a_wrapper_of_pmpi_names_may_change_what_the_world_is(self):
         self.assertEqual(self.output_of(self.wrapped_job("first_sum.c", "-DWRAPS_PMPI", "-DALONE")).count("total 1\n"), 3)
 
+    def mpi_library(self):
+        return re.search(r"lib(mpi|mpich)\.so\S*", run("ldd", self.folder / "plain").stdout)[0]
+
+    def job_of_a_wrapped_library(self, *options, program_options=("-Wl,--as-needed",), preloaded=""):
+        self.build("mpicc", "profiler.c", "wrapper.so", "-shared", *options)
+        self.build("mpicc", "first_sum.c", "library.so", "-shared", "-DLIBRARY", self.folder / "wrapper.so")
+        self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "library.so", *program_options)
+        return run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
+                   f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so {preloaded}", self.folder / "caller")
+
+    def test_a_wrapper_that_only_a_library_links_gets_its_calls(self):
+        self.assertEqual(self.output_of(self.job_of_a_wrapped_library("-DALONE")).count("total 1\n"), 3)
+        finished = self.job_of_a_wrapped_library()
+        self.assertEqual(self.output_of(finished).count("wrapped"), 3)
+        self.assertRegex(finished.stderr, " allreduce +3 taken")
+
+    def test_unless_mpi_comes_first_without_the_shim_too(self):
+        for way in {"program_options": ["-Wl,--no-as-needed"]}, {"preloaded": self.mpi_library()}:
+            self.assertEqual(self.output_of(self.job_of_a_wrapped_library("-DALONE", **way)).count("total 3\n"), 3)
+
+    def test_such_a_wrapper_that_looks_for_mpi_behind_itself_must_be_preloaded(self):
+        finished = self.job_of_a_wrapped_library("-DALONE", "-DWRAPS_PMPI")
+        self.assertNotIn("total", finished.stdout)
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn("preload it", finished.stderr)
+        finished = self.job_of_a_wrapped_library("-DALONE", "-DWRAPS_PMPI", preloaded=self.folder / "wrapper.so")
+        self.assertEqual(self.output_of(finished).count("total 1\n"), 3)
+
     def test_if_mpi_comes_before_the_shim(self):
-        mpi = re.search(r"lib(mpi|mpich)\.so\S*", run("ldd", self.folder / "plain").stdout)[0]
-        self.assert_exact(self.launch(f"LD_PRELOAD={mpi}", linked=True))
+        self.assert_exact(self.launch(f"LD_PRELOAD={self.mpi_library()}", linked=True))
 
     def test_with_a_linked_shim(self):
         self.assert_exact(self.launch(linked=True))

@@ -1,0 +1,13 @@
+# A library that looked MPI up in its constructor had its sums rounded
+
+**Found by** an independent tester (a model) of the MPI shim.
+
+**Showed.** A linked library kept what `dlsym` gave for `MPI_Allreduce` on MPI's handle. MPI rounded its sums, without a word, on all five MPIs. So it did for a wrapper that had made its table of addresses read-only.
+
+**Cause.** That constructor runs before the shim's. The shim [replaced such addresses](linked-wrapper-half-bypassed.md) only if it had found a wrapper, and only in pages that were writable.
+
+**Fix.** It always does, also in variables and anonymous pages that have been made read-only. As that now concerns every program, it reads each page through `/proc/self/mem`, so that neither Valgrind nor a thread that unmaps memory is disturbed. It leaves its own stack out.
+
+**Test.** `test_nor_does_a_library_that_has_done_so_and_wraps_nothing` and `test_nor_does_one_that_has_made_its_table_read_only` in `tests/mpi/plug_ins_test.py`.
+
+**Cost.** A small program of Open MPI 4 takes 38 ms to start and not 30, in two runs of 40 starts each. A process that opens the shim late has all its memory read once, which was not timed.

@@ -1,0 +1,83 @@
+#include "mpi/displaced_wrappers.hpp"
+
+#include <dlfcn.h>
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "mpi/right_mpi.hpp"
+
+namespace lc::mpi {
+
+namespace {
+
+bool has_name(const LoadedObject& object, std::string_view name) {
+  const std::string_view path = object.path();
+  return path == name || path.ends_with("/" + std::string(name));
+}
+
+// The linker goes through the objects in their order, and appends what each needs. So these follow
+// MPI, and were asked for before anything but the shim asked for that.
+std::vector<LoadedObject> displaced_by(const LoadedObject& mpi) {
+  const std::vector<LoadedObject> all = LoadedObject::all();
+  const auto place_of_mpi = std::ranges::find(all, mpi.path(), &LoadedObject::path);
+  std::vector<LoadedObject> displaced;
+  for (const LoadedObject& object : all) {
+    if (object.path() == shim_library().path() || object.path() == mpi.path()) continue;
+    for (const std::string_view name : object.needed_names()) {
+      const auto needed = std::ranges::find_if(all, [&](auto& one) { return has_name(one, name); });
+      if (needed == all.end()) continue;
+      if (defines_mpi(*needed)) return displaced;
+      if (needed < place_of_mpi) continue;
+      if (&object == all.data()) return {};  // MPI was preloaded, so it is first without us too.
+      displaced.push_back(*needed);
+    }
+  }
+  return {};
+}
+
+bool imports(const LoadedObject& object, std::string_view name) {
+  return std::ranges::any_of(object.references(), [&](const LoadedObject::Reference& reference) {
+    return object.name_of(reference.symbol) == name;
+  });
+}
+
+bool may_look_behind_itself(const LoadedObject& wrapper, const std::string& call) {
+  return call.starts_with('P') || (imports(wrapper, "dlsym") && !imports(wrapper, "P" + call));
+}
+
+}  // namespace
+
+bool restore_displaced_wrappers() {
+  const LoadedObject mpi = mpi_library_in(RTLD_DEFAULT);
+  std::map<std::string_view, std::pair<LoadedObject, void*>> wrappers;
+  for (const LoadedObject& object : displaced_by(mpi)) {
+    for (const LoadedObject::Symbol& symbol : object.exported_symbols()) {
+      const std::string_view name = object.name_of(symbol);
+      if (is_of_mpi(name) && symbol.st_shndx != SHN_UNDEF &&
+          ELF64_ST_TYPE(symbol.st_info) == STT_FUNC)
+        wrappers.try_emplace(name, object, object.address_of(symbol));
+    }
+  }
+  if (wrappers.empty()) return true;
+  bool allowed = true;
+  std::map<std::pair<std::string_view, void*>, void*> moved;
+  for (LoadedObject::Symbol& symbol : mpi.exported_symbols()) {
+    const auto found = wrappers.find(mpi.name_of(symbol));
+    if (found == wrappers.end()) continue;
+    const auto& [wrapper, address] = found->second;
+    if (may_look_behind_itself(wrapper, mpi.name_of(symbol))) return false;
+    moved[{found->first, mpi.address_of(symbol)}] = address;
+    allowed &= mpi.redefine(symbol, address);
+  }
+  for (const LoadedObject& object : LoadedObject::all()) {
+    for (const LoadedObject::Reference& reference : object.references()) {
+      const auto found = moved.find({object.name_of(reference.symbol), reference.target});
+      if (found != moved.end()) allowed &= object.rebind(reference, found->second);
+    }
+  }
+  return allowed;
+}
+
+}  // namespace lc::mpi
