@@ -57,3 +57,10 @@ Our first runs at 0.6 and 1 s passed in exactly the same time. The test's queue 
 **Left open.** A rail that first answers after the verdict is due cannot be told from a dead one. At a round trip of 1.8 s the peer is given up. `net.OpenBugs` plays that.
 
 **Tests.** `AFarSlowerOne*`.
+
+## Waiting for a rail that has not answered, tried
+
+A prototype gave up no peer within 2.2 s while some rail had yet to answer. At a round trip of 1.8 s, all three `ASlowOneServes*` then passed, in 6.5 to 8.4 s, where all had failed.
+But a rail that is simply dead never answers. With TCP broken on the other, the loss was reported after 2.2 s and not 1.5, before any verdict. That is the likelier fault, so the prototype was not kept.
+
+Timing the rails beforehand would spare that case, but not a cut of TCP on both. The slow rail's first SYN-ACK is due 0.2 + 1.8 s after the fault, and until then the dialer sees the same whether or not it will come.

@@ -31,3 +31,10 @@ A path through three or more such queues, no two of which any partners cross, ca
 
 **Still open.** The tester also showed that two queues of 1 s evict, as they did before: neither is long enough to be told of. Telling of them from 0.6 s on would make cuts late beside one such queue, for the reason above. It was not tried on this case.
 `faults.two_queues_of_a_second_on_one_path_evict_nobody` is expected to fail.
+
+## Two queues of 1 s, tried
+
+With queues told of from 0.6 s on, that job survived 3 runs of 3, where it had failed all 3. But a cut beside one queue of 1 s was then an error after 3.55 s and not 1.55, in 3 runs each. It was not kept.
+
+A finer rule could spare that cut, but cannot keep both promises where there are two queues. Let node A begin to send to B on a path that has been idle, with 1 s of queue out of each. In one run the path is sound, and in the other it drops all from B to A.
+B sees the same in both, and so does A until the first answer is due, after 2 s. So an error within 2 s in the second run is also one in the first. Only heartbeats on every path would show the cut sooner.
