@@ -39,20 +39,28 @@ class SlowNetwork(unittest.TestCase):
         self.assertEqual(output.count("FAILED"), len(broken), output)
         promise(not broken, broken)
 
-    @expected_to_fail
     def test_errors_are_on_time_at_400_ms_one_way(self):
-        self.play_at_400_ms((35, 176, 279), "deadline: too late")
+        self.play_seeds((35, 176, 279), "deadline: too late")
+
+    @expected_to_fail
+    def test_errors_are_on_time_behind_uneven_queues_of_700_ms(self) -> None:
+        self.play_seeds((24400001, 24400008, 24400027), "deadline: too late", (700, "--uneven"))
+
+    @expected_to_fail
+    def test_nobody_is_evicted_behind_uneven_queues_of_700_ms(self) -> None:
+        self.play_seeds((24400043, 24400093), "false alarm", (700, "--uneven"))
+        self.play_seeds((24400108, 24400238), "identity: a healthy rank is blamed", (700, "--uneven"))
 
     @expected_to_fail
     def test_a_verdict_names_the_lost_rank_at_400_ms_one_way(self):
-        self.play_at_400_ms((50,), "identity: a lost rank is not blamed")
+        self.play_seeds((50,), "identity: a lost rank is not blamed")
 
     @expected_to_fail
     def test_errors_have_a_verdict_at_400_ms_one_way(self) -> None:
-        self.play_at_400_ms((1, 2, 3), "with a quorum in reach")
+        self.play_seeds((1, 2, 3), "with a quorum in reach")
 
-    def play_at_400_ms(self, seeds, bug):
-        output = "".join(run(BIN.parent / "tests/fault_sim", "--queued", 400, "--first", seed, "--seeds", 1).stdout
+    def play_seeds(self, seeds, bug, queues=(400,)):
+        output = "".join(run(BIN.parent / "tests/fault_sim", "--queued", *queues, "--first", seed, "--seeds", 1).stdout
                          for seed in seeds)
         self.assertEqual(len(re.findall(r"^1 runs", output, re.M)), len(seeds), output)
         # That nearly all lack a verdict is another bug, which a run reports only if it has no other.

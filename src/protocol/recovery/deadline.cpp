@@ -17,6 +17,11 @@ void lower(std::atomic<Duration>& shared, Time time) {
   }
 }
 
+void lower(RecoveryBoard::Onset& onset, TroubleAge age, Time sent_at) {
+  lower(onset.real, sent_at - milliseconds(age.real_ms));
+  lower(onset.apparent, sent_at - milliseconds(age.apparent_ms));
+}
+
 // Rounded down, or an age would grow each time it was passed on.
 uint32_t to_ms(Duration age) { return std::clamp<int64_t>(age / milliseconds(1), 0, UINT32_MAX); }
 
@@ -30,9 +35,11 @@ void Deadline::note_trouble(Time since) {
 }
 
 void Deadline::note_trouble(TroubleAge age, Duration lag) {
-  const Time sent_at = clock_.real_now() - lag;
-  lower(onset_.real, sent_at - milliseconds(age.real_ms));
-  lower(onset_.apparent, sent_at - milliseconds(age.apparent_ms));
+  lower(onset_, age, clock_.real_now() - lag);
+}
+
+void Deadline::note_likely_trouble(TroubleAge age, Duration lag) {
+  lower(likely_onset_, age, clock_.real_now() - lag);
 }
 
 TroubleAge Deadline::age() const {
@@ -41,8 +48,9 @@ TroubleAge Deadline::age() const {
 }
 
 Time Deadline::began_at() const {
-  const Duration age =
-      std::min(clock_.ran_since(read(onset_.real)), clock_.real_now() - read(onset_.apparent));
+  const Time real = std::min(read(onset_.real), read(likely_onset_.real));
+  const Time apparent = std::min(read(onset_.apparent), read(likely_onset_.apparent));
+  const Duration age = std::min(clock_.ran_since(real), clock_.real_now() - apparent);
   return std::max(joined_at_, clock_.now() - age);
 }
 

@@ -21,11 +21,17 @@ class Deadline {
  public:
   // No trouble counts from before this process `joined_at`.
   Deadline(RecoveryBoard board, const Timing& timing, const RunningClock& clock, Time joined_at)
-      : onset_(board.onset()), timing_(timing), clock_(clock), joined_at_(joined_at) {}
+      : onset_(board.onset()),
+        likely_onset_(board.likely_onset()),
+        timing_(timing),
+        clock_(clock),
+        joined_at_(joined_at) {}
 
   void note_trouble(Time since);
   // `lag` is how long the news was on its way.
   void note_trouble(TroubleAge age, Duration lag);
+  // The same for this node's deadline alone. It is not passed on, so errors of `lag` cannot add up.
+  void note_likely_trouble(TroubleAge age, Duration lag);
 
   // These need a `note_trouble` first.
   TroubleAge age() const;
@@ -34,6 +40,7 @@ class Deadline {
 
  private:
   RecoveryBoard::Onset& onset_;
+  RecoveryBoard::Onset& likely_onset_;
   const Timing& timing_;
   const RunningClock& clock_;
   Time joined_at_;

@@ -90,10 +90,12 @@ void Recovery::handle_gossip(Rank from, const StateGossip& gossip, Time now) {
   if (node == member_.node()) return;
   if (learned) board_.note_news();
   // The lag is an estimate. Added to every age, its error would grow with each exchange.
+  const Duration lag = std::min(board_.link().lag.load(), timing_.longest_queue);
   const bool is_first_news = board_.lease() == 0;
-  deadline_.note_trouble(gossip.age, is_first_news
-                                         ? std::min(board_.link().lag.load(), timing_.longest_queue)
-                                         : Duration(0));
+  deadline_.note_trouble(gossip.age, is_first_news ? lag : Duration(0));
+  // But the first to speak may have noticed late. Others' alarms are still on their way then.
+  if (now - started_at_ < lag && lag > timing_.spare_for_lag)
+    deadline_.note_likely_trouble(gossip.age, lag - timing_.spare_for_lag);
   if (gossip.archived) {
     gossip_.declined(from);
   } else {

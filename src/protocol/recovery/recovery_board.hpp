@@ -75,6 +75,7 @@ class RecoveryBoard {
     std::atomic<Duration> apparent;
   };
   Onset& onset() const { return header().onset; }
+  Onset& likely_onset() const { return header().likely_onset; }
 
   // What the node's inquiries have come to. See Quarantine.
   struct Inquiries {
@@ -112,6 +113,7 @@ class RecoveryBoard {
     std::atomic<Seq> overdue;
     Link link;
     Onset onset;
+    Onset likely_onset;
     Inquiries inquiries;
   };
   struct alignas(kCacheLineBytes) Slot {

@@ -105,6 +105,8 @@ struct Timing {
   Duration shortest_roll_call = 150 * unit;
   // From the start of the trouble (see Deadline). The rest is for the call to return.
   Duration give_up = 1850 * unit;
+  // So much of that rest may go to news that was longer on its way than it says.
+  Duration spare_for_lag = 100 * unit;
   // A rank that has heard from no majority by then has nothing to wait for.
   Duration give_up_alone = 1700 * unit;
   // How long a program waits for a verdict that has not come in time, from the latest news.
