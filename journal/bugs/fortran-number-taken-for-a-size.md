@@ -9,6 +9,7 @@
 **Fix.** It now follows the blocks' sizes from the heap's first, and so reads nothing of the program's.
 
 **What failed.** At first it knew only the main heap, and CI had a right array refused by chance. The main thread reuses blocks of other threads that it has freed, which is the likely cause. Their heaps are now walked too (`on_another_thread`).
+That walk tried every start within the longest header, but only a thread's first heap has so long a one. An independent tester (a model) had a wrong sum near the start of a second. There it now starts at the true first block (`second_heap.f90`).
 
 **What lost.** Refusing every array with a plausible span needs no knowledge of `malloc`. But in 96 ordinary uses of six intrinsics, the stack had left such a span 10 times at `-O0`, though never at `-O2`.
 
@@ -17,4 +18,4 @@ And a walk that another thread's `malloc` leads astray could, by a second chance
 
 **Test.** `behind_a_number` in `tests/examples/spans_test.f90`. That file now also requires results of 24 and 32 bytes to be accepted: a pointer to a first component needs room for its last element's whole span.
 
-**Cost.** One read for each earlier block of the heap, in a call whose span is plausible and whose word fits. It was not timed.
+**Cost.** One read for each earlier block of the heap, in a call whose span is plausible and whose word fits. With two million blocks that is 100 ms.

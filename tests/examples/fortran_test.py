@@ -169,8 +169,14 @@ class CurrentGFortran(WithCompiler, ProgramTest):
         cls.compiler = prefix("gfortran") / "bin/gfortran"
         super().setUpClass()
 
+    def play_with_threads(self, source):
+        return self.output_of(run_job(1, 1, self.build("-O0", "-fopenmp", HERE / "checks.f90", HERE / source)))
+
     def test_an_unset_span_is_mended_while_another_thread_frees_memory(self):
-        self.output_of(run_job(1, 1, self.build("-O0", "-fopenmp", HERE / "checks.f90", HERE / "beside_a_thread.f90")))
+        self.play_with_threads("beside_a_thread.f90")
+
+    def test_no_number_is_taken_for_a_size_in_a_threads_second_heap(self):
+        self.assertIn("tried", self.play_with_threads("second_heap.f90"))
 
     @expected_to_fail
     def test_no_pointer_to_a_component_is_refused(self):

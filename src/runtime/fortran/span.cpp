@@ -104,7 +104,8 @@ std::optional<PlaceInHeap> place_in_heap(std::byte* address) {
       previous_heap % kThreadHeapBytes != 0 || size <= offset || size > kThreadHeapBytes ||
       size % shm::kPageBytes != 0)
     return std::nullopt;
-  return {{offset, kMostHeaderBytes}};
+  // Only the first heap holds the arena. In a later one, blocks begin where that would.
+  return {{offset, previous_heap == 0 ? kMostHeaderBytes : arena % kThreadHeapBytes}};
 }
 
 // The word before a component is the program's, and may look like a size. So this goes by the sizes
