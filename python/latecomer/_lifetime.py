@@ -22,6 +22,7 @@ import sys
 import threading
 import time
 import weakref
+from collections.abc import Sequence
 from concurrent.futures import Future
 from ctypes import byref, c_void_p, py_object, pythonapi
 from typing import Any, Callable
@@ -77,6 +78,7 @@ class Handle:
         self.has_told_of_failure = False
         self.outlasts_main_thread = False  # An uncaught exception aborts it only once all threads have ended.
         self.is_aborted_at_exit = False  # So the exit waits for no other rank.
+        self.global_ranks: Sequence[int] = ()  # Of its members, if the program knows them by other numbers.
         self.results: weakref.WeakSet[Loan] = weakref.WeakSet()
         self._is_there = True  # The pointer may be used.
         self._users: dict[object, int] = {}  # The calls under way, and their threads.
@@ -128,6 +130,9 @@ class Handle:
         if error.sequence:
             not_passed = sum(number >= error.sequence for number in list(self._latest_comparisons))
             error.sequence -= self._comparisons - not_passed
+        blamed = error.failed_ranks or error.suspected_ranks
+        if self.global_ranks and (known := [self.global_ranks[rank] for rank in blamed]) != blamed:
+            error.args = (f"{error} (that counts within the group: it blames global rank {', '.join(map(str, known))})",)
         return error
 
     def tell(self, error: Error | None) -> None:

@@ -34,6 +34,7 @@ class Group:
         members = meet(members)
         self._global_ranks, self._wants_point_to_point = members.global_ranks, point_to_point
         self.comm = communicator_for(members, parent, ranks)
+        self.comm.global_ranks = members.global_ranks
         self.point_to_point = point_to_point_for(members, self.comm, point_to_point)
         self.gate = open_gate(self.comm, members.timeout)
         _groups.add(self)
