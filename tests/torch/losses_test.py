@@ -34,13 +34,13 @@ BEHIND_A_QUEUE = """
             own = torch.tensor(rank)
             if rank:
                 threading.Thread(target=keep_a_queue, daemon=True).start(), time.sleep(0.1)
-                dist.send(own, 0), {}
-            dist.recv(own), print("holds", own.item())"""
+                dist.send(own, 0, tag=1), {}
+            dist.recv(own, tag=1), print("holds", own.item())"""
 
 
-def over_a_slow_link(script):
-    slowly = ("unshare", "--net", "sh", "-ec", """PATH=$PATH:/usr/sbin; ip link set lo up mtu 1500
-        tc qdisc add dev lo root tbf rate 4mbit burst 16k limit 4m; exec "$@" """, "sh")
+def over_a_slow_link(script, set_up="tc qdisc add dev lo root $slow"):
+    slowly = ("unshare", "--net", "sh", "-ec", f"""PATH=$PATH:/usr/sbin; ip link set lo up mtu 1500
+        slow="tbf rate 4mbit burst 16k limit 4m"; {set_up}; exec "$@" """, "sh")
     if run(*slowly, "true").returncode:
         raise unittest.SkipTest("needs a network namespace and tc")
     return run(*slowly, LATECOMER, "run", "-n", 2, "--", *program(script))
@@ -76,6 +76,18 @@ class Survivors(ProgramTest):
             dist.all_reduce(total := torch.tensor(rank), group=dist.new_group([1, 2]))
             print("sum", total.item())"""))
         self.assertEqual(finished.stdout.count("sum 3"), 2, finished)
+
+    def test_a_subgroups_error_names_the_global_rank(self):
+        finished = run_job(3, 1, *program("""
+            group = dist.new_group([1, 2])
+            dist.barrier()
+            rank and dist.barrier(group)
+            rank == 1 and os.kill(os.getpid(), signal.SIGKILL)
+            try:
+                rank and dist.barrier(group)
+            except RuntimeError as error:
+                print(error, flush=True)"""))
+        self.assertRegex(finished.stdout, "lost rank 0.*global rank 1", finished)
 
     def test_the_exit_of_a_rank_that_was_left_out_is_not_taken_for_its_successors(self):
         finished = run_job(3, 1, *program(f"""
@@ -233,6 +245,15 @@ class TimedMessages(ProgramTest):
 
     def test_so_does_one_in_a_queue_for_a_receive_from_any_rank(self):
         finished = over_a_slow_link(BEHIND_A_QUEUE.format("sys.exit()"))
+        self.assertIn("holds 1", finished.stdout, finished)
+
+    def test_also_if_gloo_has_a_faster_card_beside_that(self):
+        finished = over_a_slow_link(BEHIND_A_QUEUE.format("sys.exit()"), """
+            ip link add fast up type veth peer name other; ip link set other up; ip address add 10.0.0.1/24 dev fast
+            tc qdisc add dev lo root handle 1: htb; tc class add dev lo parent 1: classid 1:1 htb rate 1gbit
+            tc qdisc add dev lo parent 1:1 $slow
+            tc filter add dev lo parent 1: protocol ip u32 match ip dst 127.0.0.1 flowid 1:1
+            export GLOO_SOCKET_IFNAME=fast,lo""")
         self.assertIn("holds 1", finished.stdout, finished)
 
 

@@ -255,6 +255,24 @@ class Results(Test):
             time.sleep(0.01)
         self.assertEqual(modes, [False])
 
+    def test_one_that_raises_during_a_receive_loses_no_message(self):
+        def interrupt(*_):
+            raise KeyboardInterrupt
+
+        def receive():
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+            work.wait(), time.sleep(10)
+
+        own = torch.tensor(RANK)
+        if RANK:
+            dist.barrier(), time.sleep(0.5), dist.send(own, 0)
+        else:
+            signal.signal(signal.SIGALRM, interrupt)
+            work = dist.irecv(own, 1)
+            dist.barrier(), self.assertRaises(KeyboardInterrupt, receive)
+            work.wait(timedelta(seconds=30))
+        self.assertEqual(own, 1)
+
     def test_a_copy_into_an_output_does_not_break_the_backward_pass(self):
         for call in dist.all_reduce, lambda own: dist.recv(own, 0) if RANK else dist.send(own, 1):
             weight, inputs = torch.ones(2, requires_grad=True), torch.ones(2, 2)

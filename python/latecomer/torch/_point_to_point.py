@@ -42,7 +42,8 @@ def point_to_point_for(members: Members, comm: Handle, wanted: bool | None) -> _
             if wanted or find_loss() or who_is_gone(members.global_ranks, members.timeout):
                 raise
             obstacle = f"Gloo could not connect; see GLOO_SOCKET_IFNAME ({error})"
-    return _backend.PointToPoint(gloo, obstacle, members.store, partial(_loss_of_all, comm))
+    devices = len(gloo.options._devices) if gloo else 0
+    return _backend.PointToPoint(gloo, devices, obstacle, members.store, partial(_loss_of_all, comm))
 
 
 def _sockets() -> set[tuple[int, str]]:

@@ -99,9 +99,9 @@ PYBIND11_MODULE(_backend, module) {
       .def_property_readonly("_sequel", &Work::sequel)
       .def_property_readonly("_position", [](const Work& work) { return work.position(); });
   py::class_<PointToPoint, std::shared_ptr<PointToPoint>>(module, "PointToPoint")
-      .def(py::init([](std::optional<BackendPointer> gloo, std::string obstacle, py::object store,
-                       py::object find_loss) {
-        return std::make_shared<PointToPoint>(gloo.value_or(nullptr), std::move(obstacle),
+      .def(py::init([](std::optional<BackendPointer> gloo, int devices, std::string obstacle,
+                       py::object store, py::object find_loss) {
+        return std::make_shared<PointToPoint>(gloo.value_or(nullptr), devices, std::move(obstacle),
                                               share(std::move(store)), share(std::move(find_loss)));
       }))
       .def("close_for_exit", &PointToPoint::close_for_exit, kWithoutGil);

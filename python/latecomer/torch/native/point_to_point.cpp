@@ -6,6 +6,7 @@
 #include <set>
 
 #include "hang_up.hpp"
+#include "interruption.hpp"
 #include "message.hpp"
 
 namespace lc::pytorch {
@@ -16,8 +17,8 @@ using std::chrono::milliseconds;
 
 constexpr int kBarrierTag = 0x7a7ec0de;
 constexpr int kQuestionTag = kBarrierTag + 1;
-constexpr int kNeverSentTag = kBarrierTag + 2;
-constexpr milliseconds kTimeToWake(500);  // For the wait that a last message has ended.
+constexpr int kFirstUnsentTag = kBarrierTag + 2;  // Gloo shares the tags out among its devices.
+constexpr milliseconds kTimeToWake(500);          // For the wait that a last message has ended.
 constexpr milliseconds kLookForLosses(25);
 constexpr milliseconds kTimeToAnswer(100);
 constexpr milliseconds kLongestStall(1000);  // Of a message that a lost rank has left on its way.
@@ -32,6 +33,13 @@ bool wait_unless(c10d::Work& work, milliseconds timeout, const auto& gives_up) {
     break;
   }
   return has_ended.get();
+}
+
+bool has_failed(const WorkPointer& receive) try {
+  receive->abort(), receive->wait();
+  return false;
+} catch (const std::exception&) {
+  return true;
 }
 
 }  // namespace
@@ -89,10 +97,11 @@ class PointToPoint::Transfer final : public c10d::Work {
  private:
   bool wait_unless_lost(c10d::Work& work, milliseconds timeout) {
     std::optional<std::string> loss;  // What was sent before it has one more turn to arrive.
+    Interruption interruption;
     const auto gives_up = [&] {
       if (owner_->is_arriving_from(partner_)) return false;
       if (loss) return true;
-      loss = owner_->loss_of(partner_);
+      interruption.put_off_in([&] { loss = owner_->loss_of(partner_); });
       return false;
     };
     if (wait_unless(work, timeout, gives_up)) return true;
@@ -116,8 +125,8 @@ class PointToPoint::Transfer final : public c10d::Work {
   const std::shared_ptr<PointToPoint> owner_;
 };
 
-PointToPoint::PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle,
-                           PythonObject store, PythonObject find_loss)
+PointToPoint::PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, int devices,
+                           std::string obstacle, PythonObject store, PythonObject find_loss)
     : store_(std::move(store)),
       find_loss_(std::move(find_loss)),
       gloo_(std::move(gloo)),
@@ -130,9 +139,11 @@ PointToPoint::PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string o
   for (int rank = 0; gloo_ && rank < gloo_->getSize(); ++rank) {
     if (rank == gloo_->getRank()) continue;
     Connection& connection = connections_[rank];
-    try {
-      connection.receive = gloo_->recv(room, rank, kNeverSentTag);
-    } catch (const std::exception&) {  // That rank has gone already.
+    for (int device = 0; device < devices; ++device) {
+      try {
+        connection.receives.push_back(gloo_->recv(room, rank, kFirstUnsentTag + device));
+      } catch (const std::exception&) {  // That rank has gone already.
+      }
     }
   }
 }
@@ -233,12 +244,9 @@ std::vector<int> PointToPoint::connected_ranks() {
   std::vector<int> ranks;
   const std::lock_guard lock(mutex_);
   for (auto& [rank, connection] : connections_) {
-    try {
-      if (connection.receive) connection.receive->abort(), connection.receive->wait();
-    } catch (const std::exception&) {
-      connection = {.closed = now};
-    }
-    if (connection.receive || now < connection.closed + kTimeToWake) ranks.push_back(rank);
+    if (std::erase_if(connection.receives, has_failed) > 0) connection.closed = now;
+    if (!connection.receives.empty() || now < connection.closed + kTimeToWake)
+      ranks.push_back(rank);
   }
   return ranks;
 }

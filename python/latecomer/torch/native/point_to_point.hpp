@@ -18,8 +18,8 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
   // Without `gloo`, `obstacle` says why. Gloo does not keep a `store` alive that is Python's.
   // `find_loss` takes a list of ranks. If all are lost, it returns the text of that, and those of
   // them for which it is only a guess.
-  PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, std::string obstacle, PythonObject store,
-               PythonObject find_loss);
+  PointToPoint(c10::intrusive_ptr<c10d::Backend> gloo, int devices, std::string obstacle,
+               PythonObject store, PythonObject find_loss);
 
   void close();
   void close_for_exit();
@@ -37,7 +37,8 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
   class Transfer;
   // Gloo tells of a connection's end only to a receive that names its rank.
   struct Connection {
-    WorkPointer receive;  // Nothing is sent to it. Null once it has failed.
+    std::vector<WorkPointer>
+        receives;  // One on each device, until it fails. Nothing is sent to them.
     std::chrono::steady_clock::time_point closed;
   };
   // Whether a rank is still there. Each can be asked only once.
