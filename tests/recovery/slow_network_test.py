@@ -18,8 +18,8 @@ class SlowNetwork(unittest.TestCase):
     @expected_to_fail
     def test_a_verdict_is_in_time_after_a_long_roll_call_with_slow_wake_ups(self):
         output = "".join(run(BIN.parent / "tests/fault_sim", "--path-setup", "--like", 6100005368, "--first", seed).stdout
-                         for seed in (6100020292, 6100020595))
-        self.assertEqual(len(re.findall(r"^1 runs", output, re.M)), 2, output)
+                         for seed in (6100020292, 6100020595, 24413395, 24413503))
+        self.assertEqual(len(re.findall(r"^1 runs", output, re.M)), 4, output)
         self.assertNotRegex(output, r"FAILED seed \d+: (value|order|entry|agreement):")
         broken = re.search(r"seed \d+: doubt: .*", output)
         promise(not broken, broken and broken[0])
