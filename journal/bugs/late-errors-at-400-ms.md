@@ -23,7 +23,7 @@ At 500 ms, 11 late jobs of 200 became none.
 
 **Cost.** The two more missing verdicts above: a queue on the way out looks half like one on the way in, and such a node gives up too soon.
 
-**Still open.** Behind unequal queues of 700 ms that were there from the start, that confusion leaves 50 jobs of 400 late, and not 67. With and without the fix, 8 of those 400 evict a healthy node, which we did not trace. Both have marked tests.
+**Still open.** Behind unequal queues of 700 ms that were there from the start, that confusion leaves 50 jobs of 400 late, and not 67. With and without the fix, 8 of those 400 evict a healthy node. In the two that we traced, a peer had only the 0.75 s that it gets until its round trip is known. Both have marked tests.
 
 ## The lost rank that is left out: tried in vain
 
