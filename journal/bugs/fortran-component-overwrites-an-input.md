@@ -10,4 +10,9 @@
 
 **Test.** `outputs_over_open_inputs` and `library_buffers` in `tests/examples/lifetimes_test.f90`. The second used to require that a write after the start changes the sum, and now requires that it does not.
 
-**Cost.** One copy of such an input. It was not timed again: [the earlier figures](../fortran-outputs-at-the-wait.md#what-it-costs) for a step with 4 MiB on one node are 749 us from a library buffer and 1,015 us from a private one.
+**Cost.** One copy of such an input. For `lc_iallreduce_shared` of 4 MiB and its wait, with three ranks on three cores of a busy machine, in three turns of 1,000 calls:
+
+| us a call | 0bf2be43 | With the copy |
+|---|--:|--:|
+| one node | 498 to 532 | 891 to 900 |
+| three emulated nodes | 3,587 to 3,689 | 3,532 to 3,616 |

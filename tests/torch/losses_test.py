@@ -352,6 +352,22 @@ class SecondLosses(ProgramTest):
 
 class OpenLosses(ProgramTest):
     @expected_to_fail
+    def test_an_exit_is_not_hidden_by_a_store_that_the_rank_serves(self):
+        finished = run_job(2, 1, *program(IN_A_SERVERS_STORE.format("latecomer") + """
+            dist.barrier(), rank and store.wait(["never"], datetime.timedelta(seconds=3))"""))
+        self.assertIn("Error", finished.stderr)
+        promise("wait timeout" not in finished.stderr, "only the timeout ended the wait")
+
+    @expected_to_fail
+    def test_new_group_ignores_the_exits_of_an_earlier_run_under_gloo(self):
+        finished = run_job(2, 1, *program(IN_A_SERVERS_STORE.format("gloo") + """
+            rank and latecomer.torch._leaving.announce()  # As its earlier run would have.
+            dist.barrier(), time.sleep(rank)
+            dist.barrier(dist.new_group([0, 1], datetime.timedelta(seconds=3), "latecomer")), print("made")"""))
+        self.assertRegex(finished.stdout + finished.stderr, "made|exited early")
+        promise("exited early" not in finished.stderr, "a living rank was said to have exited")
+
+    @expected_to_fail
     def test_an_exit_is_not_hidden_by_a_forked_child(self):
         finished = run_job(2, 1, *program("""
             dist.barrier(), dist.group.WORLD.set_timeout(datetime.timedelta(seconds=3))
