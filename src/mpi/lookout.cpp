@@ -1,5 +1,7 @@
 #include "mpi/lookout.hpp"
 
+#include <utility>
+
 #include "latecomer/extension.h"
 #include "mpi/loss_alarm.hpp"
 
@@ -41,6 +43,7 @@ void Lookout::replace_comm(lc_comm* next) {
   listen_for_losses();
   lc_comm_free(comm_);
   comm_ = next;
+  comm_has_lost_ = false;
 }
 
 void Lookout::listen() {
@@ -55,10 +58,10 @@ void Lookout::listen() {
 }
 
 void Lookout::note_failure(lc_cause cause, const char* text) {
-  if (cause != LC_CAUSE_LOST || has_lost_any_) return;
+  if (cause != LC_CAUSE_LOST || comm_has_lost_.exchange(true)) return;
   lc_find_survivors(comm_, survives_.data());
   for (int rank = 0; rank < lc_comm_size(comm_); ++rank)
-    lost_[lc_comm_job_rank(comm_, rank)] = survives_[rank] == 0;
+    if (survives_[rank] == 0) lost_[lc_comm_job_rank(comm_, rank)] = true;
   has_lost_any_ = true;
   LossAlarm::instance().note_loss(text);
 }
@@ -70,8 +73,13 @@ void Lookout::answer_bell() {
   lc_comm* rest = nullptr;
   lc_comm* bell = nullptr;
   if (goes_on_) lc_comm_split(comm_, leaves_ ? -1 : 0, 0, &rest);
-  replace_comm(rest);
-  if (rest && (lc_comm_size(rest) == 1 || lc_comm_dup(rest, &bell) != LC_OK)) replace_comm(nullptr);
+  // After a loss the survivors go on, with those who meant to leave. These then ring again.
+  const bool may_shrink = goes_on_ || rung_by_ == LC_CAUSE_LOST;
+  do {
+    listen_for_losses();
+    if (!rest && comm_has_lost_ && may_shrink) lc_comm_shrink(comm_, &rest);
+    replace_comm(std::exchange(rest, nullptr));
+  } while (comm_ && (lc_comm_size(comm_) == 1 || lc_comm_dup(comm_, &bell) != LC_OK));
   {
     const std::lock_guard lock(bell_mutex_);
     std::swap(bell, bell_);

@@ -5,6 +5,7 @@
 // A rank that leaves must stay until all have heard of that, or one behind a brief cut would take
 // it for lost. But the others make no call. So it aborts a second communicator, the *bell*, which
 // wakes a thread on every rank. Those threads then free the first communicator together.
+// A loss wakes them too, and they shrink it, so that they notice the next.
 
 #include <atomic>
 #include <mutex>
@@ -41,6 +42,7 @@ class Lookout {
   std::vector<int> survives_;
   std::vector<std::atomic<bool>> lost_;
   std::atomic<bool> has_lost_any_ = false;
+  std::atomic<bool> comm_has_lost_ = false;
   std::atomic<bool> is_over_ = false;
   std::atomic<bool> leaves_ = false;
   std::atomic<lc_cause> rung_by_ = LC_CAUSE_NONE;

@@ -1,0 +1,13 @@
+# Ranks of sessions and spawns never noticed a second loss
+
+**Found by** an independent tester (a model) of the MPI shim's fixes.
+
+**Showed.** After one node of five had frozen, two survivors wrote a checkpoint, and one of them froze too. The other waited for ever. On the world, the job ended after 1.4 s.
+
+**Cause.** A [lookout](frozen-node-outside-the-world.md) ended at its first loss.
+
+**Fix.** Its threads shrink its communicator, and watch the result. That needs a quorum.
+
+**Test.** `test_so_it_does_after_a_second_loss` in `mpi.RareLosses`.
+
+**Cost.** One shrink and one copy of a communicator after each loss, in the background.
