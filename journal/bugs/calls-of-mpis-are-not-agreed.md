@@ -25,4 +25,6 @@ Survivors had logged their error in 1 job of 6. With a script that hid the death
 **Tried in the shim.** Two of the library's barriers enclosed each blocking gather, scatter, all-to-all and scan. The first marked test then passed, and the second did not. But a program hung whose root receives a message before its gather, while the sender sends it after.
 The standard does not promise that this ends, but it does under the shim today, and the manual says that ranks usually go on early. Any agreement would hang it, since no rank may succeed before all have entered. So this was not kept.
 
-**Not tried.** A short nonblocking sum of `long double` on a communicator that is set up could be agreed, as an allgather of the library's.
+**Tried for nonblocking sums.** Where the communicator was set up, a sum of `long double` of up to 64 KiB from all ranks together went as an allgather of the library's, and each rank added the numbers.
+`test_a_nonblocking_carried_sum_succeeds_on_all_ranks_or_none`, which sums one number, then passed, and so did Open MPI 4's tests of sums. It was not kept. A rank receives the whole vector of every other, so long sums stay as they are, and on 8,192 ranks even one number is beyond that limit.
+By reading, it also loses the slots' seals: ranks that pass two types of one size would get a wrong value where they now get an error.

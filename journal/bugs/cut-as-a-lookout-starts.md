@@ -11,3 +11,6 @@
 **Test.** `test_if_it_starts_on_only_some_ranks_of_a_session_their_calls_still_match` in `mpi.RareLosses`. The tester's case then passed in 83 jobs of 83.
 
 **Cost.** None known.
+
+**Left.** If a frozen node fails that `lc_init` on all others, they go on unwatched and wait for it (`test_a_node_that_freezes_as_a_sessions_watch_starts_is_noticed`, marked).
+A trial sounded the alarm whenever `lc_init` failed. All 14 jobs with such a freeze then ended. But so did a healthy one behind a firewall that closed the library's TCP ports, which finishes today. Both failures have one status.

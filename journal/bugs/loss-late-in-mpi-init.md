@@ -11,3 +11,5 @@
 **Test.** `test_a_loss_just_after_the_library_has_started_ends_the_job` in `mpi.RareLosses`. The tester's case then passed in 40 jobs of 40.
 
 **Cost.** None known.
+
+**Left.** The same at the other end: nothing watches MPI's own last barrier (`test_a_node_that_freezes_late_in_mpi_finalize_is_noticed`, marked). No fix was tried.

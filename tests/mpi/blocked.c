@@ -204,6 +204,11 @@ static int block_on(int victim, const char* call) {
   long double total;
   if (!strcmp(call, "long_double_sum"))
     return MPI_Reduce(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, victim, world);
+  if (!strcmp(call, "long_double_isum")) {
+    MPI_Request sum;
+    MPI_Ireduce(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, victim, world, &sum);
+    return MPI_Wait(&sum, &status);
+  }
   if (!strcmp(call, "gather")) return MPI_Gather(&out, 1, MPI_INT, NULL, 1, MPI_INT, victim, world);
   if (!strcmp(call, "intercomm_sum"))
     return MPI_Reduce(&one, NULL, 1, MPI_DOUBLE, MPI_SUM, 0, bridge);

@@ -9,6 +9,7 @@ from programs import BIN, ProgramTest, run
 from whole_step_test import FrozenJob
 
 HERE = Path(__file__).parent
+PRELOAD = f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so"
 
 
 class OpenBugs(FrozenJob, ProgramTest):
@@ -27,6 +28,10 @@ class OpenBugs(FrozenJob, ProgramTest):
     def test_a_carried_sum_succeeds_on_all_ranks_or_none(self):
         self.promise_no_success("intercomm_sum")
 
+    @expected_to_fail
+    def test_a_nonblocking_carried_sum_succeeds_on_all_ranks_or_none(self):
+        self.promise_no_success("long_double_isum")
+
     def build_wrapped_library(self, *options):
         wrapper, library = self.scratch / "wrapper.so", self.scratch / "library.so"
         shared = "mpicc.openmpi", "-shared", "-fPIC"
@@ -36,7 +41,7 @@ class OpenBugs(FrozenJob, ProgramTest):
 
     def promise_wrapped(self, *program):
         self.assertEqual(self.output_of(run(HERE / "launch", "openmpi", 2, 1, *program)).count("total 1\n"), 2)
-        job = run(HERE / "launch", "openmpi", 2, 1, f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so", *program)
+        job = run(HERE / "launch", "openmpi", 2, 1, PRELOAD, *program)
         promise(job.stdout.count("total 1\n") == 2, job.stdout + job.stderr)
 
     @expected_to_fail
@@ -49,6 +54,16 @@ class OpenBugs(FrozenJob, ProgramTest):
         library, program = self.build_wrapped_library("-DWRAPS_PMPI"), self.scratch / "program"
         self.output_of(run("mpicc.openmpi", "-DCALLER", HERE / "first_sum.c", "-Wl,--as-needed", library, "-o", program))
         self.promise_wrapped(program)
+
+    @expected_to_fail
+    def test_a_wrapper_may_keep_mpis_address_in_shared_memory(self):
+        wrapper, program = self.scratch / "wrapper.so", self.scratch / "program"
+        page = "mmap(0, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANON, -1, 0)"
+        self.output_of(run("mpicc.openmpi", "-shared", "-fPIC", f"-DKEEPS_IN={page}", HERE / "profiler.c", "-o", wrapper))
+        self.output_of(run("mpicc.openmpi", HERE / "first_sum.c", wrapper, "-o", program))
+        job = run(HERE / "launch", "openmpi", 2, 1, PRELOAD, "LATECOMER_MPI_SUMMARY=1", program)
+        self.assertEqual(self.output_of(job).count("wrapped"), 2)
+        promise("2 taken" in job.stderr, "MPI has rounded the sum")
 
     @expected_to_fail
     def test_a_half_ported_program_keeps_a_serialized_mpi_moving(self):

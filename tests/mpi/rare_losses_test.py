@@ -57,6 +57,12 @@ class RareLosses(RareJob):
         self.start(*self.command("mpich", 2, 1, "lose_spawned_ranks", f"-genv {preload('mpich')} -genv {file}"))
         self.assert_hears_of(2)
 
+    def test_so_it_does_after_a_second_loss(self):
+        self.start(*self.command("openmpi", 5, 5, "lose_two_ranks_of_a_session"))
+        stopped_at = max(float(found[1]) for _, found in self.await_lines(r"stopping \d+ (\S+)", 2))
+        (at, _), *_ = self.await_lines("lost rank 1 .*cannot be interrupted", 1)
+        self.assertLess(at - stopped_at, 2 * DEADLINE_S)
+
     def test_ranks_of_a_session_watch_each_other_after_others_have_left(self):
         self.start(*self.command("openmpi", 3, 3, "leave_a_session_and_lose_a_rank"))
         self.assert_hears_of(1)
@@ -125,6 +131,38 @@ class RareLosses(RareJob):
 
 
 class OpenLosses(RareJob):
+    def promise_words(self, words, *command):
+        self.start(*command)
+        self.await_stops(1)
+        time.sleep(2 * DEADLINE_S)
+        lines = [line for _, line in list(self.lines)]
+        promise(any(words in line for line in lines), f"no rank has said '{words}': {lines}")
+
+    @expected_to_fail
+    def test_under_ulfm_a_wait_on_a_copy_needs_no_handler_on_the_world(self):
+        self.promise_words("returned", *self.command("openmpi", 3, 3, "wait_on_a_copy", ULFM))
+
+    @expected_to_fail
+    def test_a_server_hears_of_a_frozen_client(self):
+        *_, shim, program, name = self.command("openmpi", 1, 1, "lose_a_connected_rank")
+        options = "--allow-run-as-root --oversubscribe --bind-to none --mca btl self,tcp --mca btl_tcp_if_include lo"
+        self.promise_words("lost", prefix("openmpi") / "bin/mpiexec", *options.split(), "-n", 1,
+                           "env", "LATECOMER_INTERFACE=lo", f"SHIM={shim}", shim, program, name)
+
+    @expected_to_fail
+    def test_a_node_that_freezes_late_in_mpi_finalize_is_noticed(self):
+        self.promise_words("lost", *self.command("openmpi", 3, 3, "nothing", "-x FREEZE_LATE_IN_FINALIZE=1"))
+
+    @expected_to_fail
+    def test_a_node_that_freezes_as_a_sessions_watch_starts_is_noticed(self):
+        self.promise_words("lost", *self.command("openmpi", 3, 3, "gather_in_a_session", "-x FREEZE_IN_LC_INIT=1"))
+
+    @expected_to_fail
+    def test_persistent_sums_use_up_no_communicators_of_mpichs(self):
+        job = run(*self.command("mpich", 2, 1, "make_many_persistent_sums"))
+        self.assertRegex(job.stdout, "made|refused")
+        promise("made" in job.stdout, job.stdout)
+
     @expected_to_fail
     def test_under_ulfm_the_deadline_holds_in_a_first_sum(self):
         program = self.scratch / "ulfm"

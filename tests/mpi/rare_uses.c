@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <time.h>
 #include <unistd.h>
 #ifdef OPEN_MPI
@@ -51,6 +52,21 @@ static void freeze_or_receive(MPI_Comm comm, int freezes) {
   if (getenv("FILE"))
     MPI_File_open(comm, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
   if (MPI_Recv(&value, 1, MPI_DOUBLE, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE)) puts("lost");
+}
+
+/* The last rank freezes, and later rank 1, for which rank 0 waits in a call on their file. */
+static int lose_two_ranks(MPI_Comm comm) {
+  MPI_Comm pair;
+  MPI_File file;
+  int size;
+  const int rank = rank_in(comm);
+  MPI_Comm_size(comm, &size);
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  MPI_Comm_split(comm, rank / 2, 0, &pair);
+  freeze_or_receive(comm, rank == size - 1);
+  if (rank == 1) freeze();
+  if (rank == 0) MPI_File_open(pair, self, MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
+  return pause();
 }
 
 static void lose_spawned_ranks(char* name) {
@@ -114,6 +130,44 @@ static void outlive_spawned_ranks(char* name) {
   dprintf(1, "went on\n");
 }
 
+/* The child disconnects, and so is as any other job when it connects again. */
+static void lose_a_connected_rank(void) {
+  MPI_Comm other;
+  char port[MPI_MAX_PORT_NAME];
+  char* arguments[] = {getenv("SHIM"), "LATECOMER_INTERFACE=lo", (char*)self,
+                       "lose_a_connected_rank", NULL};
+  MPI_Comm_get_parent(&other);
+  const int is_client = other != MPI_COMM_NULL;
+  if (!is_client) {
+    MPI_Comm_spawn("env", arguments, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &other,
+                   MPI_ERRCODES_IGNORE);
+    MPI_Open_port(MPI_INFO_NULL, port);
+  }
+  MPI_Bcast(port, sizeof port, MPI_CHAR, is_client ? 0 : MPI_ROOT, other);
+  MPI_Comm_disconnect(&other);
+  (is_client ? MPI_Comm_connect : MPI_Comm_accept)(port, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &other);
+  MPI_Intercomm_merge(other, is_client, &other);
+  freeze_or_receive(other, is_client);
+}
+
+/* The copies use up most of MPICH's 2,048 communicators, more quickly than as many sums. */
+static void make_many_persistent_sums(void) {
+  enum { kCount = 30000, kCopies = 2000, kSums = 100 };
+  static long double numbers[kCount], totals[kSums][kCount];
+  MPI_Comm copy;
+  MPI_Request sum;
+  for (int i = 0; i < kCopies; ++i) MPI_Comm_dup(MPI_COMM_SELF, &copy);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  for (int i = 0; i < kSums; ++i) {
+    if (MPI_Allreduce_init(numbers, totals[i], kCount, MPI_LONG_DOUBLE, MPI_SUM, MPI_COMM_WORLD,
+                           MPI_INFO_NULL, &sum) == MPI_SUCCESS)
+      continue;
+    printf("refused at %d\n", i);
+    return;
+  }
+  puts("made");
+}
+
 /* Prints the processor's time for blocks that fit the holes, and for longer ones. */
 static void allocate_among_holes(void) {
   enum { kBlocks = 30000 };
@@ -159,9 +213,7 @@ static int report_and_stay(int code) {
   return pause();
 }
 
-static int wait_in_a_session(void) {
-  MPI_Session session;
-  MPI_Comm comm = open_session(&session);
+static int wait_for_a_frozen_rank(MPI_Comm comm) {
   MPI_Request request;
   MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
   MPI_Barrier(comm);
@@ -226,9 +278,27 @@ int lc_init(void* config, void** world) {
   return 1;
 }
 
+/* In MPI_Finalize the shim frees two communicators, and then watches no more. */
+int lc_comm_free(void* comm) {
+  static _Atomic int calls;
+  const int status = ((int (*)(void*))dlsym(RTLD_NEXT, __func__))(comm);
+  if (strikes_rank_1("FREEZE_LATE_IN_FINALIZE") && ++calls == 2) freeze();
+  return status;
+}
+
+/* The library's watchdog sends its heartbeats by it. */
+ssize_t sendto(int socket, const void* data, size_t bytes, int flags, __CONST_SOCKADDR_ARG to,
+               socklen_t to_bytes) {
+  static _Atomic int calls;
+  if (strikes_rank_1("FREEZE_IN_LC_INIT") && gettid() != getpid() && ++calls == 1) freeze();
+  return ((__typeof__(&sendto))dlsym(RTLD_NEXT, __func__))(socket, data, bytes, flags, to,
+                                                           to_bytes);
+}
+
 static int gather_in_a_session(void) {
   MPI_Session session;
   MPI_Comm comm = open_session(&session);
+  puts("started");
   static char own[1000] = {1}, all[3][sizeof own];
   MPI_Allgather(own, sizeof own, MPI_CHAR, all, sizeof own, MPI_CHAR, comm);
   printf("total %d\n", all[0][0] + all[1][0] + all[2][0]);
@@ -522,7 +592,14 @@ int main(int argc, char** argv) {
     freeze_or_receive(comm, rank_in(comm) == 2);
     return 1;
   }
-  if (strcmp(name, "wait_in_a_session") == 0) return wait_in_a_session();
+  if (strcmp(name, "lose_two_ranks_of_a_session") == 0) {
+    MPI_Session session;
+    return lose_two_ranks(open_session(&session));
+  }
+  if (strcmp(name, "wait_in_a_session") == 0) {
+    MPI_Session session;
+    return wait_for_a_frozen_rank(open_session(&session));
+  }
   if (strcmp(name, "gather_in_a_session") == 0) return gather_in_a_session();
   if (strstr(name, "sessions_in_two_threads")) return finalize_sessions_in_two_threads();
   if (strstr(name, "leave_a_session")) return leave_a_session(strstr(name, "lose") != NULL);
@@ -536,6 +613,13 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   puts("started");
   if (strcmp(name, "sum_across_finalize") == 0) return sum_across_finalize();
+  if (strcmp(name, "wait_on_a_copy") == 0) {
+    MPI_Comm copy;
+    MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+    return wait_for_a_frozen_rank(copy);
+  }
+  if (strcmp(name, "lose_a_connected_rank") == 0) lose_a_connected_rank();
+  if (strcmp(name, "make_many_persistent_sums") == 0) make_many_persistent_sums();
   if (strstr(name, "lose_spawned_ranks")) lose_spawned_ranks(argv[1]);
   if (strstr(name, "a_groups_first_sum")) lose_a_rank_before_a_groups_first_sum();
   if (strstr(name, "then_a_parent")) lose_a_child_and_then_a_parent(argv[1]);
