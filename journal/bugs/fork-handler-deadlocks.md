@@ -8,6 +8,8 @@
 
 **Fix.** They are registered as the library is loaded. A handler from before a `dlopen` of the library still comes after ours, and POSIX has no way to get ahead of it.
 
-**Test.** `test_a_programs_fork_handler_may_wait_for_a_sum` in `tests/open/odd_programs_test.py`.
+**What that broke.** The fix's tester (a model) had a supervisor fork in a signal's handler during its own fork. With the shim preloaded it now took our mutex twice, though it was no rank. Signals are therefore blocked while a thread holds that.
 
-**Cost.** Two free locks in each `fork` of a process that has loaded the library and is no rank.
+**Tests.** `test_a_programs_fork_handler_may_wait_for_a_sum` and `test_a_signals_handler_may_fork_during_a_fork` in `tests/open/odd_programs_test.py`.
+
+**Cost.** Two free locks in each `fork` of a process that has loaded the library and is no rank. A signal for the forking thread waits until the copies are made.

@@ -6,8 +6,10 @@
 
 **Cause.** A wait looks for a newly loaded MPI with `dl_iterate_phdr`. That holds a lock of the dynamic linker, which glibc does not reset in a child.
 
-**Fix.** All our walks of the loaded objects hold one mutex, which a fork takes first. A wait only tries it.
+**Fix.** All our walks of the loaded objects hold one mutex, which a fork takes first. A wait skips its look meanwhile.
 
-**Test.** `Fork.AChildMayLoadALibraryThoughAnotherThreadWasTesting`, in `runtime.fork`.
+**What that broke.** The fix's tester (a model) found two deadlocks: with a program's own walk that waits for the forking thread, and with a fork handler that waits for a step under the shim. A fork now waits for at most 0.5 s, and a walk not at all. So the old risk is left for a walk that cannot be put off, as at a thread's start, if it begins within a fork.
+
+**Tests.** `Fork.AChildMayLoadALibraryThoughAnotherThreadWasTesting`, in `runtime.fork`, and `LoaderWalks.*`.
 
 **Cost.** One more free lock at each turn of a wait, in a process without an MPI. It was not timed.

@@ -37,7 +37,7 @@ std::vector<LoadedObject> LoadedObject::all() {
     return 0;
   };
   const auto walk = [&] {
-    const std::lock_guard lock(loader_walk_mutex());
+    const auto lock = lock_for_walk();
     return dl_iterate_phdr(add, &objects);
   };
   while (walk() != 0) {
@@ -57,7 +57,7 @@ std::optional<LoadedObject> LoadedObject::holding(const void* address) {
     if (const LoadedObject object(*info); object.holds(sought)) found = object;
     return found ? 1 : 0;
   };
-  const std::lock_guard lock(loader_walk_mutex());
+  const auto lock = lock_for_walk();
   dl_iterate_phdr(look, &search);
   return search.found;
 }

@@ -45,7 +45,7 @@ size_t thread_local_bytes() {
     return 0;
   };
   size_t total = 0;
-  const std::lock_guard lock(loader_walk_mutex());
+  const auto lock = lock_for_walk();
   ::dl_iterate_phdr(add, &total);
   return total;
 }

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <csignal>
 #include <mutex>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct Followers {
   std::mutex mutex;
   std::vector<shm::CopiedAtFork*> outer;
   std::vector<shm::CopiedAtFork*> innermost;
+  sigset_t blocked_before{};  // By the thread that forks.
 };
 
 // Never destroyed, because communicators may be freed by other static objects' destructors.
@@ -31,8 +33,24 @@ Followers& followers() {
 uint32_t forks = 0;
 std::atomic<bool> has_been_a_rank = false;
 
-void before_fork() {
+// A signal's handler may fork too, so it must not run while its thread holds the mutex.
+void lock_for_fork() {
+  sigset_t all{};
+  sigset_t before{};
+  sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
   followers().mutex.lock();
+  followers().blocked_before = before;
+}
+
+void unlock_after_fork() {
+  const sigset_t before = followers().blocked_before;
+  followers().mutex.unlock();
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+void before_fork() {
+  lock_for_fork();
   for (shm::CopiedAtFork* memory : followers().outer) memory->copy_for_child();
   for (shm::CopiedAtFork* memory : followers().outer) memory->before_fork();
   for (shm::CopiedAtFork* each : followers().innermost) each->before_fork();
@@ -41,7 +59,7 @@ void before_fork() {
 void in_parent() {
   for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(false);
   for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(false);
-  followers().mutex.unlock();
+  unlock_after_fork();
 }
 
 void in_child() {
@@ -51,13 +69,13 @@ void in_child() {
   for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(true);
   followers().outer.clear();
   if (has_been_a_rank) disconnect_owned_descriptors();
-  followers().mutex.unlock();
+  unlock_after_fork();
 }
 
 void follow_forks() {
   [[maybe_unused]] static const bool installed = [] {
     followers();
-    loader_walk_mutex();
+    lock_for_walk();  // Which registers its handlers, so that they prepare after these.
     if (::pthread_atfork(before_fork, in_parent, in_child) != 0) throw std::bad_alloc();
     return true;
   }();

@@ -4,7 +4,8 @@ lc_test(base SOURCES cache_test.cpp exported_fd_test.cpp counted_test.cpp fifo_t
 target_include_directories(base_test PRIVATE ${SODIUM_INCLUDE_DIRS})
 target_compile_definitions(base_test PRIVATE DOCS_DIR="${PROJECT_SOURCE_DIR}/docs")
 
-# It replaces malloc, as the sanitizers do.
+# These replace malloc or depend on glibc's, and the sanitizers have their own.
 if(NOT LATECOMER_SANITIZE)
   lc_test(loader SOURCES loaded_object_test.cpp LINKS lc_base)
+  lc_test(threads SOURCES threads_test.cpp LINKS lc_base)
 endif()

@@ -1,12 +1,14 @@
 /* `odd_programs NAME`, for two ranks: correct programs that do something uncommon. */
 #include <latecomer/latecomer.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 static lc_comm* world;
@@ -96,6 +98,24 @@ static void fork_with_handler(void) {
   if (fork() == 0) _exit(0);
 }
 
+static void fork_child(int signal_number) {
+  (void)signal_number;
+  if (fork() == 0) _exit(0);
+}
+
+/* Most of the time goes to the forks, so the timer's signals come within them. */
+static void fork_in_a_signals_handler(void) {
+  const struct sigaction action = {.sa_handler = fork_child, .sa_flags = SA_RESTART};
+  const struct itimerval soon = {.it_value.tv_usec = 1000};
+  sigaction(SIGPROF, &action, NULL);
+  signal(SIGCHLD, SIG_IGN);
+  alarm(100);
+  for (int i = 0; i < 20; ++i) {
+    setitimer(ITIMER_PROF, &soon, NULL);
+    for (int j = 0; j < 20; ++j) fork_child(0);
+  }
+}
+
 /* The one that is not correct. */
 static void write_in_flight(void) {
   lc_comm* gate = NULL;
@@ -128,6 +148,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
   if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();
   if (strcmp(argv[1], "fork_with_handler") == 0) fork_with_handler();
+  if (strcmp(argv[1], "fork_in_a_signals_handler") == 0) fork_in_a_signals_handler();
   must(lc_comm_free(world));
   return 0;
 }

@@ -23,6 +23,9 @@ class OddPrograms(Scene):
     def test_a_programs_fork_handler_may_wait_for_a_sum(self):
         self.promise_success("fork_with_handler")
 
+    def test_a_signals_handler_may_fork_during_a_fork(self):
+        self.promise_success("fork_in_a_signals_handler")
+
     def test_an_idle_callback_may_test_a_request(self):
         self.promise_success("test_while_idle", within=("prlimit", f"--stack={1 << 21}"))
 

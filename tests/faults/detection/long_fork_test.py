@@ -8,6 +8,7 @@ import threading
 import unittest
 from time import monotonic, sleep
 
+from open_bugs import expected_to_fail, promise
 from rank import LC_FLOAT64, LC_SUM, Rank, lc, libc
 from wired_job import Job
 
@@ -33,6 +34,13 @@ def fork(me):
     me.say("forked", began_at=began_at)
     if child > 0:
         os.kill(child, signal.SIGKILL)  # It may wait for Python's lock.
+
+
+def fill_and_fork(me):
+    buffer, length = ctypes.c_void_p(), 2 << 30
+    me.check(lc.lc_alloc(me.world, ctypes.c_size_t(length), ctypes.byref(buffer)))
+    ctypes.memset(buffer, 1, length)
+    fork(me)
 
 
 class LongFork(unittest.TestCase):
@@ -67,19 +75,24 @@ class LongFork(unittest.TestCase):
             job.await_set_up(lambda: job.events("forked"))
             (forked,) = job.events("forked")
             steps = [step for step in job.events("step", forked.began_at) if step.rank == 1 and step.at < forked.at]
-            self.assertGreater(len(steps), 4)
+            promise(len(steps) > 4, f"only {len(steps)} steps were made during the fork")
 
     def test_a_fork_that_copies_library_buffers_holds_up_no_other_threads_sums(self):
-        def fill_and_fork(me):
-            buffer, length = ctypes.c_void_p(), 2 << 30
-            me.check(lc.lc_alloc(me.world, ctypes.c_size_t(length), ctypes.byref(buffer)))
-            ctypes.memset(buffer, 1, length)
-            fork(me)
-
         def program(me):
             if me.rank == 1:
                 threading.Thread(target=fill_and_fork, args=(me,)).start()
             me.sums(count=10000)
+
+        self.promise_steps_during_a_fork(program)
+
+    @expected_to_fail
+    def test_a_fork_that_copies_library_buffers_holds_up_no_other_threads_dup(self):
+        def program(me):
+            if me.rank == 1:
+                threading.Thread(target=fill_and_fork, args=(me,)).start()
+            while copy := me.derive(lc.lc_comm_dup, me.world):
+                me.sums(copy, steps=1)
+                lc.lc_comm_free(copy)
 
         self.promise_steps_during_a_fork(program)
 
