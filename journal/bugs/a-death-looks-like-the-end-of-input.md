@@ -17,7 +17,7 @@ The tests are `nor_for_a_program_that_its_rank_feeds` and the two after it. A si
 
 The same tester's Ctrl-C on `feeder | latecomer run --hosts` showed rank 0 the end 0.2 s before the signal. The daemon now holds an end of input back until 1 s after a signal (`so_does_a_signal_that_ends_the_feeder`).
 
-A third tester killed launcher and guardian together, and the program outlived its feeding rank. Under `--max-restarts`, `lc_init` now claims a second such pipe (`so_does_its_program`).
+A third tester killed launcher and guardian together, and the program outlived its feeding rank. `lc_init` now claims a second such pipe (`so_does_its_program`). At first it did so only under `--max-restarts`, and a fourth tester's program ran on for ever (`and_where_none_could`).
 The launcher holds both too, unless it is short of descriptors, since the guardian's death alone had killed the job. Processes that read a socket get each signal first; that race has no test.
 
 ## Other losses in the launcher

@@ -22,6 +22,15 @@ It costs 16 bytes for each rank at start-up. The test is `nor_if_the_launcher_ha
 An independent tester (a model) of the operator's tools then pushed the failed command out of those three by other commands. The file now keeps 64, and those of the rank's present program go first.
 A rank that is found ahead also counts an early failure, or the next stages would have mixed. The test is `that_holds_after_other_commands`.
 
+A second such tester found two more ways.
+
+| Showed | Cause | Fix |
+|---|---|---|
+| The failed program's own workers, or tools before a stage with another interpreter, still pushed it out | Only three commands fitted into a card | Ranks tell their commands in the first round. Each compares all its 64 with those, and its card says only whether it is ahead |
+| A later failure on all ranks cancelled a rank's lead | The lead was counted only while the ranks' counts were equal | It is always counted, but each failed process once |
+
+The tests are `however_many_runs` and `cancels_no_lead`. A rank now sends 7 bytes fewer at start-up.
+
 ## What is left
 
 Each has a marked test in `mpi.NamelessOpenBugs`.

@@ -29,11 +29,12 @@ struct Introduction {
   uint8_t rails = 0;              // Likewise.
   uint8_t rejoins = 0;
   std::vector<JobName> name;  // One if the exchange is public, and otherwise none.
+  uint32_t command = 0;       // As in its Stage.
   uint8_t version = kVersion;
 
   auto fields() {
     return std::tie(rank, identity, site, key_seed, chooses_transport, rails, rejoins, name,
-                    version);
+                    command, version);
   }
 };
 
@@ -108,16 +109,18 @@ void require_one_job(const std::vector<Introduction>& all) {
   }
 }
 
-std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings, bool rejoins) {
+std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings, bool rejoins,
+                                    uint32_t command) {
   const JobRank self = exchange.place().rank;
   Bytes seed = to_bytes(net::random_key());
   if (self != 0) seed.resize(kNonceBytes);
   const Identity identity = own_identity(settings);
   const uint64_t site = mix(identity.network, exchange.place().route_ip,
                             std::hash<std::string>()(settings.interface));
-  const Bytes mine = to_bytes(Introduction{
-      self, identity, site, std::move(seed), settings.chooses_transport(),
-      static_cast<uint8_t>(settings.rails), rejoins, name_to_show(exchange.place(), settings)});
+  const Bytes mine =
+      to_bytes(Introduction{self, identity, site, std::move(seed), settings.chooses_transport(),
+                            static_cast<uint8_t>(settings.rails), rejoins,
+                            name_to_show(exchange.place(), settings), command});
   const std::vector<Bytes> records = exchange.allgather(mine);
   std::vector<Introduction> all = decode<Introduction>(records);
   for (JobRank rank = 0; rank < all.size(); ++rank) {
@@ -160,10 +163,12 @@ void require_same_rails(const std::vector<Introduction>& all) {
 
 }  // namespace
 
-Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins)
+Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins,
+                     uint32_t command)
     : exchange_(std::move(exchange)) {
   roster_.self = exchange_->place().rank;
-  const std::vector<Introduction> all = introduce(*exchange_, settings, rejoins);
+  const std::vector<Introduction> all = introduce(*exchange_, settings, rejoins, command);
+  for (const Introduction& each : all) commands_.push_back(each.command);
   require_one_job(all);
   require_same(all, &Introduction::chooses_transport);
   require_same_rails(all);

@@ -30,7 +30,6 @@ constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
 
 struct Sighting {
   uint64_t command = 0;
-  uint64_t program = 0;
   int64_t pid = 0;
 };
 using Sightings = std::array<Sighting, 64>;  // The latest first.
@@ -91,10 +90,21 @@ class StagesFile {
     Header header;
     if (::pread(fd_, &header, sizeof header, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
     if (!has_ended(header.program)) return header;
-    if (header.owes_a_stage) write(offsetof(Header, early_failures), ++header.early_failures);
+    if (header.owes_a_stage) {
+      note_counted(header.program);
+      write(offsetof(Header, early_failures), ++header.early_failures);
+    }
     header.program = 0;
     write(offsetof(Header, program), header.program);
     return header;
+  }
+
+  // Of a process's failure. Returns whether that is news.
+  bool note_counted(pid_t pid) const {
+    const uint64_t name = static_cast<uint64_t>(pid) << 32;  // No digest, and no count.
+    const auto [use, offset] = find(name);
+    write(offset, Use{name, 1});
+    return use.process == 0;
   }
 
   // The name's Use and its offset. If it has none, a blank one at the end of the list.
@@ -132,10 +142,6 @@ std::optional<std::string> command_of(const std::string& process) {
     command.append(chunk.data(), bytes);
   }
   return bytes < 0 ? std::nullopt : std::optional(command);
-}
-
-uint64_t program_in(std::string_view command) {
-  return digest("program", command.substr(0, command.find('\0')));
 }
 
 std::string own_command() {
@@ -230,45 +236,45 @@ uint64_t own_process() {
 
 // A program that fails before it has loaded the library is not counted, but the launcher may have
 // seen it. The file has a Use for each command that did get as far as a nameless stage.
-Stage with_commands(Stage stage) {
+Stage with_command(Stage stage) {
   if (!is_nameless(stage.name)) return stage;
   if_the_file_is_there([&](const StagesFile& file) {
     const uint64_t command = digest("sighting", own_command());
     file.write(file.find(command).second, Use{command, own_process()});
     stage.command = static_cast<uint32_t>(command);
-    size_t count = 0;
-    Sightings sightings = file.settled_header().sightings;
-    // Few fit into a card, and the script's tools are the least likely to have been a stage.
-    std::ranges::stable_partition(
-        sightings,
-        [own = program_in(own_command())](const Sighting& each) { return each.program == own; });
-    for (const Sighting& each : sightings) {
-      if (count < stage.skipped.size() && has_ended(static_cast<pid_t>(each.pid)) &&
-          file.find(each.command).first.process == 0)
-        stage.skipped[count++] = static_cast<uint32_t>(each.command);
-    }
   });
   return stage;
 }
 
-// Those that have run a command in vain at which another rank is now.
-std::vector<JobRank> ranks_ahead(const Roster& roster) {
-  std::set<uint32_t> commands;
-  for (const BusinessCard& card : roster.cards) commands.insert(card.stage.command);
-  commands.erase(0);
-  std::vector<JobRank> ahead;
-  for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
-    const auto is_anothers = [&](uint32_t command) { return commands.contains(command); };
-    if (std::ranges::any_of(roster.cards[rank].stage.skipped, is_anothers)) ahead.push_back(rank);
+// The processes in which this rank has run one of these commands without getting to a stage.
+std::vector<pid_t> runs_in_vain(const StagesFile& file, std::span<const uint32_t> commands) {
+  std::vector<pid_t> runs;
+  for (const Sighting& each : file.settled_header().sightings) {
+    const auto pid = static_cast<pid_t>(each.pid);
+    if (has_ended(pid) && std::ranges::count(commands, static_cast<uint32_t>(each.command)) > 0 &&
+        file.find(each.command).first.process == 0)
+      runs.push_back(pid);
   }
-  return ahead;
+  return runs;
 }
 
 // So that the rank stays ahead when the others have gone on from that command.
-void count_early_failure() {
-  if_the_file_is_there([](const StagesFile& file) {
-    file.write<uint8_t>(offsetof(Header, early_failures), file.settled_header().early_failures + 1);
+void count_lead(const Roster& roster, bool counts_are_level) {
+  std::vector<uint32_t> commands;
+  commands.reserve(roster.cards.size());
+  for (const BusinessCard& card : roster.cards) commands.push_back(card.stage.command);
+  if_the_file_is_there([&](const StagesFile& file) {
+    bool is_news = counts_are_level;
+    for (const pid_t pid : runs_in_vain(file, commands)) is_news |= file.note_counted(pid);
+    const uint8_t count = file.settled_header().early_failures + (is_news ? 1 : 0);
+    file.write(offsetof(Header, early_failures), count);
   });
+}
+
+// Or it could outlive its launcher, and take the death of its rank for the end of its input.
+void claim_fuse() {
+  const int fuse = parse_number<int>(environment_value(kFuseFdVariable).value_or("")).value_or(-1);
+  if (::fcntl(fuse, F_GETSIG) == SIGKILL) ::fcntl(fuse, F_SETOWN, ::getpid());
 }
 
 // Nameless stages have only their number, so they may follow each other while that can be trusted.
@@ -293,9 +299,6 @@ void require_living_rank() {
     throw_errno(LC_ERR_RESOURCE, "create a file in memory");
   }
   is_marked = true;
-  // Or it could take the death of a rank that feeds it for the end of its input.
-  const int fuse = parse_number<int>(environment_value(kFuseFdVariable).value_or("")).value_or(-1);
-  if (::fcntl(fuse, F_GETSIG) == SIGKILL) ::fcntl(fuse, F_SETOWN, ::getpid());
   if (Header header; ::pread(stages_fd(), &header, sizeof header, 0) > 0 && header.has_ended) {
     throw Error(LC_ERR_STARTUP, "this program's rank has ended, and the launcher starts it anew");
   }
@@ -333,7 +336,7 @@ void note_sighting(const Fd& file, pid_t pid) {
   const std::string command = command_of(std::to_string(pid)).value_or("");
   Sightings all{};
   if (command.empty() || ::pread(file.get(), &all, sizeof all, 0) < 0) return;
-  const Sighting latest{digest("sighting", command), program_in(command), pid};
+  const Sighting latest{digest("sighting", command), pid};
   auto* replaced = std::find_if(all.begin(), all.end() - 1, [&](const Sighting& each) {
     return each.command == latest.command || each.pid == pid;
   });
@@ -349,7 +352,8 @@ void end_stages(const Fd& file) {
 
 Stage begin_stage(const lc_config& config, const Settings& settings) {
   const uint64_t name = take_name(config, settings);
-  Stage stage = with_commands({name});
+  Stage stage = with_command({name});
+  claim_fuse();
   if (config.allgather != nullptr || !environment_value(kLauncherFdVariable)) return stage;
   if (is_restartable()) require_living_rank();
   const StagesFile file;
@@ -363,20 +367,29 @@ Stage begin_stage(const lc_config& config, const Settings& settings) {
   return stage;
 }
 
+bool is_ahead_of(std::span<const uint32_t> commands) {
+  bool is_ahead = false;
+  if_the_file_is_there(
+      [&](const StagesFile& file) { is_ahead = !runs_in_vain(file, commands).empty(); });
+  return is_ahead;
+}
+
 Stage common_stage(const Roster& roster) {
   const Stage own = roster.cards[roster.self].stage;
   std::vector<JobRank> elsewhere;
+  std::vector<JobRank> ahead;
   bool names_differ = false;
   bool all_nameless = true;
   for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
     if (roster.cards[rank].stage != own) elsewhere.push_back(rank);
+    if (roster.cards[rank].stage.is_ahead) ahead.push_back(rank);
     names_differ |= roster.cards[rank].stage.name != own.name;
     all_nameless &= is_nameless(roster.cards[rank].stage.name);
   }
+  if (own.is_ahead) count_lead(roster, elsewhere.empty());
   if (elsewhere.empty()) {
-    elsewhere = ranks_ahead(roster);
+    elsewhere = std::move(ahead);
     names_differ = true;
-    if (std::ranges::count(elsewhere, roster.self) > 0) count_early_failure();
   }
   if (elsewhere.empty()) return own;
   const char* reason =

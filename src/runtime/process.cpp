@@ -94,7 +94,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       given_settings_(settings),
       settings_(std::move(settings)),
       tuning_(tuning_from(settings_)) {
-  bootstrap::Discovery discovery(connect(), settings_, rejoins);
+  bootstrap::Discovery discovery(connect(), settings_, rejoins, stage.command);
   settings_.startup_timeout = startup_timeout;
   auto [transport, heap_file, doorbell] = join(discovery, rejoins, stage);
   local_files_.start_serving();
@@ -143,6 +143,8 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     Fd heap_file = shm::create_shared_file("latecomer-heap");
     Fd doorbell = create_doorbell();
     if (so_far.self == 0 && !rejoins) trace_folder_.skip_places_of_other_processes();
+    if (stage.command != 0 && !rejoins)
+      stage.is_ahead = bootstrap::is_ahead_of(discovery.commands());
     roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
                               control_socket_->safe_bytes(bootstrap::least_mtu(rails)),
                               rejoins ? wall_clock_ms() : 0, stage, ::getpid(),

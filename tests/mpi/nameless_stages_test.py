@@ -57,6 +57,19 @@ class NamelessStages(Nameless):
         self.assertEqual(self.met(f"if [ $RANK = 0 ]; then meet a; meet b; else {fails}; meet b; meet c; fi"), [])
         self.assertEqual(self.job.stderr.count(MISMATCH), 4, self.job.stderr)
 
+    def test_and_however_many_runs_of_that_program_follow(self):
+        fails = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/0" meet a'
+        workers = 'for each in 1 2 3; do FIRST="import time; time.sleep(2); exit()" meet $each & done; wait'
+        self.assertEqual(self.met(f"if [ $RANK = 0 ]; then meet a; else {fails}; {workers}; meet b; fi"), [])
+        self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
+
+    def test_a_later_failure_on_all_ranks_cancels_no_lead_and_adds_none(self):
+        rest = f"ON=01 {KILL} meet b; meet c; [ $RANK = 0 ] || meet d"
+        early = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/$((1 - RANK))"'
+        self.assertEqual(self.met(f"{early} meet a; {rest}"), [])
+        late = "ON=1 DO='import time; time.sleep(1); 1/0'"
+        self.assertEqual(self.met(f"{late} meet a; ON=0 {KILL} meet b; meet c"), ["c", "c"], self.job.stderr)
+
     def test_ranks_go_on_if_all_have_failed(self):
         self.assertEqual(self.met(f"ON=01 {KILL} meet a; meet b$RANK"), ["b0", "b1"], self.job.stderr)
 
