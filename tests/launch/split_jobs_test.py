@@ -146,6 +146,13 @@ class MpirunInARank(Jobs):
             self.assert_sizes(run("env", *SETTINGS, choice, LATECOMER, "run", "-n", 2, program), [2, 2])
             self.assert_sizes(launch("-n", 2, "sh", "-c", f"export {choice}; exec {program}"), [2, 2])
 
+    def test_however_the_script_spells_it(self):
+        program = self.build_with_open_mpi_4()
+        self.assert_sizes(launch("-n", 2, "sh", "-c", f"export OMPI_MCA_pmix; : ${{OMPI_MCA_pmix:=^cray}}; exec {program}"), [2, 2])
+        for choice in '["OMPI_MCA_pmix"] = "^cray"', ".setdefault('OMPI_MCA_mca_param_files', 'none')":
+            script = f"import os; os.environ{choice}; os.execl('{program}', 'size')"
+            self.assert_sizes(launch("-n", 2, sys.executable, "-c", script), [2, 2])
+
     def test_a_script_that_only_mentions_such_a_variable_leaves_a_further_script_its_mpirun(self):
         command = ("mpirun.openmpi", *MPIRUN_OPTIONS, self.build_with_open_mpi_4())
         (self.scratch / "further").write_text(" ".join(map(str, command)))

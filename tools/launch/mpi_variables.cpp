@@ -49,8 +49,11 @@ Variables variables_that_choose_flux(std::span<const std::string> command) {
   constexpr const char* kPriority = "OMPI_MCA_pmix_flux_priority";
   const std::string file = own_file("latecomer-openmpi.conf");
   const std::string text = text_of_command(command);
-  const std::regex setting(
-      R"(OMPI_MCA_(pmix=|mca_base_envar_file_prefix=|mca_(base_)?param_files=["']?none))");
+  // Between a name and its value: as in sh and Python's or Perl's tables, and in csh.
+  const std::string is = R"((["'\]}]{0,2} ?:?=|["'] ?[:,]| +(?=["'^$]|none|flux)))";
+  const std::regex setting(fmt::format(
+      R"([^$]OMPI_MCA_((pmix|mca_base_envar_file_prefix){0}|mca_(base_)?param_files{0} ?["']?none))",
+      is));
   const bool script_may_overrule = std::regex_search(text, setting) &&
                                    !std::regex_search(text, std::regex("mpirun|mpiexec|orterun"));
   if (script_may_overrule || environment_value(kFile).value_or(file) != file ||
