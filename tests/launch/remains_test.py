@@ -80,8 +80,14 @@ class Remains(Script):
         wait_until(lambda: not Path(f"/proc/{rank}/fd/0").exists(), "the rank's end")
 
     def test_so_does_its_program_where_a_replacement_could_go_on(self):
+        self.assert_program_dies_with_both("--max-restarts", 1)
+
+    def test_and_where_none_could(self):
+        self.assert_program_dies_with_both()
+
+    def assert_program_dies_with_both(self, *options):
         job = self.start(f"pgrep -P $PPID lc-guardian >guardian; {BIN.parent}/tests/rejoiner 1 >out & "
-                         "until [ -s out ]; do sleep 0.02; done; echo $! >program; wait", "-n", 1, "--max-restarts", 1)
+                         "until [ -s out ]; do sleep 0.02; done; echo $! >program; wait", "-n", 1, *options)
         program = os.pidfd_open(self.number_in("program"))
         self.addCleanup(os.close, program)
         os.kill(self.number_in("guardian"), signal.SIGKILL)
@@ -217,6 +223,8 @@ class CollectedFilters(Script):
             ("{ gzip <pipe >/dev/full && echo stored; } & exec 99>pipe; : >up", "exec 99>&-; wait", 1),
             ("true & other=$!; await go | gzip >/dev/full 2>up &", ": >go; wait $other || true", 1),
             ("for to in full null; do await go | gzip >/dev/$to 2>up & done", ": >go; wait $! || exit; wait", 1),
+            ("await go | gzip >/dev/full 2>up &", ': >go; wait $!; echo "code=$?"', 1),
+            ("await go | gzip >/dev/full 2>up & # wait $! || exit\n:", ": >go; wait", 1),
             ("exec 99> >(: >up; exec tac)", "kill -9 $!", 1))
 
     def test_an_answer_does_not_nor_a_failure_that_the_script_has_dealt_with(self):
@@ -228,6 +236,8 @@ class CollectedFilters(Script):
             ("gzip <pipe >/dev/full & exec 99>pipe; : >up", "exec 99>&-; wait $! || true", 0),
             ("await go | gzip >/dev/full 2>up &", ': >go; if ! wait "$!"; then :; fi', 0),
             ("await go | gzip >/dev/full 2>up &\n# Pack & store", ": >go; wait $!; if [ $? != 0 ]; then :; fi", 0),
+            ("await go | gzip >/dev/full 2>up & # Pack & store\n:", ": >go; wait $! 2>/dev/null || true", 0),
+            ("await go | gzip >/dev/full 2>up &", ": >go; wait $!; code=$?", 0),
             ("{ cat <pipe; exit 3; } & exec 99>pipe; : >up", "exec 99>&-; wait", 0),
             ("exec 99> >(: >up; exec cat)", "kill $!", 0),
             (f"true & echo | {sys.executable} -c 'import os; os.system(\"sleep 1\"); exit(3)' >up || true", ":", 0),
@@ -238,6 +248,12 @@ class RemainsOpenBugs(Script):
     @expected_to_fail
     def test_a_filter_that_fails_before_the_launcher_has_seen_it_fails_the_job(self):
         job = self.start("echo result > >(gzip >/dev/full); while [ -e /proc/$! ]; do sleep 0.02; done", "-n", 1)
+        promise(job.wait(60) != 0, "the result is lost, with exit code 0")
+
+    @expected_to_fail
+    def test_a_wait_for_another_process_excuses_no_filter_of_a_sourced_file(self):
+        (self.scratch / "part").write_text("await go | gzip >/dev/full 2>up &")
+        job = self.start(f"file=part; . ./$file; {AFTER_A_LOOK}; : >go & wait $! || exit; wait", "-n", 1)
         promise(job.wait(60) != 0, "the result is lost, with exit code 0")
 
     @expected_to_fail

@@ -55,8 +55,11 @@ bool is_in_the_background(pid_t pid, pid_t shell) {
 bool tests_every_wait(pid_t shell) {
   static const std::regex kToken(
       R"(([^&|<>]&(?![&>]))|([;\s](?:done\b|\}))|)"
-      R"(((?:\bif|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40} ?(?:\|\||&&|[;\n][^;\n$&]{1,60}\$\?))|)"
-      R"(\n[ \t]{0,40}#[^\n]{0,200})");
+      R"(((?:\bif|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40}(?: 2>[^\s;|]{1,40})? ?(?:\|\||&&|)"
+      // The next command keeps or tests the status.
+      R"([;\n]\s{0,40}(?:(?:local |export |declare )?\w{1,40}(?:\[\S{1,40}\])?\+?=|)"
+      R"((?:if|case|test|exit|return|let)\b|\[|\(\()[^;\n&]{0,60}\$\?))|)"
+      R"(\n[ \t]{0,40}#[^\n]{0,200}| # [^\n"']{0,200})");
   const std::string text = text_of_command(arguments_of(shell));
   bool has_tested = false;
   bool owes_a_test = false;
