@@ -120,6 +120,15 @@ class RestartsAndInput(ProgramTest):
                 self.assertEqual((ended.stdout, ended.returncode), ("", 7))
                 self.assertIn("cannot be read again", ended.stderr)
 
+    def test_also_one_that_is_made_after_the_start(self):
+        feeder = "until [ -p in ]; do sleep 0.02; done; sleep 0.1; exec 3<>in; seq 3 >&3; : >fed; exec sleep 1000"
+        ended = self.play(f"{{ {feeder}; }} & job; code=$?; kill $!; exit $code",
+                          f"{FIRST} && mkfifo in; until [ -e fed ]; do sleep 0.02; done; read line <in; {FIRST} && exit 7; echo $line")
+        if run("stat", "-c", "%W", self.scratch).stdout == "0\n" or os.statvfs(self.scratch).f_flag & os.ST_NOATIME:
+            self.assertIn(ended.returncode, (0, 7))  # Without both times, the manual promises nothing.
+        else:
+            self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+
     def test_unless_its_own_script_feeds_that(self):
         script = f"{{ seq 3; exec sleep 1000; }} >in & read line <in; {FIRST} && exit 7; kill $!; echo $line"
         self.assertEqual(self.output_of(self.play("mkfifo in; job", script)), "1\n")

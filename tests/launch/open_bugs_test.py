@@ -30,6 +30,16 @@ class InputOpenBugs(ProgramTest):
         promise("first" in job.stdout or job.returncode != 0, f"it succeeded with {job.stdout}")
 
     @expected_to_fail
+    def test_nor_of_one_that_another_rank_keeps_open(self):
+        os.mkfifo(self.scratch / "tasks")
+        self.enterContext(open(self.scratch / "tasks", "r+b", buffering=0)).write(b"first\nsecond\n")
+        rank = """await() { until [ -e $1 ]; do sleep 0.02; done; }
+                  [ $RANK = 1 ] || { exec 9<tasks; : >open; await end; exit; }
+                  await open; read task <tasks; [ $LATECOMER_RESTART_COUNT = 1 ] || kill -9 $$; echo $task; : >end"""
+        job = run("env", "-C", self.scratch, "timeout", 30, LATECOMER, "run", "-n", 2, "--max-restarts", 1, "--", "bash", "-c", rank)
+        promise("second" not in job.stdout, "the first task is lost")
+
+    @expected_to_fail
     def test_a_feeder_that_another_process_signals_gives_no_end_of_input(self):
         job = run("env", "-C", self.scratch, "sh", "-c", """
             { until [ -s feeder ]; do sleep 0.02; done; kill $(cat feeder); } & "$@"

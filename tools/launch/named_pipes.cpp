@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/inotify.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
 
+#include "base/clock.hpp"
 #include "launch/child_process.hpp"
 #include "launch/command_text.hpp"
 
@@ -28,33 +30,61 @@ bool has_a_reader(const std::string& path) {
   });
 }
 
+// Not where the file system keeps neither time.
+bool has_been_read(const std::string& path) {
+  struct statx file {};
+  constexpr uint32_t kTimes = STATX_ATIME | STATX_BTIME;
+  return ::statx(AT_FDCWD, path.c_str(), 0, kTimes, &file) == 0 &&
+         (file.stx_mask & kTimes) == kTimes &&
+         std::pair(file.stx_atime.tv_sec, file.stx_atime.tv_nsec) >
+             std::pair(file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+}
+
 }  // namespace
 
 NamedPipes::NamedPipes(std::span<const std::string> command) {
   for (const PipeEnd& end : inheritable_pipes_of(::getpid())) inherited_.insert(end.pipe);
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(".", ignored)) {
-    if (entry.is_fifo(ignored)) watch(entry.path());
+  for (char* const* entry = environ; *entry != nullptr; ++entry) note_paths_in(*entry);
+  note_paths_in(text_of_command(command));
+  for (const std::string& path : likely_pipes()) {
+    if (!closings_) closings_ = Fd(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+    watched_[::inotify_add_watch(closings_.get(), path.c_str(), IN_CLOSE_NOWRITE)] = path;
   }
-  for (char* const* entry = environ; *entry != nullptr; ++entry) watch_those_named_in(*entry);
-  watch_those_named_in(text_of_command(command));
 }
 
 // A colon parts no words, which leaves out make's pipe of tokens: that is named as `fifo:PATH`.
-void NamedPipes::watch_those_named_in(std::string_view text) {
+void NamedPipes::note_paths_in(std::string_view text) {
   for (size_t from = 0, to = 0; from < text.size(); from = to + 1) {
     to = std::min(text.find_first_of(" \t\n\"'`<>|&;,()=", from), text.size());
     const std::string word(text.substr(from, to - from));
-    if (word.find('/') != std::string::npos) watch(word);
+    if (word.find('/') != std::string::npos) named_.insert(word);
   }
 }
 
-void NamedPipes::watch(const std::string& path) {
-  if (!is_a_ranks_own(path)) return;
-  if (!closings_) closings_ = Fd(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
-  std::error_code gone;
-  watched_[::inotify_add_watch(closings_.get(), path.c_str(), IN_CLOSE_NOWRITE)] =
-      fs::canonical(path, gone);
+std::set<std::string> NamedPipes::likely_pipes() const {
+  std::set<std::string> paths = named_;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(".", ignored)) {
+    if (entry.is_fifo(ignored)) paths.insert(entry.path());
+  }
+  std::set<std::string> pipes;
+  for (const std::string& path : paths) {
+    if (is_a_ranks_own(path)) pipes.insert(fs::canonical(path, ignored));
+  }
+  return pipes;
+}
+
+void NamedPipes::note_closings() {
+  for (inotify_event event{}; ::read(closings_.get(), &event, sizeof event) > 0;)
+    closed_.insert(watched_[event.wd]);
+  // One listing serves all ranks that fail together, since a folder can be long.
+  if (monotonic_now() >= listing_lasts_until_) {
+    const Time began_at = monotonic_now();
+    unwatched_ = likely_pipes();
+    for (const auto& [number, path] : watched_) unwatched_.erase(path);
+    listing_lasts_until_ = monotonic_now() + 4 * (monotonic_now() - began_at);
+  }
+  std::ranges::copy_if(unwatched_, std::inserter(closed_, closed_.end()), has_been_read);
 }
 
 bool NamedPipes::is_a_ranks_own(const std::string& path) const {
@@ -69,8 +99,7 @@ void NamedPipes::observe(JobRank rank, const std::vector<pid_t>& processes) {
 }
 
 std::optional<std::string> NamedPipes::half_read_by(JobRank rank) {
-  for (inotify_event event{}; ::read(closings_.get(), &event, sizeof event) > 0;)
-    closed_.insert(watched_[event.wd]);
+  note_closings();
   std::set<std::string> suspects = seen_[rank];
   for (const std::string& path : closed_) {
     const auto has_it = [&](const auto& other) { return other.second.contains(path); };
