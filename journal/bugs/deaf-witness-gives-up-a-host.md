@@ -11,3 +11,13 @@
 **Test.** `launch.OutagesAmongMany`.
 
 **Cost.** Each host is sent every host's address. Among 1,000 hosts a turn takes 31 s, so a sole witness is in time only for the rows of `docs/hosts.md` that allow 30 s or more.
+
+## Beside another job
+
+**Found by** a second such tester. Another job held the witness's port for UDP, so a healthy host was given up, and its output lost.
+
+**Fix.** A daemon says whether it listens. One that does not, and whose ranks have succeeded, is no witness. To keep the port from the start would take one from the job's own ranks.
+
+**Test.** `launch.OutagesBesideAnotherJob`.
+
+**Cost.** If all such hosts are deaf, the command waits for a dead host until one of their ports is free.

@@ -24,3 +24,9 @@ A spare has 0 only if the founder is known not to have started ranks.
 **Test.** `launch.Restarts.TwoReplacementsOfNode0HaveCountsOfTheirOwn*`.
 
 **Cost.** One more exchange with the other launchers before a new node 0 starts its ranks. `launch.SparesInTime` keeps its limit.
+
+## A spare that was sent before the command had heard of any ranks
+
+The same tester cut the command off from all founders as they met. Such a spare had the count 0, and emptied its predecessor's log. The command took it for a first start, though node 0 knew better.
+It now has 0 only if it founds the job itself, or the founder's launcher is known to have ended without ranks. The test is `nor_if_it_was_sent_before` in `launch.SparesAndTheCommandsLink`.
+It costs the count 0 for a spare whose slow founder got the place after all, and then lacked the program.

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 import unittest
 
@@ -10,6 +11,14 @@ from clusters import SshCluster, wait_until
 from programs import BIN, LATECOMER, run
 
 AWAIT = "await() { until [ -e $1 ]; do sleep 0.05; done; }; "
+TAKES_THE_PORTS = """
+import socket, sys
+held = {port: socket.socket(type=socket.SOCK_DGRAM) for port in range(20000, 20011)}
+for port, each in held.items():
+    each.bind(("", port))
+print("taken", flush=True)
+sys.stdin.read()
+"""
 
 
 class Job(SshCluster):
@@ -84,6 +93,22 @@ class OutagesAmongMany(Job):
         self.go()
         finished = self.finish(job)
         self.assertEqual((finished.returncode, finished.stdout), (7, "done\n"), finished.stderr)
+
+
+class OutagesBesideAnotherJob(Job):
+    HOSTS = ("a", "b")
+
+    def test_a_host_whose_port_is_taken_is_no_witness(self):
+        job = self.begin("touch up$RANK; await cut; [ $RANK = 1 ] || { await go; echo done; }", "--grace", 1, "--ports", "20000-20010")
+        other = self.enterContext(subprocess.Popen(self.node["b"].command(sys.executable, "-c", TAKES_THE_PORTS),
+                                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.assertTrue(other.stdout.readline())
+        cut = self.cut_from_command("a")
+        (self.scratch / "cut").touch()
+        time.sleep(36)  # A silent host has 33 s.
+        self.lab.heal(cut)
+        self.go()
+        self.assertEqual(self.output_of(self.finish(job)), "done\n")
 
 
 class ResetsOfSsh(Job):

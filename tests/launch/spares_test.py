@@ -212,6 +212,17 @@ class SparesAndFiles(JobWithSpares):
         time.sleep(0.5)
         self.assertEqual(self.output_of(self.finish(job)).count("result"), 20000)
 
+    def test_one_that_was_told_to_end_is_killed_in_its_grace(self):
+        job = self.start_job("--hosts", "a,b,c,spare1", "--spares", 1, "--grace", FOR_EVER_S, "--", "sh", "-c",
+                             'trap "" TERM; "$@"; sleep 1000', "sh", BIN.parent / "tests/rejoiner", HANG_S / 2)
+        self.assertEqual(job.stdout.readline(), "spares\n")
+        daemon = self.daemon_and_launcher_on("c")[0]
+        cut = self.cut_off("c")
+        os.kill(daemon, signal.SIGTERM)
+        self.assertTrue(any("takes the place" in line for line in job.stderr))
+        self.lab.heal(cut)
+        wait_until(lambda: "sh" not in [name for pid, name in self.processes_on("c").items() if pid not in self.at_rest], "the kill")
+
     def test_one_that_has_nothing_to_deliver_and_loses_power_does_not_hold_up_the_end(self):
         script = """case $(hostname)$LATECOMER_RESTART_COUNT in b0) exit 7;; b1) sleep 1000 & exit 7;; esac; exec "$0" """
         job = self.start_job("--hosts", "a,b,c,spare1", "--spares", 1, "--grace", FOR_EVER_S, "--",
@@ -300,6 +311,17 @@ class SparesAndTheCommandsLink(JobWithSpares):
         wait_until(lambda: len(self.starts()) == 3, "the ranks")
         self.lose_power("b")
         self.assert_next_world_has_spares(1)
+        self.assertEqual(self.starts(), ["a 0", "b 0", "c 0", "spare1 2"])
+
+    def test_nor_if_it_was_sent_before_the_command_had_heard_of_any_ranks(self):
+        apart = self.lab.cut([0], [1])
+        self.launch("a,b,c,spare1", before=SparesAndFiles.NOTE + "[ $(hostname) != b ] || sleep 1000;")
+        wait_until(lambda: list(self.processes_on("a", "b", "c").values()).count("latecomer") >= 6, "the launchers")
+        self.lab.cut([0, 1, 2], [self.names.index("login")])
+        self.lab.heal(apart)
+        wait_until(lambda: len(self.starts()) == 3, "the ranks")
+        self.lose_power("b")
+        wait_until(lambda: len(self.starts()) == 4, "the spare")
         self.assertEqual(self.starts(), ["a 0", "b 0", "c 0", "spare1 2"])
 
     def test_a_waiting_spare_keeps_no_warning_for_its_ranks(self):

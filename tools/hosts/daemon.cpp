@@ -85,7 +85,7 @@ class Daemon {
     while (Fd socket = accept_redial(redials_.get())) {
       Fd copy(::dup(socket.get()));
       connect(std::move(socket), std::move(copy));
-      head_.send(Pulse{launcher_.is_stopped()});
+      send_pulse();
     }
     while (const std::optional<Message> message = head_.receive()) {
       heard_at_ = now;
@@ -122,8 +122,10 @@ class Daemon {
     head_.out().flush();
   }
 
+  void send_pulse() { head_.send(Pulse{launcher_.is_stopped(), hearsay_.is_listening()}); }
+
   void pulse(Time now) {
-    if (head_.is_open() && head_.out().flush()) head_.send(Pulse{launcher_.is_stopped()});
+    if (head_.is_open() && head_.out().flush()) send_pulse();
     if (now - heard_at_ >= kUnheardAfter) hearsay_.tell_peers(name_);
     if (!has_launched_ || launcher_.runs()) return;
     for (int count = 0; count < kMostHearsay; ++count) {

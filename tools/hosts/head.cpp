@@ -141,6 +141,7 @@ class Head {
   }
   static void handle(Machine& machine, const Pulse& pulse) {
     machine.is_stopped = pulse.launcher_is_stopped;
+    machine.listens_for_peers = pulse.listens_for_peers;
   }
   void handle(Machine& witness, const HeardOf& news) {
     for (auto& [fd, link] : links_) {
@@ -200,8 +201,11 @@ class Head {
   // has ended can be heard, but does not hear of it either.
   void watch_silence(Duration listened, Time now) {
     bool may_give_up = is_ending();
-    for (const Machine& each : machines_)
-      may_give_up |= each.state == kEnded && places_.has_a_place(each) && each.is_heard(now);
+    for (const Machine& each : machines_) {
+      // Another job may have taken its port. Then only its failure bears out a loss.
+      may_give_up |= each.state == kEnded && places_.has_a_place(each) && each.is_heard(now) &&
+                     (each.listens_for_peers || each.exit_code != 0);
+    }
     for (const auto& [fd, link] : links_)
       may_give_up &= !link.machine.carries_job() || now - link.heard_of_at >= kUnheardAfter;
     const bool hears_the_job = std::ranges::any_of(machines_, [&](const Machine& each) {

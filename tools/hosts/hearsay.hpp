@@ -19,6 +19,7 @@ class Hearsay {
   void tell_peers(uint64_t own_name);
   // Listens from now on, if the port is free. Does not wait.
   std::optional<HeardOf> take(net::Endpoint own);
+  bool is_listening() const { return static_cast<bool>(socket_); }
   void stop_listening() { socket_ = Fd(); }
 
  private:

@@ -47,8 +47,9 @@ struct HeardOf {
 // The head answers each with one of its own.
 struct Pulse {
   bool launcher_is_stopped = false;
+  bool listens_for_peers = false;  // See hearsay.hpp.
 
-  auto fields() { return std::tie(launcher_is_stopped); }
+  auto fields() { return std::tie(launcher_is_stopped, listens_for_peers); }
 };
 
 // ---- From the head ----
@@ -72,7 +73,8 @@ struct Start {
   auto fields() {
     auto& o = options;
     return std::tie(o.command, o.ranks, o.emulated_nodes, o.launcher, o.launchers, o.max_restarts,
-                    o.replacement, o.stands_in, o.earlier_starts, o.binding, o.labels, o.grace);
+                    o.replacement, o.stands_in, o.earlier_starts, o.founder_may_run, o.binding,
+                    o.labels, o.grace);
   }
 };
 

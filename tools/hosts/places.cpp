@@ -48,9 +48,9 @@ bool may_be_shut_down(const Machine& machine, Time now) {
   return machine.has_finished_a_rank && now - machine.finished_at < launch::SignalMerger::kWindow;
 }
 
-void dismiss(Machine& machine) {
+void dismiss(Machine& machine, bool keeps_grace = false) {
   machine.state = kGone;
-  machine.send(Goodbye{.keeps_grace = true});
+  machine.send(Goodbye{keeps_grace});
 }
 
 }  // namespace
@@ -151,7 +151,7 @@ void Places::lose(Machine& machine, const std::string& what) {
   if (machine.runs()) note_end(machine, kHostLost, {FailureKind::kDeath, machine.heard_at});
   // A shutdown may also end the remote shell before the daemon can tell of its signal.
   machine.has_vanished = !machine.is_connected && may_be_shut_down(machine, machine.heard_at);
-  dismiss(machine);
+  dismiss(machine, /*keeps_grace=*/machine.state != kOusted);
 }
 
 void Places::note_end(Machine& machine, int exit_code, Machine::Failure failure) {
@@ -248,6 +248,7 @@ void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time n
   options.launchers = places_.size();
   options.replacement = role == kReplacement;
   options.stands_in = role == kStandIn;
+  options.founder_may_run = role == kStandIn && places_[node].may_yet_run;
   options.earlier_starts = std::max<uint32_t>(places_[node].starts, places_[node].may_have_run);
   machine.state = places_[node].holder == &machine ? kHolding : kClaiming;
   machine.node = node;
@@ -349,8 +350,9 @@ void Places::send_spares(Time now) {
 void Places::send_spare(Machine& spare, uint32_t node, Time now) {
   const bootstrap::Role role = is_founded_ ? kReplacement : kStandIn;
   const Machine& holder = *places_[node].holder;
-  places_[node].may_have_run |= is_founded_ && holder.role != kReplacement &&
-                                holder.ended_at == Time(0) && !holder.is_heard(now);
+  const bool may_start = holder.role != kReplacement && holder.ended_at == Time(0);
+  places_[node].may_have_run |= is_founded_ && may_start && !holder.is_heard(now);
+  places_[node].may_yet_run |= may_start;
   if (node != 0) {
     say_(fmt::format("the spare {} asks for the place of node {}", spare.name, node));
     places_[node].claimant = &spare;

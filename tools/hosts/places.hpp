@@ -43,6 +43,7 @@ struct Machine {
   bool is_connected = false;
   Time heard_at{0};
   uint32_t places_lost = 0;
+  bool listens_for_peers = false;
 
   // Of its latest launcher.
   uint32_t node = 0;
@@ -102,6 +103,7 @@ class Places {
     uint64_t generation = 0;    // Of its latest world.
     uint32_t starts = 0;        // The most that one of its ranks has had.
     bool may_have_run = false;  // Its founder fell silent before it could say so.
+    bool may_yet_run = false;   // Its founder had not ended when a spare was sent.
   };
 
   void handle_started(Machine& machine, uint32_t starts);

@@ -160,7 +160,7 @@ class Launcher {
 
   // A machine that has been replaced may be alive, and use up all its restarts unheard.
   uint32_t first_restart_count() const {
-    if (options_.earlier_starts == 0) return 0;
+    if (options_.earlier_starts == 0 && !options_.founder_may_run) return 0;
     const uint64_t taken = predecessors_ * (options_.max_restarts + uint64_t{1});
     return std::max<uint64_t>(options_.earlier_starts, std::min<uint64_t>(taken, 1 << 30));
   }

@@ -36,9 +36,11 @@ struct Options {
   // no gain in time to measure. Off because such a launcher can never start a job. Pass it on every
   // spare or replacement. See journal/bugs/replacements-start-a-second-job.md.
   bool replacement = false;
-  // These two are for --hosts. By hand, a replacement counts as the first restart.
+  // These three are for --hosts. By hand, a replacement counts as the first restart.
   bool stands_in = false;       // For a founder that may yet come.
   uint32_t earlier_starts = 0;  // The most that a rank of this place has had, on other machines.
+  // The founder for which it stands in may get the place first, and start ranks.
+  bool founder_may_run = false;
   Binding binding = Binding::kShare;
   Labels labels = Labels::kOthers;
   // How long the job's processes get to end after a signal or after the last rank, or to be resumed
