@@ -1,10 +1,14 @@
-"""Open bugs: `latecomer run` ends too late."""
+"""Open bugs: `latecomer run` ends a job too late, or too soon."""
 
+import platform
+import subprocess
+import sys
 import unittest
 
+from clusters import SlurmCluster, SshCluster
 from open_bugs import expected_to_fail, promise
 from programs import LATECOMER
-from scenes import Scene, comes_true
+from scenes import Scene, await_set_up, comes_true
 
 END_S = 6  # For a grace of 1 s.
 
@@ -21,8 +25,57 @@ ip link set lo down; kill -KILL $!; echo silent
 wait $survivor
 """
 
+# Runs its arguments under a seccomp filter that answers unshare and close_range with EPERM, as a container's may.
+WITHOUT_UNSHARE = """
+import ctypes, os, struct, sys
+LOAD, IF_EQUAL, RETURN, ALLOW, EPERM, SET_SECCOMP, FILTER = 0x20, 0x15, 6, 0x7fff0000, 0x50001, 22, 2
+rules = [(LOAD, 0, 0, 0), (IF_EQUAL, 2, 0, int(sys.argv[1])), (IF_EQUAL, 1, 0, 436), (RETURN, 0, 0, ALLOW), (RETURN, 0, 0, EPERM)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+assert ctypes.CDLL(None).prctl(SET_SECCOMP, FILTER, struct.pack("HP", len(rules), ctypes.addressof(code))) == 0
+os.execvp(sys.argv[2], sys.argv[2:])
+"""
+
+
+class EndingsOfHosts(SshCluster):
+    HOSTS = ("a", "b")
+
+    @expected_to_fail
+    def test_a_host_that_is_cut_off_while_the_others_end_keeps_its_output(self):
+        job = self.start_job("--hosts", "a,b", "--grace", 1, "--", "sh", "-c",
+                             ": >up$RANK; until [ -e go ]; do sleep 0.05; done; echo done; exit 7")
+        await_set_up(lambda: len(list(self.scratch.glob("up*"))) == 2, "the ranks")
+        cut = self.cut_off("b")
+        (self.scratch / "go").touch()
+        comes_true(lambda: job.poll() is not None, END_S)
+        self.lab.heal(cut)
+        promise("[1] done" in self.finish(job).stdout, "it was given up")
+
+
+class EndingsOfSlurm(SlurmCluster):
+    HOSTS = ("a", "b")
+
+    @expected_to_fail
+    def test_a_term_that_an_outage_holds_up_still_gives_the_grace(self):
+        rank = "trap 'sleep 0.2; touch saved$RANK; exit' TERM; : >up$RANK; while :; do sleep 0.05; done"
+        job = self.start("salloc", "--quiet", "--nodes=2", "sh", "-c", '"$@" & read line; kill $!; wait; : >ended; read line', "sh",
+                         LATECOMER, "run", "--hosts", "slurm", "--grace", 3, "--", "sh", "-c", rank, stdin=subprocess.PIPE)
+        await_set_up(lambda: len(list(self.scratch.glob("up*"))) == 2, "the ranks")
+        cut = self.cut_off("b")
+        print(file=job.stdin, flush=True)
+        await_set_up((self.scratch / "ended").exists, "the command's end")
+        self.lab.heal(cut)
+        promise(comes_true((self.scratch / "saved1").exists, END_S), "there is no checkpoint")
+
 
 class Endings(Scene):
+    @expected_to_fail
+    def test_the_guardians_death_kills_no_rank_without_descriptors_and_unshare(self):
+        unshare = {"x86_64": 272}.get(platform.machine(), 97)
+        code = self.play(sys.executable, "-c", WITHOUT_UNSHARE, unshare, "prlimit", "--nofile=60", LATECOMER, "run", "-n", 1,
+                         "--", "sh", "-c", "echo up; kill -9 $(pgrep -P $PPID lc-guardian); sleep 0.5")
+        self.assertIn("up", self.output())
+        promise(code == 0, self.output())
+
     @expected_to_fail
     def test_a_silent_machine_ends_a_plain_mpi_program(self):
         self.start("sh", "-c", SILENT_MACHINE, LATECOMER)
