@@ -15,5 +15,5 @@
 **Cost.** One reading of the script for each background filter that is seen. A script that keeps the status and then ignores it loses output with code 0, as at 0bf2be43.
 With two background processes at once, a failure that is handled still gives 1 (`two_filters_at_once`, marked).
 
-A second tester of the fix hid a failure behind `echo $?`, and behind a `wait` in a comment at the end of a line. Now the next command must keep or test the status, and such comments are skipped.
+A second tester of the fix hid a failure behind `echo $?`, and behind a `wait` in a comment at the end of a line. Now a message does not count, and such comments are skipped. A list of the commands that do count lost: a third tester passed the status to a function.
 A `wait` with `2>` counts too. An `&` in a file that the script sources is still not seen (`of_a_sourced_file`, marked). To excuse no script that sources anything would fail most that handle their filters.

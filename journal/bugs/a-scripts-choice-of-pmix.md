@@ -15,3 +15,4 @@
 **Where the attempt fails.** A variable that a further script sets, as under `module load`, is not seen (`in_a_further_script`, marked). The opposite default would instead crash each `mpirun` in a further script. The failure is an error in `MPI_Init`, and no rank runs alone.
 
 **What failed.** A mere mention used to count, which broke a further script's `mpirun` (`only_mentions`). The next rule knew only `NAME=`, and a second tester set the variable by `os.environ` and by `${NAME:=...}` (`however_the_script_spells_it`).
+A third had `os.environ.pop` and a comparison taken for settings, so each way of assigning has a pattern of its own.

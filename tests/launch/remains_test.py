@@ -238,6 +238,8 @@ class CollectedFilters(Script):
             ("await go | gzip >/dev/full 2>up &\n# Pack & store", ": >go; wait $!; if [ $? != 0 ]; then :; fi", 0),
             ("await go | gzip >/dev/full 2>up & # Pack & store\n:", ": >go; wait $! 2>/dev/null || true", 0),
             ("await go | gzip >/dev/full 2>up &", ": >go; wait $!; code=$?", 0),
+            ("check() { :; }; await go | gzip >/dev/full 2>up &", ": >go; wait $!; check $?", 0),
+            ("await go | gzip >/dev/full 2>up &", ": >go; wait $!; echo $? >code", 0),
             ("{ cat <pipe; exit 3; } & exec 99>pipe; : >up", "exec 99>&-; wait", 0),
             ("exec 99> >(: >up; exec cat)", "kill $!", 0),
             (f"true & echo | {sys.executable} -c 'import os; os.system(\"sleep 1\"); exit(3)' >up || true", ":", 0),

@@ -156,8 +156,10 @@ class MpirunInARank(Jobs):
     def test_a_script_that_only_mentions_such_a_variable_leaves_a_further_script_its_mpirun(self):
         command = ("mpirun.openmpi", *MPIRUN_OPTIONS, self.build_with_open_mpi_4())
         (self.scratch / "further").write_text(" ".join(map(str, command)))
-        for mention in "unset OMPI_MCA_pmix", "export OMPI_MCA_pmix_base_verbose=0":
+        for mention in "unset OMPI_MCA_pmix", "export OMPI_MCA_pmix_base_verbose=0", '[ "${OMPI_MCA_pmix}" = "" ]':
             self.assert_sizes(launch("-n", 1, "sh", "-c", f"ulimit -c 0; {mention}; sh {self.scratch}/further"), [3] * 3)
+        script = f"import os; os.environ.pop('OMPI_MCA_pmix', None); os.execlp('sh', 'sh', '{self.scratch}/further')"
+        self.assert_sizes(launch("-n", 1, sys.executable, "-c", script), [3] * 3)
 
     @expected_to_fail
     def test_so_does_a_choice_in_a_further_script(self):

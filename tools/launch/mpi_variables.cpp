@@ -40,6 +40,13 @@ Variables variables_against_running_alone() {
   };
 }
 
+// A pattern that ends before the value: as in sh, in a table of Python's or Perl's, or in a call.
+std::string assignment_to(std::string_view name) {
+  return fmt::format(R"((?:{0}:?=|["']{0}["'](?:[\]}}] ?=(?!=)| ?:)|)"
+                     R"((?:setdefault|putenv|setenv)[( ]["']?{0}(?:["'],| )))",
+                     name);
+}
+
 }  // namespace
 
 // Open MPI 4's programs must choose its client for Flux, but its mpirun crashes if it does. That
@@ -49,11 +56,8 @@ Variables variables_that_choose_flux(std::span<const std::string> command) {
   constexpr const char* kPriority = "OMPI_MCA_pmix_flux_priority";
   const std::string file = own_file("latecomer-openmpi.conf");
   const std::string text = text_of_command(command);
-  // Between a name and its value: as in sh and Python's or Perl's tables, and in csh.
-  const std::string is = R"((["'\]}]{0,2} ?:?=|["'] ?[:,]| +(?=["'^$]|none|flux)))";
-  const std::regex setting(fmt::format(
-      R"([^$]OMPI_MCA_((pmix|mca_base_envar_file_prefix){0}|mca_(base_)?param_files{0} ?["']?none))",
-      is));
+  const std::regex setting(assignment_to("OMPI_MCA_(?:pmix|mca_base_envar_file_prefix)") + "|" +
+                           assignment_to("OMPI_MCA_mca_(?:base_)?param_files") + R"( ?["']?none)");
   const bool script_may_overrule = std::regex_search(text, setting) &&
                                    !std::regex_search(text, std::regex("mpirun|mpiexec|orterun"));
   if (script_may_overrule || environment_value(kFile).value_or(file) != file ||

@@ -40,36 +40,40 @@ bool has_been_read(const std::string& path) {
              std::pair(file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
 }
 
+// A colon parts no words, which leaves out make's pipe of tokens: that is named as `fifo:PATH`.
+std::set<std::string> words_in(std::string_view text) {
+  std::set<std::string> words;
+  for (size_t from = 0, to = 0; from < text.size(); from = to + 1) {
+    to = std::min(text.find_first_of(" \t\n\"'`<>|&;,()=", from), text.size());
+    words.emplace(text.substr(from, to - from));
+  }
+  return words;
+}
+
 }  // namespace
 
-NamedPipes::NamedPipes(std::span<const std::string> command) {
+NamedPipes::NamedPipes(std::span<const std::string> command)
+    : named_(words_in(text_of_command(command))) {
   for (const PipeEnd& end : inheritable_pipes_of(::getpid())) inherited_.insert(end.pipe);
-  for (char* const* entry = environ; *entry != nullptr; ++entry) note_paths_in(*entry);
-  note_paths_in(text_of_command(command));
-  for (const std::string& path : likely_pipes()) {
+  std::set<std::string> paths = named_;
+  for (char* const* entry = environ; *entry != nullptr; ++entry) paths.merge(words_in(*entry));
+  std::erase_if(paths, [](const std::string& word) { return word.find('/') == std::string::npos; });
+  named_.insert(paths.begin(), paths.end());
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(".", ignored)) {
+    if (entry.is_fifo(ignored)) paths.insert(entry.path());
+  }
+  for (const std::string& path : pipes_among(paths)) {
     if (!closings_) closings_ = Fd(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
     watched_[::inotify_add_watch(closings_.get(), path.c_str(), IN_CLOSE_NOWRITE)] = path;
   }
 }
 
-// A colon parts no words, which leaves out make's pipe of tokens: that is named as `fifo:PATH`.
-void NamedPipes::note_paths_in(std::string_view text) {
-  for (size_t from = 0, to = 0; from < text.size(); from = to + 1) {
-    to = std::min(text.find_first_of(" \t\n\"'`<>|&;,()=", from), text.size());
-    const std::string word(text.substr(from, to - from));
-    if (word.find('/') != std::string::npos) named_.insert(word);
-  }
-}
-
-std::set<std::string> NamedPipes::likely_pipes() const {
-  std::set<std::string> paths = named_;
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(".", ignored)) {
-    if (entry.is_fifo(ignored)) paths.insert(entry.path());
-  }
+std::set<std::string> NamedPipes::pipes_among(const std::set<std::string>& paths) const {
   std::set<std::string> pipes;
+  std::error_code gone;
   for (const std::string& path : paths) {
-    if (is_a_ranks_own(path)) pipes.insert(fs::canonical(path, ignored));
+    if (is_a_ranks_own(path)) pipes.insert(fs::canonical(path, gone));
   }
   return pipes;
 }
@@ -77,12 +81,12 @@ std::set<std::string> NamedPipes::likely_pipes() const {
 void NamedPipes::note_closings() {
   for (inotify_event event{}; ::read(closings_.get(), &event, sizeof event) > 0;)
     closed_.insert(watched_[event.wd]);
-  // One listing serves all ranks that fail together, since a folder can be long.
-  if (monotonic_now() >= listing_lasts_until_) {
+  // One search serves all ranks that fail together, since a script can be long.
+  if (monotonic_now() >= search_lasts_until_) {
     const Time began_at = monotonic_now();
-    unwatched_ = likely_pipes();
+    unwatched_ = pipes_among(named_);
     for (const auto& [number, path] : watched_) unwatched_.erase(path);
-    listing_lasts_until_ = monotonic_now() + 4 * (monotonic_now() - began_at);
+    search_lasts_until_ = monotonic_now() + 4 * (monotonic_now() - began_at);
   }
   std::ranges::copy_if(unwatched_, std::inserter(closed_, closed_.end()), has_been_read);
 }

@@ -6,7 +6,8 @@
 //
 // The kernel does not say who opens a pipe. So we note those that a rank is seen to have open, and
 // watch those that it is likely to know: in the working folder, or named in the environment, the
-// command or a script in the command. If one of those is made later, its time of access tells.
+// command or a script in the command. If one that is so named is made later, its time of access
+// tells.
 
 #include <span>
 
@@ -25,15 +26,14 @@ class NamedPipes {
   std::optional<std::string> half_read_by(JobRank rank);
 
  private:
-  void note_paths_in(std::string_view text);
-  std::set<std::string> likely_pipes() const;
+  std::set<std::string> pipes_among(const std::set<std::string>& paths) const;
   void note_closings();
   bool is_a_ranks_own(const std::string& path) const;
 
   std::set<Pipe> inherited_;
   std::set<std::string> named_;
   std::set<std::string> unwatched_;
-  Time listing_lasts_until_{0};
+  Time search_lasts_until_{0};
   Fd closings_;
   std::map<int, std::string> watched_;  // By inotify's number.
   std::set<std::string> closed_;        // By a reader.
