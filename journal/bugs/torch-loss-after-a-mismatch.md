@@ -6,10 +6,10 @@
 
 **Cause.** [Later losses](torch-second-loss.md) were looked up only if the first failure had been a loss.
 
-**Fix.** They are after any failure.
+**Fix.** They are after any failure. A tester (a model) of that found that a subgroup must also ask for the default group's first loss, which it now does.
 
 **Left.** A rank that a timeout has blamed is not among the survivors, who watch only each other.
 
-**Test.** `test_a_loss_is_noticed_after_a_mismatch`.
+**Test.** `test_a_loss_is_noticed_after_a_mismatch` and the one after it.
 
 **Cost.** None is known.

@@ -332,22 +332,29 @@ class SecondLosses(ProgramTest):
             rank or os.kill(pid[0], signal.SIGKILL)"""))
         self.assertEqual([*map(finished.stdout.count, ("also lost rank 4", "right"))], [3, 3], finished)
 
-    def test_a_loss_is_noticed_after_a_mismatch(self):
-        finished = run_job(3, 1, *program("""
+    def lose_a_rank_after_a_mismatch_in(self, group):
+        finished = run_job(3, 1, *program(f"""
             signal.alarm(60)
+            group = {group}
             dist.broadcast_object_list(pid := [os.getpid()], 1)
             try:
-                dist.all_reduce(torch.ones(1 + (rank == 2)))
+                dist.all_reduce(torch.ones(1 + (rank == 2)), group=group)
             except RuntimeError:
                 time.sleep(2)
             rank == 1 and os.kill(pid[0], signal.SIGSTOP)
             try:
-                rank or dist.recv(torch.ones(1), 1)
+                rank or dist.recv(torch.ones(1), 1, group)
             except RuntimeError as error:
                 print(error, flush=True)
             dist.recv(torch.ones(1), 2) if rank == 0 else dist.send(torch.ones(1), 0)
             rank or os.kill(pid[0], signal.SIGKILL)"""))
         self.assertIn("lost rank 1", finished.stdout, finished)
+
+    def test_a_loss_is_noticed_after_a_mismatch(self):
+        self.lose_a_rank_after_a_mismatch_in("None")
+
+    def test_also_after_one_in_a_subgroup(self):
+        self.lose_a_rank_after_a_mismatch_in("dist.new_group([0, 1, 2])")
 
 
 class OpenLosses(ProgramTest):

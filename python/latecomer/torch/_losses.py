@@ -63,9 +63,15 @@ def loss_in(comm: Handle, ranks: Collection[int]) -> str | None:
     """Its failure, if this rank can no longer count on one of these."""
     has_failed, text = _failure_of(comm) if ranks else (False, None)
     if not text:
-        return later_loss(comm, ranks) if has_failed else None
+        return (later_loss(comm, ranks) or _agreed_loss_in_world(comm, ranks)) if has_failed else None
     comm.use_if_there(lib.lc_find_survivors, survives := (c_int * comm.size)())
     return text if any(rank < comm.size and not survives[rank] for rank in ranks) else later_loss(comm, ranks)
+
+
+def _agreed_loss_in_world(part: Handle, ranks: Collection[int]) -> str | None:
+    if not (part.global_ranks and (whole := world()) and whole.job is part.job and has_verdict(whole)):
+        return None
+    return loss_in(whole, [part.global_ranks[rank] for rank in ranks])
 
 
 def has_verdict(comm: Handle) -> bool:
