@@ -7,11 +7,13 @@
 **Cause.** The library keeps the order of issue among its buffers. But the back end copied the second input at the issue, and wrote the first output at its end.
 
 **Fix.** Each collective notes the memory that its copies and the library use (`torch/native/footprint.hpp`). The gate holds one that conflicts with an open one until that has ended, as it does behind a callback.
-Columns of one matrix are told apart by their period, so they are not held.
+Slices of one tensor are told apart by the common divisor of their strides, so they are not held.
 
-**What lost.** To make the caller wait is shorter, but an asynchronous call would block, and could deadlock. Only a `reduce_scatter` that is held does so, since its input is the program's again when it returns.
+**What lost.** To make the caller wait is shorter, but an asynchronous call would block, and could deadlock. Only a `reduce_scatter` of an open call's output does so, since its input is the program's again when it returns.
 
-**Left.** Two groups have no order between them, and neither has a message with a collective. The manual says to wait.
+**What failed.** At first any `reduce_scatter` that was held blocked, and only the outermost stride told slices apart. A tester (a model) of the fix deadlocked a right program with the two halves of a last axis. One that is held now copies its input at once, if nothing earlier writes that.
+
+**Left.** Slices with gaps on two levels can still be taken for overlapping. Two groups have no order between them, and neither has a message with a collective. The manual says to wait.
 
 **Test.** `Chains` in `torch.Surroundings` plays every pair of six calls in three layouts, also behind a callback.
 

@@ -366,15 +366,19 @@ class Chains(Test):
         other.zero_(), work.wait()
         self.assertEqual((total.item(), totals.item()), (4, 2))
 
-    def test_columns_of_one_matrix_do_not_wait_for_each_other(self):
-        def start_all():
-            for columns in matrix[:, 0], matrix[:, 1:3]:
-                dist.all_reduce(columns, async_op=True)
-            return dist.reduce_scatter_single(total, matrix[:, 3], async_op=True)
+    def test_it_blocks_for_no_call_that_leaves_its_input_alone(self):
+        def start_all(whole, total):
+            for part in whole[..., 0], whole[..., 1:3], whole[..., 2]:
+                dist.all_reduce(part, async_op=True)
+            work = dist.reduce_scatter_single(total, whole[..., 3], async_op=True)
+            whole[..., 3] = 0
+            return work
 
-        matrix, total = torch.ones(2, 4), torch.zeros(1)
-        in_turn(start_all).wait()
-        self.assertEqual((matrix.tolist(), total.item()), ([[2, 2, 2, 1]] * 2, 2))
+        for shape in [2], [2, 3], [2, 3, 2]:
+            whole, total = torch.ones(*shape, 4), torch.zeros(1, *shape[1:])
+            in_turn(lambda whole=whole, total=total: start_all(whole, total)).wait()
+            self.assert_same(whole, torch.tensor([2.0, 2, 4, 0]).expand_as(whole))
+            self.assert_same(total, torch.full_like(total, 2))
 
 
 class Kinds(Test):

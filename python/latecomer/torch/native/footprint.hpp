@@ -5,6 +5,7 @@
 // those of an open one, or whose own meet that one's output, must not start until that has ended.
 
 #include <algorithm>
+#include <numeric>
 
 #include "tensors.hpp"
 
@@ -16,13 +17,21 @@ class Extents {
   void add(const Tensor& tensor) {
     if (tensor.numel() == 0) return;
     const auto [first, end] = extent_of(tensor);
-    uintptr_t period = 0;
-    uintptr_t rows = 1;
+    c10::SmallVector<std::pair<uintptr_t, uintptr_t>, 4> axes;
     for (int64_t axis = 0; axis < tensor.dim(); ++axis) {
-      const uintptr_t stride = tensor.stride(axis) * tensor.element_size();
-      if (tensor.size(axis) > 1 && stride > period) period = stride, rows = tensor.size(axis);
+      if (tensor.size(axis) > 1)
+        axes.emplace_back(tensor.stride(axis) * tensor.element_size(), tensor.size(axis));
     }
-    all_.push_back({first, end, period, end - first - (rows - 1) * period});
+    std::ranges::sort(axes);
+    Extent extent{first, end, 0, static_cast<uintptr_t>(tensor.element_size())};
+    for (const auto& [stride, size] : axes) {
+      if (stride <= extent.width) {
+        extent.width += (size - 1) * stride;
+      } else {
+        extent.period = std::gcd(extent.period, stride);
+      }
+    }
+    all_.push_back(extent);
   }
 
   bool empty() const { return all_.empty(); }
@@ -34,13 +43,14 @@ class Extents {
   }
 
  private:
-  // It has `width` bytes in every `period`, so that columns of one matrix are told apart.
+  // It has at most `width` bytes in every `period`, so that slices of one tensor are told apart.
   struct Extent {
     bool meets(const Extent& other) const {
       if (end <= other.first || other.end <= first) return false;
-      if (period == 0 || period != other.period) return true;
-      const uintptr_t ahead = (other.first % period + period - first % period) % period;
-      return ahead < width || ahead + other.width > period;
+      const uintptr_t common = std::gcd(period, other.period);
+      if (common == 0) return true;
+      const uintptr_t ahead = (other.first % common + common - first % common) % common;
+      return ahead < width || ahead + other.width > common;
     }
 
     uintptr_t first, end, period, width;
@@ -50,10 +60,12 @@ class Extents {
 };
 
 struct Footprint {
+  bool copies_output_of(const Footprint& open) const {
+    return read_before.meet(open.outputs) || read_before.meet(open.written_after);
+  }
   bool must_follow(const Footprint& open) const {
-    return read_before.meet(open.outputs) || read_before.meet(open.written_after) ||
-           inputs.meet(open.written_after) || outputs.meet(open.written_after) ||
-           outputs.meet(open.read_after);
+    return copies_output_of(open) || inputs.meet(open.written_after) ||
+           outputs.meet(open.written_after) || outputs.meet(open.read_after);
   }
   bool has_copies() const { return !read_before.empty() || !written_after.empty(); }
 

@@ -100,11 +100,19 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
   if (is_held || !caller_waits) work_for_thread_.notify_one();
 }
 
-bool Gate::holds_without_a_callback(const Turn& turn) {
+bool Gate::release_inputs(const Turn& turn, const std::function<void()>& read) {
   const Lock lock(mutex_);
-  const auto first = std::ranges::find_if(
+  const auto place = std::ranges::find_if(
       held_, [&](const auto& each) { return each.get() == &turn || !each->origin(); });
-  return running_callbacks_ == 0 && first != held_.end() && first->get() == &turn;
+  if (running_callbacks_ > 0 || place == held_.end() || place->get() != &turn) return true;
+  const auto writes_them = [&](const Footprint* earlier) {
+    return earlier && turn.footprint()->copies_output_of(*earlier);
+  };
+  if (std::ranges::any_of(open_, writes_them) ||
+      std::ranges::any_of(held_.begin(), place, writes_them, &Turn::footprint))
+    return false;
+  read();
+  return true;
 }
 
 bool Gate::wait_for(const Turn& turn, Clock::time_point limit) {

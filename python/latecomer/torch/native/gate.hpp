@@ -110,7 +110,9 @@ class Gate {
 
   // A caller that is about to wait for the turn saves waking the group's thread.
   void add(const std::shared_ptr<Turn>& turn, bool caller_waits);
-  bool holds_without_a_callback(const Turn& turn);
+  // For a collective whose inputs are the program's again after the call, unless it stands behind a
+  // callback. Has it `read` them now if it is held. Returns false if they are yet to be written.
+  bool release_inputs(const Turn& turn, const std::function<void()>& read);
   // Returns whether the turn has ended. Ctrl-C throws. Either way the turn goes on.
   bool wait_for(const Turn& turn, Clock::time_point limit = Clock::time_point::max());
   // A callback that waits for a later turn brings forward all the turns up to that one.

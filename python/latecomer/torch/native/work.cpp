@@ -38,7 +38,8 @@ void Work::take_turn(bool blocks) {
   const auto self = c10::intrusive_ptr<Work>::reclaim_copy(this);
   const bool owes_copy = collective_ && collective_->owes_copy_of_inputs();
   gate_->add({std::make_shared<c10::intrusive_ptr<Work>>(self), this}, blocks);
-  if (blocks || (owes_copy && gate_->holds_without_a_callback(*this))) gate_->wait_for(*this);
+  if (blocks || (owes_copy && !gate_->release_inputs(*this, [&] { collective_->read_inputs(); })))
+    gate_->wait_for(*this);
   if (was_refused_) throw gate_->error_of(status_, error_text_, description_.number);
 }
 
