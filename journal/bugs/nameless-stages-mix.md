@@ -31,6 +31,9 @@ A second such tester found two more ways.
 
 The tests are `however_many_runs` and `cancels_no_lead`. A rank now sends 7 bytes fewer at start-up.
 
+A tester of that fix levelled the counts again, by a command at which all ranks fail, but only some after they have loaded the library. So a lead is no longer counted: it is a flag that nothing cancels (`only_the_other_rank_could_count`).
+After such a refusal, all later stages of that script need a name.
+
 ## What is left
 
 Each has a marked test in `mpi.NamelessOpenBugs`.

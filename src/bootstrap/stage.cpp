@@ -44,6 +44,7 @@ struct Header {
   pid_t program = 0;           // The latest to load the library while no other ran.
   struct stat input {};        // The latest program's.
   bool has_made_a_world = false;
+  bool stays_ahead = false;  // For good, since other ranks' failures could cancel a count.
 };
 
 // What a rank has done under one name.
@@ -259,15 +260,14 @@ std::vector<pid_t> runs_in_vain(const StagesFile& file, std::span<const uint32_t
 }
 
 // So that the rank stays ahead when the others have gone on from that command.
-void count_lead(const Roster& roster, bool counts_are_level) {
+void note_lead(const Roster& roster, bool counts_are_level) {
   std::vector<uint32_t> commands;
   commands.reserve(roster.cards.size());
   for (const BusinessCard& card : roster.cards) commands.push_back(card.stage.command);
   if_the_file_is_there([&](const StagesFile& file) {
     bool is_news = counts_are_level;
     for (const pid_t pid : runs_in_vain(file, commands)) is_news |= file.note_counted(pid);
-    const uint8_t count = file.settled_header().early_failures + (is_news ? 1 : 0);
-    file.write(offsetof(Header, early_failures), count);
+    if (is_news) file.write(offsetof(Header, stays_ahead), true);
   });
 }
 
@@ -369,8 +369,9 @@ Stage begin_stage(const lc_config& config, const Settings& settings) {
 
 bool is_ahead_of(std::span<const uint32_t> commands) {
   bool is_ahead = false;
-  if_the_file_is_there(
-      [&](const StagesFile& file) { is_ahead = !runs_in_vain(file, commands).empty(); });
+  if_the_file_is_there([&](const StagesFile& file) {
+    is_ahead = file.settled_header().stays_ahead || !runs_in_vain(file, commands).empty();
+  });
   return is_ahead;
 }
 
@@ -386,7 +387,7 @@ Stage common_stage(const Roster& roster) {
     names_differ |= roster.cards[rank].stage.name != own.name;
     all_nameless &= is_nameless(roster.cards[rank].stage.name);
   }
-  if (own.is_ahead) count_lead(roster, elsewhere.empty());
+  if (own.is_ahead) note_lead(roster, elsewhere.empty());
   if (elsewhere.empty()) {
     elsewhere = std::move(ahead);
     names_differ = true;

@@ -70,6 +70,10 @@ class NamelessStages(Nameless):
         late = "ON=1 DO='import time; time.sleep(1); 1/0'"
         self.assertEqual(self.met(f"{late} meet a; ON=0 {KILL} meet b; meet c"), ["c", "c"], self.job.stderr)
 
+    def test_nor_does_one_that_only_the_other_rank_could_count(self):
+        early = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/0" meet a; FIRST=1/0 meet b'
+        self.assertEqual(self.met(f"if [ $RANK = 0 ]; then meet a; ON=0 {KILL} meet b; meet c; else {early}; meet c; meet d; fi"), [])
+
     def test_ranks_go_on_if_all_have_failed(self):
         self.assertEqual(self.met(f"ON=01 {KILL} meet a; meet b$RANK"), ["b0", "b1"], self.job.stderr)
 
