@@ -16,8 +16,8 @@
 
 **Found by** a second such tester. Another job held the witness's port for UDP, so a healthy host was given up, and its output lost.
 
-**Fix.** A daemon says whether it listens. One that does not, and whose ranks have succeeded, is no witness. To keep the port from the start would take one from the job's own ranks.
+**Fix.** A daemon says whether it listens. One that does not, and whose ranks have succeeded, is a witness only after a further start-up timeout. At first it never was, and a tester of the fix had the command wait for a dead host for as long as the other job ran. To keep the port from the start would take one from the job's own ranks.
 
-**Test.** `launch.OutagesBesideAnotherJob`.
+**Test.** `launch.OutagesBesideAnotherJob` and `launch.LossesBesideAnotherJob`.
 
-**Cost.** If all such hosts are deaf, the command waits for a dead host until one of their ports is free.
+**Cost.** If all such hosts are deaf, a dead host is given up 120 s later. A healthy one is still given up after an outage of 160 s.

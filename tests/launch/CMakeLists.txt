@@ -61,8 +61,10 @@ if(NOT LATECOMER_SANITIZE)
                    SparesAtTheStart SparesAtAHurriedStart Shutdowns SparesAndTheCommandsLink)
   set_tests_properties(launch.KeptPlaces launch.KeptSpares launch.LostPlaces launch.HostsThatFail
                        launch.SparesTakePlaces PROPERTIES PROCESSORS 1)  # They mostly wait.
-  lc_program_tests(launch outages_test.py Outages OutagesAmongMany OutagesBesideAnotherJob ResetsOfSsh LateResetsOfSsh)
-  set_tests_properties(launch.OutagesBesideAnotherJob PROPERTIES PROCESSORS 1)  # It mostly waits.
+  lc_program_tests(launch outages_test.py Outages OutagesAmongMany OutagesBesideAnotherJob LossesBesideAnotherJob
+                   ResetsOfSsh LateResetsOfSsh)
+  set_tests_properties(launch.OutagesBesideAnotherJob launch.LossesBesideAnotherJob
+                       PROPERTIES PROCESSORS 1)  # They mostly wait.
   lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart

@@ -95,16 +95,29 @@ class OutagesAmongMany(Job):
         self.assertEqual((finished.returncode, finished.stdout), (7, "done\n"), finished.stderr)
 
 
-class OutagesBesideAnotherJob(Job):
+class BesideAnotherJob(Job):
     HOSTS = ("a", "b")
 
-    def test_a_host_whose_port_is_taken_is_no_witness(self):
+    def cut_beside_a_deaf_witness(self):
         job = self.begin("touch up$RANK; await cut; [ $RANK = 1 ] || { await go; echo done; }", "--grace", 1, "--ports", "20000-20010")
         other = self.enterContext(subprocess.Popen(self.node["b"].command(sys.executable, "-c", TAKES_THE_PORTS),
                                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         self.assertTrue(other.stdout.readline())
         cut = self.cut_from_command("a")
         (self.scratch / "cut").touch()
+        return job, cut
+
+
+class LossesBesideAnotherJob(BesideAnotherJob):
+    def test_the_command_still_ends(self):
+        self.environment["LATECOMER_STARTUP_TIMEOUT"] = "20"
+        job, _ = self.cut_beside_a_deaf_witness()
+        self.assertEqual(job.wait(100), 255)
+
+
+class OutagesBesideAnotherJob(BesideAnotherJob):
+    def test_a_host_whose_port_is_taken_is_no_witness(self):
+        job, cut = self.cut_beside_a_deaf_witness()
         time.sleep(36)  # A silent host has 33 s.
         self.lab.heal(cut)
         self.go()

@@ -201,11 +201,14 @@ class Head {
   // has ended can be heard, but does not hear of it either.
   void watch_silence(Duration listened, Time now) {
     bool may_give_up = is_ending();
+    // Another job may have taken a witness's port. Then only its failure bears out a loss.
+    bool is_borne_out = is_ending();
     for (const Machine& each : machines_) {
-      // Another job may have taken its port. Then only its failure bears out a loss.
-      may_give_up |= each.state == kEnded && places_.has_a_place(each) && each.is_heard(now) &&
-                     (each.listens_for_peers || each.exit_code != 0);
+      if (each.state != kEnded || !places_.has_a_place(each) || !each.is_heard(now)) continue;
+      may_give_up = true;
+      is_borne_out |= each.listens_for_peers || each.exit_code != 0;
     }
+    const Duration in_doubt = is_borne_out ? Duration(0) : settings_.startup_timeout;
     for (const auto& [fd, link] : links_)
       may_give_up &= !link.machine.carries_job() || now - link.heard_of_at >= kUnheardAfter;
     const bool hears_the_job = std::ranges::any_of(machines_, [&](const Machine& each) {
@@ -216,7 +219,7 @@ class Head {
       const bool counts = may_give_up || (link.machine.state == kOusted && hears_the_job);
       const bool is_missed = counts && link.heard_of_at != now && places_.awaits(link.machine);
       link.missed = is_missed ? link.missed + listened : Duration(0);
-      if (may_give_up && is_missed && link.missed >= patience_with(link))
+      if (may_give_up && is_missed && link.missed - in_doubt >= patience_with(link))
         places_.lose(link.machine, "giving up on the silent host");
     }
   }
