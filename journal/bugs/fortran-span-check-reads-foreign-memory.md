@@ -6,7 +6,7 @@
 
 **Cause.** To see whether an array lies in a thread's heap, the check looks at the multiple of 64 MiB below it. That can be anybody's mapping. It asked whether that was readable, and read it afterwards.
 
-**Fix.** The kernel copies those words, through a pipe. They must also hold an arena's address and an earlier heap's, and not only a size. Whatever else the check reads lies in the array's own page, or in its heap below it, and stays mapped.
+**Fix.** The kernel copies those words, through a pipe, or by `process_vm_readv` if no descriptors are left: a tester (a model) of the fix had a right array refused then. They must also hold an arena's address and an earlier heap's, and not only a size. Whatever else the check reads lies in the array's own page, or in its heap below it, and stays mapped.
 
 **The rest of the review.**
 
@@ -20,6 +20,6 @@
 
 **Left.** With `glibc.malloc.hugetlb=2` the heaps lie elsewhere, so such an array is refused, as with another `malloc`. An independent tester (a model) of the clients found that.
 
-**Test.** `tests/examples/beside_a_thread.f90`. It failed in 10 runs of 10 before.
+**Test.** `tests/examples/beside_a_thread.f90`. It failed in 10 runs of 10 before. `no_descriptors.f90` has the other case.
 
 **Cost.** Five system calls instead of two, for an array with a plausible span outside the main heap. A pointer that is refused can take 62 ms longer.

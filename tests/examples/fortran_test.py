@@ -175,6 +175,10 @@ class CurrentGFortran(WithCompiler, ProgramTest):
     def test_an_unset_span_is_mended_while_another_thread_frees_memory(self):
         self.play_with_threads("beside_a_thread.f90")
 
+    def test_and_in_a_process_that_has_no_descriptors_left(self):
+        program = self.build("-O0", "-fopenmp", HERE / "checks.f90", HERE / "no_descriptors.f90")
+        self.output_of(run_job(1, 1, "prlimit", "--nofile=256", program))
+
     def test_no_number_is_taken_for_a_size_in_a_threads_second_heap(self):
         self.assertIn("tried", self.play_with_threads("second_heap.f90"))
 

@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -74,13 +75,17 @@ struct PlaceInHeap {
   uint64_t most_header_bytes;  // What the C library keeps before the heap's first block.
 };
 
-// Through a pipe, since the memory may be another thread's, which can unmap it at any moment.
-bool copy_if_readable(const std::byte* from, std::span<uint64_t> words) {
+// By the kernel, since the memory may be another thread's, which can unmap it at any moment.
+bool copy_if_readable(std::byte* from, std::span<uint64_t> words) {
+  const auto bytes = static_cast<ssize_t>(words.size_bytes());
   int ends[2];
-  if (::pipe2(ends, O_CLOEXEC) != 0) return false;
+  if (::pipe2(ends, O_CLOEXEC) != 0) {  // This needs no descriptor, but containers may forbid it.
+    const iovec source{from, words.size_bytes()};
+    const iovec target{words.data(), words.size_bytes()};
+    return ::process_vm_readv(::getpid(), &target, 1, &source, 1, 0) == bytes;
+  }
   const Fd reader(ends[0]);
   const Fd writer(ends[1]);
-  const auto bytes = static_cast<ssize_t>(words.size_bytes());
   // Not `write`, whose buffer the sanitizers would read.
   return ::syscall(SYS_write, writer.get(), from, bytes) == bytes &&
          ::read(reader.get(), words.data(), bytes) == bytes;
