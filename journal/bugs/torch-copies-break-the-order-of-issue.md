@@ -13,7 +13,7 @@ Slices of one tensor are told apart by the common divisor of their strides, so t
 
 **What failed.** At first any `reduce_scatter` that was held blocked, and only the outermost stride told slices apart. A tester (a model) of the fix deadlocked a right program with the two halves of a last axis. One that is held now copies its input at once, if nothing earlier writes that.
 
-**Left.** Slices with gaps on two levels can still be taken for overlapping. Two groups have no order between them, and neither has a message with a collective. The manual says to wait.
+**Left.** Slices with gaps on two levels can still be taken for overlapping. Two groups have no order between them, and neither has a message with a collective. PyTorch itself copies the input of a functional collective at its line. The manual says to wait.
 
 **Test.** `Chains` in `torch.Surroundings` plays every pair of six calls in three layouts, also behind a callback.
 
