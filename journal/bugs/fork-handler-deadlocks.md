@@ -8,8 +8,8 @@
 
 **Fix.** They are registered as the library is loaded. A handler from before a `dlopen` of the library still comes after ours, and POSIX has no way to get ahead of it.
 
-**What that broke.** The fix's tester (a model) had a supervisor fork in a signal's handler during its own fork. With the shim preloaded it now took our mutex twice, though it was no rank. Signals are therefore blocked while a thread holds that.
+**What that broke.** The fix's tester (a model) had a supervisor fork in a signal's handler during its own fork. With the shim preloaded it now took our mutex twice, though it was no rank. We blocked signals while a thread held that, and the same tester then failed a job by a Ctrl-Z during a long fork. So that was undone. The handlers now do nothing in a process that has never been a rank.
 
-**Tests.** `test_a_programs_fork_handler_may_wait_for_a_sum` and `test_a_signals_handler_may_fork_during_a_fork` in `tests/open/odd_programs_test.py`.
+**Tests.** `test_a_programs_fork_handler_may_wait_for_a_sum` and `test_before_its_start_a_signals_handler_may_fork_during_a_fork` in `tests/open/odd_programs_test.py`.
 
-**Cost.** Two free locks in each `fork` of a process that has loaded the library and is no rank. A signal for the forking thread waits until the copies are made.
+**Cost.** One free lock in each `fork` of a process that has loaded the library and is no rank.

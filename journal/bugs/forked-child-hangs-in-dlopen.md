@@ -10,6 +10,8 @@
 
 **What that broke.** The fix's tester (a model) found two deadlocks: with a program's own walk that waits for the forking thread, and with a fork handler that waits for a step under the shim. A fork now waits for at most 0.5 s, and a walk not at all. So the old risk is left for a walk that cannot be put off, as at a thread's start, if it begins within a fork.
 
-**Tests.** `Fork.AChildMayLoadALibraryThoughAnotherThreadWasTesting`, in `runtime.fork`, and `LoaderWalks.*`.
+**Of its kind.** That tester also crashed a child that was forked while `lc_init` tried to open each MPI by name. It now does so only if the walk has seen one.
+
+**Tests.** `test_a_start_without_mpi_searches_for_none`, `Fork.AChildMayLoadALibraryThoughAnotherThreadWasTesting`, in `runtime.fork`, and `LoaderWalks.*`.
 
 **Cost.** One more free lock at each turn of a wait, in a process without an MPI. It was not timed.

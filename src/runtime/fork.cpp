@@ -3,7 +3,6 @@
 #include <pthread.h>
 
 #include <atomic>
-#include <csignal>
 #include <mutex>
 #include <vector>
 
@@ -19,7 +18,7 @@ struct Followers {
   std::mutex mutex;
   std::vector<shm::CopiedAtFork*> outer;
   std::vector<shm::CopiedAtFork*> innermost;
-  sigset_t blocked_before{};  // By the thread that forks.
+  std::atomic<pthread_t> forking_thread{};  // Which has prepared them, and holds the mutex.
 };
 
 // Never destroyed, because communicators may be freed by other static objects' destructors.
@@ -33,43 +32,34 @@ Followers& followers() {
 uint32_t forks = 0;
 std::atomic<bool> has_been_a_rank = false;
 
-// A signal's handler may fork too, so it must not run while its thread holds the mutex.
-void lock_for_fork() {
-  sigset_t all{};
-  sigset_t before{};
-  sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  followers().mutex.lock();
-  followers().blocked_before = before;
-}
-
-void unlock_after_fork() {
-  const sigset_t before = followers().blocked_before;
-  followers().mutex.unlock();
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-}
-
+// A process that has only loaded the library forks as it would without, also in a signal's handler.
 void before_fork() {
-  lock_for_fork();
+  if (!has_been_a_rank) return;
+  followers().mutex.lock();
+  followers().forking_thread = ::pthread_self();
   for (shm::CopiedAtFork* memory : followers().outer) memory->copy_for_child();
   for (shm::CopiedAtFork* memory : followers().outer) memory->before_fork();
   for (shm::CopiedAtFork* each : followers().innermost) each->before_fork();
 }
 
 void in_parent() {
+  if (followers().forking_thread != ::pthread_self()) return;
   for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(false);
   for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(false);
-  unlock_after_fork();
+  followers().forking_thread = 0;
+  followers().mutex.unlock();
 }
 
 void in_child() {
+  if (followers().forking_thread != ::pthread_self()) return;
   ++forks;
   for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(true);
   followers().innermost.clear();
   for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(true);
   followers().outer.clear();
-  if (has_been_a_rank) disconnect_owned_descriptors();
-  unlock_after_fork();
+  disconnect_owned_descriptors();
+  followers().forking_thread = 0;
+  followers().mutex.unlock();
 }
 
 void follow_forks() {

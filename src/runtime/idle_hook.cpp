@@ -52,7 +52,10 @@ bool mpi_may_be_new(uint64_t& loads_seen) {
 }  // namespace
 
 IdleHook::IdleHook(const lc_config& config) : given_(config.idle), context_(config.idle_context) {
-  if (given_ == nullptr) look_for_mpi();
+  if (given_ != nullptr) return;
+  has_mpi_ = find_mpi(RTLD_DEFAULT);
+  // A `dlopen` of what is not there searches the disk, and a child that is forked then may crash.
+  if (!has_mpi_ && mpi_may_be_new(loads_seen_)) look_for_mpi();
 }
 
 void IdleHook::look_for_mpi() {

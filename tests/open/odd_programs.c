@@ -114,6 +114,8 @@ static void fork_in_a_signals_handler(void) {
     setitimer(ITIMER_PROF, &soon, NULL);
     for (int j = 0; j < 20; ++j) fork_child(0);
   }
+  signal(SIGPROF, SIG_IGN);
+  signal(SIGCHLD, SIG_DFL);
 }
 
 /* The one that is not correct. */
@@ -139,6 +141,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "test_while_idle") == 0) config.idle = poll_request;
   if (strcmp(argv[1], "free_beside_a_wait") == 0) config.idle = linger;
   if (strcmp(argv[1], "fork_with_handler") == 0) pthread_atfork(sum_before_fork, NULL, NULL);
+  if (strcmp(argv[1], "fork_in_a_signals_handler") == 0) fork_in_a_signals_handler();
   must(lc_init(&config, &world));
   puts("started");
   if (strcmp(argv[1], "free_beside_a_wait") == 0) free_beside_a_wait();
@@ -148,7 +151,6 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
   if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();
   if (strcmp(argv[1], "fork_with_handler") == 0) fork_with_handler();
-  if (strcmp(argv[1], "fork_in_a_signals_handler") == 0) fork_in_a_signals_handler();
   must(lc_comm_free(world));
   return 0;
 }

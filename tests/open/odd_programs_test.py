@@ -23,8 +23,14 @@ class OddPrograms(Scene):
     def test_a_programs_fork_handler_may_wait_for_a_sum(self):
         self.promise_success("fork_with_handler")
 
-    def test_a_signals_handler_may_fork_during_a_fork(self):
+    def test_before_its_start_a_signals_handler_may_fork_during_a_fork(self):
         self.promise_success("fork_in_a_signals_handler")
+
+    def test_a_start_without_mpi_searches_for_none_which_would_harm_another_threads_child(self):
+        ended = run("env", "LD_DEBUG=libs", BIN.parent / "tests/odd_programs", "nothing")
+        self.assertEqual(ended.stdout, "started\n")
+        self.assertIn("find library=libc.so", ended.stderr)
+        self.assertNotIn("find library=libmpi", ended.stderr)
 
     def test_an_idle_callback_may_test_a_request(self):
         self.promise_success("test_while_idle", within=("prlimit", f"--stack={1 << 21}"))
