@@ -189,7 +189,13 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   const Detector::Silence found = measure_silence(member, peer, contact, now);
   const Duration silence = found.total;
   Duration left = time_left(watched, peer, found, now);
-  if (left <= Duration(0) && is_left_to_a_larger_comm(watched, peer)) left = timing_.quick_probe;
+  // A larger communicator may reach the peer only through nodes that this one lacks, and so stands
+  // in no longer than stalled data would wait for an answer.
+  if (left <= Duration(0) && is_left_to_a_larger_comm(watched, peer) &&
+      std::min(silence, watched.indirect_probes.unvouched(peer, now)) <
+          timing_.stalled_link + timing_.path_setup +
+              2 * detector_.long_queues().round_trip(clock_.real_now()))
+    left = timing_.quick_probe;
   if (contact == Detector::Contact::kHeartbeats)
     note_silence(watched, peer, left - watched.patience + timing_.silence, now);
   const Time since = last_sign_of_life(watched, peer, silence, now);

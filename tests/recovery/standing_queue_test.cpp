@@ -123,6 +123,29 @@ TEST_F(StandingQueue, ASplitEvictsNobody) {
   EXPECT_TRUE(errors.empty());
 }
 
+TEST_F(StandingQueue, NorIfTheQueueIsTooShortToBeToldOf) {
+  build_queue(1100ms);
+  split_off_the_last_ranks();
+  run(5s);
+  EXPECT_TRUE(errors.empty());
+}
+
+TEST_F(StandingQueue, NorBetweenTwoLongQueues) {
+  queued.insert(2);
+  build_queue(3s);
+  split_off_the_last_ranks();
+  run(10s);
+  EXPECT_TRUE(errors.empty());
+}
+
+TEST_F(StandingQueue, NorBetweenTwoThatAreTooShortToBeToldOf) {
+  queued.insert(5);
+  build_queue(1s);
+  split_off_the_last_ranks();
+  run(5s);
+  EXPECT_TRUE(errors.empty());
+}
+
 TEST_F(StandingQueue, ANodeThatIsLostInTheSplitFailsThePartInTime) {
   stopped = {20, 21, 22, 23};
   split_off_the_last_ranks();

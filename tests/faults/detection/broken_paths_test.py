@@ -11,7 +11,7 @@ from socket import IPPROTO_TCP
 from time import monotonic, sleep
 
 from open_bugs import expected_to_fail, promise
-from rank import lc, summing
+from rank import Rank, lc, summing
 from wired_job import Job, promise_blame, wait_until
 
 PROXIED_PORTS = "30000-30100"
@@ -144,6 +144,39 @@ def sum_and_shrink(me):
         comm = me.derive(lc.lc_comm_shrink, comm)
         if comm:
             me.say("shrunk", size=lc.lc_comm_size(comm))
+
+
+class PartAcrossADeadLink(unittest.TestCase):
+    def split(self, aborts: bool) -> tuple[Job, float]:
+        """Splits off nodes 0 and 2, whose link is dead. Also returns when both had their part."""
+
+        def program(me: Rank) -> None:
+            me.sums(steps=1)
+            me.await_go()
+            part = me.derive(lc.lc_comm_split, me.world, me.rank % 2, 0)
+            me.say("split")
+            if aborts and me.rank == 2:
+                lc.lc_comm_abort(part)
+            else:
+                me.sums(part)
+
+        job = self.enterContext(Job([1] * 3, program))
+        job.warm_up(0.5)
+        job.network.drop([0], [2])
+        job.network.drop([2], [0])
+        job.stay_healthy(1)
+        job.go()
+        self.assertTrue(wait_until(lambda: job.all_have("split", [0, 2]), monotonic() + 30))
+        return job, max(event.at for event in job.first_events("split", [0, 2]).values())
+
+    def test_an_abort_reaches_a_part_that_was_made_across_a_dead_link(self) -> None:
+        job, split_at = self.split(aborts=True)
+        job.promise_errors([0], split_at)
+
+    @expected_to_fail
+    def test_a_part_of_two_nodes_outlives_their_dead_link(self) -> None:
+        job, _ = self.split(aborts=False)
+        job.promise_no_error(3)
 
 
 class Shrinking(unittest.TestCase):
