@@ -29,4 +29,8 @@ With a sleep of 0.1 s before the last kill, 2 runs of 3 failed in CI's very word
 
 **Fix.** `Job.kill` puts several victims into one process group, and kills that. No other test kills more than one rank at a time. The test's limits, workload and assertions are unchanged.
 
+It then passed 200 runs in a row, on four cores with two spinners, on a machine whose load was about 50.
+
 **Cost.** None: the library is unchanged.
+
+**Still open.** On cores that are far more loaded, the first loss can still [lack a verdict](gossip-fills-a-shared-queue.md): 2 runs of 8 beside 11 spinners.

@@ -7,7 +7,8 @@
 **Fix.** An indirect probe carries its whole route. Across a gap, every other probe takes a shortest chain of survivors that were linked in the whole job. One relay is the shortest case of that, so the old rule is gone.
 
 **Tests.** `recovery.Overlay.AWideGapIsProbedOverAChainOfSuchPaths`, and `faults.a_shrink_that_leaves_two_wide_gaps_blames_nobody`. That failed before, and has now passed 10 runs of 11.
-It keeps its mark: the other run, beside a whole CI, blamed 19 healthy ranks after rank 33 had heard nothing for 1,246 ms. That rank borders on no gap, as in [the untraced failures of the narrow gaps](two-narrow-gaps.md).
+The other run blamed 19 ranks, which we took for healthy. That fits [the harness's fault of the narrow gaps](two-narrow-gaps.md): 19 of the 25 victims killed late. With that mended, 38 runs of 38 passed on four busy cores.
+On three cores beside compilers, 2 of 60 had no verdict on the first loss, and none blamed a healthy rank.
 
 **Cost.** A probe is up to 15 bytes longer. Through two relays it takes three round trips and not two, so we estimate that such a gap bears 80 ms one way.
 

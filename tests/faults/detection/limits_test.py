@@ -290,7 +290,6 @@ class ManyNodes(unittest.TestCase):
     def test_a_shrink_that_leaves_two_narrow_gaps_blames_nobody(self):
         self.shrink_around_one_node(range(7, 12), range(13, 18))
 
-    @expected_to_fail
     def test_a_shrink_that_leaves_two_wide_gaps_blames_nobody(self):
         self.shrink_around_one_node(range(13, 25), range(26, 39))  # No survivor was linked to both sides.
 
