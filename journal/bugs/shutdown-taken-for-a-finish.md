@@ -19,6 +19,14 @@
 | A job that had finished gave 143, if the command was suspended while a host finished and was shut down long afterwards. The fix above brought this | The second was measured between the times at which the command heard of both | The daemon measures it |
 | The job was still lost if the shutdown ended ssh before the daemon | The daemon's word had no way out | A host whose connection ends for good, and that was last heard within 1 s of its finish, gets a spare if the others wait for it. Its exit code stays, so a script may end by powering its host off |
 
-**Tests.** The last two of `launch.Shutdowns`. That class now has cores of its own, since a busy machine can use up the second.
+**Tests.** `cannot_tell_of_it` and `a_later_one` in `launch.Shutdowns`. That class now has cores of its own, since a busy machine can use up the second.
 
 **Cost.** A host that has truly finished, and is lost in that way within the second, has its ranks run again if the others rejoin. If ssh cannot be started again, the spare comes 10 s later.
+
+A tester of that fix found three holes in its second row, each now with a test in that class.
+
+| Showed | Fix |
+|---|---|
+| That second was still the command's, so after its suspension a spare ran a long-finished rank again | Each pulse says whether the second is over |
+| The others were told meanwhile that the node was lost for good, and killed their ranks at any later pause | They are not told while such a host is not connected |
+| No spare came if the next login hung | It comes after 10 s, whatever the login does |

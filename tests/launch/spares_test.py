@@ -21,9 +21,9 @@ AWAY_S = 3  # Longer than the shortest vacancy.
 class JobWithSpares(SshCluster):
     HOSTS = ("a", "b", "c", "d", "e", "spare1", "spare2")
 
-    def launch(self, hosts="a,b,c,d,e,spare1", limit_s=FOR_EVER_S, before="", **how):
+    def launch(self, hosts="a,b,c,d,e,spare1", limit_s=FOR_EVER_S, before="", options=(), **how):
         script = f'case $(hostname) in spare*) export SPARE=1; esac; {before} exec "$@"'
-        self.head = self.start_job("--hosts", hosts, "--spares", hosts.count("spare"), "--", "sh", "-c", script, "sh",
+        self.head = self.start_job("--hosts", hosts, "--spares", hosts.count("spare"), *options, "--", "sh", "-c", script, "sh",
                                    BIN.parent / "tests/rejoiner", limit_s, stderr=None, **how)
         self.lines = queue.Queue()
         threading.Thread(target=lambda: [self.lines.put(line.split()) for line in self.head.stdout], daemon=True).start()
@@ -254,7 +254,32 @@ class Shutdowns(JobWithSpares):
         self.assert_next_world_has_spares(2)
 
     def test_or_if_the_daemon_cannot_tell_of_it(self):
-        self.begin("a,b,c,spare1", before='"$@"; exit 0;')
+        self.finish_and_vanish()
+
+    def test_also_if_the_next_login_hangs_and_the_job_may_then_be_paused(self):
+        self.finish_and_vanish(next_ssh="exec sleep 1000")
+        for number, pause_s in (signal.SIGSTOP, 3), (signal.SIGCONT, 0):
+            for pid in [pid for pid, name in self.processes_on(*self.HOSTS).items() if name == "rejoiner"]:
+                os.kill(pid, number)
+            time.sleep(pause_s)
+        self.assertEqual(list(self.processes_on(*self.HOSTS).values()).count("rejoiner"), 3)
+
+    def test_but_not_if_it_vanishes_later_though_the_command_hears_of_both_at_once(self):
+        self.begin("a,b,c,spare1", before='[ $(hostname) != spare1 ] || : >again; "$@"; exit 0;')
+        launcher = self.daemon_and_launcher_on("c")[1]
+        self.head.send_signal(signal.SIGSTOP)
+        self.signal_ranks_on("c", signal.SIGKILL)
+        wait_until(lambda: launcher not in self.processes_on("c"), "the finish")
+        time.sleep(2.5)
+        self.signal_job_on("c", signal.SIGKILL)
+        self.head.send_signal(signal.SIGCONT)
+        time.sleep(AWAY_S)
+        self.assertFalse((self.scratch / "again").exists())
+
+    def finish_and_vanish(self, next_ssh=None):
+        self.begin("a,b,c,spare1", before='"$@"; exit 0;', options=("--grace", 1))
+        if next_ssh:
+            (self.scratch / "ssh").write_text(f"#!/bin/sh\n{next_ssh}\n")
         ended = os.pidfd_open(self.daemon_and_launcher_on("c")[1])
         self.addCleanup(os.close, ended)
         self.signal_ranks_on("c", signal.SIGKILL)

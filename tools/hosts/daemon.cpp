@@ -109,8 +109,7 @@ class Daemon {
       if (signal->number == SIGCHLD) continue;
       pass_on(signal->number, Route::kDaemon);
       if (!launch::ends_the_job(signal->number)) continue;
-      head_.send(Signal{signal->number, finished_at_ && monotonic_now() - *finished_at_ <
-                                                            launch::SignalMerger::kWindow});
+      head_.send(Signal{signal->number, is_just_after_a_finish()});
       is_over_ |= !launcher_.runs() && !status_;
     }
     if (const std::optional<int> status = launcher_.reap()) status_ = status;
@@ -122,7 +121,13 @@ class Daemon {
     head_.out().flush();
   }
 
-  void send_pulse() { head_.send(Pulse{launcher_.is_stopped(), hearsay_.is_listening()}); }
+  bool is_just_after_a_finish() const {
+    return finished_at_ && monotonic_now() - *finished_at_ < launch::SignalMerger::kWindow;
+  }
+
+  void send_pulse() {
+    head_.send(Pulse{launcher_.is_stopped(), hearsay_.is_listening(), is_just_after_a_finish()});
+  }
 
   void pulse(Time now) {
     if (head_.is_open() && head_.out().flush()) send_pulse();

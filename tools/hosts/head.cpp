@@ -142,6 +142,7 @@ class Head {
   static void handle(Machine& machine, const Pulse& pulse) {
     machine.is_stopped = pulse.launcher_is_stopped;
     machine.listens_for_peers = pulse.listens_for_peers;
+    machine.is_just_after_a_finish = pulse.is_just_after_a_finish;
   }
   void handle(Machine& witness, const HeardOf& news) {
     for (auto& [fd, link] : links_) {

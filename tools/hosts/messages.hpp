@@ -47,9 +47,10 @@ struct HeardOf {
 // The head answers each with one of its own.
 struct Pulse {
   bool launcher_is_stopped = false;
-  bool listens_for_peers = false;  // See hearsay.hpp.
+  bool listens_for_peers = false;       // See hearsay.hpp.
+  bool is_just_after_a_finish = false;  // As in a Signal.
 
-  auto fields() { return std::tie(launcher_is_stopped, listens_for_peers); }
+  auto fields() { return std::tie(launcher_is_stopped, listens_for_peers, is_just_after_a_finish); }
 };
 
 // ---- From the head ----

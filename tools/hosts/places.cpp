@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "hosts/redial.hpp"
 #include "launch/signal_merger.hpp"
 
 namespace lc::hosts {
@@ -34,9 +35,15 @@ bool is_spoiled(const Machine& holder) {
          holder.failure != Machine::kNoFailure;
 }
 
+// A shutdown may end the remote shell before the daemon can tell of its signal.
+bool has_vanished(const Machine& machine, Time now) {
+  return machine.is_just_after_a_finish && !machine.is_connected &&
+         (machine.state == kGone || now - machine.heard_at >= time_to_redial(Duration(0)));
+}
+
 SpareRule::Sign sign_of(const Machine& holder, Time now) {
   using enum SpareRule::Sign;
-  if (holder.has_finished_a_rank) return holder.has_vanished ? kFailed : kFinished;
+  if (holder.has_finished_a_rank) return has_vanished(holder, now) ? kFailed : kFinished;
   if (!holder.runs()) return holder.exit_code == 0 ? kFinished : kFailed;
   // The end of its connection says nothing, since the head calls again.
   if (now - holder.heard_at < kUnheardAfter && !holder.is_stopped) return kRuns;
@@ -45,7 +52,8 @@ SpareRule::Sign sign_of(const Machine& holder, Time now) {
 }
 
 bool may_be_shut_down(const Machine& machine, Time now) {
-  return machine.has_finished_a_rank && now - machine.finished_at < launch::SignalMerger::kWindow;
+  return now - machine.finished_at < launch::SignalMerger::kWindow ||
+         (machine.is_just_after_a_finish && !machine.is_connected);
 }
 
 void dismiss(Machine& machine, bool keeps_grace = false) {
@@ -74,7 +82,10 @@ void Places::handle(Machine& machine, const launch::Report& report) {
     machine.failure = std::min(machine.failure, {failed->kind, machine.heard_at});
   const auto* finished = std::get_if<launch::Finished>(&report);
   if (finished != nullptr && machine.state == kHolding) {
-    if (!machine.has_finished_a_rank) machine.finished_at = machine.heard_at;
+    if (!machine.has_finished_a_rank) {
+      machine.finished_at = machine.heard_at;
+      machine.is_just_after_a_finish = true;
+    }
     machine.has_finished_a_rank = !finished->is_withdrawn;
     if (machine.has_finished_a_rank) recall(places_[machine.node].claimant);
   }
@@ -149,8 +160,6 @@ void Places::handle(Machine& machine, const Signal& signal) {
 void Places::lose(Machine& machine, const std::string& what) {
   if (machine.state != kEnded) say_(what + " " + machine.name);
   if (machine.runs()) note_end(machine, kHostLost, {FailureKind::kDeath, machine.heard_at});
-  // A shutdown may also end the remote shell before the daemon can tell of its signal.
-  machine.has_vanished = !machine.is_connected && may_be_shut_down(machine, machine.heard_at);
   dismiss(machine, /*keeps_grace=*/machine.state != kOusted);
 }
 

@@ -54,9 +54,9 @@ struct Machine {
   bool is_met = false;  // Node 0 answers it.
   Time in_touch_at{0};  // With both node 0 and us.
   bool has_started_ranks = false;
-  bool has_finished_a_rank = false;  // A spare would run that again, and overwrite its results.
-  bool has_vanished = false;         // Just after that, so it may have been shut down.
-  bool is_in_job = false;            // A replacement is only once it has been in a world.
+  bool has_finished_a_rank = false;     // A spare would run that again, and overwrite its results.
+  bool is_just_after_a_finish = false;  // By its latest word.
+  bool is_in_job = false;               // A replacement is only once it has been in a world.
   bool is_stopped = false;
   int exit_code = 0;
   Failure failure = kNoFailure;  // The one that gives that code.
