@@ -6,7 +6,7 @@
 
 **Cause.** A [lookout](frozen-node-outside-the-world.md) ended at its first loss.
 
-**Fix.** Its threads shrink its communicator, and watch the result. That needs a quorum.
+**Fix.** Its threads shrink its communicator, and watch the result. That needs a quorum. A first version passed on the library's text, which counts only the ranks that are left, and a tester saw it name a healthy one.
 
 **Test.** `test_so_it_does_after_a_second_loss` in `mpi.RareLosses`.
 

@@ -1,7 +1,11 @@
 #include "mpi/lookout.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <utility>
 
+#include "base/out_of_memory.hpp"
 #include "latecomer/extension.h"
 #include "mpi/loss_alarm.hpp"
 
@@ -63,7 +67,18 @@ void Lookout::note_failure(lc_cause cause, const char* text) {
   for (int rank = 0; rank < lc_comm_size(comm_); ++rank)
     if (survives_[rank] == 0) lost_[lc_comm_job_rank(comm_, rank)] = true;
   has_lost_any_ = true;
-  LossAlarm::instance().note_loss(text);
+  std::string renumbered;
+  if (lc_comm_size(comm_) < size()) if_memory_allows([&] { renumbered = describe_loss(); });
+  LossAlarm::instance().note_loss(renumbered.empty() ? text : renumbered.c_str());
+}
+
+// The library's own text counts only the ranks that are left.
+std::string Lookout::describe_loss() const {
+  std::vector<std::string> names;
+  for (int rank = 0; rank < lc_comm_size(comm_); ++rank) {
+    if (survives_[rank] == 0) names.push_back(name_of_member(comm_, rank));
+  }
+  return names.empty() ? "" : fmt::format("this rank has lost {}", fmt::join(names, ", "));
 }
 
 void Lookout::answer_bell() {

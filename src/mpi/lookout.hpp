@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <string>
 #include <vector>
 
 #include "base/thread.hpp"
@@ -35,6 +36,7 @@ class Lookout {
   void replace_comm(lc_comm* next);
   void listen();
   void note_failure(lc_cause cause, const char* text);
+  std::string describe_loss() const;
   void answer_bell();
 
   const bool goes_on_;

@@ -19,6 +19,10 @@ lc_comm* shrunk(lc_comm* failed) {
 
 }  // namespace
 
+std::string name_of_member(const lc_comm* comm, int index) {
+  return fmt::format("rank {} on {}", lc_comm_job_rank(comm, index), lc_comm_host(comm, index));
+}
+
 Survivors::Survivors(int size, lc_comm* node) : node_(node), survives_(size), lost_later_(size) {}
 
 void Survivors::note_first_loss(lc_comm* world) {
@@ -63,7 +67,7 @@ void Survivors::run(lc_comm* comm, const std::function<void(const std::string&)>
       const int rank = lc_comm_job_rank(comm, index);
       if (survives[index] != 0 || has_lost(rank)) continue;
       lost_later_[rank] = true;
-      names.push_back(fmt::format("rank {} on {}", rank, lc_comm_host(comm, index)));
+      names.push_back(name_of_member(comm, index));
     }
     if (!names.empty()) on_loss(fmt::format("this rank has also lost {}", fmt::join(names, ", ")));
   }

@@ -18,6 +18,9 @@
 
 namespace lc::mpi {
 
+// By its rank in the library's job.
+std::string name_of_member(const lc_comm* comm, int index);
+
 // Thread-safe. Never destroyed, since its thread may outlive main.
 class Survivors {
  public:

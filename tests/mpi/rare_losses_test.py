@@ -60,7 +60,7 @@ class RareLosses(RareJob):
     def test_so_it_does_after_a_second_loss(self):
         self.start(*self.command("openmpi", 5, 5, "lose_two_ranks_of_a_session"))
         stopped_at = max(float(found[1]) for _, found in self.await_lines(r"stopping \d+ (\S+)", 2))
-        (at, _), *_ = self.await_lines("lost rank 1 .*cannot be interrupted", 1)
+        (at, _), *_ = self.await_lines("lost rank 3 .*lost rank 0 .*cannot be interrupted", 1)
         self.assertLess(at - stopped_at, 2 * DEADLINE_S)
 
     def test_ranks_of_a_session_watch_each_other_after_others_have_left(self):

@@ -54,18 +54,16 @@ static void freeze_or_receive(MPI_Comm comm, int freezes) {
   if (MPI_Recv(&value, 1, MPI_DOUBLE, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE)) puts("lost");
 }
 
-/* The last rank freezes, and later rank 1, for which rank 0 waits in a call on their file. */
+/* Rank 0 freezes, and later rank 3, for which rank 2 waits in a call on their file. */
 static int lose_two_ranks(MPI_Comm comm) {
   MPI_Comm pair;
   MPI_File file;
-  int size;
   const int rank = rank_in(comm);
-  MPI_Comm_size(comm, &size);
   MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
   MPI_Comm_split(comm, rank / 2, 0, &pair);
-  freeze_or_receive(comm, rank == size - 1);
-  if (rank == 1) freeze();
-  if (rank == 0) MPI_File_open(pair, self, MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
+  freeze_or_receive(comm, rank == 0);
+  if (rank == 3) freeze();
+  if (rank == 2) MPI_File_open(pair, self, MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
   return pause();
 }
 
