@@ -9,8 +9,12 @@
 **Fix.** As it is loaded, the shim works out from the objects' lists of dependencies which of them would have come before MPI. It points MPI's symbols at their wrappers, which it then treats [as any others](linked-wrapper-half-bypassed.md).
 Taking every loaded wrapper would be wrong, since plain MPI bypasses one too if the program itself links MPI.
 
-**Test.** In `tests/mpi/plug_ins_test.py`: `test_a_wrapper_that_only_a_library_links_gets_its_calls`, `test_unless_mpi_comes_first_without_the_shim_too` and `test_such_a_wrapper_that_looks_for_mpi_behind_itself_must_be_preloaded`.
+A library's constructor may call `MPI_Init` before the shim's has run. That call is handed to the wrapper too, or it would see all calls but the first. A tester of the fix had a profiler crash so.
 
-**Cost.** Such a wrapper is refused if it may find MPI by `dlsym`, even one that only measures, and whose bypass did no harm. `RTLD_NEXT` finds nothing behind it, and its constructor has asked before the shim's runs. Preloading it works.
+**What failed.** Serving a wrapper that uses `dlsym` if it also imports each call's `PMPI_` name, and refusing the others. That tester's profilers, which had run while they were bypassed, then crashed or were refused. `RTLD_NEXT` finds nothing behind such a wrapper, and MPI's handle gives the wrapper itself. Rebinding its `dlsym` would come too late for its constructor.
 
-**Left.** That refusal, and a wrapper that comes with a later `dlopen`: MPI is then in the global scope already, and the shim is not told of the opening. Both have marked tests in `mpi.OpenBugs`.
+**Test.** In `tests/mpi/plug_ins_test.py`: `test_a_wrapper_that_only_a_library_links_gets_its_calls`, and the three after it.
+
+**Cost.** None known.
+
+**Left.** Such a wrapper is still bypassed if it or a helper uses `dlsym`. So is one that comes with a later `dlopen`, of which the shim is not told. Both have marked tests in `mpi.OpenBugs`.

@@ -43,31 +43,45 @@ bool imports(const LoadedObject& object, std::string_view name) {
   });
 }
 
-bool may_look_behind_itself(const LoadedObject& wrapper, const std::string& call) {
-  return call.starts_with('P') || (imports(wrapper, "dlsym") && !imports(wrapper, "P" + call));
+// Itself, or through a helper.
+bool may_look_mpi_up(const LoadedObject& wrapper) {
+  const std::vector<LoadedObject> all = LoadedObject::all();
+  std::vector<LoadedObject> helpers{wrapper};
+  for (size_t next = 0; next < helpers.size(); ++next) {
+    if (imports(helpers[next], "dlsym") || imports(helpers[next], "dlvsym")) return true;
+    for (const std::string_view name : helpers[next].needed_names()) {
+      const auto is_it = [&](const LoadedObject& one) { return has_name(one, name); };
+      const auto needed = std::ranges::find_if(all, is_it);
+      if (needed != all.end() && !defines_mpi(*needed) && std::ranges::none_of(helpers, is_it))
+        helpers.push_back(*needed);
+    }
+  }
+  return false;
 }
 
 }  // namespace
 
 bool restore_displaced_wrappers() {
   const LoadedObject mpi = mpi_library_in(RTLD_DEFAULT);
-  std::map<std::string_view, std::pair<LoadedObject, void*>> wrappers;
+  std::map<std::string_view, void*> wrappers;
   for (const LoadedObject& object : displaced_by(mpi)) {
+    const size_t before = wrappers.size();
     for (const LoadedObject::Symbol& symbol : object.exported_symbols()) {
-      const std::string_view name = object.name_of(symbol);
+      const char* name = object.name_of(symbol);
       if (is_of_mpi(name) && symbol.st_shndx != SHN_UNDEF &&
-          ELF64_ST_TYPE(symbol.st_info) == STT_FUNC)
-        wrappers.try_emplace(name, object, object.address_of(symbol));
+          ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && ::dlsym(handle_of(mpi), name))
+        wrappers.try_emplace(name, object.address_of(symbol));
     }
+    if (wrappers.size() > before && may_look_mpi_up(object)) return true;
   }
-  if (wrappers.empty()) return true;
+  const auto wraps_pmpi = [](const auto& wrapper) { return wrapper.first.starts_with('P'); };
+  if (wrappers.empty() || std::ranges::any_of(wrappers, wraps_pmpi)) return true;
   bool allowed = true;
   std::map<std::pair<std::string_view, void*>, void*> moved;
   for (LoadedObject::Symbol& symbol : mpi.exported_symbols()) {
     const auto found = wrappers.find(mpi.name_of(symbol));
     if (found == wrappers.end()) continue;
-    const auto& [wrapper, address] = found->second;
-    if (may_look_behind_itself(wrapper, mpi.name_of(symbol))) return false;
+    void* const address = found->second;
     moved[{found->first, mpi.address_of(symbol)}] = address;
     allowed &= mpi.redefine(symbol, address);
   }

@@ -6,7 +6,8 @@
 namespace lc::mpi {
 
 // Points MPI's symbols at the wrappers that would have come before them without the shim. Returns
-// false if the system forbids that, or if one may look for MPI behind itself, where there is none.
+// false if the system forbids that. They stay bypassed if one may call MPI otherwise than by its
+// PMPI_ names: dlsym would give it nothing, or the wrapper itself.
 bool restore_displaced_wrappers();
 
 }  // namespace lc::mpi

@@ -68,13 +68,26 @@ int size_of_job(const void* session) {
 
 }  // namespace
 
-LC_INTERPOSE(Init, int* argc, char*** argv) {
+// As LC_INTERPOSE_NEWER, for a call that may be the first that the shim sees.
+#define LC_STARTS_MPI(Name, arguments, ...)                                                       \
+  extern "C" [[gnu::visibility("default")]] int lc_MPI_##Name(__VA_ARGS__) __asm__("MPI_" #Name); \
+  extern "C"                                                                                      \
+      [[gnu::visibility("default")]] int lc_PMPI_##Name(__VA_ARGS__) __asm__("PMPI_" #Name);      \
+  int lc_MPI_##Name(__VA_ARGS__) {                                                                \
+    void* wrapper = lc::mpi::wrapper_passed_over("MPI_" #Name);                                   \
+    if (!wrapper) return lc_PMPI_##Name(LC_LIST arguments);                                       \
+    return reinterpret_cast<decltype(&lc_MPI_##Name)>(wrapper)(LC_LIST arguments);                \
+  }                                                                                               \
+  int lc_PMPI_##Name(__VA_ARGS__)
+
+LC_STARTS_MPI(Init, (argc, argv), int* argc, char*** argv) {
   require_our_mpi();
   const int code = LC_REAL(Init)(argc, argv);
   return code == MPI_SUCCESS ? Session::start() : code;
 }
 
-LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) {
+LC_STARTS_MPI(Init_thread, (argc, argv, required, provided), int* argc, char*** argv, int required,
+              int* provided) {
   require_our_mpi();
   const int code = LC_REAL(Init_thread)(argc, argv, required, provided);
   if (code == MPI_SUCCESS && (!provided || *provided == MPI_THREAD_MULTIPLE))
@@ -90,7 +103,8 @@ LC_INTERPOSE(Finalize, void) {
 }
 
 // It is not collective, so the library cannot start here.
-LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* session) {
+LC_STARTS_MPI(Session_init, (hints, handler, session), MPI_Info hints, MPI_Errhandler handler,
+              void* session) {
   require_our_mpi();
   try {
     Process::instance().start();

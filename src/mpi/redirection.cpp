@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <map>
@@ -124,7 +125,10 @@ void refuse_if_the_program_calls(const LoadedObject& shim) {
   std::exit(EXIT_FAILURE);
 }
 
+std::atomic<bool> has_begun = false;
+
 Functions redirect_everything() {
+  has_begun = true;
   const LoadedObject shim = shim_library();
   Functions functions = functions_of(shim);
   int started = 0;
@@ -161,6 +165,13 @@ const Functions& functions() {
 [[gnu::constructor]] void redirect_when_loaded() { functions(); }
 
 }  // namespace
+
+void* wrapper_passed_over(const char* name) {
+  if (has_begun) return nullptr;
+  functions();
+  void* found = dlsym(handle_of(shim_library()), name);
+  return shim_library().holds(found) ? nullptr : found;
+}
 
 void* real_definition(const char* name) {
   const auto found = functions().find(name);

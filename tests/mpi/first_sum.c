@@ -38,6 +38,11 @@ static void print_what_the_neighbour_sends(MPI_Comm comm) {
   dprintf(1, "total %g\n", theirs[inter ? 0 : (rank + 2) % 3 * kCount]);
 }
 
+#ifdef STARTS_EARLY
+__attribute__((constructor)) static void start(void) { MPI_Init(NULL, NULL); }
+#define MPI_Init(...)
+#endif
+
 int count_ranks(char** arguments) {
   MPI_Comm comm = MPI_COMM_WORLD, parents;
 #if MPI_VERSION >= 4 || OMPI_MAJOR_VERSION >= 5

@@ -100,7 +100,7 @@ class PlugIns:
 
     def job_of_a_wrapped_library(self, *options, program_options=("-Wl,--as-needed",), preloaded=""):
         self.build("mpicc", "profiler.c", "wrapper.so", "-shared", *options)
-        self.build("mpicc", "first_sum.c", "library.so", "-shared", "-DLIBRARY", self.folder / "wrapper.so")
+        self.build("mpicc", "first_sum.c", "library.so", "-shared", "-DLIBRARY", self.folder / "wrapper.so", *options)
         self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "library.so", *program_options)
         return run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
                    f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so {preloaded}", self.folder / "caller")
@@ -115,13 +115,17 @@ class PlugIns:
         for way in {"program_options": ["-Wl,--no-as-needed"]}, {"preloaded": self.mpi_library()}:
             self.assertEqual(self.output_of(self.job_of_a_wrapped_library("-DALONE", **way)).count("total 3\n"), 3)
 
-    def test_such_a_wrapper_that_looks_for_mpi_behind_itself_must_be_preloaded(self):
-        finished = self.job_of_a_wrapped_library("-DALONE", "-DWRAPS_PMPI")
-        self.assertNotIn("total", finished.stdout)
-        self.assertNotEqual(finished.returncode, 0)
-        self.assertIn("preload it", finished.stderr)
+    def test_such_a_wrapper_that_uses_dlsym_ends_no_job_and_may_be_preloaded(self):
+        self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable", "-DWRAPS_NOTHING")
+        for options in ["-DWRAPS_PMPI"], ["-DKEEPS_IN=&variable"], ["-DHAS_A_HELPER", self.folder / "helper.so"]:
+            self.assertEqual(self.output_of(self.job_of_a_wrapped_library(*options)).count("total 3\n"), 3)
         finished = self.job_of_a_wrapped_library("-DALONE", "-DWRAPS_PMPI", preloaded=self.folder / "wrapper.so")
         self.assertEqual(self.output_of(finished).count("total 1\n"), 3)
+
+    def test_a_wrapper_sees_a_constructor_start_mpi(self):
+        for linked in ["-Wl,--as-needed"], ["-Wl,--no-as-needed", self.folder / "wrapper.so"]:
+            finished = self.job_of_a_wrapped_library("-DSTARTS_EARLY", program_options=linked)
+            self.assertEqual(self.output_of(finished).count("saw the start"), 3)
 
     def test_if_mpi_comes_before_the_shim(self):
         self.assert_exact(self.launch(f"LD_PRELOAD={self.mpi_library()}", linked=True))

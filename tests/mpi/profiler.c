@@ -59,3 +59,10 @@ int MPI_Allreduce(const void* in, void* out, int count, MPI_Datatype type, MPI_O
 }
 
 int MPI_Comm_size(MPI_Comm comm, int* size) { return NEXT(Comm_size)(MEANT(comm), size); }
+
+#ifdef STARTS_EARLY
+int MPI_Init(int* count, char*** arguments) {
+  puts("saw the start");
+  return PMPI_Init(count, arguments);
+}
+#endif
