@@ -6,7 +6,7 @@
 
 **Cause.** The waiter held the backlog's lock, and its `MPI_Test` waited for MPICH's lock of tasks. The task held that, and waited for the backlog's.
 
-**Fix.** A task leaves the backlog alone while another thread advances it.
+**Fix.** A task leaves the backlog alone while another thread advances it. A tester of that found the same deadlock through `MPI_Request_free`, which now never advances it.
 
 **Test.** `test_a_progress_threads_task_may_look_at_a_request_during_a_long_sum` in `mpi.RareCalls`.
 

@@ -189,8 +189,9 @@ LC_INTERPOSE(Request_free, MPI_Request* request) {
   // MPI forbids freeing a collective that is under way, but it may have ended without a wait.
   if (const auto ours = request ? known_requests().remove_persistent(*request) : nullptr)
     PMPI_Wait(&ours->started, MPI_STATUS_IGNORE);
-  // The batch forgets a polled request, whose handle MPI will give to another.
-  const Batch batch(known_requests(), 1, request);
+  // The batch forgets a polled request, whose handle MPI will give to another. It must make no
+  // progress, since a task of MPICH's may be the caller.
+  const Batch batch(known_requests(), 1, request, /*advances=*/false);
   return LC_REAL(Request_free)(request);
 }
 

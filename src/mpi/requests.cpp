@@ -163,9 +163,9 @@ int64_t Requests::bytes_sent_by(std::span<const MPI_Request> handles) {
   return bytes;
 }
 
-Batch::Batch(Requests& requests, int count, MPI_Request* handles)
+Batch::Batch(Requests& requests, int count, MPI_Request* handles, bool advances)
     : requests_(&requests), handles_(handles, handles ? std::max(count, 0) : 0) {
-  Backlog::advance();
+  if (advances) Backlog::advance();
   if (requests.count_ == 0) return;
   const std::lock_guard lock(requests.mutex_);
   for (int index = 0; index < std::ssize(handles_); ++index) {

@@ -105,7 +105,7 @@ class Requests {
 // What the shim knows of the arguments of one wait or test. Its members are those that are ours.
 class Batch {
  public:
-  Batch(Requests& requests, int count, MPI_Request* handles);
+  Batch(Requests& requests, int count, MPI_Request* handles, bool advances = true);
   Batch(const Batch&) = delete;
   ~Batch();
 

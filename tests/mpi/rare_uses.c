@@ -527,8 +527,11 @@ static void sum_beside_a_task(void) {
 static _Atomic int progress_ends;
 
 static int look_at_no_request(MPIX_Async_thing unused) {
+  MPI_Request request;
+  MPI_Send_init(NULL, 0, MPI_INT, 0, 0, MPI_COMM_SELF, &request);
   usleep(1000); /* So that the other thread comes to wait for MPICH's lock of tasks. */
   MPIX_Request_is_complete(MPI_REQUEST_NULL);
+  MPI_Request_free(&request);
   return progress_ends ? MPIX_ASYNC_DONE : MPIX_ASYNC_NOPROGRESS;
 }
 
