@@ -13,7 +13,7 @@ A library's constructor may call `MPI_Init` before the shim's has run. That call
 
 **What failed.** Serving a wrapper that uses `dlsym` if it also imports each call's `PMPI_` name, and refusing the others. That tester's profilers, which had run while they were bypassed, then crashed or were refused. `RTLD_NEXT` finds nothing behind such a wrapper, and MPI's handle gives the wrapper itself. Rebinding its `dlsym` would come too late for its constructor.
 
-**Test.** In `tests/mpi/plug_ins_test.py`: `test_a_wrapper_that_only_a_library_links_gets_its_calls`, and the three after it.
+**Test.** In `tests/mpi/plug_ins_test.py`: `test_a_wrapper_that_only_a_library_links_gets_its_calls`, and the four after it.
 
 **Cost.** None known.
 

@@ -85,14 +85,15 @@ std::span<LoadedObject::Symbol> LoadedObject::exported_symbols() const {
   return {symbols_, table<uint32_t>(DT_HASH)[1]};
 }
 
-std::vector<LoadedObject::Reference> LoadedObject::references() const {
+std::vector<LoadedObject::Reference> LoadedObject::references(bool with_own_symbols) const {
   std::vector<Reference> references;
   for (const auto& [start, bytes] : {std::pair(DT_RELA, DT_RELASZ), {DT_JMPREL, DT_PLTRELSZ}}) {
     const std::span all(table<Elf64_Rela>(start), dynamic_entry(bytes) / sizeof(Elf64_Rela));
     for (const Elf64_Rela& relocation : all) {
       const uint64_t index = ELF64_R_SYM(relocation.r_info);
       const bool is_word = relocation.r_offset % sizeof(void*) == 0;
-      if (index != STN_UNDEF && symbols_[index].st_shndx == SHN_UNDEF && is_word)
+      if (index != STN_UNDEF && (with_own_symbols || symbols_[index].st_shndx == SHN_UNDEF) &&
+          is_word)
         references.push_back({symbols_[index], *at<void*>(relocation.r_offset)});
     }
   }

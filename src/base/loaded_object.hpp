@@ -32,7 +32,8 @@ class LoadedObject {
   std::span<Symbol> exported_symbols() const;
   const char* name_of(const Symbol& symbol) const { return names_ + symbol.st_name; }
   void* address_of(const Symbol& symbol) const { return at<void>(symbol.st_value); }
-  std::vector<Reference> references() const;
+  // Another object may also stand in for a symbol that this one defines.
+  std::vector<Reference> references(bool with_own_symbols = false) const;
 
   // These return false if the system forbids the change. `address` may be in any object.
   bool redefine(Symbol& symbol, void* address) const;

@@ -86,7 +86,7 @@ bool restore_displaced_wrappers() {
     allowed &= mpi.redefine(symbol, address);
   }
   for (const LoadedObject& object : LoadedObject::all()) {
-    for (const LoadedObject::Reference& reference : object.references()) {
+    for (const LoadedObject::Reference& reference : object.references(/*with_own_symbols=*/true)) {
       const auto found = moved.find({object.name_of(reference.symbol), reference.target});
       if (found != moved.end()) allowed &= object.rebind(reference, found->second);
     }

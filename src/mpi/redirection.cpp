@@ -71,7 +71,7 @@ bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
   }
   if (wrappers.empty()) return true;
   for (const LoadedObject& object : LoadedObject::all()) {
-    for (const LoadedObject::Reference& reference : object.references()) {
+    for (const LoadedObject::Reference& reference : object.references(/*with_own_symbols=*/true)) {
       const auto wrapper = wrappers.find(object.name_of(reference.symbol));
       if (wrapper != wrappers.end() && reference.target == functions.at(wrapper->first).ours)
         allowed &= object.rebind(reference, wrapper->second);

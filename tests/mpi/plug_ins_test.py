@@ -122,6 +122,12 @@ class PlugIns:
         finished = self.job_of_a_wrapped_library("-DALONE", "-DWRAPS_PMPI", preloaded=self.folder / "wrapper.so")
         self.assertEqual(self.output_of(finished).count("total 1\n"), 3)
 
+    def test_a_wrapper_gets_the_calls_of_its_own_library_if_those_are_bound_at_once(self):
+        self.build("mpicc", "first_sum.c", "both.so", "-shared", "-DLIBRARY", "-DALONE", HERE / "profiler.c", "-Wl,-z,now")
+        self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "both.so")
+        finished = run(HERE / "launch", self.mpi, 3, 1, f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "caller")
+        self.assertEqual(self.output_of(finished).count("total 1\n"), 3)
+
     def test_a_wrapper_sees_a_constructor_start_mpi(self):
         for linked in ["-Wl,--as-needed"], ["-Wl,--no-as-needed", self.folder / "wrapper.so"]:
             finished = self.job_of_a_wrapped_library("-DSTARTS_EARLY", program_options=linked)
