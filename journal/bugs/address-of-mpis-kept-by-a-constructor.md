@@ -6,8 +6,10 @@
 
 **Cause.** That constructor runs before the shim's. The shim [replaced such addresses](linked-wrapper-half-bypassed.md) only if it had found a wrapper, and only in pages that were writable.
 
-**Fix.** It always does, also in variables and anonymous pages that have been made read-only. As that now concerns every program, it reads each page through `/proc/self/mem`, so that neither Valgrind nor a thread that unmaps memory is disturbed. It leaves its own stack out.
+**Fix.** It always does, also in variables and anonymous pages that have been made read-only. As that now concerns every program, it has the kernel copy each page, so that neither Valgrind nor a thread that unmaps memory is disturbed. It leaves its own stack out.
 
-**Test.** `test_nor_does_a_library_that_has_done_so_and_wraps_nothing` and `test_nor_does_one_that_has_made_its_table_read_only` in `tests/mpi/plug_ins_test.py`.
+**What failed.** Reading `/proc/self/mem`. A tester crashed that with a preloaded tracer of `pread` that was not yet initialised, and with an undumpable process, which cannot open the file. It now uses `process_vm_readv` and bare system calls. Where a sandbox forbids that call, it reads in place.
 
-**Cost.** A small program of Open MPI 4 takes 38 ms to start and not 30, in two runs of 40 starts each. A process that opens the shim late has all its memory read once, which was not timed.
+**Test.** `test_beside_a_tracer_of_files_that_is_initialised_after_the_shim`, `test_nor_does_a_library_that_has_done_so_and_wraps_nothing` and `test_nor_does_one_that_has_made_its_table_read_only` in `tests/mpi/plug_ins_test.py`.
+
+**Cost.** A small program of Open MPI 4 takes 38 ms to start and not 30, in two runs of 40 starts each. Initialised variables that are in the page cache are read too, which took the tester 0.5 s a GB. So is all memory of a process that opens the shim late.

@@ -3,14 +3,18 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <cstdio>
-#include <fstream>
 #include <ranges>
+#include <sstream>
 #include <string>
 
-#include "base/fd.hpp"
 #include "mpi/right_mpi.hpp"
 
 namespace lc::mpi {
@@ -67,26 +71,42 @@ bool is_ours_or_mpis(void* const* word, const Functions& functions) {
   }
 }
 
+// Not through the C library: a tracer that wraps its calls may have yet to be initialised.
+std::string read_maps() {
+  std::string text;
+  std::array<char, 4096> part{};
+  const long file = ::syscall(SYS_openat, AT_FDCWD, "/proc/self/maps", O_RDONLY | O_CLOEXEC);
+  for (long bytes = 0; (bytes = ::syscall(SYS_read, file, part.data(), part.size())) > 0;)
+    text.append(part.data(), bytes);
+  ::syscall(SYS_close, file);
+  return text;
+}
+
+// A copy, if the system allows that: another thread may unmap the page, the kernel has some that
+// cannot be read, and Valgrind objects to reads of free blocks. Empty if there is nothing to see.
+std::span<void*> look_at(Pages page, std::span<void*> copy) {
+  const iovec to{copy.data(), copy.size_bytes()};
+  const iovec from{page.words.data(), page.words.size_bytes()};
+  if (::syscall(SYS_process_vm_readv, ::syscall(SYS_getpid), &to, 1L, &from, 1L, 0L) > 0)
+    return copy;
+  return errno != EFAULT && page.is_writable ? page.words : std::span<void*>();
+}
+
 }  // namespace
 
-// It looks at copies if it can, since another thread may unmap a page, the kernel has some that
-// cannot be read, and Valgrind objects to reads of free blocks.
 void redirect_kept_addresses(const Functions& functions) {
-  const Fd memory(::open("/proc/self/mem", O_RDONLY | O_CLOEXEC));
   std::vector<void*> copy(::getpagesize() / sizeof(void*));
-  std::ifstream maps("/proc/self/maps");
+  std::istringstream maps(read_maps());
   for (std::string line; std::getline(maps, line);) {
     const std::optional<Pages> pages = variables_in(line);
-    if (!pages || (!memory && !pages->is_writable)) continue;
+    if (!pages) continue;
     std::vector<unsigned char> is_in_use(pages->words.size() / copy.size());
     // It stops where a heap has shrunk since.
     ::mincore(pages->words.data(), pages->words.size_bytes(), is_in_use.data());
-    for (size_t page = 0; page < is_in_use.size(); ++page) {
-      if (is_in_use[page] % 2 == 0) continue;
-      const std::span words = pages->words.subspan(page * copy.size(), copy.size());
-      const auto offset = reinterpret_cast<off_t>(words.data());
-      if (memory && ::pread(memory.get(), copy.data(), words.size_bytes(), offset) <= 0) continue;
-      redirect_page({words, pages->is_writable}, memory ? copy : words, functions);
+    for (size_t index = 0; index < is_in_use.size(); ++index) {
+      if (is_in_use[index] % 2 == 0) continue;
+      const Pages page{pages->words.subspan(index * copy.size(), copy.size()), pages->is_writable};
+      redirect_page(page, look_at(page, copy), functions);
     }
   }
 }

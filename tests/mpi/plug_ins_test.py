@@ -170,6 +170,10 @@ class PlugIns:
 class OpenMpiPlugIns(PlugIns, ProgramTest):
     mpi = "openmpi"
 
+    def test_beside_a_tracer_of_files_that_is_initialised_after_the_shim(self):
+        self.output_of(run("cc", "-shared", "-fPIC", HERE / "tracer.c", "-o", self.folder / "tracer.so"))
+        self.assert_exact(self.launch(f"LD_PRELOAD={self.folder}/tracer.so {LIB}/liblatecomer-openmpi.so"))
+
 
 class MpichPlugIns(PlugIns, ProgramTest):
     mpi = "mpich"
