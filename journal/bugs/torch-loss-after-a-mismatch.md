@@ -10,6 +10,6 @@
 
 **Left.** A rank that a timeout has blamed is not among the survivors, who watch only each other.
 
-**Test.** `test_a_loss_is_noticed_after_a_mismatch` and the one after it.
+**Test.** `test_a_loss_is_noticed_after_a_mismatch` and the two after it.
 
 **Cost.** None is known.

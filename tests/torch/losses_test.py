@@ -332,13 +332,14 @@ class SecondLosses(ProgramTest):
             rank or os.kill(pid[0], signal.SIGKILL)"""))
         self.assertEqual([*map(finished.stdout.count, ("also lost rank 4", "right"))], [3, 3], finished)
 
-    def lose_a_rank_after_a_mismatch_in(self, group):
+    def lose_a_rank_after_a_mismatch_in(self, group, failure="dist.all_reduce(torch.ones(1 + (rank == 2)), group=group)"):
         finished = run_job(3, 1, *program(f"""
             signal.alarm(60)
             group = {group}
+            dist.barrier()
             dist.broadcast_object_list(pid := [os.getpid()], 1)
             try:
-                dist.all_reduce(torch.ones(1 + (rank == 2)), group=group)
+                {failure}
             except RuntimeError:
                 time.sleep(2)
             rank == 1 and os.kill(pid[0], signal.SIGSTOP)
@@ -355,6 +356,9 @@ class SecondLosses(ProgramTest):
 
     def test_also_after_one_in_a_subgroup(self):
         self.lose_a_rank_after_a_mismatch_in("dist.new_group([0, 1, 2])")
+
+    def test_or_after_its_abort(self):
+        self.lose_a_rank_after_a_mismatch_in("dist.new_group([0, 1, 2])", "group.abort() if rank == 2 else dist.barrier(group)")
 
 
 class OpenLosses(ProgramTest):

@@ -62,10 +62,12 @@ def loss_of(comm: Handle) -> str | None:
 def loss_in(comm: Handle, ranks: Collection[int]) -> str | None:
     """Its failure, if this rank can no longer count on one of these."""
     has_failed, text = _failure_of(comm) if ranks else (False, None)
-    if not text:
-        return (later_loss(comm, ranks) or _agreed_loss_in_world(comm, ranks)) if has_failed else None
+    if not has_failed:
+        return None
     comm.use_if_there(lib.lc_find_survivors, survives := (c_int * comm.size)())
-    return text if any(rank < comm.size and not survives[rank] for rank in ranks) else later_loss(comm, ranks)
+    if text and any(rank < comm.size and not survives[rank] for rank in ranks):
+        return text
+    return later_loss(comm, ranks) or _agreed_loss_in_world(comm, ranks)
 
 
 def _agreed_loss_in_world(part: Handle, ranks: Collection[int]) -> str | None:
