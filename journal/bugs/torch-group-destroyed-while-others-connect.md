@@ -6,7 +6,7 @@
 
 **Cause.** A rank is done with Gloo's connections before the others are, and closed them.
 
-**Fix.** The ranks pass a `monitored_barrier` of Gloo's before they return. A plain barrier showed in PyTorch's flight recorder.
+**Fix.** The ranks pass a `monitored_barrier` of Gloo's before they return. A plain barrier showed in PyTorch's flight recorder. A tester (a model) of the fix found that a timeout of centuries overflowed this one, so it waits a year at most.
 
 **Test.** `test_a_group_may_be_destroyed_as_soon_as_it_is_made`. It is a race, which showed in about half of the runs.
 

@@ -443,6 +443,11 @@ class MonitoredBarrier(Test):
         dist.send(message, 0, group) if RANK else work.wait()
         self.assertEqual(message.tolist(), [1] * 3)
 
+    def test_ours_at_a_groups_start_takes_any_timeout(self):
+        group = dist.new_group(timeout=timedelta(days=365_000), pg_options={"point_to_point": True})
+        dist.all_reduce(own := torch.ones(1), group=group)
+        self.assertEqual(own, 2)
+
     def test_it_waits_for_longer_than_gloo_had_to_connect(self):
         dist.barrier()
         with mock.patch("latecomer.torch._point_to_point._TIME_TO_CONNECT", timedelta(seconds=5)):

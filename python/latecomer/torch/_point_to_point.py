@@ -22,6 +22,7 @@ from ._survivors import later_loss
 _MOST_RANKS_UNASKED = 128
 # Where Gloo cannot connect, a program that never sends must still be able to start.
 _TIME_TO_CONNECT = timedelta(seconds=30)
+_LONGEST_WAIT = timedelta(days=365)  # Centuries overflow Gloo's clock.
 
 
 def _loss_of_all(comm: Handle, partners: list[int]) -> tuple[str, list[int]] | None:
@@ -67,7 +68,7 @@ def _new_sockets_kept_from_children() -> Iterator[None]:
 
 @_new_sockets_kept_from_children()
 def _connect(members: Members, timeout: timedelta) -> Any:
-    gloo = _make_gloo(members, timeout)
+    gloo = _make_gloo(members, timeout := min(timeout, _LONGEST_WAIT))
     # Or a rank could destroy the group while others still connect. The flight recorder would note a plain barrier.
     gloo.monitored_barrier(timeout)
     return gloo
