@@ -411,6 +411,18 @@ class OpenLosses(ProgramTest):
         promise("holds 1" in finished.stdout, "it was given up")
 
     @expected_to_fail
+    def test_messages_go_on_after_a_mismatch_of_complex_and_real(self):
+        finished = run_job(2, 1, *program("""
+            signal.alarm(60)
+            try:
+                dist.all_reduce(torch.ones(2) if rank else torch.tensor([1j]))
+            except RuntimeError:
+                print("caught", flush=True)
+            (time.sleep(1), dist.send(torch.ones(1), 0)) if rank else (dist.recv(torch.ones(1), 1), print("received"))"""))
+        self.assertEqual(finished.stdout.count("caught"), 2, finished)
+        promise("received" in finished.stdout, "the healthy partner was taken for lost")
+
+    @expected_to_fail
     def test_a_message_that_is_far_too_long_is_an_error(self):
         finished = run_job(2, 1, *program("""
             dist.send(torch.ones(1000), 0) if rank else dist.recv(torch.ones(1), 1)"""))
