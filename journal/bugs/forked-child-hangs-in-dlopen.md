@@ -8,7 +8,7 @@
 
 **Fix.** All our walks of the loaded objects hold one mutex, which a fork takes first. A wait skips its look meanwhile.
 
-**What that broke.** The fix's tester (a model) found two deadlocks: with a program's own walk that waits for the forking thread, and with a fork handler that waits for a step under the shim. A fork now waits for at most 0.5 s, and a walk not at all. So the old risk is left for a walk that cannot be put off, as at a thread's start, if it begins within a fork.
+**What that broke.** The fix's tester (a model) found two deadlocks: with a program's own walk that waits for the forking thread, and with a fork handler that waits for a step under the shim. When walks did not wait at all, the hang was back under the shim. Now all wait for at most 0.5 s in each fork. Only after that is the old risk left.
 
 **Of its kind.** That tester also crashed a child that was forked while `lc_init` tried to open each MPI by name. It now does so only if the walk has seen one.
 

@@ -18,7 +18,6 @@ struct Followers {
   std::mutex mutex;
   std::vector<shm::CopiedAtFork*> outer;
   std::vector<shm::CopiedAtFork*> innermost;
-  std::atomic<pthread_t> forking_thread{};  // Which has prepared them, and holds the mutex.
 };
 
 // Never destroyed, because communicators may be freed by other static objects' destructors.
@@ -31,42 +30,37 @@ Followers& followers() {
 // its one thread.
 uint32_t forks = 0;
 std::atomic<bool> has_been_a_rank = false;
+// A signal's handler may fork while its thread is forking. Only the outer one prepares anything.
+thread_local std::atomic<int> open_forks = 0;
 
-// A process that has only loaded the library forks as it would without, also in a signal's handler.
 void before_fork() {
-  if (!has_been_a_rank) return;
+  if (++open_forks > 1) return;
   followers().mutex.lock();
-  followers().forking_thread = ::pthread_self();
   for (shm::CopiedAtFork* memory : followers().outer) memory->copy_for_child();
   for (shm::CopiedAtFork* memory : followers().outer) memory->before_fork();
   for (shm::CopiedAtFork* each : followers().innermost) each->before_fork();
 }
 
-void in_parent() {
-  if (followers().forking_thread != ::pthread_self()) return;
-  for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(false);
-  for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(false);
-  followers().forking_thread = 0;
-  followers().mutex.unlock();
-}
-
-void in_child() {
-  if (followers().forking_thread != ::pthread_self()) return;
-  ++forks;
-  for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(true);
-  followers().innermost.clear();
-  for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(true);
-  followers().outer.clear();
-  disconnect_owned_descriptors();
-  followers().forking_thread = 0;
-  followers().mutex.unlock();
+void after_fork(bool in_child) {
+  if (in_child) ++forks;
+  if (open_forks == 1) {
+    for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(in_child);
+    if (in_child) followers().innermost.clear();
+    for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(in_child);
+    if (in_child) followers().outer.clear();
+    followers().mutex.unlock();
+  }
+  if (in_child && has_been_a_rank) disconnect_owned_descriptors();
+  --open_forks;
 }
 
 void follow_forks() {
   [[maybe_unused]] static const bool installed = [] {
     followers();
-    lock_for_walk();  // Which registers its handlers, so that they prepare after these.
-    if (::pthread_atfork(before_fork, in_parent, in_child) != 0) throw std::bad_alloc();
+    try_lock_for_walk();  // Which registers its handlers, so that they prepare after these.
+    if (::pthread_atfork(
+            before_fork, [] { after_fork(false); }, [] { after_fork(true); }) != 0)
+      throw std::bad_alloc();
     return true;
   }();
 }

@@ -45,7 +45,7 @@ bool mpi_may_be_new(uint64_t& loads_seen) {
     if (now == before) return -1;
     return std::string_view(object->dlpi_name).find("/libmpi") != std::string_view::npos ? 1 : 0;
   };
-  const auto lock = lock_for_walk();
+  const auto lock = try_lock_for_walk();
   return lock && ::dl_iterate_phdr(visit, &search) > 0;
 }
 

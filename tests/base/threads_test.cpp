@@ -1,7 +1,9 @@
+#include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <link.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -40,6 +42,19 @@ void allocate_on_a_fresh_thread_at_the_limit() {
 
 TEST(MemoryReserve, ReachesAThreadWithoutAnArena) {
   EXPECT_EXIT(allocate_on_a_fresh_thread_at_the_limit(), testing::ExitedWithCode(0), "");
+}
+
+TEST(LoaderWalks, LeaveAChildNoLock) {
+  walk();
+  const std::jthread walker([](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::yield()) walk();
+  });
+  for (int i = 0, status = 0; i < 200; ++i) {
+    const pid_t child = fork();
+    if (child == 0) alarm(20), _exit(dlopen("libanl.so.1", RTLD_NOW) == nullptr ? 1 : 0);
+    waitpid(child, &status, 0);
+    ASSERT_EQ(status, 0);
+  }
 }
 
 void fork_within_a_walk_that_ours_awaits() {

@@ -109,7 +109,6 @@ static void fork_in_a_signals_handler(void) {
   const struct itimerval soon = {.it_value.tv_usec = 1000};
   sigaction(SIGPROF, &action, NULL);
   signal(SIGCHLD, SIG_IGN);
-  alarm(100);
   for (int i = 0; i < 20; ++i) {
     setitimer(ITIMER_PROF, &soon, NULL);
     for (int j = 0; j < 20; ++j) fork_child(0);
@@ -141,7 +140,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "test_while_idle") == 0) config.idle = poll_request;
   if (strcmp(argv[1], "free_beside_a_wait") == 0) config.idle = linger;
   if (strcmp(argv[1], "fork_with_handler") == 0) pthread_atfork(sum_before_fork, NULL, NULL);
-  if (strcmp(argv[1], "fork_in_a_signals_handler") == 0) fork_in_a_signals_handler();
+  if (strcmp(argv[1], "fork_in_a_signals_handler") == 0) alarm(100), fork_in_a_signals_handler();
   must(lc_init(&config, &world));
   puts("started");
   if (strcmp(argv[1], "free_beside_a_wait") == 0) free_beside_a_wait();
@@ -151,6 +150,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
   if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();
   if (strcmp(argv[1], "fork_with_handler") == 0) fork_with_handler();
+  if (strcmp(argv[1], "fork_in_a_ranks_handler") == 0) alarm(10), fork_in_a_signals_handler();
   must(lc_comm_free(world));
   return 0;
 }

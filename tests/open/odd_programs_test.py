@@ -26,6 +26,10 @@ class OddPrograms(Scene):
     def test_before_its_start_a_signals_handler_may_fork_during_a_fork(self):
         self.promise_success("fork_in_a_signals_handler")
 
+    @expected_to_fail
+    def test_in_a_rank_a_signals_handler_may_fork_during_a_fork(self):
+        self.promise_success("fork_in_a_ranks_handler")
+
     def test_a_start_without_mpi_searches_for_none_which_would_harm_another_threads_child(self):
         ended = run("env", "LD_DEBUG=libs", BIN.parent / "tests/odd_programs", "nothing")
         self.assertEqual(ended.stdout, "started\n")
