@@ -11,3 +11,5 @@
 **Test.** `test_so_it_does_after_a_second_loss` in `mpi.RareLosses`.
 
 **Cost.** One shrink and one copy of a communicator after each loss, in the background.
+
+**Left.** The world and a lookout both report a parent's loss, so a probe can raise it twice (`test_a_parents_probe_raises_a_loss_once`, marked). That was so before, and no fix was tried.

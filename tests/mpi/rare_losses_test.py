@@ -143,6 +143,14 @@ class OpenLosses(RareJob):
         self.promise_words("returned", *self.command("openmpi", 3, 3, "wait_on_a_copy", ULFM))
 
     @expected_to_fail
+    def test_a_parents_probe_raises_a_loss_once(self):
+        self.start(*self.command("mpich", 3, 3, "probe_beside_a_child", f"-genv {preload('mpich')}"))
+        self.await_stops(1)
+        self.await_lines("told 1", 1)
+        time.sleep(1)
+        promise(not any("told 2" in line for _, line in list(self.lines)), "it raised one loss twice")
+
+    @expected_to_fail
     def test_a_server_hears_of_a_frozen_client(self):
         *_, shim, program, name = self.command("openmpi", 1, 1, "lose_a_connected_rank")
         options = "--allow-run-as-root --oversubscribe --bind-to none --mca btl self,tcp --mca btl_tcp_if_include lo"

@@ -107,6 +107,27 @@ static void lose_a_child_and_then_a_parent(char* name) {
   pause();
 }
 
+static void probe_beside_a_child(char* name) {
+  MPI_Comm others;
+  char* arguments[] = {name, NULL};
+  MPI_Comm_get_parent(&others);
+  if (others == MPI_COMM_NULL)
+    MPI_Comm_spawn(self, arguments, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &others,
+                   MPI_ERRCODES_IGNORE);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Barrier(others);
+  const int rank = rank_in(MPI_COMM_WORLD);
+  if (rank == 2) {
+    usleep(500000);
+    freeze();
+  }
+  for (int found, told = 0;;) {
+    if (MPI_Iprobe(MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE) != MPI_SUCCESS &&
+        rank == 1)
+      printf("told %d\n", ++told);
+  }
+}
+
 /* The spawned rank ends at once. If it has disconnected, it first stands still for 2 s. */
 static void outlive_spawned_ranks(char* name) {
   MPI_Comm others;
@@ -623,6 +644,7 @@ int main(int argc, char** argv) {
   if (strcmp(name, "make_many_persistent_sums") == 0) make_many_persistent_sums();
   if (strstr(name, "lose_spawned_ranks")) lose_spawned_ranks(argv[1]);
   if (strstr(name, "a_groups_first_sum")) lose_a_rank_before_a_groups_first_sum();
+  if (strcmp(name, "probe_beside_a_child") == 0) probe_beside_a_child(argv[1]);
   if (strstr(name, "then_a_parent")) lose_a_child_and_then_a_parent(argv[1]);
   if (strstr(name, "outlive")) outlive_spawned_ranks(argv[1]);
   if (strcmp(name, "allocate_among_holes") == 0) allocate_among_holes();
