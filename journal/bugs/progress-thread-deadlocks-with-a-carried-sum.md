@@ -11,3 +11,5 @@
 **Test.** `test_a_progress_threads_task_may_look_at_a_request_during_a_long_sum` in `mpi.RareCalls`.
 
 **Cost.** None known.
+
+**Left.** A task that starts a nonblocking collective still waits for the backlog's lock, which it needs to keep the order (`test_a_task_of_mpichs_may_start_a_collective_during_a_long_sum`, marked). Releasing that lock around `MPI_Test` was not tried.

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <map>
 #include <string>
 
@@ -72,10 +73,15 @@ bool restore_displaced_wrappers() {
           ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && ::dlsym(handle_of(mpi), name))
         wrappers.try_emplace(name, object.address_of(symbol));
     }
-    if (wrappers.size() > before && may_look_mpi_up(object)) return true;
+    const bool wraps_pmpi = wrappers.lower_bound("PMPI") != wrappers.end();
+    if (wrappers.size() == before || (!wraps_pmpi && !may_look_mpi_up(object))) continue;
+    std::fprintf(
+        stderr,
+        "latecomer: the shim bypasses '%s', which wraps MPI's calls; preload it before the shim\n",
+        object.path());
+    return true;
   }
-  const auto wraps_pmpi = [](const auto& wrapper) { return wrapper.first.starts_with('P'); };
-  if (wrappers.empty() || std::ranges::any_of(wrappers, wraps_pmpi)) return true;
+  if (wrappers.empty()) return true;
   bool allowed = true;
   std::map<std::pair<std::string_view, void*>, void*> moved;
   for (LoadedObject::Symbol& symbol : mpi.exported_symbols()) {

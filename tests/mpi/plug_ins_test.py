@@ -118,7 +118,9 @@ class PlugIns:
     def test_such_a_wrapper_that_uses_dlsym_ends_no_job_and_may_be_preloaded(self):
         self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable", "-DWRAPS_NOTHING")
         for options in ["-DWRAPS_PMPI"], ["-DKEEPS_IN=&variable"], ["-DHAS_A_HELPER", self.folder / "helper.so"]:
-            self.assertEqual(self.output_of(self.job_of_a_wrapped_library(*options)).count("total 3\n"), 3)
+            finished = self.job_of_a_wrapped_library(*options)
+            self.assertEqual(self.output_of(finished).count("total 3\n"), 3)
+            self.assertIn("wrapper.so', which wraps MPI's calls; preload it", finished.stderr)
         finished = self.job_of_a_wrapped_library("-DALONE", "-DWRAPS_PMPI", preloaded=self.folder / "wrapper.so")
         self.assertEqual(self.output_of(finished).count("total 1\n"), 3)
 

@@ -1,8 +1,10 @@
 """Frozen nodes under ULFM, in programs of sessions, and among spawned ranks."""
 
 import shutil
+import subprocess
 import time
 import unittest
+from contextlib import suppress
 from pathlib import Path
 
 from current_mpis_test import DEADLINE_S, launch, mpicc, preload
@@ -149,6 +151,14 @@ class OpenLosses(RareJob):
         self.await_lines("told 1", 1)
         time.sleep(1)
         promise(not any("told 2" in line for _, line in list(self.lines)), "it raised one loss twice")
+
+    @expected_to_fail
+    def test_a_task_of_mpichs_may_start_a_collective_during_a_long_sum(self):
+        self.start(*self.command("mpich", 2, 1, "sum_beside_a_progress_thread", "-genv TASK_BROADCASTS=1"))
+        self.await_lines("started", 2)
+        with suppress(subprocess.TimeoutExpired):
+            self.job.wait(5)
+        promise(self.job.returncode == 0, f"it has not finished: {self.lines}")
 
     @expected_to_fail
     def test_a_server_hears_of_a_frozen_client(self):

@@ -553,6 +553,10 @@ static int look_at_no_request(MPIX_Async_thing unused) {
   usleep(1000); /* So that the other thread comes to wait for MPICH's lock of tasks. */
   MPIX_Request_is_complete(MPI_REQUEST_NULL);
   MPI_Request_free(&request);
+  if (getenv("TASK_BROADCASTS")) {
+    MPI_Ibcast(NULL, 0, MPI_INT, 0, MPI_COMM_SELF, &request);
+    if (MPIX_Request_is_complete(request)) MPI_Request_free(&request);
+  }
   return progress_ends ? MPIX_ASYNC_DONE : MPIX_ASYNC_NOPROGRESS;
 }
 
@@ -567,6 +571,7 @@ static int sum_beside_a_progress_thread(void) {
   int level;
   pthread_t thread;
   MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &level);
+  puts("started");
   MPIX_Async_start(look_at_no_request, NULL, MPIX_STREAM_NULL);
   pthread_create(&thread, NULL, make_progress, NULL);
   for (int times = 0; times < 3; ++times) {
