@@ -16,6 +16,9 @@
 
 static const char* self;
 
+/* MPICH turns buffering off, and puts would then let another rank's text into the line. */
+static void say(const char* line) { dprintf(1, "%s\n", line); }
+
 static int rank_in(MPI_Comm comm) {
   int rank = 0;
   MPI_Comm_rank(comm, &rank);
@@ -51,7 +54,7 @@ static void freeze_or_receive(MPI_Comm comm, int freezes) {
   }
   if (getenv("FILE"))
     MPI_File_open(comm, getenv("FILE"), MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
-  if (MPI_Recv(&value, 1, MPI_DOUBLE, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE)) puts("lost");
+  if (MPI_Recv(&value, 1, MPI_DOUBLE, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE)) say("lost");
 }
 
 /* Rank 0 freezes, and later rank 3, for which rank 2 waits in a call on their file. */
@@ -103,7 +106,7 @@ static void lose_a_child_and_then_a_parent(char* name) {
   sleep(2);
   for (int found; MPI_Iprobe(2, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE) == MPI_SUCCESS;) {
   }
-  puts("told again");
+  say("told again");
   pause();
 }
 
@@ -184,7 +187,7 @@ static void make_many_persistent_sums(void) {
     printf("refused at %d\n", i);
     return;
   }
-  puts("made");
+  say("made");
 }
 
 /* Prints the processor's time for blocks that fit the holes, and for longer ones. */
@@ -291,7 +294,7 @@ int lc_init(void* config, void** world) {
   const int status = ((int (*)(void*, void**))dlsym(RTLD_NEXT, __func__))(config, world);
   if (strikes_rank_1("FREEZE_AFTER_LC_INIT")) freeze();
   if (!strikes_rank_1("FAIL_LC_INIT")) return status;
-  puts("failed");
+  say("failed");
   ((int (*)(void*))dlsym(RTLD_NEXT, "lc_comm_abort"))(*world);
   *world = NULL;
   return 1;
@@ -317,7 +320,7 @@ ssize_t sendto(int socket, const void* data, size_t bytes, int flags, __CONST_SO
 static int gather_in_a_session(void) {
   MPI_Session session;
   MPI_Comm comm = open_session(&session);
-  puts("started");
+  say("started");
   static char own[1000] = {1}, all[3][sizeof own];
   MPI_Allgather(own, sizeof own, MPI_CHAR, all, sizeof own, MPI_CHAR, comm);
   printf("total %d\n", all[0][0] + all[1][0] + all[2][0]);
@@ -392,7 +395,7 @@ static void use_a_revoked_communicator(void) {
   MPIX_Comm_revoke(comm);
   MPI_Error_class(MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, comm), &of_sum);
   MPI_Error_class(MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, comm), &of_send);
-  if (of_sum == MPIX_ERR_REVOKED && of_send == MPIX_ERR_REVOKED) puts("refused");
+  if (of_sum == MPIX_ERR_REVOKED && of_send == MPIX_ERR_REVOKED) say("refused");
 }
 
 static void revoke_a_long_persistent_sum(void) {
@@ -409,7 +412,7 @@ static void revoke_a_long_persistent_sum(void) {
     MPIX_Comm_revoke(comm);
   } else if (MPI_Start(&sum) == MPIX_ERR_REVOKED ||
              MPI_Wait(&sum, MPI_STATUS_IGNORE) == MPIX_ERR_REVOKED) {
-    puts("refused");
+    say("refused");
   }
 }
 
@@ -419,7 +422,7 @@ static int dies_in_a_constructor;
 int ompi_comm_nextcid(void* made, void* old, void* bridge, void* own, void* other, int first,
                       int mode) {
   if (dies_in_a_constructor) {
-    puts("dying");
+    say("dying");
     raise(SIGKILL);
   }
   __typeof__(&ompi_comm_nextcid) real = dlsym(RTLD_NEXT, __func__);
@@ -432,7 +435,7 @@ static void die_during_a_shrink(void) {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
   dies_in_a_constructor = rank_in(MPI_COMM_WORLD) == 3;
-  if (MPIX_Comm_shrink(MPI_COMM_WORLD, &comm) == MPI_SUCCESS) puts("shrunk");
+  if (MPIX_Comm_shrink(MPI_COMM_WORLD, &comm) == MPI_SUCCESS) say("shrunk");
   MPIX_Comm_agree(comm, &flag);
   pause();
 }
@@ -479,7 +482,7 @@ static void revoke_after_a_free(void) {
     MPI_Recv(&value, 1, MPI_DOUBLE, 2, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     MPI_Request_free(&request);
     MPIX_Comm_revoke(pair);
-    puts("revoked");
+    say("revoked");
   } else if (rank == 1) {
     MPI_Start(&request);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
@@ -488,7 +491,7 @@ static void revoke_after_a_free(void) {
     raise(SIGKILL);
   }
   MPIX_Comm_shrink(MPI_COMM_WORLD, &survivors);
-  puts("shrunk");
+  say("shrunk");
 }
 #endif
 
@@ -571,7 +574,7 @@ static int sum_beside_a_progress_thread(void) {
   int level;
   pthread_t thread;
   MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &level);
-  puts("started");
+  say("started");
   MPIX_Async_start(look_at_no_request, NULL, MPIX_STREAM_NULL);
   pthread_create(&thread, NULL, make_progress, NULL);
   for (int times = 0; times < 3; ++times) {
@@ -638,7 +641,7 @@ int main(int argc, char** argv) {
   if (strcmp(name, "sum_beside_a_progress_thread") == 0) return sum_beside_a_progress_thread();
 #endif
   MPI_Init(&argc, &argv);
-  puts("started");
+  say("started");
   if (strcmp(name, "sum_across_finalize") == 0) return sum_across_finalize();
   if (strcmp(name, "wait_on_a_copy") == 0) {
     MPI_Comm copy;
@@ -658,7 +661,7 @@ int main(int argc, char** argv) {
     freeze_or_receive(MPI_COMM_WORLD, rank_in(MPI_COMM_WORLD) == 2);
     MPI_Comm survivors;
     MPIX_Comm_shrink(MPI_COMM_WORLD, &survivors);
-    puts("shrunk");
+    say("shrunk");
   }
 #if MPI_VERSION < 4
   if (strcmp(name, "look_for_a_newer_call") == 0) look_for_a_newer_call();
