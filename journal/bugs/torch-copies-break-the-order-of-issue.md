@@ -12,6 +12,7 @@ Slices of one tensor are told apart by the common divisor of their strides, so t
 **What lost.** To make the caller wait is shorter, but an asynchronous call would block, and could deadlock. Only a `reduce_scatter` of an open call's output does so, since its input is the program's again when it returns.
 
 **What failed.** At first any `reduce_scatter` that was held blocked, and only the outermost stride told slices apart. A tester (a model) of the fix deadlocked a right program with the two halves of a last axis. One that is held now copies its input at once, if nothing earlier writes that.
+The same tester found that calls which are brought forward for another group's callback were still issued all at once. They now stop at a conflict too.
 
 **Left.** Slices with gaps on two levels can still be taken for overlapping. Two groups have no order between them, and neither has a message with a collective. PyTorch itself copies the input of a functional collective at its line. The manual says to wait.
 

@@ -356,6 +356,19 @@ class Chains(Test):
             in_turn(lambda calls=calls, actual=actual, is_behind=is_behind: chain(calls, actual, is_behind))[-1].wait()
             self.assert_same(actual, expected)
 
+    def test_also_from_a_callback_that_another_groups_waits_for(self):
+        def inner(_):
+            dist.broadcast(own, 1, one, async_op=True), dist.all_reduce(own, group=one)
+
+        def outer(_):
+            future = start(other).get_future().then(inner)
+            time.sleep(0.3), future.wait()
+
+        one, other = (dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2))
+        own = torch.empty_strided([2], [2]).fill_(RANK + 1)
+        in_turn(lambda: start(one).get_future().then(outer)).wait()
+        self.assertEqual(own.tolist(), [4, 4])
+
     def test_a_reduce_scatter_takes_an_open_calls_output_and_then_leaves_its_input_to_the_program(self):
         own, other, totals = torch.ones(2, dtype=torch.int16), torch.ones(2), torch.zeros(1)
         time.sleep(0.1 * RANK)

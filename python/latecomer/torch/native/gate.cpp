@@ -172,10 +172,15 @@ void Gate::release_thread_of(const Gate& other, const std::function<bool()>& unl
   if (unless()) return;
   Lock lock(mutex_);
   std::shared_ptr<Turn> last;
-  for (const std::shared_ptr<Turn>& turn : held_) {
-    if (holds_it_up(turn)) issue(last = turn);
+  for (auto turn = held_.begin(); turn != held_.end();) {
+    if (!holds_it_up(*turn)) {
+      ++turn;
+      continue;
+    }
+    if (last && must_follow_an_open_one(**turn)) break;  // The caller comes again.
+    issue(last = *turn);
+    turn = held_.erase(turn);
   }
-  std::erase_if(held_, holds_it_up);
   lock.unlock();
   advance_until([&] { return !last || last->has_ended(); });
 }
