@@ -1,5 +1,6 @@
 #include "mpi/kept_addresses.hpp"
 
+#include <alloca.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -95,7 +96,10 @@ std::span<void*> look_at(Pages page, std::span<void*> copy) {
 }  // namespace
 
 void redirect_kept_addresses(const Functions& functions) {
-  std::vector<void*> copy(::getpagesize() / sizeof(void*));
+  // On the stack, which is left out, so that no change reaches the copy.
+  const size_t page_bytes = ::getpagesize();
+  void* const room = alloca(page_bytes);
+  const std::span copy(static_cast<void**>(room), page_bytes / sizeof(void*));
   std::istringstream maps(read_maps());
   for (std::string line; std::getline(maps, line);) {
     const std::optional<Pages> pages = variables_in(line);

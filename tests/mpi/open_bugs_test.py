@@ -42,7 +42,7 @@ class OpenBugs(FrozenJob, ProgramTest):
     def promise_wrapped(self, *program):
         self.assertEqual(self.output_of(run(HERE / "launch", "openmpi", 2, 1, *program)).count("total 1\n"), 2)
         job = run(HERE / "launch", "openmpi", 2, 1, PRELOAD, *program)
-        promise(job.stdout.count("total 1\n") == 2, job.stdout + job.stderr)
+        promise(self.output_of(job).count("total 1\n") == 2, "the wrapper was bypassed")
 
     @expected_to_fail
     def test_a_wrapper_that_is_opened_later_gets_its_calls(self):

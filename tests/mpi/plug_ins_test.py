@@ -92,6 +92,12 @@ class PlugIns:
         self.assertEqual(self.output_of(finished).count("wrapped"), 3)
         self.assertRegex(finished.stderr, " allreduce +3 taken")
 
+    def test_no_address_on_the_heap_is_missed(self):
+        self.build("mpicc", "hoarder.c", "hoarder.so", "-shared")
+        self.build("mpicc", "first_sum.c", "hoarding", "-Wl,--no-as-needed", self.folder / "hoarder.so")
+        finished = run(HERE / "launch", self.mpi, 1, 1, f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "hoarding")
+        self.assertIn("missed 0\n", self.output_of(finished))
+
     def test_a_wrapper_of_pmpi_names_may_change_what_the_world_is(self):
         self.assertEqual(self.output_of(self.wrapped_job("first_sum.c", "-DWRAPS_PMPI", "-DALONE")).count("total 1\n"), 3)
 
