@@ -29,9 +29,9 @@ A second such tester found two more ways.
 | The failed program's own workers, or tools before a stage with another interpreter, still pushed it out | Only three commands fitted into a card | Ranks tell their commands in the first round. Each compares all its 64 with those, and its card says only whether it is ahead |
 | A later failure on all ranks cancelled a rank's lead | The lead was counted only while the ranks' counts were equal | It is always counted, but each failed process once |
 
-The tests are `however_many_runs` and `cancels_no_lead`. A rank now sends 7 bytes fewer at start-up.
+The tests are `however_many_runs` and `cancels_no_lead`. A rank now sends 11 bytes fewer at start-up.
 
-A tester of that fix levelled the counts again, by a command at which all ranks fail, but only some after they have loaded the library. So a lead is no longer counted: it is a flag that nothing cancels (`only_the_other_rank_could_count`).
+A tester of that fix levelled the counts again, by a command at which all ranks fail, but only some after they have loaded the library. So a lead is no longer counted: it is a flag that nothing cancels, also where the counts show it already (`only_the_other_rank_could_count`).
 After such a refusal, all later stages of that script need a name.
 
 ## What is left

@@ -91,21 +91,10 @@ class StagesFile {
     Header header;
     if (::pread(fd_, &header, sizeof header, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
     if (!has_ended(header.program)) return header;
-    if (header.owes_a_stage) {
-      note_counted(header.program);
-      write(offsetof(Header, early_failures), ++header.early_failures);
-    }
+    if (header.owes_a_stage) write(offsetof(Header, early_failures), ++header.early_failures);
     header.program = 0;
     write(offsetof(Header, program), header.program);
     return header;
-  }
-
-  // Of a process's failure. Returns whether that is news.
-  bool note_counted(pid_t pid) const {
-    const uint64_t name = static_cast<uint64_t>(pid) << 32;  // No digest, and no count.
-    const auto [use, offset] = find(name);
-    write(offset, Use{name, 1});
-    return use.process == 0;
   }
 
   // The name's Use and its offset. If it has none, a blank one at the end of the list.
@@ -247,30 +236,6 @@ Stage with_command(Stage stage) {
   return stage;
 }
 
-// The processes in which this rank has run one of these commands without getting to a stage.
-std::vector<pid_t> runs_in_vain(const StagesFile& file, std::span<const uint32_t> commands) {
-  std::vector<pid_t> runs;
-  for (const Sighting& each : file.settled_header().sightings) {
-    const auto pid = static_cast<pid_t>(each.pid);
-    if (has_ended(pid) && std::ranges::count(commands, static_cast<uint32_t>(each.command)) > 0 &&
-        file.find(each.command).first.process == 0)
-      runs.push_back(pid);
-  }
-  return runs;
-}
-
-// So that the rank stays ahead when the others have gone on from that command.
-void note_lead(const Roster& roster, bool counts_are_level) {
-  std::vector<uint32_t> commands;
-  commands.reserve(roster.cards.size());
-  for (const BusinessCard& card : roster.cards) commands.push_back(card.stage.command);
-  if_the_file_is_there([&](const StagesFile& file) {
-    bool is_news = counts_are_level;
-    for (const pid_t pid : runs_in_vain(file, commands)) is_news |= file.note_counted(pid);
-    if (is_news) file.write(offsetof(Header, stays_ahead), true);
-  });
-}
-
 // Or it could outlive its launcher, and take the death of its rank for the end of its input.
 void claim_fuse() {
   const int fuse = parse_number<int>(environment_value(kFuseFdVariable).value_or("")).value_or(-1);
@@ -370,7 +335,14 @@ Stage begin_stage(const lc_config& config, const Settings& settings) {
 bool is_ahead_of(std::span<const uint32_t> commands) {
   bool is_ahead = false;
   if_the_file_is_there([&](const StagesFile& file) {
-    is_ahead = file.settled_header().stays_ahead || !runs_in_vain(file, commands).empty();
+    const Header header = file.settled_header();
+    const auto was_in_vain = [&](const Sighting& each) {
+      return has_ended(static_cast<pid_t>(each.pid)) &&
+             std::ranges::count(commands, static_cast<uint32_t>(each.command)) > 0 &&
+             file.find(each.command).first.process == 0;
+    };
+    is_ahead = header.stays_ahead || std::ranges::any_of(header.sightings, was_in_vain);
+    file.write(offsetof(Header, stays_ahead), is_ahead);
   });
   return is_ahead;
 }
@@ -387,7 +359,6 @@ Stage common_stage(const Roster& roster) {
     names_differ |= roster.cards[rank].stage.name != own.name;
     all_nameless &= is_nameless(roster.cards[rank].stage.name);
   }
-  if (own.is_ahead) note_lead(roster, elsewhere.empty());
   if (elsewhere.empty()) {
     elsewhere = std::move(ahead);
     names_differ = true;

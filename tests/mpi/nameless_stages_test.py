@@ -63,12 +63,13 @@ class NamelessStages(Nameless):
         self.assertEqual(self.met(f"if [ $RANK = 0 ]; then meet a; else {fails}; {workers}; meet b; fi"), [])
         self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
 
-    def test_a_later_failure_on_all_ranks_cancels_no_lead_and_adds_none(self):
+    def test_a_later_failure_on_all_ranks_cancels_no_lead(self):
         rest = f"ON=01 {KILL} meet b; meet c; [ $RANK = 0 ] || meet d"
         early = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/$((1 - RANK))"'
         self.assertEqual(self.met(f"{early} meet a; {rest}"), [])
-        late = "ON=1 DO='import time; time.sleep(1); 1/0'"
-        self.assertEqual(self.met(f"{late} meet a; ON=0 {KILL} meet b; meet c"), ["c", "c"], self.job.stderr)
+        late = 'ON=1 DO="import time; time.sleep($((2 * SECONDS + 2))); 1/0"'
+        self.assertEqual(self.met(f"if [ $RANK = 0 ]; then meet a; ON=0 {KILL} meet b; meet c; "
+                                  f"else {late} meet a; FIRST=1/0 meet b; meet c; meet d; fi"), [])
 
     def test_nor_does_one_that_only_the_other_rank_could_count(self):
         early = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/0" meet a; FIRST=1/0 meet b'
