@@ -224,6 +224,7 @@ class CollectedFilters(Script):
             ("true & other=$!; await go | gzip >/dev/full 2>up &", ": >go; wait $other || true", 1),
             ("for to in full null; do await go | gzip >/dev/$to 2>up & done", ": >go; wait $! || exit; wait", 1),
             ("await go | gzip >/dev/full 2>up &", ': >go; wait $!; echo "code=$?"', 1),
+            ("await go | gzip >/dev/full 2>up &", ': >go; wait $!; : "rank $RANK: $?"', 1),
             ("await go | gzip >/dev/full 2>up & # wait $! || exit\n:", ": >go; wait", 1),
             ("exec 99> >(: >up; exec tac)", "kill -9 $!", 1))
 

@@ -57,7 +57,7 @@ bool tests_every_wait(pid_t shell) {
       R"(([^&|<>]&(?![&>]))|([;\s](?:done\b|\}))|)"
       R"(((?:\bif|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40}(?: 2>[^\s;|]{1,40})? ?(?:\|\||&&|)"
       // The next command takes the status, and not just for a message.
-      R"([;\n](?!\s{0,40}(?:echo|printf|logger)\b(?! "?\$\?"? ?>[^&]))[^;\n&]{1,60}\$\?))|)"
+      R"([;\n](?!\s{0,40}(?:echo|printf|logger)\b(?! "?\$\?"? ?>[^&]))[^;\n$&]{1,60}\$\?))|)"
       R"(\n[ \t]{0,40}#[^\n]{0,200}| # [^\n"']{0,200})");
   const std::string text = text_of_command(arguments_of(shell));
   bool has_tested = false;
