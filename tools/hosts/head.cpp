@@ -114,6 +114,7 @@ class Head {
     link.remote.handle_timers(now);
     if (!link.remote.is_drained()) link.held_back_at = now;
     const bool was_connected = std::exchange(machine.is_connected, link.remote.is_connected());
+    if (was_connected || machine.is_connected) machine.connected_at = now;
     if (machine.state == kGone || machine.is_connected) return;
     if (!link.remote.is_over()) {
       if (was_connected)

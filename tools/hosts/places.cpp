@@ -38,7 +38,8 @@ bool is_spoiled(const Machine& holder) {
 // A shutdown may end the remote shell before the daemon can tell of its signal.
 bool has_vanished(const Machine& machine, Time now) {
   return machine.is_just_after_a_finish && !machine.is_connected &&
-         (machine.state == kGone || now - machine.heard_at >= time_to_redial(Duration(0)));
+         (machine.state == kGone ||
+          now - machine.connected_at >= time_to_redial(machine.connected_at - machine.heard_at));
 }
 
 SpareRule::Sign sign_of(const Machine& holder, Time now) {
@@ -360,7 +361,8 @@ void Places::send_spare(Machine& spare, uint32_t node, Time now) {
   const bootstrap::Role role = is_founded_ ? kReplacement : kStandIn;
   const Machine& holder = *places_[node].holder;
   const bool may_start = holder.role != kReplacement && holder.ended_at == Time(0);
-  places_[node].may_have_run |= is_founded_ && may_start && !holder.is_heard(now);
+  places_[node].may_have_run |=
+      is_founded_ && may_start && (!holder.is_heard(now) || holder.is_stopped);
   places_[node].may_yet_run |= may_start;
   if (node != 0) {
     say_(fmt::format("the spare {} asks for the place of node {}", spare.name, node));

@@ -44,6 +44,7 @@ struct Machine {
   Time heard_at{0};
   uint32_t places_lost = 0;
   bool listens_for_peers = false;
+  Time connected_at{0};  // When it last was.
 
   // Of its latest launcher.
   uint32_t node = 0;
