@@ -30,11 +30,12 @@ Followers& followers() {
 // its one thread.
 uint32_t forks = 0;
 std::atomic<bool> has_been_a_rank = false;
-// A signal's handler may fork while its thread is forking. Only the outer one prepares anything.
+// A signal's handler may fork while its thread is forking. In a rank the inner one must not go on,
+// as its child would share the buffers that the outer has prepared.
 thread_local std::atomic<int> open_forks = 0;
 
 void before_fork() {
-  if (++open_forks > 1) return;
+  if (++open_forks > 1 && !has_been_a_rank) return;
   followers().mutex.lock();
   for (shm::CopiedAtFork* memory : followers().outer) memory->copy_for_child();
   for (shm::CopiedAtFork* memory : followers().outer) memory->before_fork();
