@@ -29,5 +29,5 @@ A spare has 0 only if the founder is known not to have started ranks.
 
 The same tester cut the command off from all founders as they met. Such a spare had the count 0, and emptied its predecessor's log. The command took it for a first start, though node 0 knew better.
 It now has 0 only if it founds the job itself, or the founder's launcher is known to have ended without ranks. The test is `nor_if_it_was_sent_before` in `launch.SparesAndTheCommandsLink`.
-A tester of that fix stopped a founder's launcher between its first fork and its report, so a stopped one now counts as unheard.
+A tester of that fix stopped a founder's launcher between its first fork and its report, so a stopped one now counts as unheard (`launch.MissedNode`).
 It costs the count 0 for a spare whose slow founder got the place after all, and then lacked the program.

@@ -29,4 +29,4 @@ A tester of that fix found three holes in its second row, each now with a test i
 |---|---|
 | That second was still the command's, so after its suspension a spare ran a long-finished rank again | Each pulse says whether the second is over |
 | The others were told meanwhile that the node was lost for good, and killed their ranks at any later pause | They are not told while such a host is not connected |
-| No spare came if the next login hung | It comes once the time for a redial is over, whatever the login does. At first that counted from the last word, and the tester's outage with a reset cost a healthy host its place |
+| No spare came if the next login hung | It comes once the time for a redial is over, whatever the login does. At first that counted from the last word, and the tester's outage with a reset cost a healthy host its place (`launch.MissedNode`) |

@@ -187,5 +187,60 @@ TEST(SpareLosses, ASpareThatTiresComesAgainForAnyNode) {
   }
 }
 
+// Three nodes and a spare. Node 0 has started its ranks, and misses node 1.
+class MissedNode : public ::testing::Test {
+ protected:
+  MissedNode() {
+    for (uint16_t i = 0; i < 4; ++i) {
+      const auto send = [this, i](const Message& message) {
+        if (const auto* start = std::get_if<Start>(&message); start != nullptr && i == 3)
+          spares_options_ = start->options;
+      };
+      machines_.push_back({std::to_string(i), send, kIdle, {0, i}, true, now_});
+    }
+    places_.advance(now_);
+    places_.handle(machines_[0], launch::Started{1});
+    places_.handle(machines_[2], launch::Started{1});
+  }
+
+  void play(Duration length) {
+    for (const Time end = now_ + length; now_ < end; now_ += kTick) {
+      for (Machine& each : machines_) {
+        if (each.is_connected) each.heard_at = now_;
+      }
+      places_.handle(machines_[0], launch::Rejoining{.host = Reach::kMet, .vacant = {1}});
+      places_.advance(now_);
+    }
+  }
+
+  Time now_ = 1h;
+  const Job job_{.hosts = std::vector<Host>(4, {"", 1}), .spares = 1};
+  const Settings settings_;
+  std::deque<Machine> machines_;
+  InputFeed input_{true};
+  Places places_{job_, settings_, machines_, input_, [](const auto&) {}};
+  std::optional<launch::Options> spares_options_;
+};
+
+TEST_F(MissedNode, ThatIsStoppedMayHaveStartedRanks) {
+  machines_[1].is_stopped = true;
+  play(10s);
+  EXPECT_EQ(spares_options_.value_or(launch::Options()).earlier_starts, 1);
+}
+
+TEST_F(MissedNode, ThatHasFinishedHasAllItsTimeForARedialAfterAnOutage) {
+  Machine& node = machines_[1];
+  places_.handle(node, launch::Started{1});
+  places_.handle(node, launch::Finished{});
+  places_.handle(node, Ended{0});
+  now_ += 12s;
+  node.is_connected = false;
+  node.connected_at = now_;
+  play(20s);
+  EXPECT_FALSE(spares_options_);
+  play(5s);
+  EXPECT_TRUE(spares_options_);
+}
+
 }  // namespace
 }  // namespace lc::hosts
