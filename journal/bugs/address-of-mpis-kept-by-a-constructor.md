@@ -8,7 +8,7 @@
 
 **Fix.** It always does, also in variables and anonymous pages that have been made read-only. As that now concerns every program, it has the kernel copy each page, so that neither Valgrind nor a thread that unmaps memory is disturbed. It leaves its own stack out.
 
-**What failed.** Reading `/proc/self/mem`. A tester crashed that with a preloaded tracer of `pread` that was not yet initialised, and with an undumpable process, which cannot open the file. It now uses `process_vm_readv` and bare system calls. Where a sandbox forbids that call, it reads in place. With the copy on the heap, the search changed the copy and so missed addresses, in 2 of 1,090 layouts (`test_no_address_on_the_heap_is_missed`).
+**What failed.** Reading `/proc/self/mem`. A tester crashed that with a preloaded tracer of `pread` that was not yet initialised, and with an undumpable process, which cannot open the file. It now uses `process_vm_readv` and bare system calls. Where a sandbox forbids that call it reads the file, and in place only if both are denied. With the copy on the heap, the search changed the copy and so missed addresses, in 2 of 1,090 layouts (`test_no_address_on_the_heap_is_missed`).
 
 **Test.** `test_beside_a_tracer_of_files_that_is_initialised_after_the_shim`, `test_nor_does_a_library_that_has_done_so_and_wraps_nothing` and `test_nor_does_one_that_has_made_its_table_read_only` in `tests/mpi/plug_ins_test.py`.
 

@@ -60,6 +60,18 @@ bool may_look_mpi_up(const LoadedObject& wrapper) {
   return false;
 }
 
+// Such a wrapper may have kept MPI's own address, and would pass the displaced ones by.
+bool another_wrapper_uses_dlsym(const std::map<std::string_view, void*>& displaced) {
+  return std::ranges::any_of(LoadedObject::all(), [&](const LoadedObject& object) {
+    const auto wraps = [&](const LoadedObject::Symbol& symbol) {
+      return symbol.st_shndx != SHN_UNDEF && displaced.contains(object.name_of(symbol));
+    };
+    return std::ranges::any_of(object.exported_symbols(), wraps) &&
+           object.path() != shim_library().path() && !defines_mpi(object) &&
+           imports(object, "dlsym");
+  });
+}
+
 }  // namespace
 
 bool restore_displaced_wrappers() {
@@ -74,7 +86,9 @@ bool restore_displaced_wrappers() {
         wrappers.try_emplace(name, object.address_of(symbol));
     }
     const bool wraps_pmpi = wrappers.lower_bound("PMPI") != wrappers.end();
-    if (wrappers.size() == before || (!wraps_pmpi && !may_look_mpi_up(object))) continue;
+    if (wrappers.size() == before ||
+        (!wraps_pmpi && !may_look_mpi_up(object) && !another_wrapper_uses_dlsym(wrappers)))
+      continue;
     std::fprintf(
         stderr,
         "latecomer: the shim bypasses '%s', which wraps MPI's calls; preload it before the shim\n",

@@ -90,7 +90,12 @@ std::span<void*> look_at(Pages page, std::span<void*> copy) {
   const iovec from{page.words.data(), page.words.size_bytes()};
   if (::syscall(SYS_process_vm_readv, ::syscall(SYS_getpid), &to, 1L, &from, 1L, 0L) > 0)
     return copy;
-  return errno != EFAULT && page.is_writable ? page.words : std::span<void*>();
+  if (errno == EFAULT) return {};
+  const long file = ::syscall(SYS_openat, AT_FDCWD, "/proc/self/mem", O_RDONLY | O_CLOEXEC);
+  if (file < 0) return page.is_writable ? page.words : std::span<void*>();
+  const long bytes = ::syscall(SYS_pread64, file, to.iov_base, to.iov_len, from.iov_base);
+  ::syscall(SYS_close, file);
+  return bytes > 0 ? copy : std::span<void*>();
 }
 
 }  // namespace
