@@ -23,7 +23,7 @@ The looks used to become ever rarer. They now level off at four a second, or at 
 ## Two more, by an independent tester (a model) of the operator's tools
 
 **A pipe that the script makes** was not watched, since the folder was listed only before the ranks started. A restart now suspects a new pipe that the job names, if its time of access is after its birth (`made_after_the_start`).
-That costs a `statx` for each word of the script, and needs a file system that keeps both times. At first any new pipe in the folder counted, and a tester of the fix had restarts refused for a stranger's semaphore (`never_names`).
+That costs a `statx` for each path of the script and each word after a `mkfifo` (every word at first, which took a tester 6 s beside 200 input files), and needs a file system that keeps both times. At first any new pipe in the folder counted, and a tester of the fix had restarts refused for a stranger's semaphore (`never_names`).
 A monitor that holds such a pipe of the job's open both ways still has restarts refused. It looks just like the feeder of the lost task, so we kept the refusal.
 
 **A pipe from which several ranks take tasks** is cleared because another rank has it open, so a dead rank's task is lost. We tried to suspect it all the same. The tester's case then passed, but no rank could be restarted once another

@@ -41,11 +41,15 @@ bool has_been_read(const std::string& path) {
 }
 
 // A colon parts no words, which leaves out make's pipe of tokens: that is named as `fifo:PATH`.
+// A word without a slash counts only after a `mkfifo` in its line, since the text may be data.
 std::set<std::string> words_in(std::string_view text) {
   std::set<std::string> words;
+  bool makes_pipes = false;
   for (size_t from = 0, to = 0; from < text.size(); from = to + 1) {
     to = std::min(text.find_first_of(" \t\n\"'`<>|&;,()=", from), text.size());
-    words.emplace(text.substr(from, to - from));
+    const std::string_view word = text.substr(from, to - from);
+    if (makes_pipes || word.find('/') != std::string_view::npos) words.emplace(word);
+    makes_pipes = (makes_pipes || word.ends_with("mkfifo")) && text.substr(to, 1) != "\n";
   }
   return words;
 }
