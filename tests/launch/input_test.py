@@ -131,7 +131,7 @@ class RestartsAndInput(ProgramTest):
 
     def test_but_not_a_strangers_that_the_job_never_names(self):
         stranger = "until [ -e up ]; do sleep 0.02; done; mkfifo sem; sleep 0.1; exec 3<>sem; echo >&3; read <&3; : >used; exec sleep 1000"
-        self.output_of(self.play(f"{{ {stranger}; }} & job; code=$?; kill $!; exit $code",
+        self.output_of(self.play(f"echo sem >data; {{ {stranger}; }} & job data; code=$?; kill $!; exit $code",
                                  f": >up; until [ -e used ]; do sleep 0.02; done; ! {FIRST}"))
 
     def test_unless_its_own_script_feeds_that(self):
