@@ -13,3 +13,4 @@
 **Cost.** One shrink and one copy of a communicator after each loss, in the background.
 
 **Left.** The world and a lookout both report a parent's loss, so a probe can raise it twice (`test_a_parents_probe_raises_a_loss_once`, marked). That was so before, and no fix was tried.
+Without a quorum a lookout still ends, since it has no communicator of its own node (`test_a_session_without_a_quorum_notices_a_second_loss_on_its_node`, marked).

@@ -178,6 +178,17 @@ class PlugIns:
 class OpenMpiPlugIns(PlugIns, ProgramTest):
     mpi = "openmpi"
 
+    def test_a_read_only_table_is_found_where_process_vm_readv_is_denied(self):
+        self.assert_wrapped_and_taken("-DKEEPS_IN=(void*)guard", "-DSEALS", "-DFORBIDS_COPIES")
+
+    def test_no_wrapper_gets_only_some_calls_behind_one_that_has_looked_mpi_up(self):
+        # If it linked MPI, that would come before the other wrapper without the shim too.
+        self.build("mpicc", "profiler.c", "first.o", "-c", "-DKEEPS_IN=&variable")
+        self.output_of(run("cc", "-shared", self.folder / "first.o", "-o", self.folder / "first.so"))
+        finished = self.job_of_a_wrapped_library(preloaded=self.folder / "first.so")
+        self.assertEqual(self.output_of(finished).count("total 3\n"), 3)
+        self.assertIn("wrapper.so', which wraps MPI's calls", finished.stderr)
+
     def test_beside_a_tracer_of_files_that_is_initialised_after_the_shim(self):
         self.output_of(run("cc", "-shared", "-fPIC", HERE / "tracer.c", "-o", self.folder / "tracer.so"))
         self.assert_exact(self.launch(f"LD_PRELOAD={self.folder}/tracer.so {LIB}/liblatecomer-openmpi.so"))

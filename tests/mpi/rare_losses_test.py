@@ -161,6 +161,15 @@ class OpenLosses(RareJob):
         promise(self.job.returncode == 0, f"it has not finished: {self.lines}")
 
     @expected_to_fail
+    def test_a_session_without_a_quorum_notices_a_second_loss_on_its_node(self):
+        *launcher, program, name = self.command("openmpi", 4, 4, "lose_two_ranks_of_a_session")
+        two_nodes = "sh", "-c", '[ $LATECOMER_NODE = 0 ] || LATECOMER_NODE=1; exec "$@"', "sh"
+        self.start(*launcher, "LATECOMER_WAIT_FOR_STOPPED=0", *two_nodes, program, name)
+        self.await_stops(2)
+        time.sleep(2 * DEADLINE_S)
+        promise(any("cannot be interrupted" in line for _, line in list(self.lines)), "a call on a file still waits")
+
+    @expected_to_fail
     def test_a_server_hears_of_a_frozen_client(self):
         *_, shim, program, name = self.command("openmpi", 1, 1, "lose_a_connected_rank")
         options = "--allow-run-as-root --oversubscribe --bind-to none --mca btl self,tcp --mca btl_tcp_if_include lo"
