@@ -44,4 +44,3 @@ Each has a marked test in `mpi.NamelessOpenBugs`.
 - **Two jobs of one name.** Node 0 of one and node 1 of the other have the same commands, environments and packets as one right job with those two commands. No rule can refuse the first and start the second.
   [Two attempts](next-job-takes-a-place.md) were undone for that reason.
 - **A plain MPI program whose environment was cleared.** None of our code runs in it, and it never calls the launcher. From outside it is a script's serial tool, for which clearing the environment is the usual way.
-- **A collision of two commands' hashes,** which have 31 bits, refuses a healthy script. An independent tester (a model) of the last fix found it, and comparing all 64 commands has made it likelier. The first round should carry all 64 bits.

@@ -29,7 +29,7 @@ struct Introduction {
   uint8_t rails = 0;              // Likewise.
   uint8_t rejoins = 0;
   std::vector<JobName> name;  // One if the exchange is public, and otherwise none.
-  uint32_t command = 0;       // As in its Stage.
+  uint64_t command = 0;       // As in its Stage.
   uint8_t version = kVersion;
 
   auto fields() {
@@ -110,7 +110,7 @@ void require_one_job(const std::vector<Introduction>& all) {
 }
 
 std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings, bool rejoins,
-                                    uint32_t command) {
+                                    uint64_t command) {
   const JobRank self = exchange.place().rank;
   Bytes seed = to_bytes(net::random_key());
   if (self != 0) seed.resize(kNonceBytes);
@@ -164,7 +164,7 @@ void require_same_rails(const std::vector<Introduction>& all) {
 }  // namespace
 
 Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins,
-                     uint32_t command)
+                     uint64_t command)
     : exchange_(std::move(exchange)) {
   roster_.self = exchange_->place().rank;
   const std::vector<Introduction> all = introduce(*exchange_, settings, rejoins, command);

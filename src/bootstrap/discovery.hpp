@@ -25,14 +25,14 @@ class Discovery {
 
   // The first rounds. If any rank `rejoins`, a machine that cannot be reached is an Interrupted.
   Discovery(std::unique_ptr<Exchange> exchange, const Settings& settings, bool rejoins = false,
-            uint32_t command = 0);
+            uint64_t command = 0);
 
   // Where this process should listen.
   const net::Rails& rails() const { return roster_.rails; }
   uint32_t node_count() const { return leaders_.size(); }
   bool node_spans_containers() const { return node_spans_containers_; }
   // Each rank's, as in its Stage.
-  const std::vector<uint32_t>& commands() const { return commands_; }
+  const std::vector<uint64_t>& commands() const { return commands_; }
   // As in Nodes.
   const std::optional<std::pair<JobRank, JobRank>>& kept_apart() const { return kept_apart_; }
   // It lacks the cards and the hosts.
@@ -53,7 +53,7 @@ class Discovery {
   std::unique_ptr<Exchange> exchange_;
   Roster roster_;
   std::vector<JobRank> leaders_;  // Each node's lowest rank.
-  std::vector<uint32_t> commands_;
+  std::vector<uint64_t> commands_;
   uint32_t terms_ = 0;
   uint32_t signed_rounds_ = 0;
   bool node_spans_containers_ = false;

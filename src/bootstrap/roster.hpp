@@ -15,7 +15,7 @@ struct Stage {
   uint64_t name = 0;    // A hash, or zero if it has none.
   uint16_t number = 0;  // Of earlier worlds with that name. Counted only under --max-restarts.
   // These two are only for a stage without a name.
-  uint32_t command = 0;   // A hash. It is told in the first round, and not in the card.
+  uint64_t command = 0;   // A hash. It is told in the first round, and not in the card.
   bool is_ahead = false;  // The rank has run another's command in vain.
 
   bool operator==(const Stage& other) const { return name == other.name && number == other.number; }

@@ -231,7 +231,7 @@ Stage with_command(Stage stage) {
   if_the_file_is_there([&](const StagesFile& file) {
     const uint64_t command = digest("sighting", own_command());
     file.write(file.find(command).second, Use{command, own_process()});
-    stage.command = static_cast<uint32_t>(command);
+    stage.command = command;
   });
   return stage;
 }
@@ -332,13 +332,13 @@ Stage begin_stage(const lc_config& config, const Settings& settings) {
   return stage;
 }
 
-bool is_ahead_of(std::span<const uint32_t> commands) {
+bool is_ahead_of(std::span<const uint64_t> commands) {
   bool is_ahead = false;
   if_the_file_is_there([&](const StagesFile& file) {
     const Header header = file.settled_header();
     const auto was_in_vain = [&](const Sighting& each) {
       return has_ended(static_cast<pid_t>(each.pid)) &&
-             std::ranges::count(commands, static_cast<uint32_t>(each.command)) > 0 &&
+             std::ranges::count(commands, each.command) > 0 &&
              file.find(each.command).first.process == 0;
     };
     is_ahead = header.stays_ahead || std::ranges::any_of(header.sightings, was_in_vain);

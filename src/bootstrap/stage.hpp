@@ -46,7 +46,7 @@ void end_stages(const Fd& file);
 Stage begin_stage(const lc_config& config, const Settings& settings);
 // Whether this rank has run one of those commands of stages, and has not got as far as its own.
 // A rank that has been refused for that stays ahead.
-bool is_ahead_of(std::span<const uint32_t> commands);
+bool is_ahead_of(std::span<const uint64_t> commands);
 // Throws RanksMissing, on all ranks alike, if there is none.
 Stage common_stage(const Roster& roster);
 void note_world_made();

@@ -94,6 +94,16 @@ class NamelessStages(Nameless):
         self.assertIn(MISMATCH, self.job.stderr)
         self.assertEqual(self.met(start + '[ $RANK = 0 ] || /bin/false; "$md"').count("rank"), 2, self.job.stderr)
 
+    def test_a_tool_is_not_taken_for_another_ranks_program_by_its_hash(self):
+        seen = {}
+        for tool in itertools.count():
+            command = f"\x08\0\0\0sighting{sys.executable}\0program.py\0{tool}\0".encode()
+            digest = hashlib.blake2b(command, key=bytes(32), digest_size=16).digest()
+            if (program := seen.setdefault(int.from_bytes(digest[:4], "little") | 1, tool)) != tool:
+                break
+        prepare = f'FIRST="import time; time.sleep($((2 * SECONDS + 2))); exit()" meet {tool}'
+        promise(self.met(f"if [ $RANK = 0 ]; then meet {program}; else {prepare}; meet a; fi"), "both were refused")
+
 
 class NamelessOpenBugs(Nameless):
     @expected_to_fail
@@ -105,17 +115,6 @@ class NamelessOpenBugs(Nameless):
     def test_nor_by_the_next_turn_of_a_loop(self):
         met = self.met('[ $RANK = 0 ] || FIRST="import time; time.sleep(1); 1/0" TURN=1 meet a; TURN=$((RANK + 1)) meet a')
         promise(met == [], "two turns have met")
-
-    @expected_to_fail
-    def test_a_tool_is_not_taken_for_another_ranks_program_by_its_hash(self):
-        seen = {}
-        for tool in itertools.count():
-            command = f"\x08\0\0\0sighting{sys.executable}\0program.py\0{tool}\0".encode()
-            digest = hashlib.blake2b(command, key=bytes(32), digest_size=16).digest()
-            if (program := seen.setdefault(int.from_bytes(digest[:4], "little") | 1, tool)) != tool:
-                break
-        prepare = f'FIRST="import time; time.sleep($((2 * SECONDS + 2))); exit()" meet {tool}'
-        promise(self.met(f"if [ $RANK = 0 ]; then meet {program}; else {prepare}; meet a; fi"), "both were refused")
 
     @expected_to_fail
     def test_two_jobs_that_were_given_one_name_do_not_mix(self):
