@@ -30,12 +30,15 @@ Followers& followers() {
 // its one thread.
 uint32_t forks = 0;
 std::atomic<bool> has_been_a_rank = false;
-// A signal's handler may fork while its thread is forking. In a rank the inner one must not go on,
-// as its child would share the buffers that the outer has prepared.
-thread_local std::atomic<int> open_forks = 0;
+// A signal's handler may fork while its thread is forking. So this has a bit for each, the
+// innermost lowest, which says whether it prepares. In a rank all must, or a child could share its
+// buffers.
+thread_local std::atomic<uint64_t> open_forks = 0;
 
 void before_fork() {
-  if (++open_forks > 1 && !has_been_a_rank) return;
+  const bool prepares = open_forks == 0 || has_been_a_rank;
+  open_forks = 2 * open_forks + (prepares ? 1 : 0);
+  if (!prepares) return;
   followers().mutex.lock();
   for (shm::CopiedAtFork* memory : followers().outer) memory->copy_for_child();
   for (shm::CopiedAtFork* memory : followers().outer) memory->before_fork();
@@ -44,7 +47,7 @@ void before_fork() {
 
 void after_fork(bool in_child) {
   if (in_child) ++forks;
-  if (open_forks == 1) {
+  if (open_forks % 2 == 1) {
     for (shm::CopiedAtFork* each : followers().innermost) each->after_fork(in_child);
     if (in_child) followers().innermost.clear();
     for (shm::CopiedAtFork* memory : followers().outer) memory->after_fork(in_child);
@@ -52,7 +55,7 @@ void after_fork(bool in_child) {
     followers().mutex.unlock();
   }
   if (in_child && has_been_a_rank) disconnect_owned_descriptors();
-  --open_forks;
+  open_forks = open_forks / 2;
 }
 
 void follow_forks() {
