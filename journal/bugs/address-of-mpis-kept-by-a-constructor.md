@@ -13,3 +13,5 @@
 **Test.** `test_beside_a_tracer_of_files_that_is_initialised_after_the_shim`, `test_nor_does_a_library_that_has_done_so_and_wraps_nothing` and `test_nor_does_one_that_has_made_its_table_read_only` in `tests/mpi/plug_ins_test.py`.
 
 **Cost.** A small program of Open MPI 4 takes 38 ms to start and not 30, in two runs of 40 starts each. Initialised variables that are in the page cache are read too, which took the tester 0.5 s a GB. So is all memory of a process that opens the shim late.
+
+**Left.** An address that is kept in shared memory, or in another form, is not found. No fix was tried: another process may read the former, and the latter cannot be recognised. `test_a_wrapper_may_keep_mpis_address_in_shared_memory` is marked.

@@ -9,3 +9,7 @@ But `faults.a_suspended_job_waits_for_nodes_that_resume_late` failed all 3, and 
 An error within 2 s in the second run is then one in the first, which the manual says is harmless. Only whoever sends the signals knows the difference.
 
 A program that prefers the 2 s turns `LATECOMER_WAIT_FOR_STOPPED` off. A kill or a cut of the stopped node is an error in time either way.
+
+**Test.** The first of those two stays marked.
+
+**Cost.** None, since the product is unchanged.

@@ -84,6 +84,18 @@ class Endings(Scene):
         promise(code == 0, self.output())
 
     @expected_to_fail
+    def test_a_guardian_that_is_killed_at_its_start_spoils_no_exit_code(self):
+        code = self.play("sh", "-c", """
+            first_child() { child=; while [ -z "$child" ] && [ -d /proc/$1 ]; do read child rest </proc/$1/task/$1/children; done; }
+            for try in 1 2 3 4 5 6 7 8 9 10; do
+                "$0" run -n 1 --bind none --grace 0.3 -- sleep 0.3 & launcher=$!
+                first_child $launcher; guardian=$child; first_child ${guardian:-none}
+                [ -z "$child" ] || kill -9 $guardian
+                wait $launcher || exit
+            done""", LATECOMER)
+        promise(code == 0, self.output())
+
+    @expected_to_fail
     def test_a_silent_machine_ends_a_plain_mpi_program(self):
         self.start("sh", "-c", SILENT_MACHINE, LATECOMER)
         self.await_output("silent")
