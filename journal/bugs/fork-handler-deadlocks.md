@@ -1,17 +1,24 @@
-# A program's own fork handler deadlocked with ours
+# A program's own fork handler deadlocks with ours: tried in vain
 
 **Found by** an independent tester (a model) of the promises under faults.
 
 **Showed.** A program held a lock during its step, and took it in a `pthread_atfork` handler. When another thread forked, the job hung without an error. 0bf2be43 has it too.
 
-**Cause.** Our handlers were registered in `lc_init`, after the program's, and so prepared first. They then held the heap's lock, which the step needed in order to end.
+**Cause.** Our handlers are registered in `lc_init`, after the program's, and so prepare first. They then hold the heap's lock, which the step needs in order to end.
 
-**Fix.** They are registered as the library is loaded. A handler from before a `dlopen` of the library still comes after ours, and POSIX has no way to get ahead of it.
+**The attempt.** We registered them as the library is loaded, which cured that program. Two testers (models) of the fix then broke each version of it:
 
-**What that broke.** The fix's tester (a model) had a supervisor fork in a signal's handler during its own fork. With the shim preloaded it now took our mutex twice, though it was no rank. We blocked signals while a thread held that, and the same tester then failed a job by a Ctrl-Z during a long fork. So that was undone. Handlers that did nothing before the first `lc_init` left its sockets to a child that was forked just then. Now a thread counts its open forks, and outside a rank only the outermost prepares.
+| Version | What broke |
+|---|---|
+| As it was | With the shim preloaded, a supervisor that is no rank hung when a signal's handler forked during its fork. |
+| Signals blocked meanwhile | Ctrl-Z during a long fork failed the job, and a garbage collector aborted. |
+| Nothing done before the first `lc_init` | A child that was forked during it kept the job's sockets. |
+| Only the outermost fork prepares | The inner child shared a library buffer, which gave a wrong sum. |
+| Each fork remembers what it did | The inner child of a process that was no rank hung in its own `lc_init`. |
 
-**Left.** In a rank the inner fork hangs, as it did before, and has a marked test. We tried to let it pass there too. Within the system call it then waited for glibc's own lock. Within our copy its child shared a library buffer, and the tester got a wrong sum. So that was undone. The first undoing left an inner fork that waited behind another thread's to prepare and not to clean up, with the same wrong sum. Each fork now remembers what it did. Only the tester's scripts show those two.
+**Why it was undone.** In every version, a program that locks its own `malloc` in a handler deadlocked: ours now waited for a thread that was allocating. That program needs ours to prepare first, and the other needs them last. The release runs it, so the release's order stays.
+Both would work if nothing were allocated under the locks that a fork takes. That was not tried.
 
-**Tests.** `test_a_programs_fork_handler_may_wait_for_a_sum` and `test_before_its_start_a_signals_handler_may_fork_during_a_fork` in `tests/open/odd_programs_test.py`.
+**Tests,** marked, in `tests/open/odd_programs_test.py`: `test_a_programs_fork_handler_may_wait_for_a_sum`, and `test_in_a_rank_a_signals_handler_may_fork_during_a_fork` for a hang that was met on the way.
 
-**Cost.** Two free locks in each `fork` of a process that has loaded the library and is no rank.
+**Cost.** None, since the handlers are as before.

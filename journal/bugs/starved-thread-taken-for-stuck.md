@@ -11,3 +11,5 @@
 **Test.** `test_one_that_only_waits_for_its_core_is_not_taken_for_stuck` in `tests/mpi/whole_step_test.py`.
 
 **Cost.** A job whose thread is really stuck, and starved too, ends only once that thread has had its core again.
+
+**Left.** The fix's tester (a model) had 8 survivors on 3 busy cores poll their own parts of a window. 7 of 31 jobs were still ended, and 17 of 31 before the fix. That was not traced, and has no test.

@@ -94,7 +94,7 @@ static void sum_before_fork(void) {
 }
 
 static void fork_with_handler(void) {
-  alarm(20);
+  alarm(10);
   if (fork() == 0) _exit(0);
 }
 

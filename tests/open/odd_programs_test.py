@@ -20,6 +20,7 @@ class OddPrograms(Scene):
     def test_a_communicator_may_be_freed_beside_a_waiting_thread(self):
         self.promise_success("free_beside_a_wait", within=("env", "MALLOC_PERTURB_=85"))
 
+    @expected_to_fail
     def test_a_programs_fork_handler_may_wait_for_a_sum(self):
         self.promise_success("fork_with_handler")
 
