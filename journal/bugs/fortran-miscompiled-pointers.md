@@ -15,6 +15,7 @@
 **The module cannot tell.** Both twins are right programs, and memory does not show a type's components. In the second row the span is lost before our procedure is called, so no declaration of ours matters.
 For the third, `contiguous` would have the compiler copy every pointer and section, and [a copy undoes other outputs](fortran-two-halos-into-one-field.md). `bind(c)` damages allocated arrays.
 
-**Tests,** marked: two in `open.BorrowedFaults`.
+**It is the compiler's fault,** and so a rule of use in the guide. Without us, GFortran 12 and 16 pass `1 7 1` for `1 1 1`, and plain Open MPI and MPICH sum to 14 for 2.
+90f3ae10 has two marked tests of it in `open.BorrowedFaults`, which asserted nothing of ours.
 
 **Cost.** None, since the product is unchanged.

@@ -21,3 +21,5 @@ So only a refusal of both would do. We built it: a call was refused if a copy's 
 which are the commonest uses, and was dropped. For `bind(c)`, which makes no copy, GFortran 16 damages an allocated array just as 12 does.
 
 **Test.** `tests/examples/two_halos.f90`.
+
+**Since then** [one rule](fortran-copy-undoes-another-output.md) has replaced the comparison of values, which 90f3ae10 still has, and has closed what was left.

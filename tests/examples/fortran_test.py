@@ -117,7 +117,7 @@ class WithCompiler:
 
     def test_one_wait_loses_no_halo_of_a_field(self):
         for output in self.play(HERE / "checks.f90", HERE / "two_halos.f90"):
-            self.assertEqual(output.count("refused"), 6 * self.copies_components)
+            self.assertEqual(output.count("refused"), 18 * self.copies_components)
 
     def test_an_array_is_right_whatever_the_stack_has_left_in_its_descriptor(self):
         self.play(HERE / "checks.f90", HERE / "spans_test.f90")
@@ -144,11 +144,6 @@ class WithCompiler:
 class GFortran(WithCompiler, ProgramTest):
     compiler = "gfortran"
     levels = ("-O2", "-O0 -fcheck=bounds,pointer", "-O3 -flto")
-
-    @expected_to_fail
-    def test_a_halo_undoes_no_output_in_a_part_of_a_component(self):
-        program = self.build(self.levels[0], HERE / "checks.f90", HERE / "two_halos.f90")
-        promise("undone" not in self.output_of(run_job(1, 1, program)), "the compiler's copy has overwritten it")
 
     def test_the_module_does_not_compile_with_packed_types(self):
         with self.assertRaisesRegex(SyntaxError, "without_fpack_derived"):

@@ -61,7 +61,8 @@ contains
     atoms%ghost = 0
     if (way == 8) call ok(lc_comm_agree(world))
     if (way == 9) then
-      call ok(lc_wait_all(requests(::2), atoms%force, atoms%ghost))
+      call ok(lc_wait(requests(3), atoms%ghost))
+      call ok(lc_wait_all(requests(::2), atoms%force))
     else
       call end_by(way, requests(1), atoms%force)
       call end_by(way, requests(3), atoms%ghost)

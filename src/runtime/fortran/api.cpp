@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "latecomer/extension.h"
 #include "runtime/fortran/collective.hpp"
 #include "runtime/issue.hpp"
@@ -115,36 +117,6 @@ lc_status wait_for_one(Arguments& arguments, OpenRequest*& open, const View& out
   return handed == LC_OK ? status : handed;
 }
 
-// The compiler writes each copy back whole, in the order of the arguments. So of two copies of one
-// array only the later counts, and nothing tells them from those of two arrays with equal values.
-void require_both_to_count(const OpenRequest& earlier, const OpenRequest& later, ByteView values) {
-  Bytes only_later(values.begin(), values.end());
-  later.buffers.output.write_to(only_later.data());
-  Bytes both = only_later;
-  earlier.buffers.output.write_to(both.data());
-  if (earlier.order < later.order) later.buffers.output.write_to(both.data());
-  require(both == only_later,
-          "two outputs may be the compiler's copies of one array, such as a%x, and one would undo "
-          "the other: give each request an lc_wait of its own");
-}
-
-void check_copies(const Arguments& arguments, const Views& views,
-                  std::span<OpenRequest*> requests) {
-  const auto copy_at = [&](size_t i) -> ByteView {
-    const View& out = views.outs[i];
-    if ((arguments.count >> i & 1) == 0 || !requests[i] || requests[i]->request) return {};
-    if (!Array(out, arguments.element, "the output").is_contiguous()) return {};
-    return {out.address, static_cast<size_t>(out.count * arguments.element.bytes)};
-  };
-  for (size_t later = 0; later < views.outs.size(); ++later) {
-    const ByteView values = copy_at(later);
-    for (size_t earlier = 0; earlier < later && !values.empty(); ++earlier) {
-      if (std::ranges::equal(copy_at(earlier), values))
-        require_both_to_count(*requests[earlier], *requests[later], values);
-    }
-  }
-}
-
 // No output is written until every input has been read, and then they are in the order of issue.
 lc_status wait_for_several(Arguments& arguments, const Views& views,
                            std::span<OpenRequest*> requests) {
@@ -171,18 +143,27 @@ lc_status wait_for_several(Arguments& arguments, const Views& views,
       named[i] = {requests[i]->order, i};
   }
   std::ranges::sort(named);
-  const lc_status distinct =
-      guarded(name_of(arguments), nullptr, [&] { check_copies(arguments, views, requests); });
-  note(distinct);
   for (const auto& [order, i] : named) {
-    if (order > 0 && distinct == LC_OK) note(hand_over(arguments, requests[i], views.outs[i]));
+    if (order > 0) note(hand_over(arguments, requests[i], views.outs[i]));
   }
   if (first != LC_OK) last_error() = first_text;
   return first;
 }
 
+// The compiler writes its copy of an array back whole after the call, and so undoes any other
+// output in that array. Nothing shows which array it has copied.
+void require_copy_to_be_alone(const Arguments& arguments, const Views& views) {
+  if (arguments.function != Function::kWaitAll || arguments.count == 0) return;
+  if (std::ranges::count(views.outs, true, &View::given) < 2) return;
+  throw Error(LC_ERR_ARGUMENT,
+              fmt::format("output {} is the compiler's copy of an array with gaps, such as a%x, "
+                          "and could undo another output: give its request an lc_wait of its own",
+                          std::countr_zero(static_cast<uint64_t>(arguments.count)) + 1));
+}
+
 void check_outputs(const Arguments& arguments, const Views& views,
                    std::span<OpenRequest*> requests) {
+  require_copy_to_be_alone(arguments, views);
   for (size_t i = 0; i < views.outs.size(); ++i) {
     if (!views.outs[i].given) continue;
     require(i < requests.size(), "there are more outputs than requests");

@@ -38,12 +38,6 @@ void Output::check(const View& out, Element element) const {
   array_of(out).require_fit(footprint_);
 }
 
-void Output::write_to(std::byte* packed) const {
-  if (state_ != State::kHeld) return;
-  for (const ByteRange part : footprint_.parts)
-    std::copy_n(data_ + part.first, part.bytes, packed + part.first);
-}
-
 void Output::move_into(const View& out, Request& request) {
   if (!room_ || footprint_.bytes < kLeastBytesToMove || !array_of(out).is_contiguous()) return;
   if (!request.pending() || request.comm->process()->inherited()) return;

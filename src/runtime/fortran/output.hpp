@@ -18,10 +18,8 @@ class Output {
   // For a rank that gets nothing where others do. It may name any array, or none.
   void ignore() { state_ = State::kIgnored; }
 
-  // Throws LC_ERR_ARGUMENT unless `out` can take the output. It must precede the next three.
+  // Throws LC_ERR_ARGUMENT unless `out` can take the output. It must precede the next two.
   void check(const View& out, Element element) const;
-  // Writes what is held, if anything, into an array without gaps.
-  void write_to(std::byte* packed) const;
   // If it still can, has `request` write straight into `out`. The caller must then wait for it.
   void move_into(const View& out, Request& request);
   // Once the output is there. Throws LC_ERR_ARGUMENT if that needs an `out`, and none is given,
