@@ -24,6 +24,9 @@ Queue& queue() {
 // While MPI tests a round it may poll a file's request, which makes calls through the shim.
 thread_local bool is_starting_rounds = false;
 
+// In its communicator's order. Ranks may start a persistent request before or after any other call.
+bool has_a_place(const CarriedSum& sum) { return !sum.is_persistent(); }
+
 }  // namespace
 
 void Backlog::add(std::shared_ptr<CarriedSum> sum) {
@@ -36,14 +39,18 @@ void Backlog::add(std::shared_ptr<CarriedSum> sum) {
   start_rounds(blocked_threads > 0 ? SIZE_MAX : kMostRounds);
 }
 
-bool Backlog::holds(MPI_Comm comm) {
+bool Backlog::holds(MPI_Comm comm, bool counts_barriers) {
   if (is_starting_rounds) return false;
   const std::lock_guard lock(queue().mutex);
-  return std::ranges::count(queue().sums, comm, &CarriedSum::comm) > 0;
+  return std::ranges::any_of(queue().sums, [&](const auto& sum) {
+    return sum->comm() == comm && has_a_place(*sum) &&
+           (counts_barriers || sum->has_rounds_to_start());
+  });
 }
 
+// This only saves memory, of which a barrier needs none. A call that MPI does still flushes.
 void Backlog::advance_while_it_holds(MPI_Comm comm) {
-  while (holds(comm) && !LossAlarm::instance().has_sounded()) advance();
+  while (holds(comm, /*counts_barriers=*/false) && !LossAlarm::instance().has_sounded()) advance();
 }
 
 void Backlog::start_rounds(size_t most) {
@@ -58,13 +65,12 @@ void Backlog::start_rounds(size_t most) {
   for (auto next = sums.begin(); next != sums.end();) {
     const auto entry = next++;
     CarriedSum& sum = **entry;
-    // A persistent request has no place in the order, so other ranks may wait for it first.
-    if (!sum.is_persistent() && std::ranges::count(held_up, sum.comm()) > 0) continue;
+    if (has_a_place(sum) && std::ranges::count(held_up, sum.comm()) > 0) continue;
     sum.advance(most);
     if (sum.has_started_all()) {
       sum.in_backlog = false;
       sums.erase(entry);
-    } else {
+    } else if (has_a_place(sum)) {
       held_up.push_back(sum.comm());
     }
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The nonblocking carried sums that have rounds still to start.
+// The nonblocking carried sums that have rounds, or their closing barrier, still to start.
 //
 // Only a few rounds of a sum are under way at a time, and MPI cannot start the next. That must
 // break neither of two rules:
@@ -11,8 +11,8 @@
 //     those before it on its communicator, and so does a blocking collective.
 //
 // Every other call that may block or is collective first *flushes* the backlog: it starts all the
-// rounds that are left, whatever memory that takes. So does a sum that begins while another thread
-// is blocked in such a call.
+// rounds that are left, whatever memory that takes, and the barriers. So does a sum that begins
+// while another thread is blocked in such a call.
 
 #include <atomic>
 #include <cstdint>
@@ -61,13 +61,13 @@ class Backlog {
     if (!empty()) advance_while_it_holds(comm);
   }
   static void flush_for(MPI_Comm comm) {
-    if (!empty() && holds(comm)) flush();
+    if (!empty() && holds(comm, /*counts_barriers=*/true)) flush();
   }
 
  private:
   static constexpr size_t kMostRounds = 4;
 
-  static bool holds(MPI_Comm comm);
+  static bool holds(MPI_Comm comm, bool counts_barriers);
   static void advance_while_it_holds(MPI_Comm comm);
   static void start_rounds(size_t most);
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::array<std::string_view, kDispositions> kDispositionTexts{
     "taken",
-    "carried by MPI: exact, but not agreed",
+    "carried by MPI: exact",
     "MPI may be faster",
     "left out by LATECOMER_MPI_CALLS",
     "Latecomer has no such collective",

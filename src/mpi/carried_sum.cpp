@@ -45,6 +45,12 @@ int agree_on(Exponents& exponents, const FloatSum& sum) {
   return MPI_SUCCESS;
 }
 
+int close_blocking(const FloatSum& sum) {
+  if (!sum.has_bystanders) return LC_REAL(Barrier)(sum.comm);
+  char nothing = 0;  // MPI skips a broadcast without data.
+  return LC_REAL(Bcast)(&nothing, 1, MPI_CHAR, sum.root.value(), sum.comm);
+}
+
 std::string text_of(int code) {
   char text[MPI_MAX_ERROR_STRING] = {};
   int length = 0;
@@ -54,7 +60,7 @@ std::string text_of(int code) {
 
 }  // namespace
 
-int CarriedSum::run(const FloatSum& sum) {
+int CarriedSum::run(const FloatSum& sum, bool closes) {
   sum.require_host_buffers();
   std::unique_ptr<SlotLayout> slots = slots_for(sum, std::nullopt, kMostBlockingBytes);
   if (slots->size() * slots->bytes_each() >= kLeastBytesToMeasure && !sum.has_bystanders) {
@@ -63,13 +69,14 @@ int CarriedSum::run(const FloatSum& sum) {
     slots = slots_for(sum, exponents, kMostBlockingBytes);
   }
   CarriedSum self(sum, std::move(slots));
-  while (!self.has_started_all()) {
+  while (self.has_rounds_to_start()) {
     Round& round = self.lay_out_next();
     self.fill(round);
     const int code = self.call_mpi(LC_REAL(Reduce), LC_REAL(Allreduce), round);
     if (code != MPI_SUCCESS) return code;
     self.deliver(round);
   }
+  if (const int code = closes ? close_blocking(sum) : MPI_SUCCESS; code != MPI_SUCCESS) return code;
   if (self.error_) throw Error(LC_ERR_ARGUMENT, *self.error_);
   return MPI_SUCCESS;
 }
@@ -78,6 +85,7 @@ int CarriedSum::run(const FloatSum& sum) {
 CarriedSum::CarriedSum(const FloatSum& sum) : CarriedSum(sum, slots_for(sum, std::nullopt)) {
   sum.require_host_buffers();
   if (sum.has_bystanders) slots_in_round_ = slots_->size();
+  if (!sum.has_bystanders) barrier_state_ = Barrier::kDue;
 }
 
 // The handles are not kept for the next sum, because the end of a session may end them.
@@ -89,7 +97,7 @@ CarriedSum::CarriedSum(const FloatSum& sum, std::unique_ptr<SlotLayout> slots)
 }
 
 CarriedSum::~CarriedSum() {
-  if (!under_way_.empty() || mpi_code_ != MPI_SUCCESS) {
+  if (!under_way_.empty() || barrier_state_ == Barrier::kUnderWay || mpi_code_ != MPI_SUCCESS) {
     // A collective cannot be cancelled, so MPI keeps all that it was given.
     [[maybe_unused]] static std::atomic<std::list<Round>*> abandoned;
     under_way_.splice(under_way_.end(), idle_);
@@ -97,6 +105,7 @@ CarriedSum::~CarriedSum() {
     return;
   }
   if (persistent_) LC_REAL(Request_free)(&idle_.front().request);
+  if (persistent_ && !sum_.has_bystanders) LC_REAL(Request_free)(&barrier_);
   PMPI_Op_free(&add_);
   PMPI_Type_free(&slot_type_);
 }
@@ -111,8 +120,11 @@ int CarriedSum::call_mpi(Reduce reduce, Allreduce allreduce, Round& round, More.
 
 int CarriedSum::make_persistent() {
   Round& round = lay_out_next();
-  const int code = call_mpi(LC_REAL_NEWER(Reduce_init), LC_REAL_NEWER(Allreduce_init), round,
-                            MPI_INFO_NULL, &round.request);
+  int code = call_mpi(LC_REAL_NEWER(Reduce_init), LC_REAL_NEWER(Allreduce_init), round,
+                      MPI_INFO_NULL, &round.request);
+  if (code == MPI_SUCCESS && !sum_.has_bystanders)
+    code = LC_REAL_NEWER(Barrier_init)(sum_.comm, MPI_INFO_NULL, &barrier_);
+  barrier_state_ = Barrier::kOver;
   persistent_ = code == MPI_SUCCESS;
   return code;
 }
@@ -121,6 +133,7 @@ void CarriedSum::rewind() {
   if (!has_ended() || mpi_code_ != MPI_SUCCESS)
     throw Error(LC_ERR_ARGUMENT, "this persistent sum has lost a rank; free it");
   next_slot_ = 0;
+  if (!sum_.has_bystanders) barrier_state_ = Barrier::kDue;
   error_.reset();
 }
 
@@ -161,31 +174,46 @@ void CarriedSum::start_next() {
   under_way_.splice(under_way_.end(), idle_, idle_.begin());
 }
 
+void CarriedSum::start_barrier() {
+  const int code =
+      persistent_ ? LC_REAL(Start)(&barrier_) : LC_REAL(Ibarrier)(sum_.comm, &barrier_);
+  if (code != MPI_SUCCESS) return give_up(code);
+  barrier_state_ = Barrier::kUnderWay;
+}
+
+bool CarriedSum::has_succeeded(MPI_Request& request) {
+  if (forbids_progress && LC_REAL_NEWER(Request_is_complete)(request) == 0) return false;
+  int done = 0;
+  const int code = LC_REAL(Test)(&request, &done, MPI_STATUS_IGNORE);
+  if (code != MPI_SUCCESS) give_up(code);
+  return code == MPI_SUCCESS && done != 0;
+}
+
 // Further rounds would each call the error handler again.
 void CarriedSum::give_up(int mpi_code) {
   mpi_code_ = Ulfm::code_for_round(mpi_code);
   error_ = text_of(mpi_code_);
   next_slot_ = slots_->size();
+  barrier_state_ = Barrier::kOver;
   idle_.splice(idle_.end(), under_way_);
 }
 
 void CarriedSum::advance(size_t most) {
-  while (!under_way_.empty()) {
-    if (forbids_progress && LC_REAL_NEWER(Request_is_complete)(under_way_.front().request) == 0)
-      break;
-    int done = 0;
-    const int code = LC_REAL(Test)(&under_way_.front().request, &done, MPI_STATUS_IGNORE);
-    if (code != MPI_SUCCESS) return give_up(code);
-    if (!done) break;
+  while (!under_way_.empty() && has_succeeded(under_way_.front().request)) {
     deliver(under_way_.front());
     idle_.splice(idle_.begin(), under_way_, under_way_.begin());
   }
   try {
-    while (!has_started_all() && under_way_.size() < most) start_next();
+    while (has_rounds_to_start() && under_way_.size() < most) start_next();
   } catch (const std::exception& error) {
     error_ = error.what();
     next_slot_ = slots_->size();
+    barrier_state_ = Barrier::kOver;
   }
+  if (has_rounds_to_start() || (!under_way_.empty() && most != SIZE_MAX)) return;
+  if (barrier_state_ == Barrier::kDue) start_barrier();
+  if (barrier_state_ == Barrier::kUnderWay && has_succeeded(barrier_))
+    barrier_state_ = Barrier::kOver;
 }
 
 }  // namespace lc::mpi

@@ -2,10 +2,15 @@
 
 // A floating-point sum that Latecomer cannot take is *carried*: MPI reduces slots (slots.hpp) with
 // an operation of ours, and each rank rounds what it gets. So it has the bits of a sum that is
-// taken, but is not agreed.
+// taken.
 //
 // A long vector goes in *rounds*, each one collective of MPI's, so that only a few of them need
 // memory at a time. backlog.hpp says who starts the later rounds of a nonblocking sum.
+//
+// MPI lets a rank leave once its own part is done, even if the root is lost. So a barrier *closes*
+// the sum. A rank enters that when its rounds have ended, and so one that succeeds knows that all
+// have their result. Bystanders (float_sum.hpp) cannot tell that they would have to join in. Beside
+// them, the root's broadcast closes a blocking sum, and nothing can close a nonblocking one.
 
 #include <atomic>
 #include <list>
@@ -20,8 +25,8 @@ namespace lc::mpi {
 // Only one thread may use it at a time.
 class CarriedSum {
  public:
-  // A blocking sum. Returns MPI's code, or throws.
-  static int run(const FloatSum& sum);
+  // A blocking sum. Returns MPI's code, or throws. Unless it `closes`, the caller must.
+  static int run(const FloatSum& sum, bool closes);
 
   // The others cannot wait to learn the range of the data, and so need the widest slots.
   explicit CarriedSum(const FloatSum& sum);
@@ -31,16 +36,20 @@ class CarriedSum {
   MPI_Comm comm() const { return sum_.comm; }
   bool has_one_round() const { return slots_in_round_ >= slots_->size(); }
 
-  // Collective, and only with one round, which becomes a persistent request of MPI's. Returns MPI's
-  // code. The sum can then be rewound whenever it has ended.
+  // Collective, and only with one round, which becomes a persistent request of MPI's, as does the
+  // barrier. Returns MPI's code. The sum can then be rewound whenever it has ended.
   int make_persistent();
   bool is_persistent() const { return persistent_; }
   void rewind();
 
-  // Collects the rounds that have ended, and starts more until `most` are under way.
+  // Collects the rounds that have ended, and starts more until `most` are under way. With SIZE_MAX,
+  // the barrier does not wait for the rounds either, and then shows only that all ranks have begun.
   void advance(size_t most);
-  bool has_started_all() const { return next_slot_ == slots_->size(); }
-  bool has_ended() const { return has_started_all() && under_way_.empty(); }
+  bool has_rounds_to_start() const { return next_slot_ < slots_->size(); }
+  bool has_started_all() const { return !has_rounds_to_start() && barrier_state_ != Barrier::kDue; }
+  bool has_ended() const {
+    return !has_rounds_to_start() && under_way_.empty() && barrier_state_ == Barrier::kOver;
+  }
   const std::optional<std::string>& error() const { return error_; }
   // MPI's code, if the error is one that it has given to the handler itself.
   int mpi_code() const { return mpi_code_; }
@@ -57,6 +66,8 @@ class CarriedSum {
     MPI_Request request = MPI_REQUEST_NULL;
   };
 
+  enum class Barrier : uint8_t { kDue, kUnderWay, kOver };
+
   CarriedSum(const FloatSum& sum, std::unique_ptr<SlotLayout> slots);
 
   bool is_in_place() const { return !sum_.root && !sum_.inter; }
@@ -64,6 +75,9 @@ class CarriedSum {
   Round& lay_out_next();
   void fill(Round& round) const;
   void start_next();
+  void start_barrier();
+  // Gives up if it has failed.
+  bool has_succeeded(MPI_Request& request);
   void give_up(int mpi_code);
   void deliver(const Round& round);
   template <typename Reduce, typename Allreduce, typename... More>
@@ -78,6 +92,8 @@ class CarriedSum {
   uint64_t next_slot_ = 0;
   std::list<Round> under_way_;  // The oldest first.
   std::list<Round> idle_;
+  Barrier barrier_state_ = Barrier::kOver;
+  MPI_Request barrier_ = MPI_REQUEST_NULL;
   std::optional<std::string> error_;
   int mpi_code_ = MPI_SUCCESS;
 };

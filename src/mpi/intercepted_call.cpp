@@ -71,7 +71,8 @@ int InterceptedCall::carry_blocking(const FloatSum& sum) const {
   Communicator* comm = session_ ? session_->directory().find(sum.comm).get() : nullptr;
   if (comm && comm->disposition() == Disposition::kNotSetUp) comm->set_up(/*has_deadline=*/true);
   if (comm && comm->set_up_error()) return comm->raise(*comm->set_up_error());
-  if (!comm || comm->disposition() != Disposition::kTaken) return LC_BLOCKING(CarriedSum::run(sum));
+  if (!comm || comm->disposition() != Disposition::kTaken)
+    return LC_BLOCKING(CarriedSum::run(sum, /*closes=*/true));
   const auto barrier = [&] {
     return lc_barrier(comm->library()) == LC_OK ? MPI_SUCCESS
                                                 : comm->raise_failure(lc_last_error());
@@ -79,7 +80,7 @@ int InterceptedCall::carry_blocking(const FloatSum& sum) const {
   if (const int code = barrier(); code != MPI_SUCCESS) return code;
   int code = MPI_SUCCESS;
   try {
-    code = LC_BLOCKING(CarriedSum::run(sum));
+    code = LC_BLOCKING(CarriedSum::run(sum, /*closes=*/false));
   } catch (const std::exception&) {
     lc_comm_abort(comm->library());
     throw;

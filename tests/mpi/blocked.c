@@ -12,6 +12,11 @@
 #include <time.h>
 #include <unistd.h>
 
+#if MPI_VERSION < 4
+#include <mpi-ext.h>
+#define MPI_Reduce_init MPIX_Reduce_init
+#endif
+
 static double now_s(void) {
   struct timespec now;
   clock_gettime(CLOCK_MONOTONIC, &now);
@@ -23,6 +28,9 @@ static MPI_Comm side, bridge;
 static MPI_Win window;
 static MPI_File file;
 static int exposed;
+static const long double wide = 1;
+static long double total;
+static MPI_Request wide_sum;
 #if MPI_VERSION >= 4
 static MPI_Request partitioned;
 #endif
@@ -33,6 +41,13 @@ static void prepare(int rank, int victim, int is_victim, const char* calls) {
     MPI_Comm_split(world, rank == victim, 0, &side);
     MPI_Intercomm_create(side, 0, world, rank == victim ? 0 : victim, 1, &bridge);
   }
+  if (strstr(calls, "of_a_pair")) { /* Rank 0 faces the other two, of whom the victim is first. */
+    MPI_Comm_split(world, rank == 0, -rank, &side);
+    MPI_Intercomm_create(side, 0, world, rank == 0 ? victim : 0, 1, &bridge);
+  }
+  if (strstr(calls, "persistent"))
+    MPI_Reduce_init(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, victim, world, MPI_INFO_NULL,
+                    &wide_sum);
   if (strstr(calls, "checkpoint") || strstr(calls, "another_in_a_fence")) {
     MPI_Comm_split(world, is_victim, 0, &side);
     if (is_victim) return;
@@ -176,6 +191,14 @@ static int lose_another(int victim, const char* call) {
   return probe_until_error(3);
 }
 
+static void begin_wide_sum(int root, const char* call) {
+  if (strstr(call, "persistent")) {
+    MPI_Start(&wide_sum);
+  } else {
+    MPI_Ireduce(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, root, MPI_COMM_WORLD, &wide_sum);
+  }
+}
+
 static int block_on(int victim, const char* call) {
   const MPI_Comm world = MPI_COMM_WORLD;
   int in = 0, out = 0, done = 0, code = MPI_SUCCESS;
@@ -200,17 +223,16 @@ static int block_on(int victim, const char* call) {
   double one = 1;
   if (strstr(call, "first_sum"))
     return MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_DOUBLE, MPI_SUM, side);
-  const long double wide = 1;
-  long double total;
   if (!strcmp(call, "long_double_sum"))
     return MPI_Reduce(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, victim, world);
-  if (!strcmp(call, "long_double_isum")) {
-    MPI_Request sum;
-    MPI_Ireduce(&wide, &total, 1, MPI_LONG_DOUBLE, MPI_SUM, victim, world, &sum);
-    return MPI_Wait(&sum, &status);
+  if (strstr(call, "isum")) {
+    if (strstr(call, "begun")) usleep(500000); /* The root must stop without its result. */
+    begin_wide_sum(victim, call);
+    return MPI_Wait(&wide_sum, &status);
   }
-  if (!strcmp(call, "gather")) return MPI_Gather(&out, 1, MPI_INT, NULL, 1, MPI_INT, victim, world);
-  if (!strcmp(call, "intercomm_sum"))
+  if (!strcmp(call, "root_of_a_pair"))
+    return MPI_Reduce(NULL, &one, 1, MPI_DOUBLE, MPI_SUM, MPI_ROOT, bridge);
+  if (!strcmp(call, "intercomm_sum") || !strcmp(call, "sum_of_a_pair"))
     return MPI_Reduce(&one, NULL, 1, MPI_DOUBLE, MPI_SUM, 0, bridge);
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
@@ -280,6 +302,7 @@ int main(int argc, char** argv) {
   if (strstr(call, "after_a_mismatch"))
     MPI_Allreduce(MPI_IN_PLACE, values, 1 + !rank, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
   if (is_victim && strstr(call, "long_after")) sleep(2);
+  if (is_victim && strstr(call, "begun")) begin_wide_sum(rank, call);
   if (is_victim) stop();
   char text[MPI_MAX_ERROR_STRING];
   int length;

@@ -6,32 +6,12 @@ from pathlib import Path
 
 from open_bugs import expected_to_fail, promise
 from programs import BIN, ProgramTest, run
-from whole_step_test import FrozenJob
 
 HERE = Path(__file__).parent
 PRELOAD = f"LD_PRELOAD={BIN.parent}/lib/liblatecomer-openmpi.so"
 
 
-class OpenBugs(FrozenJob, ProgramTest):
-    mpi = "openmpi"
-
-    def promise_no_success(self, call):
-        self.freeze(3, 3, "return", f"{call},{call},nothing", [2])
-        (_, first), *_ = self.await_lines("returned .*|cannot be interrupted", 1)
-        promise("MPI_SUCCESS" not in first[0], "it succeeded without the lost rank")
-
-    @expected_to_fail
-    def test_a_call_that_is_passed_on_succeeds_on_all_ranks_or_none(self):
-        self.promise_no_success("gather")
-
-    @expected_to_fail
-    def test_a_carried_sum_succeeds_on_all_ranks_or_none(self):
-        self.promise_no_success("intercomm_sum")
-
-    @expected_to_fail
-    def test_a_nonblocking_carried_sum_succeeds_on_all_ranks_or_none(self):
-        self.promise_no_success("long_double_isum")
-
+class OpenBugs(ProgramTest):
     def build_wrapped_library(self, *options):
         wrapper, library = self.scratch / "wrapper.so", self.scratch / "library.so"
         shared = "mpicc.openmpi", "-shared", "-fPIC"

@@ -126,6 +126,18 @@ TEST(Persistent, ASumPassesALongNonblockingOneThatOthersHaveNotBegun) {
   MPI_Comm_free(&bridge);
 }
 
+TEST(Persistent, ASumMayStartBeforeOrAfterABlockingCollective) {
+  MPI_Comm bridge = make_bridge();
+  Allreduce sum(bridge, 5);
+  sum.make_persistent();
+  if (rank_in(everyone) == 0) restart(sum);
+  MPI_Barrier(bridge);
+  if (rank_in(everyone) != 0) restart(sum);
+  expect_exact_after(kEndingLooks[0], sum);
+  MPI_Request_free(&sum.request);
+  MPI_Comm_free(&bridge);
+}
+
 TEST(Crowd, MorePersistentSumsThanCanBeTakenAreExact) {
   expect_any_order_to_work(everyone, std::vector(34, 5));
 }

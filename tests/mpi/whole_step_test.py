@@ -122,6 +122,21 @@ class Errors(FrozenJob):
                 self.assertIn("latecomer: ", found[0])
                 self.doCleanups()
 
+    def test_no_blocking_carried_sum_succeeds_beside_a_lost_rank(self):
+        """That is the root, a root with a bystander, and another rank of a sender's own group."""
+        for calls in "intercomm_sum,intercomm_sum", "sum_of_a_pair,nothing", "root_of_a_pair,sum_of_a_pair":
+            with self.subTest(calls):
+                self.assert_job_ends(self.freeze(3, 3, "return", f"{calls},nothing", [2]), "rank 2 .*cannot be interrupted")
+
+    def test_nor_does_a_nonblocking_one_even_if_that_rank_had_begun_it(self):
+        for call in "long_double_isum", "begun_isum", "begun_persistent_isum":
+            with self.subTest(call):
+                stopped_at = self.freeze(3, 3, "return", call, [2])
+                for _, found in self.await_lines(r"returned [01] (\S+) (.*)", 2):
+                    self.assertIn("lost rank 2 ", found[2])
+                    self.assertLess(float(found[1]) - stopped_at, DEADLINE_S)
+                self.doCleanups()
+
     def test_the_survivors_first_sum_on_a_communicator_waits_for_a_late_one(self):
         self.freeze(3, 3, "return", "first_sum,late_first_sum", [2])
         for _, found in self.await_lines("returned [01] .*", 2):

@@ -1,4 +1,4 @@
-"""Open bugs that follow from the design: a last message can be lost, and silence may or may not be a loss."""
+"""Open bugs that follow from the design: silence may or may not be a loss."""
 
 import os
 import unittest
@@ -11,23 +11,6 @@ from wired_job import Job, promise_blame, wait_until
 
 
 class Inherent(unittest.TestCase):
-    @expected_to_fail
-    def test_a_call_whose_commit_is_cut_off_succeeds_on_all_ranks_or_none(self):
-        def program(me):
-            me.sums(steps=20)
-            me.say("ready")
-            me.await_go()
-            me.sums(steps=1)
-
-        with Job([1] * 4, program) as job:
-            job.start()
-            job.await_set_up(lambda: job.all_have("ready", job.ranks()))
-            job.network.drop([0, 1, 2], [3])
-            started_at = job.go()
-            failed = wait_until(lambda: job.events("error"), monotonic() + 10)
-            succeeded = [step.rank for step in job.events("step", started_at)]
-            promise(not (failed and succeeded), f"only ranks {sorted(succeeded)} have succeeded")
-
     @expected_to_fail
     def test_node_1_of_two_goes_on_after_a_kill_of_node_0(self):
         def program(me):
