@@ -137,10 +137,11 @@ function(lc_program_tests label file)
       set(python /usr/bin/python3)
     endif()
   endif()
-  set(environment LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
-                  XDG_STATE_HOME=${PROJECT_BINARY_DIR}/tests/state # Where a job may make its secret.
-                  PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support)
   foreach(class ${ARG_UNPARSED_ARGUMENTS})
+    # Each has its own folder for secrets and tickets, or jobs with one name would take turns.
+    set(environment LC_TEST_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
+                    XDG_STATE_HOME=${PROJECT_BINARY_DIR}/tests/state/${label}.${class}
+                    PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support)
     add_test(NAME ${label}.${class}
              COMMAND ${python} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} --verbose ${class})  # Says why it skips.
     set_tests_properties(${label}.${class} PROPERTIES ENVIRONMENT "${environment}" LABELS ${label}

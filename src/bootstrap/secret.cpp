@@ -38,23 +38,13 @@ Path secret_path() {
   if (error_file && has_one_torchrun()) {
     return Path(*error_file).parent_path().parent_path() / "latecomer-secret";
   }
-  if (const auto state = environment_value("XDG_STATE_HOME")) {
-    return Path(*state) / "latecomer/secret";
-  }
-  const auto home = environment_value("HOME");
-  if (!home) refuse("HOME is not set, so there is no place for a file with one");
-  return Path(*home) / ".local/state/latecomer/secret";
+  return state_folder() / "secret";
 }
 
 // The file gets its name only once it is whole. Of several who try at once, one succeeds and the
 // others use its file: unlike `rename`, `link` replaces nothing, over NFS too.
 void make_secret_file(const Path& path) {
-  Path folder;
-  for (const Path& part : path.parent_path()) {
-    folder /= part;
-    if (::access(folder.c_str(), F_OK) == 0) continue;
-    if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) refuse_for(errno, "made", folder);
-  }
+  make_private_folders(path.parent_path());
   const std::string line = random_secret() + '\n';
   std::string draft = path.native() + ".XXXXXX";
   const Fd file(::mkostemp(draft.data(), O_CLOEXEC));
@@ -94,6 +84,22 @@ std::string shared_secret(const Settings& settings) {
   const Path path = secret_path();
   if (::access(path.c_str(), F_OK) != 0) make_secret_file(path);
   return read_secret_file(path);
+}
+
+Path state_folder() {
+  if (const auto state = environment_value("XDG_STATE_HOME")) return Path(*state) / "latecomer";
+  const auto home = environment_value("HOME");
+  if (!home) refuse("HOME is not set, so there is no place for a file with one");
+  return Path(*home) / ".local/state/latecomer";
+}
+
+void make_private_folders(const Path& path) {
+  Path folder;
+  for (const Path& part : path) {
+    folder /= part;
+    if (::access(folder.c_str(), F_OK) == 0) continue;
+    if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) refuse_for(errno, "made", folder);
+  }
 }
 
 std::string random_secret() { return fmt::format("{:02x}", fmt::join(net::random_key(), "")); }

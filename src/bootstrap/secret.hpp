@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 #include "base/settings.hpp"
@@ -10,6 +11,10 @@ namespace lc::bootstrap {
 // a private file, which the first process to need it makes. Throws LC_ERR_STARTUP if there can be
 // no such file, or if others could know what it holds.
 std::string shared_secret(const Settings& settings);
+
+// That file's folder in the user's home. These two throw as above.
+std::filesystem::path state_folder();
+void make_private_folders(const std::filesystem::path& path);
 
 // 256 bits, in hexadecimal.
 std::string random_secret();

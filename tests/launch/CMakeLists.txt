@@ -79,6 +79,7 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(launch.LossesInInit PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch remains_test.py Remains CollectedFilters RemainsOpenBugs)
   lc_program_tests(launch limits_test.py Limits)
+  lc_program_tests(launch tickets_test.py Tickets)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunInARank)
   set_property(TEST launch.ExitCodeOpenBugs launch.InputOpenBugs

@@ -22,6 +22,7 @@ class Namespaces : public Test {
     return kInside + R"('
       set -e
       mount -t tmpfs none /run
+      export XDG_STATE_HOME=/run  # In one home, the jobs of these tests would take turns.
       ip netns add one
       on1="ip netns exec one"
       for on in "" "$on1"; do

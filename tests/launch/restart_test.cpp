@@ -318,6 +318,10 @@ TEST_P(JobWithAVacancy, TakesNotEvenTheLostMachinesCommandWithoutTheOption) {
   expect_no_place_for(rest_, "", "only a --replacement takes a place");
 }
 
+TEST_P(JobWithAVacancy, NorFromAMachineThatCannotSeeItsTicket) {
+  expect_no_place_for(rest_, "XDG_STATE_HOME=/dev/null", "only a --replacement takes a place");
+}
+
 TEST_P(JobWithAVacancy, TakesNoLauncherOfTheNextJob) {
   expect_no_place_for(rest_ + " 1", "", "belongs to another job");
 }

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "bootstrap/messages.hpp"
+#include "bootstrap/rejoin_host.hpp"
 #include "cli/commands.hpp"
 #include "hosts/daemon.hpp"
 #include "hosts/head.hpp"
@@ -119,6 +120,7 @@ void run(const CLI::App& command, hosts::Job& job) {
   uint32_t fewest_ranks = options.ranks;
   if (command.count("--hosts") + command.count("--hostfile") > 0) {
     complete_hosts(command, job);
+    job.options.ticket = bootstrap::random_id();
     const auto nodes = std::span(job.hosts).first(job.hosts.size() - job.spares);
     fewest_ranks = std::ranges::min(nodes, {}, &hosts::Host::ranks).ranks;
   } else if (command.count("--spares") + command.count("--remote-shell") > 0) {

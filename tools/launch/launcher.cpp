@@ -398,7 +398,9 @@ int run_job(const Options& options, const Settings& settings, const Overseer& ov
   rlimit open_files{};  // The ranks get the limit that we were given.
   ::getrlimit(RLIMIT_NOFILE, &open_files);
   net::raise_open_file_limit();
-  MetLaunchers met = meet_launchers(rendezvous, options, settings, overseer);
+  Ticket ticket(rendezvous, options, settings);
+  MetLaunchers met = meet_launchers(rendezvous, options, settings, overseer, ticket);
+  ticket.hold(met.rejoin.job());
   if (options.replacement) {  // Those were for the ranks that had the place. This drops them.
     for (const int number : kWarningSignals) std::signal(number, SIG_IGN);
   }

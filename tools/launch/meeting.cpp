@@ -15,12 +15,13 @@ bootstrap::Rendezvous rendezvous_of(const Options& options, const Settings& sett
     rendezvous.name = options.replacement
                           ? bootstrap::replacements_job_name(settings)
                           : bootstrap::founders_job_name(settings, options.launchers);
+    rendezvous.name.given ^= options.ticket;
   }
   return rendezvous;
 }
 
 MetLaunchers meet_launchers(bootstrap::Rendezvous rendezvous, const Options& options,
-                            const Settings& settings, const Overseer& overseer) {
+                            const Settings& settings, const Overseer& overseer, Ticket& ticket) {
   rendezvous.moved_to = overseer.rendezvous;
   if (options.max_restarts == 0) {
     bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
@@ -32,6 +33,7 @@ MetLaunchers meet_launchers(bootstrap::Rendezvous rendezvous, const Options& opt
   bool told = false;
   const auto note = [&](bootstrap::Reach reach) {
     const bool is_met = reach == bootstrap::Reach::kMet;
+    if (options.replacement) ticket.follow_job(is_met && !told);
     if (std::exchange(told, is_met) != is_met) overseer.tell(Calling{is_met});
   };
   return {

@@ -4,6 +4,7 @@
 
 #include "launch/options.hpp"
 #include "launch/overseer.hpp"
+#include "launch/ticket.hpp"
 
 namespace lc::launch {
 
@@ -16,6 +17,6 @@ struct MetLaunchers {
 bootstrap::Rendezvous rendezvous_of(const Options& options, const Settings& settings);
 
 MetLaunchers meet_launchers(bootstrap::Rendezvous rendezvous, const Options& options,
-                            const Settings& settings, const Overseer& overseer);
+                            const Settings& settings, const Overseer& overseer, Ticket& ticket);
 
 }  // namespace lc::launch
