@@ -301,6 +301,32 @@ class HostsOfSlurm(SlurmCluster):
         (self.scratch / "srun").chmod(0o755)
         self.assertEqual(self.output_of(self.finish(self.allocate("--", "echo", "up"))), "up\n" * 3)
 
+    def secret_and_what_srun_carried(self, prelude=""):
+        (self.scratch / "srun").write_text(
+            f'#!/bin/bash\n{prelude}\nenv >carried.$$\nexec {shutil.which("srun")} "$@" < <(exec tee -a carried.$$)\n')
+        (self.scratch / "srun").chmod(0o755)
+        job = self.allocate("--", "sh", "-c", '"$0" >/dev/null && echo $LATECOMER_SECRET', TESTS / "meet")
+        secret, *others = self.output_of(self.finish(job)).split()
+        self.assertEqual(others, [secret] * 2)
+        carried = b"".join(path.read_bytes() for path in self.scratch.glob("carried.*"))
+        self.assertIn(b"LATECOMER_JOB=", carried)
+        return secret, carried
+
+    def test_srun_does_not_carry_the_secret_to_hosts_that_share_the_home(self):
+        self.environment["XDG_STATE_HOME"] = str(self.scratch)
+        for given in ("", "one-of-the-users-own"):
+            self.environment["LATECOMER_SECRET"] = given
+            secret, carried = self.secret_and_what_srun_carried()
+            self.assertIn(given, secret)
+            self.assertNotIn(secret.encode(), carried)
+            self.assertNotIn((self.scratch / "latecomer/secret").read_bytes().strip(), carried)
+
+    def test_hosts_with_another_home_or_none_get_the_jobs_secret_but_not_the_homes(self):
+        self.environment["XDG_STATE_HOME"] = str(self.scratch)
+        _, carried = self.secret_and_what_srun_carried(
+            "case $1 in *=b) XDG_STATE_HOME=$PWD/b;; *=c) XDG_STATE_HOME=/dev/null;; esac")
+        self.assertNotIn((self.scratch / "latecomer/secret").read_bytes().strip(), carried)
+
     def test_a_wish_for_verbose_steps_is_left_to_the_ranks(self):
         job = self.start("salloc", "--quiet", "--nodes=1", "env", "SLURM_DEBUG=1", LATECOMER, "run", "--hosts", "slurm", "--",
                          "sh", "-c", "echo $SLURM_DEBUG")

@@ -141,7 +141,7 @@ class Daemon {
   }
 
   void handle(const Site& site) {
-    adopt(site);
+    if (!adopt(site)) return head_.send(HasAnotherHome{});
     const Settings settings = read_settings();
     const std::vector<bootstrap::Interface> interfaces = bootstrap::list_interfaces();
     const uint32_t ip = bootstrap::choose_ip(settings.interface, interfaces,

@@ -131,6 +131,10 @@ class Head {
                                                LATECOMER_VERSION, hello.version));
     }
     site_.host = machine.name;
+    machine.send(job_.shell.is_slurm() ? sealed(site_) : site_);
+  }
+  void handle(Machine& machine, const HasAnotherHome&) {
+    site_.host = machine.name;
     machine.send(site_);
   }
   void handle(Machine& machine, const Ready& ready) {

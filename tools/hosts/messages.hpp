@@ -30,6 +30,11 @@ struct Ready {
   auto fields() { return std::tie(rendezvous.ip, rendezvous.port); }
 };
 
+// The other answer: this host's home has not the secret that the job's was sealed with.
+struct HasAnotherHome {
+  auto fields() { return std::tie(); }
+};
+
 // Its launcher and all of that's processes are gone, and their output has been sent.
 struct Ended {
   int32_t status = 0;  // As from waitpid.
@@ -63,8 +68,12 @@ struct Site {
   uint32_t umask = 0;
   uint64_t stack_bytes = 0;
   uint64_t core_bytes = 0;
+  std::string secret;
+  bool is_sealed = false;  // That secret, with the one in the user's home.
 
-  auto fields() { return std::tie(host, folder, variables, umask, stack_bytes, core_bytes); }
+  auto fields() {
+    return std::tie(host, folder, variables, umask, stack_bytes, core_bytes, secret, is_sealed);
+  }
 };
 
 // Start a launcher. The latest Rendezvous gives its address.
@@ -140,7 +149,8 @@ struct Taken {
   auto fields() { return std::tie(stream, has_reader); }
 };
 
-using Message = std::variant<Hello, Ready, Ended, Pulse, launch::Report, Site, Start, Rendezvous,
-                             Signal, Recall, Data, Taken, HeardOf, Peers, NodeLost, Oust, Goodbye>;
+using Message =
+    std::variant<Hello, Ready, Ended, Pulse, launch::Report, Site, Start, Rendezvous, Signal,
+                 Recall, Data, Taken, HeardOf, Peers, NodeLost, Oust, Goodbye, HasAnotherHome>;
 
 }  // namespace lc::hosts

@@ -30,11 +30,12 @@ RemoteShell RemoteShell::usual() {
 }
 
 // The options outvote whatever the allocation's variables say about tasks, cores and streams.
+// The secret follows in the Site, since srun would send it in the clear.
 RemoteShell RemoteShell::slurm() {
   const std::string library = in_quotes(launch::own_file("liblatecomer-srun.so"));
   return {Kind::kSlurm,
-          fmt::format(R"(-u {} LD_PRELOAD="$LD_PRELOAD "{} )", fmt::join(kStepVariables, " -u "),
-                      library) +
+          fmt::format(R"(-u LATECOMER_SECRET -u {} LD_PRELOAD="$LD_PRELOAD "{} )",
+                      fmt::join(kStepVariables, " -u "), library) +
               "srun --nodelist={} --nodes=1 --ntasks=1 "
               "--ntasks-per-node=1 --whole --overlap --cpu-bind=none --mpi=none --export=ALL "
               "--input=all --output=all --error=all --job-name=latecomer --quiet "

@@ -11,7 +11,11 @@ namespace lc::hosts {
 // `passes_variables` itself.
 Site site_of_job(bool passes_variables);
 
-// Throws if the folder cannot be entered.
-void adopt(const Site& site);
+// For a remote shell that encrypts nothing: only hosts that share the user's home can read the
+// job's secret from this. It is `site` itself if the home can keep no secret.
+Site sealed(Site site);
+
+// False if the secret is sealed for another home. Throws if the folder cannot be entered.
+bool adopt(const Site& site);
 
 }  // namespace lc::hosts
