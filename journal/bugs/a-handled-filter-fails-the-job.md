@@ -17,3 +17,5 @@ With two background processes at once, a failure that is handled still gives 1 (
 
 A second tester of the fix hid a failure behind `echo $?`, and behind a `wait` in a comment at the end of a line. Now a message does not count, and such comments are skipped. A list of the commands that do count lost: a third tester passed the status to a function.
 A `wait` with `2>` counts too. An `&` in a file that the script sources is still not seen (`of_a_sourced_file`, marked). To excuse no script that sources anything would fail most that handle their filters.
+
+**Later.** [The fix was deleted](a-tested-wait-hides-a-filters-failure.md).

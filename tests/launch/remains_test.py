@@ -223,10 +223,15 @@ class CollectedFilters(Script):
             ("{ gzip <pipe >/dev/full && echo stored; } & exec 99>pipe; : >up", "exec 99>&-; wait", 1),
             ("true & other=$!; await go | gzip >/dev/full 2>up &", ": >go; wait $other || true", 1),
             ("for to in full null; do await go | gzip >/dev/$to 2>up & done", ": >go; wait $! || exit; wait", 1),
-            ("await go | gzip >/dev/full 2>up &", ': >go; wait $!; echo "code=$?"', 1),
-            ("await go | gzip >/dev/full 2>up &", ': >go; wait $!; : "rank $RANK: $?"', 1),
-            ("await go | gzip >/dev/full 2>up & # wait $! || exit\n:", ": >go; wait", 1),
             ("exec 99> >(: >up; exec tac)", "kill -9 $!", 1))
+
+    def test_so_it_does_whatever_the_script_makes_of_its_wait(self):
+        (self.scratch / "part").write_text("await go | gzip >/dev/full 2>up &")
+        self.assert_codes(
+            ("file=part; . ../$file", ": >go & wait $! || exit; wait", 1),
+            ("gzip <pipe >/dev/full & exec 99>pipe; : >up", "exec 99>&-; wait $! || true", 1),
+            ("await go | gzip >/dev/full 2>up &", ': >go; if ! wait "$!"; then :; fi', 1),
+            ("await go | gzip >/dev/full 2>up &", ": >go; wait $!; code=$?", 1))
 
     def test_an_answer_does_not_nor_a_failure_that_the_script_has_dealt_with(self):
         self.assert_codes(
@@ -234,13 +239,8 @@ class CollectedFilters(Script):
             ("exec 99> >(: >up; cat | grep nothing)", "exec 99>&-", 0),
             ("exec 99> >(: >up; gzip >/dev/full || true)", "exec 99>&-", 0),
             ("{ await go | gzip >/dev/full 2>up || true; } &", ": >go", 0),
-            ("gzip <pipe >/dev/full & exec 99>pipe; : >up", "exec 99>&-; wait $! || true", 0),
-            ("await go | gzip >/dev/full 2>up &", ': >go; if ! wait "$!"; then :; fi', 0),
-            ("await go | gzip >/dev/full 2>up &\n# Pack & store", ": >go; wait $!; if [ $? != 0 ]; then :; fi", 0),
-            ("await go | gzip >/dev/full 2>up & # Pack & store\n:", ": >go; wait $! 2>/dev/null || true", 0),
-            ("await go | gzip >/dev/full 2>up &", ": >go; wait $!; code=$?", 0),
-            ("check() { :; }; await go | gzip >/dev/full 2>up &", ": >go; wait $!; check $?", 0),
-            ("await go | gzip >/dev/full 2>up &", ": >go; wait $!; echo $? >code", 0),
+            ("{ gzip <pipe >/dev/full || true; } & exec 99>pipe; : >up", "exec 99>&-; wait $!", 0),
+            ("{ await go | cat || true; } & { await go | gzip >/dev/full 2>up || true; } &", ": >go; wait", 0),
             ("{ cat <pipe; exit 3; } & exec 99>pipe; : >up", "exec 99>&-; wait", 0),
             ("exec 99> >(: >up; exec cat)", "kill $!", 0),
             (f"true & echo | {sys.executable} -c 'import os; os.system(\"sleep 1\"); exit(3)' >up || true", ":", 0),
@@ -248,23 +248,6 @@ class CollectedFilters(Script):
 
 
 class RemainsOpenBugs(Script):
-    @expected_to_fail
-    def test_a_filter_that_fails_before_the_launcher_has_seen_it_fails_the_job(self):
-        job = self.start("echo result > >(gzip >/dev/full); while [ -e /proc/$! ]; do sleep 0.02; done", "-n", 1)
-        promise(job.wait(60) != 0, "the result is lost, with exit code 0")
-
-    @expected_to_fail
-    def test_a_wait_for_another_process_excuses_no_filter_of_a_sourced_file(self):
-        (self.scratch / "part").write_text("await go | gzip >/dev/full 2>up &")
-        job = self.start(f"file=part; . ./$file; {AFTER_A_LOOK}; : >go & wait $! || exit; wait", "-n", 1)
-        promise(job.wait(60) != 0, "the result is lost, with exit code 0")
-
-    @expected_to_fail
-    def test_a_script_may_answer_for_two_filters_at_once(self):
-        job = self.start(f"""await go | cat & first=$!; await go | gzip >/dev/full 2>up &
-                             {AFTER_A_LOOK}; : >go; wait $first || true; wait $! || true""", "-n", 1)
-        promise(job.wait(60) == 0, "the job has failed")
-
     @expected_to_fail
     def test_launchers_by_hand_kill_what_was_left_stopped_after_node_0_was_killed_of_three(self):
         promise(self.code_after_node_0_was_killed(3, 5) == 128 + signal.SIGKILL, "the launcher went on waiting")

@@ -131,13 +131,6 @@ std::string program_of(pid_t pid) {
   return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), gone).filename();
 }
 
-std::vector<std::string> arguments_of(pid_t pid) {
-  std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
-  std::vector<std::string> words;
-  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
-  return words;
-}
-
 pid_t parent_of(pid_t pid) {
   const Stat stat(pid);
   return stat.exists() ? static_cast<pid_t>(stat[Stat::kParent]) : 0;

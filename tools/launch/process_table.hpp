@@ -45,7 +45,6 @@ class ProcessTable {
 std::string name_of(pid_t pid);
 // The name of its executable, which for a script is the interpreter.
 std::string program_of(pid_t pid);
-std::vector<std::string> arguments_of(pid_t pid);
 pid_t parent_of(pid_t pid);
 bool ignores(pid_t pid, int signal);
 bool blocks(pid_t pid, int signal);

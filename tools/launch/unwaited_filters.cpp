@@ -6,10 +6,8 @@
 
 #include <algorithm>
 #include <csignal>
-#include <regex>
 
 #include "launch/child_process.hpp"
-#include "launch/command_text.hpp"
 
 namespace lc::launch {
 namespace {
@@ -49,27 +47,6 @@ bool is_in_the_background(pid_t pid, pid_t shell) {
           (std::ranges::all_of(children_of(pid), ignores_int) && !blocks(pid, SIGCHLD)));
 }
 
-// A shell makes the same system calls for `wait` and for `wait $! || ...`, so only its script can
-// tell. Whether each `&` in that is followed by a `wait` whose status is tested, before the next
-// `&` and before the end of a loop or function.
-bool tests_every_wait(pid_t shell) {
-  static const std::regex kToken(
-      R"(([^&|<>]&(?![&>]))|([;\s](?:done\b|\}))|)"
-      R"(((?:\bif|!) wait "?\$|\bwait "?\$[^\s;&|]{1,40}(?: 2>[^\s;|]{1,40})? ?(?:\|\||&&|)"
-      // The next command takes the status, and not just for a message.
-      R"([;\n](?!\s{0,40}(?:echo|printf|logger)\b(?! "?\$\?"? ?>[^&]))[^;\n$&]{1,60}\$\?))|)"
-      R"(\n[ \t]{0,40}#[^\n]{0,200}| # [^\n"']{0,200})");
-  const std::string text = text_of_command(arguments_of(shell));
-  bool has_tested = false;
-  bool owes_a_test = false;
-  for (std::sregex_iterator token(text.begin(), text.end(), kToken), end; token != end; ++token) {
-    if (owes_a_test && ((*token)[1].matched || (*token)[2].matched)) return false;
-    owes_a_test |= (*token)[1].matched;
-    if ((*token)[3].matched) has_tested |= std::exchange(owes_a_test, false);
-  }
-  return has_tested && !owes_a_test;
-}
-
 }  // namespace
 
 bool is_a_crash(int signal) {
@@ -104,7 +81,8 @@ void UnwaitedFilters::consider(JobRank rank, pid_t pid) {
   if (!is_a_shell(parent) && !is_a_subshell(pid)) return;
   if (is_a_subshell(parent)) consider(rank, parent);
   const bool is_fed = feeds(parent, pid);
-  const bool is_waited_for = is_in_the_background(pid, parent) ? tests_every_wait(parent) : !is_fed;
+  // Nothing outside a shell shows whether its script tests a `wait`.
+  const bool is_waited_for = !is_in_the_background(pid, parent) && !is_fed;
   const bool is_of_interest = !is_waited_for || filters_.contains(parent);
   // One that has just been forked may have yet to go into the background.
   if (!is_of_interest && is_a_mere_fork(pid)) return;
