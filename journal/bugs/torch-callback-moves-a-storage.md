@@ -14,3 +14,5 @@ which must [leave the call on the old memory](torch-tensors-change-in-flight.md)
 **Test.** `test_a_sum_behind_one_that_moves_its_storage_is_refused`, and the marked `test_a_sum_takes_the_data_that_an_earlier_callback_has_given_its_tensor`.
 
 **Cost.** One comparison for each tensor. Such a program gets an error, and must wait for its callback.
+
+**Later.** [A callback that replaces the data is noticed too](torch-callback-replaces-a-tensors-data.md).

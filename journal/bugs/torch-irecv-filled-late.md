@@ -18,3 +18,5 @@ Gloo also fills them by every other collective, each of which would need a word 
 **Test.** `test_or_any_later_message_of_its_sender`, and the marked `test_an_irecv_is_filled_before_its_own_wait_as_with_gloo`.
 
 **Cost.** A wait also lasts for the rest of a message that the same partner has begun to send. Not timed.
+
+**Later.** What is left became a rule of use, since PyTorch asks for the wait, and the marked test went.

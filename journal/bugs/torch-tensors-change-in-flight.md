@@ -11,3 +11,5 @@
 **Cost.** A copy for each asynchronous `reduce_scatter`.
 
 **Test.** `Results` in `torch.Surroundings`.
+
+**Later.** [No callback delays that copy any more](torch-input-behind-a-callback.md).

@@ -1,4 +1,4 @@
-"""Open bugs: what PyTorch's back end does with uncommon tensors and waits."""
+"""Open bugs: what PyTorch's back end does with uncommon waits."""
 
 import textwrap
 import unittest
@@ -22,26 +22,6 @@ class OddTensors(Scene):
                    prefix("pytorch") / "bin/python", "-B", "-c", program)
         self.await_output("ended\n", 2)
         return self.output()
-
-    @expected_to_fail
-    def test_an_irecv_is_filled_before_its_own_wait_as_with_gloo(self):
-        output = self.outcome("""
-            own = torch.full([1], rank)
-            work = dist.send(own, 0) if rank else dist.irecv(own, 1)
-            dist.barrier()
-            rank or (print("holds", own.item()), work.wait())""")
-        promise("holds 1" in output, "it was still empty after a barrier")
-
-    @expected_to_fail
-    def test_a_sum_takes_the_data_that_an_earlier_callback_has_given_its_tensor(self):
-        output = self.outcome("""
-            own = torch.zeros(1)
-            rank and dist.recv(own, 0)
-            dist.barrier(async_op=True).get_future().then(lambda _: setattr(own, "data", torch.ones(1)))
-            work = dist.all_reduce(own, async_op=True)
-            rank or dist.send(own, 1)
-            work.wait(), print("holds", own.item())""")
-        promise(output.count("holds 2") == 2, "the tensor's earlier memory was summed")
 
     @expected_to_fail
     def test_a_wait_for_a_handle_with_a_callback_awaits_no_later_collective(self):

@@ -22,6 +22,20 @@ def block(*key, length=50):
     return torch.randint(-3, 4, (length,), generator=random).float()
 
 
+def start(group=None):
+    return dist.all_reduce(torch.ones(1), group=group, async_op=True)
+
+
+def in_turn(action):
+    """Of two ranks, 1 acts only after 0, so no collective that 0 starts can end within `action`."""
+    if RANK == 1:
+        dist.recv(torch.ones(1), 0, tag=9)
+    result = action()
+    if RANK == 0:
+        dist.send(torch.ones(1), 1, tag=9)
+    return result
+
+
 class Test(unittest.TestCase):
     def assert_same(self, actual, expected):
         torch.testing.assert_close(actual, expected, rtol=0, atol=0)

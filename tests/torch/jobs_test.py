@@ -500,18 +500,6 @@ class Exits(ProgramTest):
 
 class OpenBugs(ProgramTest):
     @expected_to_fail
-    def test_an_exception_that_skips_a_sum_on_one_rank_is_noticed(self):
-        output = self.output_of(run_job(2, 1, *program("""
-            for value in 1, 100:
-                try:
-                    1 / (rank + value - 1), dist.all_reduce(total := torch.tensor(value))
-                    sys.exit(print("sum", total.item()))
-                except (ZeroDivisionError, RuntimeError):
-                    print("failed")""")))
-        self.assertIn("failed", output)
-        promise("sum 101" not in output, "different steps were summed with each other")
-
-    @expected_to_fail
     def test_a_survivor_may_make_its_group_again_with_a_restarted_rank(self):
         finished = run_job(2, 1, *with_model("""
             signal.alarm(30)

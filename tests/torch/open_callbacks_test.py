@@ -128,22 +128,6 @@ class MendedCallbacks(CallbacksTest):
 
 class OpenCallbacks(CallbacksTest):
     @expected_to_fail
-    def test_a_failed_callback_is_noticed_though_on_another_rank_it_leaves_its_collective_to_the_program(self):
-        self.promise_no_wrong_sum("""
-            start().then(lambda _: rank or 1 / 0 and total(1))
-            show(lambda: total([10, 1][rank]))  # Rank 1 would come here again, with 10.""")
-
-    @expected_to_fail
-    def test_a_spare_callback_does_not_hide_that_one_on_another_thread_has_been_passed(self):
-        self.promise_no_wrong_sum("""
-            has_started, has_summed = threading.Event(), threading.Event()
-            first = add(lambda: has_started.set() or rank and has_summed.wait())  # Rank 1's would then sum 1.
-            threading.Thread(target=first[0].set_result, args=[None]).start()
-            (has_started if rank else first[1]).wait()
-            cause, future = add(lambda: total([1, 10][rank]))
-            cause.set_result(None), has_summed.set(), show(future.wait)""")
-
-    @expected_to_fail
     def test_the_program_may_drop_its_own_futures_or_end_them_in_another_order(self):
         self.promise_success("""
             _, (cause, future) = add(lambda: total(10)), add(lambda: total(1))

@@ -12,25 +12,11 @@ import latecomer
 import torch
 import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
-from every_rank import RANK, Test
+from every_rank import RANK, Test, in_turn, start
 from torch.distributed import distributed_c10d as c10d
 from torch.distributed._shard import sharded_tensor
 from torch.distributed._shard.sharding_spec import ChunkShardingSpec
 from torch.multiprocessing.reductions import StorageWeakRef
-
-
-def start(group=None):
-    return dist.all_reduce(torch.ones(1), group=group, async_op=True)
-
-
-def in_turn(action):
-    """Rank 1 acts only after rank 0, so no collective that rank 0 starts can end within `action`."""
-    if RANK == 1:
-        dist.recv(torch.ones(1), 0, tag=9)
-    result = action()
-    if RANK == 0:
-        dist.send(torch.ones(1), 1, tag=9)
-    return result
 
 
 class Profiler(Test):

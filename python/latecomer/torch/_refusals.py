@@ -137,7 +137,7 @@ class _OperatorCall:
             return our_backend_of(self._find_group(arguments, keywords))
 
 
-class _FunctionalScatter(_OperatorCall):
+class _FunctionalCall(_OperatorCall):
     def __call__(self, /, *arguments: Any, **keywords: Any) -> Any:
         try:
             set_functional(True)
@@ -150,9 +150,9 @@ def _guard_operator(operator: Any, index: int) -> None:
     def find_group(arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
         return arguments[index] if index < len(arguments) else keywords[operator._schema.arguments[index].name]
 
-    is_scatter = "functional" in operator.namespace and operator._opname.startswith("reduce_scatter")
+    kind = _FunctionalCall if "functional" in operator.namespace else _OperatorCall
     for each in operator, operator.overloadpacket:
-        each._op = (_FunctionalScatter if is_scatter else _OperatorCall)(each._op, find_group)
+        each._op = kind(each._op, find_group)
     torch.jit._builtins._register_builtin(operator.overloadpacket._op, operator.name())
 
 
@@ -170,7 +170,7 @@ def guard_collectives() -> None:
     for owner in dist.ProcessGroup, torch._C._distributed_c10d.Backend:
         for name, method in _collectives_of(owner).items():
             setattr(owner, name, _guarded(method.__func__, lambda arguments, _: arguments[0], is_method=True))
-    for kind in _OperatorCall, _FunctionalScatter:
+    for kind in _OperatorCall, _FunctionalCall:
         _never_compile_alone(kind.__call__, callees=eval_frame._FrameAction.SKIP)
     for operator, index in operators_with_a_group():
         if is_ordered(operator):

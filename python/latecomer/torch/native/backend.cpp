@@ -158,6 +158,7 @@ WorkPointer Backend::all_gather_single_coalesced(Tensors& outputs, Tensors& inpu
                                                  const c10d::AllgatherOptions& options) {
   return issue(OpType::_ALLGATHER_BASE, "latecomer:all_gather", options, [&](Collective& call) {
     require(call.writes(outputs).size() == inputs.size(), "each input needs one output");
+    if (is_functional) call.copy_inputs();
     for (size_t index = 0; index < inputs.size(); ++index)
       call.allgather(inputs[index], outputs[index]);
     return outputs;
@@ -187,7 +188,6 @@ WorkPointer Backend::reduce_scatter_single_coalesced(Tensors& outputs, Tensors& 
         if (options.asyncOp) call.copy_inputs();
         for (size_t index = 0; index < inputs.size(); ++index)
           call.reduce_scatter(inputs[index], outputs[index], options.reduceOp);
-        if (is_functional) call.read_inputs();
         return outputs;
       });
 }
@@ -205,7 +205,7 @@ WorkPointer Backend::gather_single(Tensor& output, Tensor& input,
                                    const c10d::GatherOptions& options) {
   return issue(OpType::GATHER, "latecomer:gather", options, [&](Collective& call) {
     const bool is_root = root_of(options) == rank_;
-    const Tensors blocks = is_root ? split_rows(output, {}) : Tensors();
+    const Tensors blocks = is_root ? split_rows(call.writes_parts_of(output), {}) : Tensors();
     call.exchange({{root_of(options), input}}, by_rank(call.writes(blocks)));
     return is_root ? Tensors{output} : Tensors();
   });
@@ -233,8 +233,9 @@ WorkPointer Backend::all_to_all_single(Tensor& output, Tensor& input,
                                        std::vector<int64_t>& input_rows,
                                        const c10d::AllToAllOptions& options) {
   return issue(OpType::ALLTOALL_BASE, "latecomer:all_to_all", options, [&](Collective& call) {
-    call.exchange(by_rank(split_rows(input, input_rows)),
-                  by_rank(call.writes(split_rows(output, output_rows))));
+    if (is_functional) call.copy_inputs();
+    call.exchange(by_rank(split_rows(call.reads_parts_of(input), input_rows)),
+                  by_rank(call.writes(split_rows(call.writes_parts_of(output), output_rows))));
     return Tensors{output};
   });
 }

@@ -12,7 +12,7 @@ using StorePointer = c10::intrusive_ptr<c10d::Store>;
 
 // Set by the wrapper in which callbacks run. Only then is Python asked where a call comes from.
 inline thread_local bool is_in_callback = false;
-// Set round a functional reduce_scatter, which takes its input's value at its line.
+// Set round a functional collective, which takes its input's value at its line.
 inline thread_local bool is_functional = false;
 // Set by the guards round PyTorch's collectives (guard.hpp).
 inline thread_local bool is_guarded = false;

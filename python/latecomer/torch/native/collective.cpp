@@ -58,6 +58,16 @@ const Tensors& Collective::writes(const Tensors& outputs) {
   return outputs;
 }
 
+const Tensor& Collective::reads_parts_of(const Tensor& input) {
+  until_read_.add(checked(input));
+  return input;
+}
+
+const Tensor& Collective::writes_parts_of(const Tensor& output) {
+  until_the_end_.add(checked(output));
+  return output;
+}
+
 void Collective::allreduce(const Tensor& tensor, const c10d::ReduceOp& op) {
   const std::optional<Reduction> how = reduction(tensor, &tensor, op, 0, tensor.numel());
   if (!how) return;
@@ -146,6 +156,11 @@ void Collective::exchange(const Blocks& sends, const Blocks& receives) {
   calls_.emplace_back(std::move(call));
 }
 
+void Collective::look_at_tensors(bool after_a_callback) {
+  until_read_.look(after_a_callback);
+  until_the_end_.look(after_a_callback);
+}
+
 void Collective::read_inputs() {
   if (copies_.empty()) return;
   const Unobserved unobserved;
@@ -154,12 +169,11 @@ void Collective::read_inputs() {
 }
 
 const std::vector<Collective::Call>& Collective::prepare() {
-  for (const auto& [storage, address] : kept_) {
-    require(storage.data() == address,
-            "a tensor's storage was resized before its collective's turn: wait for the callback "
-            "that does so, and then make the call");
+  until_the_end_.require_same_memory();
+  if (!has_read_inputs_) {
+    until_read_.require_same_memory();
+    read_inputs();
   }
-  if (!has_read_inputs_) read_inputs();
   if (!label_.empty()) calls_.insert(calls_.begin(), comparison_of_labels());
   return calls_;
 }
@@ -230,9 +244,11 @@ ptrdiff_t Collective::overlaps(const Tensor& tensor) const {
          (std::ranges::upper_bound(ends_, first) - ends_.begin());
 }
 
+// These copies keep views of their own, since the program may change its tensor's, as by `t_()`.
 void Collective::copy_before(const Tensor& source, const Tensor& target) {
+  until_read_.add(source);
   footprint_.read_before.add(source);
-  copies_.emplace_back(source, target);
+  copies_.emplace_back(source.variable_data(), target);
 }
 
 Tensor Collective::copy_of(const Tensor& tensor, at::ScalarType type) {
@@ -242,10 +258,12 @@ Tensor Collective::copy_of(const Tensor& tensor, at::ScalarType type) {
 }
 
 void Collective::copy_afterwards(const Tensor& source, const Tensor& target) {
+  until_the_end_.add(source);
+  until_the_end_.add(target);
   footprint_.read_after.add(source);
   footprint_.written_after.add(target);
-  afterwards([source, memory = target.variable_data()] {
-    copy_values(source.reshape(memory.sizes()), memory);
+  afterwards([from = source.variable_data(), to = target.variable_data()] {
+    copy_values(from.reshape(to.sizes()), to);
   });
 }
 
@@ -264,10 +282,9 @@ std::byte* Collective::output(const Tensor& tensor, at::ScalarType type) {
 }
 
 std::byte* Collective::keep(const Tensor& tensor, Extents& use) {
+  until_the_end_.add(tensor);
   use.add(tensor);
-  auto* data = static_cast<std::byte*>(tensor.data_ptr());
-  kept_.emplace_back(tensor.storage(), tensor.storage().data());
-  return data;
+  return static_cast<std::byte*>(tensor.data_ptr());
 }
 
 }  // namespace lc::pytorch

@@ -8,6 +8,7 @@
 
 #include <functional>
 
+#include "borrowed.hpp"
 #include "footprint.hpp"
 
 namespace lc::pytorch {
@@ -23,6 +24,9 @@ class Collective {
   const Tensors& writes(const Tensors& outputs);
   // Likewise. The program may then write the inputs after `read_inputs`.
   void copy_inputs() { copies_inputs_ = true; }
+  // For an argument of which only views are passed on.
+  const Tensor& reads_parts_of(const Tensor& input);
+  const Tensor& writes_parts_of(const Tensor& output);
 
   void allreduce(const Tensor& tensor, const c10d::ReduceOp& op);
   // Each gets the reduction of all of them, on all ranks.
@@ -48,9 +52,10 @@ class Collective {
   const Footprint& footprint() const { return footprint_; }
   bool owes_copy_of_inputs() const { return copies_inputs_ && !has_read_inputs_; }
 
+  void look_at_tensors(bool after_a_callback);  // See borrowed.hpp.
   // Makes the first copies.
   void read_inputs();
-  // In its turn, since a callback may write the inputs until then. Reads those that are unread.
+  // In its turn. Reads the inputs that are unread: a callback may write those until then.
   const std::vector<Call>& prepare();
   // Once all the calls have succeeded.
   void put_outputs_in_place();
@@ -89,8 +94,8 @@ class Collective {
   int size_;
   c10::SmallVector<uintptr_t, 2> firsts_;  // These two hold the outputs' extents, each ascending.
   c10::SmallVector<uintptr_t, 2> ends_;
-  // `x.data = y` would take it from the tensor. Each has the address that it had at the call.
-  c10::SmallVector<std::pair<c10::Storage, const void*>, 2> kept_;
+  Borrowed until_read_;
+  Borrowed until_the_end_;
   Footprint footprint_;
   bool copies_inputs_ = false;
   bool has_read_inputs_ = false;

@@ -90,6 +90,7 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
   if (origin && !is_own_thread()) latest_caller_ = ::pthread_self();
   turn->position_ = ++turns_;
   turn->issuer_ = served;
+  turn->look_at_tensors(true);  // One may have come and gone within the call.
   // On the thread that ends turns, it comes from the callback whose turn it is.
   const bool is_held =
       !origin || (!is_own_thread() && (is_closed() || must_follow_an_open_one(*turn)));
@@ -102,9 +103,8 @@ void Gate::add(const std::shared_ptr<Turn>& turn, bool caller_waits) {
 
 bool Gate::release_inputs(const Turn& turn, const std::function<void()>& read) {
   const Lock lock(mutex_);
-  const auto place = std::ranges::find_if(
-      held_, [&](const auto& each) { return each.get() == &turn || !each->origin(); });
-  if (running_callbacks_ > 0 || place == held_.end() || place->get() != &turn) return true;
+  const auto place = std::ranges::find(held_, &turn, &std::shared_ptr<Turn>::get);
+  if (place == held_.end()) return true;
   const auto writes_them = [&](const Footprint* earlier) {
     return earlier && turn.footprint()->copies_output_of(*earlier);
   };
@@ -187,18 +187,25 @@ void Gate::release_thread_of(const Gate& other, const std::function<bool()>& unl
 
 void Gate::issue(std::shared_ptr<Turn> turn) {
   if (const Origin* origin = turn->origin()) {
+    if (running_callbacks_ > 0) turn->look_at_tensors(true);
     open_with_copies_ += has_copies(open_.emplace_back(turn->footprint()));
     stop_ ? turn->turn_away(*stop_)
           : turn->issue(disturbances_.place_of(*origin, running_callbacks_ > 0));
   } else {
-    ++running_callbacks_;
+    count_running_callbacks(1);
   }
   issued_.push_back(std::move(turn));
 }
 
 void Gate::issue_first_held() {
-  issue(std::move(held_.front()));
+  std::shared_ptr<Turn> first = std::move(held_.front());
   held_.pop_front();
+  issue(std::move(first));
+}
+
+void Gate::count_running_callbacks(int change) {
+  for (const std::shared_ptr<Turn>& turn : held_) turn->look_at_tensors(running_callbacks_ > 0);
+  running_callbacks_ += change;
 }
 
 void Gate::issue_all_that_may_start() {
@@ -285,7 +292,8 @@ void Gate::collective_has_ended(const Turn& turn) {
 
 void Gate::callback_has_returned() {
   const Lock lock(mutex_);
-  if (--running_callbacks_ == 0) in_callback_since_.reset();
+  count_running_callbacks(-1);
+  if (running_callbacks_ == 0) in_callback_since_.reset();
   // It may have found its group destroyed, and later collectives must not take the place of its
   // own.
   if (!held_.empty() && is_finishing_ && !stop_) stop_.emplace(Error::kOther, kDestroyed);

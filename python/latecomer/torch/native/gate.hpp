@@ -73,6 +73,8 @@ class Turn {
 
   virtual Origin* origin() { return nullptr; }                    // Null for a callback.
   virtual const Footprint* footprint() const { return nullptr; }  // Until it ends.
+  // Until it is issued. See borrowed.hpp.
+  virtual void look_at_tensors(bool /*after_a_callback*/) {}
   // Waits for nothing. Once the group has stopped, a collective gets the reason instead.
   virtual void issue(const Place&) noexcept {}
   virtual void turn_away(const Error&) noexcept {}
@@ -110,8 +112,8 @@ class Gate {
 
   // A caller that is about to wait for the turn saves waking the group's thread.
   void add(const std::shared_ptr<Turn>& turn, bool caller_waits);
-  // For a collective whose inputs are the program's again after the call, unless it stands behind a
-  // callback. Has it `read` them now if it is held. Returns false if they are yet to be written.
+  // For a collective whose inputs are the program's again after the call. Has it `read` them now if
+  // it is held. Returns false if an earlier collective has yet to write them.
   bool release_inputs(const Turn& turn, const std::function<void()>& read);
   // Returns whether the turn has ended. Ctrl-C throws. Either way the turn goes on.
   bool wait_for(const Turn& turn, Clock::time_point limit = Clock::time_point::max());
@@ -150,6 +152,7 @@ class Gate {
   bool has_turns() const { return !held_.empty() || !issued_.empty(); }
   void issue(std::shared_ptr<Turn> turn);
   void issue_first_held();
+  void count_running_callbacks(int change);
   void issue_all_that_may_start();
   bool must_follow_an_open_one(const Turn& turn) const;
   void release_thread_of(const Gate& other, const std::function<bool()>& unless);

@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "footprint.hpp"
 #include "hang_up.hpp"
 #include "interruption.hpp"
 #include "message.hpp"
@@ -61,30 +62,10 @@ class PointToPoint::Transfer final : public c10d::Work {
 
   bool wait(std::chrono::milliseconds timeout) override {
     const WithoutGil without_gil;
-    if (!end(timeout)) return false;
-    owner_->deliver_from(partner_.value_or(source_));
+    if (!await_end(timeout)) return false;
+    deliver_receives_that_have_begun();
+    deliver();
     return c10d::Work::wait(kNoTimeout);
-  }
-
-  // Returns false if it has been aborted.
-  bool end(std::chrono::milliseconds timeout) {
-    const std::lock_guard one_waiter(waiting_);
-    const WorkPointer work = open_work();
-    if (!work) return true;
-    if (!wait_unless_lost(*work, timeout == kNoTimeout ? timeout_ : timeout)) return false;
-    if (target_.defined()) source_ = work->sourceRank();
-    {
-      const std::lock_guard lock(mutex_);
-      work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
-    }
-    gloo_.reset();
-    try {
-      if (target_.defined()) unpack(message_, target_);
-      finish();
-    } catch (...) {
-      finish(std::current_exception());
-    }
-    return true;
   }
 
   int sourceRank() const override { return source_; }
@@ -95,6 +76,54 @@ class PointToPoint::Transfer final : public c10d::Work {
   std::unique_ptr<Arrival> arrival;  // Of a receive.
 
  private:
+  // Returns false if it has been aborted.
+  bool await_end(std::chrono::milliseconds timeout) {
+    const std::lock_guard one_waiter(waiting_);
+    const WorkPointer work = open_work();
+    if (!work) return true;
+    if (!wait_unless_lost(*work, timeout == kNoTimeout ? timeout_ : timeout)) return false;
+    if (target_.defined()) source_ = work->sourceRank();
+    {
+      const std::lock_guard lock(mutex_);
+      work_.reset();  // It keeps Gloo's sockets open, and would wait for another message.
+    }
+    gloo_.reset();
+    return true;
+  }
+
+  void deliver() {
+    const std::lock_guard one_waiter(waiting_);
+    if (isCompleted()) return;
+    try {
+      if (target_.defined()) unpack(message_, target_);
+      finish();
+    } catch (...) {
+      finish(std::current_exception());
+    }
+  }
+
+  // Gloo would have filled their tensors by now: the partner's, since a rank's messages arrive in
+  // order, and earlier ones into this tensor. Oldest first, so that none undoes a later one.
+  void deliver_receives_that_have_begun() {
+    bool is_earlier = target_.defined() && !isCompleted();
+    for (const auto& receive : owner_->receives_begun_by(std::nullopt)) {
+      is_earlier &= receive.get() != this;
+      const bool is_due = receive->arrival->sender() == partner_.value_or(source_) ||
+                          (is_earlier && receive->overlaps(target_));
+      try {
+        if (is_due && receive->await_end(kNoTimeout)) receive->deliver();
+      } catch (const std::exception&) {  // That is for its own wait to tell.
+      }
+    }
+  }
+
+  bool overlaps(const Tensor& tensor) const {
+    Extents own, other;
+    own.add(target_);
+    other.add(tensor);
+    return own.meet(other);
+  }
+
   bool wait_unless_lost(c10d::Work& work, milliseconds timeout) {
     std::optional<std::string> loss;  // What was sent before it has one more turn to arrive.
     Interruption interruption;
@@ -221,15 +250,6 @@ std::vector<c10::intrusive_ptr<PointToPoint::Transfer>> PointToPoint::receives_b
     return sender == kNoSender || sender != rank.value_or(sender);
   });
   return open;
-}
-
-void PointToPoint::deliver_from(int rank) {
-  for (const auto& receive : receives_begun_by(rank)) {
-    try {
-      receive->end(kNoTimeout);
-    } catch (const std::exception&) {  // That is for its own wait to tell.
-    }
-  }
 }
 
 bool PointToPoint::is_arriving_from(std::optional<int> rank) {

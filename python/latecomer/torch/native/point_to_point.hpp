@@ -52,8 +52,6 @@ class PointToPoint : public std::enable_shared_from_this<PointToPoint> {
   };
 
   c10::intrusive_ptr<c10d::Backend> gloo();
-  // A rank's messages arrive in order, and Gloo would have filled their tensors by now.
-  void deliver_from(int rank);
   // For these three, no rank means all.
   std::vector<c10::intrusive_ptr<Transfer>> receives_begun_by(std::optional<int> rank);
   bool is_arriving_from(std::optional<int> rank);

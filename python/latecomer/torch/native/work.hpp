@@ -53,6 +53,9 @@ class Work final : public c10d::Work, public Turn {
   const Footprint* footprint() const override {
     return collective_ ? &collective_->footprint() : nullptr;
   }
+  void look_at_tensors(bool after_a_callback) override {
+    if (collective_) collective_->look_at_tensors(after_a_callback);
+  }
   void issue(const Place& place) noexcept override;
   void turn_away(const Error& reason) noexcept override;
   bool await(Clock::duration patience) noexcept override;
