@@ -28,3 +28,5 @@ A monitor that holds such a pipe of the job's open both ways still has restarts 
 
 **A pipe from which several ranks take tasks** is cleared because another rank has it open, so a dead rank's task is lost. We tried to suspect it all the same. The tester's case then passed, but no rank could be restarted once another
 had opened its own pipe twice, and `or_another_rank_reads_it` hung. The launcher sees the same in both: a close by nobody that it knows, and another rank with the pipe. We undid that (`another_rank_keeps_open`, marked).
+
+**Since then** [one rule](anothers-pipe-is-robbed.md#one-rule-in-place-of-the-look) has replaced these cases, and their marked tests.

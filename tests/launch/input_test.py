@@ -100,11 +100,17 @@ class RestartsAndInput(ProgramTest):
         self.assertEqual((job.stdout, job.returncode), ("", 7))
         self.assertIn("the pipe in cannot be read again", job.stderr)
 
-    def test_unless_that_is_for_output_or_is_the_standard_input(self):
-        job = self.play("mkfifo out; exec 3<>out; { head -n 1 <&3; touch read; } & job out 3>&-",
-                        f"echo 1 >$0; until [ -e read ]; do sleep 0.01; done; ! {FIRST}")
-        self.assertEqual(self.output_of(job), "1\n")
-        self.assertEqual(self.output_of(self.play("seq 1 | job /dev/stdin", f"cat $0; ! {FIRST}")), "1\n1\n")
+    def test_even_if_that_is_for_output(self):
+        job = self.play("mkfifo out; exec 3<>out; job --log=out 3>&-", f"echo 1 >out; {FIRST} && exit 7")
+        self.assertEqual(job.returncode, 7)
+        self.assertIn("the pipe out cannot be read again", job.stderr)
+
+    def test_unless_it_is_a_standard_stream(self):
+        self.assertEqual(self.output_of(self.play("seq 1 | job /dev/stdin", f"cat $0 >/dev/stdout; ! {FIRST}")), "1\n1\n")
+        self.assertEqual(self.output_of(self.play("mkfifo in; seq 1 >in & job ./in <in", f"cat; ! {FIRST}")), "1\n1\n")
+
+    def test_a_descriptor_that_the_script_names_is_no_named_pipe(self):
+        self.output_of(self.play("job", ": " + " ".join(f"/dev/fd/{number}" for number in range(64)) + f"; ! {FIRST}"))
 
     def test_nor_does_a_pipe_that_the_rank_finds_by_itself(self):
         (self.scratch / "far").mkdir()
@@ -124,42 +130,40 @@ class RestartsAndInput(ProgramTest):
         feeder = "until [ -p in ]; do sleep 0.02; done; sleep 0.1; exec 3<>in; seq 3 >&3; : >fed; exec sleep 1000"
         ended = self.play(f"{{ {feeder}; }} & job; code=$?; kill $!; exit $code",
                           f"{FIRST} && mkfifo in; until [ -e fed ]; do sleep 0.02; done; read line <in; {FIRST} && exit 7; echo $line")
-        if run("stat", "-c", "%W", self.scratch).stdout == "0\n" or os.statvfs(self.scratch).f_flag & os.ST_NOATIME:
-            self.assertIn(ended.returncode, (0, 7))  # Without both times, the manual promises nothing.
-        else:
-            self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+        self.assertEqual((ended.stdout, ended.returncode), ("", 7))
 
     def test_but_not_a_strangers_that_the_job_never_names(self):
         stranger = "until [ -e up ]; do sleep 0.02; done; mkfifo sem; sleep 0.1; exec 3<>sem; echo >&3; read <&3; : >used; exec sleep 1000"
         self.output_of(self.play(f"echo sem >data; {{ {stranger}; }} & job data; code=$?; kill $!; exit $code",
                                  f": >up; until [ -e used ]; do sleep 0.02; done; ! {FIRST}"))
 
-    def test_unless_its_own_script_feeds_that(self):
-        script = f"{{ seq 3; exec sleep 1000; }} >in & read line <in; {FIRST} && exit 7; kill $!; echo $line"
-        self.assertEqual(self.output_of(self.play("mkfifo in; job", script)), "1\n")
+    def test_nor_one_in_the_working_folder_that_nobody_reads(self):
+        self.output_of(self.play("mkfifo idle; job", f"! {FIRST}"))
 
-    def test_or_a_process_outside_the_job_reads_it(self):
-        outsider = "until [ -e up ]; do sleep 0.02; done; : <in; exec <in; : >open; exec sleep 1000"
-        self.output_of(self.play(f"mkfifo in; exec 3<>in; {{ {outsider}; }} & job 3>&-; code=$?; kill $!; exit $code",
-                                 f": >up; until [ -e open ]; do sleep 0.02; done; ! {FIRST}"))
+    def test_a_script_that_feeds_its_own_pipe_is_restarted_only_if_it_has_removed_that(self):
+        script = "mkfifo in; {{ seq 3; exec sleep 1000; }} >in & read line <in; {}; {} && exit 7; kill $!; echo $line"
+        self.assertEqual(self.output_of(self.play("job", script.format("rm in", FIRST))), "1\n")
+        ended = self.play("job", script.format(":", FIRST))
+        self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+        self.assertIn("in cannot be read again", ended.stderr)
 
-    def test_the_look_at_anothers_pipe_kills_no_writer_that_waits_for_its_reader(self):
-        writer = "await up; echo 1 >in & cat in; { exec 3>in; sleep 0.5; echo 2 >&3; } & sleep 0.2; : >waits; wait $!; echo $?; : >end"
-        script = "if [ $RANK = 0 ]; then : >up; await waits; exit 7; fi; await end"
-        job = run("env", "-C", self.scratch, "bash", "-c", f"""
-            await() {{ until [ -e $1 ]; do sleep 0.02; done; }}; export -f await; mkfifo in
-            timeout 30 bash -c '{writer}' || {{ echo it never got in; : >end; }} &
-            "$0" run -n 2 --max-restarts 1 bash -c '{script}'; wait""", LATECOMER)
-        self.assertIn(job.stdout, ("1\n0\n", "1\nit never got in\n"), job.stderr)
+    def test_a_failure_takes_nothing_from_a_writer_that_waits_for_anothers_reader(self):
+        """The writer's second frame must wait until the job has ended."""
+        writer = "await up; echo 1 >frames; await got; (: >next; echo 2 >frames)"
+        ended = self.play(f"""await() {{ until [ -e $1 ]; do sleep 0.02; done; }}; export -f await; mkfifo frames
+                              timeout 60 bash -c '{writer}' & {{ cat frames; : >got; }} &
+                              job; timeout 10 cat frames; wait""", f": >up; await next; sleep 0.3; ! {FIRST}")
+        self.assertEqual(ended.stdout, "1\n2\n", ended.stderr)
 
-    def test_or_another_rank_reads_it(self):
-        os.mkfifo(self.scratch / "in")
-        self.enterContext(open(self.scratch / "in", "r+b", buffering=0))
+    def test_no_task_is_lost_of_a_pipe_that_another_rank_keeps_open(self):
+        os.mkfifo(self.scratch / "tasks")
+        self.enterContext(open(self.scratch / "tasks", "r+b", buffering=0)).write(b"first\nsecond\n")
         script = f"""await() {{ until [ -e $1 ]; do sleep 0.02; done; }}
-                     if [ $RANK = 0 ]; then : <in; exec 99<in; {AFTER_A_LOOK}; : >seen; else await seen; ! {FIRST}; fi"""
-        job = run("env", "-C", self.scratch, LATECOMER, "run", "-n", 2, "--max-restarts", 1, "bash", "-c",
-                  script + " && : >end$RANK && await end1")
-        self.output_of(job)
+                     [ $RANK = 1 ] || {{ exec 99<tasks; {AFTER_A_LOOK}; : >open; until [ -e end ] || grep -q again err; do sleep 0.02; done; exit; }}
+                     await open; read task <tasks; {FIRST} && exit 7; echo $task; : >end"""
+        job = self.play('"$latecomer" run -n 2 --max-restarts 1 bash -c "$script" 2>err', script)
+        self.assertEqual((job.stdout, job.returncode), ("", 7))
+        self.assertIn("tasks cannot be read again", (self.scratch / "err").read_text())
 
     def test_another_inherited_file_is_read_again_from_where_the_job_got_it(self):
         job = self.play("seq 3 >in; exec 3<in; rm in; read -u 3; job",

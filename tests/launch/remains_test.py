@@ -136,7 +136,7 @@ class Remains(Script):
         job = self.start(f"""
             [ $LATECOMER_RESTART_COUNT = 0 ] || exec test -e result
             mkfifo pipe; {{ {{ : >up; read; }} <pipe; : >closed; sleep 1; : >result; }} &
-            exec 99>pipe; {AFTER_A_LOOK}; exec 99>&-; await closed; exit 1""",
+            exec 99>pipe; {AFTER_A_LOOK}; exec 99>&-; await closed; rm pipe; exit 1""",
                          "-n", 1, "--max-restarts", 1, "--grace", 600)
         self.assertEqual(job.wait(60), 0)
 

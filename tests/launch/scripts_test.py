@@ -148,7 +148,7 @@ class StageOpenBugs(Script):
     @expected_to_fail
     def test_a_program_that_reads_a_pipe_and_is_long_before_its_lc_init_is_no_filter(self):
         job = self.play('''
-            if first; then mkfifo up; echo input | { echo >up; sleep 1000; "$0" 1; } & read line <up; kill -9 $$; fi
+            if first; then mkfifo up; echo input | { echo >up; sleep 1000; "$0" 1; } & read line <up; rm up; kill -9 $$; fi
             "$0" 1''', "--grace", 0.1, ranks=1)
         promise(job.returncode == 0, "its end counted as a loss of output")
 
@@ -156,7 +156,7 @@ class StageOpenBugs(Script):
     def test_nor_is_a_leftover_that_was_given_a_here_document(self):
         job = self.play('''
             first || exit 0
-            mkfifo up; sh -c 'read line; echo >up; exec sleep 1000' <<<settings & read line <up; kill -9 $$''',
+            mkfifo up; sh -c 'read line; echo >up; exec sleep 1000' <<<settings & read line <up; rm up; kill -9 $$''',
                         "--grace", 0.1, ranks=1)
         promise(job.returncode == 0, "its end counted as a loss of output")
 
@@ -165,7 +165,7 @@ class RestartsAndFilters(Script):
     def with_filter(self, command, *options):
         return self.play(f'''
             first || exec echo new >>log
-            mkfifo up; exec > >(echo >up; {command}); read line <up
+            mkfifo up; exec > >(echo >up; {command}); read line <up; rm up
             sleep 1000 & echo old; kill -9 $$''', *options, ranks=1)
 
     def test_the_restart_waits_for_the_old_filter(self):
@@ -212,7 +212,7 @@ class RestartsAndFilters(Script):
     def test_a_program_that_was_taken_for_a_filter_does_not_join(self):
         self.assert_only_the_restart_joins('''
             mkfifo held; echo input | { cat held; exec "$0" 1; } &
-            exec 9>held; sleep 1000 & kill -9 $$''')  # It goes on once the launcher has killed `sleep`.
+            exec 9>held; rm held; sleep 1000 & kill -9 $$''')  # It goes on once the launcher has killed `sleep`.
 
 
 if __name__ == "__main__":

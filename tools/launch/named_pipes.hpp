@@ -1,17 +1,13 @@
 #pragma once
 
-// Finds the named pipes that ranks open by themselves, and of which a restarted rank would get only
-// the rest: those that it has read, and that still hold data or have a writer when it has ended. A
-// pipe that the rank's own script feeds has neither.
+// The named pipes that ranks may open by themselves, and of which a restarted rank would get only
+// the rest. The kernel does not say who opens a pipe, nor how much was read. So every pipe counts
+// that a rank is seen to read, or that the command, its script or the environment names.
 //
-// The kernel does not say who opens a pipe. So we note those that a rank is seen to have open, and
-// watch those that it is likely to know: in the working folder, or named in the environment, the
-// command or a script in the command. If one that is so named is made later, its time of access
-// tells.
+// None is ever opened: that would let in a writer which waits for another reader.
 
 #include <span>
 
-#include "base/fd.hpp"
 #include "base/types.hpp"
 #include "launch/process_table.hpp"
 
@@ -21,24 +17,18 @@ class NamedPipes {
  public:
   explicit NamedPipes(std::span<const std::string> command);
 
-  void observe(JobRank rank, const std::vector<pid_t>& processes);
-  // Once all of the rank's processes have ended.
-  std::optional<std::string> half_read_by(JobRank rank);
+  // These do not count until somebody reads them, which is for the caller to watch.
+  std::vector<std::string> in_working_folder() const;
+  void observe(const std::vector<pid_t>& processes);
+  // One that counts, and that exists now.
+  std::optional<std::string> find();
 
  private:
-  std::set<std::string> pipes_among(const std::set<std::string>& paths) const;
-  void note_closings();
   bool is_a_ranks_own(const std::string& path) const;
 
   std::set<Pipe> inherited_;
-  std::set<std::string> named_;
-  std::set<std::string> unwatched_;
-  Time search_lasts_until_{0};
-  Fd closings_;
-  std::map<int, std::string> watched_;  // By inotify's number.
-  std::set<std::string> closed_;        // By a reader.
-  std::map<JobRank, std::set<std::string>> seen_;
-  std::vector<Fd> kept_open_;
+  std::set<std::string> paths_;  // Named or seen. Most are of no pipe.
+  Time none_until_{0};
 };
 
 }  // namespace lc::launch

@@ -159,14 +159,13 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
   });
 }
 
-std::set<std::string> named_pipes_read_by(pid_t pid, bool may_write_too) {
+std::set<std::string> named_pipes_read_by(pid_t pid) {
   const std::string folder = proc_folder(pid) + "/fd/";
   std::set<std::string> paths;
   for (const std::string& number : names_in(folder)) {
     const std::string link = folder + number;
     struct stat file {};
-    if (!pipe_at(link) || ::lstat(link.c_str(), &file) != 0 || (file.st_mode & S_IRUSR) == 0 ||
-        (!may_write_too && (file.st_mode & S_IWUSR) != 0))
+    if (!pipe_at(link) || ::lstat(link.c_str(), &file) != 0 || (file.st_mode & S_IRUSR) == 0)
       continue;
     std::error_code gone;
     if (const auto path = std::filesystem::read_symlink(link, gone); path.is_absolute())

@@ -31,8 +31,10 @@ std::filesystem::file_time_type time_of_last_write(int fd) {
 
 RankInput::RankInput(bool may_restart, std::span<const std::string> command) {
   if (!may_restart) return;
-  watch_other_pipes(command);
+  watch_other_pipes();
   named_pipes_.emplace(command);
+  for (const std::string& path : named_pipes_->in_working_folder())
+    watch(path, path, IN_ACCESS | IN_CLOSE_NOWRITE);
   note_other_files();
   struct stat input {};
   ::fstat(STDIN_FILENO, &input);
@@ -40,7 +42,7 @@ RankInput::RankInput(bool may_restart, std::span<const std::string> command) {
 }
 
 // A pipe whose two ends we have is no input. Make hands its tokens round in one.
-void RankInput::watch_other_pipes(std::span<const std::string> command) {
+void RankInput::watch_other_pipes() {
   const std::vector<PipeEnd> ends = inheritable_pipes_of(::getpid());
   for (const PipeEnd& end : ends) {
     const auto writes = [&](const PipeEnd& other) {
@@ -48,13 +50,6 @@ void RankInput::watch_other_pipes(std::span<const std::string> command) {
     };
     if (end.fd == STDIN_FILENO || std::ranges::any_of(ends, writes)) continue;
     watch(fmt::format("/dev/fd/{}", end.fd), end.path, IN_ACCESS);
-  }
-  // A named pipe may be for output, but then its reader does not end with a rank.
-  for (const std::string& word : command) {
-    const std::string path = pipe_at(word) ? word : word.substr(word.find('=') + 1);
-    const std::optional<Pipe> pipe = pipe_at(path);
-    if (pipe && std::ranges::count(ends, *pipe, &PipeEnd::pipe) == 0)
-      watch(path, path, IN_CLOSE_NOWRITE);
   }
 }
 
@@ -86,13 +81,11 @@ void RankInput::prepare(JobRank rank, bool is_restart) {
                             "give the job the file instead",
                             rank, reason));
   };
+  if (const auto pipe = is_restart && named_pipes_ ? named_pipes_->find() : std::nullopt)
+    refuse(fmt::format("the pipe {} cannot be read again", *pipe));
   pollfd reads{reads_.get(), POLLIN, 0};
   if (is_restart && (!sees_all_reads_ || ::poll(&reads, 1, 0) != 0))
     refuse(fmt::format("the pipe {} cannot be read again", fmt::join(other_pipes_, " or ")));
-  if (is_restart && named_pipes_) {
-    if (const auto pipe = named_pipes_->half_read_by(rank))
-      refuse(fmt::format("the pipe {} cannot be read again", *pipe));
-  }
   for (const auto& [fd, time] : written_at_) {  // To go back could overwrite results.
     if (is_restart && time_of_last_write(fd) != time)
       refuse(fmt::format("/dev/fd/{} is open for reading, and has been written to", fd));

@@ -18,8 +18,8 @@ class RankInput {
   // Does nothing unless ranks `may_restart`.
   RankInput(bool may_restart, std::span<const std::string> command);
 
-  void observe(JobRank rank, const std::vector<pid_t>& processes) {
-    if (named_pipes_) named_pipes_->observe(rank, processes);
+  void observe(JobRank /*rank*/, const std::vector<pid_t>& processes) {
+    if (named_pipes_) named_pipes_->observe(processes);
   }
   // May start a thread. Throws if this is a restart, and the rank cannot have its input again.
   void prepare(JobRank rank, bool is_restart);
@@ -27,7 +27,7 @@ class RankInput {
   std::optional<std::string> finish();
 
  private:
-  void watch_other_pipes(std::span<const std::string> command);
+  void watch_other_pipes();
   void watch(const std::string& pipe, const std::string& path, uint32_t event);
   void note_other_files();
 
