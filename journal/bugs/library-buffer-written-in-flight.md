@@ -1,4 +1,4 @@
-# A program that writes into its own open input from `lc_alloc` changes the sum (open)
+# A program that writes into its own open input from `lc_alloc` changes the sum
 
 **Found by** a developer (a model), while [ordering the buffers of open requests](buffers-of-open-requests.md).
 
@@ -10,6 +10,6 @@
 
 **Not kept.** It takes the documented saving from every right program, and helps none of them. A checksum cannot stand in for the copy: other ranks read at any time before the commit, while the writer need not be in the library.
 
-**Test.** `test_a_write_into_a_library_buffer_in_flight_spoils_no_sum` is expected to fail.
+**A rule of use.** MPI forbids that write too, and plain Open MPI also sums the new value. So it stands at the end of the guide, and its marked test is gone. Detection by `mprotect` of whole pages took 135 us a call for 4 MiB, which would suit only a checking mode.
 
 **Cost.** None, since the product is unchanged.

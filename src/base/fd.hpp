@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/fork_delay.hpp"
+
 namespace lc {
 
 // A bit for each descriptor that is ours, among all that Linux allows by default. Only the pages in
@@ -33,6 +35,13 @@ class Fd {
  public:
   Fd() = default;
   explicit Fd(int fd) : fd_(fd) { note_owned(fd, true); }
+  // For a socket of the job, which no child may keep. `open` is one system call that does not
+  // block.
+  template <typename Open>
+  static Fd opened_by(Open open) {
+    const ForkDelay delay;
+    return Fd(open());
+  }
   Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
   Fd& operator=(Fd other) noexcept {
     std::swap(fd_, other.fd_);
@@ -40,6 +49,7 @@ class Fd {
   }
   ~Fd() {
     if (fd_ < 0) return;
+    const ForkDelay delay;
     note_owned(fd_, false);
     ::close(fd_);
   }

@@ -102,7 +102,7 @@ uint32_t mtu_at(uint32_t ip) {
   if (found == interfaces.end()) return 0;
   ifreq request{};
   found->name.copy(request.ifr_name, sizeof request.ifr_name - 1);
-  const Fd socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Fd socket = Fd::opened_by([] { return ::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0); });
   return ::ioctl(socket.get(), SIOCGIFMTU, &request) == 0 ? request.ifr_mtu : 0;
 }
 

@@ -14,7 +14,8 @@ namespace lc::bootstrap {
 // with that, anyone may share its port while it does not listen. The guard shares only by
 // SO_REUSEPORT, which is limited to one user.
 KeptPort::KeptPort(Fd listening)
-    : socket_(std::move(listening)), guard_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    : socket_(std::move(listening)),
+      guard_(Fd::opened_by([] { return ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0); })) {
   net::try_socket_option(socket_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   net::try_socket_option(guard_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   net::try_socket_option(guard_.get(), SOL_SOCKET, SO_REUSEADDR, 1);
@@ -26,7 +27,7 @@ KeptPort::KeptPort(Fd listening)
 
 Fd KeptPort::listen() {
   if (::listen(socket_.get(), INT_MAX) != 0) throw_errno(LC_ERR_STARTUP, "open the rendezvous");
-  Fd copy(::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0));
+  Fd copy = Fd::opened_by([&] { return ::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0); });
   if (!copy) throw_errno(LC_ERR_RESOURCE, "open the rendezvous");
   return copy;
 }

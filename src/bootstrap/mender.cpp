@@ -22,7 +22,8 @@ constexpr Duration kConnectTimeout = 500ms;
 
 // The port is shared with the KeptPort.
 Fd listen_beside_others(net::Endpoint at) {
-  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  Fd socket = Fd::opened_by(
+      [] { return ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0); });
   net::try_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   net::try_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   const sockaddr_in address = net::to_sockaddr(at);

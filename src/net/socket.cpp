@@ -29,9 +29,9 @@ std::optional<uint16_t> parse_port(std::string_view text) {
 
 template <typename Open>
 Fd open_within_limit(Open open) {
-  Fd fd(open());
+  Fd fd = Fd::opened_by(open);
   if (fd || errno != EMFILE) return fd;
-  if (raise_open_file_limit()) return Fd(open());
+  if (raise_open_file_limit()) return Fd::opened_by(open);
   errno = EMFILE;
   return fd;
 }

@@ -246,8 +246,8 @@ lc_status lc_alloc(lc_comm* comm, uint64_t bytes, void** buffer) {
 
 lc_status lc_free(lc_comm* comm, void* buffer) {
   return guarded(__func__, comm, [&] {
-    require(!buffer || unwrap_inherited(comm).process()->heap().free(buffer),
-            "this is not a buffer from lc_alloc");
+    if (!buffer || unwrap_inherited(comm).process()->inherited()) return;
+    require(unwrap(comm).process()->heap().free(buffer), "this is not a buffer from lc_alloc");
   });
 }
 

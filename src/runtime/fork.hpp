@@ -1,16 +1,19 @@
 #pragma once
 
-// A forked child is no part of its parent's job. It has none of the library's threads, and it is
-// cut off from the rest at the fork: its copies of the descriptors lead nowhere, so that sockets
-// close when the parent dies; the communicators' memory is not mapped in it; and library buffers
-// and shared results become its own. What it has inherited is never destroyed, since that would say
-// goodbye for the parent. Children of posix_spawn, system or vfork skip all this, and only exec.
-
-#include <cstdint>
+// A forked child is no part of its parent's job. What keeps it from harming the job needs no fork
+// handler, since the program's may run before ours, and some forks run none: the kernel gives it no
+// shared mapping, and clears the mark by which ForkGuard knows its own process. The handlers only
+// add to that. They make the child's copies of the descriptors lead nowhere, so that sockets close
+// when the parent dies, and give it its own library buffers and shared results.
+//
+// The child has none of the library's threads. What it has inherited is never destroyed, since that
+// would say goodbye for the parent. Children of posix_spawn, system or vfork only exec.
 
 #include "shm/copied_at_fork.hpp"
 
 namespace lc::runtime {
+
+struct Followers;
 
 // Made before a process opens anything.
 class ForkGuard {
@@ -20,7 +23,7 @@ class ForkGuard {
   bool inherited() const;
 
  private:
-  uint32_t forks_;
+  const Followers* process_;
 };
 
 // Has `memory` follow every fork, for as long as this lives.
@@ -33,6 +36,7 @@ class ForkFollower {
 
  private:
   shm::CopiedAtFork& memory_;
+  Followers& all_;
 };
 
 }  // namespace lc::runtime

@@ -24,7 +24,7 @@ class Process {
           bootstrap::Stage stage,
           const std::function<std::unique_ptr<bootstrap::Exchange>()>& connect);
 
-  // In a forked child, which may use none of this but the heap.
+  // In a forked child, which may use none of this.
   bool inherited() const { return fork_guard_.inherited(); }
   const lc_config& config() const { return config_; }  // Its strings may be gone.
   const Settings& given_settings() const { return given_settings_; }

@@ -100,10 +100,15 @@ Mapping Heap::copy_of(const std::byte* data, const Buffer& buffer) const {
 }
 
 void Heap::after_fork(bool in_child) noexcept {
+  if (in_child) {
+    for (const auto& [data, buffer] : buffers_) require_unused_in_child({data, buffer.bytes});
+  }
   region_.after_fork(in_child);
   for (auto& [data, buffer] : buffers_) {
-    buffer.own_mapping.after_fork(in_child);
-    if (in_child) buffer.copy_for_child.move_to(data);
+    if (in_child) {
+      buffer.own_mapping.reserve_in_child();
+      buffer.copy_for_child.move_to(data);
+    }
     buffer.copy_for_child = {};
   }
   mutex_.unlock();

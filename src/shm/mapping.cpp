@@ -5,7 +5,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "base/check.hpp"
+#include <cstdlib>
+
 #include "base/error.hpp"
 #include "base/limits.hpp"
 
@@ -48,6 +49,18 @@ std::byte* map_shared(void* place, int fd, uint64_t offset, uint64_t bytes,
   ::madvise(base, bytes, MADV_DONTFORK);
   return static_cast<std::byte*>(base);
 }
+
+// Takes addresses that are unused, or returns the error. A new child asks the kernel directly, here
+// and below: MPIs replace libc's mmap and mremap by hooks, which take locks that a thread of the
+// parent may have held.
+int reserve(std::span<std::byte> pages) {
+  constexpr long kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
+  const long base = ::syscall(SYS_mmap, pages.data(), pages.size(), PROT_NONE, kFlags, -1L, 0L);
+  if (base == -1) return errno;
+  if (base == reinterpret_cast<long>(pages.data())) return 0;
+  ::syscall(SYS_munmap, base, pages.size());  // Before Linux 4.17, the place is only a hint.
+  return EEXIST;
+}
 }  // namespace
 
 std::span<std::byte> pages_of(ByteView bytes) {
@@ -80,30 +93,34 @@ Mapping::~Mapping() {
   ::munmap(pages.data(), pages.size());
 }
 
-// A new child asks the kernel directly, here and below. MPIs replace libc's mmap and mremap by
-// hooks, which take locks that a thread of the parent may have held.
 void Mapping::move_to(const void* place) {
   if (bytes_.empty()) return;
   if (::syscall(SYS_mremap, data(), size(), size(), MREMAP_MAYMOVE | MREMAP_FIXED, place) != -1)
     bytes_ = {};
 }
 
+// An RDMA library that guards against forks lifts the ban from pages that it has done with.
 void Mapping::before_fork() const noexcept {
   if (bytes_.empty()) return;
   const std::span pages = pages_of(bytes_);
-  ::madvise(pages.data(), pages.size(), MADV_DOFORK);
+  ::madvise(pages.data(), pages.size(), MADV_DONTFORK);
 }
 
-void Mapping::after_fork(bool in_child) const noexcept {
-  if (bytes_.empty()) return;
-  const std::span pages = pages_of(bytes_);
-  constexpr long kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
-  if (!in_child) {
-    ::madvise(pages.data(), pages.size(), MADV_DONTFORK);
-  } else if (::syscall(SYS_mmap, pages.data(), pages.size(), PROT_NONE, kFlags, -1L, 0L) == -1) {
-    // This needs no address space, but keeps the file's pages for as long as the child lives.
-    LC_CHECK(::mprotect(pages.data(), pages.size(), PROT_NONE) == 0);
-  }
+void Mapping::reserve_in_child() const noexcept {
+  if (!bytes_.empty()) reserve(pages_of(bytes_));
+}
+
+void require_unused_in_child(ByteView bytes) noexcept {
+  if (bytes.empty()) return;
+  const std::span pages = pages_of(bytes);
+  const int error = reserve(pages);
+  if (error == 0) ::syscall(SYS_munmap, pages.data(), pages.size());
+  if (error != EEXIST) return;
+  constexpr std::string_view kText =
+      "latecomer: in a forked child, an earlier pthread_atfork handler has mapped memory where the "
+      "library's buffers belong. Register it after the library is loaded, or use posix_spawn.\n";
+  [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, kText.data(), kText.size());
+  std::abort();
 }
 
 }  // namespace lc::shm

@@ -11,7 +11,11 @@ inline constexpr uint64_t kPageBytes = 4 * kKiB;
 // The whole pages of the system's size in which `bytes` lie.
 std::span<std::byte> pages_of(ByteView bytes);
 
-// Owns one range of this process's address space. No child process can read or write a shared one.
+// Ends a new child if an earlier fork handler has mapped something where its parent has the shared
+// `bytes`. The program's pointers and that handler's would otherwise lead to the same memory.
+void require_unused_in_child(ByteView bytes) noexcept;
+
+// Owns one range of this process's address space. No child process ever inherits a shared one.
 class Mapping {
  public:
   enum class Access : uint8_t { kReadWrite, kReadOnly, kNone };
@@ -35,10 +39,11 @@ class Mapping {
   // Moves the pages over those at `place` if the system lets it, and then no longer owns them.
   void move_to(const void* place);
 
-  // Around a fork, these reserve a shared mapping's addresses in the child. So a pointer into them
-  // faults there, and never comes to point at something else.
+  // For a shared mapping that the program may have handed to other libraries.
   void before_fork() const noexcept;
-  void after_fork(bool in_child) const noexcept;
+  // Takes the addresses that a shared mapping has in the parent, if they are still unused. So a
+  // pointer into them faults, and never comes to point at something else.
+  void reserve_in_child() const noexcept;
 
  private:
   std::span<std::byte> bytes_;

@@ -109,7 +109,9 @@ void Region::before_fork() noexcept {
 }
 
 void Region::after_fork(bool in_child) noexcept {
-  for (const Window& window : windows_) window.mapping.after_fork(in_child);
+  if (in_child) {
+    for (const Window& window : windows_) window.mapping.reserve_in_child();
+  }
   mutex_.unlock();
 }
 

@@ -46,7 +46,7 @@ class Region {
   // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.
   void discard(uint64_t offset, uint64_t bytes) const;
 
-  // As Mapping's, for every window. No other is mapped between the two.
+  // These reserve every window's addresses in the child. No other is mapped between the two.
   void before_fork() noexcept;
   void after_fork(bool in_child) noexcept;
 

@@ -8,7 +8,9 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 static lc_comm* world;
@@ -117,20 +119,45 @@ static void fork_in_a_signals_handler(void) {
   signal(SIGCHLD, SIG_DFL);
 }
 
-/* The one that is not correct. */
-static void write_in_flight(void) {
-  lc_comm* gate = NULL;
-  void* zeros = NULL;
-  const int is_first = lc_comm_rank(world) == 0;
-  must(lc_comm_dup(world, &gate));
-  must(lc_alloc(world, sizeof values, &zeros));
-  if (!is_first) must(lc_barrier(gate));
-  must(lc_iallreduce(world, zeros, values, 1000, LC_FLOAT64, LC_SUM, &request));
-  if (is_first) *(double*)zeros = 1;
-  if (is_first) must(lc_barrier(gate));
-  must(lc_wait(&request));
-  if (values[0] != 0) _exit(1);
-  must(lc_comm_free(gate));
+static atomic_int is_forking;
+static atomic_int has_started;
+
+/* With a limit, since before glibc 2.36 the start waits for the fork instead. */
+static void await_the_start(void) {
+  is_forking = 1;
+  for (int ms = 0; ms < 5000 && !has_started; ++ms) usleep(1000);
+}
+
+static int count_ip_sockets(void) {
+  int count = 0;
+  for (int fd = 0; fd < 1024; ++fd) {
+    int domain = 0;
+    socklen_t bytes = sizeof domain;
+    count += getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &bytes) == 0 && domain == AF_INET;
+  }
+  return count;
+}
+
+static void* fork_and_count(void* unused) {
+  int status = -1;
+  if (fork() == 0) _exit(count_ip_sockets());
+  wait(&status);
+  if (status != 0) puts("the child holds sockets"), _exit(1);
+  return unused;
+}
+
+static pthread_t begin_a_fork(void) {
+  pthread_t thread;
+  pthread_atfork(await_the_start, NULL, NULL);
+  pthread_create(&thread, NULL, fork_and_count, NULL);
+  while (!is_forking) usleep(100);
+  return thread;
+}
+
+static void end_the_fork(pthread_t thread) {
+  has_started = 1;
+  pthread_join(thread, NULL);
+  if (count_ip_sockets() == 0) puts("the parent holds no socket"), _exit(1);
 }
 
 int main(int argc, char** argv) {
@@ -141,6 +168,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "free_beside_a_wait") == 0) config.idle = linger;
   if (strcmp(argv[1], "fork_with_handler") == 0) pthread_atfork(sum_before_fork, NULL, NULL);
   if (strcmp(argv[1], "fork_in_a_signals_handler") == 0) alarm(100), fork_in_a_signals_handler();
+  const pthread_t forker = strcmp(argv[1], "start_within_a_fork") == 0 ? begin_a_fork() : 0;
   must(lc_init(&config, &world));
   puts("started");
   if (strcmp(argv[1], "free_beside_a_wait") == 0) free_beside_a_wait();
@@ -148,7 +176,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "lock_memory") == 0) lock_memory(MCL_FUTURE);
   if (strcmp(argv[1], "lock_present_memory") == 0) lock_memory(MCL_CURRENT);
   if (strcmp(argv[1], "turn_undumpable") == 0) turn_undumpable();
-  if (strcmp(argv[1], "write_in_flight") == 0) write_in_flight();
+  if (is_forking) end_the_fork(forker);
   if (strcmp(argv[1], "fork_with_handler") == 0) fork_with_handler();
   if (strcmp(argv[1], "fork_in_a_ranks_handler") == 0) alarm(10), fork_in_a_signals_handler();
   must(lc_comm_free(world));

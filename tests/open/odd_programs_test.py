@@ -43,9 +43,8 @@ class OddPrograms(Scene):
     def test_a_rank_that_turns_undumpable_is_not_called_lost(self):
         self.promise_success("turn_undumpable", within=("setpriv", "--bounding-set=-sys_ptrace"))
 
-    @expected_to_fail
-    def test_a_write_into_a_library_buffer_in_flight_spoils_no_sum(self):
-        self.promise_success("write_in_flight")
+    def test_a_fork_that_began_before_the_first_start_leaves_the_child_no_socket(self):
+        self.promise_success("start_within_a_fork")
 
     def test_a_program_does_not_start_with_a_library_that_lacks_one_of_its_calls(self):
         (self.scratch / "old.c").write_text('int puts(const char*); int lc_init(void) { return puts("joined") < 0; }')

@@ -1,4 +1,5 @@
 #include <dlfcn.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -7,6 +8,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <functional>
 
 #include "runtime/job.hpp"
 
@@ -17,15 +19,21 @@ bool all_are(std::span<const double> values, double expected) {
   return std::ranges::count(values, expected) == std::ssize(values);
 }
 
+pid_t bare_clone() { return syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0); }
+
+void allow_for_a_crash() {
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  signal(SIGSEGV, SIG_DFL);
+  alarm(20);
+}
+
 // How a child ends that runs `is_right` and nothing else: 0 if that returns true.
 template <typename Check>
 int status_of_child(Check is_right, pid_t (*make_child)() = fork) {
   const pid_t pid = make_child();
   if (pid == 0) {
-    const rlimit no_core{};
-    setrlimit(RLIMIT_CORE, &no_core);
-    signal(SIGSEGV, SIG_DFL);
-    alarm(20);
+    allow_for_a_crash();
     _exit(is_right() ? 0 : 1);
   }
   int status = -1;
@@ -33,9 +41,10 @@ int status_of_child(Check is_right, pid_t (*make_child)() = fork) {
   return status;
 }
 
+bool ended_by(int signal, int status) { return WIFSIGNALED(status) && WTERMSIG(status) == signal; }
+
 bool child_faults_on(const volatile double* place, pid_t (*make_child)() = fork) {
-  const int status = status_of_child([&] { return *place != 0; }, make_child);
-  return WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV;
+  return ended_by(SIGSEGV, status_of_child([&] { return *place != 0; }, make_child));
 }
 
 template <int SpareMebibytes>
@@ -49,6 +58,32 @@ pid_t fork_short_of_addresses() {
   const pid_t pid = fork();
   setrlimit(RLIMIT_AS, &old);
   return pid;
+}
+
+// The program's own fork handlers, each of which runs once.
+enum Handler { kPrepareBeforeLoad, kChildBeforeLoad, kChildBeforeInit, kHandlers };
+constinit std::array<const std::function<void()>*, kHandlers> handlers{};
+
+template <Handler Which>
+void run_handler() {
+  if (!handlers[Which]) return;
+  if (Which != kPrepareBeforeLoad) allow_for_a_crash();
+  (*std::exchange(handlers[Which], nullptr))();
+}
+
+[[gnu::used, gnu::section(".preinit_array")]] void (*before_load)() = [] {
+  pthread_atfork(run_handler<kPrepareBeforeLoad>, nullptr, run_handler<kChildBeforeLoad>);
+};
+[[gnu::constructor]] void before_init() {
+  pthread_atfork(nullptr, nullptr, run_handler<kChildBeforeInit>);
+}
+
+template <typename Check>
+int status_with(Handler which, const std::function<void()>& handler, Check is_right) {
+  handlers[which] = &handler;
+  const int status = status_of_child(is_right);
+  handlers[which] = nullptr;
+  return status;
 }
 
 class Fork : public Job {
@@ -222,7 +257,6 @@ TEST_F(Fork, AChildFaultsOnWhatItsParentHadGivenBack) {
 }
 
 TEST_F(Fork, AChildThatSkipsTheHandlersFaults) {
-  const auto bare_clone = [] { return pid_t(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); };
   auto buffer = comm.allocate<double>(10);
   const std::span<const double> own = std::span<double>(buffer);
   for (const std::span held : {own, shared_sum(65'536, 1)}) {
@@ -230,6 +264,83 @@ TEST_F(Fork, AChildThatSkipsTheHandlersFaults) {
     EXPECT_FALSE(child_faults_on(held.data()));
     EXPECT_TRUE(child_faults_on(held.data(), bare_clone));
   }
+}
+
+class ForkOrder : public Job {
+ protected:
+  ForkOrder() { std::ranges::fill(ones, 1); }
+  ~ForkOrder() override {
+    comm.allreduce(ones, ones);
+    EXPECT_TRUE(all_are(ones, size));
+    EXPECT_EQ(lc_free(comm.get(), ones.data()), LC_OK);
+  }
+
+  std::span<double> allocate(size_t count) {
+    void* buffer = nullptr;
+    EXPECT_EQ(lc_alloc(comm.get(), count * sizeof(double), &buffer), LC_OK);
+    return {static_cast<double*>(buffer), count};
+  }
+
+  const std::span<double> ones = allocate(4096);
+  const std::function<void()> clear = [this] { std::ranges::fill(ones, 0); };
+  const std::function<bool()> is_whole = [this] { return all_are(ones, 1); };
+};
+
+TEST_F(ForkOrder, AHandlerFromBeforeInitWritesTheChildsCopy) {
+  EXPECT_EQ(status_with(kChildBeforeInit, clear, [&] { return all_are(ones, 0); }), 0);
+}
+
+TEST_F(ForkOrder, AHandlerFromBeforeTheLibrarysLoadFaults) {
+  EXPECT_TRUE(ended_by(SIGSEGV, status_with(kChildBeforeLoad, clear, is_whole)));
+}
+
+TEST_F(ForkOrder, AChildThatIsMadeWithinAPreparedForkFaults) {
+  int inner = 0;
+  const auto clone = [&] { inner = status_of_child([&] { return clear(), true; }, bare_clone); };
+  EXPECT_EQ(status_with(kPrepareBeforeLoad, clone, is_whole), 0);
+  EXPECT_TRUE(ended_by(SIGSEGV, inner));
+}
+
+TEST_F(ForkOrder, AChildsHandlerMayForkAgain) {
+  for (const Handler which : {kChildBeforeLoad, kChildBeforeInit}) {
+    int inner = -1;
+    const auto again = [&] { inner = status_of_child([&] { return is_whole() && (clear(), 1); }); };
+    EXPECT_EQ(status_with(which, again, [&] { return inner == 0 && is_whole(); }), 0);
+  }
+}
+
+TEST_F(ForkOrder, CallsAreRefusedBeforeAnyHandlerOfOurs) {
+  const auto are_refused = [&] {
+    void* buffer = nullptr;
+    return lc_alloc(comm.get(), 8, &buffer) == LC_ERR_ARGUMENT &&
+           lc_free(comm.get(), ones.data()) == LC_OK && lc_comm_free(comm.get()) == LC_OK;
+  };
+  const auto call = [&] { _exit(are_refused() ? 0 : 1); };
+  EXPECT_EQ(status_with(kChildBeforeLoad, call, [] { return false; }), 0);
+}
+
+TEST_F(ForkOrder, AnEarlierHandlerKeepsWhatItMaps) {
+  constexpr size_t kBytes = 8 << 20;
+  char* block = nullptr;
+  const auto map = [&] {
+    block = static_cast<char*>(mmap(nullptr, kBytes, PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0));
+    block[0] = block[kBytes - 1] = 7;
+  };
+  const auto has_both = [&] { return is_whole() && block[0] == 7 && block[kBytes - 1] == 7; };
+  EXPECT_EQ(status_with(kChildBeforeLoad, map, has_both), 0);
+}
+
+TEST_F(ForkOrder, AChildEndsIfAnEarlierHandlerHasTakenABuffersPlace) {
+  const auto map = [&] {
+    syscall(SYS_mmap, ones.data(), 1L, PROT_READ, long{MAP_PRIVATE | MAP_ANON}, -1L, 0L);
+  };
+  EXPECT_TRUE(ended_by(SIGABRT, status_with(kChildBeforeLoad, map, is_whole)));
+}
+
+// As ibv_dereg_mr does.
+TEST_F(ForkOrder, AnotherLibraryMayHaveAllowedTheInheritance) {
+  EXPECT_EQ(madvise(ones.data(), ones.size_bytes(), MADV_DOFORK), 0);
+  EXPECT_TRUE(ended_by(SIGSEGV, status_with(kChildBeforeLoad, clear, is_whole)));
 }
 
 // As a daemon does, it gives the descriptors' numbers to a file of its own.
