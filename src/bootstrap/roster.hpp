@@ -16,7 +16,7 @@ struct Stage {
   uint16_t number = 0;  // Of earlier worlds with that name. Counted only under --max-restarts.
   // These two are only for a stage without a name.
   uint64_t command = 0;   // A hash. It is told in the first round, and not in the card.
-  bool is_ahead = false;  // The rank has run another's command in vain.
+  bool is_ahead = false;  // It is not the first program of its rank's script.
 
   bool operator==(const Stage& other) const { return name == other.name && number == other.number; }
   auto fields() { return std::tie(name, number, is_ahead); }

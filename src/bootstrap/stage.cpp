@@ -24,6 +24,12 @@
 namespace lc::bootstrap {
 namespace {
 
+constexpr uint64_t kNameless = 0;
+constexpr const char* kOneUnnamedProgram =
+    "a script may start only one MPI or PyTorch program without naming its stage, and no other "
+    "before it that loads Latecomer and fails or joins a job. Give each a name of its own, as in "
+    "`LATECOMER_STAGE=1 ./first; LATECOMER_STAGE=2 ./second`";
+
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file of the user's.
 // Set while the PyTorch back end makes the world in which its ranks agree on a store.
 constexpr const char* kPyTorchVariable = "LATECOMER_INTERNAL_FOR_PYTORCH";
@@ -32,28 +38,31 @@ struct Sighting {
   uint64_t command = 0;
   int64_t pid = 0;
 };
-using Sightings = std::array<Sighting, 64>;  // The latest first.
+// The latest commands first, each with the first process that was seen to run it.
+using Sightings = std::array<Sighting, 64>;
 
 // The file is a Header and then a list of Uses. It begins empty, which stands for zeros.
 struct Header {
   Sightings sightings{};   // The launcher writes only this field...
   bool has_ended = false;  // ...and this one.
   bool has_joined = false;
-  uint8_t early_failures = 0;  // Of programs that had loaded the library, before any stage.
-  bool owes_a_stage = false;   // `program` has neither begun one nor ended well.
-  pid_t program = 0;           // The latest to load the library while no other ran.
-  struct stat input {};        // The latest program's.
+  pid_t program = 0;  // The latest to load the library while no other ran.
+  bool program_has_begun_a_stage = false;
+  bool program_has_succeeded = false;
+  bool has_had_a_program = false;  // One has ended that began a stage, or may have meant to.
+  struct stat input {};            // The latest program's.
   bool has_made_a_world = false;
-  bool stays_ahead = false;  // For good, since other ranks' failures could cancel a count.
 };
 
 // What a rank has done under one name.
 struct Use {
   uint64_t name = 0;
   uint64_t process = 0;  // The latest. Zero ends the list.
-  uint32_t worlds = 0;
-  uint32_t is_joining = 0;
+  uint64_t worlds = 0;
 };
+
+// What ends beside a process that has met the others, as its workers may, has not run before it.
+std::atomic<bool> has_met_the_others = false;
 
 int stages_fd() {
   launcher_socket(kLauncherFdVariable);  // It may be of another version.
@@ -64,9 +73,6 @@ int stages_fd() {
                           "must leave inherited descriptors open",
                           kStagesFdVariable, fd));
 }
-
-// A digest is odd. A nameless stage has twice the rank's early failures in its place.
-bool is_nameless(uint64_t name) { return name % 2 == 0; }
 
 bool has_ended(pid_t pid) { return pid != 0 && ::kill(pid, 0) != 0 && errno == ESRCH; }
 
@@ -86,15 +92,23 @@ class StagesFile {
     }
   }
 
-  // Counts the latest program among the early failures if it has turned out to be one.
+  // Takes note of the latest program's end. A tool that has succeeded leaves no trace.
   Header settled_header() const {
     Header header;
     if (::pread(fd_, &header, sizeof header, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
     if (!has_ended(header.program)) return header;
-    if (header.owes_a_stage) write(offsetof(Header, early_failures), ++header.early_failures);
+    header.has_had_a_program |= header.program_has_begun_a_stage || !header.program_has_succeeded;
+    write(offsetof(Header, has_had_a_program), header.has_had_a_program);
     header.program = 0;
     write(offsetof(Header, program), header.program);
     return header;
+  }
+
+  // Not while another runs: a program may have workers, and kill them.
+  void note_program() const {
+    if (settled_header().program != 0) return;
+    write(offsetof(Header, program_has_succeeded), false);
+    write(offsetof(Header, program), ::getpid());
   }
 
   // The name's Use and its offset. If it has none, a blank one at the end of the list.
@@ -168,9 +182,6 @@ bool is_an_mpi_program() {
          (!is_restartable() && calls_mpi_init(objects.front()));
 }
 
-// Nameless stages are paired in the order in which they come, which a program upsets if it fails
-// before its own. So the file counts those, and ranks meet only if their counts are equal.
-//
 // A rank's programs may have been started without the file, and only some of them need it.
 template <typename Body>
 void if_the_file_is_there(Body body) {
@@ -185,37 +196,31 @@ void note_exit(int code, void* /*unused*/) {
   if (code != 0) return;
   if_the_file_is_there([](const StagesFile& file) {
     if (file.settled_header().program == ::getpid())
-      file.write(offsetof(Header, owes_a_stage), false);
+      file.write(offsetof(Header, program_has_succeeded), true);
   });
 }
 
-// Not for a program's workers, which it may kill, nor for the shell and its tools under the shim.
-[[gnu::constructor]] void note_program() {
+// Not for the shell and its tools under the shim.
+[[gnu::constructor]] void note_loading() {
   const int programs_errno = errno;
   if_the_file_is_there([](const StagesFile& file) {
     const bool is_preloaded =
         environment_value("LD_PRELOAD").value_or("").find("liblatecomer") != std::string::npos;
     if (is_preloaded && !calls_mpi_init(LoadedObject::all().front())) return;
-    if (const pid_t other = file.settled_header().program; other != 0 && other != ::getpid())
-      return;
-    file.write(offsetof(Header, owes_a_stage), true);
-    file.write(offsetof(Header, program), ::getpid());
+    file.note_program();
     ::on_exit(note_exit, nullptr);
   });
   errno = programs_errno;
 }
 
-uint64_t take_name(const lc_config& config, const Settings& settings) {
-  uint64_t early_failures = 0;
-  if_the_file_is_there([&](const StagesFile& file) {
-    early_failures = file.settled_header().early_failures;
-    file.write(offsetof(Header, owes_a_stage), false);
-  });
-  if (!settings.stage.empty()) return digest("stage", settings.stage);
-  if (config.allgather != nullptr || environment_value(kPyTorchVariable) || is_an_mpi_program()) {
-    return 2 * early_failures;
-  }
-  return digest("command", own_command());
+Stage name_stage(const lc_config& config, const Settings& settings) {
+  if (!settings.stage.empty()) return {digest("stage", settings.stage)};
+  if (config.allgather == nullptr && !environment_value(kPyTorchVariable) && !is_an_mpi_program())
+    return {digest("command", own_command())};
+  Stage stage{kNameless};
+  if_the_file_is_there(
+      [&](const StagesFile&) { stage.command = digest("sighting", own_command()); });
+  return stage;
 }
 
 // Never zero. A pid comes again, as in each new container, and a forked child has the random part.
@@ -224,31 +229,20 @@ uint64_t own_process() {
   return (kRandom + ::getpid()) << 1 | 1;
 }
 
-// A program that fails before it has loaded the library is not counted, but the launcher may have
-// seen it. The file has a Use for each command that did get as far as a nameless stage.
-Stage with_command(Stage stage) {
-  if (!is_nameless(stage.name)) return stage;
-  if_the_file_is_there([&](const StagesFile& file) {
-    const uint64_t command = digest("sighting", own_command());
-    file.write(file.find(command).second, Use{command, own_process()});
-    stage.command = command;
-  });
-  return stage;
-}
-
 // Or it could outlive its launcher, and take the death of its rank for the end of its input.
 void claim_fuse() {
   const int fuse = parse_number<int>(environment_value(kFuseFdVariable).value_or("")).value_or(-1);
   if (::fcntl(fuse, F_GETSIG) == SIGKILL) ::fcntl(fuse, F_SETOWN, ::getpid());
 }
 
-// Nameless stages have only their number, so they may follow each other while that can be trusted.
-void require_distinct_from(const Use& earlier, const Settings& settings) {
-  if (environment_value("WORLD_SIZE") == "1") return;
-  if (is_nameless(earlier.name) && (earlier.is_joining == 0 || !is_restartable())) return;
-  std::string what = "the same program and arguments";
-  if (is_nameless(earlier.name)) what = "no name for its stage either, and failed to join";
-  if (!settings.stage.empty()) what = fmt::format("LATECOMER_STAGE={} too", settings.stage);
+// Nothing can mix in a job of one rank.
+bool is_alone() { return environment_value("WORLD_SIZE") == "1"; }
+
+[[noreturn]] void refuse_second_use(uint64_t name, const Settings& settings) {
+  if (name == kNameless) throw Error(LC_ERR_STARTUP, kOneUnnamedProgram);
+  const std::string what = settings.stage.empty()
+                               ? "the same program and arguments"
+                               : fmt::format("LATECOMER_STAGE={} too", settings.stage);
   throw Error(LC_ERR_STARTUP,
               fmt::format("an earlier process of this rank had {}, so other ranks could take one "
                           "for the other. Give each stage of the script a name of its own, as in "
@@ -305,7 +299,7 @@ void note_sighting(const Fd& file, pid_t pid) {
   auto* replaced = std::find_if(all.begin(), all.end() - 1, [&](const Sighting& each) {
     return each.command == latest.command || each.pid == pid;
   });
-  *replaced = latest;
+  if (replaced->command != latest.command) *replaced = latest;
   std::rotate(all.begin(), replaced, replaced + 1);
   std::ignore = ::pwrite(file.get(), &all, sizeof all, 0);
 }
@@ -316,15 +310,20 @@ void end_stages(const Fd& file) {
 }
 
 Stage begin_stage(const lc_config& config, const Settings& settings) {
-  const uint64_t name = take_name(config, settings);
-  Stage stage = with_command({name});
+  Stage stage = name_stage(config, settings);
+  if_the_file_is_there([](const StagesFile& file) {
+    file.note_program();
+    if (file.settled_header().program == ::getpid())
+      file.write(offsetof(Header, program_has_begun_a_stage), true);
+  });
   claim_fuse();
   if (config.allgather != nullptr || !environment_value(kLauncherFdVariable)) return stage;
   if (is_restartable()) require_living_rank();
   const StagesFile file;
-  const auto [use, offset] = file.find(name);
-  if (use.process != 0 && use.process != own_process()) require_distinct_from(use, settings);
-  file.write(offset, Use{name, own_process(), use.worlds, /*is_joining=*/1});
+  const auto [use, offset] = file.find(stage.name);
+  if (use.process != 0 && use.process != own_process() && !is_alone())
+    refuse_second_use(stage.name, settings);
+  file.write(offset, Use{stage.name, own_process(), use.worlds});
   struct stat input {};
   ::fstat(STDIN_FILENO, &input);
   file.write(offsetof(Header, input), input);
@@ -332,19 +331,18 @@ Stage begin_stage(const lc_config& config, const Settings& settings) {
   return stage;
 }
 
-bool is_ahead_of(std::span<const uint64_t> commands) {
-  bool is_ahead = false;
+bool has_had_a_program(std::span<const uint64_t> commands) {
+  if (has_met_the_others || is_alone()) return false;
+  bool has = false;
   if_the_file_is_there([&](const StagesFile& file) {
     const Header header = file.settled_header();
-    const auto was_in_vain = [&](const Sighting& each) {
+    const auto was_a_program = [&](const Sighting& each) {
       return has_ended(static_cast<pid_t>(each.pid)) &&
-             std::ranges::count(commands, each.command) > 0 &&
-             file.find(each.command).first.process == 0;
+             std::ranges::count(commands, each.command) > 0;
     };
-    is_ahead = header.stays_ahead || std::ranges::any_of(header.sightings, was_in_vain);
-    file.write(offsetof(Header, stays_ahead), is_ahead);
+    has = header.has_had_a_program || std::ranges::any_of(header.sightings, was_a_program);
   });
-  return is_ahead;
+  return has;
 }
 
 Stage common_stage(const Roster& roster) {
@@ -352,29 +350,23 @@ Stage common_stage(const Roster& roster) {
   std::vector<JobRank> elsewhere;
   std::vector<JobRank> ahead;
   bool names_differ = false;
-  bool all_nameless = true;
   for (JobRank rank = 0; rank < roster.cards.size(); ++rank) {
     if (roster.cards[rank].stage != own) elsewhere.push_back(rank);
     if (roster.cards[rank].stage.is_ahead) ahead.push_back(rank);
     names_differ |= roster.cards[rank].stage.name != own.name;
-    all_nameless &= is_nameless(roster.cards[rank].stage.name);
   }
+  if (elsewhere.empty() && ahead.empty()) return own;
   if (elsewhere.empty()) {
-    elsewhere = std::move(ahead);
-    names_differ = true;
+    const std::string text = fmt::format("another program has run before this one on {}: {}",
+                                         name_all("rank", ahead), kOneUnnamedProgram);
+    throw RanksMissing(text, std::move(ahead));
   }
-  if (elsewhere.empty()) return own;
   const char* reason =
       names_differ ? "their programs, arguments or LATECOMER_STAGE differ. If they are meant to "
                      "meet, give all of them one name, as in `LATECOMER_STAGE=md ./program`"
                    : "they have not called lc_init equally often since they were last started. Let "
                      "all ranks exit and be restarted, or set another LATECOMER_STAGE for each "
                      "lc_init and have a restarted rank skip to that of the others";
-  if (names_differ && all_nameless) {
-    reason =
-        "an earlier program has failed on only some ranks, before it met the others. If these "
-        "are meant to meet, give all of them one name, as in `LATECOMER_STAGE=md ./program`";
-  }
   const std::string text =
       fmt::format("this rank is at another stage of its script or program than {}: {}",
                   name_all("rank", elsewhere), reason);
@@ -382,6 +374,7 @@ Stage common_stage(const Roster& roster) {
 }
 
 void note_world_made() {
+  has_met_the_others = true;
   if_the_file_is_there(
       [](const StagesFile& file) { file.write(offsetof(Header, has_made_a_world), true); });
 }

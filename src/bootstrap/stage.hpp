@@ -13,8 +13,9 @@
 // Where ranks are restarted, the file also numbers the worlds that were made under each name.
 //
 // MPI and PyTorch pair processes whatever their commands are. So unless it is declared, their stage
-// has no name, and any number of processes may have it in turn. They are refused only if one rank
-// is known to have gone past another's program.
+// has no name, and only the first program of a rank's script may have it. A script with a second
+// is thus refused on every run. An earlier program is known by having loaded the library, or by the
+// launcher's sight of its command. See journal/bugs/nameless-stages-mix.md for what neither shows.
 
 #include <sys/stat.h>
 
@@ -44,9 +45,8 @@ void end_stages(const Fd& file);
 
 // For each lc_init. A process whose lc_init has failed is still at that stage when it calls again.
 Stage begin_stage(const lc_config& config, const Settings& settings);
-// Whether this rank has run one of those commands of stages, and has not got as far as its own.
-// A rank that has been refused for that stays ahead.
-bool is_ahead_of(std::span<const uint64_t> commands);
+// Whether another has ended on this rank before the caller. `commands` are those of all ranks.
+bool has_had_a_program(std::span<const uint64_t> commands);
 // Throws RanksMissing, on all ranks alike, if there is none.
 Stage common_stage(const Roster& roster);
 void note_world_made();

@@ -143,8 +143,7 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     Fd heap_file = shm::create_shared_file("latecomer-heap");
     Fd doorbell = create_doorbell();
     if (so_far.self == 0 && !rejoins) trace_folder_.skip_places_of_other_processes();
-    if (stage.command != 0 && !rejoins)
-      stage.is_ahead = bootstrap::is_ahead_of(discovery.commands());
+    if (stage.command != 0) stage.is_ahead = bootstrap::has_had_a_program(discovery.commands());
     roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
                               control_socket_->safe_bytes(bootstrap::least_mtu(rails)),
                               rejoins ? wall_clock_ms() : 0, stage, ::getpid(),

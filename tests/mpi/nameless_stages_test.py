@@ -10,7 +10,7 @@ import unittest
 from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
-MISMATCH = "an earlier program has failed on only some ranks"
+MISMATCH = "only one MPI or PyTorch program without naming its stage"
 
 # Takes the place of `stages`. It joins as the PyTorch back end does, or ends before that as it is told.
 PROGRAM = """
@@ -52,7 +52,31 @@ class NamelessStages(Nameless):
         slow = 'FIRST="import time; time.sleep($((2 * SECONDS + 2)))'
         self.assertEqual(self.met(f'if [ $RANK = 0 ]; then meet a; else {slow}; 1/0" meet a; meet b; fi'), [])
         self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
-        self.assertEqual(self.met(f'{slow}" meet $RANK; meet $((1 - RANK))'), ["0", "0", "1", "1"], self.job.stderr)
+        self.assertEqual(self.met(f'{slow}" meet $RANK'), ["0", "1"], self.job.stderr)
+
+    def test_nor_does_the_next_turn_of_a_loop(self):
+        met = self.met('[ $RANK = 0 ] || FIRST="import time; time.sleep(1); 1/0" TURN=1 meet a; TURN=$((RANK + 1)) meet a')
+        self.assertEqual(met, [])
+        self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
+
+    def test_a_second_program_without_a_name_is_refused_even_if_nothing_fails(self):
+        for restarts in 0, 1:
+            for script in "meet a; meet b", "meet a; meet a", "LATECOMER_STAGE=a meet a; meet b":
+                self.assertEqual(self.met(script, restarts), ["a", "a"])
+                self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
+
+    def test_but_not_with_a_name(self):
+        script = "meet a; LATECOMER_STAGE=1 meet a; LATECOMER_STAGE=2 meet b$RANK"
+        self.assertEqual(self.met(script), ["a"] * 4 + ["b0", "b1"], self.job.stderr)
+
+    def test_a_script_whose_failure_nobody_sees_still_ends_in_that_refusal(self):
+        self.met("(exit $RANK) && meet a; meet b")
+        self.assertIn(MISMATCH, self.job.stderr)
+
+    def test_a_wrapper_of_one_program_needs_neither_exec_nor_a_name_whatever_tools_it_runs(self):
+        for restarts in 0, 1:
+            script = "mkdir -p out; [ $RANK = 0 ] || { grep -q x /dev/null; ./missing; sleep 0.3; }; meet $RANK; ls out"
+            self.assertEqual(self.met(script, restarts), ["0", "1"], self.job.stderr)
 
     def test_that_holds_after_other_commands_and_for_later_stages(self):
         fails = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/0" meet a; sleep 0.5; sleep 0.6; sleep 0.7'
@@ -77,14 +101,15 @@ class NamelessStages(Nameless):
         early = 'FIRST="import time; time.sleep($((2 * SECONDS + 2))); 1/0" meet a; FIRST=1/0 meet b'
         self.assertEqual(self.met(f"if [ $RANK = 0 ]; then meet a; ON=0 {KILL} meet b; meet c; else {early}; meet c; meet d; fi"), [])
 
-    def test_ranks_go_on_if_all_have_failed(self):
-        self.assertEqual(self.met(f"ON=01 {KILL} meet a; meet b$RANK"), ["b0", "b1"], self.job.stderr)
+    def test_ranks_that_have_all_failed_go_on_with_a_name(self):
+        script = f"ON=01 {KILL} meet a; meet b; LATECOMER_STAGE=c meet c$RANK"
+        self.assertEqual(self.met(script), ["c0", "c1"], self.job.stderr)
 
     def test_one_ranks_tool_that_succeeds_is_no_failure_and_nor_is_a_worker_that_was_killed(self):
         worker = "import ctypes, os; ctypes.CDLL(os.environ['LIBRARY']); os.kill(os.getpid(), 9)"
         script = f'''[ $RANK = 1 ] || ON=0 DO='sys.exit(0)' meet tool
                      WORKER="{worker}" ON=1 DO='subprocess.run([sys.executable, "-c", os.environ["WORKER"]], close_fds=False)' meet a
-                     meet b'''
+                     LATECOMER_STAGE=b meet b'''
         self.assertEqual(self.met(script), ["a", "a", "b", "b"], self.job.stderr)
 
     def test_so_it_is_for_mpi_programs_under_the_shim(self):
@@ -107,16 +132,6 @@ class NamelessStages(Nameless):
 
 class NamelessOpenBugs(Nameless):
     @expected_to_fail
-    def test_a_program_that_fails_unseen_before_it_loads_the_library_is_not_replaced_by_the_next(self):
-        met = self.met("if [ $RANK = 0 ]; then meet a; else ./missing a; meet b; fi")
-        promise(met == [], f"{met} have met")
-
-    @expected_to_fail
-    def test_nor_by_the_next_turn_of_a_loop(self):
-        met = self.met('[ $RANK = 0 ] || FIRST="import time; time.sleep(1); 1/0" TURN=1 meet a; TURN=$((RANK + 1)) meet a')
-        promise(met == [], "two turns have met")
-
-    @expected_to_fail
     def test_two_jobs_that_were_given_one_name_do_not_mix(self):
         with socket.socket() as kept:  # So that nobody else is given the port.
             kept.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -131,11 +146,6 @@ class NamelessOpenBugs(Nameless):
             with subprocess.Popen(machine("1", "10"), stdin=subprocess.DEVNULL):
                 total = run(*machine("0", "1")).stdout.strip()
         promise(total != "11", "one job's sum has the other's input")
-
-    @expected_to_fail
-    def test_a_plain_mpi_program_without_its_environment_does_not_run_alone(self):
-        met = self.met(f'env -i UCX_TLS=self,sm "{BIN.parent}/tests/mpi_program_mpich"')
-        promise("0/1" not in met, "each rank was a job of its own")
 
 
 if __name__ == "__main__":
