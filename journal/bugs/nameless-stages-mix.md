@@ -34,13 +34,51 @@ The tests are `however_many_runs` and `cancels_no_lead`. A rank now sends 11 byt
 A tester of that fix levelled the counts again, by a command at which all ranks fail, but only some after they have loaded the library. So a lead is no longer counted: it is a flag that nothing cancels, also where the counts show it already (`only_the_other_rank_could_count`).
 After such a refusal, all later stages of that script need a name.
 
-## What is left
+## One unnamed program for each rank
 
-Each has a marked test in `mpi.NamelessOpenBugs`.
+Two marked tests were left at 90f3ae10: a first program that fails unseen, and a loop whose first turn fails on one rank. A reviewer (a model) asked for one rule, under two conditions.
+A wrapper that starts one program must work without `exec` or a name, and so must ranks that run different programs.
 
-- **A failure that none of our code sees:** before the library is loaded, if it is over between two of the launcher's looks or the ranks' arguments differ, or under another launcher, which gives a rank no file. Only the script learns how its child has ended.
-  [Tracing the script](tracing-a-ranks-script.md) was tried. The launcher could also see in `/proc` that the script has had a child, but so has any that calls `mkdir`, and those must start without a name.
-- **A loop over one command,** by the same tester. A rank that fails before loading the library and goes on to the next turn runs the same commands, with the same ends, as one that tries the same turn again. The second is right, and must meet the others.
+**The rule.** A program whose command is not compared may go without a name only as the first program of its rank's script. A script with a second is refused on every run, also a healthy one, so nobody comes to rely on it.
+Plain programs have had the same rule for [a repeated command](equal-counts-join-two-stages.md). An earlier program is one that has ended and
+
+- had loaded the library, and had begun a stage or did not exit with 0, or
+- was seen by the launcher with the command at which some rank now is. That includes the rank's own, which closes the loop.
+
+Gone are the count of early failures and its place in the name, the flag that kept a lead, the list of commands that had reached a stage, and the exception for a process that had failed to join. All served to keep later unnamed stages in step.
+
+| Option that lost (all by reasoning, but the first) | Why |
+|---|---|
+| Compare all commands | The reviewer's trial closed only the first test. It refuses ranks with different programs |
+| Only the rank's own process may go without a name | It closes both, but every wrapper needs `exec` |
+| Commands may differ only if all ranks run their own process, or no script has had a child (`cminflt` in `/proc`) | It closes the first with no sightings. But it refuses `mkdir -p out; python train.py $RANK`, and so would any shell function or `pyenv` shim that forks |
+| Refuse if only some ranks' scripts have had a child | It passes both tests as they were written. One `mkdir` on all ranks defeats it, and it refuses `[ $RANK = 0 ] && mkdir out; ./md` |
+| The rule, without the launcher's sightings | `python a.py \|\| python b.py` starts one program on a healthy run, so the rule never warns. A failed import in `a.py` would again give a wrong sum, where 90f3ae10 refused |
+| Drop the test for an MPI program | Then either all commands are compared, which refuses `mpiexec -n 1 a : -n 1 b`, or none, and plain scripts lose their protection under other launchers |
+
+**Wrong guess.** We expected the rule to make the sightings and the test for MPI needless. Both stay, for the last two rows.
+
+**Tests.** `a_second_program_without_a_name`, `the_next_turn_of_a_loop` and `whose_failure_nobody_sees` in `mpi.NamelessStages` failed before. `a_wrapper_of_one_program` holds both conditions at once.
+
+**Cost.** Right scripts of two MPI or PyTorch programs need a name for the second. So does the second job under the shim that a rank starts with an `mpirun` that passes descriptors on.
+
+### What no rule can tell
+
+Rank 0 runs `./a` in both of these jobs.
+
+| | Rank 1's script | It is |
+|---|---|---|
+| 1 | `./first; ./b`, where `./first` was to meet `./a`, and is missing | wrong |
+| 2 | `./first; ./b`, where `./first` is an optional tool that is missing, and `./b` is to meet `./a` | right, by the two conditions |
+
+They have the same text, processes, exit codes and packets up to the meeting, so even a tracer cannot refuse one and start the other. They differ only later: rank 0 of job 1 goes on to a second program, and the rule then refuses that.
+With `||` in the place of `;` it has none. So this is [a rule of use](../../docs/launching.md#rules-of-use), and the marked test `fails_unseen`, which was job 1, is gone. Both plain MPIs mix such stages too.
+
+A first program with the others' very command is no tool, and a tracer could always tell. The launcher tells only if one of its looks falls into that program's life, since [tracing costs too much](tracing-a-ranks-script.md).
+
+## Two other ways to mix jobs
+
 - **Two jobs of one name.** Node 0 of one and node 1 of the other have the same commands, environments and packets as one right job with those two commands. No rule can refuse the first and start the second.
   [Two attempts](next-job-takes-a-place.md) were undone for that reason.
 - **A plain MPI program whose environment was cleared.** None of our code runs in it, and it never calls the launcher. From outside it is a script's serial tool, for which clearing the environment is the usual way.
+  Both MPIs' own launchers let it run alone too, so it is now [a rule of use](../../docs/launching.md#rules-of-use), and its marked test is gone.

@@ -19,6 +19,6 @@ Three open bugs come from what happens between two of the launcher's looks: [a n
 **Why it was not kept.** It closes all three, but a process can have only one tracer, so debuggers and sanitizers break under any rule. A seccomp filter would mend only the last row.
 And the tracer sees a failure that the script has dealt with just as one that it has not.
 
-**Tests.** The three stay marked: `between_two_looks`, `before_the_launcher_has_seen_it` and `fails_unseen`.
+**Tests.** The three stay marked: `between_two_looks`, `before_the_launcher_has_seen_it` and `fails_unseen`. The last has since become [a limit](nameless-stages-mix.md#what-no-rule-can-tell).
 
 **Cost.** None, since nothing has changed.
