@@ -152,8 +152,11 @@ bool AllgatherTree::poll_outage(Duration limit, Time now) {
 }
 
 void AllgatherTree::give_up_on(int fd, const std::string& reason) {
+  const bool said_goodbye = peers_.at(fd).said_goodbye;
   peers_.erase(fd);
-  if (!is_leaving_) fail(reason);
+  if (is_leaving_) return;
+  fail(reason);
+  if (!said_goodbye) share_loss();
 }
 
 void AllgatherTree::hurry_menders() {
@@ -173,16 +176,17 @@ void AllgatherTree::listen_to(int fd) {
   if (vigil_ && peer.link.needs_mending() && !peer.said_goodbye) return begin_mending(fd);
 
   const Kind kind = peer.kind;
+  const bool said_goodbye = peer.said_goodbye;
   if (kind == Kind::kLeaf && peer.link.state() == Link::State::kGarbled) {
     peer.waiting = true;
     fail(self_ + " cannot read a rank's message: its library may be of another version");
   }
-  if (kind != Kind::kLeaf && !peer.said_goodbye && !peer.link.was_reset())
-    has_lost_a_neighbour_ = true;
+  if (kind != Kind::kLeaf && !said_goodbye && !peer.link.was_reset()) has_lost_a_neighbour_ = true;
   peers_.erase(found);
   // The launcher reports a leaf's end itself, and knows better how it came about.
   if (kind == Kind::kLeaf || is_leaving_) return;
   fail(fmt::format("a process that {} was connected to has ended", self_));
+  if (!said_goodbye) share_loss();
 }
 
 // After a failure the rank's error is due, and the other links may have been cut too.
@@ -251,6 +255,8 @@ void AllgatherTree::handle(Peer& from, Message message) {
     handle_stop(*stop, &from);
   } else if (const auto* order = std::get_if<Abort>(&message)) {
     abort(*order);
+  } else if (std::holds_alternative<Loss>(message)) {
+    share_loss();
   } else if (std::holds_alternative<Goodbye>(message)) {
     from.said_goodbye = true;
   } else if (!std::holds_alternative<Presence>(message) &&  // That may have crossed the Welcome,
@@ -262,6 +268,12 @@ void AllgatherTree::handle(Peer& from, Message message) {
 void AllgatherTree::send_up(const Message& message) {
   for (auto& [fd, peer] : peers_) {
     if (peer.kind == Kind::kParent) send(peer, message);
+  }
+}
+
+void AllgatherTree::send_to_neighbours(const Message& message) {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind != Kind::kLeaf) send(peer, message);
   }
 }
 
@@ -327,15 +339,13 @@ void AllgatherTree::fail(const std::string& reason) {
 void AllgatherTree::abort(const Abort& abort) {
   if (abort_) return;
   abort_ = abort;
-  for (auto& [fd, peer] : peers_) {
-    if (peer.kind != Kind::kLeaf) send(peer, abort);
-  }
+  send_to_neighbours(abort);
 }
 
-void AllgatherTree::say_goodbye() {
-  for (auto& [fd, peer] : peers_) {
-    if (peer.kind != Kind::kLeaf) send(peer, Goodbye{});
-  }
+void AllgatherTree::share_loss() {
+  if (!std::exchange(knows_of_a_loss_, true)) send_to_neighbours(Loss{});
 }
+
+void AllgatherTree::say_goodbye() { send_to_neighbours(Goodbye{}); }
 
 }  // namespace lc::bootstrap

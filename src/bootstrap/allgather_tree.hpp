@@ -55,6 +55,10 @@ class AllgatherTree {
   void abort(const Abort& abort);
   const std::optional<Abort>& aborted() const { return abort_; }
 
+  // Tells all launchers. One that leaves the tree without a goodbye is a loss too.
+  void share_loss();
+  bool knows_of_a_loss() const { return knows_of_a_loss_; }
+
   // Before leaving: waits for a while until its lasting links have delivered all that was sent.
   void await_delivery();
 
@@ -93,6 +97,7 @@ class AllgatherTree {
   void end_mending(int fd);
   void handle(Peer& from, Message message);
   void send_up(const Message& message);
+  void send_to_neighbours(const Message& message);
   void collect(Record record);
   void end_round(Table table);
 
@@ -104,6 +109,7 @@ class AllgatherTree {
   bool in_last_round_ = false;
   bool finished_ = false;
   bool has_lost_a_neighbour_ = false;
+  bool knows_of_a_loss_ = false;
   bool is_leaving_ = false;
   std::optional<Vigil> vigil_;
   Fd ticker_;  // While the vigil is kept.

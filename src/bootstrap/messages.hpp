@@ -17,7 +17,7 @@
 namespace lc::bootstrap {
 
 // Of everything in this file.
-inline constexpr char kVersion = '7';
+inline constexpr char kVersion = '8';
 
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
@@ -258,8 +258,13 @@ struct Stopped {
   auto fields() { return std::tie(reason); }
 };
 
+// To every launcher: a rank has failed or been lost, so ranks that stay stopped are left behind.
+struct Loss {
+  auto fields() { return std::tie(); }
+};
+
 using Message =
     std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence, Attendance,
-                 Admission, Proceed, Goodbye, Resume, Tether, Blame, Neighbour, Stopped>;
+                 Admission, Proceed, Goodbye, Resume, Tether, Blame, Neighbour, Stopped, Loss>;
 
 }  // namespace lc::bootstrap

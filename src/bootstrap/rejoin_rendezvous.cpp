@@ -120,9 +120,9 @@ std::optional<JoinResult> RejoinRendezvous::meet(WaitingRanks& ranks, Duration t
 
 uint64_t RejoinRendezvous::note_success() {
   // Whoever took the job for over has been replaced.
-  std::ranges::for_each(tethers_, has_brought_end);
+  std::ranges::for_each(tethers_, take_end);
   vacancies_.tethers.forget_end();
-  has_shared_end_ = false;
+  shared_end_ = JobEnd::kNone;
   own_.generation = generation_tried_;
   own_.lineups.erase(own_.lineups.begin(), own_.lineups.end() - 1);
   return own_.generation;
@@ -138,15 +138,15 @@ bool RejoinRendezvous::has_lost_the_majority() const {
          is_majority(first_.nodes.front().ranks_each, own_.job_ranks, /*with_rank_zero=*/true);
 }
 
-bool RejoinRendezvous::share_end(bool is_over) {
-  if (has_shared_end_) return true;
-  if (!is_over && !has_lost_the_majority() && std::ranges::none_of(tethers_, has_brought_end) &&
-      !vacancies_.tethers.have_brought_end())
-    return false;
-  std::ranges::for_each(tethers_, announce_end);
-  vacancies_.tethers.announce_end_to_all();
-  has_shared_end_ = true;
-  return true;
+JobEnd RejoinRendezvous::share_end(JobEnd own) {
+  const bool is_majority_gone = has_lost_the_majority();  // First, so that its last word is read.
+  JobEnd end = std::max({own, shared_end_, vacancies_.tethers.end_brought()});
+  for (const Link& tether : tethers_) end = std::max(end, take_end(tether));
+  if (end == JobEnd::kNone && is_majority_gone) end = JobEnd::kLoss;
+  if (std::exchange(shared_end_, end) == end) return end;
+  for (const Link& tether : tethers_) announce_end(tether, end);
+  vacancies_.tethers.announce_end_to_all(end);
+  return end;
 }
 
 void RejoinRendezvous::keep_place(WaitingRanks& nobody) {

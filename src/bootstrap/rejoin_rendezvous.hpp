@@ -124,9 +124,9 @@ class RejoinRendezvous {
   // If the rendezvous is open, stays there until it closes, or `nobody` leaves. The host keeps
   // it open while a newcomer waits, since its ranks' tries may be too short to see a vacancy out.
   void keep_place(WaitingRanks& nobody);
-  // Tells the other launchers, by way of the host, if the job `is_over` for good. Returns whether
-  // we or any of them have said so.
-  bool share_end(bool is_over);
+  // Tells the other launchers, by way of the host, if the job is over for good. Returns the worst
+  // that we or any of them have said.
+  JobEnd share_end(JobEnd own);
   // This launcher will never rejoin, so nobody should wait for it.
   void leave_place() { tethers_.clear(); }
 
@@ -162,7 +162,7 @@ class RejoinRendezvous {
   uint64_t predecessors_ = 0;
   uint64_t tethers_made_ = 0;
   bool host_keeps_tethers_ = false;
-  bool has_shared_end_ = false;
+  JobEnd shared_end_ = JobEnd::kNone;
   uint64_t generation_tried_ = 0;
 };
 

@@ -52,6 +52,7 @@ struct Header {
   bool has_had_a_program = false;  // One has ended that began a stage, or may have meant to.
   struct stat input {};            // The latest program's.
   bool has_made_a_world = false;
+  bool has_met_a_loss = false;
 };
 
 // What a rank has done under one name.
@@ -64,10 +65,17 @@ struct Use {
 // What ends beside a process that has met the others, as its workers may, has not run before it.
 std::atomic<bool> has_met_the_others = false;
 
+// As of the latest stage.
+std::atomic<int> latest_stages_fd = -1;
+
+bool is_a_stages_file(int fd) {
+  return (::fcntl(fd, F_GET_SEALS) & (kSeals | F_SEAL_GROW)) == kSeals;
+}
+
 int stages_fd() {
   launcher_socket(kLauncherFdVariable);  // It may be of another version.
   const auto fd = static_cast<int>(number_variable(kStagesFdVariable, 0, INT_MAX));
-  if ((::fcntl(fd, F_GET_SEALS) & (kSeals | F_SEAL_GROW)) == kSeals) return fd;
+  if (is_a_stages_file(fd)) return fd;
   throw Error(LC_ERR_STARTUP,
               fmt::format("the launcher's file ({}={}) is gone: a program that was run in between "
                           "must leave inherited descriptors open",
@@ -285,6 +293,12 @@ bool has_made_a_world(const Fd& file) {
   return header.has_made_a_world;
 }
 
+bool has_met_a_loss(const Fd& file) {
+  Header header;
+  std::ignore = ::pread(file.get(), &header, sizeof header, 0);
+  return header.has_met_a_loss;
+}
+
 struct stat input_of_latest_stage(const Fd& file) {
   Header header;
   std::ignore = ::pread(file.get(), &header, sizeof header, 0);
@@ -312,6 +326,7 @@ void end_stages(const Fd& file) {
 Stage begin_stage(const lc_config& config, const Settings& settings) {
   Stage stage = name_stage(config, settings);
   if_the_file_is_there([](const StagesFile& file) {
+    latest_stages_fd = stages_fd();
     file.note_program();
     if (file.settled_header().program == ::getpid())
       file.write(offsetof(Header, program_has_begun_a_stage), true);
@@ -377,6 +392,12 @@ void note_world_made() {
   has_met_the_others = true;
   if_the_file_is_there(
       [](const StagesFile& file) { file.write(offsetof(Header, has_made_a_world), true); });
+}
+
+// Without the lock, whose holder may be the process that is stopped.
+void note_loss(bool is_lost) noexcept {
+  if (const int fd = latest_stages_fd; is_a_stages_file(fd))
+    std::ignore = ::pwrite(fd, &is_lost, sizeof is_lost, offsetof(Header, has_met_a_loss));
 }
 
 void note_stage_joined(Stage stage) {

@@ -36,6 +36,8 @@ Fd create_stages_file();
 bool has_joined_a_stage(const Fd& file);
 // Whether one has met the others, in whatever way.
 bool has_made_a_world(const Fd& file);
+// Whether a call has failed for want of other ranks, and they have not all met since.
+bool has_met_a_loss(const Fd& file);
 // The standard input of the program that last called lc_init, or zeros.
 struct stat input_of_latest_stage(const Fd& file);
 // A process below the rank, which may yet fail before it has loaded the library.
@@ -50,6 +52,8 @@ bool has_had_a_program(std::span<const uint64_t> commands);
 // Throws RanksMissing, on all ranks alike, if there is none.
 Stage common_stage(const Roster& roster);
 void note_world_made();
+// For has_met_a_loss: a rank that goes on without the others may well exit with 0.
+void note_loss(bool is_lost) noexcept;
 // For an lc_init that has succeeded under --max-restarts.
 void note_stage_joined(Stage stage);
 

@@ -15,8 +15,9 @@
 namespace lc::bootstrap {
 namespace {
 
-// Beside it there are only probes and the host's sealed answer.
-constexpr std::string_view kEndMark = "the job is over";
+// Beside these there are only probes and the host's sealed answer.
+constexpr std::string_view kFinishMark = "a rank has finished";
+constexpr std::string_view kLossMark = "the job is over";
 
 // A reset that answers no probe may be hours old, and the work of a firewall.
 std::optional<Fate> fate_after(int error, bool was_probed) {
@@ -43,17 +44,20 @@ bool has_room_for_tethers(const Join& host) {
   return 2 * (2 * rlim_t{host.members} + 8 * rlim_t{host.ranks} + 32) <= open_files.rlim_cur;
 }
 
-void announce_end(const Link& tether) {
-  net::send_some(tether.fd(), std::as_bytes(std::span(kEndMark)));
+void announce_end(const Link& tether, JobEnd end) {
+  const std::string_view mark = end == JobEnd::kLoss ? kLossMark : kFinishMark;
+  net::send_some(tether.fd(), std::as_bytes(std::span(mark)));
 }
 
 // It reads only what is there, so as to leave the connection's error for `read_fate`.
-bool has_brought_end(const Link& tether) {
+JobEnd take_end(const Link& tether) {
   int bytes = 0;
   ::ioctl(tether.fd(), FIONREAD, &bytes);
   std::string text(bytes, '\0');
-  return bytes > 0 && ::recv(tether.fd(), text.data(), bytes, MSG_DONTWAIT) > 0 &&
-         text.find(kEndMark) != std::string::npos;
+  if (bytes == 0 || ::recv(tether.fd(), text.data(), bytes, MSG_DONTWAIT) <= 0)
+    return JobEnd::kNone;
+  if (text.find(kLossMark) != std::string::npos) return JobEnd::kLoss;
+  return text.find(kFinishMark) != std::string::npos ? JobEnd::kFinish : JobEnd::kNone;
 }
 
 bool was_closed(const Link& tether) {
@@ -61,20 +65,21 @@ bool was_closed(const Link& tether) {
   return ::poll(&state, 1, 0) == 1 && state.revents == POLLRDHUP;
 }
 
-bool Tethers::have_brought_end() {
-  for (const auto& [member, link] : founders_) have_brought_end_ |= has_brought_end(link);
-  for (const auto& [whose, end] : ends_) have_brought_end_ |= has_brought_end(end.link);
-  return have_brought_end_;
+JobEnd Tethers::end_brought() {
+  for (const auto& [member, link] : founders_)
+    end_brought_ = std::max(end_brought_, take_end(link));
+  for (const auto& [whose, end] : ends_) end_brought_ = std::max(end_brought_, take_end(end.link));
+  return end_brought_;
 }
 
 void Tethers::forget_end() {
-  have_brought_end();
-  have_brought_end_ = false;
+  end_brought();
+  end_brought_ = JobEnd::kNone;
 }
 
-void Tethers::announce_end_to_all() const {
-  for (const auto& [member, link] : founders_) announce_end(link);
-  for (const auto& [whose, end] : ends_) announce_end(end.link);
+void Tethers::announce_end_to_all(JobEnd job_end) const {
+  for (const auto& [member, link] : founders_) announce_end(link, job_end);
+  for (const auto& [whose, end] : ends_) announce_end(end.link, job_end);
 }
 
 void Tethers::add(const Tether& whose, Link link) {
@@ -103,7 +108,7 @@ Fate Tethers::probe(uint32_t member, uint64_t launcher, Duration period, Duratio
   if (found == ends_.end()) return Fate::kMayBeAlive;
   End& end = found->second;
   const bool was_probed = end.probed_at != Time(0);
-  have_brought_end_ |= has_brought_end(end.link);
+  end_brought_ = std::max(end_brought_, take_end(end.link));
   if (!end.fate) end.fate = read_fate(end.link.fd(), was_probed);
   const Time now = monotonic_now();
   if (!end.fate && now - end.probed_at >= period && end.link.is_drained()) {

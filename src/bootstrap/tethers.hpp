@@ -8,8 +8,9 @@
 // one closes the connection, and a new machine at its address resets it. Unlike a port, a
 // connection cannot pass to another process, and only a holder of the key can have made it.
 //
-// Either end also says on it when the job is over, so that nobody waits for ranks that were left
-// stopped. Until a founder has made one, the connection of its founding serves for that.
+// Either end also says on it when and how the job is over, so that nobody waits for ranks that a
+// loss has left stopped. Until a founder has made one, the connection of its founding serves for
+// that.
 
 #include <map>
 
@@ -20,8 +21,12 @@ namespace lc::bootstrap {
 // They must never take descriptors without which the job cannot run.
 bool has_room_for_tethers(const Join& host);
 
-void announce_end(const Link& tether);
-bool has_brought_end(const Link& tether);
+// Whether a job can never be whole again, and why. The later overrules the earlier.
+enum class JobEnd : uint8_t { kNone, kFinish, kLoss };
+
+void announce_end(const Link& tether, JobEnd end);
+// What has come since the last call.
+JobEnd take_end(const Link& tether);
 // By the other end's kernel, in good order.
 bool was_closed(const Link& tether);
 
@@ -38,9 +43,9 @@ class Tethers {
   // Takes the place of that launcher's earlier one.
   void add(const Tether& whose, Link link);
   void add_founder(uint32_t member, Link link) { founders_.emplace(member, std::move(link)); }
-  bool have_brought_end();
+  JobEnd end_brought();
   void forget_end();
-  void announce_end_to_all() const;
+  void announce_end_to_all(JobEnd job_end) const;
   bool has(uint32_t member, uint64_t launcher) const { return ends_.contains({member, launcher}); }
   // Closes those of launchers that are in none of these.
   void keep_only(std::span<const Lineup> lineups);
@@ -62,7 +67,7 @@ class Tethers {
 
   std::map<std::pair<uint32_t, uint64_t>, End> ends_;  // By member and launcher.
   std::map<uint32_t, Link> founders_;
-  bool have_brought_end_ = false;
+  JobEnd end_brought_ = JobEnd::kNone;
 };
 
 }  // namespace lc::bootstrap

@@ -283,6 +283,7 @@ void await_verdict(Communicator& failed) {
 std::unique_ptr<Communicator> shrink(Communicator& parent) {
   const protocol::Outcome* outcome = parent.outcome();
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
+  bootstrap::note_loss(true);  // No call need have failed.
   require_leave_to_go_on(parent, *outcome);
   std::vector<JobRank> survivors;
   retry_on_bad_alloc([&] { survivors = parent.monitor().survivors(); });

@@ -56,7 +56,10 @@ std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings&
       if (is_last) throw;
     }
     if (monotonic_now() > slow_from) ++slow_tries;
-    if (world) return world;
+    if (world) {
+      bootstrap::note_loss(false);
+      return world;
+    }
     // Even after the deadline, it takes one more wait to learn who is missing.
     wait_until = std::max(deadline, monotonic_now() + settings.timeout);
   }

@@ -26,7 +26,7 @@ lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezv
                 spare_rule_test.cpp spare_losses_test.cpp
         LINKS lc_bootstrap lc_hosts lc_test_command)
 add_dependencies(launch_test latecomer latecomer_cli init_twice meet thread_local_data without_streams
-                 without_first_thread aligned_thread_local_data)
+                 without_first_thread aligned_thread_local_data stages)
 target_compile_definitions(launch_test PRIVATE
   LATECOMER_PROGRAM="$<TARGET_FILE:latecomer_cli>"
   LATECOMER_LIBRARY="$<TARGET_FILE:latecomer>"
@@ -78,6 +78,10 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch early_losses_test.py LossesInInit)
   set_tests_properties(launch.LossesInInit PROPERTIES LABELS "launch;serial;lane" RUN_SERIAL ON)
   lc_program_tests(launch remains_test.py Remains CollectedFilters RemainsOpenBugs)
+  lc_program_tests(launch stopped_ranks_test.py StoppedRanks)
+  set_property(TEST launch.StoppedRanks APPEND PROPERTY ENVIRONMENT
+               PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_SOURCE_DIR}/tests/open)
+  set_tests_properties(launch.StoppedRanks PROPERTIES PROCESSORS 1)  # It mostly waits.
   lc_program_tests(launch limits_test.py Limits)
   lc_program_tests(launch tickets_test.py Tickets)
   lc_program_tests(launch input_test.py RestartsAndInput)

@@ -155,7 +155,7 @@ class HostsOnOneMachine(ProgramTest):
 
     def test_a_rank_that_is_left_stopped_is_killed_in_a_job_with_restarts_too(self):
         finished = self.job("--hosts", "a,b", "--max-restarts", 1, "--grace", 0.5, *HERE, "--",
-                            "sh", "-c", "[ $RANK = 0 ] || kill -STOP $$")
+                            "sh", "-c", '[ $RANK = 0 ] || kill -STOP $$; LATECOMER_STARTUP_TIMEOUT=0.3 "$0" 1; true', TESTS / "stages")
         self.assertEqual(finished.returncode, 128 + signal.SIGKILL)
         self.assertIn("left stopped: rank 1", finished.stderr)
 

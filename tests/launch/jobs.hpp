@@ -15,6 +15,7 @@ namespace lc::testing {
 
 inline const std::string kRun = LATECOMER_PROGRAM " run ";
 inline const std::string kMeet = TEST_PROGRAMS "/meet";
+inline const std::string kWaitsInVain = "LATECOMER_STARTUP_TIMEOUT=0.3 " TEST_PROGRAMS "/stages 1";
 // MPICH's launcher fails, or dies of SIGPIPE, if its ranks end before it has passed on the end of
 // its input. A command behind this gets input that has no end.
 #define WITH_OPEN_INPUT R"(sh -c ': | "$@" 0<>/dev/stdin' sh )"

@@ -109,7 +109,8 @@ TEST(Launcher, ARankThatNeverJoinsIsNamed) {
 }
 
 TEST(Launcher, ARankLeftStoppedIsKilledEvenInsideAScript) {
-  Command job(kRun + R"(-n 2 --grace 0.2 sh -c '[ $RANK = 0 ] || sh -c "kill -STOP \$\$"; true')");
+  Command job(kRun + "-n 2 --grace 0.2 sh -c '[ $RANK = 0 ] && " + kWaitsInVain +
+              R"(; [ $RANK = 0 ] || sh -c "kill -STOP \$\$"; true')");
   EXPECT_EQ(job.wait(), 128 + SIGKILL);
   EXPECT_THAT(job.err(), HasSubstr("left stopped: rank 1"));
 }

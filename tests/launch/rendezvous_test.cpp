@@ -261,7 +261,7 @@ TEST(Launchers, OneThatLeavesInGoodOrderEndsNoMpiJob) {
 
 TEST(Launchers, ANodeThatIsLeftStoppedIsKilled) {
   Job job;
-  job.launcher(0, 2, "-n 1 true");
+  job.launcher(0, 2, "-n 1 sh -c '" + kWaitsInVain + "; true'");
   EXPECT_EQ(job.launcher(1, 2, "-n 2 --grace 0.2 sh -c 'kill -STOP $$'").wait(), 128 + SIGKILL);
 }
 

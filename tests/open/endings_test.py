@@ -69,13 +69,6 @@ class EndingsOfSlurm(SlurmCluster):
 
 class Endings(Scene):
     @expected_to_fail
-    def test_ranks_may_be_suspended_after_a_rank_has_finished(self):
-        code = self.play("sh", "-c", """
-            "$0" run -n 2 --grace 0.5 -- sh -c '[ $RANK = 0 ] || { sleep 1; echo $$ >rank; kill -STOP $$; }' &
-            until [ -s rank ]; do sleep 0.05; done; sleep 2; kill -CONT $(cat rank); wait $!""", LATECOMER)
-        promise(code == 0, self.output())
-
-    @expected_to_fail
     def test_the_guardians_death_kills_no_rank_without_descriptors_and_unshare(self):
         unshare = {"x86_64": 272}.get(platform.machine(), 97)
         code = self.play(sys.executable, "-c", WITHOUT_UNSHARE, unshare, "prlimit", "--nofile=60", LATECOMER, "run", "-n", 1,

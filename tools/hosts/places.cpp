@@ -88,6 +88,7 @@ void Places::handle(Machine& machine, const launch::Report& report) {
       machine.is_just_after_a_finish = true;
     }
     machine.has_finished_a_rank = !finished->is_withdrawn;
+    machine.has_outlived_a_loss |= finished->is_after_a_loss;
     if (machine.has_finished_a_rank) recall(places_[machine.node].claimant);
   }
   if (const auto* formed = std::get_if<launch::Formed>(&report))
@@ -217,7 +218,9 @@ void Places::note_final_losses(Time now) {
       std::ranges::count_if(machines_, [&](const Machine& each) { return each.state < kHolding; });
   size_t vacant = 0;
   bool has_finished = false;
+  bool has_a_loss = false;
   for (const Place& place : places_) {
+    has_a_loss |= place.holder->has_outlived_a_loss || place.holder->exit_code != 0;
     if (place.holder->runs()) continue;
     ++vacant;
     has_finished |= place.holder->has_finished_a_rank && !may_be_shut_down(*place.holder, now);
@@ -226,7 +229,7 @@ void Places::note_final_losses(Time now) {
   }
   const bool is_final = has_finished || vacant > spares || 2 * vacant > places_.size() ||
                         (2 * vacant == places_.size() && !node_0()->runs());
-  if (!is_final || !is_founded_ || std::exchange(has_lost_a_node_, true)) return;
+  if (!is_final || !has_a_loss || !is_founded_ || std::exchange(has_lost_a_node_, true)) return;
   for (const Place& place : places_) place.holder->send(NodeLost{});
 }
 

@@ -56,6 +56,7 @@ struct Machine {
   Time in_touch_at{0};  // With both node 0 and us.
   bool has_started_ranks = false;
   bool has_finished_a_rank = false;     // A spare would run that again, and overwrite its results.
+  bool has_outlived_a_loss = false;     // One of those ranks.
   bool is_just_after_a_finish = false;  // By its latest word.
   bool is_in_job = false;               // A replacement is only once it has been in a world.
   bool is_stopped = false;

@@ -78,7 +78,7 @@ class Launcher {
     while (!running_.empty() || !restarts_.empty()) await_events();
     allgather_.say_goodbye();
     rejoin_.close(welcome_.first_rank, name_ + " has no rank left");
-    rejoin_.leave(is_job_over_ && !shutdown_.begun());
+    rejoin_.leave(own_job_end());
     shutdown_.handle_last_rank_ended(now_);
     while (!shutdown_.has_killed() && !reaper_.processes().empty()) await_events();
     reap();
@@ -89,6 +89,13 @@ class Launcher {
   }
 
  private:
+  // A loss alone ends no job, since a replacement may come.
+  bootstrap::JobEnd own_job_end() const {
+    using enum bootstrap::JobEnd;
+    if (rejoin_.job_end() == kNone && (!is_job_over_ || shutdown_.begun())) return kNone;
+    return has_met_a_loss_ ? kLoss : kFinish;
+  }
+
   // Returns the exit code.
   int conclude() {
     const std::optional<std::string> lost_input = input_.finish();
@@ -204,9 +211,10 @@ class Launcher {
     if (signal) reap();
     while (const auto seen = reaper_.canaries().take()) shutdown_.handle_signal(*seen, now);
     pmi_.service();
-    if ((allgather_.failure() && options_.max_restarts == 0) || overseer_.job_has_lost_a_node())
-      shutdown_.handle_rank_ended_somewhere(now);
-    shutdown_.handle_job_over(rejoin_.is_job_over(), now);
+    if ((allgather_.knows_of_a_loss() && options_.max_restarts == 0) ||
+        overseer_.job_has_lost_a_node())
+      shutdown_.handle_loss(now);
+    shutdown_.handle_job_over(rejoin_.job_end() == bootstrap::JobEnd::kLoss, now);
     if (pmi_.any_in_session() && has_lost_a_launcher(now)) {
       end_mpi_job(EXIT_FAILURE, name_ + " has lost another machine's launcher");
     }
@@ -274,7 +282,11 @@ class Launcher {
 
   void handle_final_end(const End& end) {
     const auto& [rank, status, report] = end;
-    shutdown_.handle_rank_ended_somewhere(now_);
+    if (status != 0 || bootstrap::has_met_a_loss(slot_of(rank).stages)) {
+      has_met_a_loss_ = true;
+      shutdown_.handle_loss(now_);
+      allgather_.share_loss();
+    }
     // Where there are other machines, their ranks would take those that leave here for missing.
     if (status == 0 || options_.launchers == 1) rejoin_.close(rank, report);
     // Once one rank has failed, the survivors' exit statuses can wait for the summary.
@@ -286,7 +298,7 @@ class Launcher {
     const FailureKind kind = kind_of_failure(status, shutdown_.begun());
     if (status != 0) overseer_.tell(Failed{kind});
     if (status == 0 && !shutdown_.begun()) {
-      overseer_.tell(Finished{});
+      overseer_.tell(Finished{.is_after_a_loss = has_met_a_loss_});
       first_finish_at_ = std::min(first_finish_at_, now_);
     }
     is_job_over_ |= status == 0 || (exit_code_of(status) <= 128 && rejoin_.waited_in_vain(rank));
@@ -380,7 +392,8 @@ class Launcher {
   ExitStatuses exit_statuses_;
   size_t failures_told_ = 0;
   Time first_finish_at_ = kNever;
-  bool is_job_over_ = false;  // A rank has finished, or has given up on the others.
+  bool is_job_over_ = false;     // A rank has finished, or has given up on the others.
+  bool has_met_a_loss_ = false;  // A rank has failed for good, or has ended after others' loss.
   LostOutput lost_output_;
   Shutdown shutdown_;
   Survey survey_{running_, std::bind_front(&Launcher::observe, this)};

@@ -34,8 +34,9 @@ struct Failed {
 // One of them has exited with 0, so the job can never be whole again.
 struct Finished {
   bool is_withdrawn = false;  // A signal that ends the job may have reached that rank first.
+  bool is_after_a_loss = false;
 
-  auto fields() { return std::tie(is_withdrawn); }
+  auto fields() { return std::tie(is_withdrawn, is_after_a_loss); }
 };
 
 // They have all that they need for a new world.
@@ -63,7 +64,7 @@ struct Overseer {
   std::function<void(const Report&)> tell = [](const Report&) {};
   // If set, says where node 0 listens now.
   std::function<net::Endpoint()> rendezvous;
-  // Whether another machine has ended, and will not be replaced. A SIGCHLD tells of a change.
+  // Whether a machine has ended for good, and the job has had a loss. A SIGCHLD tells of a change.
   std::function<bool()> job_has_lost_a_node = [] { return false; };
 };
 

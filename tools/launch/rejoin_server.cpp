@@ -70,8 +70,8 @@ bool RejoinServer::closed() const {
   return closure_.has_value();
 }
 
-void RejoinServer::leave(bool is_over) {
-  if (is_over) is_job_over_ = true;
+void RejoinServer::leave(bootstrap::JobEnd end) {
+  own_end_ = end;
   has_left_ = true;
 }
 
@@ -88,7 +88,7 @@ void RejoinServer::run() {
       if (serve_try(std::move(*joined), limit)) {
         overseer_.tell(Formed{rendezvous_.note_success()});
         blamed_.clear();
-        if (!has_left_) is_job_over_ = false;
+        shared_end_ = bootstrap::JobEnd::kNone;
       }
     } catch (const Refused& refusal) {
       const std::lock_guard lock(mutex_);
@@ -99,13 +99,13 @@ void RejoinServer::run() {
       std::this_thread::sleep_for(kPauseAfterError);
     }
   }
-  rendezvous_.share_end(is_job_over_);
+  rendezvous_.share_end(own_end_);
 }
 
 // May return sooner.
 void RejoinServer::await_request() {
   const bool has_left = has_left_;
-  if (rendezvous_.share_end(is_job_over_)) is_job_over_ = true;
+  shared_end_ = rendezvous_.share_end(own_end_);
   if (has_left) rendezvous_.leave_place();
   if (await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, rendezvous_.next_look_in()))
     return;

@@ -32,10 +32,10 @@ class RejoinServer : bootstrap::WaitingRanks {
   // The rank has ended for good, so all requests fail from now on.
   void close(JobRank rank, const std::string& reason);
   bool closed() const;
-  // No rank is left, so our place is free. If the job `is_over`, the other launchers are told.
-  void leave(bool is_over);
-  // Whether any launcher has said so since the latest world.
-  bool is_job_over() const { return is_job_over_; }
+  // No rank is left, so our place is free. The other launchers are told of an `end`.
+  void leave(bootstrap::JobEnd end);
+  // The worst that any launcher has said since the latest world.
+  bootstrap::JobEnd job_end() const { return std::max(own_end_.load(), shared_end_.load()); }
 
  private:
   struct Closure {
@@ -66,7 +66,8 @@ class RejoinServer : bootstrap::WaitingRanks {
   Ends stop_ = open_pipe();
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> has_left_ = false;
-  std::atomic<bool> is_job_over_ = false;
+  std::atomic<bootstrap::JobEnd> own_end_ = bootstrap::JobEnd::kNone;
+  std::atomic<bootstrap::JobEnd> shared_end_ = bootstrap::JobEnd::kNone;
 
   std::map<JobRank, bootstrap::Link> waiting_;
   std::map<JobRank, Time> patient_until_;  // By each rank's latest request.

@@ -34,12 +34,10 @@ void Shutdown::handle_abort(const bootstrap::Abort& abort, Time now) {
   abort_at_ = now + std::chrono::milliseconds(abort.delay_ms);
 }
 
-void Shutdown::handle_rank_ended_somewhere(Time now) {
-  check_at_ = std::min(check_at_, now + check_period());
-}
+void Shutdown::handle_loss(Time now) { check_at_ = std::min(check_at_, now + check_period()); }
 
 void Shutdown::handle_job_over(bool seems_over, Time now) {
-  if (seems_over) handle_rank_ended_somewhere(now);
+  if (seems_over) handle_loss(now);
   if (std::exchange(seemed_over_, seems_over) && !seems_over)
     check_at_ = all_stopped_since_ = kNever;
 }
@@ -93,8 +91,8 @@ Duration Shutdown::check_period() const {
   return std::max<Duration>(grace_ / 4, std::chrono::milliseconds(100));
 }
 
-// A job that is stopped as a whole may be resumed at any time, so checks start only once a rank has
-// ended: nobody is likely to come back for those that were left behind.
+// A job that is merely suspended may be resumed at any time, so checks start only once it has lost
+// a rank: nobody is likely to come back for those that were left behind.
 void Shutdown::check_for_stopped_ranks(Time now) {
   const ProcessTable table;
   const auto stopped = [&](const auto& rank) { return table.is_held_up_by_a_stop(rank.first); };

@@ -8,7 +8,7 @@
 namespace lc::launch {
 
 // Decides when ranks are made to end: after a signal, after an MPI abort, or when all that remain
-// of a job are stopped. A rank's failure is no reason, because the survivors may go on without it.
+// after a loss are stopped. The loss alone is no reason, because the survivors may go on.
 //
 // The grace is for all of the job's processes, and begins at the latest when the last rank ends. A
 // rank may be a script, whose program is still saving its state, or whose filter is still writing.
@@ -26,7 +26,7 @@ class Shutdown {
   // These three may be repeated. A job that seemed over may go on with a replacement.
   void handle_job_over(bool seems_over, Time now);
   void handle_abort(const bootstrap::Abort& abort, Time now);
-  void handle_rank_ended_somewhere(Time now);
+  void handle_loss(Time now);
   void handle_last_rank_ended(Time now) { kill_at_ = std::min(kill_at_, now + grace_); }
 
   Time next_timer() const {
