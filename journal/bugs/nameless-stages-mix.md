@@ -72,7 +72,7 @@ Rank 0 runs `./a` in both of these jobs.
 | 2 | `./first; ./b`, where `./first` is an optional tool that is missing, and `./b` is to meet `./a` | right, by the two conditions |
 
 They have the same text, processes, exit codes and packets up to the meeting, so even a tracer cannot refuse one and start the other. They differ only later: rank 0 of job 1 goes on to a second program, and the rule then refuses that.
-With `||` in the place of `;` it has none. So this is [a rule of use](../../docs/launching.md#rules-of-use), and the marked test `fails_unseen`, which was job 1, is gone. Both plain MPIs mix such stages too.
+With `||` in the place of `;` it has none. So this is [a rule of use](../../docs/launching.md#unnamed-and-lone-programs), and the marked test `fails_unseen`, which was job 1, is gone. Both plain MPIs mix such stages too.
 
 A first program with the others' very command is no tool, and a tracer could always tell. The launcher tells only if one of its looks falls into that program's life, since [tracing costs too much](tracing-a-ranks-script.md).
 
@@ -81,4 +81,4 @@ A first program with the others' very command is no tool, and a tracer could alw
 - **Two jobs of one name.** Node 0 of one and node 1 of the other have the same commands, environments and packets as one right job with those two commands. No rule can refuse the first and start the second.
   [Two attempts](next-job-takes-a-place.md) were undone for that reason.
 - **A plain MPI program whose environment was cleared.** None of our code runs in it, and it never calls the launcher. From outside it is a script's serial tool, for which clearing the environment is the usual way.
-  Both MPIs' own launchers let it run alone too, so it is now [a rule of use](../../docs/launching.md#rules-of-use), and its marked test is gone.
+  Both MPIs' own launchers let it run alone too, so it is now [a rule of use](../../docs/launching.md#unnamed-and-lone-programs), and its marked test is gone.

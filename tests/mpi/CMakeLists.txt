@@ -132,8 +132,8 @@ if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND NOT LATECOMER_SANITIZ
   mpi_python_tests(fortran_requests_test.py FortranRequests)
   mpi_python_tests(rare_calls_test.py RareCalls)
   mpi_python_tests(rare_losses_test.py RareLosses OpenLosses)
-  mpi_python_tests(nameless_stages_test.py NamelessStages NamelessOpenBugs)
-  set_property(TEST mpi.NamelessOpenBugs mpi.OpenLosses APPEND PROPERTY LABELS open-bugs)
+  mpi_python_tests(nameless_stages_test.py NamelessStages)
+  set_property(TEST mpi.OpenLosses APPEND PROPERTY LABELS open-bugs)
 endif()
 
 if(TARGET latecomer-openmpi AND TARGET latecomer-mpich AND mpif90_mpich AND NOT LATECOMER_SANITIZE)

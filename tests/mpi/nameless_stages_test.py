@@ -2,12 +2,9 @@
 
 import hashlib
 import itertools
-import socket
-import subprocess
 import sys
 import unittest
 
-from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 MISMATCH = "only one MPI or PyTorch program without naming its stage"
@@ -28,7 +25,7 @@ os.write(1, f"{sys.argv[1]} ".encode())
 KILL = "DO='os.kill(os.getpid(), 9)'"
 
 
-class Nameless(ProgramTest):
+class NamelessStages(ProgramTest):
     def met(self, script, restarts=0):
         (self.scratch / "program.py").write_text(PROGRAM)
         self.job = run("env", "-C", self.scratch, f"LIBRARY={BIN.parent}/lib/liblatecomer.so", LATECOMER, "run", "-n", 2,
@@ -36,8 +33,6 @@ class Nameless(ProgramTest):
                        f'meet() {{ "$0" program.py "$@"; }}; {script}; true', sys.executable)
         return sorted(word for word in self.job.stdout.split() if word != "[1]")  # The launcher's label.
 
-
-class NamelessStages(Nameless):
     def test_after_an_early_failure_the_next_program_joins_no_earlier_one(self):
         for restarts in 0, 1:
             for failure in KILL, "DO=1/0":
@@ -127,25 +122,7 @@ class NamelessStages(Nameless):
             if (program := seen.setdefault(int.from_bytes(digest[:4], "little") | 1, tool)) != tool:
                 break
         prepare = f'FIRST="import time; time.sleep($((2 * SECONDS + 2))); exit()" meet {tool}'
-        promise(self.met(f"if [ $RANK = 0 ]; then meet {program}; else {prepare}; meet a; fi"), "both were refused")
-
-
-class NamelessOpenBugs(Nameless):
-    @expected_to_fail
-    def test_two_jobs_that_were_given_one_name_do_not_mix(self):
-        with socket.socket() as kept:  # So that nobody else is given the port.
-            kept.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            kept.bind(("127.0.0.1", 0))
-
-            def machine(node, number):
-                return ["env", "-C", str(self.scratch), "LATECOMER_JOB=melt", "LATECOMER_STAGE=md",
-                        "LATECOMER_SECRET=the-same-long-one-for-both-jobs", str(LATECOMER), "run", "-n", "1", "--nodes", "2",
-                        "--node", node, "--rendezvous", f"127.0.0.1:{kept.getsockname()[1]}", "--",
-                        str(BIN.parent / "tests/stages"), number]
-
-            with subprocess.Popen(machine("1", "10"), stdin=subprocess.DEVNULL):
-                total = run(*machine("0", "1")).stdout.strip()
-        promise(total != "11", "one job's sum has the other's input")
+        self.assertTrue(self.met(f"if [ $RANK = 0 ]; then meet {program}; else {prepare}; meet a; fi"), self.job.stderr)
 
 
 if __name__ == "__main__":

@@ -188,8 +188,14 @@ class Training(ProgramTest):
         self.assertEqual(output.count("total 3"), 4)
 
     def test_a_script_may_repeat_a_command_with_each_ranks_own_argument(self):
-        twice = ("sh", "-ec", 'for i in 1 2; do "$@" --local-rank=$LOCAL_RANK; done', "sh")
+        twice = ("sh", "-ec", 'for i in 1 2; do LATECOMER_STAGE=$i "$@" --local-rank=$LOCAL_RANK; done', "sh")
         self.assertEqual(self.output_of(run_job(2, 1, *twice, *with_model("print('done')"))).count("done"), 4)
+
+    def test_without_a_name_it_may_run_it_only_once(self):
+        twice = ("sh", "-ec", 'for i in 1 2; do "$@" --local-rank=$LOCAL_RANK; done', "sh")
+        finished = run_job(2, 1, *twice, *with_model("print('done')"))
+        self.assertEqual(finished.stdout.count("done"), 2, finished.stderr)
+        self.assertIn("only one MPI or PyTorch program", finished.stderr)
 
     def test_destroyed_groups_give_back_their_threads_files_and_memory(self):
         self.output_of(run_job(2, 2, *with_model("""

@@ -89,7 +89,7 @@ void add_process_options(CLI::App& command, launch::Options& options) {
       .add_option_function<double>(
           "--grace", set_grace,
           "Before killing what outlasts a signal or the last rank, or ranks "
-          "left stopped when the rest have ended (default 10)")
+          "left stopped after a loss (default 10)")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.0, 1e9).description(""));
 }
