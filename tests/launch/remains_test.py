@@ -155,8 +155,8 @@ class Remains(Script):
         self.assertEqual(job.wait(60), 1)
 
     def test_a_rank_that_works_beside_a_stopped_helper_is_not_killed(self):
-        job = self.start("[ $RANK = 0 ] || exit 0; sleep 1000 & kill -STOP $!; sleep 2; kill -9 $!; wait", "-n", 2, "--grace", 0.5)
-        self.assertEqual(job.wait(60), 0)
+        job = self.start("[ $RANK = 0 ] || exit 3; sleep 1000 & kill -STOP $!; sleep 2; kill -9 $!; wait", "-n", 2, "--grace", 0.5)
+        self.assertEqual(job.wait(60), 3)
 
     def test_launchers_by_hand_kill_what_was_left_stopped_in_a_job_with_restarts_too(self):
         if run("unshare", "--net", "true").returncode != 0:
@@ -166,7 +166,8 @@ class Remains(Script):
                 job = run("env", "LATECOMER_JOB=ours", "LATECOMER_SECRET=ours", "unshare", "--net", "sh", "-c", f"""
                     ip link set lo up
                     node() {{ timeout 30 "$0" run -n 1 --node $1 --nodes 3 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
-                                --grace 0.5 sh -c '{first} >&2; [ $RANK = {finisher} ] || kill -STOP $$'; echo $?; }}
+                                --grace 0.5 sh -c '{first} >&2; [ $RANK = {finisher} ] || kill -STOP $$
+                                  LATECOMER_STARTUP_TIMEOUT=0.3 {BIN.parent}/tests/stages 1; true'; echo $?; }}
                     node 0 & node 1 & node 2; wait""", LATECOMER)
                 self.assertEqual(sorted(job.stdout.split()), ["0", "137", "137"], job.stderr)
 
