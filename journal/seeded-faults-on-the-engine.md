@@ -22,7 +22,7 @@ Only the last was built.
 - Half of the payloads are read only when they arrive, as by a card.
 - The engine never wakes just in case, so a lost wake-up hangs the run. It may not ask about an operation that is over, nor end a turn without waking the ranks for a commit.
 
-Halos, stripes, doubles (and so packing and refetching) and landed bodies are not played.
+Halos, stripes and landed bodies are not played.
 
 ## Is it as searching?
 
@@ -49,3 +49,19 @@ We had let it be read as soon as the rank joined. It waits as before.
 
 Eight more are planted in `NodeEngine`, and each is found within the first 100 seeds: an input sent before it is copied, a sum ahead that stands for too many ranks, a fold that is forgotten, a task's place given out twice,
 tasks left to sleepers, messages merged across nodes or left held, and a commit that wakes nobody.
+
+## Doubles
+
+`--doubles` turns the calls of any mode into sums of doubles. Each call draws one of the nine kinds of `tests/support/hostile_values.hpp`, and half of the calls are then given 60 or 90% of zeros. MPFR makes the right sum.
+The job and its faults are those of the seed. Without the option nothing changed: 300 seeds each of the plain mode, `--shares` and `--claims` printed the same counts and times before and after.
+
+| Of the first 1,000 seeds | Packed a payload | Refetched a piece | Core-seconds |
+|---|--:|--:|--:|
+| plain | 340 | 225 | 4 |
+| `--straggler` | 500 | 402 | 6 |
+| `--shares` | 980 | 836 | 20 |
+| `--claims` | 972 | 815 | 22 |
+| `--butterfly --slices --local` | 438 | 0, since it truncates nothing | 6 |
+| `--long` | 61 | 37 | 7 |
+
+None failed. *A wrong guess:* that vectors of zeros would be packed by the library's own rule. It samples only pieces of 256 elements or more, and these have 64, so none was. The simulated node now answers that question at random, which also packs dense pieces, as a slow link does.

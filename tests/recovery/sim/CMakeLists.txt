@@ -2,15 +2,15 @@ find_package(CLI11 REQUIRED)
 
 add_executable(fault_sim checker.cpp draws.cpp main.cpp network.cpp node.cpp node_ranks.cpp open_operation.cpp
                          process.cpp scarce_memory.cpp scenario.cpp scenario_text.cpp scheduler.cpp
-                         shrink_checker.cpp world.cpp)
+                         shrink_checker.cpp values.cpp world.cpp)
 set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_test_data CLI11::CLI11)
+target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_test_data lc_test_support CLI11::CLI11)
 
 # For ../plant_bugs.py, which links it again.
 file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/tests/fault_sim.inputs CONTENT
      "$<TARGET_OBJECTS:fault_sim>;$<TARGET_FILE:lc_engine>;$<TARGET_FILE:lc_recovery>;\
-$<TARGET_FILE:lc_test_data>;$<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;\
-$<TARGET_FILE:lc_checksum>;$<TARGET_FILE:lc_base>;${HIGHWAY_LDFLAGS};${LATECOMER_SODIUM}")
+$<TARGET_FILE:lc_test_data>;$<TARGET_FILE:lc_test_support>;$<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;\
+$<TARGET_FILE:lc_checksum>;$<TARGET_FILE:lc_base>;${HIGHWAY_LDFLAGS};${LATECOMER_SODIUM};${MPFR_LDFLAGS}")
 
 # Sanitizers slow it down tenfold and more.
 if(LATECOMER_SANITIZE)
@@ -41,6 +41,18 @@ add_test(NAME recovery.queued_pair COMMAND fault_sim --queued 80 --pair --seeds 
 add_test(NAME recovery.queued_unevenly COMMAND fault_sim --queued 180 --uneven --seeds 200 --threads 4)
 add_test(NAME recovery.shrinks COMMAND fault_sim --shrink --seeds ${stall_seeds} --threads 4)
 add_test(NAME recovery.queued_shrinks COMMAND fault_sim --shrink --queued 200 --seeds 200 --threads 4)
+# Doubles cost several times as much to draw and to check.
+math(EXPR doubles_seeds "${seeds} / 20")
+function(doubles_test name)
+  add_test(NAME recovery.${name} COMMAND fault_sim --doubles --seeds ${doubles_seeds} --threads 4 ${ARGN})
+  set_tests_properties(recovery.${name} PROPERTIES LABELS recovery PROCESSORS 4)
+endfunction()
+doubles_test(doubles)
+doubles_test(doubles_with_a_straggler --straggler)
+doubles_test(doubles_with_shares --shares)
+doubles_test(doubles_with_claims --claims)
+doubles_test(doubles_in_slices --butterfly --slices --local)
+doubles_test(doubles_in_long_results --long)
 # A seed that once failed, and its job in further interleavings, since those move with the code.
 # ../plant_bugs.py checks that the last two still reach their cases.
 function(pinned_seed name seed)

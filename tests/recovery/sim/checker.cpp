@@ -82,20 +82,17 @@ class Checker {
   }
 
   void summarise_call() {
-    std::vector<int64_t> sum(scenario_.calls[seq_ - 1].elements);
     last_start_ = Time(0);
     succeeded_ = false;
     doubted_at_ = kNever;
     for (Rank rank = 0; rank < layout_.rank_count(); ++rank) {
-      std::ranges::transform(sum, input_of(scenario_, rank, seq_), sum.begin(), std::plus{});
       const History::Call* call = call_of(rank, seq_);
       last_start_ = std::max(last_start_, call != nullptr ? call->started_at : kNever);
       succeeded_ |= call != nullptr && call->result;
       if (call != nullptr && call->error && call->error->in_doubt)
         doubted_at_ = std::min(doubted_at_, call->error->known_at);
     }
-    const ByteView bytes = std::as_bytes(std::span(sum));
-    reference_.assign(bytes.begin(), bytes.end());
+    reference_ = history_.right_results[seq_ - 1];
   }
 
   void check_ready(const History::Call& call) const {

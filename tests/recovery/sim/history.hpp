@@ -49,20 +49,20 @@ struct History {
   };
 
   std::vector<Strike> strikes;
-  std::vector<Program> programs;  // By rank.
+  std::vector<Program> programs;     // By rank.
+  std::vector<Bytes> right_results;  // By call, as values.hpp has them.
 
   uint64_t datagrams = 0;
   uint64_t largest_datagram_bytes = 0;
   uint64_t most_datagrams_to_a_node = 0;
   uint64_t overflowed_datagrams = 0;
-  bool declined = false;  // Some node, its share.
-  bool claimed = false;   // Some node, to be the straggler.
-  bool paced = false;     // Some pacer has held a payload back.
+  bool declined = false;   // Some node, its share.
+  bool claimed = false;    // Some node, to be the straggler.
+  bool paced = false;      // Some pacer has held a payload back.
+  bool packed = false;     // Some node, a payload of doubles.
+  bool refetched = false;  // Some node, a piece whose rounding was in doubt.
   bool stopped_inside_a_step = false;
 };
-
-// Each rank's input to the call numbered `seq`, and so what defines its right result.
-std::vector<int64_t> input_of(const Scenario& scenario, Rank rank, Seq seq);
 
 // Runs the real protocol through the scenario. With `trace`, prints every event.
 History simulate(const Scenario& scenario, bool trace);

@@ -11,6 +11,7 @@
 //   fault_sim --shares --seeds 20000     any of those, with nodes that decline their shares
 //   fault_sim --claims --seeds 20000     a single row, whose late nodes make themselves stragglers
 //   fault_sim --long --seeds 20000       the same jobs, with long results that ride on the commit
+//   fault_sim --doubles --seeds 20000    any of those, with doubles in place of integers
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 
@@ -50,6 +51,7 @@ struct Options {
   bool butterfly = false;
   bool slices = false;
   bool long_results = false;
+  bool doubles = false;
   bool path_setup = false;
   bool scarce_memory = false;
   bool shrink = false;
@@ -65,7 +67,9 @@ class CommStats {
                 .overflows = history.overflowed_datagrams > 0,
                 .declines = history.declined,
                 .claims = history.claimed,
-                .paced = history.paced};
+                .paced = history.paced,
+                .packed = history.packed,
+                .refetched = history.refetched};
     Seq last_success = 0;
     Seq first_doubt = ~Seq{0};
     Time last_error_at{0};
@@ -97,10 +101,10 @@ class CommStats {
         "{} runs: {} stopped a rank inside a step, {} overflowed a socket, {} had errors, {} a "
         "verdict, "
         "{} a rank in doubt, {} doubt beside success, {} an error for a ready value, {} a share "
-        "declined, {} a claim, {} a payload held back\n",
+        "declined, {} a claim, {} a payload held back, {} one packed, {} a piece refetched\n",
         total_.runs, total_.stopped_inside, total_.overflows, total_.errors, total_.verdicts,
         total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines, total_.claims,
-        total_.paced);
+        total_.paced, total_.packed, total_.refetched);
     fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
                largest_datagram_bytes_, most_datagrams_);
     if (times_to_error_.empty()) return;
@@ -116,14 +120,14 @@ class CommStats {
 
  private:
   struct Counts {
-    uint64_t runs, stopped_inside, overflows, declines, claims, paced, errors, verdicts, doubts,
-        mixed, ready_in_vain;
+    uint64_t runs, stopped_inside, overflows, declines, claims, paced, packed, refetched, errors,
+        verdicts, doubts, mixed, ready_in_vain;
 
     void operator+=(const Counts& other) {
       for (const auto count :
            {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::declines,
-            &Counts::claims, &Counts::paced, &Counts::errors, &Counts::verdicts, &Counts::doubts,
-            &Counts::mixed, &Counts::ready_in_vain}) {
+            &Counts::claims, &Counts::paced, &Counts::packed, &Counts::refetched, &Counts::errors,
+            &Counts::verdicts, &Counts::doubts, &Counts::mixed, &Counts::ready_in_vain}) {
         this->*count += other.*count;
       }
     }
@@ -171,6 +175,7 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   if (options.slices) scenario.tuning.hop_bytes = 0;
   if (options.path_setup) scenario.path_setup = 15s;
   scenario.scarce_memory = options.scarce_memory;
+  scenario.doubles = options.doubles;
   scenario.shrinks = options.shrink;
   scenario.uneven_queues = options.uneven;
   if (options.trace) fmt::print("{}\n", describe(scenario));
@@ -234,6 +239,7 @@ int main(int argc, char** argv) {
   app.add_flag("--butterfly", options.butterfly, "Sum vectors over a butterfly");
   app.add_flag("--slices", options.slices, "Let that scatter even the shortest");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
+  app.add_flag("--doubles", options.doubles, "Add up hostile doubles, in place of integers");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
   app.add_flag("--trace", options.trace, "Print every event");

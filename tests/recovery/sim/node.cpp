@@ -154,6 +154,7 @@ void Node::note_sent(NodeId to, const protocol::Message& message) {
   LC_CHECK(to != self_);
   stop_at_every_other_point();
   world_.history.declined |= std::holds_alternative<protocol::Lease>(message.topic);
+  world_.history.refetched |= std::holds_alternative<protocol::Refetch>(message.topic);
   const auto* standing = std::get_if<protocol::Standing>(&message.topic);
   world_.history.claimed |= standing && standing->word == protocol::Standing::Word::kClaim;
 }

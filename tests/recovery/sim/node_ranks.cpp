@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "recovery/sim/world.hpp"
+#include "sum/packing.hpp"
 
 namespace lc::faultsim {
 
@@ -212,6 +213,15 @@ Payload NodeRanks::take_output(uint32_t place, const ReduceTask& task) {
   LC_CHECK(done && done.mapped().output);
   LC_CHECK(done.mapped().task.seq == task.seq && done.mapped().task.piece == task.piece);
   return done.mapped().output;
+}
+
+Payload NodeRanks::pack(const Payload& doubles) {
+  Bytes packed(doubles->bytes);
+  const std::optional<size_t> bytes = sum::pack(protocol::data_of(doubles), packed);
+  if (!bytes) return nullptr;
+  world_.history.packed = true;
+  packed.resize(*bytes);
+  return protocol::payload_of(std::move(packed));
 }
 
 // Like the kernel, it passes over those that are stopped.

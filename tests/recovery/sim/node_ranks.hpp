@@ -65,9 +65,11 @@ class NodeRanks final : public engine::NodeMemory, public engine::NodeCores {
   void wake_engine(uint32_t /*number*/) override { wake_engine_(); }
   bool run_task() override { return run_on_engine(claim_task()); }
   bool fold_final(Seq last) override { return run_on_engine(claim_fold(last, /*early=*/false)); }
-  // The calls are of integers.
-  protocol::Payload pack(const protocol::Payload& /*doubles*/) override { return nullptr; }
-  bool seem_mostly_zeros(const protocol::Payload& /*doubles*/) override { return false; }
+  protocol::Payload pack(const protocol::Payload& doubles) override;
+  // The pieces are too short for the library's samples, and either answer must give the right sum.
+  bool seem_mostly_zeros(const protocol::Payload& /*doubles*/) override {
+    return dice_.percent(50);
+  }
 
   OpenOperation& open(Seq seq);
   void rouse(Worker& worker);

@@ -69,6 +69,8 @@ struct Scenario {
   Duration worst_lateness{0};
   std::vector<Fault> faults;
 
+  // Whether the calls add up doubles, on which a sum that is nearly exact goes wrong, or integers.
+  bool doubles = false;
   // Whether ranks go on once a call is ready, and overwrite an input as soon as it is theirs again.
   bool local_completion = false;
   // The node that every plan expects last. Nodes then also send their early ranks' sums ahead.

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "recovery/sim/values.hpp"
+
 namespace lc::faultsim {
 
 namespace recovery = protocol::recovery;
@@ -14,11 +16,6 @@ namespace {
 
 // Far beyond the end of any run that does not hang.
 constexpr Time kTimeLimit = 300s;
-
-Bytes bytes_of(const std::vector<int64_t>& values) {
-  const ByteView view = std::as_bytes(std::span(values));
-  return {view.begin(), view.end()};
-}
 
 std::string describe(const recovery::RecoveryState& known) {
   return fmt::format(
@@ -33,12 +30,6 @@ std::string describe(const recovery::RecoveryState& known) {
 }
 
 }  // namespace
-
-std::vector<int64_t> input_of(const Scenario& scenario, Rank rank, Seq seq) {
-  std::vector<int64_t> input(scenario.calls[seq - 1].elements);
-  for (size_t i = 0; i < input.size(); ++i) input[i] = mix(scenario.seed, rank, seq, i) >> 24;
-  return input;
-}
 
 History simulate(const Scenario& scenario, bool trace) { return World(scenario, trace).run(); }
 
@@ -57,12 +48,13 @@ World::World(const Scenario& plan, bool tracing)
   protocol::Stragglers stragglers{};
   for (size_t size = 0; size < protocol::kSizeClasses; ++size) stragglers.set(size, plan.straggler);
   for (Seq seq = 1; seq <= plan.calls.size(); ++seq) {
-    const protocol::Call call{plan.calls[seq - 1].elements, 0, protocol::Kind::kAllreduce, LC_INT64,
-                              LC_SUM};
+    const protocol::Call call{plan.calls[seq - 1].elements, 0, protocol::Kind::kAllreduce,
+                              plan.doubles ? LC_FLOAT64 : LC_INT64, LC_SUM};
     operations_.push_back(plan_operation(call, 0, *layout, plan.tuning,
                                          protocol::Algorithm::kLatecomer, {}, stragglers));
-    std::vector<Bytes>& inputs = inputs_.emplace_back();
-    for (const Rank rank : members) inputs.push_back(bytes_of(input_of(plan, rank, seq)));
+    Values values = values_of(plan, seq);
+    inputs_.push_back(std::move(values.inputs));
+    history.right_results.push_back(std::move(values.sum));
   }
   for (NodeId node = 0; node < layout->node_count(); ++node) {
     memories.emplace_back(*layout, node);
@@ -110,15 +102,11 @@ void World::overwrite_input(Rank rank, Seq seq) {
 // On a single node there is no engine: the last rank to enter does it all.
 void World::commit_alone(Rank rank, Seq seq) {
   protocol::Ledger& ledger = memories[0].ledger();
-  std::vector<int64_t> sum(scenario.calls[seq - 1].elements);
-  for (const Rank each : members) {
-    std::ranges::transform(sum, input_of(scenario, each, seq), sum.begin(), std::plus{});
-  }
   if (ledger.committed() + 1 != seq) {
     if (!ledger.frozen()) scheduler.at(now() + 1ms, rank, [=, this] { commit_alone(rank, seq); });
     return;
   }
-  lone_results_[seq] = bytes_of(sum);
+  lone_results_[seq] = history.right_results[seq - 1];
   ledger.record_result(seq, is_bulk(seq) ? ByteView() : lone_results_[seq]);
   scheduler.point(rank);
   if (!ledger.acknowledge(seq)) return;
