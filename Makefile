@@ -4,7 +4,7 @@ JOBS ?= $(shell nproc)
 
 PRESETS = default asan tsan pauses fuzz
 
-.PHONY: all packages package test demo lint sanitize clean $(PRESETS:%=configure-%) $(PRESETS:%=compile-%)
+.PHONY: all packages package check test demo lint sanitize clean $(PRESETS:%=configure-%) $(PRESETS:%=compile-%)
 
 all: compile-default
 
@@ -19,6 +19,9 @@ packages:
 
 package: all
 	cmake --build --preset default --target package package_source
+
+check: configure-default configure-pauses
+	JOBS=$(JOBS) scripts/check
 
 test: all
 	ctest --preset default --parallel $(JOBS)

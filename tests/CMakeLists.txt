@@ -34,3 +34,4 @@ add_subdirectory(python)
 add_subdirectory(torch)
 add_subdirectory(packaging)
 add_subdirectory(open)
+add_subdirectory(check)  # Last, since it gathers from the others.
