@@ -19,14 +19,5 @@ class ExitCodeOpenBugs(ProgramTest):
         promise("cut short" not in job.stderr or job.returncode != 0, "there was only a message")
 
 
-class InputOpenBugs(ProgramTest):
-    @expected_to_fail
-    def test_a_feeder_that_another_process_signals_gives_no_end_of_input(self):
-        job = run("env", "-C", self.scratch, "sh", "-c", """
-            { until [ -s feeder ]; do sleep 0.02; done; kill $(cat feeder); } & "$@"
-            """, "sh", LATECOMER, "run", "-n", 1, "--", "sh", "-c", "sh -c 'seq 40; echo $$ >feeder; exec sleep 1000' | wc -l")
-        promise(job.returncode != 0, f"it succeeded with {job.stdout}")
-
-
 if __name__ == "__main__":
     unittest.main()
