@@ -21,3 +21,5 @@ a quadruple 1.5 is a valid `long double` 0 with something in its padding. We fol
 | The trial | 1.5 | 3 | 3 | 0 |
 
 It mends one program, and silently breaks one that works. No rule can serve all four, since each pair can make the same call with the same bytes.
+
+**Later.** [The sum is refused](quadruple-sum-under-open-mpi-4.md).

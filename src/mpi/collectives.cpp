@@ -130,7 +130,13 @@ MaybeStatus take_or_carry(const ReductionCall& call, MPI_Request* request, Take 
   InterceptedCall intercepted(call.call, call.comm, request, call.type_and_op);
   const MaybeStatus code = take(intercepted);
   if (!intercepted.may_be_carried()) return code;
-  const std::optional<FloatSum> sum = FloatSum::of(call);
+  std::optional<FloatSum> sum;
+  try {
+    sum = FloatSum::of(call);
+  } catch (const Error& error) {
+    if (request) *request = MPI_REQUEST_NULL;
+    return raise_on(call.comm, error.what());
+  }
   return sum ? intercepted.carry(*sum) : std::nullopt;
 }
 

@@ -89,6 +89,7 @@ std::optional<FloatSum> FloatSum::of(const ReductionCall& call) {
   sum.format = format;
   sum.count = share.total * (reduction ? reduction->lanes : element_bytes / format->bytes);
   if (sum.count == 0) return std::nullopt;  // MPI names the type, but lacks it.
+  if (format) require_one_format(call.type_and_op.datatype);
   sum.chosen_bytes = sum.bytes() / (is_scatter(call.call) ? sum.ranks : 1);
   const void* in = call.in == MPI_IN_PLACE ? call.out : call.in;
   if (share.adds) sum.in = {static_cast<const std::byte*>(in), sum.bytes()};

@@ -34,6 +34,7 @@ struct ReductionCall {
 // keeps a part.
 struct FloatSum {
   // Nothing for any other reduction, and for one that is invalid, is empty or has one rank.
+  // Throws if the format of its numbers is in doubt.
   static std::optional<FloatSum> of(const ReductionCall& call);
 
   uint64_t bytes() const { return count * (format ? format->bytes : lc_type_bytes(type)); }

@@ -79,12 +79,13 @@ class PersistentSum : public Persistent {
 
 MaybeStatus make_persistent_sum(const ReductionCall& call, MPI_Request* request) {
   Process& process = Process::instance();
-  const auto sum = request && process.has_started() ? FloatSum::of(call) : std::nullopt;
-  if (!sum || process.choice().disposition(call.call, Case::kExactSum, sum->chosen_bytes) !=
-                  Disposition::kTaken)
-    return std::nullopt;
-  *request = MPI_REQUEST_NULL;
+  if (!request || !process.has_started()) return std::nullopt;
   try {
+    *request = MPI_REQUEST_NULL;
+    const std::optional<FloatSum> sum = FloatSum::of(call);
+    if (!sum || process.choice().disposition(call.call, Case::kExactSum, sum->chosen_bytes) !=
+                    Disposition::kTaken)
+      return std::nullopt;
     const auto persistent = std::make_shared<PersistentSum>(call, *sum);
     const int code = LC_BLOCKING(persistent->set_up());
     return code != MPI_SUCCESS ? code : process.requests().add(persistent, call.comm, request);

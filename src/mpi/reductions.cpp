@@ -4,6 +4,7 @@
 #include <array>
 #include <cfloat>
 
+#include "base/error.hpp"
 #include "mpi/right_mpi.hpp"
 #include "mpi/session.hpp"
 
@@ -128,18 +129,23 @@ bool is_fortrans_widest(MPI_Datatype datatype) {
   return bytes == (is_real ? 1 : 2) * kQuadruple.bytes;
 }
 
+// Of one of Fortran's widest types. The standard gives the named ones quadruple precision.
+bool has_more_digits_than_long_double(MPI_Datatype datatype) {
+  constexpr int kQuadrupleDigits = 33;
+  std::array<int, 2> digits_and_range{kQuadrupleDigits};
+  if (combiner_of(datatype) != MPI_COMBINER_NAMED)
+    PMPI_Type_get_contents(datatype, 2, 0, 0, digits_and_range.data(), nullptr, nullptr);
+  return digits_and_range[0] > LDBL_DIG;
+}
+
 // Such a type is long double under one MPI, and has quadruple precision under another.
 bool mpi_sums_as_long_double(MPI_Datatype datatype) {
   // MPICH's named types never are, and it may end the job if it is asked for their sum.
   if (kOurKind != MpiKind::kOpenMpi && combiner_of(datatype) == MPI_COMBINER_NAMED) return false;
   // Open MPI 5 crashes in that without a world. Its named types never are either.
   if (kOurKind == MpiKind::kOpenMpi && !Session::current() &&
-      Process::instance().mpi_sessions() > 0) {
-    if (combiner_of(datatype) == MPI_COMBINER_NAMED) return false;
-    std::array<int, 2> digits_and_range{};
-    PMPI_Type_get_contents(datatype, 2, 0, 0, digits_and_range.data(), nullptr, nullptr);
-    return digits_and_range[0] <= LDBL_DIG;
-  }
+      Process::instance().mpi_sessions() > 0)
+    return !has_more_digits_than_long_double(datatype);
   static const std::array<long double, 2> term{1.5};
   std::array<long double, 2> sum = term;
   PMPI_Reduce_local(term.data(), sum.data(), 1, datatype, MPI_SUM);
@@ -176,6 +182,16 @@ std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op) {
     if (size == bytes) return Reduction{type, op, family->lanes, layout_of(type)};
   }
   return std::nullopt;
+}
+
+void require_one_format(MPI_Datatype datatype) {
+  if (!is_fortrans_widest(datatype) || !has_more_digits_than_long_double(datatype) ||
+      !mpi_sums_as_long_double(datatype))
+    return;
+  throw Error(LC_ERR_ARGUMENT,
+              "this MPI adds " + name_of(datatype) +
+                  " as long double, so a sum of quadruple numbers would be wrong. Use Open MPI 5 "
+                  "or MPICH. For real(10), name MPI_LONG_DOUBLE or MPI_C_LONG_DOUBLE_COMPLEX");
 }
 
 std::optional<FloatFormat> other_format_of(MPI_Datatype datatype) {

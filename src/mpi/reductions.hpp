@@ -32,5 +32,8 @@ std::optional<lc_op> operation_of(MPI_Op op);
 std::optional<Reduction> reduction_of(MPI_Datatype datatype, lc_op op);
 // Of a floating type that the library lacks, or of each half of such a complex one.
 std::optional<FloatFormat> other_format_of(MPI_Datatype datatype);
+// Throws for a type of quadruple precision that MPI takes for long double. Programs pass both
+// formats under that name, and the bytes do not tell which.
+void require_one_format(MPI_Datatype datatype);
 
 }  // namespace lc::mpi

@@ -183,23 +183,41 @@ TEST(OtherFloatingTypes, HaveExactSumsToo) {
   expect_exact_in_every_form<long double>(MPI_C_LONG_DOUBLE_COMPLEX, 2);
 }
 
-template <typename T>
-void expect_real16_to_be() {
-  expect_exact_in_every_form<T>(MPI_REAL16, 1);
-  int bytes = 0;
-  MPI_Type_size(MPI_COMPLEX32, &bytes);  // Open MPI may name the type, and lack it.
-  if (bytes != 0) expect_exact_in_every_form<T>(MPI_COMPLEX32, 2);
+#ifdef __SIZEOF_FLOAT128__
+void expect_refused_in_every_form(MPI_Datatype type) {
+  MPI_Comm comm = MPI_COMM_NULL;
+  MPI_Comm_dup(everyone, &comm);
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  for (const Form form : {kBlocking, kNonblocking, kPersistent}) {
+    std::vector<__float128> values(2, 1.5);
+    MPI_Request request = MPI_REQUEST_NULL;
+    const int code =
+        IN_FORM(ONE_WIDTH, Allreduce, Iallreduce, MPI_IN_PLACE, values.data(), 1, type, MPI_SUM);
+    ASSERT_NE(code, MPI_SUCCESS) << form;
+    char text[MPI_MAX_ERROR_STRING] = {};
+    int length = 0;
+    MPI_Error_string(code, text, &length);
+    EXPECT_NE(std::string_view(text).find("MPI_LONG_DOUBLE"), std::string_view::npos) << text;
+    EXPECT_EQ(request, MPI_REQUEST_NULL);
+    EXPECT_TRUE(values[0] == 1.5);
+  }
+  EXPECT_EQ(telltale_sum(comm), kExactSum);
+  MPI_Comm_free(&comm);
 }
 
-#ifdef __SIZEOF_FLOAT128__
-TEST(OtherFloatingTypes, OfFortranAreWhatMpiTakesThemFor) {
+TEST(OtherFloatingTypes, OfFortranAreExactOrRefusedWhereMpiMisreadsThem) {
   char version[MPI_MAX_LIBRARY_VERSION_STRING] = {};
   int length = 0;
   MPI_Get_library_version(version, &length);
-  if (std::string_view(version).starts_with("Open MPI v4")) {
-    expect_real16_to_be<long double>();
-  } else {
-    expect_real16_to_be<__float128>();
+  for (const auto& [type, lanes] : {std::pair(MPI_REAL16, 1), {MPI_COMPLEX32, 2}}) {
+    int bytes = 0;
+    MPI_Type_size(type, &bytes);  // Open MPI may name the complex type, and lack it.
+    if (bytes == 0 && lanes == 2) continue;
+    if (std::string_view(version).starts_with("Open MPI v4")) {
+      expect_refused_in_every_form(type);
+    } else {
+      expect_exact_in_every_form<__float128>(type, lanes);
+    }
   }
 #ifdef OPEN_MPI
   MPI_Datatype selected = MPI_DATATYPE_NULL;
