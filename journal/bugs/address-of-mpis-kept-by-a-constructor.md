@@ -14,4 +14,4 @@
 
 **Cost.** A small program of Open MPI 4 takes 38 ms to start and not 30, in two runs of 40 starts each. Initialised variables that are in the page cache are read too, which took the tester 0.5 s a GB. So is all memory of a process that opens the shim late.
 
-**Left.** An address that is kept in shared memory, or in another form, is not found. No fix was tried: another process may read the former, and the latter cannot be recognised. `test_a_wrapper_may_keep_mpis_address_in_shared_memory` is marked.
+**Later.** An address in shared memory, or in another form, was not found. [The shim now runs first](constructor-before-the-shims.md), and the search is gone. 90f3ae10 has it.

@@ -18,3 +18,5 @@ A library's constructor may call `MPI_Init` before the shim's has run. That call
 **Cost.** None known.
 
 **Left.** Such a wrapper is still bypassed if it or anything that it links uses `dlsym`, even `libgomp`, or if another wrapper of the same call does. The shim warns of that, which is no fix. It says nothing of one that comes with a later `dlopen`, of which the shim is not told. Both have marked tests in `mpi.OpenBugs`.
+
+**Later.** [All such wrappers are refused](wrapper-that-no-call-reaches.md), and this code is gone. 90f3ae10 has it.

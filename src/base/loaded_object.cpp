@@ -73,13 +73,6 @@ T* LoadedObject::table(int64_t tag) const {
 LoadedObject::LoadedObject(const dl_phdr_info& info)
     : info_(info), symbols_(table<Symbol>(DT_SYMTAB)), names_(table<char>(DT_STRTAB)) {}
 
-std::vector<std::string_view> LoadedObject::needed_names() const {
-  std::vector<std::string_view> names;
-  for (const Elf64_Dyn& entry : dynamic_entries())
-    if (entry.d_tag == DT_NEEDED) names.emplace_back(names_ + entry.d_un.d_val);
-  return names;
-}
-
 std::span<LoadedObject::Symbol> LoadedObject::exported_symbols() const {
   if (const uint32_t* hash = table<uint32_t>(DT_GNU_HASH)) return in_gnu_hash(hash, symbols_);
   return {symbols_, table<uint32_t>(DT_HASH)[1]};

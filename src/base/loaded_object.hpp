@@ -25,9 +25,10 @@ class LoadedObject {
 
   const char* path() const { return info_.dlpi_name; }
   bool holds(const void* address) const { return segment_at(address) != nullptr; }
-  // As the linker has left it. The object must hold `address`.
-  int protection_at(const void* address) const;
-  std::vector<std::string_view> needed_names() const;
+  std::string_view soname() const { return names_ + dynamic_entry(DT_SONAME); }
+  bool asks_to_be_first() const { return (dynamic_entry(DT_FLAGS_1) & DF_1_INITFIRST) != 0; }
+  // How many objects the process had ever loaded when this one was found.
+  uint64_t loads_so_far() const { return info_.dlpi_adds; }
 
   std::span<Symbol> exported_symbols() const;
   const char* name_of(const Symbol& symbol) const { return names_ + symbol.st_name; }
@@ -56,6 +57,8 @@ class LoadedObject {
   uint64_t dynamic_entry(int64_t tag) const;  // Zero if there is none.
   template <typename T>
   T* table(int64_t tag) const;
+  // As the linker has left it. The object must hold `address`.
+  int protection_at(const void* address) const;
   bool write(void* word, uint64_t value) const;
 
   dl_phdr_info info_;

@@ -18,7 +18,6 @@ function(lc_mpi_shim name title)
     comm_pool.cpp
     communicator.cpp
     directory.cpp
-    displaced_wrappers.cpp
     float_sum.cpp
     fortran_requests.cpp
     group_calls.cpp
@@ -34,7 +33,7 @@ function(lc_mpi_shim name title)
     interpose_sends.cpp
     interpose_session.cpp
     interpose_watched.cpp
-    kept_addresses.cpp
+    loading.cpp
     lookout.cpp
     lookouts.cpp
     loss_alarm.cpp
@@ -51,11 +50,13 @@ function(lc_mpi_shim name title)
     session.cpp
     staging.cpp
     survivors.cpp
-    ulfm.cpp)
+    ulfm.cpp
+    unreached_wrappers.cpp)
   target_compile_definitions(latecomer-${name} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(latecomer-${name} PRIVATE latecomer lc_bootstrap lc_mpi_calls mpi::${name} ${CMAKE_DL_LIBS})
   # Never unloaded, since MPI's symbols point into it. Its own calls must reach no wrapper.
-  target_link_options(latecomer-${name} PRIVATE LINKER:-z,nodelete,-Bsymbolic-functions
+  # For initfirst, see loading.cpp.
+  target_link_options(latecomer-${name} PRIVATE LINKER:-z,nodelete,-z,initfirst,-Bsymbolic-functions
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 endfunction()
 

@@ -12,6 +12,7 @@
 #include "mpi/right_mpi.hpp"
 #include "mpi/roll_call.hpp"
 #include "mpi/session.hpp"
+#include "mpi/unreached_wrappers.hpp"
 
 namespace {
 
@@ -68,27 +69,16 @@ int size_of_job(const void* session) {
 
 }  // namespace
 
-// As LC_INTERPOSE_NEWER, for a call that may be the first that the shim sees.
-#define LC_STARTS_MPI(Name, arguments, ...)                                                       \
-  extern "C" [[gnu::visibility("default")]] int lc_MPI_##Name(__VA_ARGS__) __asm__("MPI_" #Name); \
-  extern "C"                                                                                      \
-      [[gnu::visibility("default")]] int lc_PMPI_##Name(__VA_ARGS__) __asm__("PMPI_" #Name);      \
-  int lc_MPI_##Name(__VA_ARGS__) {                                                                \
-    void* wrapper = lc::mpi::wrapper_passed_over("MPI_" #Name);                                   \
-    if (!wrapper) return lc_PMPI_##Name(LC_LIST arguments);                                       \
-    return reinterpret_cast<decltype(&lc_MPI_##Name)>(wrapper)(LC_LIST arguments);                \
-  }                                                                                               \
-  int lc_PMPI_##Name(__VA_ARGS__)
-
-LC_STARTS_MPI(Init, (argc, argv), int* argc, char*** argv) {
+LC_INTERPOSE(Init, int* argc, char*** argv) {
   require_our_mpi();
+  lc::mpi::start_refusing_wrappers();
   const int code = LC_REAL(Init)(argc, argv);
   return code == MPI_SUCCESS ? Session::start() : code;
 }
 
-LC_STARTS_MPI(Init_thread, (argc, argv, required, provided), int* argc, char*** argv, int required,
-              int* provided) {
+LC_INTERPOSE(Init_thread, int* argc, char*** argv, int required, int* provided) {
   require_our_mpi();
+  lc::mpi::start_refusing_wrappers();
   const int code = LC_REAL(Init_thread)(argc, argv, required, provided);
   if (code == MPI_SUCCESS && (!provided || *provided == MPI_THREAD_MULTIPLE))
     lc::mpi::Backlog::note_threads();
@@ -96,6 +86,7 @@ LC_STARTS_MPI(Init_thread, (argc, argv, required, provided), int* argc, char*** 
 }
 
 LC_INTERPOSE(Finalize, void) {
+  lc::mpi::stop_refusing_wrappers();
   LossAlarm::instance().note_finalizing();
   const int code = LC_BLOCKING(LC_REAL(Finalize)());
   LossAlarm::instance().note_finalized();
@@ -103,9 +94,9 @@ LC_INTERPOSE(Finalize, void) {
 }
 
 // It is not collective, so the library cannot start here.
-LC_STARTS_MPI(Session_init, (hints, handler, session), MPI_Info hints, MPI_Errhandler handler,
-              void* session) {
+LC_INTERPOSE_NEWER(Session_init, MPI_Info hints, MPI_Errhandler handler, void* session) {
   require_our_mpi();
+  lc::mpi::start_refusing_wrappers();
   try {
     Process::instance().start();
   } catch (const std::exception& error) {
@@ -125,6 +116,7 @@ LC_STARTS_MPI(Session_init, (hints, handler, session), MPI_Info hints, MPI_Errha
 
 // Without a world there is nothing to add the counts over, so each process prints its own.
 LC_INTERPOSE_NEWER(Session_finalize, void* session) {
+  lc::mpi::stop_refusing_wrappers();
   Process& process = Process::instance();
   const bool is_last = process.note_mpi_session_closed();
   // Left afterwards: MPICH's next session can hang if the ranks come unevenly to this call.

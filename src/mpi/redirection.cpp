@@ -14,23 +14,37 @@
 
 #include "base/loaded_object.hpp"
 #include "base/settings.hpp"
-#include "mpi/displaced_wrappers.hpp"
-#include "mpi/kept_addresses.hpp"
 #include "mpi/right_mpi.hpp"
 
 namespace lc::mpi {
 
 namespace {
 
-// Not by RTLD_NEXT, which may give a profiler's wrappers and so leave MPI's own symbols as they
-// are.
-Functions functions_of(const LoadedObject& shim) {
-  void* mpi = handle_of(mpi_library_in(RTLD_DEFAULT));
+struct Function {
+  void* real;
+  void* ours;
+};
+
+using Functions = std::map<std::string_view, Function>;
+using Addresses = std::map<std::string_view, void*>;
+
+// Not by RTLD_NEXT, which may give a profiler's wrappers. Nor by a handle: dlopen would initialise
+// the C library now, which would lose the program's name and arguments.
+Addresses mpis_definitions() {
+  const LoadedObject mpi = mpi_library_in(RTLD_DEFAULT);
+  Addresses addresses;
+  for (const LoadedObject::Symbol& symbol : mpi.exported_symbols()) {
+    if (symbol.st_shndx != SHN_UNDEF && is_of_mpi(mpi.name_of(symbol)))
+      addresses[mpi.name_of(symbol)] = mpi.address_of(symbol);
+  }
+  return addresses;
+}
+
+Functions functions_of(const LoadedObject& shim, const Addresses& mpis) {
   Functions functions;
   for (const LoadedObject::Symbol& symbol : shim.exported_symbols()) {
-    const std::string_view name = shim.name_of(symbol);
-    if (!is_of_mpi(name)) continue;
-    if (void* real = dlsym(mpi, name.data())) functions[name] = {real, shim.address_of(symbol)};
+    if (const auto real = mpis.find(shim.name_of(symbol)); real != mpis.end())
+      functions[real->first] = {real->second, shim.address_of(symbol)};
   }
   return functions;
 }
@@ -60,7 +74,7 @@ bool redirect(const LoadedObject& object, const Functions& functions) {
 // MPI. It may change what calls mean, so it must not see only those that the shim lacks.
 bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
   bool allowed = true;
-  std::map<std::string_view, void*> wrappers;
+  Addresses wrappers;
   for (LoadedObject::Symbol& symbol : shim.exported_symbols()) {
     const auto function = functions.find(shim.name_of(symbol));
     void* next = function == functions.end() ? nullptr : dlsym(RTLD_NEXT, shim.name_of(symbol));
@@ -81,12 +95,12 @@ bool yield_to_wrappers(const LoadedObject& shim, const Functions& functions) {
 }
 
 // The shim lies beneath all wrappers, also in the calls that it makes and does not define.
-void pass_wrappers_by(const LoadedObject& shim) {
-  void* mpi = handle_of(mpi_library_in(RTLD_DEFAULT));
+void pass_wrappers_by(const LoadedObject& shim, const Addresses& mpis) {
   for (const LoadedObject::Reference& reference : shim.references()) {
     const char* name = shim.name_of(reference.symbol);
-    void* real = is_of_mpi(name) ? dlsym(mpi, name) : nullptr;
-    if (real && real != dlsym(RTLD_DEFAULT, name)) shim.rebind(reference, real);
+    const auto real = mpis.find(name);
+    if (real != mpis.end() && real->second != dlsym(RTLD_DEFAULT, name))
+      shim.rebind(reference, real->second);
   }
 }
 
@@ -114,35 +128,22 @@ void hide_what_mpi_lacks(const LoadedObject& shim, const Functions& functions) {
   }
 }
 
-// MPI has been started behind the shim's back. That is as it should be if the shim has merely come
-// with a plug-in, into a program that runs without it.
-void refuse_if_the_program_calls(const LoadedObject& shim) {
-  if (!shim.holds(dlsym(dlopen(nullptr, RTLD_LAZY), "PMPI_Init"))) return;
-  std::fputs(
-      "latecomer: a plug-in has started MPI before the shim was ready, so its sums are not exact. "
-      "Open it from main, or link the shim to the library whose constructor opens it\n",
-      stderr);
-  std::exit(EXIT_FAILURE);
-}
+constinit std::atomic<bool> has_begun = false;
 
-std::atomic<bool> has_begun = false;
-
-Functions redirect_everything() {
+Functions redirect_everything(bool is_first) {
   has_begun = true;
   const LoadedObject shim = shim_library();
-  Functions functions = functions_of(shim);
+  const Addresses mpis = mpis_definitions();
+  Functions functions = functions_of(shim, mpis);
+  // MPI may have started if the shim comes with a plug-in, into a program that runs without it.
   int started = 0;
-  PMPI_Initialized(&started);
-  if (started != 0) {
-    refuse_if_the_program_calls(shim);
-    return functions;
-  }
-  pass_wrappers_by(shim);
-  if (!restore_displaced_wrappers() || !yield_to_wrappers(shim, functions)) {
+  if (!is_first) PMPI_Initialized(&started);
+  if (started != 0) return functions;
+  pass_wrappers_by(shim, mpis);
+  if (!yield_to_wrappers(shim, functions)) {
     std::fputs("latecomer: a library wraps MPI's calls; preload it before the shim\n", stderr);
     std::exit(EXIT_FAILURE);
   }
-  redirect_kept_addresses(functions);
   for (const LoadedObject& object : LoadedObject::all()) {
     if (redirect(object, functions) || !read_settings().mpi_plug_ins) continue;
     std::fprintf(stderr,
@@ -156,21 +157,16 @@ Functions redirect_everything() {
   return functions;
 }
 
-// Another library's constructor may call MPI before ours has run, or its destructor after ours.
-const Functions& functions() {
-  static const auto* const only = new Functions(redirect_everything());
+// Another library's destructor may call MPI after ours.
+const Functions& functions(bool is_first = false) {
+  static const auto* const only = new Functions(redirect_everything(is_first));
   return *only;
 }
 
-[[gnu::constructor]] void redirect_when_loaded() { functions(); }
-
 }  // namespace
 
-void* wrapper_passed_over(const char* name) {
-  if (has_begun) return nullptr;
-  functions();
-  void* found = dlsym(handle_of(shim_library()), name);
-  return shim_library().holds(found) ? nullptr : found;
+void redirect_mpi(bool is_first) {
+  if (!has_begun) functions(is_first);
 }
 
 void* real_definition(const char* name) {

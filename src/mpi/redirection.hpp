@@ -11,11 +11,10 @@
 
 namespace lc::mpi {
 
+// Only the first call does anything. `is_first` says that no other library is initialised yet.
+void redirect_mpi(bool is_first);
+
 // The real MPI's function of that name, or null. dlsym would give the shim's, if it has one.
 void* real_definition(const char* name);
-
-// For a call that another library's constructor makes, before the shim has given its names back to
-// the wrappers behind it. Returns the wrapper that should have had it, or null.
-void* wrapper_passed_over(const char* name);
 
 }  // namespace lc::mpi

@@ -26,6 +26,11 @@ const bootstrap::MpisLauncher& launcher() {
   return *only;
 }
 
+// It is kept, as MPI is. An interpreter may not have made the symbols global.
+void* handle_of(const LoadedObject& object) {
+  return ::dlopen(object.path(), RTLD_LAZY | RTLD_NOLOAD);
+}
+
 }  // namespace
 
 bool is_of_mpi(std::string_view name) {
@@ -38,16 +43,14 @@ bool defines_mpi(const LoadedObject& object) {
   });
 }
 
+bool is_a_shim(const LoadedObject& object) { return object.soname().starts_with("liblatecomer-"); }
+
 LoadedObject shim_library() {
   return LoadedObject::holding(reinterpret_cast<void*>(&shim_library)).value();
 }
 
 LoadedObject mpi_library_in(void* handle) {
   return LoadedObject::holding(::dlsym(handle, kOnlyInMpi)).value();
-}
-
-void* handle_of(const LoadedObject& object) {
-  return ::dlopen(object.path(), RTLD_LAZY | RTLD_NOLOAD);
 }
 
 void require_our_mpi() {

@@ -17,11 +17,11 @@ inline constexpr MpiKind kOurKind = MpiKind::kMpich;
 
 bool is_of_mpi(std::string_view name);
 bool defines_mpi(const LoadedObject& object);
+// This one, or another copy, as when a program links one and is given another.
+bool is_a_shim(const LoadedObject& object);
 LoadedObject shim_library();
 // MPI's own library, as a search by dlsym from `handle` finds it. There must be one.
 LoadedObject mpi_library_in(void* handle);
-// It is kept, as MPI is. An interpreter may not have made the symbols global.
-void* handle_of(const LoadedObject& object);
 
 // Before MPI starts. Ends the process, and names the shim that it needs, if it has loaded an MPI of
 // another kind. The first handle that passed between the two would crash it. So it does if the MPI

@@ -68,6 +68,18 @@ class Interfaces(ProgramTest):
             script = f"import ctypes; ctypes.CDLL('{prefix(environment)}/lib/{library}'); ctypes.CDLL(None).MPI_Init(0, 0)"
             self.assertIn(f"needs liblatecomer-{kind}.so", run("env", preload(shim), sys.executable, "-c", script).stderr)
 
+    def test_a_wrapper_that_looks_mpi_up_finds_the_shim_and_one_behind_mpi_is_refused(self):
+        wrapper, program = self.scratch / "wrapper.so", self.scratch / "program"
+        page = "mmap(0, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANON, -1, 0)"
+        for kind, (environment, _, library) in KINDS.items():
+            with self.subTest(kind):
+                self.output_of(mpicc(kind, "-shared", "-fPIC", f"-DKEEPS_IN={page}", HERE / "profiler.c", "-o", wrapper))
+                self.output_of(mpicc(kind, HERE.parent / "packaging/with_shim/sum.c", wrapper, "-o", program))
+                self.assertEqual(self.output_of(launch(kind, 3, 2, preload(kind), program)).count("wrapped"), 3)
+                behind = launch(kind, 3, 2, f"{preload(kind)} {prefix(environment)}/lib/{library}", program)
+                self.assertNotEqual(behind.returncode, 0)
+                self.assertIn("wrapper.so' wraps ", behind.stderr)
+
 
 class Ulfm(ProgramTest):
     @classmethod

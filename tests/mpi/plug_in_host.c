@@ -26,7 +26,6 @@ int mprotect(void* pages, size_t bytes, int access) {
   return syscall(SYS_mprotect, pages, bytes, access);
 }
 
-/* This runs before the shim's constructor. */
 __attribute__((constructor)) static void when_loaded(void) {
   if (getenv("OPEN_EARLY")) open_plug_in();
 }

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import sys
 import tempfile
 import unittest
 from pathlib import Path
@@ -10,6 +11,8 @@ from programs import BIN, ProgramTest, run
 
 HERE = Path(__file__).parent
 LIB = BIN.parent / "lib"
+UNREACHED = "wrapper.so' wraps "
+SHARED_PAGE = "mmap(0, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANON, -1, 0)"
 
 
 class PlugIns:
@@ -72,12 +75,12 @@ class PlugIns:
         self.assert_wrapped_and_taken("-DWRAPS_PMPI")
 
     def test_one_that_has_looked_mpi_up_takes_no_sum_past_the_shim(self):
-        for place in "&variable", "&of_the_thread", "calloc(1, 1 << 20)":
+        for place in "&variable", "&of_the_thread", "calloc(1, 1 << 20)", SHARED_PAGE:
             self.assert_wrapped_and_taken(f"-DKEEPS_IN={place}")
         self.assert_wrapped_and_taken("-DKEEPS_IN=malloc(8)", "-DWRAPS_PMPI")
         self.assert_wrapped_and_taken("-DKEEPS_IN=&variable", "-Wl,--section-start=.bss=0x100000,--section-start=.far=0x200000")
         self.assert_wrapped_and_taken("-DKEEPS_IN=(mprotect(guard, sizeof guard, PROT_NONE), &variable)")
-        self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable")
+        self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable", "-DWRAPS_NOTHING")
         self.assert_wrapped_and_taken("-DHAS_A_HELPER", self.folder / "helper.so")
 
     def test_nor_does_one_that_has_made_its_table_read_only(self):
@@ -92,11 +95,25 @@ class PlugIns:
         self.assertEqual(self.output_of(finished).count("wrapped"), 3)
         self.assertRegex(finished.stderr, " allreduce +3 taken")
 
-    def test_no_address_on_the_heap_is_missed(self):
-        self.build("mpicc", "hoarder.c", "hoarder.so", "-shared")
-        self.build("mpicc", "first_sum.c", "hoarding", "-Wl,--no-as-needed", self.folder / "hoarder.so")
-        finished = run(HERE / "launch", self.mpi, 1, 1, f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "hoarding")
-        self.assertIn("missed 0\n", self.output_of(finished))
+    def library_that_asks_to_be_first(self, name):
+        self.output_of(run("cc", "-shared", "-fPIC", "-Wl,-z,initfirst", "-xc", "/dev/null", "-o", self.folder / name))
+        return "-Wl,--no-as-needed", self.folder / name
+
+    def test_another_library_that_asks_to_be_initialised_first_is_refused(self):
+        finished = self.wrapped_job("first_sum.c", *self.library_that_asks_to_be_first("first.so"))
+        self.assert_refused(finished, "first.so' is linked with -z initfirst")
+
+    def test_but_not_libpthread_which_does_so_before_glibc_2_34(self):
+        old_threads = self.library_that_asks_to_be_first("libpthread.so.9")
+        self.assert_wrapped_and_taken(f"-DKEEPS_IN={SHARED_PAGE}", *old_threads)
+        self.build("mpicc", "first_sum.c", "profiled", "-pg", "-rdynamic", *old_threads)
+        finished = run(HERE / "launch", self.mpi, 1, 1, f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "profiled")
+        self.assert_refused(finished, "without -pg")
+
+    def test_the_c_library_keeps_the_programs_name_and_variables(self):
+        script = "from ctypes import *; import os; print(c_char_p.in_dll(CDLL(None), 'program_invocation_name').value, os.getenv('A'))"
+        finished = run("env", "A=b", f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", sys.executable, "-c", script)
+        self.assertEqual(self.output_of(finished), f"{sys.executable.encode()} b\n")
 
     def test_a_wrapper_of_pmpi_names_may_change_what_the_world_is(self):
         self.assertEqual(self.output_of(self.wrapped_job("first_sum.c", "-DWRAPS_PMPI", "-DALONE")).count("total 1\n"), 3)
@@ -104,31 +121,61 @@ class PlugIns:
     def mpi_library(self):
         return re.search(r"lib(mpi|mpich)\.so\S*", run("ldd", self.folder / "plain").stdout)[0]
 
-    def job_of_a_wrapped_library(self, *options, program_options=("-Wl,--as-needed",), preloaded=""):
+    def build_wrapped_library(self, *options):
         self.build("mpicc", "profiler.c", "wrapper.so", "-shared", *options)
         self.build("mpicc", "first_sum.c", "library.so", "-shared", "-DLIBRARY", self.folder / "wrapper.so", *options)
-        self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "library.so", *program_options)
-        return run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
-                   f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so {preloaded}", self.folder / "caller")
 
-    def test_a_wrapper_that_only_a_library_links_gets_its_calls(self):
-        self.assertEqual(self.output_of(self.job_of_a_wrapped_library("-DALONE")).count("total 1\n"), 3)
-        finished = self.job_of_a_wrapped_library()
+    def job_behind(self, preloaded, *program):
+        return run(HERE / "launch", self.mpi, 3, 1, "LATECOMER_MPI_SUMMARY=1",
+                   f"LD_PRELOAD={preloaded} {LIB}/liblatecomer-{self.mpi}.so", *program)
+
+    def job_of_a_wrapped_library(self, *options, program_options=("-Wl,--as-needed",), preloaded=""):
+        self.build_wrapped_library(*options)
+        self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "library.so", *program_options)
+        return self.job_behind(preloaded, self.folder / "caller")
+
+    def assert_refused(self, finished, reason=UNREACHED):
+        self.assertNotEqual(finished.returncode, 0)
+        self.assertIn(reason, finished.stderr)
+        self.assertNotIn("total", finished.stdout)
+
+    def test_a_wrapper_that_only_a_library_links_is_refused_unless_it_is_preloaded(self):
+        wrapper = self.folder / "wrapper.so"
+        for options in [], ["-DWRAPS_PMPI"], ["-DKEEPS_IN=&variable"]:
+            self.assert_refused(self.job_of_a_wrapped_library("-DALONE", *options))
+            self.assertEqual(self.output_of(self.job_behind(wrapper, self.folder / "caller")).count("total 1\n"), 3)
+        finished = self.job_of_a_wrapped_library(preloaded=wrapper)
         self.assertEqual(self.output_of(finished).count("wrapped"), 3)
         self.assertRegex(finished.stderr, " allreduce +3 taken")
 
-    def test_unless_mpi_comes_first_without_the_shim_too(self):
-        for way in {"program_options": ["-Wl,--no-as-needed"]}, {"preloaded": self.mpi_library()}:
-            self.assertEqual(self.output_of(self.job_of_a_wrapped_library("-DALONE", **way)).count("total 3\n"), 3)
+    def test_also_if_mpi_comes_first_without_the_shim(self):
+        self.assert_refused(self.job_of_a_wrapped_library(program_options=["-Wl,--no-as-needed"]))
 
-    def test_such_a_wrapper_that_uses_dlsym_ends_no_job_and_may_be_preloaded(self):
-        self.build("mpicc", "profiler.c", "helper.so", "-shared", "-DKEEPS_IN=&variable", "-DWRAPS_NOTHING")
-        for options in ["-DWRAPS_PMPI"], ["-DKEEPS_IN=&variable"], ["-DHAS_A_HELPER", self.folder / "helper.so"]:
-            finished = self.job_of_a_wrapped_library(*options)
-            self.assertEqual(self.output_of(finished).count("total 3\n"), 3)
-            self.assertIn("wrapper.so', which wraps MPI's calls; preload it", finished.stderr)
-        finished = self.job_of_a_wrapped_library("-DALONE", "-DWRAPS_PMPI", preloaded=self.folder / "wrapper.so")
-        self.assertEqual(self.output_of(finished).count("total 1\n"), 3)
+    def interpret(self, script, preloaded=""):
+        start = f"from ctypes import *; import sys; mpi = CDLL(None); folder = '{self.folder}/'"
+        return self.job_behind(preloaded, sys.executable, "-c", f"{start}; {script}")
+
+    def test_a_wrapper_that_is_opened_later_is_refused_unless_it_is_preloaded(self):
+        self.build_wrapped_library("-DALONE")
+        script = "CDLL(folder + 'library.so', RTLD_GLOBAL).count_ranks((c_char_p * 2)())"
+        self.assert_refused(self.interpret(script))
+        self.assertEqual(self.output_of(self.interpret(script, self.folder / "wrapper.so")).count("total 1\n"), 3)
+
+    def test_one_that_is_opened_after_mpi_has_started_is_refused_at_once(self):
+        self.build_wrapped_library("-DALONE")
+        others = "import _ctypes; _ctypes.dlclose(CDLL(folder + 'plug-ins/c.so')._handle); mpi.clearenv()"
+        for mode in "RTLD_GLOBAL", "RTLD_LOCAL":
+            script = f"mpi.MPI_Init(None, None); {others}; CDLL(folder + 'library.so', {mode}); print('total', flush=True)"
+            self.assert_refused(self.interpret(script))
+
+    def test_one_without_start_up_code_is_refused_in_mpi_finalize(self):
+        self.build("mpicc", "profiler.c", "wrapper.so", "-shared", "-nostartfiles")
+        self.assert_refused(self.interpret("mpi.MPI_Init(None, None); CDLL(folder + 'wrapper.so'); mpi.MPI_Finalize()"))
+
+    def test_a_wrapper_may_be_opened_while_mpi_does_not_run(self):
+        self.build_wrapped_library()
+        for before in "pass", "mpi.MPI_Init(None, None); mpi.MPI_Finalize()":
+            self.assertEqual(self.output_of(self.interpret(f"{before}; CDLL(folder + 'library.so'); print('on')")).count("on"), 3)
 
     def test_a_wrapper_gets_the_calls_of_its_own_library_if_those_are_bound_at_once(self):
         self.build("mpicc", "first_sum.c", "both.so", "-shared", "-DLIBRARY", "-DALONE", HERE / "profiler.c", "-Wl,-z,now")
@@ -137,9 +184,10 @@ class PlugIns:
         self.assertEqual(self.output_of(finished).count("total 1\n"), 3)
 
     def test_a_wrapper_sees_a_constructor_start_mpi(self):
-        for linked in ["-Wl,--as-needed"], ["-Wl,--no-as-needed", self.folder / "wrapper.so"]:
-            finished = self.job_of_a_wrapped_library("-DSTARTS_EARLY", program_options=linked)
-            self.assertEqual(self.output_of(finished).count("saw the start"), 3)
+        linked = ["-Wl,--no-as-needed", self.folder / "wrapper.so"]
+        finished = self.job_of_a_wrapped_library("-DSTARTS_EARLY", program_options=linked)
+        self.assertEqual(self.output_of(finished).count("saw the start"), 3)
+        self.assert_refused(self.job_of_a_wrapped_library("-DSTARTS_EARLY"))
 
     def test_if_mpi_comes_before_the_shim(self):
         self.assert_exact(self.launch(f"LD_PRELOAD={self.mpi_library()}", linked=True))
@@ -147,17 +195,15 @@ class PlugIns:
     def test_with_a_linked_shim(self):
         self.assert_exact(self.launch(linked=True))
 
-    def test_if_it_is_opened_before_the_shims_constructor_has_run(self):
+    def test_if_a_constructor_opens_it(self):
         for binding in [], ["LAZY=1"]:
             self.assert_exact(self.launch("OPEN_EARLY=1", *binding), in_constructor=-1)
 
     def test_if_it_starts_mpi(self):
         self.assert_exact(self.launch("PLUG_IN_STARTS_MPI=1"))
 
-    def test_starting_mpi_before_the_shims_constructor_is_refused(self):
-        finished = self.launch("OPEN_EARLY=1", "PLUG_IN_STARTS_MPI=1")
-        self.assertNotEqual(finished.returncode, 0)
-        self.assertIn("before the shim was ready", finished.stderr)
+    def test_if_a_constructor_opens_it_and_it_starts_mpi(self):
+        self.assert_exact(self.launch("OPEN_EARLY=1", "PLUG_IN_STARTS_MPI=1"))
 
     def test_where_symbols_cannot_be_changed_a_program_starts_only_if_it_declares_no_plug_ins(self):
         for who_starts in [], ["PLUG_IN_STARTS_MPI=1"]:
@@ -178,16 +224,12 @@ class PlugIns:
 class OpenMpiPlugIns(PlugIns, ProgramTest):
     mpi = "openmpi"
 
-    def test_a_read_only_table_is_found_where_process_vm_readv_is_denied(self):
-        self.assert_wrapped_and_taken("-DKEEPS_IN=(void*)guard", "-DSEALS", "-DFORBIDS_COPIES")
-
     def test_no_wrapper_gets_only_some_calls_behind_one_that_has_looked_mpi_up(self):
         # If it linked MPI, that would come before the other wrapper without the shim too.
         self.build("mpicc", "profiler.c", "first.o", "-c", "-DKEEPS_IN=&variable")
         self.output_of(run("cc", "-shared", self.folder / "first.o", "-o", self.folder / "first.so"))
         finished = self.job_of_a_wrapped_library(preloaded=self.folder / "first.so")
-        self.assertEqual(self.output_of(finished).count("total 3\n"), 3)
-        self.assertIn("wrapper.so', which wraps MPI's calls", finished.stderr)
+        self.assert_refused(finished)
 
     def test_beside_a_tracer_of_files_that_is_initialised_after_the_shim(self):
         self.output_of(run("cc", "-shared", "-fPIC", HERE / "tracer.c", "-o", self.folder / "tracer.so"))

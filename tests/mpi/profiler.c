@@ -5,16 +5,11 @@
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
-#include <errno.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <mpi.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 
 #ifdef WRAPS_PMPI
 #pragma weak PMPI_Allreduce = MPI_Allreduce
@@ -41,16 +36,6 @@ __attribute__((constructor)) static void look(void) {
   Dl_info mpi;
   dladdr(PMPI_Get_library_version, &mpi);
   *kept = dlsym(dlopen(mpi.dli_fname, RTLD_LAZY), "MPI_Allreduce");
-#ifdef FORBIDS_COPIES
-  struct sock_filter rules[] = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
-  const struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
-  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) != 0) abort();
-#endif
 #ifdef SEALS
   if (mprotect(kept, sizeof *kept, PROT_READ) != 0) abort();
 #endif
