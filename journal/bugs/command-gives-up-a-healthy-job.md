@@ -14,4 +14,4 @@ Our ssh is no master, and a shell whose daemon has ended is left alone.
 
 **Cost.** One more idle process for each host. A job that finishes without a silent host returns 30 s later. If the command is killed together with its ssh or sentinels, the ranks run for 10 s and their grace.
 
-**What is left.** A host that is cut off from everybody cannot be told from a dead one, so it is still given up, at the times in `docs/hosts.md`.
+**What is left.** A host that is cut off from everybody cannot be told from a dead one, so it is still given up, at the times in `docs/hosts.md`. It [keeps its output](given-up-host-loses-its-output.md).

@@ -65,6 +65,7 @@ if(NOT LATECOMER_SANITIZE)
                    ResetsOfSsh LateResetsOfSsh)
   set_tests_properties(launch.OutagesBesideAnotherJob launch.LossesBesideAnotherJob
                        PROPERTIES PROCESSORS 1)  # They mostly wait.
+  lc_program_tests(launch given_up_hosts_test.py GivenUpBySsh GivenUpBySlurm)
   lc_program_tests(launch warnings_test.py WarningsOnOneMachine WarningsBySsh WarningsOfSlurm)
   lc_program_tests(launch restart_time_test.py RestartsInTime)
   set_tests_properties(launch.RestartsInTime launch.SparesInTime launch.SparesLeavePlaces launch.SparesAtAHurriedStart

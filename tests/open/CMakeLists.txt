@@ -18,7 +18,7 @@ function(open_tests file)
   set_tests_properties(${ARGN} PROPERTIES LABELS open-bugs PROCESSORS 2)  # They mostly wait.
 endfunction()
 
-open_tests(endings_test.py Endings EndingsOfHosts EndingsOfSlurm)
+open_tests(endings_test.py Endings)
 open_tests(idle_spares_test.py IdleSpares IdleSparesOfSlurm)
 open_tests(odd_programs_test.py OddPrograms)
 open_tests(odd_tensors_test.py OddTensors)

@@ -1,14 +1,12 @@
 """Open bugs: `latecomer run` ends a job too late, or too soon."""
 
 import platform
-import subprocess
 import sys
 import unittest
 
-from clusters import SlurmCluster, SshCluster
 from open_bugs import expected_to_fail, promise
 from programs import LATECOMER
-from scenes import Scene, await_set_up, comes_true
+from scenes import Scene, comes_true
 
 END_S = 6  # For a grace of 1 s.
 
@@ -34,37 +32,6 @@ code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule 
 assert ctypes.CDLL(None).prctl(SET_SECCOMP, FILTER, struct.pack("HP", len(rules), ctypes.addressof(code))) == 0
 os.execvp(sys.argv[2], sys.argv[2:])
 """
-
-
-class EndingsOfHosts(SshCluster):
-    HOSTS = ("a", "b")
-
-    @expected_to_fail
-    def test_a_host_that_is_cut_off_while_the_others_end_keeps_its_output(self):
-        job = self.start_job("--hosts", "a,b", "--grace", 1, "--", "sh", "-c",
-                             ": >up$RANK; until [ -e go ]; do sleep 0.05; done; echo done; exit 7")
-        await_set_up(lambda: len(list(self.scratch.glob("up*"))) == 2, "the ranks")
-        cut = self.cut_off("b")
-        (self.scratch / "go").touch()
-        comes_true(lambda: job.poll() is not None, END_S)
-        self.lab.heal(cut)
-        promise("[1] done" in self.finish(job).stdout, "it was given up")
-
-
-class EndingsOfSlurm(SlurmCluster):
-    HOSTS = ("a", "b")
-
-    @expected_to_fail
-    def test_a_term_that_an_outage_holds_up_still_gives_the_grace(self):
-        rank = "trap 'sleep 0.2; touch saved$RANK; exit' TERM; : >up$RANK; while :; do sleep 0.05; done"
-        job = self.start("salloc", "--quiet", "--nodes=2", "sh", "-c", '"$@" & read line; kill $!; wait; : >ended; read line', "sh",
-                         LATECOMER, "run", "--hosts", "slurm", "--grace", 3, "--", "sh", "-c", rank, stdin=subprocess.PIPE)
-        await_set_up(lambda: len(list(self.scratch.glob("up*"))) == 2, "the ranks")
-        cut = self.cut_off("b")
-        print(file=job.stdin, flush=True)
-        await_set_up((self.scratch / "ended").exists, "the command's end")
-        self.lab.heal(cut)
-        promise(comes_true((self.scratch / "saved1").exists, END_S), "there is no checkpoint")
 
 
 class Endings(Scene):

@@ -1,5 +1,6 @@
 #include "hosts/daemon.hpp"
 
+#include <fmt/format.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "bootstrap/interface.hpp"
 #include "hosts/channel.hpp"
 #include "hosts/hearsay.hpp"
+#include "hosts/held_output.hpp"
 #include "hosts/launcher_process.hpp"
 #include "hosts/redial.hpp"
 #include "hosts/site.hpp"
@@ -47,6 +49,11 @@ Fd listen_by_number(net::PortRange range) {
   return net::listen_tcp(INADDR_ANY, {port, port});
 }
 
+std::string slurm_step() {
+  return fmt::format("{}.{}", environment_value("SLURM_JOB_ID").value_or(""),
+                     environment_value("SLURM_STEP_ID").value_or(""));
+}
+
 class Daemon {
  public:
   explicit Daemon(uint64_t name) : name_(name), redials_(listen_for_redials(name)) {
@@ -61,6 +68,7 @@ class Daemon {
       listen_to_head(now);
       if (now >= input_ends_at_) launcher_.let_input_end();
       service();
+      provide_for_absence(now);
       if (now >= pulse_at) {
         pulse(now);
         pulse_at = now + kPulsePeriod;
@@ -70,11 +78,6 @@ class Daemon {
   }
 
  private:
-  struct Output {
-    Fd pipe;
-    bool awaits_answer = false;
-  };
-
   void connect(Fd in, Fd out) {
     for (const int fd : {in.get(), out.get()}) watcher_.watch(fd);
     head_.connect(std::move(in), std::move(out), /*speaks_first=*/true);
@@ -98,10 +101,16 @@ class Daemon {
     gives_up_at_ = std::min(gives_up_at_, heard_at_ + 2 * (silence + time_to_redial(silence)));
     if (now < gives_up_at_ && address_.port != 0) return;
     if (std::exchange(redials_, Fd()) && !is_ending_) pass_on(SIGTERM, Route::kHead);
-    is_over_ |= !launcher_.runs();
-    for (Output& output : outputs_) {  // Ranks must not wait for a reader while they save.
-      while (!read_some(output.pipe.get()).value_or("").empty()) continue;
+  }
+
+  // Of the head. Output must outlast us, and ranks must not wait for a reader while they save.
+  void provide_for_absence(Time now) {
+    const bool is_for_good = !redials_;
+    const bool may_be_last = is_ending_ || !launcher_.runs();
+    if (is_for_good || (may_be_last && now - heard_at_ >= kUnheardAfter)) {
+      for (HeldOutput& output : outputs_) output.save(/*may_drop=*/is_for_good);
     }
+    is_over_ |= is_for_good && (!launcher_.runs() || (kills_ranks_ && launcher_.is_stopped()));
   }
 
   void service() {
@@ -151,7 +160,8 @@ class Daemon {
     guard_ = bootstrap::KeptPort(Fd(::dup(port_.get())));
     guard_.stop_listening();
     address_ = {ip, net::local_endpoint(port_.get()).port};
-    head_.send(Ready{address_});
+    saved_output_ = saved_output_stem(site.folder, name_);
+    head_.send(Ready{address_, saved_output_, slurm_step()});
   }
 
   void handle(const Start& start) {
@@ -168,8 +178,8 @@ class Daemon {
     for (const Fd& stream : streams) watcher_.watch(stream.get());
     watcher_.watch(launcher_.reports_fd());
     input_ = Sink(STDIN_FILENO, std::move(streams[STDIN_FILENO]));
-    for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
-      outputs_[stream].pipe = without_blocking(std::move(streams[stream]));
+    outputs_[STDOUT_FILENO] = {std::move(streams[STDOUT_FILENO]), saved_output_ + kStdoutEnding};
+    outputs_[STDERR_FILENO] = {std::move(streams[STDERR_FILENO]), saved_output_ + kStderrEnding};
   }
 
   void handle(const Rendezvous& rendezvous) { launcher_.move_rendezvous(rendezvous.address); }
@@ -177,8 +187,11 @@ class Daemon {
   void handle(const NodeLost&) { launcher_.tell_of_a_lost_node(); }
   void handle(const Oust&) { launcher_.kill_ranks(); }
   void handle(const Goodbye& goodbye) {
-    is_over_ |= !goodbye.keeps_grace || !is_ending_;
+    is_over_ |= goodbye.reason == Goodbye::Reason::kEnd;
     if (is_over_) return;
+    kills_ranks_ = goodbye.reason == Goodbye::Reason::kReplaced || !is_ending_;
+    if (kills_ranks_) launcher_.kill_ranks();
+    is_ending_ = true;
     head_.disconnect();
     gives_up_at_ = Time(0);
   }
@@ -192,11 +205,7 @@ class Daemon {
     if (data.bytes.empty()) input_ends_at_ = signals_due_by_;
     input_.handle(data);
   }
-  void handle(const Taken& taken) {
-    Output& output = outputs_.at(taken.stream);
-    output.awaits_answer = false;
-    if (!taken.has_reader) output.pipe = Fd();
-  }
+  void handle(const Taken& taken) { outputs_.at(taken.stream).handle(taken); }
   void handle(const auto& /*from a daemon*/) const {}
 
   void pass_on(int signal, Route route) {
@@ -216,12 +225,9 @@ class Daemon {
 
   // Returns whether the head has taken all that there is so far.
   bool pass_output_on(uint8_t stream) {
-    Output& output = outputs_[stream];
-    if (output.awaits_answer) return false;
-    std::string bytes = read_some(output.pipe.get()).value_or("");
-    output.awaits_answer = !bytes.empty();
-    if (output.awaits_answer) head_.send(Data{stream, std::move(bytes)});
-    return !output.awaits_answer;
+    if (std::optional<std::string> bytes = outputs_[stream].poll_bytes())
+      head_.send(Data{stream, std::move(*bytes)});
+    return outputs_[stream].is_confirmed();
   }
 
   const uint64_t name_;
@@ -240,12 +246,14 @@ class Daemon {
   LauncherProcess launcher_;
   bool has_launched_ = false;
   bool is_ending_ = false;           // By a signal.
+  bool kills_ranks_ = false;         // After a Goodbye.
   std::optional<int> status_;        // Of a launcher that has ended, until the head has been told.
   std::optional<Time> finished_at_;  // Its first rank.
   Sink input_;
   Time signals_due_by_{0};  // At the ranks.
   Time input_ends_at_ = kNever;
-  std::array<Output, 3> outputs_;  // By stream.
+  std::array<HeldOutput, 3> outputs_;  // By stream.
+  std::string saved_output_;           // The stem of their files.
 };
 
 std::optional<uint64_t> take_name(const char* variable) {

@@ -140,6 +140,7 @@ class Head {
   void handle(Machine& machine, const Ready& ready) {
     machine.state = kIdle;
     machine.rendezvous = ready.rendezvous;
+    machine.saved_output = ready.saved_output;
     for (const Machine& each : machines_) {
       if (each.runs()) each.send(Peers{{{ready.rendezvous}}});
     }

@@ -23,11 +23,13 @@ struct Hello {
   auto fields() { return std::tie(version); }
 };
 
-// The answer to a Site: where the rendezvous would be, if this host were node 0.
+// The answer to a Site.
 struct Ready {
-  net::Endpoint rendezvous;
+  net::Endpoint rendezvous;  // Where it would be, if this host were node 0.
+  std::string saved_output;  // The stem of its files: see held_output.hpp.
+  std::string slurm_step;    // As JOB.STEP. It means something only if we have started that.
 
-  auto fields() { return std::tie(rendezvous.ip, rendezvous.port); }
+  auto fields() { return std::tie(rendezvous.ip, rendezvous.port, saved_output, slurm_step); }
 };
 
 // The other answer: this host's home has not the secret that the job's was sealed with.
@@ -118,9 +120,14 @@ struct Oust {
 
 // Kill what there is, and end.
 struct Goodbye {
-  bool keeps_grace = false;  // Of ranks that have been told to end.
+  enum class Reason : uint8_t {
+    kEnd,       // Of the command.
+    kReplaced,  // The output is saved.
+    kLost,      // Likewise, and ranks that have been told to end keep their grace.
+  };
+  Reason reason = Reason::kEnd;
 
-  auto fields() { return std::tie(keeps_grace); }
+  auto fields() { return std::tie(reason); }
 };
 
 // ---- Both ways ----

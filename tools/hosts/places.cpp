@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "hosts/held_output.hpp"
 #include "hosts/redial.hpp"
 #include "launch/signal_merger.hpp"
 
@@ -13,6 +14,7 @@ namespace {
 
 using enum Machine::State;
 using enum bootstrap::Role;
+using enum Goodbye::Reason;
 using launch::FailureKind;
 
 constexpr int kHostLost = 255;  // The exit code, as from ssh.
@@ -57,9 +59,9 @@ bool may_be_shut_down(const Machine& machine, Time now) {
          (machine.is_just_after_a_finish && !machine.is_connected);
 }
 
-void dismiss(Machine& machine, bool keeps_grace = false) {
+void dismiss(Machine& machine, Goodbye::Reason reason = kReplaced) {
   machine.state = kGone;
-  machine.send(Goodbye{keeps_grace});
+  machine.send(Goodbye{reason});
 }
 
 }  // namespace
@@ -162,7 +164,15 @@ void Places::handle(Machine& machine, const Signal& signal) {
 void Places::lose(Machine& machine, const std::string& what) {
   if (machine.state != kEnded) say_(what + " " + machine.name);
   if (machine.runs()) note_end(machine, kHostLost, {FailureKind::kDeath, machine.heard_at});
-  dismiss(machine, /*keeps_grace=*/machine.state != kOusted);
+  give_up(machine, machine.state == kOusted ? kReplaced : kLost);
+}
+
+void Places::give_up(Machine& machine, Goodbye::Reason reason) {
+  if (machine.runs() || machine.state == kOusted) {
+    say_(fmt::format("if {0} has more output, it saves that as {1}{2} and {1}{3}", machine.name,
+                     machine.saved_output, kStdoutEnding, kStderrEnding));
+  }
+  dismiss(machine, reason);
 }
 
 void Places::note_end(Machine& machine, int exit_code, Machine::Failure failure) {
@@ -398,7 +408,8 @@ void Places::give_place_to(Machine& machine) {
   ++old.places_lost;
   if (!old.runs()) return dismiss(old);
   if (!may_have_ranks) return recall(&old);
-  if (old.is_stopped || machine.heard_at - old.heard_at >= kUnheardAfter) return dismiss(old);
+  if (old.is_stopped || machine.heard_at - old.heard_at >= kUnheardAfter)
+    return give_up(old, kReplaced);
   old.state = kOusted;
   old.send(Oust{});
 }

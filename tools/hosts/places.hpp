@@ -40,6 +40,7 @@ struct Machine {
   std::function<void(const Message&)> send;
   State state = State::kConnecting;
   net::Endpoint rendezvous;  // If it were node 0.
+  std::string saved_output;  // As in its Ready.
   bool is_connected = false;
   Time heard_at{0};
   uint32_t places_lost = 0;
@@ -111,6 +112,7 @@ class Places {
   void handle_started(Machine& machine, uint32_t starts);
   void handle_formed(Machine& machine, uint64_t generation);
   void note_end(Machine& machine, int exit_code, Machine::Failure failure);
+  void give_up(Machine& machine, Goodbye::Reason reason);
   void recall(Machine* machine);
   void recall_replacements();
   void begin_if_ready(Time now);

@@ -1,6 +1,7 @@
 #include "hosts/remote_host.hpp"
 
 #include <poll.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <thread>
@@ -53,6 +54,8 @@ std::optional<Message> RemoteHost::receive() {
   }
   if (message && std::holds_alternative<Pulse>(*message)) send(Pulse{});
   if (message && std::holds_alternative<Goodbye>(*message)) has_said_goodbye_ = true;
+  if (message && std::holds_alternative<Ready>(*message))
+    slurm_step_ = std::get<Ready>(*message).slurm_step;
   for (Sink& output : outputs_) {
     if (const std::optional<Taken> taken = output.poll_taken()) send(*taken);
   }
@@ -76,7 +79,9 @@ void RemoteHost::note_heard() {
 
 void RemoteHost::send(const Message& message) {
   channel_.send(message);
-  if (!std::holds_alternative<Goodbye>(message)) return;
+  const auto* goodbye = std::get_if<Goodbye>(&message);
+  if (goodbye == nullptr) return;
+  is_lost_ |= goodbye->reason == Goodbye::Reason::kLost;
   has_said_goodbye_ = true;
   if (!heard_at_) process_.reset();
 }
@@ -110,6 +115,7 @@ void RemoteHost::await_end(Time deadline) {
   }
   while (receive()) continue;  // Other hosts may have used up the time.
   if (process_ && channel_.is_open() && shell_.is_slurm()) {
+    if (is_lost_ && !slurm_step_.empty()) return leave_step_to_end();
     process_->terminate();  // An srun that is killed leaves its step running.
     const Time limit = monotonic_now() + kPulsePeriod;
     while (channel_.is_open() && bootstrap::await_events({fd()}, POLLIN, limit)) {
@@ -117,6 +123,20 @@ void RemoteHost::await_end(Time deadline) {
     }
   }
   if (process_ && !channel_.is_open()) process_->let_go();
+  process_.reset();
+}
+
+// Slurm would end the step by SIGKILL, so that no rank could save its state, nor the daemon their
+// output. Instead srun stays, and delivers our last messages when the outage is over. A daemon that
+// is silent because it is stopped would never read them, so it is resumed.
+void RemoteHost::leave_step_to_end() {
+  // The shell ends at once, and its words are dropped: the step may have ended already.
+  const std::vector<std::string> command = {
+      "/bin/sh", "-c", R"(exec >/dev/null 2>&1; scancel --ctld --signal=CONT "$0" &)", slurm_step_};
+  launch::ProcessSpec spec{.command = command, .open_files = open_files_, .is_detached = true};
+  ::getrlimit(RLIMIT_LOCKS, &spec.file_locks);
+  ::waitpid(launch::spawn(spec), nullptr, 0);
+  process_->let_go();
   process_.reset();
 }
 

@@ -34,12 +34,14 @@ class RemoteHost {
   bool is_drained() const;
   // Lets unfinished lines out. Later output is dropped.
   void close_outputs() { outputs_ = {}; }
-  // After a Goodbye. A shell that is still connected at the deadline is killed.
+  // After a Goodbye. A shell that is still connected at the deadline is killed, unless that would
+  // kill a daemon that has yet to hear that it is lost.
   void await_end(Time deadline);
 
  private:
   void dial();
   void note_heard();
+  void leave_step_to_end();
 
   std::string name_;
   const RemoteShell& shell_;
@@ -56,6 +58,8 @@ class RemoteHost {
   bool has_spoken_ = false;                      // Through the latest.
   bool is_poked_ = false;
   bool has_said_goodbye_ = false;  // Either side.
+  bool is_lost_ = false;           // By our Goodbye.
+  std::string slurm_step_;
   std::optional<Time> heard_at_;
   Time redials_until_{0};
 };

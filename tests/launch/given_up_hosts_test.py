@@ -1,0 +1,109 @@
+"""A host that the `--hosts` command gives up loses neither its output nor its grace."""
+
+import os
+import re
+import signal
+import subprocess
+import unittest
+from pathlib import Path
+
+from clusters import SlurmCluster, SshCluster, wait_until
+from programs import LATECOMER
+
+# More than the pipes and the launcher hold.
+LINES = 300_000
+PRINTS = f"seq {LINES}; echo warned >&2"
+PRINTED = "".join(f"{number}\n" for number in range(1, LINES + 1))
+AWAIT_GO = ": >up$RANK; until [ -e go ]; do sleep 0.05; done; "
+
+
+class Scene:
+    HOSTS = ("a", "b")
+
+    def await_ranks(self):
+        wait_until(lambda: len(list(self.scratch.glob("up*"))) == 2, "the ranks")
+
+    def await_daemons_end(self):
+        wait_until(lambda: "latecomer" not in self.processes_on("b").values(), "the daemon's end")
+
+    def saved_files(self):
+        return sorted(self.scratch.glob("latecomer-*"))
+
+    def read_saved(self, errors):
+        """Of the files that the command has named for b."""
+        named = re.search(r"if b has more output, it saves that as (\S+) and (\S+)", errors)
+        self.assertTrue(named, errors)
+        files = [Path(name) for name in named.groups()]
+        self.assertEqual({file.stat().st_mode & 0o777 for file in files if file.exists()}, {0o600})
+        return [file.read_text() if file.exists() else "" for file in files]
+
+
+class GivenUpBySsh(Scene, SshCluster):
+    def begin(self, script, *options):
+        job = self.start_job("--hosts", "a,b", *options, "--", "sh", "-c", script)
+        self.await_ranks()
+        return job, self.daemon_and_launcher_on("b")[0]
+
+    def resume_after(self, job, daemon):
+        errors = self.finish(job).stderr
+        os.kill(daemon, signal.SIGCONT)
+        self.await_daemons_end()
+        return self.read_saved(errors)
+
+    def test_a_host_that_is_cut_off_while_the_others_end_keeps_its_output(self):
+        job, _ = self.begin(AWAIT_GO + "echo done; exit 7", "--grace", 1)
+        self.cut_off("b")
+        (self.scratch / "go").touch()
+        finished = self.finish(job)
+        self.assertEqual(finished.stdout, "done\n")
+        wait_until(lambda: "[1] done\n" in [file.read_text() for file in self.saved_files()], "the file")
+        self.assertEqual(self.read_saved(finished.stderr)[0], "[1] done\n")
+
+    def test_one_whose_ranks_are_then_killed_keeps_what_they_had_printed(self):
+        job, daemon = self.begin(AWAIT_GO + "[ $RANK = 0 ] && exit 7; printf half; : >printed; exec sleep 600", "--grace", 1)
+        os.kill(daemon, signal.SIGSTOP)
+        (self.scratch / "go").touch()
+        wait_until((self.scratch / "printed").exists, "the rank's output")
+        self.assertEqual(self.resume_after(job, daemon)[0].strip(), "[1] half")
+        wait_until(lambda: "sleep" not in self.processes_on("b").values(), "the rank's end")
+
+    def test_one_that_hears_of_a_term_too_late_keeps_all_that_is_printed_in_the_grace(self):
+        job, daemon = self.begin(f"trap '[ $RANK = 0 ] || {{ {PRINTS}; }}; exit' TERM; {AWAIT_GO}", "--label", "none", "--grace", 5)
+        os.kill(daemon, signal.SIGSTOP)
+        job.terminate()
+        output, errors = self.resume_after(job, daemon)
+        self.assertTrue(output == PRINTED, len(output))
+        self.assertIn("warned\n", errors)
+
+    def test_a_host_that_comes_back_in_time_sends_what_it_had_saved_and_leaves_no_file(self):
+        job, daemon = self.begin(f"trap '{PRINTS}; : >printed; exit' TERM; {AWAIT_GO}", "--label", "none", "--grace", 600)
+        job.send_signal(signal.SIGSTOP)
+        os.kill(daemon, signal.SIGTERM)
+        wait_until((self.scratch / "printed").exists, "the rank's output")
+        wait_until(self.saved_files, "the file")
+        (self.scratch / "go").touch()
+        job.send_signal(signal.SIGCONT)
+        finished = self.finish(job)
+        self.assertTrue(finished.stdout == PRINTED, len(finished.stdout))
+        self.assertIn("warned\n", finished.stderr)
+        self.assertEqual(self.saved_files(), [])
+
+
+class GivenUpBySlurm(Scene, SlurmCluster):
+    def test_a_term_that_an_outage_holds_up_still_gives_the_grace(self):
+        rank = "trap 'sleep 0.2; echo saving; touch saved$RANK; exit' TERM; " + AWAIT_GO
+        job = self.start("salloc", "--quiet", "--nodes=2", "sh", "-c", '"$@" 2>errors & read line; kill $!; wait; : >ended; read line', "sh",
+                         LATECOMER, "run", "--hosts", "slurm", "--grace", 3, "--", "sh", "-c", rank, stdin=subprocess.PIPE)
+        self.await_ranks()
+        cut = self.cut_off("b")
+        print(file=job.stdin, flush=True)
+        wait_until((self.scratch / "ended").exists, "the command's end")
+        self.lab.heal(cut)
+        wait_until((self.scratch / "saved1").exists, "the checkpoint")
+        self.await_daemons_end()
+        self.assertEqual(self.read_saved((self.scratch / "errors").read_text())[0], "[1] saving\n")
+        wait_until(lambda: "srun" not in self.processes_on("login").values(), "the step's end")
+
+
+if __name__ == "__main__":
+    unittest.main()
