@@ -18,7 +18,7 @@ class RankInput {
   // Does nothing unless ranks `may_restart`.
   RankInput(bool may_restart, std::span<const std::string> command);
 
-  void observe(JobRank /*rank*/, const std::vector<pid_t>& processes) {
+  void observe(const std::vector<pid_t>& processes) {
     if (named_pipes_) named_pipes_->observe(processes);
   }
   // May start a thread. Throws if this is a restart, and the rank cannot have its input again.
