@@ -125,6 +125,15 @@ std::optional<Communicator> try_to_rejoin(Communicator& failed, const Options& o
   }
 }
 
+// The free tells of a recording that is cut short. A loss at this point changes no result.
+void leave(Communicator& comm) {
+  try {
+    comm.free();
+  } catch (const latecomer::Error& error) {
+    if (error.status() != LC_ERR_FAILED) throw;
+  }
+}
+
 // Starting again from the checkpoint also undoes any step that was ready here but then failed.
 void run_through_failures(const Options& options) {
   Communicator comm = Communicator::init();
@@ -132,7 +141,8 @@ void run_through_failures(const Options& options) {
   Progress progress{crystal(options.model)};
   for (;;) {
     try {
-      return run_to_the_end(comm, options, first_rank, progress);
+      run_to_the_end(comm, options, first_rank, progress);
+      return leave(comm);
     } catch (const latecomer::Failed& failed) {
       if (failed.failure().cause != LC_CAUSE_LOST) throw;
       std::optional<Communicator> world = try_to_rejoin(comm, options);

@@ -94,7 +94,7 @@ typedef struct lc_config {
 LC_API lc_status lc_init(const lc_config* config, lc_comm** world);
 /* Collective, unless the communicator has failed. Completes what is in flight, then frees the
  * communicator whatever the status. That is a failure only if no call has told of it yet. Freeing
- * a rank's last communicator leaves the job. */
+ * a rank's last one leaves the job. LC_ERR_RESOURCE then tells only of a cut recording. */
 LC_API lc_status lc_comm_free(lc_comm* comm);
 
 LC_API int lc_comm_rank(const lc_comm* comm);

@@ -325,6 +325,9 @@ class Communicator {
   // cannot know of that, so the communicator is aborted first and they get an error.
   explicit Communicator(lc_comm* comm) : comm_(comm, Free{std::uncaught_exceptions()}) {}
 
+  // As destruction does, but throws what lc_comm_free reports. The communicator is gone either way.
+  void free() { detail::check(lc_comm_free(comm_.release()), nullptr); }
+
   lc_comm* get() const { return comm_.get(); }
   int rank() const { return lc_comm_rank(get()); }
   int size() const { return lc_comm_size(get()); }

@@ -10,6 +10,6 @@
 
 **Test.** `cli.Recordings`.
 
-**Still open.** Other launchers hear only a rank's exit code, and end the job on any but 0, while other ranks may be saving results. See [the attempt](launcher-loses-output.md).
+**Other launchers** hear only a rank's exit code. They have [a fix of their own](no-exit-code-under-other-launchers.md).
 
 **Cost.** Each rank inherits one more descriptor.

@@ -18,6 +18,8 @@
 namespace lc {
 namespace {
 
+std::atomic<bool> has_untold_loss = false;
+
 bool write_all(int fd, std::string_view text) {
   while (!text.empty()) {
     // A write that crosses `ulimit -f` is only cut short, but one that begins there is a SIGXFSZ.
@@ -55,6 +57,8 @@ std::string LogLosses::address() const {
 
 bool LogLosses::any() const { return ::lseek(file_.get(), 0, SEEK_END) > 0; }
 
+bool LogLosses::take_untold() { return has_untold_loss.exchange(false); }
+
 std::string LogFolder::path_of(std::string_view file) const {
   return std::filesystem::path(named) / ours / file;
 }
@@ -72,7 +76,7 @@ class LogFile::Loss {
 
   void report(const char* reason) noexcept {
     if (reported_.exchange(true)) return;
-    if (launchers_) write_all(launchers_.get(), "!");
+    if (!launchers_ || !write_all(launchers_.get(), "!")) has_untold_loss = true;
     retry_on_bad_alloc([&] {
       print_to_stderr(
           fmt::format("latecomer: cannot write {}, which is cut short: {}\n", path_, reason));
@@ -123,12 +127,14 @@ class LogFile::Output {
   bool failed_ = false;
 };
 
-LogFile::LogFile(const LogFolder& folder, std::string name, std::string_view head, Need need)
+LogFile::LogFile(const LogFolder& folder, std::string name, std::string_view head, Need need,
+                 std::string end_mark)
     : loss_(std::make_shared<Loss>(folder.path_of(name))) {
   auto output = std::make_shared<Output>(folder, std::move(name), loss_);
   if (need == Need::kRequired && !output->try_write(head))
     throw_errno(LC_ERR_RESOURCE, "write " + loss_->path());
-  spool_ = &Spool::open([output = std::move(output)](auto text) { output->write(text); });
+  spool_ = &Spool::open([output = std::move(output)](auto text) { output->write(text); },
+                        std::move(end_mark));
   if (need == Need::kRequired) return;
   write(head);
   flush();

@@ -19,6 +19,8 @@ class LogLosses {
   std::string address() const;  // The variable's value.
   int ranks_fd() const { return file_.get(); }
   bool any() const;
+  // In a rank: whether a file has been cut short since the last call, and no launcher knows of it.
+  static bool take_untold();
 
  private:
   Fd file_;  // Empty until a rank writes to it.
@@ -41,9 +43,10 @@ class LogFile {
   enum class Need { kRequired, kOptional };
 
   // Makes the folder, replaces whatever has that name, and never writes through a link. If it is
-  // required, this waits for the disk, and throws unless `head` can be written.
+  // required, this waits for the disk, and throws unless `head` can be written. Only a file
+  // that is whole gets `end_mark`, when it is closed or the process exits.
   LogFile(const LogFolder& folder, std::string name, std::string_view head,
-          Need need = Need::kRequired);
+          Need need = Need::kRequired, std::string end_mark = "");
   LogFile(const LogFile&) = delete;
   ~LogFile();
 

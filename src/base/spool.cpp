@@ -55,8 +55,8 @@ void Spool::Mutex::unlock() {
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
-Spool& Spool::open(Sink sink) {
-  auto* spool = new Spool(std::move(sink));
+Spool& Spool::open(Sink sink, std::string end_mark) {
+  auto* spool = new Spool(std::move(sink), std::move(end_mark));
   spool->next_ = newest.load();
   while (!newest.compare_exchange_weak(spool->next_, spool)) {
   }
@@ -75,8 +75,12 @@ void Spool::sleep_while_exit_waits() { exit_waits.wait(true); }
 bool Spool::write(std::string_view text) {
   if (is_inherited()) return true;
   std::unique_lock lock(mutex_);
-  if (waiting_.size() >= kMostWaitingBytes) return false;
+  if (waiting_.size() >= kMostWaitingBytes) {
+    has_refused_ = true;
+    return false;
+  }
   waiting_ += text;
+  has_ended_ = false;
   if (waiting_.size() >= kBatchBytes) start(lock);
   lock.unlock();
   if (exiting) flush();
@@ -86,7 +90,7 @@ bool Spool::write(std::string_view text) {
 bool Spool::flush(Wait wait) {
   if (is_inherited()) return true;
   std::unique_lock lock(mutex_);
-  if (!waiting_.empty() || closing_) start(lock);
+  if (!waiting_.empty() || closing_ || is_end_due()) start(lock);
   if (!draining_) return true;
   if (drainer_ == std::this_thread::get_id()) return false;  // A signal has interrupted it.
   // Other threads may go on writing, and start the next batch.
@@ -108,6 +112,10 @@ bool Spool::close(Wait wait) {
   closing_ = true;
   lock.unlock();
   return flush(wait);
+}
+
+bool Spool::is_end_due() const {
+  return (closing_ || exiting) && !end_mark_.empty() && !has_ended_ && !has_refused_;
 }
 
 void Spool::start(std::unique_lock<Mutex>& lock) {
@@ -132,11 +140,14 @@ bool Spool::start_thread() {
 }
 
 void Spool::drain(std::unique_lock<Mutex>& lock) {
-  while (!waiting_.empty() || closing_) {
+  while (!waiting_.empty() || closing_ || is_end_due()) {
     batch_.swap(waiting_);
+    const bool ends = is_end_due();
+    has_ended_ |= ends;
     const bool is_last = std::exchange(closing_, false);
     lock.unlock();
     if (sink_ && !batch_.empty()) sink_(batch_);
+    if (sink_ && ends) sink_(end_mark_);
     batch_.clear();
     if (is_last) sink_ = nullptr;
     lock.lock();

@@ -28,7 +28,9 @@ class Spool {
   enum class Wait { kBriefly, kToTheEnd };
 
   // A spool is never destroyed, since its thread may outlast its user.
-  static Spool& open(Sink sink);
+  // `end_mark` follows the last text, at `close` or in `exit`, unless a text was refused. Text that
+  // comes later in `exit` gets the mark again.
+  static Spool& open(Sink sink, std::string end_mark = "");
   static void flush_all_for_exit();
   static void sleep_while_exit_waits();
 
@@ -51,12 +53,14 @@ class Spool {
     sigset_t before_{};
   };
 
-  explicit Spool(Sink sink) : sink_(std::move(sink)) {}
+  Spool(Sink sink, std::string end_mark) : end_mark_(std::move(end_mark)), sink_(std::move(sink)) {}
+  bool is_end_due() const;
   void start(std::unique_lock<Mutex>& lock);
   bool start_thread();
   void drain(std::unique_lock<Mutex>& lock);
 
   const pid_t pid_ = ::getpid();
+  const std::string end_mark_;
   Spool* next_ = nullptr;
   // Used by whoever has set `draining_`.
   Sink sink_;
@@ -66,6 +70,8 @@ class Spool {
   std::atomic<uint32_t> drains_ = 0;  // That have ended. A futex.
   std::string waiting_;
   bool closing_ = false;
+  bool has_refused_ = false;
+  bool has_ended_ = false;  // No text has come since the mark.
   bool draining_ = false;
   std::thread::id drainer_;  // If it is a caller.
   Time started_at_{};

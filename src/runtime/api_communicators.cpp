@@ -55,8 +55,17 @@ lc_status lc_init(const lc_config* config, lc_comm** world) {
 lc_status lc_comm_free(lc_comm* comm) {
   if (!comm || unwrap_inherited(comm).process()->inherited()) return LC_OK;
   return guarded(__func__, nullptr, [&] {
-    const auto keeper = Communicator::give_to_keeper(std::unique_ptr<Communicator>(&unwrap(comm)));
+    auto keeper = Communicator::give_to_keeper(std::unique_ptr<Communicator>(&unwrap(comm)));
     close(**keeper);
+    // A failed world is freed in the middle of a run, so the one that ends well is left to tell.
+    if ((*keeper)->failure_told()) return;
+    const std::weak_ptr<Process> process = (*keeper)->process();
+    keeper.reset();  // The last one closes the recordings.
+    if (process.expired() && lc::LogLosses::take_untold()) {
+      throw lc::Error(LC_ERR_RESOURCE,
+                      "a recording is cut short, and standard error names its file. The "
+                      "communicator is freed, and every result is right");
+    }
   });
 }
 

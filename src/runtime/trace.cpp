@@ -23,6 +23,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestPollingGap = 20us;
 constexpr uint64_t kRowsInAWrite = 64;
+constexpr int kVersion = 3;
+constexpr const char* kEndMark = "0,end,0\n";
 
 // A workload numbers its ranks node by node, which a job need not.
 size_t place_in_workload(const bootstrap::Roster& roster) {
@@ -122,10 +124,13 @@ Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::
   if (need == LogFile::Need::kRequired) set_aside_earlier_job(folder, roster);
   if (roster.self == 0) {
     LogFile keys(folder, "trace.toml",
-                 fmt::format("name = \"{}\"\n{}", program_name(), keys_of_ranks(roster)), need);
+                 fmt::format("version = {}\nname = \"{}\"\n{}", kVersion, program_name(),
+                             keys_of_ranks(roster)),
+                 need);
     keys.hurry(need == LogFile::Need::kOptional);
   }
-  file_.emplace(folder, calls_file(place_in_workload(roster)), head_of_calls(roster), need);
+  file_.emplace(folder, calls_file(place_in_workload(roster)), head_of_calls(roster), need,
+                kEndMark);
 }
 
 Trace::~Trace() {

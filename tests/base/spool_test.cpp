@@ -25,6 +25,28 @@ TEST(Spool, KeepsWhatItHasTakenAndRefusesTheRestWhileTheSinkStalls) {
   EXPECT_TRUE(written == taken);
 }
 
+TEST(Spool, EndsWithItsMarkUnlessItHasRefusedAText) {
+  std::string written;
+  Spool& whole = Spool::open([&](std::string_view text) { written += text; }, ".");
+  whole.write("a");
+  whole.flush(Spool::Wait::kToTheEnd);
+  whole.write("b");
+  whole.close(Spool::Wait::kToTheEnd);
+  EXPECT_EQ(written, "ab.");
+
+  std::promise<void> thaw;
+  const auto stall = [&, thawed = thaw.get_future().share()](std::string_view text) {
+    thawed.wait();
+    written = text.back();
+  };
+  Spool& cut = Spool::open(stall, ".");
+  while (cut.write(std::string(1 << 20, 'c'))) {
+  }
+  thaw.set_value();
+  cut.close(Spool::Wait::kToTheEnd);
+  EXPECT_EQ(written, "c");
+}
+
 TEST(Spool, LosesNothingOfManyThreads) {
   size_t bytes = 0;
   Spool& spool = Spool::open([&](std::string_view text) { bytes += text.size(); });

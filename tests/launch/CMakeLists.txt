@@ -53,7 +53,6 @@ endforeach()
 
 lc_program_tests(launch other_users_test.py OtherUsers)
 if(NOT LATECOMER_SANITIZE)
-  lc_program_tests(launch open_bugs_test.py ExitCodeOpenBugs)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
   lc_program_tests(launch hosts_test.py HostsOnOneMachine HostsBySsh HostsThatFail HostsOfSlurm)
@@ -87,7 +86,6 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch tickets_test.py Tickets)
   lc_program_tests(launch input_test.py RestartsAndInput)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunInARank)
-  set_property(TEST launch.ExitCodeOpenBugs
-               launch.ResetOpenBugs launch.StageOpenBugs launch.MpirunInARank
+  set_property(TEST launch.ResetOpenBugs launch.StageOpenBugs launch.MpirunInARank
                launch.RemainsOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

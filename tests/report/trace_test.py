@@ -2,6 +2,7 @@
 
 import csv
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -14,6 +15,7 @@ from programs import BIN, LATECOMER, ProgramTest, run
 
 SHIM = BIN.parent / "lib/liblatecomer-openmpi.so"
 LATE_US = 1_000_000
+STORED = Path(__file__).with_name("recordings")
 
 
 class Trace(ProgramTest):
@@ -141,6 +143,82 @@ class Trace(ProgramTest):
     def test_says_so_if_the_program_had_no_steps(self):
         finished = run(LATECOMER, "workload", self.write_trace([(0, 8)]), self.scratch / "out")
         self.assertIn("rank 0 has no step", finished.stderr)
+
+
+class CutRecordings(ProgramTest):
+    def record(self, *program, ranks=2):
+        """Returns the job. Its recording is in `t`."""
+        return run("env", "-C", self.scratch, "LATECOMER_TRACE=t", LATECOMER, "run", "-n", ranks, "--grace", 1, "--", *program)
+
+    def read_with_each(self, trace):
+        """Returns what each reader says of the recording, and the steps that it has found."""
+        out = self.scratch / "out"
+        made = run(LATECOMER, "workload", trace, out)
+        self.output_of(made)
+        keys = tomllib.loads((out / "workload.toml").read_text())
+        said = [(made.stderr, keys["steps"])]
+        for folder in trace, out:
+            for player in ([LATECOMER, "sim", folder, "--machine", "karsvik"],
+                           [LATECOMER, "run", "-n", keys["ranks"], "--", LATECOMER, "bench", folder]):
+                played = run(*player, "--json", "-w", 0)
+                summary = self.summary_of(played)
+                self.assertEqual("cut short" in summary.get("no_hours", ""), "cut short" in played.stderr)
+                said.append((played.stderr, summary["steps"]))
+        return {("cut short" in text, steps) for text, steps in said}
+
+    def test_a_whole_one_is_not_called_cut_and_is_once_any_end_of_a_file_is_missing(self):
+        self.output_of(self.record(LATECOMER, "bench", self.workload("calm", "--ranks", 2, "--steps", 6, "--vector-bytes", "256K", "--compute-us", 2000), "-w", 1))
+        trace = self.scratch / "t"
+        self.assertEqual(self.read_with_each(trace), {(False, 6)})
+        whole = (trace / "calls-1.csv").read_text()
+        for missing in 1, len("0,end,0\n"):
+            (trace / "calls-1.csv").write_text(whole[:-missing])
+            self.assertEqual(self.read_with_each(trace), {(True, 6)})
+
+    def test_one_that_a_crash_has_cut_opens_and_is_called_so(self):
+        self.record(BIN / "example-md", "--lattice", 5, "--steps", 30, "--crash", "1@10")
+        ((is_cut, steps),) = self.read_with_each(self.scratch / "t")
+        self.assertTrue(is_cut)
+        self.assertGreater(steps, 5)
+
+    def test_one_that_is_cut_before_its_first_step_is_called_so_too(self):
+        self.output_of(self.record(BIN / "example-same-bits"))
+        (self.scratch / "t/calls-0.csv").write_text("".join((self.scratch / "t/calls-0.csv").read_text().splitlines(True)[:2]))
+        self.assertIn("has no step: it is cut short", run(LATECOMER, "workload", self.scratch / "t", self.scratch / "out").stderr)
+
+    def test_a_later_version_is_refused(self):
+        self.output_of(self.record(BIN / "example-same-bits"))
+        keys = self.scratch / "t/trace.toml"
+        keys.write_text(keys.read_text().replace("version = 3", "version = 4"))
+        self.assertIn("needs a later Latecomer", run(LATECOMER, "workload", keys.parent, self.scratch / "out").stderr)
+
+    def test_those_of_earlier_versions_open_whole(self):
+        for commit in "c2d6a585", "90f3ae10":
+            with self.subTest(commit):
+                self.assertEqual(self.read_with_each(STORED / commit), {(False, 6)})
+                made = self.workload(STORED / commit)
+                self.assertEqual((made / "late.csv").read_text(), (STORED / f"{commit}-late.csv").read_text())
+
+    def test_a_file_that_is_too_long_fails_the_last_free_if_no_launcher_can_tell(self):
+        """Rank 1's file may not grow. The ranks go on after the free, and print its status."""
+        program = BIN.parent / "tests/last_free"
+        for wrapper, status, code in ((), "ok", 1), (("env", "-u", "LATECOMER_INTERNAL_LOG_LOSSES"), "cut", 0):
+            job = self.record(*wrapper, program, "limit")
+            self.assertEqual(sorted(re.findall(r"rank \d: .*", job.stdout)), ["rank 0: ok, ok", f"rank 1: ok, {status}"])
+            self.assertEqual(job.returncode, code)
+            self.assertEqual({is_cut for is_cut, _ in self.read_with_each(self.scratch / "t")}, {True})
+
+        self.output_of(self.record(program, "leak"))  # It exits with a communicator open.
+        self.assertEqual({is_cut for is_cut, _ in self.read_with_each(self.scratch / "t")}, {False})
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_a_full_disk_gives_an_error_code_without_our_launcher(self):
+        mount = "mkdir t && mount -t tmpfs -o nr_blocks=2 none t && exec $@"
+        job = run("env", "-C", self.scratch, "LATECOMER_TRACE=t", "unshare", "--mount", "sh", "-c", mount, "sh",
+                  BIN / "example-md", "--lattice", 4, "--steps", 300)
+        self.assertIn("final state", job.stdout)
+        self.assertIn("cut short", job.stderr)
+        self.assertEqual(job.returncode, 1)
 
 
 class StalledDisk(ProgramTest):

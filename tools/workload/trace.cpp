@@ -17,7 +17,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kKeyFile = "trace.toml";
-constexpr std::array<std::string_view, 4> kKeys = {"name", "ranks", "ranks_per_node", "node_ranks"};
+constexpr std::array<std::string_view, 5> kKeys = {"version", "name", "ranks", "ranks_per_node",
+                                                   "node_ranks"};
+// The two before it have neither that key nor end marks.
+constexpr int kVersion = 3;
 // Vectors belong to one step if the gap between them is short, in itself and beside the others.
 constexpr Duration kBackToBack = std::chrono::microseconds(50);
 constexpr size_t kLongGapPercentile = 90;
@@ -41,16 +44,25 @@ struct TracedCall {
   uint64_t bytes;
 };
 
+struct RankCalls {
+  std::vector<TracedCall> calls;
+  bool has_ended =
+      false;  // The last row is an end mark. Calls during `exit` can follow an earlier one.
+};
+
 // Rank 0's file sets `job`, which is empty in recordings of version 0.1.
-std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank, std::string& job) {
+RankCalls read_calls(const fs::path& folder, Rank rank, std::string& job) {
   std::string own_job;
   std::vector<TracedCall> calls;
+  bool has_ended = false;
   for (CsvReader csv(folder / fmt::format("calls-{}.csv", rank), "busy_ns,call,bytes",
                      CsvReader::Source::kRecording);
        csv.next();) {
+    const std::string_view name = csv.text(1);
+    has_ended = name == "end";
+    if (has_ended) continue;
     const Duration busy(static_cast<int64_t>(csv.number(0, kMaxTimeUs * 1000)));
     if (!calls.empty() && busy < calls.back().busy) csv.fail("busy_ns must not fall");
-    const std::string_view name = csv.text(1);
     if (name.starts_with("job-")) {
       own_job = name;
       continue;
@@ -63,7 +75,7 @@ std::vector<TracedCall> read_calls(const fs::path& folder, Rank rank, std::strin
          static_cast<uint64_t>(csv.number(2, kind == kOther ? kMostOtherBytes : kMaxBytes))});
   }
   if (rank == 0) job = own_job;
-  if (own_job == job) return calls;
+  if (own_job == job) return {std::move(calls), has_ended};
   throw Error(LC_ERR_ARGUMENT,
               fmt::format("{}: calls-{}.csv is of another job than calls-0.csv. Where machines "
                           "have files of one name, take the newest, as by `cp -pu`",
@@ -187,6 +199,21 @@ std::string why_no_hours(std::span<const TracedCall> calls,
   return "";
 }
 
+std::string text_of_cut(std::span<const Rank> cut_ranks) {
+  const size_t others = cut_ranks.size() - 1;
+  return fmt::format(
+      "it is cut short, as by a crash or a full disk: the end mark is missing from calls-{}.csv{}",
+      cut_ranks.front(), others > 0 ? fmt::format(" and {} more", others) : "");
+}
+
+[[noreturn]] void refuse_without_steps(const fs::path& folder, Rank rank,
+                                       std::span<const Rank> cut_ranks) {
+  throw Error(LC_ERR_ARGUMENT,
+              fmt::format("{}: rank {} has no step: {}", folder.string(), rank,
+                          cut_ranks.empty() ? "it repeated no allreduce over all ranks"
+                                            : text_of_cut(cut_ranks)));
+}
+
 struct RankSteps {
   std::vector<Duration> compute;  // By step.
   // In all of them.
@@ -257,6 +284,12 @@ void add_lateness(Workload& workload, std::span<const RankSteps> ranks) {
   }
 }
 
+bool needs_end_marks(const KeyFile& keys) {
+  if (keys.has("version") && keys.integer("version", 0, INT32_MAX) != kVersion)
+    keys.fail("version", fmt::format("{}. A later one needs a later Latecomer", kVersion));
+  return keys.has("version");
+}
+
 }  // namespace
 
 void read_ranks(const KeyFile& keys, Workload& workload) {
@@ -275,25 +308,24 @@ bool holds_trace(const fs::path& folder) { return fs::exists(folder / kKeyFile);
 
 Workload read_trace(const fs::path& folder) {
   const KeyFile keys(folder / kKeyFile, kKeys);
+  const bool needs_marks = needs_end_marks(keys);
   Workload workload{.name = keys.text("name"), .steps = kMaxSteps};
   read_ranks(keys, workload);
   std::string job;
-  const std::vector<TracedCall> first_calls = read_calls(folder, 0, job);
+  const std::vector<TracedCall> first_calls = read_calls(folder, 0, job).calls;
   const uint64_t vector_bytes = find_vector_bytes(first_calls);
   const std::vector<const TracedCall*> vectors = vectors_among(first_calls, vector_bytes);
   const Grouping grouping = group_into_steps(vectors);
   const Starts& starts = grouping.starts;
 
   std::vector<RankSteps> ranks;
+  std::vector<Rank> cut_ranks;
   uint64_t halo_bytes_in_a_step = 0;
   for (Rank rank = 0; rank < workload.ranks; ++rank) {
-    const auto& steps =
-        ranks.emplace_back(cut_into_steps(read_calls(folder, rank, job), vector_bytes, starts));
-    if (steps.compute.empty()) {
-      throw Error(LC_ERR_ARGUMENT,
-                  fmt::format("{}: rank {} has no step: it repeated no allreduce over all ranks",
-                              folder.string(), rank));
-    }
+    const auto [calls, has_ended] = read_calls(folder, rank, job);
+    if (needs_marks && !has_ended) cut_ranks.push_back(rank);
+    const auto& steps = ranks.emplace_back(cut_into_steps(calls, vector_bytes, starts));
+    if (steps.compute.empty()) refuse_without_steps(folder, rank, cut_ranks);
     workload.steps = std::min<size_t>(workload.steps, steps.compute.size());
     halo_bytes_in_a_step += steps.halo_bytes / steps.compute.size();
   }
@@ -306,7 +338,8 @@ Workload read_trace(const fs::path& folder) {
   workload.order = vector.order;
   workload.buffers = vector.buffers;
   workload.left_out_share = left_out_share_of(ranks);
-  workload.no_hours = why_no_hours(first_calls, vectors, grouping);
+  workload.no_hours =
+      cut_ranks.empty() ? why_no_hours(first_calls, vectors, grouping) : text_of_cut(cut_ranks);
   add_lateness(workload, ranks);
   return workload;
 }

@@ -8,6 +8,7 @@
 // rank is on time if it takes as long as the quickest does in the median step. The form
 // of the vector's call gives the workload its order and its buffers. Other traffic is only weighed.
 // If rank 0's calls also fit another step than this one, the workload says why it gives no hours.
+// So it does if the recording is cut short, which shows in a file without an end mark.
 
 #include <filesystem>
 
