@@ -4,6 +4,7 @@ add_subdirectory(sum)
 add_subdirectory(net)
 add_subdirectory(bootstrap)
 add_subdirectory(protocol)
+add_subdirectory(script)
 add_subdirectory(engine)
 add_subdirectory(shm)
 add_subdirectory(status)
@@ -17,7 +18,7 @@ add_subdirectory(mpi)
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT CMAKE_BUILD_TYPE STREQUAL Debug
    AND NOT (CMAKE_INTERPROCEDURAL_OPTIMIZATION OR CMAKE_CXX_FLAGS MATCHES "-f(no-)?lto"
             OR LATECOMER_SANITIZE OR LATECOMER_PAUSES))
-  foreach(target latecomer lc_engine lc_net lc_protocol lc_shm)
+  foreach(target latecomer lc_engine lc_net lc_protocol lc_script lc_shm)
     target_compile_options(${target} PRIVATE -flto -ffat-lto-objects -fno-plt
                                              -fno-semantic-interposition)
     if(NOT target STREQUAL latecomer)

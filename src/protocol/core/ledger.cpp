@@ -29,21 +29,23 @@ uint64_t pack(Seq acked, Seq voted) {
 
 Ledger::Promises Ledger::promises() const { return unpack(promises_.load()); }
 
-// There is one writer apart from freeze, so a failed exchange here and in vote means frozen.
+// One thread may acknowledge while another votes for an earlier operation.
 bool Ledger::acknowledge(Seq seq) {
-  uint64_t word = promises_.load();
-  const Promises now = unpack(word);
-  if (now.frozen) return false;
-  LC_CHECK(seq == now.acked + 1);
-  return promises_.compare_exchange_strong(word, pack(seq, now.voted));
+  for (uint64_t word = promises_.load();;) {
+    const Promises now = unpack(word);
+    if (now.frozen) return false;
+    LC_CHECK(seq == now.acked + 1);
+    if (promises_.compare_exchange_strong(word, pack(seq, now.voted))) return true;
+  }
 }
 
 bool Ledger::vote(Seq seq) {
-  uint64_t word = promises_.load();
-  const Promises now = unpack(word);
-  if (now.frozen) return false;
-  LC_CHECK(seq == now.voted + 1 && seq <= now.acked);
-  return promises_.compare_exchange_strong(word, pack(now.acked, seq));
+  for (uint64_t word = promises_.load();;) {
+    const Promises now = unpack(word);
+    if (now.frozen) return false;
+    LC_CHECK(seq == now.voted + 1 && seq <= now.acked);
+    if (promises_.compare_exchange_strong(word, pack(now.acked, seq))) return true;
+  }
 }
 
 void Ledger::freeze() {

@@ -1,0 +1,7 @@
+lc_component(script
+  SOURCES
+    agreement_script.cpp
+    grid_script.cpp
+    player.cpp
+    writer.cpp
+  LINKS lc_protocol lc_recovery)

@@ -1,0 +1,15 @@
+#pragma once
+
+// The script of a long allreduce. Each node folds a piece, and sends it to the piece's owner in its
+// group (protocol/schedule/grid.hpp). Owners sum what comes, level by level, up to the root, which
+// rounds. The result goes back down the same tree.
+
+#include "protocol/core/operation.hpp"
+#include "script/script.hpp"
+
+namespace lc::script {
+
+Script grid_script(const protocol::Layout& layout, NodeId self,
+                   const protocol::Operation& operation);
+
+}  // namespace lc::script

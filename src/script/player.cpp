@@ -1,0 +1,217 @@
+#include "script/player.hpp"
+
+#include "base/check.hpp"
+
+namespace lc::script {
+
+void Player::join(Play play) {
+  LC_CHECK(play.seq >= last_joined_ && play.board.size() >= play.script->rows().size());
+  drop_ended();
+  if (spares_.empty()) spares_.push_back(std::make_unique<Progress>());
+  spares_.reserve(spares_.size() + plays_.size());  // So that dropping cannot fail.
+  Progress& progress = *spares_.back();
+  progress.needs_done.assign(play.script->rows().size(), 0);
+  progress.passed.assign(play.script->queue_count(), 0);
+  progress.followers.clear();
+  progress.followers.reserve(play.script->rows().size());
+  progress.play = std::move(play);
+  plays_.push_back(std::move(spares_.back()));
+  spares_.pop_back();
+  last_joined_ = progress.play.seq;
+}
+
+bool Player::has_ended(const Play& play) const {
+  return play.board.is_done(play.script->last_row()) &&
+         (play.script->topic() == Topic::kPieces || ledger_.committed() >= play.seq);
+}
+
+void Player::drop_ended() {
+  for (std::unique_ptr<Progress>& progress : plays_) {
+    if (has_ended(progress->play)) spares_.push_back(std::move(progress));
+  }
+  std::erase(plays_, nullptr);
+}
+
+bool Player::is_busy() {
+  drop_ended();
+  return !plays_.empty();
+}
+
+std::optional<Action> Player::play(Reach reach) {
+  const std::optional<Claim> claimed = claim(reach);
+  if (!claimed) return std::nullopt;
+  const Action action = claimed->row().action;
+  if (const std::optional<Outcome> outcome = make(*claimed)) finish(*claimed, *outcome);
+  return action;
+}
+
+// ---- Finding a row ----
+
+std::optional<Player::Claim> Player::claim(Reach reach) {
+  for (const std::unique_ptr<Progress>& progress : plays_) {
+    std::optional<RowId> id = claim_follower(*progress);
+    if (!id && reach != Reach::kFollowers) id = claim_in_queues(*progress, reach);
+    if (id) return Claim{progress.get(), *id};
+  }
+  return std::nullopt;
+}
+
+// Of two players that finish a row's last needs at once, at least one sees the other's.
+std::optional<RowId> Player::claim_follower(Progress& progress) const {
+  while (!progress.followers.empty()) {
+    const RowId id = progress.followers.back();
+    progress.followers.pop_back();
+    if (is_ready(progress, id) && progress.play.board.claim(id)) return id;
+  }
+  return std::nullopt;
+}
+
+std::optional<RowId> Player::claim_in_queues(Progress& progress, Reach reach) const {
+  const size_t count = progress.passed.size();
+  std::optional<RowId> id = claim_first(progress, kCommonQueue);
+  if (!id && queue_ < count) id = claim_first(progress, queue_);
+  for (size_t step = 1; !id && reach == Reach::kAllQueues && step <= count; ++step)
+    id = claim_first(progress, (queue_ + step) % count);
+  return id;
+}
+
+std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue) const {
+  const Board& board = progress.play.board;
+  const std::span<const RowId> rows = progress.play.script->queue(queue);
+  for (uint32_t& passed = progress.passed[queue]; passed < rows.size(); ++passed) {
+    const RowId id = rows[passed];
+    if (!board.is_free(id)) continue;
+    if (!is_ready(progress, id)) return std::nullopt;
+    if (board.claim(id)) return id;
+  }
+  return std::nullopt;
+}
+
+bool Player::is_ready(Progress& progress, RowId id) const {
+  const Play& play = progress.play;
+  const Row& row = play.script->rows()[id];
+  for (uint32_t& done = progress.needs_done[id]; done < row.needs.size(); ++done) {
+    if (!play.board.is_done(row.needs[done])) return false;
+  }
+  return (!row.reads_inputs() || play.buffers->has_inputs(row)) && ledger_allows(play, row.action);
+}
+
+// Each of the ledger's numbers moves by one, so the claim on a row makes its player the only
+// writer.
+bool Player::ledger_allows(const Play& play, Action action) const {
+  if (action == Action::kCommit) return ledger_.committed() + 1 == play.seq;
+  if (action != Action::kReport && action != Action::kVote) return true;
+  const protocol::Ledger::Promises promises = ledger_.promises();
+  if (action == Action::kVote) return promises.voted + 1 == play.seq && promises.acked >= play.seq;
+
+  const Seq committed = ledger_.committed();
+  if (promises.acked + 1 != play.seq || play.seq > committed + protocol::kWindow) return false;
+  uint32_t unconfirmed_bytes = 0;
+  for (const std::unique_ptr<Progress>& progress : plays_) {
+    const Play& other = progress->play;
+    if (other.seq > committed && other.seq <= play.seq)
+      unconfirmed_bytes += protocol::window_share(other.operation.small_result_bytes());
+  }
+  return unconfirmed_bytes <= protocol::kWindowResultBytes;
+}
+
+// ---- Playing it ----
+
+std::optional<Outcome> Player::make(const Claim& claim) {
+  const Play& play = claim.play();
+  const Row& row = claim.row();
+  LC_CHECK(!row.is_message());
+  if (row.forwards()) return play.board.outcome(row.needs.front());
+  if (!row.reduces()) return Outcome{};
+  if (ledger_.frozen()) return std::nullopt;
+  addends_.clear();
+  for (const RowId need : row.needs) addends_.push_back(play.board.outcome(need));
+  return play.buffers->reduce(claim.id, row, addends_);
+}
+
+// Returns whether the outcome counts. A rank may overwrite its input once it has its error, and the
+// ledger freezes before any error. So a sum counts only if the ledger is not frozen after it is
+// made.
+bool Player::record(const Play& play, const Row& row, const Outcome& outcome) {
+  if (row.reduces() && ledger_.frozen()) return false;
+  if (row.yields_result()) play.buffers->keep(row, outcome);
+  if (row.action == Action::kReport) return ledger_.acknowledge(play.seq);
+  if (row.action != Action::kVote && row.action != Action::kCommit) return true;
+
+  const std::optional<ByteView> result = play.buffers->decide(row, outcome);
+  if (!result) return false;
+  // A node that has voted recorded it then, and recovery may be reading that record.
+  if (row.action == Action::kVote || !play.script->votes())
+    ledger_.record_result(play.seq, *result);
+  return row.action == Action::kCommit || ledger_.vote(play.seq);
+}
+
+// The operation may end as soon as the row is published, so nothing of it is written after that.
+void Player::finish(const Claim& claim, const Outcome& outcome) {
+  const Play& play = claim.play();
+  const Row& row = claim.row();
+  if (!record(play, row, outcome)) return;
+  const bool has_body = !row.sends.empty() && outcome.content.bytes > 0;
+  const Body body{has_body ? play.buffers->bytes_of(outcome) : ByteView(), outcome.place};
+  play.board.publish(claim.id, outcome);
+  if (row.action == Action::kCommit) ledger_.commit(play.seq);
+  if (!row.sends.empty()) play.carrier->send(play.head_of(row, outcome.content), body, row.sends);
+
+  for (auto id = row.followers.rbegin(); id != row.followers.rend(); ++id) {
+    const QueueId queue = play.script->rows()[*id].queue;
+    if ((queue == kCommonQueue || queue == queue_) && is_ready(*claim.progress, *id))
+      claim.progress->followers.push_back(*id);
+  }
+}
+
+// ---- Messages ----
+
+Player::Admission Player::admit(const Head& head) {
+  using Answer = Admission::Answer;
+  if (head.seq <= ledger_.committed()) return {Answer::kUnwanted};
+  // A peer is at most a window ahead of its commits, and those at most a window ahead of ours.
+  if (head.seq > ledger_.committed() + 2 * protocol::kWindow) return {Answer::kMalformed};
+  if (head.seq > last_joined_) return {Answer::kLater};
+  Progress* found = nullptr;
+  for (const std::unique_ptr<Progress>& progress : plays_) {
+    if (progress->play.seq != head.seq) continue;
+    if (progress->play.operation != head.operation) return {Answer::kOtherCall};
+    if (progress->play.script->topic() == head.label.topic) found = progress.get();
+  }
+  if (found == nullptr) return {Answer::kUnwanted};
+
+  const Play& play = found->play;
+  const std::optional<RowId> id = play.script->find_message(head.label);
+  if (!id) return {Answer::kMalformed};
+  const Row& row = play.script->rows()[*id];
+  if (head.ranks != row.ranks || head.votes != row.votes) return {Answer::kMalformed};
+  if (!play.board.claim(*id)) return {play.board.is_done(*id) ? Answer::kUnwanted : Answer::kLater};
+
+  const Claim claim{found, *id};
+  const std::optional<uint64_t> place = play.buffers->place_for(*id, row, head.content);
+  if (!place) {
+    release(claim);
+    return {Answer::kMalformed};
+  }
+  const Outcome outcome{head.content, *place};
+  return {Answer::kWanted, claim, outcome, play.buffers->bytes_of(outcome)};
+}
+
+void Player::release(const Claim& claim) {
+  LC_CHECK(claim.row().is_message());
+  claim.play().board.release(claim.id);
+}
+
+void send_again(const Play& play, Carrier& carrier) {
+  const std::span<const Row> rows = play.script->rows();
+  for (RowId id = 0; id < rows.size(); ++id) {
+    const std::optional<Outcome> outcome =
+        rows[id].sends.empty() ? std::nullopt : play.board.find_outcome(id);
+    if (!outcome) continue;
+    const ByteView bytes =
+        outcome->content.bytes > 0 ? play.buffers->bytes_of(*outcome) : ByteView();
+    carrier.send(play.head_of(rows[id], outcome->content), {bytes, outcome->place}, rows[id].sends);
+  }
+}
+
+}  // namespace lc::script

@@ -1,0 +1,127 @@
+#pragma once
+
+// A *script* is one node's part in an operation, worked out before the call: a table of *rows*.
+// Each row has one *outcome*. It says which earlier rows it needs, how many ranks the outcome must
+// count, what it does, and which nodes get the outcome. A message that the node expects is a row
+// too. README.md shows a whole script, and player.hpp plays them.
+//
+// A script depends only on the layout, the node and the operation's plan, so any node can build any
+// other's. It never changes once it is built.
+
+#include <optional>
+
+#include "protocol/core/layout.hpp"
+#include "protocol/core/urgency.hpp"
+
+namespace lc::script {
+
+using protocol::Urgency;
+using RowId = uint32_t;
+// A bit for each of Layout::witnesses.
+using Votes = uint8_t;
+
+// An operation has one script of each topic at most.
+enum class Topic : uint8_t {
+  kPieces,     // Brings every node the pieces of a long result.
+  kAgreement,  // Agrees that the operation has succeeded. A short result travels in its messages.
+};
+
+// Names an outcome within its operation. It stays the same when the outcome is passed on.
+struct Label {
+  NodeId origin = 0;  // The node that has made it.
+  uint16_t piece = 0;
+  uint8_t stage = 0;  // A builder numbers these as it likes.
+  Topic topic = Topic::kPieces;
+
+  auto operator<=>(const Label&) const = default;
+};
+
+enum class Action : uint8_t {
+  // A message fills these two.
+  kTake,
+  kKeep,  // It is the piece's result.
+
+  // These four reduce the outcomes of all the rows that they need.
+  kFold,    // And the local ranks' inputs. The outcome is exact, as is that of a sum.
+  kReport,  // A fold, after which the node acknowledges the operation.
+  kSum,
+  kRound,  // Makes the piece's result. If it needs no row, it reads the local ranks' inputs.
+
+  // These three have the outcome of the first row that they need, and only wait for the others.
+  kPass,    // So that another player shares the sending.
+  kVote,    // The node records the result, and votes.
+  kCommit,  // The node commits, and its ranks may return.
+
+  kSignal,  // Only waits. Its outcome is empty, and counts no rank.
+};
+
+struct Send {
+  NodeId to;
+  Urgency urgency;
+};
+
+// Every row that is no message stands in one *queue*, in the order of the script. Each local rank
+// looks after one, and all after the common one. That only spreads the work: anybody may play any.
+using QueueId = uint16_t;
+inline constexpr QueueId kCommonQueue = 0;
+constexpr QueueId queue_of_rank(uint32_t local_index) { return local_index + 1; }
+
+struct Row {
+  Label label;
+  Action action;
+  Votes votes = 0;  // Which the node knows of once this row is done.
+  QueueId queue = kCommonQueue;
+  uint32_t ranks = 0;  // Whose inputs the outcome counts.
+  NodeId from = 0;     // Who usually sends it, if it is a message.
+  std::span<const RowId> needs;
+  std::span<const RowId> followers;  // The rows that need this one.
+  std::span<const Send> sends;
+
+  bool is_message() const { return action <= Action::kKeep; }
+  bool reduces() const { return action >= Action::kFold && action <= Action::kRound; }
+  bool forwards() const { return action >= Action::kPass && action <= Action::kCommit; }
+  bool reads_inputs() const {
+    return action == Action::kFold || action == Action::kReport ||
+           (action == Action::kRound && needs.empty());
+  }
+  bool yields_result() const { return action == Action::kKeep || action == Action::kRound; }
+};
+
+// Made by a Writer. The last row needs all others, if only through further rows. So once that is
+// done, no row is left and nobody writes the operation's memory any more.
+class Script {
+ public:
+  Script(Script&&) = default;
+
+  Topic topic() const { return rows_.back().label.topic; }
+  std::span<const Row> rows() const { return rows_; }
+  RowId last_row() const { return rows_.size() - 1; }
+  // Whether the node is one of those whose votes make the commit.
+  bool votes() const { return votes_; }
+
+  // There may be fewer than the node has ranks.
+  size_t queue_count() const { return queues_.size(); }
+  std::span<const RowId> queue(QueueId id) const { return queues_[id]; }
+
+  // The rows that messages fill, in the order of their labels.
+  std::span<const RowId> messages() const { return messages_; }
+  std::optional<RowId> find_message(Label label) const {
+    const auto label_of = [this](RowId id) { return rows_[id].label; };
+    const auto found = std::ranges::lower_bound(messages_, label, {}, label_of);
+    if (found == messages_.end() || label_of(*found) != label) return std::nullopt;
+    return *found;
+  }
+
+ private:
+  friend class Writer;
+  Script() = default;
+
+  std::vector<Row> rows_;
+  std::vector<RowId> links_;  // The rows' spans point into these two.
+  std::vector<Send> sends_;
+  std::vector<std::vector<RowId>> queues_;
+  std::vector<RowId> messages_;
+  bool votes_ = false;
+};
+
+}  // namespace lc::script

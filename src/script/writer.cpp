@@ -1,0 +1,142 @@
+#include "script/writer.hpp"
+
+#include "base/check.hpp"
+#include "protocol/recovery/overlay.hpp"
+
+namespace lc::script {
+
+namespace {
+
+// `pool` must have room, so that earlier spans stay valid.
+template <typename Item>
+std::span<const Item> append(std::vector<Item>& pool, const std::vector<Item>& items) {
+  LC_CHECK(pool.size() + items.size() <= pool.capacity());
+  pool.insert(pool.end(), items.begin(), items.end());
+  return std::span(pool).last(items.size());
+}
+
+Votes vote_of(const protocol::Layout& layout, NodeId node) {
+  LC_CHECK(layout.is_witness(node));
+  return 1U << (std::ranges::find(layout.witnesses(), node) - layout.witnesses().begin());
+}
+
+}  // namespace
+
+// A quorum is a majority of the committee with a witness in it.
+bool meets_every_quorum(const protocol::Layout& layout, Votes votes) {
+  const protocol::recovery::Overlay overlay(layout.node_count(),
+                                            protocol::recovery::kCommitteeSeats);
+  protocol::recovery::Seats others = (uint64_t{1} << overlay.seat_count()) - 1;
+  bool others_have_witness = false;
+  for (const NodeId witness : layout.witnesses()) {
+    const bool has_voted = (votes & vote_of(layout, witness)) != 0;
+    others &= has_voted ? ~overlay.seat_of(witness) : others;
+    others_have_witness |= !has_voted;
+  }
+  return !others_have_witness || !overlay.is_majority(others);
+}
+
+RowId Writer::expect(Action action, Step step, Expected message) {
+  const Row row{.label = label_of(message.origin, step),
+                .action = action,
+                .votes = message.votes,
+                .ranks = message.ranks,
+                .from = message.from};
+  LC_CHECK(row.is_message() && row.from != self_ && row.from < layout_.node_count());
+  LC_CHECK(!row.yields_result() || row.ranks == layout_.rank_count());
+  drafts_.push_back({row});
+  return drafts_.size() - 1;
+}
+
+RowId Writer::add(Action action, Step step, std::vector<RowId> needs, QueueId queue) {
+  const RowId id = drafts_.size();
+  Row row{.label = label_of(self_, step), .action = action, .queue = queue, .needs = needs};
+  LC_CHECK(!row.is_message() && queue <= layout_.ranks_on(self_).size());
+  LC_CHECK(row.reads_inputs() || action == Action::kSignal || !needs.empty());
+  for (const RowId need : needs) {
+    LC_CHECK(need < id);
+    std::vector<RowId>& followers = drafts_[need].followers;
+    LC_CHECK(followers.empty() || followers.back() != id);
+    followers.push_back(id);
+    row.votes |= drafts_[need].row.votes;
+  }
+  if (action == Action::kVote) row.votes |= vote_of(layout_, self_);
+  row.ranks = count_ranks(row);
+  const bool has_result =
+      row.yields_result() || action == Action::kVote || action == Action::kCommit;
+  LC_CHECK(has_result ? row.ranks == layout_.rank_count() : row.ranks <= layout_.rank_count());
+  row.needs = {};
+  drafts_.push_back({row, std::move(needs)});
+  return id;
+}
+
+uint32_t Writer::count_ranks(const Row& row) const {
+  if (row.forwards()) return drafts_[row.needs.front()].row.ranks;
+  if (!row.reduces()) return 0;
+  uint32_t ranks = row.reads_inputs() ? layout_.ranks_on(self_).size() : 0;
+  for (const RowId need : row.needs) ranks += drafts_[need].row.ranks;
+  return ranks;
+}
+
+RowId Writer::pass(RowId row, QueueId queue) {
+  const RowId id = add(Action::kPass, {}, {row}, queue);
+  drafts_[id].row.label = drafts_[row].row.label;
+  return id;
+}
+
+void Writer::send(RowId row, NodeId to, Urgency urgency) {
+  LC_CHECK(to != self_ && to < layout_.node_count());
+  drafts_.at(row).sends.push_back({to, urgency});
+}
+
+std::vector<RowId> Writer::loose_ends() const {
+  std::vector<RowId> ends;
+  for (RowId id = 0; id < drafts_.size(); ++id) {
+    if (drafts_[id].followers.empty()) ends.push_back(id);
+  }
+  return ends;
+}
+
+// A node acknowledges once, votes once at most, and ends with its commit.
+void Writer::check_agreement() const {
+  const auto count = [&](Action action) {
+    return std::ranges::count(drafts_, action, [](const Draft& draft) { return draft.row.action; });
+  };
+  if (topic_ == Topic::kPieces)
+    return LC_CHECK(count(Action::kReport) + count(Action::kVote) + count(Action::kCommit) == 0);
+  LC_CHECK(count(Action::kReport) == 1 && count(Action::kVote) <= 1 && count(Action::kFold) == 0);
+  LC_CHECK(count(Action::kCommit) == 1 && drafts_.back().row.action == Action::kCommit);
+  LC_CHECK(meets_every_quorum(layout_, drafts_.back().row.votes));
+}
+
+Script Writer::finish() && {
+  LC_CHECK(loose_ends().size() == 1);
+  check_agreement();
+  size_t links = 0;
+  size_t sends = 0;
+  for (const Draft& draft : drafts_) {
+    links += draft.needs.size() + draft.followers.size();
+    sends += draft.sends.size();
+  }
+  Script script;
+  script.links_.reserve(links);
+  script.sends_.reserve(sends);
+  script.queues_.resize(1);
+  for (RowId id = 0; id < drafts_.size(); ++id) {
+    const Draft& draft = drafts_[id];
+    Row& row = script.rows_.emplace_back(draft.row);
+    row.needs = append(script.links_, draft.needs);
+    row.followers = append(script.links_, draft.followers);
+    row.sends = append(script.sends_, draft.sends);
+    script.votes_ |= row.action == Action::kVote;
+    if (row.queue >= script.queues_.size()) script.queues_.resize(row.queue + 1);
+    (row.is_message() ? script.messages_ : script.queues_[row.queue]).push_back(id);
+  }
+  const auto label_of_row = [&](RowId id) { return script.rows_[id].label; };
+  std::ranges::sort(script.messages_, {}, label_of_row);
+  LC_CHECK(std::ranges::adjacent_find(script.messages_, {}, label_of_row) ==
+           script.messages_.end());
+  return script;
+}
+
+}  // namespace lc::script

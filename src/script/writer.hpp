@@ -1,0 +1,68 @@
+#pragma once
+
+// What a builder writes a script with. It adds up the ranks and votes of each row, and asserts what
+// one node can know: that a result counts all ranks, that no input is used twice, and that a commit
+// has votes that meet every quorum. tests/script/check.hpp checks all nodes' scripts together.
+//
+// A player may look no further than the first free row of a queue. So write the rows stage by
+// stage, in an order of stages that is the same on all nodes.
+
+#include "script/script.hpp"
+
+namespace lc::script {
+
+// Whether no quorum of recovery (docs/failures.md) can be had without one of these witnesses.
+bool meets_every_quorum(const protocol::Layout& layout, Votes votes);
+
+class Writer {
+ public:
+  // What a message stands for.
+  struct Expected {
+    NodeId from;
+    NodeId origin;
+    uint32_t ranks = 0;
+    Votes votes = 0;
+  };
+  // The rest of a label.
+  struct Step {
+    uint8_t stage;
+    uint16_t piece = 0;
+  };
+
+  Writer(const protocol::Layout& layout, NodeId self, Topic topic)
+      : layout_(layout), self_(self), topic_(topic) {}
+
+  // A kTake or a kKeep.
+  RowId expect(Action action, Step step, Expected message);
+  // Any other row. Its label has this node as the origin.
+  RowId add(Action action, Step step, std::vector<RowId> needs, QueueId queue = kCommonQueue);
+  // A kPass under the label of `row`.
+  RowId pass(RowId row, QueueId queue);
+  // In the order of these calls.
+  void send(RowId row, NodeId to, Urgency urgency);
+  // The rows that no other needs so far. The last row must need them.
+  std::vector<RowId> loose_ends() const;
+
+  Script finish() &&;
+
+ private:
+  struct Draft {
+    Row row;
+    std::vector<RowId> needs;
+    std::vector<RowId> followers;
+    std::vector<Send> sends;
+  };
+
+  Label label_of(NodeId origin, Step step) const {
+    return {origin, step.piece, step.stage, topic_};
+  }
+  uint32_t count_ranks(const Row& row) const;
+  void check_agreement() const;
+
+  const protocol::Layout& layout_;
+  NodeId self_;
+  Topic topic_;
+  std::vector<Draft> drafts_;
+};
+
+}  // namespace lc::script

@@ -1,0 +1,123 @@
+#include <gmock/gmock.h>
+
+#include "script/agreement_script.hpp"
+#include "script/cache.hpp"
+#include "script/check.hpp"
+#include "script/grid_script.hpp"
+#include "script/layouts.hpp"
+#include "script/writer.hpp"
+
+namespace lc::script {
+namespace {
+
+using protocol::Layout;
+using testing::HasSubstr;
+
+template <typename Build>
+std::string fault_of(const Layout& layout, Build build) {
+  std::vector<Script> scripts;
+  for (NodeId node = 0; node < layout.node_count(); ++node) scripts.push_back(build(node));
+  return find_fault(layout, scripts);
+}
+
+TEST(AgreementScript, IsSoundForAnyNodes) {
+  std::mt19937 random(1);
+  for (uint32_t nodes = 2; nodes <= 70; ++nodes) {
+    const Layout layout = ragged_layout(nodes, 1 + nodes % 9, random);
+    EXPECT_EQ(fault_of(layout, [&](NodeId node) { return agreement_script(layout, node); }), "")
+        << nodes << " nodes";
+  }
+}
+
+TEST(AgreementScript, HasFewerVotersWhereEveryMajorityHasOneOfThem) {
+  for (uint32_t nodes = 2; nodes <= 40; ++nodes) {
+    EXPECT_EQ(voters_of(layout_of(std::vector(nodes, 1U))).size(), std::min(3U, (nodes + 1) / 2))
+        << nodes << " nodes";
+  }
+}
+
+TEST(GridScript, IsSoundForAnyNodesAndPlans) {
+  std::mt19937 random(2);
+  for (uint32_t nodes = 1; nodes <= 70; ++nodes) {
+    const Layout layout = ragged_layout(nodes, 5, random);
+    const auto operation = sum_of(64 * (1 + random() % 90), 64, 2 + random() % 9, 2 + random() % 4);
+    EXPECT_EQ(fault_of(layout, [&](NodeId node) { return grid_script(layout, node, operation); }),
+              "")
+        << nodes << " nodes";
+  }
+}
+
+TEST(GridScript, IsSoundForTheLabsMachine) {
+  const Layout layout = layout_of(std::vector(1024, 8U));
+  const auto operation = sum_of(512 * 1024, 2048, 16, 8);
+  EXPECT_EQ(fault_of(layout, [&](NodeId node) { return grid_script(layout, node, operation); }),
+            "");
+}
+
+// Three nodes of one rank. Nodes 1 and 2 fold, and node 0 rounds what it `expects`.
+struct Star {
+  Script build(NodeId node) const {
+    Writer writer(layout, node, Topic::kPieces);
+    std::vector<RowId> addends{writer.add(Action::kFold, {0}, {})};
+    if (node == 0) {
+      for (const Writer::Expected& message : expects)
+        addends.push_back(writer.expect(Action::kTake, {0}, message));
+      const RowId result = writer.add(Action::kRound, {1}, addends);
+      for (const NodeId to : told) writer.send(result, to, Urgency::kFanOut);
+    } else {
+      if (node == 1 || two_sends) writer.send(addends[0], 0, Urgency::kContribution);
+      writer.expect(Action::kKeep, {1}, {0, 0, 3});
+    }
+    writer.add(Action::kSignal, {2}, writer.loose_ends());
+    return std::move(writer).finish();
+  }
+  std::string fault() const {
+    return fault_of(layout, [&](NodeId node) { return build(node); });
+  }
+
+  std::vector<Writer::Expected> expects{{1, 1, 1}, {2, 2, 1}};
+  std::vector<NodeId> told{1, 2};
+  bool two_sends = true;
+  Layout layout = layout_of({1, 1, 1});
+};
+
+TEST(Check, FindsPlantedFaults) {
+  EXPECT_EQ(Star{}.fault(), "");
+  EXPECT_THAT(Star{.told = {1}}.fault(), HasSubstr("is never done"));
+  EXPECT_THAT((Star{.told = {1, 2, 1}}.fault()), HasSubstr("has come before"));
+  EXPECT_THAT((Star{.expects = {{1, 1, 2}}, .two_sends = false}.fault()),
+              HasSubstr("other than is expected"));
+  EXPECT_THAT((Star{.expects = {{1, 1, 1}, {1, 0, 1}}}.fault()), HasSubstr("nobody expects"));
+}
+
+TEST(WriterDeathTest, RefusesAResultThatLacksARank) {
+  EXPECT_DEATH((Star{.expects = {{1, 1, 1}}}.build(0)), "rank_count");
+}
+
+TEST(WriterDeathTest, RefusesACommitThatAQuorumCouldMiss) {
+  const Layout layout = layout_of({1, 1, 1, 1, 1});
+  Writer writer(layout, 4, Topic::kAgreement);
+  const RowId report = writer.add(Action::kReport, {0}, {});
+  writer.add(Action::kCommit, {2}, {writer.expect(Action::kTake, {1}, {0, 0, 5, 0b011}), report});
+  EXPECT_DEATH(std::move(writer).finish(), "meets_every_quorum");
+}
+
+TEST(Cache, KeepsTheLatestScripts) {
+  const Layout layout = layout_of({1, 1});
+  Cache<size_t> cache;
+  size_t builds = 0;
+  const auto get = [&](size_t key) {
+    return cache.get(key, [&] { return ++builds, agreement_script(layout, 0); });
+  };
+  const auto first = get(0);
+  for (size_t key = 1; key <= cache.kMostScripts; ++key) {
+    get(key);
+    EXPECT_EQ(get(0), first);
+  }
+  EXPECT_EQ(builds, cache.kMostScripts + 1);
+  get(1);
+  EXPECT_EQ(builds, cache.kMostScripts + 2);
+}
+
+}  // namespace
+}  // namespace lc::script

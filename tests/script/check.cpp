@@ -1,0 +1,139 @@
+#include "script/check.hpp"
+
+#include <fmt/format.h>
+
+#include <bitset>
+#include <set>
+#include <stdexcept>
+
+#include "script/writer.hpp"
+
+namespace lc::script {
+
+namespace {
+
+constexpr size_t kMostNodes = 1024;
+using Nodes = std::bitset<kMostNodes>;
+
+struct Fault : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct Known {
+  bool done = false;
+  Votes votes = 0;
+  bool is_rounded = false;
+  Nodes inputs;
+};
+
+class Checker {
+ public:
+  Checker(const protocol::Layout& layout, std::span<const Script> scripts)
+      : layout_(layout), scripts_(scripts) {
+    for (const Script& script : scripts) {
+      known_.emplace_back(script.rows().size());
+      passed_.emplace_back(script.queue_count());
+    }
+  }
+
+  void check() {
+    while (play_what_is_ready()) {
+    }
+    for (NodeId node = 0; node < scripts_.size(); ++node) {
+      for (RowId id = 0; id < known_[node].size(); ++id)
+        require(known_[node][id].done, node, id, "is never done");
+      if (scripts_[node].topic() == Topic::kPieces && results_of(node) != results_of(0))
+        throw Fault(fmt::format("node {} has other pieces than node 0", node));
+    }
+  }
+
+ private:
+  static void require(bool holds, NodeId node, RowId id, std::string_view otherwise) {
+    if (!holds) throw Fault(fmt::format("row {} of node {} {}", id, node, otherwise));
+  }
+
+  std::set<uint16_t> results_of(NodeId node) const {
+    std::set<uint16_t> pieces;
+    for (RowId id = 0; id < known_[node].size(); ++id) {
+      const Row& row = scripts_[node].rows()[id];
+      if (row.yields_result())
+        require(pieces.insert(row.label.piece).second, node, id, "writes a result again");
+    }
+    return pieces;
+  }
+
+  bool play_what_is_ready() {
+    bool any = false;
+    for (NodeId node = 0; node < scripts_.size(); ++node) {
+      const auto is_done = [&](RowId id) { return known_[node][id].done; };
+      for (QueueId queue = 0; queue < scripts_[node].queue_count(); ++queue) {
+        const std::span<const RowId> rows = scripts_[node].queue(queue);
+        for (size_t& next = passed_[node][queue]; next < rows.size(); ++next, any = true) {
+          if (!std::ranges::all_of(scripts_[node].rows()[rows[next]].needs, is_done)) break;
+          finish(node, rows[next], make(node, rows[next]));
+        }
+      }
+    }
+    return any;
+  }
+
+  Known make(NodeId node, RowId id) const {
+    const Row& row = scripts_[node].rows()[id];
+    Known made = row.forwards() ? known_[node][row.needs.front()] : Known{};
+    if (row.reads_inputs()) made.inputs.set(node);
+    for (const RowId need : row.needs) {
+      const Known& part = known_[node][need];
+      made.votes |= part.votes;
+      if (!row.reduces()) continue;
+      require((made.inputs & part.inputs).none(), node, id, "counts an input twice");
+      require(!part.is_rounded, node, id, "sums what has been rounded");
+      require(scripts_[node].rows()[need].label.piece == row.label.piece, node, id, "mixes pieces");
+      made.inputs |= part.inputs;
+    }
+    made.is_rounded |= row.action == Action::kRound;
+    const auto witnesses = layout_.witnesses();
+    if (row.action == Action::kVote)
+      made.votes |= 1U << (std::ranges::find(witnesses, node) - witnesses.begin());
+    return made;
+  }
+
+  void finish(NodeId node, RowId id, const Known& made) {
+    const Row& row = scripts_[node].rows()[id];
+    if (row.yields_result() || row.action == Action::kVote || row.action == Action::kCommit) {
+      require(made.is_rounded && made.inputs.count() == layout_.node_count(), node, id,
+              "lacks the result");
+    }
+    require(made.votes == row.votes, node, id, "is wrong about its votes");
+    require(row.action != Action::kCommit || meets_every_quorum(layout_, made.votes), node, id,
+            "lets a quorum miss a success");
+    known_[node][id] = made;
+    known_[node][id].done = true;
+    for (const Send& send : row.sends) {
+      const std::optional<RowId> there = scripts_[send.to].find_message(row.label);
+      require(there.has_value(), node, id, "sends what nobody expects");
+      const Row& expected = scripts_[send.to].rows()[*there];
+      require(!known_[send.to][*there].done, node, id, "sends what has come before");
+      require(expected.from == node && expected.ranks == row.ranks, node, id,
+              "sends something other than is expected");
+      finish(send.to, *there, made);
+    }
+  }
+
+  const protocol::Layout& layout_;
+  std::span<const Script> scripts_;
+  std::vector<std::vector<Known>> known_;    // By node and row.
+  std::vector<std::vector<size_t>> passed_;  // By node and queue.
+};
+
+}  // namespace
+
+std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts) {
+  try {
+    Checker(layout, scripts).check();
+  } catch (const Fault& fault) {
+    return fault.what();
+  }
+  return "";
+}
+
+}  // namespace lc::script

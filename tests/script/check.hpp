@@ -1,0 +1,17 @@
+#pragma once
+
+// Checks the scripts of all nodes together, by playing them with sets of nodes in place of bytes.
+// It plays as the laziest player may: only the first free row of each queue.
+
+#include <string>
+
+#include "script/script.hpp"
+
+namespace lc::script {
+
+// Empty if every message has its row and every row is reached, each result counts every rank once,
+// every node has the result of each piece, and each commit rests on votes that were cast, by voters
+// that had heard of every node's report. Otherwise it tells the first fault.
+std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts);
+
+}  // namespace lc::script
