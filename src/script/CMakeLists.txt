@@ -4,4 +4,4 @@ lc_component(script
     grid_script.cpp
     player.cpp
     writer.cpp
-  LINKS lc_protocol lc_recovery)
+  LINKS lc_protocol)

@@ -16,19 +16,19 @@ class AgreementBuilder {
   AgreementBuilder(const protocol::Layout& layout, NodeId self)
       : layout_(layout),
         self_(self),
-        voters_(voters_of(layout)),
+        witnesses_(layout.witnesses()),
         writer_(layout, self, Topic::kAgreement) {}
 
   Script build() && {
     const RowId report = writer_.add(Action::kReport, {kReported}, {});
-    tell(report, voters_);
+    tell(report, witnesses_);
     std::vector<RowId> votes;
-    for (uint32_t index = 0; index < voters_.size(); ++index) {
-      const NodeId voter = voters_[index];
-      const Writer::Expected vote{voter, voter, index == 0 ? layout_.rank_count() : 0,
+    for (uint32_t index = 0; index < witnesses_.size(); ++index) {
+      const NodeId witness = witnesses_[index];
+      const Writer::Expected vote{witness, witness, index == 0 ? layout_.rank_count() : 0,
                                   static_cast<Votes>(1U << index)};
-      votes.push_back(voter == self_ ? cast_vote(report)
-                                     : writer_.expect(Action::kTake, {kVoted}, vote));
+      votes.push_back(witness == self_ ? cast_vote(report)
+                                       : writer_.expect(Action::kTake, {kVoted}, vote));
     }
     for (const RowId end : writer_.loose_ends()) {
       if (std::ranges::find(votes, end) == votes.end()) votes.push_back(end);
@@ -48,7 +48,7 @@ class AgreementBuilder {
     }
     RowId vote =
         writer_.add(Action::kVote, {kVoted}, {writer_.add(Action::kRound, {kRounded}, reports)});
-    if (self_ != voters_.front()) vote = writer_.add(Action::kSignal, {kVoted}, {vote});
+    if (self_ != witnesses_.front()) vote = writer_.add(Action::kSignal, {kVoted}, {vote});
     tell(vote, others);
     return vote;
   }
@@ -68,17 +68,11 @@ class AgreementBuilder {
 
   const protocol::Layout& layout_;
   NodeId self_;
-  std::span<const NodeId> voters_;
+  std::span<const NodeId> witnesses_;
   Writer writer_;
 };
 
 }  // namespace
-
-std::span<const NodeId> voters_of(const protocol::Layout& layout) {
-  size_t count = 1;
-  while (!meets_every_quorum(layout, (1U << count) - 1)) ++count;
-  return layout.witnesses().first(count);
-}
 
 Script agreement_script(const protocol::Layout& layout, NodeId self) {
   return AgreementBuilder(layout, self).build();

@@ -1,5 +1,7 @@
 #include "script/grid_script.hpp"
 
+#include <ranges>
+
 #include "base/check.hpp"
 #include "protocol/schedule/grid.hpp"
 #include "script/writer.hpp"
@@ -78,9 +80,8 @@ class GridBuilder {
                               {branches.front().node, root, layout_.rank_count()});
       branches.erase(branches.begin());
     }
-    for (auto child = branches.rbegin(); child != branches.rend(); ++child)
-      writer_.send(result, child->node,
-                   child->group.level == 0 ? Urgency::kFanOut : Urgency::kDownward);
+    for (const auto& [child, group] : std::views::reverse(branches))
+      writer_.send(result, child, group.level == 0 ? Urgency::kFanOut : Urgency::kDownward);
   }
 
   const protocol::Layout& layout_;

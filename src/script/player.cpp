@@ -1,5 +1,7 @@
 #include "script/player.hpp"
 
+#include <ranges>
+
 #include "base/check.hpp"
 
 namespace lc::script {
@@ -140,7 +142,7 @@ bool Player::record(const Play& play, const Row& row, const Outcome& outcome) {
 
   const std::optional<ByteView> result = play.buffers->decide(row, outcome);
   if (!result) return false;
-  // A node that has voted recorded it then, and recovery may be reading that record.
+  // A witness recorded it when it voted, and recovery may be reading that record.
   if (row.action == Action::kVote || !play.script->votes())
     ledger_.record_result(play.seq, *result);
   return row.action == Action::kCommit || ledger_.vote(play.seq);
@@ -157,10 +159,10 @@ void Player::finish(const Claim& claim, const Outcome& outcome) {
   if (row.action == Action::kCommit) ledger_.commit(play.seq);
   if (!row.sends.empty()) play.carrier->send(play.head_of(row, outcome.content), body, row.sends);
 
-  for (auto id = row.followers.rbegin(); id != row.followers.rend(); ++id) {
-    const QueueId queue = play.script->rows()[*id].queue;
-    if ((queue == kCommonQueue || queue == queue_) && is_ready(*claim.progress, *id))
-      claim.progress->followers.push_back(*id);
+  for (const RowId id : std::views::reverse(row.followers)) {
+    const QueueId queue = play.script->rows()[id].queue;
+    if ((queue == kCommonQueue || queue == queue_) && is_ready(*claim.progress, id))
+      claim.progress->followers.push_back(id);
   }
 }
 

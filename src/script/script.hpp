@@ -96,7 +96,7 @@ class Script {
   Topic topic() const { return rows_.back().label.topic; }
   std::span<const Row> rows() const { return rows_; }
   RowId last_row() const { return rows_.size() - 1; }
-  // Whether the node is one of those whose votes make the commit.
+  // Whether the node is a witness, and this its agreement.
   bool votes() const { return votes_; }
 
   // There may be fewer than the node has ranks.

@@ -1,7 +1,6 @@
 #include "script/writer.hpp"
 
 #include "base/check.hpp"
-#include "protocol/recovery/overlay.hpp"
 
 namespace lc::script {
 
@@ -22,19 +21,7 @@ Votes vote_of(const protocol::Layout& layout, NodeId node) {
 
 }  // namespace
 
-// A quorum is a majority of the committee with a witness in it.
-bool meets_every_quorum(const protocol::Layout& layout, Votes votes) {
-  const protocol::recovery::Overlay overlay(layout.node_count(),
-                                            protocol::recovery::kCommitteeSeats);
-  protocol::recovery::Seats others = (uint64_t{1} << overlay.seat_count()) - 1;
-  bool others_have_witness = false;
-  for (const NodeId witness : layout.witnesses()) {
-    const bool has_voted = (votes & vote_of(layout, witness)) != 0;
-    others &= has_voted ? ~overlay.seat_of(witness) : others;
-    others_have_witness |= !has_voted;
-  }
-  return !others_have_witness || !overlay.is_majority(others);
-}
+Votes all_votes(const protocol::Layout& layout) { return (1U << layout.witnesses().size()) - 1; }
 
 RowId Writer::expect(Action action, Step step, Expected message) {
   const Row row{.label = label_of(message.origin, step),
@@ -97,16 +84,17 @@ std::vector<RowId> Writer::loose_ends() const {
   return ends;
 }
 
-// A node acknowledges once, votes once at most, and ends with its commit.
+// A node acknowledges once, votes once if it is a witness, and ends with its commit.
 void Writer::check_agreement() const {
   const auto count = [&](Action action) {
     return std::ranges::count(drafts_, action, [](const Draft& draft) { return draft.row.action; });
   };
   if (topic_ == Topic::kPieces)
     return LC_CHECK(count(Action::kReport) + count(Action::kVote) + count(Action::kCommit) == 0);
-  LC_CHECK(count(Action::kReport) == 1 && count(Action::kVote) <= 1 && count(Action::kFold) == 0);
+  LC_CHECK(count(Action::kReport) == 1 && count(Action::kFold) == 0);
+  LC_CHECK(count(Action::kVote) == (layout_.is_witness(self_) ? 1 : 0));
   LC_CHECK(count(Action::kCommit) == 1 && drafts_.back().row.action == Action::kCommit);
-  LC_CHECK(meets_every_quorum(layout_, drafts_.back().row.votes));
+  LC_CHECK(drafts_.back().row.votes == all_votes(layout_));
 }
 
 Script Writer::finish() && {

@@ -1,8 +1,8 @@
 #pragma once
 
 // What a builder writes a script with. It adds up the ranks and votes of each row, and asserts what
-// one node can know: that a result counts all ranks, that no input is used twice, and that a commit
-// has votes that meet every quorum. tests/script/check.hpp checks all nodes' scripts together.
+// one node can know: that a result counts all ranks, and that a commit has every witness's vote.
+// tests/script/check.hpp checks the scripts of all nodes together.
 //
 // A player may look no further than the first free row of a queue. So write the rows stage by
 // stage, in an order of stages that is the same on all nodes.
@@ -11,8 +11,9 @@
 
 namespace lc::script {
 
-// Whether no quorum of recovery (docs/failures.md) can be had without one of these witnesses.
-bool meets_every_quorum(const protocol::Layout& layout, Votes votes);
+// What a commit needs. Every quorum has a witness, and recovery takes any frozen witness's last
+// vote as the limit of what can have succeeded.
+Votes all_votes(const protocol::Layout& layout);
 
 class Writer {
  public:

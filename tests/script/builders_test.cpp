@@ -29,13 +29,6 @@ TEST(AgreementScript, IsSoundForAnyNodes) {
   }
 }
 
-TEST(AgreementScript, HasFewerVotersWhereEveryMajorityHasOneOfThem) {
-  for (uint32_t nodes = 2; nodes <= 40; ++nodes) {
-    EXPECT_EQ(voters_of(layout_of(std::vector(nodes, 1U))).size(), std::min(3U, (nodes + 1) / 2))
-        << nodes << " nodes";
-  }
-}
-
 TEST(GridScript, IsSoundForAnyNodesAndPlans) {
   std::mt19937 random(2);
   for (uint32_t nodes = 1; nodes <= 70; ++nodes) {
@@ -99,7 +92,7 @@ TEST(WriterDeathTest, RefusesACommitThatAQuorumCouldMiss) {
   Writer writer(layout, 4, Topic::kAgreement);
   const RowId report = writer.add(Action::kReport, {0}, {});
   writer.add(Action::kCommit, {2}, {writer.expect(Action::kTake, {1}, {0, 0, 5, 0b011}), report});
-  EXPECT_DEATH(std::move(writer).finish(), "meets_every_quorum");
+  EXPECT_DEATH(std::move(writer).finish(), "all_votes");
 }
 
 TEST(Cache, KeepsTheLatestScripts) {

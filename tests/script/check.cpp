@@ -104,7 +104,7 @@ class Checker {
               "lacks the result");
     }
     require(made.votes == row.votes, node, id, "is wrong about its votes");
-    require(row.action != Action::kCommit || meets_every_quorum(layout_, made.votes), node, id,
+    require(row.action != Action::kCommit || made.votes == all_votes(layout_), node, id,
             "lets a quorum miss a success");
     known_[node][id] = made;
     known_[node][id].done = true;

@@ -10,8 +10,8 @@
 namespace lc::script {
 
 // Empty if every message has its row and every row is reached, each result counts every rank once,
-// every node has the result of each piece, and each commit rests on votes that were cast, by voters
-// that had heard of every node's report. Otherwise it tells the first fault.
+// all nodes have the same pieces, and each commit rests on the votes of all witnesses, which had
+// heard of every node's report. Otherwise it tells the first fault.
 std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts);
 
 }  // namespace lc::script

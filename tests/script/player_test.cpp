@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "script/agreement_script.hpp"
 #include "script/job.hpp"
 #include "support/oracle.hpp"
 
@@ -76,8 +75,8 @@ class RandomRun {
       ASSERT_LE(ledger.promises().voted, least_acked);
       ASSERT_LE(ledger.promises().acked, ledger.committed() + protocol::kWindow);
       ASSERT_LE(job_.unconfirmed_bytes(node), protocol::kWindowResultBytes);
-      for (const NodeId voter : voters_of(job_.layout()))
-        ASSERT_LE(ledger.committed(), job_.ledger(voter).promises().voted);
+      for (const NodeId witness : job_.layout().witnesses())
+        ASSERT_LE(ledger.committed(), job_.ledger(witness).promises().voted);
     }
   }
 

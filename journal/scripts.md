@@ -1,0 +1,54 @@
+# Ranks play scripts
+
+**Decision.** A collective's messages are worked out once, as a table for each node, and any waiting rank plays its rows. There is one table type, one board and one
+player for the agreement and for pieces, on every carrier and in the simulator. The code is in [`src/script`](../src/script/README.md).
+
+## The problem
+
+At 90f3ae10 every message passed through a general engine. A piece changed hands 13 times, and each end of a message cost about 3 us. Three rounds of tuning had missed
+the goals, and the profile was flat. Three throwaway prototypes, which shared no code, all gained from one change:
+
+| | 90f3ae10 | Prototype | Rival |
+|---|--:|--:|--:|
+| 8-byte sum, 4 nodes of 8, us | 70 | 15 | 31, the best MPI |
+| 4 MiB over TCP, 16 nodes of 2, exposed ms | 14.6 | 11.1 | 14.6, MPICH 5 |
+| Modelled `karsvik`, us | 1,846 | 1,568 by the costs alone | |
+
+None had resending, recovery or sleeping, and each had a table of its own kind: a list of messages, lists of pieces and folders, and entries in streams.
+The question here was what single table serves all three. **The options below were weighed by reasoning, and none was timed against another.**
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What is a row? | Anything with one outcome, an expected message too. The board is then an array of like lines. | Rows, and apart from them cells for their operands. That has two kinds of state, and a result that is only passed on needs both. |
+| How does a row become ready? | Players read the stamps of the rows that it needs, and remember how far they got. | A counter for each row that its operands raise. It must be reset for each operation, and 32 ranks' inputs of 256 pieces would cost 8,192 atomic additions. |
+| How is a ready row found? | The player that finished its last need looks at once. Every row also stands in a queue, which alone is enough. | Only the first: a player could then never leave with a ready row in hand, and rows that wait for inputs or the ledger would have nobody. A shared bitmap of ready rows: all players would write one line. |
+| How does a message name its row? | By the label of the row that made it: origin, stage and piece. A result goes on with its root's head. | By the receiver's row number. Every builder would have to know the numbering of its peers, also for ragged nodes. |
+| One script for an operation, or two? | Two: pieces, and the agreement. | One. But the two have different carriers, their memory is free at different times, and one agreement's script serves all calls. |
+| Who sums a short value? | One player, and `kPass` rows let others share the sending. | Each sender for itself, as in the prototype. The others must fetch a line from the last arriver in either case, and the ledger would need several writers. |
+| May a message open an operation? | No. Its carrier keeps it until the rank enters. | Yes, as the old agreement did. But no sum can end without this node's ranks, so nothing is lost by waiting, and no memory is lent on a peer's word. |
+| How long does a claim last? | Until its player finishes. A failed digest releases it. | A time limit. A paused player may still write its place. |
+
+A row takes three calls (claim, make, finish), since the simulator must let time pass between them. The random test of the player uses the same gaps for its pauses.
+
+## When memory may serve again
+
+A commit needs every piece to have arrived, so the board and the buffers of pieces are free once the operation has committed.
+That is not so for the agreement. A node can commit while the vote that it passes on is lost, or while the player that should send it is paused.
+Once a rank enters operation *k* + 32, its node has committed *k* + 16. So every node has acknowledged that, and has committed *k*. Hence `kAgreementsKept` is twice the window.
+
+## Wrong guesses
+
+- **Fewer voters than witnesses.** Two of three or four nodes meet every majority, so the first builder let only those vote, and checked that against the quorum.
+  Its tests passed, because they play no recovery. But recovery takes *any* frozen witness's last vote as the limit of what has succeeded. A witness that never votes would have
+  made a verdict deny a success. So a commit needs all of `Layout::witnesses`, and fewer must be had there.
+- **The commit first told the ledger, and then stamped its row.** A player that was paused between the two could have stamped a line of a later operation. It now stamps first.
+  That was found on paper.
+- **`Ledger::acknowledge` took a failed exchange for a freeze.** That held for one engine. Two players can acknowledge one operation and vote for the one before at once, so both now try again.
+
+## Not built: arrivals that shape the tree
+
+A row waits for all that it needs, and its count of ranks is fixed and checked. A late node is to *step out*: it sends its input straight to the roots, and others take its duties.
+The table can bear that with two additions. A notice settles a row with an empty outcome, so that counts travel with the outcomes and only a root insists on all ranks.
+And stand-ins have rows that are settled empty unless they are called on. The last row then still needs every other. None of this has been model-checked.
