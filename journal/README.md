@@ -25,6 +25,12 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How to verify addends while they are summed?](verified-sums.md) | In tiles that are copied and hashed from one load. That adds half to a sum of eight, where the goal was 12%. It was removed. |
 | [When to shorten doubles?](packing.md) | Only on slow links, and for zeros. A late rank's input and its results once travelled in 7 bytes an element too. |
 
+## Scripts
+
+| Question | Outcome |
+|---|---|
+| [What replaces the engine?](scripts.md) | A table for each node, worked out once, which any waiting rank plays. |
+
 ## Schedules
 
 | Question | Outcome |
