@@ -40,12 +40,12 @@ struct Machine {
   std::function<void(const Message&)> send;
   State state = State::kConnecting;
   net::Endpoint rendezvous;  // If it were node 0.
-  std::string saved_output;  // As in its Ready.
   bool is_connected = false;
   Time heard_at{0};
   uint32_t places_lost = 0;
   bool listens_for_peers = false;
-  Time connected_at{0};  // When it last was.
+  Time connected_at{0};      // When it last was.
+  std::string saved_output;  // As in its Ready.
 
   // Of its latest launcher.
   uint32_t node = 0;
