@@ -10,7 +10,6 @@ namespace lc::net {
 
 // Values of LATECOMER_TRANSPORT. If that is set, as on a machine with verbs, it is the only one.
 inline const std::vector<std::string> kTransports = []() -> std::vector<std::string> {
-  ::setenv("LATECOMER_INTERNAL_TEST_RXD", "1", 1);
   if (const char* only = ::getenv("LATECOMER_TRANSPORT")) return {only};
   return {
       "tcp",
@@ -18,7 +17,6 @@ inline const std::vector<std::string> kTransports = []() -> std::vector<std::str
       "libfabric:tcp;ofi_rxm",
       "libfabric:net",
       "libfabric:net;ofi_rxm",
-      "libfabric:udp;ofi_rxd",
 #endif
   };
 }();

@@ -148,7 +148,6 @@ TEST_P(Frames, AfterOneThatThrewAreNeverMisread) {
 }
 
 TEST_P(Frames, MayExceedFourGibibytes) {
-  if (GetParam().ends_with("rxd")) GTEST_SKIP() << "this takes two minutes in 1,500-byte packets";
   constexpr size_t kStretch = 4 * kMiB;
   constexpr size_t kTail = 12345;
   constexpr size_t kSize = 4096 * kMiB + kTail;
@@ -287,8 +286,8 @@ TEST_P(Frames, ToOneselfAreAnErrorAndNoCrash) {
 }
 
 TEST(OpenTransport, RefusesWhatItCannotProvide) {
-  for (const char* choice :
-       {"", "udp", "tcp:none", "libfabrics", "libfabric:none", "libfabric:sockets"}) {
+  for (const char* choice : {"", "udp", "tcp:none", "libfabrics", "libfabric:none",
+                             "libfabric:sockets", "libfabric:udp;ofi_rxd"}) {
     EXPECT_THROW(open_transport({.transport = choice}, kLoopback), Error) << choice;
   }
 }

@@ -185,9 +185,7 @@ Info find_provider(const std::string& name, uint32_t ip) {
     throw Error(LC_ERR_STARTUP,
                 "libfabric's sockets provider blocks for seconds on a cut link: use net or tcp");
   }
-  // The tests keep it, as the one provider without connections.
-  if (std::string_view(best->fabric_attr->prov_name) == "udp;ofi_rxd" &&
-      ::getenv("LATECOMER_INTERNAL_TEST_RXD") == nullptr) {
+  if (std::string_view(best->fabric_attr->prov_name) == "udp;ofi_rxd") {
     throw Error(
         LC_ERR_STARTUP,
         "libfabric's udp;ofi_rxd provider crashes on a stray or damaged packet: use net or tcp");
