@@ -271,6 +271,12 @@ void require_living_rank() {
   }
 }
 
+Header header_of(const Fd& file) {
+  Header header;
+  std::ignore = ::pread(file.get(), &header, sizeof header, 0);
+  return header;
+}
+
 }  // namespace
 
 Fd create_stages_file() {
@@ -287,23 +293,11 @@ bool has_joined_a_stage(const Fd& file) {
   return ::pread(file.get(), &header, sizeof header, 0) < 0 || header.has_joined;
 }
 
-bool has_made_a_world(const Fd& file) {
-  Header header;
-  std::ignore = ::pread(file.get(), &header, sizeof header, 0);
-  return header.has_made_a_world;
-}
+bool has_made_a_world(const Fd& file) { return header_of(file).has_made_a_world; }
 
-bool has_met_a_loss(const Fd& file) {
-  Header header;
-  std::ignore = ::pread(file.get(), &header, sizeof header, 0);
-  return header.has_met_a_loss;
-}
+bool has_met_a_loss(const Fd& file) { return header_of(file).has_met_a_loss; }
 
-struct stat input_of_latest_stage(const Fd& file) {
-  Header header;
-  std::ignore = ::pread(file.get(), &header, sizeof header, 0);
-  return header.input;
-}
+struct stat input_of_latest_stage(const Fd& file) { return header_of(file).input; }
 
 void note_sighting(const Fd& file, pid_t pid) {
   const std::string command = command_of(std::to_string(pid)).value_or("");
