@@ -1,35 +1,84 @@
 #include "script/agreement_script.hpp"
 
+#include "protocol/core/hierarchy.hpp"
 #include "script/writer.hpp"
 
 namespace lc::script {
 
 namespace {
 
+using protocol::Layout;
+
 constexpr uint8_t kReported = 0;
-constexpr uint8_t kRounded = 1;
-constexpr uint8_t kVoted = 2;
-constexpr uint8_t kCommitted = 3;
+constexpr uint8_t kGathered = 1;
+constexpr uint8_t kRounded = 2;
+constexpr uint8_t kVoted = 3;
+constexpr uint8_t kPassedDown = 4;
+constexpr uint8_t kCommitted = 5;
+
+// One player sums all of a node's reports, however many ranks have read them.
+constexpr uint32_t kMostFan = 32;
+
+// Each node's parent.
+using Forest = std::vector<NodeId>;
+constexpr NodeId kNoParent = UINT32_MAX;
+
+// Cuts `nodes` into even runs. The first of each is a child of `parent`, and the parent of its run.
+void hang(Forest& forest, std::span<const NodeId> nodes, NodeId parent, uint32_t fan) {
+  const size_t runs =
+      nodes.size() <= fan ? nodes.size() : protocol::Hierarchy::even_radix(nodes.size(), fan);
+  for (size_t run = 0; run < runs; ++run) {
+    const size_t first = run * nodes.size() / runs;
+    const size_t end = (run + 1) * nodes.size() / runs;
+    forest[nodes[first]] = parent;
+    hang(forest, nodes.subspan(first + 1, end - first - 1), nodes[first], fan);
+  }
+}
+
+// A witness is always a root. Going up it has no children, since it has the roots to read.
+struct Forests {
+  Forests(const Layout& layout, uint32_t tree_radix)
+      : up(layout.node_count(), kNoParent), down(up) {
+    const uint32_t fan = std::min(kMostFan, tree_radix * layout.fewest_ranks());
+    if (layout.node_count() <= fan + 1) return;
+    std::vector<NodeId> others;
+    for (NodeId node = 0; node < layout.node_count(); ++node) {
+      if (!layout.is_witness(node)) others.push_back(node);
+    }
+    const std::span<const NodeId> witnesses = layout.witnesses();
+    if (others.size() <= witnesses.size() * fan) {
+      for (size_t index = 0; index < others.size(); ++index)
+        down[others[index]] = witnesses[index * witnesses.size() / others.size()];
+    } else {
+      hang(up, others, kNoParent, fan);
+      down = up;
+    }
+  }
+
+  Forest up;
+  Forest down;
+};
 
 class AgreementBuilder {
  public:
-  AgreementBuilder(const protocol::Layout& layout, NodeId self)
+  AgreementBuilder(const Layout& layout, NodeId self, uint32_t tree_radix)
       : layout_(layout),
         self_(self),
         witnesses_(layout.witnesses()),
-        writer_(layout, self, Topic::kAgreement) {}
+        forests_(layout, tree_radix),
+        ranks_under_(layout.node_count()),
+        writer_(layout, self, Topic::kAgreement) {
+    for (NodeId node = 0; node < layout.node_count(); ++node) {
+      for (NodeId above = node; above != kNoParent; above = forests_.up[above])
+        ranks_under_[above] += layout.ranks_on(node).size();
+    }
+  }
 
   Script build() && {
-    const RowId report = writer_.add(Action::kReport, {kReported}, {});
-    tell(report, witnesses_);
-    std::vector<RowId> votes;
-    for (uint32_t index = 0; index < witnesses_.size(); ++index) {
-      const NodeId witness = witnesses_[index];
-      const Writer::Expected vote{witness, witness, index == 0 ? layout_.rank_count() : 0,
-                                  static_cast<Votes>(1U << index)};
-      votes.push_back(witness == self_ ? cast_vote(report)
-                                       : writer_.expect(Action::kTake, {kVoted}, vote));
-    }
+    const RowId report = report_up();
+    std::vector<RowId> votes = learn_of_votes(report);
+    if (const std::vector<NodeId> children = children_in(forests_.down, self_); !children.empty())
+      tell(writer_.add(Action::kPass, {kPassedDown}, votes), children);
     for (const RowId end : writer_.loose_ends()) {
       if (std::ranges::find(votes, end) == votes.end()) votes.push_back(end);
     }
@@ -38,19 +87,60 @@ class AgreementBuilder {
   }
 
  private:
-  RowId cast_vote(RowId own_report) {
-    std::vector<RowId> reports{own_report};
-    std::vector<NodeId> others;
-    for (uint32_t step = 1; step < layout_.node_count(); ++step) {
-      const NodeId node = others.emplace_back((self_ + step) % layout_.node_count());
-      reports.push_back(writer_.expect(Action::kTake, {kReported},
-                                       {node, node, layout_.ranks_in({node, node + 1})}));
+  // Returns the row that stands for this node and all under it.
+  RowId report_up() {
+    RowId report = writer_.add(Action::kReport, {kReported}, {});
+    if (const std::vector<NodeId> children = children_in(forests_.up, self_); !children.empty())
+      report = writer_.add(Action::kSum, {kGathered}, with_reports_of(children, report));
+    const NodeId parent = forests_.up[self_];
+    tell(report, parent == kNoParent ? witnesses_ : std::span(&parent, 1));
+    return report;
+  }
+
+  // The first of the rows has the result.
+  std::vector<RowId> learn_of_votes(RowId report) {
+    if (const NodeId parent = forests_.down[self_]; parent != kNoParent) {
+      return {writer_.expect(Action::kTake, {kPassedDown},
+                             {parent, parent, layout_.rank_count(), all_votes(layout_)})};
     }
-    RowId vote =
-        writer_.add(Action::kVote, {kVoted}, {writer_.add(Action::kRound, {kRounded}, reports)});
+    std::vector<RowId> votes;
+    for (uint32_t index = 0; index < witnesses_.size(); ++index) {
+      const NodeId witness = witnesses_[index];
+      const Writer::Expected vote{witness, witness, index == 0 ? layout_.rank_count() : 0,
+                                  static_cast<Votes>(1U << index)};
+      votes.push_back(witness == self_ ? cast_vote(report)
+                                       : writer_.expect(Action::kTake, {kVoted}, vote));
+    }
+    return votes;
+  }
+
+  RowId cast_vote(RowId report) {
+    const RowId result = writer_.add(Action::kRound, {kRounded},
+                                     with_reports_of(children_in(forests_.up, kNoParent), report));
+    RowId vote = writer_.add(Action::kVote, {kVoted}, {result});
     if (self_ != witnesses_.front()) vote = writer_.add(Action::kSignal, {kVoted}, {vote});
-    tell(vote, others);
+    tell(vote, children_in(forests_.down, kNoParent));
     return vote;
+  }
+
+  std::vector<RowId> with_reports_of(std::span<const NodeId> nodes, RowId own) {
+    std::vector<RowId> reports{own};
+    for (const NodeId node : nodes) {
+      const bool is_leaf = ranks_under_[node] == layout_.ranks_on(node).size();
+      reports.push_back(writer_.expect(Action::kTake, {is_leaf ? kReported : kGathered},
+                                       {node, node, ranks_under_[node]}));
+    }
+    return reports;
+  }
+
+  // Without this node, and beginning after it, so that the witnesses send to different ones.
+  std::vector<NodeId> children_in(const Forest& forest, NodeId parent) const {
+    std::vector<NodeId> children;
+    for (uint32_t step = 1; step < forest.size(); ++step) {
+      const NodeId node = (self_ + step) % forest.size();
+      if (forest[node] == parent) children.push_back(node);
+    }
+    return children;
   }
 
   // The row's own player sends to the first node, and the node's ranks take turns for the others.
@@ -66,16 +156,27 @@ class AgreementBuilder {
     }
   }
 
-  const protocol::Layout& layout_;
+  const Layout& layout_;
   NodeId self_;
   std::span<const NodeId> witnesses_;
+  Forests forests_;
+  std::vector<uint32_t> ranks_under_;  // By node, with its own.
   Writer writer_;
 };
 
 }  // namespace
 
-Script agreement_script(const protocol::Layout& layout, NodeId self) {
-  return AgreementBuilder(layout, self).build();
+Script agreement_script(const Layout& layout, NodeId self, uint32_t tree_radix) {
+  return AgreementBuilder(layout, self, tree_radix).build();
+}
+
+size_t most_agreement_rows(const Layout& layout, NodeId self) {
+  const uint32_t widest = std::min(kMostFan, layout.node_count());
+  size_t most = 0;
+  for (uint32_t radix = 2;; ++radix) {
+    most = std::max(most, agreement_script(layout, self, radix).rows().size());
+    if (radix * layout.fewest_ranks() >= widest) return most;
+  }
 }
 
 }  // namespace lc::script

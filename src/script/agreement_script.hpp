@@ -1,14 +1,29 @@
 #pragma once
 
-// The script of the agreement, in two hops. Every node *reports* to each witness, with its ranks'
-// sum of a short value. A witness rounds the reports, votes, and tells every node. A node with all
-// votes commits. Only the first witness's vote carries the result, so all nodes are told the very
-// same bytes. Different ranks of a node send its messages.
+// The script of the agreement. Every node *reports*, with its ranks' sum of a short value. A
+// witness rounds the reports and *votes*. A node that knows of all votes commits. Only the first
+// witness's vote carries the result, so all nodes are told the very same bytes.
+//
+// Reports climb one forest, and votes descend another. The *roots* of each talk to every witness,
+// and the other nodes to their parents. Different ranks of a node send its messages, so a node
+// serves `fan` others in the time of a hop, and that decides the forests:
+//
+//   flat    up to fan + 1 nodes    All are roots. Two hops.
+//   thirds  up to three times so   Only witnesses get the votes, and each tells a third. Three
+//   hops. tree    beyond                 Even trees of neighbours, in both directions.
+//
+// journal/agreement-script.md has the reasons.
 
+#include "protocol/core/operation.hpp"
 #include "script/script.hpp"
 
 namespace lc::script {
 
-Script agreement_script(const protocol::Layout& layout, NodeId self);
+// `tree_radix` is the operation's: how many sends of one rank take as long as a hop.
+Script agreement_script(const protocol::Layout& layout, NodeId self,
+                        uint32_t tree_radix = protocol::Plan{}.tree_radix);
+
+// For any radix.
+size_t most_agreement_rows(const protocol::Layout& layout, NodeId self);
 
 }  // namespace lc::script

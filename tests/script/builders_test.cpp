@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "script/agreement_script.hpp"
 #include "script/cache.hpp"
 #include "script/check.hpp"
@@ -24,9 +26,52 @@ TEST(AgreementScript, IsSoundForAnyNodes) {
   std::mt19937 random(1);
   for (uint32_t nodes = 2; nodes <= 70; ++nodes) {
     const Layout layout = ragged_layout(nodes, 1 + nodes % 9, random);
-    EXPECT_EQ(fault_of(layout, [&](NodeId node) { return agreement_script(layout, node); }), "")
-        << nodes << " nodes";
+    for (const uint32_t radix : {2, 3, 6, 1024}) {
+      const auto build = [&](NodeId node) { return agreement_script(layout, node, radix); };
+      EXPECT_EQ(fault_of(layout, build), "") << nodes << " nodes, radix " << radix;
+      for (const NodeId node : {0U, 1U, nodes - 1})
+        EXPECT_LE(build(node).rows().size(), most_agreement_rows(layout, node));
+    }
   }
+}
+
+struct Cost {
+  uint32_t hops = 0;  // From the last node's entry to the last commit.
+  size_t most_sends_of_row = 0;
+  size_t most_reads_of_node = 0;
+
+  bool operator==(const Cost&) const = default;
+};
+
+Cost cost_of_agreement(uint32_t nodes, uint32_t ranks, uint32_t radix) {
+  const Layout layout = layout_of(std::vector(nodes, ranks));
+  std::vector<Script> scripts;
+  for (NodeId node = 0; node < nodes; ++node)
+    scripts.push_back(agreement_script(layout, node, radix));
+  EXPECT_EQ(find_fault(layout, scripts), "");
+
+  Cost cost;
+  std::map<Label, uint32_t> hops;  // Until that outcome is made.
+  const auto hops_of = [&](const Row& row) { return hops[row.label] + (row.is_message() ? 1 : 0); };
+  for (int pass = 0; pass < 8; ++pass) {
+    for (const Script& script : scripts) {
+      cost.most_reads_of_node = std::max(cost.most_reads_of_node, script.messages().size());
+      for (const Row& row : script.rows()) {
+        for (const RowId need : row.needs)
+          hops[row.label] = std::max(hops[row.label], hops_of(script.rows()[need]));
+        cost.hops = std::max(cost.hops, hops[row.label]);
+        cost.most_sends_of_row = std::max(cost.most_sends_of_row, row.sends.size());
+      }
+    }
+  }
+  return cost;
+}
+
+TEST(AgreementScript, TradesHopsForSends) {
+  EXPECT_EQ(cost_of_agreement(8, 4, 2), (Cost{2, 2, 9}));      // Flat.
+  EXPECT_EQ(cost_of_agreement(8, 1, 2), (Cost{3, 3, 9}));      // Thirds.
+  EXPECT_EQ(cost_of_agreement(8, 1, 7), (Cost{2, 7, 9}));      // Flat, on a long wire.
+  EXPECT_EQ(cost_of_agreement(1024, 8, 6), (Cost{4, 5, 36}));  // A tree.
 }
 
 TEST(GridScript, IsSoundForAnyNodesAndPlans) {

@@ -84,7 +84,6 @@ struct Job::Node final : Carrier {
   static constexpr size_t kLines = 512;
 
   Node(Job& its_job, NodeId node) : job(its_job) {
-    const auto agreement = std::make_shared<const Script>(agreement_script(job.layout_, node));
     for (Seq seq = 1; seq <= job.last_seq(); ++seq) {
       const Operation& operation = job.operations_[seq - 1];
       const auto add = [&](const auto& script, size_t board, const Play* pieces) {
@@ -97,7 +96,9 @@ struct Job::Node final : Carrier {
         pieces = add(std::make_shared<const Script>(grid_script(job.layout_, node, operation)),
                      kAgreementsKept + seq % protocol::kWindow, nullptr);
       }
-      add(agreement, seq % kAgreementsKept, pieces);
+      add(std::make_shared<const Script>(
+              agreement_script(job.layout_, node, operation.plan.tree_radix)),
+          seq % kAgreementsKept, pieces);
     }
   }
 

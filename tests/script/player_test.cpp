@@ -19,6 +19,7 @@ std::vector<Operation> mixed_sums(std::mt19937& random, size_t count = 3 * kAgre
     const uint32_t kind = random() % 4;
     operations.push_back(kind == 0 ? sum_of(1 + random() % 700, 64, 2 + random() % 3)
                                    : sum_of(kind == 1 ? 100 : random() % 4));
+    operations.back().plan.tree_radix = 2 + operations.size() % 3 * 2;
   }
   return operations;
 }
@@ -37,8 +38,9 @@ void expect_right_results(Job& job) {
 // lost, damaged, doubled and reordered.
 class RandomRun {
  public:
-  explicit RandomRun(uint32_t seed)
-      : random_(seed), job_(ragged_layout(2 + seed % 6, 3, random_), mixed_sums(random_), random_) {
+  explicit RandomRun(uint32_t seed) : RandomRun(seed, 2 + seed % 6, 3 * kAgreementsKept) {}
+  RandomRun(uint32_t seed, uint32_t nodes, size_t sums)
+      : random_(seed), job_(ragged_layout(nodes, 3, random_), mixed_sums(random_, sums), random_) {
     const protocol::Layout& layout = job_.layout();
     for (Rank rank = 0; rank < layout.rank_count(); ++rank)
       add_thread(layout.node_of(rank), rank, queue_of_rank(layout.local_index(rank)));
@@ -135,9 +137,10 @@ class RandomRun {
 };
 
 TEST(Player, SumsRightWhoeverMovesWhen) {
-  for (uint32_t seed = 0; seed < 24; ++seed) {
+  for (uint32_t seed = 0; seed < 26; ++seed) {
     SCOPED_TRACE(seed);
-    RandomRun run(seed);
+    // The last two have enough nodes for the agreement's trees.
+    RandomRun run = seed < 24 ? RandomRun(seed) : RandomRun(seed, seed - 13, 12);
     for (uint32_t steps = 0; !run.is_over(); ++steps) {
       ASSERT_LT(steps, 20'000'000U);
       run.step();
