@@ -51,6 +51,7 @@ constexpr Row kRows[] = {
     {"LATECOMER_ENGINES", &Settings::engines},
     {"LATECOMER_TREE_RADIX", &Settings::tree_radix},
     {"LATECOMER_DISABLE", &Settings::disable},
+    {"LATECOMER_SCRIPTS", &Settings::scripts},
     {"LATECOMER_PATHS", &Settings::paths_dir},
     {"LATECOMER_TRACE", &Settings::trace_dir},
     {"LATECOMER_DUMP", &Settings::dump_on_error},

@@ -65,6 +65,11 @@ struct Settings {
   // to gain time. Empty because each was kept for a gain, mostly modelled (docs/algorithms.md). Set
   // it to measure one, or to rule one out as the cause of a fault. See journal/what-pays.md.
   std::string disable;
+  // LATECOMER_SCRIPTS: `short`, `long` or both have the waiting ranks play those calls between
+  // nodes from scripts, in place of the engine. Prototypes of that took a fifth of the engine's
+  // time for 8 bytes, and up to a quarter off for 4 MiB. Off because the path is unfinished. Set it
+  // only to work on that. See journal/scripts.md.
+  std::string scripts;
   // LATECOMER_PATHS: where to record the path of every piece, which a report then shows. Off
   // because it writes a line for every message. Neither gain nor cost was measured, and it has no
   // journal entry. Set it to explain a slow step, and take the timings from another run.

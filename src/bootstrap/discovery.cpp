@@ -176,8 +176,8 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   const std::string secret =
       exchange_->place().is_public ? shared_secret(settings) : settings.secret;
   roster_.key = net::derive_key(net::key_from_secret(secret), "job", {to_bytes(all)});
-  const std::string shared =
-      fmt::format("{} {} {}", settings.transport, settings.engines, settings.disable);
+  const std::string shared = fmt::format("{} {} {} {}", settings.transport, settings.engines,
+                                         settings.disable, settings.scripts);
   const net::Mac terms = net::compute_mac(roster_.key, "terms", {std::as_bytes(std::span(shared))});
   terms_ = WireReader(terms).get<uint32_t>();
 

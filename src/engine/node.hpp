@@ -16,7 +16,9 @@ class NodeMemory {
  public:
   virtual ~NodeMemory() = default;
 
-  // Nothing if no rank has entered `seq` yet. A view lasts until it is over.
+  // Whether the ranks play it from a script. Once true for a number, it stays so.
+  virtual bool is_scripted(Seq /*seq*/) { return false; }
+  // Nothing if no rank has entered `seq` yet, or it is scripted. A view lasts until it is over.
   virtual OpView* find(Seq seq) = 0;
   // Fills the lists, which are empty, and returns whose they are.
   virtual Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) = 0;

@@ -25,6 +25,7 @@ bool NodeEngine::poll(Time now) {
   bool progressed = poll_entries(now);
   for (Watch& watch : watches_) progressed |= poll_operation(now, watch);
   if (busy()) progressed |= collect_tasks(now);
+  progressed |= poll_ledger(now);
   if (poll_timeout() <= now) participant().handle_timeout(now);
   send_held();
   return post_tasks() || progressed;
@@ -61,7 +62,7 @@ bool NodeEngine::poll_entries(Time now) {
   if (complained_) return false;  // No new operation can succeed.
   const Seq before = entered_;
   if (role_.is_main()) {
-    while (OpView* view = node_.memory.find(entered_ + 1)) {
+    while (OpView* view = find_next()) {
       watch_entered(*view);
       participant().handle_entry(now, entered_, view->operation());
     }
@@ -74,6 +75,22 @@ bool NodeEngine::poll_entries(Time now) {
     }
   }
   return entered_ != before;
+}
+
+OpView* NodeEngine::find_next() {
+  Seq seq = std::max({entered_, last_scripted_, node_.ledger.committed()}) + 1;
+  for (; node_.memory.is_scripted(seq); ++seq) last_scripted_ = seq;
+  return node_.memory.find(seq);
+}
+
+// Players move the ledger too, and the operations behind theirs wait for that.
+bool NodeEngine::poll_ledger(Time now) {
+  if (last_scripted_ <= ledger_seen_[2] || !busy()) return false;
+  const protocol::Ledger::Promises promises = node_.ledger.promises();
+  const std::array seen{promises.acked, promises.voted, node_.ledger.committed()};
+  if (std::exchange(ledger_seen_, seen) == seen) return false;
+  participant().handle_ledger_moved(now);
+  return true;
 }
 
 void NodeEngine::watch_entered(OpView& view) {

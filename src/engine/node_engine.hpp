@@ -146,6 +146,8 @@ class NodeEngine final : protocol::NodeIo {
   void count(Event event, Event for_vector, const OpView& view);
   void note_first_result(Seq seq);
   bool poll_entries(Time now);
+  OpView* find_next();
+  bool poll_ledger(Time now);
   void watch_entered(OpView& view);
   bool poll_stripes(Time now, Watch& watch);
   bool poll_operation(Time now, Watch& watch);
@@ -170,7 +172,9 @@ class NodeEngine final : protocol::NodeIo {
   protocol::Algorithm algorithm_;
   protocol::EngineRole role_;
   Seq entered_ = 0;
-  uint64_t starts_ = 0;  // These two are for an engine of a stripe.
+  Seq last_scripted_ = 0;
+  std::array<Seq, 3> ledger_seen_{};  // Acknowledged, voted for and committed.
+  uint64_t starts_ = 0;               // These two are for an engine of a stripe.
   Seq finished_ = 0;
   Seq latest_with_result_ = 0;
   uint64_t published_backlog_bytes_ = 0;

@@ -24,6 +24,7 @@ lc_component(protocol
     participant_entry.cpp
     plan/patience.cpp
   plan/planner.cpp
+    plan/scripted.cpp
     plan/selector.cpp
     plan/shape_rule.cpp
     plan/straggler_forecast.cpp

@@ -71,6 +71,8 @@ class Participant {
   void handle_sent(Time now, Seq seq);
   void handle_task_done(Time now, const ReduceTask& task, Payload output);
   void handle_timeout(Time now);
+  // Others have acknowledged, voted for or committed an operation that has a script.
+  void handle_ledger_moved(Time now);
   // The queueing delay on this node's incoming link.
   void handle_queue_delay(Duration delay) {
     longest_queue_ = std::max(longest_queue_, delay);

@@ -8,18 +8,10 @@
 
 namespace lc::protocol {
 
-namespace {
-
-Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
-                        const Call& b_call) {
-  Complaint complaint{LC_CAUSE_MISMATCH};
-  std::ranges::merge(layout.ranks_on(a), layout.ranks_on(b), std::back_inserter(complaint.blamed));
-  complaint.detail =
-      describe_mismatch(layout.ranks_on(a)[0], a_call, layout.ranks_on(b)[0], b_call);
-  return complaint;
+void Participant::handle_ledger_moved(Time now) {
+  agreement_.vote_if_due(now);
+  advance(now);
 }
-
-}  // namespace
 
 bool Participant::needs_agreement(const Active& active) const {
   const Kind kind = active.context.operation().call.kind;
@@ -32,8 +24,10 @@ bool Participant::acknowledge_next(Time now) {
   Active* next = find(seq);
   if (!next || !next->holds_result()) return false;
   uint32_t unconfirmed_bytes = 0;
-  for (Seq earlier = active_.front()->context.seq(); earlier <= seq; ++earlier)
-    unconfirmed_bytes += window_share(at(earlier).context.operation().small_result_bytes());
+  for (const auto& active : active_) {
+    if (active->context.seq() > seq) break;
+    unconfirmed_bytes += window_share(active->context.operation().small_result_bytes());
+  }
   if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
 
   if (!needs_agreement(*next)) return commit_alone(*next);
@@ -130,6 +124,7 @@ Participant::Active& Participant::retire(Seq seq) {
 void Participant::complain_about_oldest() {
   if (complained_ || active_.empty()) return;
   const Active& oldest = *active_.front();
+  if (oldest.context.seq() > ledger_.committed() + 1) return;
   if (oldest.halo && oldest.halo->complaint()) {
     io_.complain(*oldest.halo->complaint());
   } else if (oldest.arrived && oldest.mismatch) {

@@ -47,7 +47,7 @@ std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Ope
 }
 
 void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
-  LC_CHECK(seq == ledger_.committed() + active_.size() + 1);
+  LC_CHECK(seq > (active_.empty() ? ledger_.committed() : active_.back()->context.seq()));
   Active& active = add_active(seq, operation);
   if (options_.deadline > Duration::zero()) {
     active.overdue = now + options_.deadline;

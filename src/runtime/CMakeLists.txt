@@ -45,6 +45,9 @@ add_library(latecomer SHARED
   rejoin.cpp
   request.cpp
   result_copier.cpp
+  scripts/comm_player.cpp
+  scripts/frame_carrier.cpp
+  scripts/players.cpp
   staging_breaks.cpp
   trace.cpp
   trace_folder.cpp

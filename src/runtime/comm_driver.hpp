@@ -70,6 +70,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   engine::NodeEngine& engine() { return engine_; }
 
  private:
+  bool is_scripted(Seq seq) override { return memory_.is_scripted(seq); }
   engine::OpView* find(Seq seq) override;
   Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) override;
   protocol::Arrivals arrivals(Seq seq) override;

@@ -35,6 +35,7 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
+  if (group_->info.scripted.any()) player_ = process_->engine().players().attach(group_);
 }
 
 Communicator::~Communicator() {
@@ -50,6 +51,7 @@ Communicator::~Communicator() {
     backlog_or_stop_.notify_one();
     streamer_.join();
   }
+  if (player_) process_->engine().players().detach(group_->id());
   monitor_.reset();
   status::CallPattern calls = history_.pattern();
   calls.waited_elsewhere = process_->waited_elsewhere();
@@ -107,6 +109,7 @@ void Communicator::enqueue(Request& request) {
 // Called before returning to the user's computation, which must not hold up other ranks.
 void Communicator::leave_to_others() {
   if (group_->info.single_node()) wake_if_all_arrived();
+  if (player_) process_->engine().wake();
   if (!has_backlog()) return;
   try {
     if (!streamer_.joinable()) streamer_.start("lc-stream", [this] { stream_backlog(); });
@@ -138,6 +141,7 @@ bool Communicator::progress(Time now, WorkScope scope) {
     sum::WorkTimer timer(sum::TimedWork::kLook);
     if (timer.note(sum::TimedWork::kCall, complete_next(now) || deliver_next() || post_next(now)))
       return true;
+    if (player_ && scope >= WorkScope::kOwnResults && play(now)) return true;
     if (scope == WorkScope::kOwnResults && copy_ahead()) return true;
     if (scope >= WorkScope::kIdleDriver && timer.note(sum::TimedWork::kHelp, help(now, scope)))
       return true;
@@ -188,6 +192,7 @@ bool Communicator::complete_next(Time now) {
   } else {
     deliver(posted, *small_result);
   }
+  if (player_) process_->engine().players().let_go();
   copier_.complete(posted);
 
   Request& request = *posted.request;
@@ -253,7 +258,7 @@ bool Communicator::post_next(Time now) {
   // Once it is posted the others may succeed, so there must be room to remember it.
   Posted& posted = in_flight_.emplace_back();
   try {
-    posted = stager_.post(request, operation, now);
+    posted = stager_.post(request, operation, post_to_player(operation), now);
   } catch (const std::exception&) {
     in_flight_.pop_back();
     throw;
@@ -268,6 +273,22 @@ bool Communicator::post_next(Time now) {
     if (!request.read_in_place) buffer_table::remove_inputs(request);
     request.kept_input = std::vector<std::byte>();
   }
+  return true;
+}
+
+// Returns the rows of the script of pieces, if there is one.
+size_t Communicator::post_to_player(const Operation& operation) {
+  if (!group_->info.scripted.covers(operation)) return 0;
+  CommPlayer::Call call = player_->prepare(stager_.last_posted() + 1, operation);
+  const size_t rows = call.pieces ? call.pieces->rows().size() : 0;
+  process_->engine().players().post(*player_, std::move(call));
+  return rows;
+}
+
+bool Communicator::play(Time now) {
+  Players& players = process_->engine().players();
+  if (!players.take_turn(now, Players::Caller::kRank)) return false;
+  if (players.has_unsent()) process_->engine().wake();
   return true;
 }
 
@@ -302,9 +323,19 @@ void Communicator::check_health(Time now) {
                                  : exchange_.complaint(in_flight_.front().seq))
     raise([&] { return *complaint; });
 
+  if (player_) check_entries();
+
   const Duration deadline = process_->settings().deadline;
   if (deadline > 0s && process_->watchdog().running_time(now) > oldest_since_ + deadline)
     enforce_deadline();
+}
+
+void Communicator::check_entries() {
+  const Seq seq = memory_.ledger().committed() + 1;
+  if (seq > stager_.last_posted() || !memory_.is_open(seq) || !memory_.is_scripted(seq)) return;
+  shm::Entries entries(memory_, seq);
+  entries.count();
+  if (const auto complaint = entries.mismatch(group_->info)) raise([&] { return *complaint; });
 }
 
 void Communicator::restart_deadline(Time now) {

@@ -104,6 +104,8 @@ class Communicator {
   void block_on(Request& request);
   void leave_to_others();
   void wake_if_all_arrived();
+  size_t post_to_player(const protocol::Operation& operation);
+  void check_entries();
   void stream_backlog();
   template <typename Done>
   void work_until(Done done, bool may_spin, Time limit = kNever);
@@ -138,6 +140,7 @@ class Communicator {
   bool post_next(Time now);
   bool copy_ahead();
   bool help(Time now, WorkScope scope);
+  bool play(Time now);
 
   void check_health(Time now);
   void restart_deadline(Time now);
@@ -171,6 +174,7 @@ class Communicator {
   InputStager stager_;
   InputGuard input_guard_;
   ResultCopier copier_;
+  std::shared_ptr<CommPlayer> player_;  // Null unless some operations have scripts.
   History history_;
   uint64_t calls_ = 0;
   Fifo<Request*> queue_;            // Pending, in order.

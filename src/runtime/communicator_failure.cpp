@@ -72,6 +72,7 @@ void Communicator::fail_all(Time now) noexcept {
             ? lc_failure{outcome.complaint.cause, first, false, true, named_.data(), named_.size()}
             : lc_failure{LC_CAUSE_LOST, first, doubt};
   }
+  if (player_) process_->engine().players().let_go();
   in_flight_.clear();
   input_guard_.forget_all();
   completed_ = unposted_ = delivered_ = 0;

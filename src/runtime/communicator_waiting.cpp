@@ -260,7 +260,7 @@ bool Communicator::takes_over_engine() {
   const CoreBudget& core_budget = process_->core_budget();
   const std::lock_guard lock(mutex_);
   const bool is_main = group_->local_index() == 0;
-  if (!is_main && !engine_carries_pieces()) return false;
+  if (!is_main && !player_ && !engine_carries_pieces()) return false;
   if (is_main && ranks_lend_cores() && process_->engine().start_io_threads(*group_)) return true;
   if (engine::rank_drives(core_budget.own_core, core_budget.spare_cores, bytes_in_flight_))
     return true;
@@ -328,6 +328,7 @@ void Communicator::set_awake(bool awake) {
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
 // land before any rank has entered its operation.
 void Communicator::leave_work_to_engine() {
+  if (player_ && process_->engine().players().has_work()) process_->engine().wake();
   for (uint32_t number = 0; number < group_->info.engines; ++number) {
     if (memory_.header().takes[number].has_unclaimed()) memory_.engine_host(number).wake_engine();
   }

@@ -19,14 +19,16 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
                            rank,
                            algorithm,
                            protocol::engine_count(*layout, process.tuning()),
-                           process.core_budget().ranks_to_a_core};
+                           process.core_budget().ranks_to_a_core,
+                           process.tuning().scripted.on(*layout, algorithm)};
 
   std::vector<std::shared_ptr<shm::LocalProcess>> local_processes;
   for (const Rank local : info.local_ranks())
     local_processes.push_back(process.local_process(members[local]));
   const size_t recovery_bytes = Watchdog::shared_bytes(local_processes.size(), members.size());
   auto memory = std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
-                                                  recovery_bytes, net::body_key_of(roster.key));
+                                                  recovery_bytes, net::body_key_of(roster.key),
+                                                  CommPlayer::agreement_rows(info));
   memory->ledger().mechanisms().disable(process.tuning().disabled);
   return std::make_shared<Group>(Group{info, std::move(members), std::move(memory)});
 }

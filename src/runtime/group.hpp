@@ -26,7 +26,10 @@ struct Group {
     return members[ranks[engine::host_of(number, ranks.size())]];
   }
   uint32_t local_index() const { return layout().local_index(info.rank); }
-  bool runs_engine() const { return !info.single_node() && local_index() < info.engines; }
+  // Every process that plays scripts has messages of its own.
+  bool runs_engine() const {
+    return info.scripted.any() || (!info.single_node() && local_index() < info.engines);
+  }
   // The local ranks that have not entered `seq`, which must not be over.
   std::vector<Rank> absent_ranks(Seq seq) const {
     std::vector<Rank> ranks = memory->absent(seq);

@@ -70,7 +70,8 @@ bool InputStager::slot_free(size_t queued_requests) {
   return is_free();
 }
 
-Posted InputStager::post(Request& request, const Operation& operation, Time now) {
+Posted InputStager::post(Request& request, const Operation& operation, size_t board_rows,
+                         Time now) {
   const Seq seq = last_posted_ + 1;
   const protocol::Call& call = operation.call;
   const ElementRange given = request.given & operation.elements();
@@ -90,7 +91,7 @@ Posted InputStager::post(Request& request, const Operation& operation, Time now)
   if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
-  if (ticket == 0) open(seq, operation);
+  if (ticket == 0) open(seq, operation, board_rows);
   if (call.shared_result) map_shared_result(seq, ticket, operation);
   if (group_.info.single_node() && ticket + 1 == memory_.local_ranks() &&
       operation.piece_count() == 1) {
@@ -163,7 +164,18 @@ Seq InputStager::over_for_all(Seq enough) const {
   return memory_.reusable(memory_.completed_by_all(enough));
 }
 
-void InputStager::open(Seq seq, const Operation& operation) {
+void InputStager::open(Seq seq, const Operation& operation, size_t board_rows) {
+  if (!group_.info.scripted.covers(operation)) return open_for_engine(seq, operation);
+  shm::Slot& slot = memory_.slot(seq);
+  slot.scripted = seq;
+  if (!operation.is_bulk()) return;
+  await_earlier_openers(seq);
+  const uint64_t bytes = board_rows * sizeof(script::Board::Line);
+  slot.board = memory_.board_pool().lend(memory_.file(), bytes, seq, over_for_engine()).address;
+  lend_result(seq, operation);
+}
+
+void InputStager::open_for_engine(Seq seq, const Operation& operation) {
   shm::Slot& slot = memory_.slot(seq);
   const uint32_t pieces = operation.piece_count();
   const uint32_t ranks = memory_.local_ranks();
@@ -172,7 +184,7 @@ void InputStager::open(Seq seq, const Operation& operation) {
   if (!scheduled && shm::fits_entry(operation)) return;
 
   await_earlier_openers(seq);
-  slot.stored.reset(pieces);
+
   shm::SharedHeader& header = memory_.header();
   const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.info, operation);
   slot.partials =
@@ -184,6 +196,12 @@ void InputStager::open(Seq seq, const Operation& operation) {
     slot.compact_partials =
         header.partials.lend(memory_.file(), bytes, seq, over_for_engine()).address;
   slot.domain_sums = lend_domain_sums(seq, operation);
+  lend_result(seq, operation);
+}
+
+void InputStager::lend_result(Seq seq, const Operation& operation) {
+  shm::Slot& slot = memory_.slot(seq);
+  slot.stored.reset(operation.piece_count());
 
   const bool shared = operation.call.shared_result;
   const size_t size = operation.element_bytes();
@@ -194,7 +212,8 @@ void InputStager::open(Seq seq, const Operation& operation) {
     memory_.result_pool(slot.result_loan.pool).extend(slot.result_loan.block, seq);
   } else {
     const uint64_t bytes = shared ? operation.call.count * size : operation.bytes();
-    slot.result_loan = memory_.lend_result(bytes, seq, over_for_all(), shared ? ranks : 0);
+    slot.result_loan =
+        memory_.lend_result(bytes, seq, over_for_all(), shared ? memory_.local_ranks() : 0);
   }
   slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);
 }
@@ -263,9 +282,10 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
   const CachePath cache_path = staging_route(operation, memory_.local_ranks());
   const bool is_last = ticket + 1 == memory_.local_ranks() && !group_.info.single_node();
   StagingBreaks breaks(process_, group_, seq, ticket, operation.bytes());
-  engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
-                             seq >= direct_folds_resume_ && memory_.ledger().mechanisms().allows(
-                                                                protocol::Mechanism::kDirectFolds));
+  engine::StagingOrder steps(
+      group_.layout(), group_.info.rank, ticket, operation,
+      !group_.info.scripted.covers(operation) && seq >= direct_folds_resume_ &&
+          memory_.ledger().mechanisms().allows(protocol::Mechanism::kDirectFolds));
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
     // If the opener's call differs, so do its pieces.

@@ -21,7 +21,8 @@ class InputStager {
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
   bool slot_free(size_t queued_requests);
-  Posted post(Request& request, const protocol::Operation& operation, Time now);
+  // `board_rows` are those of its script of pieces, if it has one.
+  Posted post(Request& request, const protocol::Operation& operation, size_t board_rows, Time now);
 
  private:
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
@@ -38,7 +39,9 @@ class InputStager {
     Duration excused;
   };
   Interval since_last_entry(const protocol::Call& call, Time now);
-  void open(Seq seq, const protocol::Operation& operation);
+  void open(Seq seq, const protocol::Operation& operation, size_t board_rows);
+  void open_for_engine(Seq seq, const protocol::Operation& operation);
+  void lend_result(Seq seq, const protocol::Operation& operation);
   shm::Address lend_domain_sums(Seq seq, const protocol::Operation& operation);
   void map_shared_result(Seq seq, uint32_t ticket, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);

@@ -82,6 +82,7 @@ protocol::Tuning tuning_from(const Settings& settings) {
   tuning.piece_forced = settings.piece_bytes != 0;
   tuning.row_forced = settings.row_nodes != 0;
   tuning.disabled = protocol::parse_mechanisms(settings.disable);
+  tuning.scripted = protocol::Scripted::parse(settings.scripts);
   return tuning;
 }
 

@@ -246,7 +246,7 @@ void ProgressEngine::hand_back() {
 struct ProgressEngine::TurnHost {
   bool poll_engines() const { return self.poll_engines(); }
   bool send_envelopes() const {
-    const bool sent = self.send_envelopes();
+    const bool sent = self.send_rows() | self.send_envelopes();
     self.publish_backlog();
     return sent;
   }
@@ -254,8 +254,10 @@ struct ProgressEngine::TurnHost {
     for (CommDriver& driver : self.drivers_.awake()) driver.engine().tell_ranks_of_commit();
   }
   bool help() const {
-    const bool helped = std::ranges::any_of(
-        self.drivers_.awake(), [&](CommDriver& driver) { return driver.help(self.now_); });
+    const bool helped =
+        (!self.is_driven_ && self.players_.take_turn(monotonic_now(), Players::Caller::kEngine)) ||
+        std::ranges::any_of(self.drivers_.awake(),
+                            [&](CommDriver& driver) { return driver.help(self.now_); });
     if (helped) self.now_ = monotonic_now();
     return helped;
   }
@@ -391,6 +393,7 @@ void ProgressEngine::drain() {
   while (run_io()) continue;
   const Time limit = monotonic_now() + deps_.settings.timeout / 16;
   deps_.self.drain_doorbell();
+  send_rows();
   send_envelopes();
   while (!transport_->drained() && monotonic_now() < limit) transport_->poll(*this, 1ms);
 }

@@ -27,6 +27,7 @@
 #include "runtime/comm_driver.hpp"
 #include "runtime/io_thread.hpp"
 #include "runtime/link_survey.hpp"
+#include "runtime/scripts/players.hpp"
 #include "runtime/served.hpp"
 #include "shm/wait_queue.hpp"
 
@@ -67,6 +68,9 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool run_io() override { return io_board_.run_next(); }
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.
   void hand_back();
+  // Ends the thread's wait for the network.
+  void wake() { deps_.self.wake_engine(); }
+  Players& players() { return players_; }
   // Before a rank of this process posts an operation: see DriverLease.
   void note_call(bool brief);
   // After a call that has blocked.
@@ -137,6 +141,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   uint64_t backlog_of_others() const;
   void publish_backlog();
   void prefetch_for_next_envelope();
+  bool send_rows();
   bool send_envelopes();
   void send(protocol::Envelope& envelope, net::Lane for_control);
   net::Body take_body(protocol::Envelope& envelope, CommDriver* driver);
@@ -168,6 +173,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   std::atomic<bool> lenders_have_left_ = false;  // Since the thread last had nothing to do.
   std::atomic<std::thread::id> driver_;          // Of the latest turn but the thread's.
   net::IoBoard io_board_;
+  Players players_{deps_.watchdog, deps_.paths};
 
   std::mutex turn_mutex_;
   engine::DriverLease lease_;

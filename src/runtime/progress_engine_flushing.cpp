@@ -51,7 +51,7 @@ void ProgressEngine::delist_for_exit() {
 }
 
 void ProgressEngine::flush() {
-  if (!has_sent_quickly_) return;
+  if (!has_sent_quickly_ && !players_.has_unsent()) return;
   const uint64_t number = ++flushes_wanted_;
   hand_back();
   deps_.self.wake_engine();
@@ -61,6 +61,7 @@ void ProgressEngine::flush() {
 
 void ProgressEngine::flush_in_turn() {
   const uint64_t wanted = flushes_wanted_;
+  send_rows();
   send_envelopes();
   if (!transport_->drained()) transport_->flush();
   flushes_done_ = wanted;

@@ -29,11 +29,12 @@ bool ProgressEngine::work(Spinner& spinner) {
 
 bool ProgressEngine::has_work() const {
   const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
-  return failure_ || std::ranges::any_of(drivers_.awake(), is_busy) || has_unsent();
+  return failure_ || players_.is_busy() || std::ranges::any_of(drivers_.awake(), is_busy) ||
+         has_unsent();
 }
 
 bool ProgressEngine::has_unsent() const {
-  return pacer_.has_envelopes() || transport_->backlog_bytes() > 0;
+  return players_.has_unsent() || pacer_.has_envelopes() || transport_->backlog_bytes() > 0;
 }
 
 // Some providers of libfabric move nothing unless they are polled.

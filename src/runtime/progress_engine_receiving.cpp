@@ -26,6 +26,8 @@ void ProgressEngine::prefetch(JobRank from) const {
 }
 
 net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_bytes) {
+  if (std::optional<net::Body> place = players_.place_body(head, body_bytes))
+    return std::move(*place);
   if (!decode(head, incoming_, incoming_parts_) || !incoming_.stamp.has_message()) return {};
   CommDriver* driver = find(incoming_.comm);
   if (driver == nullptr) {
@@ -38,6 +40,7 @@ net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_
 
 void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   if (!decode(head, incoming_, incoming_parts_)) {
+    if (players_.on_frame(head, body)) return;
     const Group* group = LinkSurvey::is_request(head) ? group_in_use_with(from) : nullptr;
     if (group != nullptr) survey_.conduct(*group, *transport_, monotonic_now());
     return;

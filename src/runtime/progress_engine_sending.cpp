@@ -56,6 +56,12 @@ void ProgressEngine::prefetch_for_next_envelope() {
   transport_->prefetch_path(next->to, payload != nullptr);
 }
 
+bool ProgressEngine::send_rows() {
+  if (!players_.hand_over(*transport_)) return false;
+  transport_->flush();
+  return true;
+}
+
 bool ProgressEngine::send_envelopes() {
   if (!pacer_.has_envelopes() && now_ < pacer_.poll_timeout()) return false;
   prefetch_for_next_envelope();

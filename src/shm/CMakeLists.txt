@@ -4,6 +4,7 @@ lc_component(shm
     comm_file.cpp
     comm_memory.cpp
     core_loan.cpp
+    entries.cpp
     gaps.cpp
     halo_digests.cpp
     halo_table.cpp
@@ -17,8 +18,11 @@ lc_component(shm
     operand_list.cpp
     path_log.cpp
     payload_writer.cpp
+    piece_buffers.cpp
     region.cpp
+    row_sums.cpp
+    short_buffers.cpp
     slot_memory.cpp
     small_exchange.cpp
     wait_queue.cpp
-  LINKS lc_checksum lc_engine)
+  LINKS lc_checksum lc_engine lc_script)

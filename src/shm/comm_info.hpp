@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/op_view.hpp"
+#include "protocol/plan/scripted.hpp"
 #include "protocol/schedule/schedule.hpp"
 
 namespace lc::shm {
@@ -13,6 +14,7 @@ struct CommInfo {
   protocol::Algorithm algorithm = protocol::Algorithm::kLatecomer;
   uint32_t engines = 1;
   int ranks_to_a_core = 1;  // Of the whole job, on this machine.
+  protocol::Scripted scripted;
 
   NodeId node() const { return layout->node_of(rank); }
   std::span<const Rank> local_ranks() const { return layout->ranks_on(node()); }

@@ -49,7 +49,7 @@ class BumpAllocator {
 }  // namespace
 
 CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> local_processes,
-                       size_t recovery_bytes, const DigestKey& body_key)
+                       size_t recovery_bytes, const DigestKey& body_key, uint32_t agreement_rows)
     : place_(std::move(place)),
       body_key_(body_key),
       local_processes_(std::move(local_processes)),
@@ -59,6 +59,7 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> l
       small_partial_bytes_(largest_small_partial(local_ranks())),
       posting_ranks_(local_ranks() <= protocol::kMostRanksDecidingAlone ? local_ranks() : 0),
       long_input_bytes_(most_exchanged_bytes(local_ranks())),
+      agreement_rows_(agreement_rows),
       slot_bytes_(local_ranks() * sizeof(Entry) + sizeof(Slot)) {
   if (local_ranks() > kMaxLocalRanks) {
     throw Error(LC_ERR_RESOURCE,
@@ -69,9 +70,13 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> l
   const uint32_t teams = engine::team_count(local_ranks());
   const uint64_t operation_bytes =
       slot_bytes_ + 2 * small_partial_bytes_ + posting_ranks_ * (sizeof(Post) + long_input_bytes_);
+  const uint32_t agreement_lines = script::kAgreementsKept * agreement_rows;
+  const uint32_t board_pools = agreement_rows > 0 ? 1 : 0;
+  const uint64_t script_bytes =
+      agreement_lines * sizeof(script::Board::Line) + board_pools * sizeof(BlockPool);
   const uint64_t bytes = sizeof(SharedHeader) + teams * sizeof(Team) +
                          local_ranks() * sizeof(RankState) + recovery_bytes +
-                         kWindow * operation_bytes + kPageBytes;
+                         kWindow * operation_bytes + script_bytes + kPageBytes;
   control_offset_ = file_.control_offset(bytes);
   control_ = Mapping(place_.file->get(), control_offset_, bytes);
   BumpAllocator allocator({control_.data(), bytes});
@@ -83,6 +88,8 @@ CommMemory::CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> l
   small_partials_ = allocator.take<std::byte>(kWindow * 2 * small_partial_bytes_);
   posts_ = allocator.take<Post>(kWindow * posting_ranks_);
   long_inputs_ = allocator.take<std::byte>(kWindow * posting_ranks_ * long_input_bytes_);
+  agreement_lines_ = allocator.take<script::Board::Line>(agreement_lines);
+  board_pool_ = allocator.take<BlockPool>(board_pools);
 }
 
 // A paused thread may put an older figure back, which is still true.

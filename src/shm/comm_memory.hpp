@@ -20,6 +20,7 @@
 #include "engine/teams.hpp"
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
+#include "script/play.hpp"
 #include "shm/block_pool.hpp"
 #include "shm/local_process.hpp"
 #include "shm/piece_flags.hpp"
@@ -87,6 +88,7 @@ struct alignas(2 * kCacheLineBytes) Slot {
   // Whoever has a fold fail may go off before that is reported, so it tells the others.
   std::atomic<Seq> failed_fold;
   std::atomic<Rank> failed_folder;
+  std::atomic<Seq> scripted;  // The latest operation here that has been opened with a script.
 
   // For a scheduled operation.
   alignas(kCacheLineBytes) Address result;
@@ -94,6 +96,7 @@ struct alignas(2 * kCacheLineBytes) Slot {
   Address partials;
   Address domain_sums;
   Address compact_partials;                    // See op_state.hpp.
+  Address board;                               // Of a script's pieces.
   alignas(kCacheLineBytes) PieceFlags stored;  // Pieces of the result.
 
   // All that a small operation changes lies in this cache line.
@@ -152,9 +155,10 @@ class CommMemory {
     uint32_t generation = 0;
   };
 
-  // `local_processes` is by local index. `recovery_bytes` are set aside for the watchdog.
+  // `local_processes` is by local index. `recovery_bytes` are set aside for the watchdog. Without
+  // `agreement_rows`, no script can be played.
   CommMemory(Place place, std::vector<std::shared_ptr<LocalProcess>> local_processes,
-             size_t recovery_bytes, const DigestKey& body_key);
+             size_t recovery_bytes, const DigestKey& body_key, uint32_t agreement_rows = 0);
 
   const Place& place() const { return place_; }
   uint32_t local_ranks() const { return local_processes_.size(); }
@@ -201,6 +205,19 @@ class CommMemory {
   Slot& slot(Seq seq) { return *reinterpret_cast<Slot*>(entries(seq) + local_ranks()); }
   Entry& entry(Seq seq, uint32_t ticket) { return entries(seq)[ticket]; }
   bool is_open(Seq seq) { return entry(seq, 0).seq.load() == seq; }
+  // This is settled once `seq` is open, for as long as it is not over.
+  bool is_scripted(Seq seq) { return agreement_rows_ > 0 && slot(seq).scripted.load() >= seq; }
+  // For openers, which take turns. Its blocks hold nothing else, as a Board demands.
+  BlockPool& board_pool() { return board_pool_.front(); }
+  script::Board board_of_pieces(Seq seq, size_t rows) {
+    void* lines = at(slot(seq).board, rows * sizeof(script::Board::Line)).data();
+    return {{static_cast<script::Board::Line*>(lines), rows}, seq};
+  }
+  script::Board board_of_agreement(Seq seq) {
+    return {
+        agreement_lines_.subspan(seq % script::kAgreementsKept * agreement_rows_, agreement_rows_),
+        seq};
+  }
   // The local indices that have neither entered `seq`, which must not be over, nor wait for its
   // slot.
   std::vector<uint32_t> absent(Seq seq);
@@ -283,6 +300,7 @@ class CommMemory {
   uint64_t small_partial_bytes_;
   uint32_t posting_ranks_;
   uint64_t long_input_bytes_;
+  uint32_t agreement_rows_;
   std::mutex engines_sum_;
 
   SharedHeader* header_;
@@ -294,6 +312,8 @@ class CommMemory {
   std::span<std::byte> small_partials_;
   std::span<Post> posts_;
   std::span<std::byte> long_inputs_;
+  std::span<script::Board::Line> agreement_lines_;
+  std::span<BlockPool> board_pool_;  // One at most.
 };
 
 }  // namespace lc::shm

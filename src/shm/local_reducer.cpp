@@ -11,7 +11,8 @@ using TaskKind = protocol::ReduceTask::Kind;
 OpState* LocalReducer::op_state(Seq seq) {
   std::optional<OpState>& cached = op_states_[seq % op_states_.size()];
   if (cached && cached->seq() == seq) return &*cached;
-  return memory_.is_open(seq) ? &cached.emplace(memory_, info_, seq) : nullptr;
+  if (!memory_.is_open(seq) || memory_.is_scripted(seq)) return nullptr;
+  return &cached.emplace(memory_, info_, seq);
 }
 
 bool LocalReducer::run_task() {

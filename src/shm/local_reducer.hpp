@@ -19,7 +19,7 @@ class LocalReducer {
         paths_(paths),
         workspace_{OperandList(memory), PayloadWriter(memory)} {}
 
-  // Nothing if the operation is not open yet.
+  // Nothing if the operation is not open yet, or has a script.
   OpState* op_state(Seq seq);
 
   // A rank takes any engine's task, and an engine only its own.

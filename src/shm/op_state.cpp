@@ -6,27 +6,18 @@
 #include <ranges>
 
 #include "shm/halo_table.hpp"
-#include "shm/mismatch.hpp"
+
 #include "sum/work_timer.hpp"
 
 namespace lc::shm {
 
 using protocol::Complaint;
-using protocol::ElementRange;
+
 using protocol::Fold;
 using protocol::Kind;
 using protocol::Operation;
 
 namespace {
-
-Complaint local_mismatch(CommMemory& memory, const CommInfo& info, Seq seq) {
-  std::vector<Operation> operations(memory.local_ranks());
-  for (uint32_t ticket = 0; ticket < memory.local_ranks(); ++ticket) {
-    const Entry& entry = memory.entry(seq, ticket);
-    operations[entry.local_index] = entry.operation;
-  }
-  return mismatch_among(info.local_ranks(), operations);
-}
 
 protocol::FoldBoard fold_board(CommMemory& memory, Seq seq) {
   Slot& slot = memory.slot(seq);
@@ -63,6 +54,7 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
              memory.entry(seq, 0).operation, fold_board(memory, seq)),
       memory_(memory),
       info_(info),
+      entries_(memory, seq),
       element_bytes_(operation().element_bytes()),
       partials_(scheduled() || !fits_entry(operation()) ? memory.slot(seq).partials
                                                         : memory.small_partials(seq)),
@@ -75,25 +67,8 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
   if (scheduled() && memory.slot(seq).domain_sums != Address{}) use(memory.slot(seq).domain_board);
 }
 
-uint32_t OpState::count_entries() {
-  while (agreeing_ < memory_.local_ranks() && !mismatch_) {
-    const Entry& entry = memory_.entry(seq(), agreeing_);
-    if (entry.seq.load() != seq()) break;
-    mismatch_ = entry.operation != operation();
-    agreeing_ += !mismatch_;
-  }
-  return agreeing_;
-}
-
 const std::optional<Complaint>& OpState::complaint() {
-  // Waiting for all ranks lets the error name every one whose call differs.
-  const auto is_there = [&](uint32_t ticket) {
-    return memory_.entry(seq(), ticket).seq.load() == seq();
-  };
-  if (mismatch_ && !complaint_ &&
-      std::ranges::all_of(std::views::iota(0U, local_ranks()), is_there)) {
-    complaint_ = local_mismatch(memory_, info_, seq());
-  }
+  if (!complaint_) complaint_ = entries_.mismatch(info_);
   const Slot& slot = memory_.slot(seq());
   if (!complaint_ && slot.failed_fold.load() == seq()) {
     complaint_ =
@@ -126,7 +101,8 @@ std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& 
   std::optional<uint32_t> bytes;
   if (operation().call.gathers()) {
     const std::span out = output_of(fold, piece_bytes(piece));
-    bytes = gather(piece, out);
+    entries_.gather(operation().piece(piece), out);
+    bytes = out.size();
     if (Seal* seal = seal_of(fold)) *seal = memory_.seal(out.first(*bytes)).of(seq());
   } else {
     bytes = reduce(fold, own, workspace);
@@ -253,24 +229,6 @@ uint32_t OpState::put_domain_sum(const Fold& fold, ByteView made, const PayloadW
   memory_.map_pages(place, made.size(), Nearby::kMorePayloads);
   writer.put(made, memory_.at(place, made.size()).data());
   return made.size();
-}
-
-uint32_t OpState::gather(uint32_t piece, std::span<std::byte> out) {
-  const ElementRange range = operation().piece(piece);
-  const auto given_by = [&](uint32_t ticket) { return memory_.entry(seq(), ticket).given; };
-  uint64_t covered = 0;
-  for (uint32_t ticket = 0; ticket < local_ranks(); ++ticket)
-    covered += (given_by(ticket) & range).count;
-  if (covered < range.count) std::memset(out.data(), 0, range.count);
-
-  for (uint32_t ticket = 0; ticket < local_ranks(); ++ticket) {
-    const ElementRange given = given_by(ticket);
-    const ElementRange part = given & range;
-    if (part.count == 0) continue;
-    const Address source = memory_.entry(seq(), ticket).input + (part.first - given.first);
-    std::memcpy(&out[part.first - range.first], memory_.at(source, part.count).data(), part.count);
-  }
-  return range.count;
 }
 
 Address OpState::input(uint32_t ticket, uint32_t piece) const {

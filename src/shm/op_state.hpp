@@ -1,7 +1,7 @@
 #pragma once
 
 #include "engine/op_view.hpp"
-#include "shm/comm_info.hpp"
+#include "shm/entries.hpp"
 #include "shm/operand_list.hpp"
 #include "shm/payload_writer.hpp"
 
@@ -23,7 +23,7 @@ class OpState final : public engine::OpView {
  public:
   OpState(CommMemory& memory, const CommInfo& info, Seq seq);
 
-  uint32_t count_entries() override;
+  uint32_t count_entries() override { return entries_.count(); }
   uint32_t ready_pieces(uint32_t ticket) const override {
     return memory_.entry(seq(), ticket).ready_pieces.load();
   }
@@ -77,10 +77,10 @@ class OpState final : public engine::OpView {
   uint32_t copy_last_input(const protocol::Fold& fold);
   std::optional<uint32_t> reduce(const protocol::Fold& fold, OwnInput own, Workspace& workspace);
   std::nullopt_t fail_fold();
-  uint32_t gather(uint32_t piece, std::span<std::byte> out);
 
   CommMemory& memory_;
   const CommInfo& info_;
+  Entries entries_;
   size_t element_bytes_;
   Address partials_;
   uint64_t stride_bytes_;
@@ -88,8 +88,6 @@ class OpState final : public engine::OpView {
   Address compact_partials_;
   uint32_t mapped_inputs_ = 0;
 
-  uint32_t agreeing_ = 0;
-  bool mismatch_ = false;
   std::optional<protocol::Complaint> complaint_;
 };
 

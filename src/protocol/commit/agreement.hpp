@@ -38,6 +38,10 @@ class Agreement {
   // The ledger must have acknowledged `seq`. The round trip in `seen` is filled in here.
   void report(Time now, Observation seen, Seq seq, const Operation& operation, ByteView partial);
   void handle_message(Time now, NodeId from, const Message& message);
+  void vote_if_due(Time now) {
+    now_ = now;
+    if (is_witness_) vote_in_order();
+  }
 
   // The small result, and what all nodes have seen. Null until the votes for `seq` are in, or its
   // commit has come.

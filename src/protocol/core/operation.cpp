@@ -95,4 +95,13 @@ bool Operation::well_formed() const {
          plan.tree_radix >= 2;
 }
 
+Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
+                        const Call& b_call) {
+  Complaint complaint{LC_CAUSE_MISMATCH};
+  std::ranges::merge(layout.ranks_on(a), layout.ranks_on(b), std::back_inserter(complaint.blamed));
+  complaint.detail =
+      describe_mismatch(layout.ranks_on(a)[0], a_call, layout.ranks_on(b)[0], b_call);
+  return complaint;
+}
+
 }  // namespace lc::protocol

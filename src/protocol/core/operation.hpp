@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/types.hpp"
+#include "protocol/core/failure.hpp"
 #include "protocol/core/layout.hpp"
 #include "protocol/core/ledger.hpp"
 #include "sum/reduction.hpp"
@@ -76,6 +77,9 @@ struct Call {
 
 std::string describe(const Call& call);
 std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_call);
+// For two nodes, each of whose ranks agree among themselves.
+Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, NodeId b,
+                        const Call& b_call);
 
 // The choices that every node must make alike for one operation.
 struct Plan {

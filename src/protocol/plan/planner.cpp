@@ -119,6 +119,7 @@ uint32_t small_limit_bytes(const Layout& layout, const Tuning& tuning, Algorithm
 uint32_t engine_count(const Layout& layout, const Tuning& tuning) {
   constexpr uint32_t kLeastRanksForStripes = 7;
   if (layout.node_count() == 1 || includes(tuning.disabled, Mechanism::kStripes)) return 1;
+  if (tuning.scripted.long_sums) return 1;
   if (tuning.engines > 0) return tuning.engines;
   return !tuning.over_sockets && layout.fewest_ranks() >= kLeastRanksForStripes ? 3 : 1;
 }
@@ -170,8 +171,9 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   if (!bulk) return operation;
 
   plan.piece_elements = operation.count;  // For now, so that it counts as bulk.
-  plan.straggler = straggler_of(operation, layout, stragglers);
-  if (takes_butterfly(operation, layout, tuning, algorithm))
+  const bool is_scripted = tuning.scripted.on(layout, algorithm).covers(operation);
+  if (!is_scripted) plan.straggler = straggler_of(operation, layout, stragglers);
+  if (!is_scripted && takes_butterfly(operation, layout, tuning, algorithm))
     plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
   const uint64_t pieces = operation.is_butterfly()
                               ? butterfly_pieces(operation, layout, start)

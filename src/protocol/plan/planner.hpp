@@ -3,6 +3,7 @@
 #include "protocol/core/algorithm.hpp"
 #include "protocol/core/mechanisms.hpp"
 #include "protocol/core/shape.hpp"
+#include "protocol/plan/scripted.hpp"
 
 namespace lc::protocol {
 
@@ -18,6 +19,7 @@ struct Tuning {
   bool over_sockets = true;            // Rather than a card that carries messages by itself.
   uint32_t engines = 0;                // Engines on each node, or zero to leave it to engine_count.
   MechanismSet disabled = 0;
+  Scripted scripted;
   bool butterfly = false;  // For allreduces, in place of the grid.
   // A butterfly takes a further hop to save each node so many bytes.
   uint32_t hop_bytes = 16 * kKiB;

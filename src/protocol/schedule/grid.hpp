@@ -51,6 +51,12 @@ class PieceOrder {
     const uint32_t length = std::min(row_nodes_, piece_count_ - start);
     return start + (position - start + shift_) % length;
   }
+  uint32_t position_of(uint32_t piece) const {
+    if (flip_ != 0) return piece_at(piece);
+    const uint32_t start = piece - piece % row_nodes_;
+    const uint32_t length = std::min(row_nodes_, piece_count_ - start);
+    return start + (piece - start + length - shift_ % length) % length;
+  }
 
  private:
   uint32_t piece_count_ = 1;

@@ -1,0 +1,32 @@
+#pragma once
+
+// Which operations are played from scripts (src/script). No Participant hears of those, and the two
+// kinds share only the node's ledger.
+
+#include <string_view>
+
+#include "protocol/core/algorithm.hpp"
+
+namespace lc::protocol {
+
+struct Scripted {
+  bool short_calls = false;  // Whose result travels with the agreement.
+  bool long_sums = false;
+
+  bool operator==(const Scripted&) const = default;
+
+  // From "short" and "long", between commas. Throws on any other word.
+  static Scripted parse(std::string_view names);
+
+  bool any() const { return short_calls || long_sums; }
+  // What is left of it for one communicator.
+  Scripted on(const Layout& layout, Algorithm algorithm) const {
+    return layout.node_count() > 1 && follows_arrivals(algorithm) ? *this : Scripted{};
+  }
+  bool covers(const Operation& operation) const {
+    return operation.is_bulk() ? long_sums && operation.call.kind == Kind::kAllreduce
+                               : short_calls && operation.call.kind != Kind::kHalo;
+  }
+};
+
+}  // namespace lc::protocol

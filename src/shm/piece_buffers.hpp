@@ -1,0 +1,36 @@
+#pragma once
+
+#include "protocol/schedule/grid.hpp"
+#include "shm/row_sums.hpp"
+
+namespace lc::shm {
+
+// The pieces of one long allreduce in the node's memory, as one process sees them. A result lies in
+// the operation's result, where the ranks copy it out, and every other outcome in a room.
+class PieceBuffers final : public script::Buffers {
+ public:
+  // The operation must be open.
+  PieceBuffers(CommMemory& memory, const CommInfo& info, Seq seq, RowSums& sums, Rooms& rooms);
+
+  bool has_inputs(const script::Row& row) override;
+  std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
+                                        std::span<const script::Outcome> addends) override;
+  std::optional<uint64_t> place_for(script::RowId id, const script::Row& row,
+                                    const script::Content& content) override;
+  std::span<std::byte> bytes_of(const script::Outcome& outcome) override {
+    return memory_.at(address_of(outcome.place), outcome.content.bytes);
+  }
+  void keep(const script::Row& row, const script::Outcome& outcome) override;
+  std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
+
+ private:
+  Address room_for(const script::Row& row, uint64_t bytes);
+
+  CommMemory& memory_;
+  RowSums& sums_;
+  Rooms& rooms_;
+  Entries entries_;
+  protocol::PieceOrder order_;
+};
+
+}  // namespace lc::shm

@@ -1,0 +1,77 @@
+// Shows that LATECOMER_SCRIPTS reaches the scripts. Needs several nodes.
+
+#include <filesystem>
+#include <fstream>
+
+#include "runtime/job.hpp"
+#include "support/scoped_environment.hpp"
+
+namespace lc::test {
+namespace {
+
+class Scripts : public Job {
+ protected:
+  // How many operations the nodes together have committed from scripts, in a job that makes
+  // `calls`.
+  template <typename Calls>
+  int count_played(const char* scripts, Calls calls) {
+    int id = getpid();
+    comm.broadcast(std::span(&id, 1), 0);
+    const auto folder = std::filesystem::temp_directory_path() /
+                        ("lc-scripts-" + std::to_string(id) + "-" + std::to_string(++jobs_));
+    {
+      const testing::ScopedEnvironment environment{{"LATECOMER_PATHS", folder},
+                                                   {"LATECOMER_SCRIPTS", scripts}};
+      latecomer::Communicator job = latecomer::Communicator::init();
+      calls(job);
+    }
+    comm.barrier();
+    int played = 0;
+    for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
+      std::ifstream lines(file.path());
+      for (std::string line; std::getline(lines, line);)
+        played += line.find(",played,") != std::string::npos;
+    }
+    comm.barrier();
+    if (rank == 0) std::filesystem::remove_all(folder);
+    return played;
+  }
+
+  // Five long sums and five short ones, all in flight at once.
+  void sum_in_turn(latecomer::Communicator& job) {
+    std::vector<std::vector<double>> vectors;
+    for (size_t i = 0; i < 10; ++i) vectors.push_back(input_of(rank, i % 2 ? i : 50'000 + i));
+    std::vector<latecomer::Request> requests;
+    for (std::vector<double>& vector : vectors) {
+      dawdle();
+      requests.push_back(job.iallreduce(vector, vector));
+    }
+    for (latecomer::Request& request : requests) request.wait();
+    for (const std::vector<double>& vector : vectors)
+      EXPECT_TRUE(vector == total_of(size, vector.size()));
+  }
+
+ private:
+  int jobs_ = 0;
+};
+
+TEST_F(Scripts, PlayTheCallsThatTheSettingNames) {
+  const int nodes = comm.node(size - 1) + 1;
+  const auto sums = [&](latecomer::Communicator& job) { sum_in_turn(job); };
+  const int barriers = count_played("short", [](latecomer::Communicator&) {});
+  EXPECT_EQ(count_played("", sums), 0);
+  EXPECT_EQ(count_played("long", sums), 5 * nodes);
+  // A job's last barrier may end by a verdict instead.
+  EXPECT_NEAR(count_played("short", sums), barriers + 5 * nodes, nodes);
+  EXPECT_NEAR(count_played("short,long", sums), barriers + 10 * nodes, nodes);
+}
+
+TEST_F(Scripts, RefuseAnUnknownWord) {
+  const testing::ScopedEnvironment environment{{"LATECOMER_SCRIPTS", "all"}};
+  EXPECT_THAT(
+      [] { latecomer::Communicator::init(); },
+      ::testing::ThrowsMessage<latecomer::Error>(::testing::HasSubstr("LATECOMER_SCRIPTS")));
+}
+
+}  // namespace
+}  // namespace lc::test
