@@ -18,6 +18,12 @@ class NodeMemory {
 
   // Whether the ranks play it from a script. Once true for a number, it stays so.
   virtual bool is_scripted(Seq /*seq*/) { return false; }
+  struct ScriptedEntry {
+    protocol::Operation operation;
+    bool all_agree;
+  };
+  // Players may end such an operation at any moment. Nothing unless it was open, and not over.
+  virtual std::optional<ScriptedEntry> look_at_scripted(Seq /*seq*/) { return std::nullopt; }
   // Nothing if no rank has entered `seq` yet, or it is scripted. A view lasts until it is over.
   virtual OpView* find(Seq seq) = 0;
   // Fills the lists, which are empty, and returns whose they are.

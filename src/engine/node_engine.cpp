@@ -26,12 +26,17 @@ bool NodeEngine::poll(Time now) {
   for (Watch& watch : watches_) progressed |= poll_operation(now, watch);
   if (busy()) progressed |= collect_tasks(now);
   progressed |= poll_ledger(now);
-  if (poll_timeout() <= now) participant().handle_timeout(now);
+  watch_script(now);
+  if (participant_timeout() <= now) participant().handle_timeout(now);
   send_held();
   return post_tasks() || progressed;
 }
 
 Time NodeEngine::poll_timeout() const {
+  return aborted_ ? kNever : std::min(participant_timeout(), script_.next_look);
+}
+
+Time NodeEngine::participant_timeout() const {
   if (aborted_) return kNever;
   if (!timeout_) timeout_ = participant_.poll_timeout();
   return *timeout_;
@@ -75,22 +80,6 @@ bool NodeEngine::poll_entries(Time now) {
     }
   }
   return entered_ != before;
-}
-
-OpView* NodeEngine::find_next() {
-  Seq seq = std::max({entered_, last_scripted_, node_.ledger.committed()}) + 1;
-  for (; node_.memory.is_scripted(seq); ++seq) last_scripted_ = seq;
-  return node_.memory.find(seq);
-}
-
-// Players move the ledger too, and the operations behind theirs wait for that.
-bool NodeEngine::poll_ledger(Time now) {
-  if (last_scripted_ <= ledger_seen_[2] || !busy()) return false;
-  const protocol::Ledger::Promises promises = node_.ledger.promises();
-  const std::array seen{promises.acked, promises.voted, node_.ledger.committed()};
-  if (std::exchange(ledger_seen_, seen) == seen) return false;
-  participant().handle_ledger_moved(now);
-  return true;
 }
 
 void NodeEngine::watch_entered(OpView& view) {

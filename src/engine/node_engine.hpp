@@ -146,8 +146,10 @@ class NodeEngine final : protocol::NodeIo {
   void count(Event event, Event for_vector, const OpView& view);
   void note_first_result(Seq seq);
   bool poll_entries(Time now);
+  Time participant_timeout() const;
   OpView* find_next();
   bool poll_ledger(Time now);
+  void watch_script(Time now);
   void watch_entered(OpView& view);
   bool poll_stripes(Time now, Watch& watch);
   bool poll_operation(Time now, Watch& watch);
@@ -173,6 +175,14 @@ class NodeEngine final : protocol::NodeIo {
   protocol::EngineRole role_;
   Seq entered_ = 0;
   Seq last_scripted_ = 0;
+  // The oldest uncommitted operation, if it has a script.
+  struct ScriptWatch {
+    Seq seq = 0;
+    Time since = kNever;
+    Time next_look = kNever;
+    bool is_told = false;  // To the participant.
+    bool arrived = false;
+  } script_;
   std::array<Seq, 3> ledger_seen_{};  // Acknowledged, voted for and committed.
   uint64_t starts_ = 0;               // These two are for an engine of a stripe.
   Seq finished_ = 0;

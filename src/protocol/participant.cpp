@@ -39,7 +39,7 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Node
       selector_(layout, options.tuning) {}
 
 bool Participant::Active::holds_result() const {
-  return arrived && (!schedule || has_all_pieces()) && (!halo || halo->finished());
+  return arrived && !is_scripted && (!schedule || has_all_pieces()) && (!halo || halo->finished());
 }
 
 uint32_t Participant::Active::output_progress() const {

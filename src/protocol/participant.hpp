@@ -73,6 +73,9 @@ class Participant {
   void handle_timeout(Time now);
   // Others have acknowledged, voted for or committed an operation that has a script.
   void handle_ledger_moved(Time now);
+  // The oldest uncommitted operation has a script, and is taking long. Its deadline and the search
+  // for other calls then run as for any other. handle_arrival may follow, without a partial.
+  void handle_slow_script(Time now, Seq seq, const Operation& operation, Time entered);
   // The queueing delay on this node's incoming link.
   void handle_queue_delay(Duration delay) {
     longest_queue_ = std::max(longest_queue_, delay);
@@ -101,6 +104,7 @@ class Participant {
     uint32_t output_announced = 0;
     uint32_t status_queries = 0;
     bool arrived = false;
+    bool is_scripted = false;
     std::optional<std::pair<NodeId, Call>> mismatch;  // A node that is in a different operation.
     Time deadline = kNever;                           // In NodeIo::running_time.
     Time arrival{};                                   // At the first operation of its call.
@@ -130,6 +134,7 @@ class Participant {
   Active& at(Seq seq) const;
   Active& add_active(Seq seq, const Operation& operation);
   std::unique_ptr<Active> make_active(Seq seq, const Operation& operation);
+  void start_timers(Time now, Active& active, Time entered);
   void start_schedule(Active& active);
   void stand_as_candidate(Time now, Active& active) const;
   void add_schedule(Active& active, std::span<const NodeId> declined) const;
@@ -148,6 +153,7 @@ class Participant {
   bool commit_alone(Active& active);
   void note_sent_after_commit(Seq seq);
   bool commit_next();
+  void retire_script();
   void learn(Active& active, const Observation& seen);
   void commit(Seq seq);
   // What it returns lasts until the next entry.

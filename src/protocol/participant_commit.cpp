@@ -64,8 +64,14 @@ bool Participant::commit_alone(Active& active) {
   return true;
 }
 
+void Participant::retire_script() {
+  if (active_.empty() || !active_.front()->is_scripted) return;
+  if (const Seq seq = active_.front()->context.seq(); seq <= ledger_.committed()) retire(seq);
+}
+
 bool Participant::commit_next() {
   const Seq seq = ledger_.committed() + 1;
+  retire_script();
   const Ref<const Annex> decision = agreement_.decision(seq);
   if (!decision || seq > ledger_.promises().acked) return false;
   if (agreement_.is_witness() && seq > ledger_.promises().voted) return false;  // A faulty peer.

@@ -49,11 +49,7 @@ std::unique_ptr<Participant::Active> Participant::make_active(Seq seq, const Ope
 void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
   LC_CHECK(seq > (active_.empty() ? ledger_.committed() : active_.back()->context.seq()));
   Active& active = add_active(seq, operation);
-  if (options_.deadline > Duration::zero()) {
-    active.overdue = now + options_.deadline;
-    active.deadline = io_.running_time(now) + options_.deadline;
-  }
-  if (options_.stats) active.next_status_query = now + kStatusQueryPeriod;
+  start_timers(now, active, now);
   if (is_scheduled(options_.algorithm, operation)) {
     start_schedule(active);
     stand_as_candidate(now, active);
@@ -63,6 +59,24 @@ void Participant::handle_entry(Time now, Seq seq, const Operation& operation) {
     active.straggler_sum = std::make_unique<StragglerSum>(active.context);
   }
   deliver_early(now, active);
+}
+
+void Participant::handle_slow_script(Time now, Seq seq, const Operation& operation, Time entered) {
+  retire_script();
+  LC_CHECK(active_.empty() || seq < active_.front()->context.seq());
+  Active& active = add_active(seq, operation);
+  std::rotate(active_.begin(), active_.end() - 1, active_.end());
+  active.is_scripted = true;
+  start_timers(now, active, entered);
+  deliver_early(now, active);
+}
+
+void Participant::start_timers(Time now, Active& active, Time entered) {
+  if (options_.deadline > Duration::zero()) {
+    active.overdue = entered + options_.deadline;
+    active.deadline = io_.running_time(now) + (active.overdue - now);
+  }
+  if (options_.stats) active.next_status_query = entered + kStatusQueryPeriod;
 }
 
 void Participant::start_schedule(Active& active) {

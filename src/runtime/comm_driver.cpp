@@ -129,6 +129,20 @@ void CommDriver::set_bell(std::optional<uint32_t> bell) {
 
 // ---- Memory ----
 
+std::optional<engine::NodeMemory::ScriptedEntry> CommDriver::look_at_scripted(Seq seq) {
+  if (!memory_.is_open(seq)) return std::nullopt;
+  shm::Entries entries(memory_, seq);
+  const ScriptedEntry entry{entries.operation(), entries.count() == memory_.local_ranks()};
+  return memory_.ledger().committed() < seq ? std::optional(entry) : std::nullopt;
+}
+
+// Players may commit it meanwhile, and its entries then make way for others.
+std::vector<Rank> CommDriver::absent_ranks(Seq seq) {
+  std::vector<Rank> ranks = group_->absent_ranks(seq);
+  if (memory_.is_scripted(seq) && memory_.ledger().committed() >= seq) ranks.clear();
+  return ranks;
+}
+
 engine::OpView* CommDriver::find(Seq seq) {
   shm::OpState* op_state = reducer_.op_state(seq);
   // The opener saw that this process's rank had finished with the memory that it lent. If that was

@@ -71,10 +71,11 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
 
  private:
   bool is_scripted(Seq seq) override { return memory_.is_scripted(seq); }
+  std::optional<ScriptedEntry> look_at_scripted(Seq seq) override;
   engine::OpView* find(Seq seq) override;
   Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) override;
   protocol::Arrivals arrivals(Seq seq) override;
-  std::vector<Rank> absent_ranks(Seq seq) override { return group_->absent_ranks(seq); }
+  std::vector<Rank> absent_ranks(Seq seq) override;
   protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) override;
   protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
   ByteView small_partial(Seq seq, protocol::FoldedPiece folded) override;
