@@ -30,6 +30,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [What replaces the engine?](scripts.md) | A table for each node, worked out once, which any waiting rank plays. |
+| [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 
 ## Schedules
 

@@ -136,6 +136,8 @@ Job::~Job() = default;
 
 protocol::Ledger& Job::ledger(NodeId node) { return *nodes_[node]->ledger; }
 
+std::deque<Play>& Job::plays(NodeId node) { return nodes_[node]->plays; }
+
 bool Job::may_enter(Rank rank) const {
   const Seq next = entered_[rank] + 1;
   return next <= last_seq() &&

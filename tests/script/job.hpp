@@ -24,6 +24,8 @@ class Job {
   const protocol::Layout& layout() const { return layout_; }
   Seq last_seq() const { return operations_.size(); }
   protocol::Ledger& ledger(NodeId node);
+  // In order. A test may give them another carrier before any rank enters.
+  std::deque<Play>& plays(NodeId node);
 
   // Whether the rank has a further operation, and room for it in the window.
   bool may_enter(Rank rank) const;

@@ -1,0 +1,8 @@
+lc_component(slots
+  SOURCES
+    area.cpp
+    poster.cpp
+    reader.cpp
+    streams.cpp
+    trailer.cpp
+  LINKS lc_script lc_checksum)
