@@ -232,6 +232,10 @@ void ProgressEngine::abort_all(const std::exception& error) noexcept {
   retry_on_bad_alloc([&] {
     if (!failure_) failure_ = describe(error);
     for (CommDriver& driver : drivers_.all()) driver.engine().abort(*failure_);
+    for (const auto& [id, group] : groups_) {
+      if (group->info.scripted.any() && group->local_index() >= group->info.engines)
+        deps_.watchdog.raise(id, {LC_CAUSE_ABORTED, {group->info.rank}, *failure_});
+    }
   });
 }
 
@@ -246,9 +250,10 @@ void ProgressEngine::hand_back() {
 struct ProgressEngine::TurnHost {
   bool poll_engines() const { return self.poll_engines(); }
   bool send_envelopes() const {
-    const bool sent = self.send_rows() | self.send_envelopes();
+    const bool had_rows = self.players_.hand_over(self.pacer_);
+    const bool sent = self.send_envelopes();
     self.publish_backlog();
-    return sent;
+    return had_rows || sent;
   }
   void tell_ranks_of_commits() const {
     for (CommDriver& driver : self.drivers_.awake()) driver.engine().tell_ranks_of_commit();
@@ -310,7 +315,8 @@ bool ProgressEngine::receive(Duration timeout) {
 }
 
 Duration ProgressEngine::time_to_sleep(Time now) const {
-  Time wake = now + (pacer_.awaits_backlog() ? kLinkCheckPeriod : kLongestSleep);
+  const bool awaits_room = pacer_.awaits_backlog() || players_.has_unsent();
+  Time wake = now + (awaits_room ? kLinkCheckPeriod : kLongestSleep);
   wake = std::min(wake, pacer_.poll_timeout());
   for (CommDriver& driver : drivers_.awake())
     wake = std::min({wake, driver.engine().poll_timeout(), driver.landings().poll_timeout()});
@@ -336,7 +342,8 @@ void ProgressEngine::run_commands() {
       });
     }
   }
-  transport_->leave_time_for_verdicts(deps_.watchdog.timing().time_for_work(drivers_.size()));
+  const size_t served = std::max(drivers_.size(), groups_.size());
+  transport_->leave_time_for_verdicts(deps_.watchdog.timing().time_for_work(served));
 }
 
 void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
@@ -345,6 +352,7 @@ void ProgressEngine::begin_serving(const std::shared_ptr<const Group>& group) {
   // A stall that began under a failed communicator must not cut short the new one's time.
   transport_->forgive([this](JobRank peer) { return group_in_use_with(peer) == nullptr; });
   survey_.forget();
+  groups_[group->id()] = group;
   for (uint32_t number = 0; number < group->info.engines; ++number) {
     if (group->engine_of(group->info.node(), number) == deps_.roster.self)
       add_driver(group, number);
@@ -374,6 +382,11 @@ void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint3
 }
 
 void ProgressEngine::stop_serving(CommId id) {
+  if (const Group* group = find_group(id); group != nullptr && group->info.scripted.any()) {
+    pacer_.cancel(id);
+    players_.forget_frames(id);
+  }
+  groups_.erase(id);
   drivers_.remove_if([&](const CommDriver& driver) {
     const bool goes = driver.group().id() == id;
     if (goes) pacer_.cancel(driver.id());
@@ -388,12 +401,17 @@ CommDriver* ProgressEngine::find(CommId id) {
   return drivers_.find(id);
 }
 
+const Group* ProgressEngine::find_group(CommId id) const {
+  const auto found = groups_.find(id);
+  return found != groups_.end() ? found->second.get() : nullptr;
+}
+
 void ProgressEngine::drain() {
   transport_->defer_io(false);
   while (run_io()) continue;
   const Time limit = monotonic_now() + deps_.settings.timeout / 16;
   deps_.self.drain_doorbell();
-  send_rows();
+  players_.hand_over(pacer_);
   send_envelopes();
   while (!transport_->drained() && monotonic_now() < limit) transport_->poll(*this, 1ms);
 }

@@ -141,7 +141,10 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   uint64_t backlog_of_others() const;
   void publish_backlog();
   void prefetch_for_next_envelope();
-  bool send_rows();
+  bool link_needs_all_ranks(const Group& group) const;
+  bool on_row(JobRank from, ByteView head, const net::Body& body);
+  void on_row_withdrawn(JobRank from, const script::Head& head);
+  const Group* find_group(CommId id) const;
   bool send_envelopes();
   void send(protocol::Envelope& envelope, net::Lane for_control);
   net::Body take_body(protocol::Envelope& envelope, CommDriver* driver);
@@ -191,6 +194,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   engine::Tally tally_;
   protocol::StallAges stall_ages_;
   LinkSurvey survey_{deps_.settings.timeout};
+  std::unordered_map<CommId, std::shared_ptr<const Group>> groups_;  // With a driver or without.
   Served<CommDriver> drivers_{deps_.self.bells()};
   // A card that has registered a page would go on using it after it had been given back.
   Time next_trim_ = over_tcp_ ? Time(0) : kNever;

@@ -61,7 +61,7 @@ void ProgressEngine::flush() {
 
 void ProgressEngine::flush_in_turn() {
   const uint64_t wanted = flushes_wanted_;
-  send_rows();
+  players_.hand_over(pacer_);
   send_envelopes();
   if (!transport_->drained()) transport_->flush();
   flushes_done_ = wanted;

@@ -40,7 +40,7 @@ net::Body ProgressEngine::place_body(JobRank from, ByteView head, uint64_t body_
 
 void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   if (!decode(head, incoming_, incoming_parts_)) {
-    if (players_.on_frame(head, body)) return;
+    if (on_row(from, head, body)) return;
     const Group* group = LinkSurvey::is_request(head) ? group_in_use_with(from) : nullptr;
     if (group != nullptr) survey_.conduct(*group, *transport_, monotonic_now());
     return;
@@ -60,6 +60,35 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
     unexpected_.push_back({id, from, std::move(message)});
   }
   incoming_.message.payload = nullptr;
+}
+
+// Returns whether the frame is a script's. The node's first rank measures the link for all.
+bool ProgressEngine::on_row(JobRank from, ByteView head, const net::Body& body) {
+  const std::optional<FrameCarrier::Frame> frame = FrameCarrier::decode(head);
+  if (!frame) return false;
+  const uint64_t bytes = body.bytes.size();
+  const Time now = time_of_arrival(bytes > 0);
+  if (const Group* group = bytes > 0 ? find_group(frame->head.comm) : nullptr) {
+    shm::SharedLink& link = group->memory->header().link;
+    if (group->local_index() > 0) {
+      link.bytes_read += bytes;
+    } else {
+      pacer_.handle_read_by_others(link.bytes_read.exchange(0));
+      const bool all = link_needs_all_ranks(*group);
+      if (link.all_ranks_send != all) link.all_ranks_send = all;
+    }
+  }
+  pacer_.handle_arrival(now, from, frame->stamp, bytes);
+  return players_.on_frame(head, body);
+}
+
+// A window, a rate and a slow link's order of urgency each need one pacer for the whole node.
+bool ProgressEngine::link_needs_all_ranks(const Group& group) const {
+  using Mode = protocol::Pacing::Mode;
+  if (!group.memory->ledger().mechanisms().allows(protocol::Mechanism::kIoThreads)) return false;
+  if (pacer_.pacing().mode != Mode::kAuto) return pacer_.pacing().mode == Mode::kOff;
+  return deps_.core_budget.own_core && pacer_.link().knows_rate() && !pacer_.limits_rate() &&
+         !engine::link_policy(pacer_.link()).one_core_is_enough;
 }
 
 bool ProgressEngine::on_landed(JobRank from, ByteView head, const net::Landed& landed) {
@@ -92,7 +121,20 @@ Landings& ProgressEngine::keeper_of(net::Landing landing) {
   return (*keeper).landings();
 }
 
+// That is harmless once the operation has ended or failed. Otherwise it could never end.
+void ProgressEngine::on_row_withdrawn(JobRank from, const script::Head& head) {
+  const Group* group = find_group(head.comm);
+  if (group == nullptr) return;
+  const protocol::Ledger& ledger = group->memory->ledger();
+  const auto sender = std::ranges::find(group->members, from);
+  if (ledger.frozen() || head.seq <= ledger.committed() || sender == group->members.end()) return;
+  deps_.watchdog.raise(head.comm, {LC_CAUSE_LOST,
+                                   {static_cast<Rank>(sender - group->members.begin())},
+                                   "its node changed a buffer that was still being sent"});
+}
+
 void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {
+  if (const auto frame = FrameCarrier::decode(head)) return on_row_withdrawn(from, frame->head);
   if (!decode(head, incoming_, incoming_parts_) || !incoming_.stamp.has_message()) return;
   pacer_.handle_arrival(monotonic_now(), from, incoming_.stamp, /*payload_bytes=*/1);
   if (CommDriver* driver = find(incoming_.comm))
@@ -119,8 +161,8 @@ void ProgressEngine::on_cut_off(JobRank peer, const std::string& reason, Culprit
 
 const Group* ProgressEngine::group_in_use_with(JobRank peer) const {
   const Group* largest = nullptr;
-  for (const CommDriver& driver : drivers_.all()) {
-    const Group& group = driver.group();
+  for (const auto& [id, served] : groups_) {
+    const Group& group = *served;
     if (largest != nullptr && largest->members.size() >= group.members.size()) continue;
     if (!group.memory->ledger().frozen() && std::ranges::count(group.members, peer) > 0)
       largest = &group;

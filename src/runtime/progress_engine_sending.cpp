@@ -25,6 +25,7 @@ void ProgressEngine::on_released(const net::ReleaseToken::Label& payload) noexce
   } else {
     pacer_.handle_released(payload.to, payload.departure);
   }
+  if (payload.seq == 0) return;  // A script does not wait for this.
   try {
     completed_sends_.push({payload.comm, payload.seq});
   } catch (const std::bad_alloc&) {
@@ -56,12 +57,6 @@ void ProgressEngine::prefetch_for_next_envelope() {
   transport_->prefetch_path(next->to, payload != nullptr);
 }
 
-bool ProgressEngine::send_rows() {
-  if (!players_.hand_over(*transport_)) return false;
-  transport_->flush();
-  return true;
-}
-
 bool ProgressEngine::send_envelopes() {
   if (!pacer_.has_envelopes() && now_ < pacer_.poll_timeout()) return false;
   prefetch_for_next_envelope();
@@ -71,7 +66,8 @@ bool ProgressEngine::send_envelopes() {
   bool any = false;
   const auto hand_over = [&](protocol::Envelope& envelope) {
     if (envelope.message.payload) backlog_bytes += envelope.message.payload->bytes;
-    tally_.add(engine::sending_of(envelope.message), envelope.message);
+    if (envelope.stamp.kind != protocol::Stamp::Kind::kScript)
+      tally_.add(engine::sending_of(envelope.message), envelope.message);
     // These may come twice. Behind payloads they would be no quicker, and might be dropped.
     const bool quick =
         over_tcp_ && backlog_bytes == 0 && protocol::Agreement::handles(envelope.message);
@@ -96,7 +92,7 @@ void ProgressEngine::send(protocol::Envelope& envelope, net::Lane for_control) {
   net::Lane lane = lane_of(envelope.urgency, for_control);
   const ByteView head = encode(envelope, head_);
   if (!message.payload) return transport_->send(envelope.to, lane, head, {});
-  CommDriver* driver = drivers_.find(envelope.comm);
+  CommDriver* driver = envelope.stamp.has_message() ? drivers_.find(envelope.comm) : nullptr;
   if (over_tcp_ && driver && lane == net::Lane::kBulk) lane = bulk_lane_for(envelope, *driver);
   transport_->send(envelope.to, lane, head, take_body(envelope, driver));
 }

@@ -1,5 +1,6 @@
 #include "script/grid_script.hpp"
 
+#include <numeric>
 #include <ranges>
 
 #include "base/check.hpp"
@@ -23,6 +24,7 @@ class GridBuilder {
       : layout_(layout),
         self_(self),
         grid_(layout.node_count(), operation.plan),
+        row_nodes_(operation.plan.row_nodes),
         order_(operation, layout.node_count(), self),
         writer_(layout, self, Topic::kPieces),
         sums_(operation.piece_count()) {}
@@ -41,10 +43,16 @@ class GridBuilder {
  private:
   const protocol::Hierarchy& tree() const { return grid_.hierarchy(); }
 
-  // The node's ranks take turns. If there is no other node, a fold makes the result.
+  // The ranks take turns, and slip by one before an owner would get the same rank again.
+  QueueId queue_of(uint32_t piece) const {
+    const uint32_t ranks = layout_.ranks_on(self_).size();
+    return queue_of_rank((piece + piece / std::lcm(row_nodes_, ranks)) % ranks);
+  }
+
+  // If there is no other node, a fold makes the result.
   void fold(uint32_t position) {
     const uint16_t piece = order_.piece_at(position);
-    const QueueId queue = queue_of_rank(position % layout_.ranks_on(self_).size());
+    const QueueId queue = queue_of(piece);
     sums_[piece] = layout_.node_count() == 1
                        ? writer_.add(Action::kRound, {kResult, piece}, {}, queue)
                        : writer_.add(Action::kFold, {kAddend, piece}, {}, queue);
@@ -67,8 +75,10 @@ class GridBuilder {
                                        {from, from, layout_.ranks_in(tree().nodes(child))}));
     }
     if (addends.size() == 1) return;
-    sums_[piece] = group == tree().top() ? writer_.add(Action::kRound, {kResult, piece}, addends)
-                                         : writer_.add(Action::kSum, {kAddend, piece}, addends);
+    const QueueId queue = queue_of(piece);
+    sums_[piece] = group == tree().top()
+                       ? writer_.add(Action::kRound, {kResult, piece}, addends, queue)
+                       : writer_.add(Action::kSum, {kAddend, piece}, addends, queue);
   }
 
   // Those that have further to pass the result on get it first.
@@ -87,6 +97,7 @@ class GridBuilder {
   const protocol::Layout& layout_;
   NodeId self_;
   protocol::Grid grid_;
+  uint32_t row_nodes_;
   protocol::PieceOrder order_;
   Writer writer_;
   std::vector<RowId> sums_;  // By piece: the row with the most ranks so far.

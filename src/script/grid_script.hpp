@@ -3,6 +3,8 @@
 // The script of a long allreduce. Each node folds a piece, and sends it to the piece's owner in its
 // group (protocol/schedule/grid.hpp). Owners sum what comes, level by level, up to the root, which
 // rounds. The result goes back down the same tree.
+//
+// All rows of a piece stand in one rank's queue, which is the same on nodes of one size.
 
 #include "protocol/core/operation.hpp"
 #include "script/script.hpp"

@@ -29,6 +29,13 @@
 
 namespace lc::shm {
 
+// What the ranks that send a script's pieces share: see runtime/scripts/frame_carrier.hpp.
+struct SharedLink {
+  alignas(kCacheLineBytes) std::atomic<bool> all_ranks_send;  // As the first rank judges the link.
+  alignas(kCacheLineBytes) std::atomic<bool> has_letters;     // For it to send.
+  alignas(kCacheLineBytes) std::atomic<uint64_t> bytes_read;  // By others, since it last looked.
+};
+
 // What every call touches comes last, and so shares a page with the teams and the ranks' states.
 struct SharedHeader {
   protocol::Ledger ledger;
@@ -36,6 +43,7 @@ struct SharedHeader {
   std::array<engine::TakeBoard, protocol::kMostEngines> takes;  // Likewise.
   BlockPool results;  // Openers take turns with these two.
   BlockPool partials;
+  SharedLink link;
   protocol::CommStats stats;  // The engine's.
   engine::StripeBoard stripes;
   WaitQueue wait_queue;
@@ -74,7 +82,8 @@ struct LateCount {
 struct alignas(kCacheLineBytes) RankState {
   std::atomic<Seq> completed;  // This rank is done with everything up to here.
   LateCount late;
-  std::atomic<Seq> held_back;  // The latest operation for which it has had to wait for a slot.
+  std::atomic<Seq> held_back;     // The latest operation for which it has had to wait for a slot.
+  std::atomic<Address> handover;  // Zero until it is needed: see runtime/scripts/handover.hpp.
 
   struct Halo {
     std::atomic<Seq> seq;  // Stored last.

@@ -27,6 +27,7 @@ class LinkMeter {
   void observe_unstamped(Time now, uint64_t payload_bytes) {
     observe_rate(now, Duration::zero(), payload_bytes);
   }
+  void observe_others(uint64_t bytes) { rate_.observe_others(bytes); }
   // Whatever had reached the node by `time` has been observed.
   void observe_send(Duration took);
   void handle_caught_up(Time time) { caught_up_ = time; }

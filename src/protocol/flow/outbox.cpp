@@ -8,6 +8,7 @@ ByteView encode(const Envelope& envelope, Bytes& room) {
   RoomWriter writer(room);
   writer.put(envelope.stamp, envelope.comm);
   if (envelope.stamp.has_message()) encode(envelope.message, writer);
+  if (envelope.stamp.kind == Stamp::Kind::kScript) writer.put_raw(envelope.message.value());
   return writer.written();
 }
 

@@ -124,7 +124,7 @@ void Pacer::handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t 
   // With the round trip, so that it is never so short as to be all noise.
   const Duration reported = link().round_trip + stamp.delay;
   // Notices tell only of the worst.
-  if (stamp.has_message()) {
+  if (stamp.kind != Stamp::Kind::kNotice) {
     learn_usual(reported);
     rate_limit_.handle_delay(stamp.delay);
   }

@@ -43,8 +43,9 @@ class Pacer {
         driver_(driver),
         usual_delay_(backlog == Backlog::kUntilAcknowledged ? kFenceOnCard : kFenceOnSocket) {}
 
-  void push(JobRank to, CommId comm, Urgency urgency, Message&& message) {
-    outbox_.push(to, comm, urgency, std::move(message));
+  void push(JobRank to, CommId comm, Urgency urgency, Message&& message,
+            Stamp::Kind kind = Stamp::Kind::kMessage) {
+    outbox_.push(to, comm, urgency, std::move(message), kind);
   }
   void push(Envelope&& some) { push(some.to, some.comm, some.urgency, std::move(some.message)); }
   // The next envelope to send, stamped. `backlog_bytes` are as the link counts them. The node's
@@ -74,6 +75,8 @@ class Pacer {
 
   // For everything that arrives, even if its communicator is gone.
   void handle_arrival(Time now, JobRank from, const Stamp& stamp, uint64_t payload_bytes);
+  // The node's other processes have read so much. It counts towards the link's rate.
+  void handle_read_by_others(uint64_t bytes) { meter_.observe_others(bytes); }
   // The link no longer needs a payload. `departure` is as `departure_of` gave it.
   void handle_released(JobRank to, Time departure) noexcept;
   // The same, for a socket, which has taken the payload only `now`.
@@ -89,6 +92,8 @@ class Pacer {
   bool has_envelopes() const { return !outbox_.empty() || !held_.empty(); }
   // Whether a payload waits for the backlog to shrink, of which a socket gives no sign.
   bool awaits_backlog() const { return awaits_backlog_; }
+  const Pacing& pacing() const { return pacing_; }
+  bool limits_rate() const { return rate_limit_.bytes_per_ns() > 0; }
   const LinkProfile& link() const { return meter_.profile(); }
   // In front of this node's link, for the latest payloads.
   Duration queue_delay() const { return meter_.queue_delay(); }

@@ -28,7 +28,7 @@ struct Stamp {
   enum class Kind : uint32_t {
     kMessage,
     kNotice,  // Only this header, sent for the sake of its `delay`.
-    kScript,  // A message of a script follows, which is no Envelope.
+    kScript,  // A script's message follows. In an Envelope, it is the value of the `message`.
   };
   using ShortDuration = std::chrono::duration<uint32_t, std::nano>;
   static constexpr Duration kUnknown = Duration::max();

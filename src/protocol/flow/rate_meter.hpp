@@ -23,6 +23,8 @@ class RateMeter {
     end_batch(now);
     begin_batch(earliest);
   }
+  // What other processes have read from the same link, since the latest payload.
+  void observe_others(uint64_t bytes) { batch_bytes_ += bytes; }
 
   // Both in bytes a nanosecond, and zero until they are known. The first is of the latest few
   // vectors, and the second of a few dozen.

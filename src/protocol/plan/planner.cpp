@@ -36,6 +36,20 @@ uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
   return 2 * pieces < row ? pieces : round_up(pieces, row);
 }
 
+// A script's ranks each take their own pieces from socket to sum to socket. So every node gets a
+// piece, even of a short vector, and then every rank, and only then do pieces grow.
+uint64_t scripted_pieces(const Operation& operation, const Layout& layout) {
+  constexpr uint64_t kLeastBytesOfNode = 2 * kKiB;
+  constexpr uint64_t kLeastBytesOfRank = 32 * kKiB;
+  constexpr uint64_t kMostBytes = 128 * kKiB;
+  const uint64_t bytes = operation.bytes();
+  const uint64_t row = operation.plan.row_nodes;
+  const uint64_t all = row * layout.fewest_ranks();
+  if (bytes < row * kLeastBytesOfNode) return ceil_div(bytes, kLeastBytesOfNode);
+  if (bytes < all * kLeastBytesOfRank) return round_up(ceil_div(bytes, kLeastBytesOfRank), row);
+  return round_up(ceil_div(bytes, kMostBytes), all);
+}
+
 // One core sends for a node in any case, but all can fold and sum.
 uint64_t butterfly_pieces(const Operation& operation, const Layout& layout, const Tuning& tuning) {
   constexpr uint64_t kLongerOnOneCore = 4;
@@ -175,7 +189,9 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   if (!is_scripted) plan.straggler = straggler_of(operation, layout, stragglers);
   if (!is_scripted && takes_butterfly(operation, layout, tuning, algorithm))
     plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
-  const uint64_t pieces = operation.is_butterfly()
+  const uint64_t pieces = is_scripted && tuning.over_sockets && !tuning.piece_forced
+                              ? scripted_pieces(operation, layout)
+                          : operation.is_butterfly()
                               ? butterfly_pieces(operation, layout, start)
                               : pieces_of(operation, layout, tuning, algorithm.routing_of(call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));

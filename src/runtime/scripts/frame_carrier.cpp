@@ -1,7 +1,6 @@
 #include "runtime/scripts/frame_carrier.hpp"
 
 #include "base/wire.hpp"
-#include "protocol/flow/pacing.hpp"
 
 namespace lc::runtime {
 
@@ -13,53 +12,95 @@ using Answer = script::Player::Admission::Answer;
 
 bool has_own_body(const Head& head) { return head.label.topic == script::Topic::kPieces; }
 
-// A node's ranks take turns to read pieces, and its first reads the agreement.
-JobRank reader_of(const Group& group, NodeId node, const Head& head) {
+JobRank reader_on(NodeId node, const Group& group) {
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
-  const uint32_t round = head.label.piece / head.operation.plan.row_nodes;
-  return group.members[ranks[has_own_body(head) ? round % ranks.size() : 0]];
+  return group.members[ranks[group.local_index() % ranks.size()]];
+}
+
+// The first rank looks for letters only until it commits, and the agreement's may come later.
+bool goes_by_first_rank(const Head& head, const Group& group) {
+  const uint32_t senders = group.memory->header().link.all_ranks_send.load()
+                               ? FrameCarrier::kMostSendersToARank * group.layout().fewest_ranks()
+                               : 1;
+  return has_own_body(head) && group.local_index() >= senders;
 }
 
 }  // namespace
 
 std::optional<FrameCarrier::Frame> FrameCarrier::decode(ByteView bytes) {
   WireReader reader(bytes);
-  if (reader.get<Stamp>().kind != Stamp::Kind::kScript) return std::nullopt;
+  const auto stamp = reader.get<Stamp>();
+  if (stamp.kind != Stamp::Kind::kScript) return std::nullopt;
   Head head;
   reader.get_into(head.comm, head.seq, head.operation, head.label, head.ranks, head.votes,
                   head.content.bytes, head.content.form, head.content.digest);
   if (!reader.ok() || head.content.form > sum::Form::kPartial ||
       reader.rest().size() != (has_own_body(head) ? 0 : head.content.bytes))
     return std::nullopt;
-  return Frame{head, reader.rest()};
+  return Frame{stamp, head, reader.rest()};
 }
+
+// ---- Sending ----
 
 void FrameCarrier::send(CommPlayer& from, const Head& head, const script::Body& body,
                         std::span<const script::Send> sends) {
+  const Group& group = from.group();
+  const Handover handover(*group.memory, group.local_index());
+  const bool is_handed_over = goes_by_first_rank(head, group);
   for (const script::Send& send : sends) {
-    departures_.push_back(
-        {reader_of(from.group(), send.to, head), head, shm::address_of(body.place), from.arena()});
-  }
-  has_unsent_ = true;
-}
-
-void FrameCarrier::hand_over(net::Transport& transport) {
-  for (const auto& [to, head, address, arena] : departures_) {
-    RoomWriter writer(head_);
-    writer.put(Stamp{.kind = Stamp::Kind::kScript}, head.comm, head.seq, head.operation, head.label,
-               head.ranks, head.votes, head.content.bytes, head.content.form, head.content.digest);
-    Ref<SharedBlock> block = arena->view(address, head.content.bytes);
-    if (has_own_body(head)) {
-      block->checksum = head.content.digest;
-      transport.send(to, net::Lane::kBulk, writer.written(), body_of(std::move(block)));
-    } else {
-      writer.put_raw({block->data, block->bytes});
-      transport.send(to, net::Lane::kControl, writer.written(), {});
+    const Letter letter{head, shm::address_of(body.place), send};
+    if (!is_handed_over) {
+      departures_.push_back({letter, reader_on(send.to, group), from.arena()});
+    } else if (!handover.post(letter)) {
+      delayed_.push_back({letter, handover, group.memory});
     }
   }
-  departures_.clear();
-  has_unsent_ = false;
+  has_unsent_ = !departures_.empty() || !delayed_.empty();
 }
+
+bool FrameCarrier::take_turn(std::span<CommPlayer* const> busy, protocol::Pacer& pacer) {
+  bool progressed = offer_early() || !departures_.empty();
+  for (const auto& [letter, reader, arena] : departures_) pace(letter, reader, *arena, pacer);
+  departures_.clear();
+
+  const auto is_done_with = [](const Delayed& delayed) {
+    return delayed.memory->ledger().frozen() || delayed.handover.post(delayed.letter);
+  };
+  progressed |= std::erase_if(delayed_, is_done_with) > 0;
+  has_unsent_ = !delayed_.empty();
+
+  for (const CommPlayer* player : busy) {
+    const Group& group = player->group();
+    if (group.local_index() > 0) continue;
+    Handover(*group.memory, 0).collect([&](const Letter& letter) {
+      pace(letter, reader_on(letter.send.to, group), *player->arena(), pacer);
+      progressed = true;
+    });
+  }
+  return progressed;
+}
+
+// To the pacer, a head is a message's value, and a piece its payload.
+void FrameCarrier::pace(const Letter& letter, JobRank reader, Arena& arena,
+                        protocol::Pacer& pacer) {
+  const Head& head = letter.head;
+  RoomWriter writer(head_);
+  writer.put(head.seq, head.operation, head.label, head.ranks, head.votes, head.content.bytes,
+             head.content.form, head.content.digest);
+  Ref<SharedBlock> block = arena.view(letter.body, head.content.bytes);
+  protocol::Message message{.operation = head.operation};
+  if (has_own_body(head)) {
+    block->checksum = head.content.digest;
+    message.payload = std::move(block);
+  } else {
+    writer.put_raw({block->data, block->bytes});
+  }
+  message.annex = parts_.annex(writer.written());
+  const auto urgency = message.payload ? letter.send.urgency : protocol::Urgency::kControl;
+  pacer.push(reader, head.comm, urgency, std::move(message), Stamp::Kind::kScript);
+}
+
+// ---- Receiving ----
 
 net::Body FrameCarrier::place_body(const std::shared_ptr<CommPlayer>& to, const Head& head) {
   release_abandoned();
@@ -84,9 +125,37 @@ void FrameCarrier::on_body(const net::Body& body) {
   arrivals_.erase(found);
   if (arrival.admission.answer == Answer::kWanted) {
     arrival.to->player().finish(arrival.admission.claim, arrival.admission.outcome);
-  } else {
-    arrival.to->receive(arrival.head, body.bytes);
+  } else if (!offer(arrival)) {
+    early_.push_back(arrival);
   }
+}
+
+bool FrameCarrier::offer_early() {
+  std::erase_if(in_use_, [](const Arrival& used) {
+    return used.head.seq <= used.to->group().memory->ledger().committed();
+  });
+  return std::erase_if(early_, [this](const Arrival& early) { return offer(early); }) > 0;
+}
+
+// Returns false if it is still too early. An addend is summed where it lies. A result cannot come
+// before the rank has entered, so only a second copy of one is ever moved.
+bool FrameCarrier::offer(const Arrival& early) {
+  script::Player::Admission admission = early.to->admit(early.head);
+  if (admission.answer != Answer::kWanted) return admission.answer != Answer::kLater;
+  if (admission.claim.row().yields_result()) {
+    copy_bytes({early.block->data, early.block->bytes}, admission.room.data());
+  } else {
+    admission.outcome.place = shm::place_of(early.block->address);
+    in_use_.push_back(early);
+  }
+  early.to->player().finish(admission.claim, admission.outcome);
+  return true;
+}
+
+void FrameCarrier::forget(CommId id) {
+  const auto is_for_it = [id](const Arrival& arrival) { return arrival.head.comm == id; };
+  std::erase_if(early_, is_for_it);
+  std::erase_if(in_use_, is_for_it);
 }
 
 // The transport drops a body whose connection has ended, and asks for a place again.

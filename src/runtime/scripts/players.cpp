@@ -55,11 +55,15 @@ bool Players::take_turn(Time now, Caller caller) {
   });
 }
 
-bool Players::hand_over(net::Transport& transport) {
-  if (!has_unsent()) return false;
+bool Players::hand_over(protocol::Pacer& pacer) {
+  if (!has_work()) return false;
   const std::lock_guard lock(mutex_);
-  frames_.hand_over(transport);
-  return true;
+  return frames_.take_turn(busy_, pacer);
+}
+
+void Players::forget_frames(CommId id) {
+  const std::lock_guard lock(mutex_);
+  frames_.forget(id);
 }
 
 // A communicator opens with a barrier, so a piece for an unknown one is for one that has failed.

@@ -33,7 +33,8 @@ class Players {
   bool has_unsent() const { return frames_.has_unsent(); }
   bool has_work() const { return is_busy() || has_unsent(); }
   // The rest needs the engine's turn. The last two return nothing if the frame is no script's.
-  bool hand_over(net::Transport& transport);
+  bool hand_over(protocol::Pacer& pacer);
+  void forget_frames(CommId id);
   std::optional<net::Body> place_body(ByteView head, uint64_t body_bytes);
   bool on_frame(ByteView head, const net::Body& body);
 
