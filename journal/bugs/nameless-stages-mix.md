@@ -58,6 +58,8 @@ Gone are the count of early failures and its place in the name, the flag that ke
 
 **Wrong guess.** We expected the rule to make the sightings and the test for MPI needless. Both stay, for the last two rows.
 
+**Too wide at first.** The rule also counted an earlier program with a name, and so refused `./plain && ./mpi_program`. A tester pointed out that names already keep those two apart. Now only an unnamed one counts.
+
 **Tests.** `a_second_program_without_a_name`, `the_next_turn_of_a_loop` and `whose_failure_nobody_sees` in `mpi.NamelessStages` failed before. `a_wrapper_of_one_program` holds both conditions at once.
 
 **Cost.** Right scripts of two MPI or PyTorch programs need a name for the second. So does the second job under the shim that a rank starts with an `mpirun` that passes descriptors on.

@@ -25,3 +25,6 @@ Their other rank now waits for the stopped one in `lc_init`, and still exits wit
 
 **Cost.** Start-up's version 8. If no rank fails or notices a loss, the launcher waits for stopped ranks, as `mpirun` does.
 Launchers that were started by hand hear of a loss only through those between them, so not once those have finished.
+
+**The first fix left a case.** Any error of a call noted a loss, also that of `lc_comm_free` on a communicator from before a rejoin. The job then counted as damaged for good, and a suspended rank was killed. A tester found it.
+Now the communicator notes its own failure, and not once its world has been rejoined. The test is `so_may_one_that_has_rejoined` in `launch.StoppedRanks`.

@@ -20,5 +20,8 @@
 
 **Test.** In `tests/mpi/plug_ins_test.py`: `test_a_wrapper_that_only_a_library_links_is_refused_unless_it_is_preloaded`, and the five after it.
 
-**Cost.** A wrapper that only a library links must now be preloaded. One that plain MPI bypasses too is refused as well, and so are a serial library's stubs of MPI's calls, and a wrapper that only its own `RTLD_DEEPBIND` plug-in uses.
+**Cost.** A wrapper that only a library links must now be preloaded. One that plain MPI bypasses too is refused as well, and so is a wrapper that only its own `RTLD_DEEPBIND` plug-in uses.
 The hook is not called if the program has its own, as with `-pg`, or if no new library has the compiler's start-up code. The refusal then comes with the next library that calls it, or in `MPI_Finalize`.
+
+**Too wide at first.** A tester found that the refusal ended right programs that link sequential MUMPS, as Debian's Ipopt does, and that the shim no longer ran under Valgrind, whose preloaded library asks to be first.
+Both now rest on one test: whether the library itself names a call of MPI's or `dlsym`. That also replaced the exception for `libpthread` by its name. A wrapper that passes its calls on only through another library is not noticed.

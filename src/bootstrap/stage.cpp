@@ -27,7 +27,7 @@ namespace {
 constexpr uint64_t kNameless = 0;
 constexpr const char* kOneUnnamedProgram =
     "a script may start only one MPI or PyTorch program without naming its stage, and no other "
-    "before it that loads Latecomer and fails or joins a job. Give each a name of its own, as in "
+    "before it that loads Latecomer and fails. Give each a name of its own, as in "
     "`LATECOMER_STAGE=1 ./first; LATECOMER_STAGE=2 ./second`";
 
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_SEAL;  // They tell it from a file of the user's.
@@ -47,10 +47,11 @@ struct Header {
   bool has_ended = false;  // ...and this one.
   bool has_joined = false;
   pid_t program = 0;  // The latest to load the library while no other ran.
-  bool program_has_begun_a_stage = false;
+  bool program_has_gone_unnamed = false;
   bool program_has_succeeded = false;
-  bool has_had_a_program = false;  // One has ended that began a stage, or may have meant to.
-  struct stat input {};            // The latest program's.
+  bool has_had_a_program =
+      false;             // One has ended that began an unnamed stage, or may have meant to.
+  struct stat input {};  // The latest program's.
   bool has_made_a_world = false;
   bool has_met_a_loss = false;
 };
@@ -105,7 +106,7 @@ class StagesFile {
     Header header;
     if (::pread(fd_, &header, sizeof header, 0) < 0) throw_errno(LC_ERR_RESOURCE, "read the stage");
     if (!has_ended(header.program)) return header;
-    header.has_had_a_program |= header.program_has_begun_a_stage || !header.program_has_succeeded;
+    header.has_had_a_program |= header.program_has_gone_unnamed || !header.program_has_succeeded;
     write(offsetof(Header, has_had_a_program), header.has_had_a_program);
     header.program = 0;
     write(offsetof(Header, program), header.program);
@@ -319,11 +320,11 @@ void end_stages(const Fd& file) {
 
 Stage begin_stage(const lc_config& config, const Settings& settings) {
   Stage stage = name_stage(config, settings);
-  if_the_file_is_there([](const StagesFile& file) {
+  if_the_file_is_there([&](const StagesFile& file) {
     latest_stages_fd = stages_fd();
     file.note_program();
-    if (file.settled_header().program == ::getpid())
-      file.write(offsetof(Header, program_has_begun_a_stage), true);
+    if (stage.name == kNameless && file.settled_header().program == ::getpid())
+      file.write(offsetof(Header, program_has_gone_unnamed), true);
   });
   claim_fuse();
   if (config.allgather != nullptr || !environment_value(kLauncherFdVariable)) return stage;

@@ -11,7 +11,6 @@
 
 #include <cstdio>
 #include <cstdlib>
-#include <cstring>
 
 #include "mpi/redirection.hpp"
 #include "mpi/right_mpi.hpp"
@@ -24,16 +23,17 @@ namespace {
 // Not an atomic, whose functions a sanitizer would instrument. The linker holds its lock.
 constinit bool is_constructed = false;
 
-// Only one library can be first. A program that is built with -pg has a hook of its own.
+// Only one library can be first. Another may be, as Valgrind's is, if it has no use for MPI and the
+// hook comes before all others. A program that is built with -pg has a hook of its own.
 void require_first_place() {
   const bool hook_is_ours = shim_library().holds(::dlsym(RTLD_DEFAULT, "__gmon_start__"));
   for (const LoadedObject& object : LoadedObject::all()) {
     if (!object.asks_to_be_first() || is_a_shim(object)) continue;
-    if (hook_is_ours && std::strstr(object.path(), "/libpthread.so") != nullptr) continue;
+    if (hook_is_ours && !may_call_mpi(object)) continue;
     std::fprintf(stderr,
                  "latecomer: '%s' is linked with -z initfirst, but the shim must be initialised "
                  "first, or it may miss sums. Link that library without the option, or the program "
-                 "without -pg if it is libpthread\n",
+                 "without -pg\n",
                  object.path());
     std::_Exit(EXIT_FAILURE);
   }

@@ -32,14 +32,15 @@ class MpisCalls {
 
   const LoadedObject& library() const { return library_; }
 
-  // One that `object` defines, but that the linker finds elsewhere. Or null.
+  // One that `object` defines, but that the linker finds elsewhere. Or null. A serial library's
+  // stand-ins pass no call on, and so wrap nothing.
   const char* unreached_in(const LoadedObject& object) const {
     if (is_a_shim(object) || defines_mpi(object)) return nullptr;
     for (const LoadedObject::Symbol& symbol : object.exported_symbols()) {
       const char* name = object.name_of(symbol);
       if (symbol.st_shndx != SHN_UNDEF && is_of_mpi(name) && names_.contains(name) &&
           !object.holds(::dlsym(RTLD_DEFAULT, name)))
-        return name;
+        return may_call_mpi(object) ? name : nullptr;
     }
     return nullptr;
   }
@@ -75,6 +76,13 @@ void check_new_objects() {
 }
 
 }  // namespace
+
+bool may_call_mpi(const LoadedObject& object) {
+  return std::ranges::any_of(object.references(), [&](const LoadedObject::Reference& reference) {
+    const std::string_view name = object.name_of(reference.symbol);
+    return is_of_mpi(name) || name == "dlsym" || name == "dlvsym";
+  });
+}
 
 void start_refusing_wrappers() {
   mpis_calls();  // Now, or a thread in dlopen might wait for one that needs the linker's lock.

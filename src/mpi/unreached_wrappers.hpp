@@ -4,7 +4,12 @@
 // MPI's calls that only another library links, or that is opened later, then comes behind MPI, and
 // no call reaches it. It may change what calls mean, so such a job must not go on.
 
+#include "base/loaded_object.hpp"
+
 namespace lc::mpi {
+
+// Whether it names a call of MPI's, or can look one up.
+bool may_call_mpi(const LoadedObject& object);
 
 // As MPI, or a session of it, starts and ends. Both end the process if it has such a wrapper.
 void start_refusing_wrappers();

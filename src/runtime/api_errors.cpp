@@ -27,10 +27,6 @@ void set_last_error(const char* function, lc_comm* handle, const std::exception&
   });
 }
 
-bool tells_of_a_loss(lc_status status) {
-  return status == LC_ERR_FAILED || status == LC_ERR_STARTUP || status == LC_ERR_NO_QUORUM;
-}
-
 }  // namespace
 
 ErrorText& last_error() {
@@ -42,7 +38,7 @@ lc_status report_exception(const char* function, lc_comm* comm) noexcept {
   try {
     throw;
   } catch (const Error& error) {
-    if (tells_of_a_loss(error.status())) bootstrap::note_loss(true);
+    if (error.status() == LC_ERR_STARTUP) bootstrap::note_loss(true);
     if (error.status() == LC_ERR_FAILED) {
       write_last_error("{}", error.what());  // It names the rank and the call already.
     } else {

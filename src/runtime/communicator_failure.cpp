@@ -9,6 +9,7 @@
 #include "runtime/buffer_table.hpp"
 #include "runtime/communicator.hpp"
 #include "runtime/failure_text.hpp"
+#include "runtime/rejoin.hpp"
 
 namespace lc::runtime {
 
@@ -63,6 +64,8 @@ void Communicator::fail_all(Time now) noexcept {
     retry_on_bad_alloc(
         [&] { named_.assign(outcome.complaint.blamed.begin(), outcome.complaint.blamed.end()); });
     monitor_->note_failure(queue_.front()->last_seq);
+    // The last barrier may only have met a peer's orderly end.
+    if (queue_.front()->call.kind != protocol::Kind::kFree) note_loss_in(*process_);
     // If the barrier that opens the communicator fails, the first call that fails is the first.
     const uint64_t first = std::max<uint64_t>(1, queue_.front()->number);
     const bool doubt = in_doubt(*queue_.front());

@@ -283,7 +283,7 @@ void await_verdict(Communicator& failed) {
 std::unique_ptr<Communicator> shrink(Communicator& parent) {
   const protocol::Outcome* outcome = parent.outcome();
   if (!outcome) throw Error(LC_ERR_ARGUMENT, "the communicator has not failed");
-  bootstrap::note_loss(true);  // No call need have failed.
+  note_loss_in(*parent.process());  // No call need have failed.
   require_leave_to_go_on(parent, *outcome);
   std::vector<JobRank> survivors;
   retry_on_bad_alloc([&] { survivors = parent.monitor().survivors(); });
@@ -303,7 +303,9 @@ void close(Communicator& comm) {
   retry_on_bad_alloc([&] { comm.run(barrier); });
   // The rank may now exit at once, while its peers still lack a vote or the commit.
   if (barrier.state == Request::State::kSucceeded) comm.process()->engine().flush();
-  if (!comm.failure_told() && !has_only_met_a_farewell(comm, barrier)) check(barrier);
+  if (comm.failure_told() || has_only_met_a_farewell(comm, barrier)) return;
+  if (barrier.state == Request::State::kFailed) note_loss_in(*comm.process());
+  check(barrier);
 }
 
 }  // namespace lc::runtime

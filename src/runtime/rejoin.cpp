@@ -108,6 +108,10 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   }
 }
 
+void note_loss_in(Process& process) noexcept {
+  if (process.generation().own >= *process.generation().of_line) bootstrap::note_loss(true);
+}
+
 void require_no_rival(Process& process, Time failed_at, std::span<const JobRank> survivors) {
   if (process.generation().own < Process::latest_generation ||
       failed_at < Process::latest_rejoin_at.load()) {

@@ -20,4 +20,7 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit);
 // Throws LC_ERR_NO_QUORUM if a rejoined world might be going on beside `survivors` of `process`.
 void require_no_rival(Process& process, Time failed_at, std::span<const JobRank> survivors);
 
+// Tells the launcher of a loss in that process's world, unless a rejoin has replaced the world.
+void note_loss_in(Process& process) noexcept;
+
 }  // namespace lc::runtime

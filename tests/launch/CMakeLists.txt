@@ -12,13 +12,15 @@ add_executable(stages stages.cpp)
 target_link_libraries(stages PRIVATE latecomer)
 add_executable(rejoiner rejoiner.cpp)
 target_link_libraries(rejoiner PRIVATE latecomer)
+add_executable(rejoins_once rejoins_once.cpp)
+target_link_libraries(rejoins_once PRIVATE latecomer)
 add_executable(thread_local_data thread_local_data.cpp)
 target_link_libraries(thread_local_data PRIVATE latecomer)
 add_executable(aligned_thread_local_data thread_local_data.cpp)
 target_link_libraries(aligned_thread_local_data PRIVATE latecomer)
 target_compile_definitions(aligned_thread_local_data PRIVATE ALIGNMENT_BYTES=8388608)
 set_target_properties(thread_local_data init_twice meet rejoiner stages without_streams without_first_thread
-                      aligned_thread_local_data own_allgather
+                      aligned_thread_local_data own_allgather rejoins_once
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 lc_test(launch SOURCES launcher_test.cpp mpi_test.cpp namespace_test.cpp rendezvous_test.cpp

@@ -22,8 +22,8 @@ HANG_S = 60
 PATH = os.environ["PATH"] + ":/usr/sbin"
 
 
-def wait_until(condition, what):
-    deadline = time.monotonic() + HANG_S
+def wait_until(condition, what, limit_s=HANG_S):
+    deadline = time.monotonic() + limit_s
     while not condition():
         if time.monotonic() > deadline:
             raise AssertionError(f"waited in vain for {what}")

@@ -99,7 +99,7 @@ class GivenUpBySlurm(Scene, SlurmCluster):
         print(file=job.stdin, flush=True)
         wait_until((self.scratch / "ended").exists, "the command's end")
         self.lab.heal(cut)
-        wait_until((self.scratch / "saved1").exists, "the checkpoint")
+        wait_until((self.scratch / "saved1").exists, "the checkpoint", 6)
         self.await_daemons_end()
         self.assertEqual(self.read_saved((self.scratch / "errors").read_text())[0], "[1] saving\n")
         wait_until(lambda: "srun" not in self.processes_on("login").values(), "the step's end")

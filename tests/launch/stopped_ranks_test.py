@@ -48,6 +48,12 @@ class StoppedRanks(Scene):
             with self.subTest(launch):
                 self.assertEqual(self.codes(launch, SUSPENDED, RESUME), [0] * 4, self.output())
 
+    def test_so_may_one_that_has_rejoined_and_then_freed_an_old_communicator(self):
+        script = RESUME + '''
+            STOPPED=1 "$0" run -n 2 --max-restarts 1 --grace 0.5 -- sh -c "$1" "$2"'''
+        rank = SUSPENDED.replace('"$0/stages" 1', '"$0/rejoins_once"')
+        self.assertEqual(self.play("sh", "-c", script, LATECOMER, rank, BIN.parent / "tests"), 0, self.output())
+
     def test_so_may_one_that_does_not_use_the_library(self):
         code = self.play("sh", "-c", """
             "$0" run -n 2 --grace 0.5 -- sh -c '[ $RANK = 0 ] || { sleep 1; echo $$ >rank; kill -STOP $$; }' &

@@ -56,13 +56,19 @@ class NamelessStages(ProgramTest):
 
     def test_a_second_program_without_a_name_is_refused_even_if_nothing_fails(self):
         for restarts in 0, 1:
-            for script in "meet a; meet b", "meet a; meet a", "LATECOMER_STAGE=a meet a; meet b":
+            for script in "meet a; meet b", "meet a; meet a":
                 self.assertEqual(self.met(script, restarts), ["a", "a"])
                 self.assertEqual(self.job.stderr.count(MISMATCH), 2, self.job.stderr)
 
     def test_but_not_with_a_name(self):
         script = "meet a; LATECOMER_STAGE=1 meet a; LATECOMER_STAGE=2 meet b$RANK"
         self.assertEqual(self.met(script), ["a"] * 4 + ["b0", "b1"], self.job.stderr)
+
+    def test_nor_after_programs_that_had_one(self):
+        self.assertEqual(self.met("LATECOMER_STAGE=a meet a; meet b"), ["a", "a", "b", "b"], self.job.stderr)
+
+    def test_whose_ranks_never_meet_those_of_a_named_one(self):
+        self.assertEqual(self.met("if [ $RANK = 0 ]; then LATECOMER_STAGE=a meet a; else meet b; fi"), [])
 
     def test_a_script_whose_failure_nobody_sees_still_ends_in_that_refusal(self):
         self.met("(exit $RANK) && meet a; meet b")

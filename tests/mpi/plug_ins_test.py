@@ -95,16 +95,22 @@ class PlugIns:
         self.assertEqual(self.output_of(finished).count("wrapped"), 3)
         self.assertRegex(finished.stderr, " allreduce +3 taken")
 
-    def library_that_asks_to_be_first(self, name):
-        self.output_of(run("cc", "-shared", "-fPIC", "-Wl,-z,initfirst", "-xc", "/dev/null", "-o", self.folder / name))
+    def library_of(self, name, code, *options):
+        source = self.folder / f"{name}.c"
+        source.write_text(code)
+        self.output_of(run("cc", "-shared", "-fPIC", *options, source, "-o", self.folder / name))
         return "-Wl,--no-as-needed", self.folder / name
 
+    def test_a_serial_librarys_stand_ins_for_mpi_are_no_wrapper(self):
+        self.assert_wrapped_and_taken(*self.library_of("serial.so", "int MPI_Finalize(void) { return 0; }"))
+
     def test_another_library_that_asks_to_be_initialised_first_is_refused(self):
-        finished = self.wrapped_job("first_sum.c", *self.library_that_asks_to_be_first("first.so"))
+        looks_up = "#include <dlfcn.h>\nvoid* find(char* name) { return dlsym(0, name); }"
+        finished = self.wrapped_job("first_sum.c", *self.library_of("first.so", looks_up, "-Wl,-z,initfirst"))
         self.assert_refused(finished, "first.so' is linked with -z initfirst")
 
-    def test_but_not_libpthread_which_does_so_before_glibc_2_34(self):
-        old_threads = self.library_that_asks_to_be_first("libpthread.so.9")
+    def test_but_not_one_without_a_use_for_mpi_as_valgrinds_or_an_old_libpthread(self):
+        old_threads = self.library_of("libpthread.so.9", "", "-Wl,-z,initfirst")
         self.assert_wrapped_and_taken(f"-DKEEPS_IN={SHARED_PAGE}", *old_threads)
         self.build("mpicc", "first_sum.c", "profiled", "-pg", "-rdynamic", *old_threads)
         finished = run(HERE / "launch", self.mpi, 1, 1, f"LD_PRELOAD={LIB}/liblatecomer-{self.mpi}.so", self.folder / "profiled")
