@@ -47,6 +47,19 @@ class Sim(ProgramTest):
         table.write_text((ROOT / "machines/costs/engine.toml").read_text().replace("rank_seal_copies", "# ", 1))
         self.assert_refused(self.sim("--engine-costs", table), "'latecomer.rank_seal_copies' is missing")
 
+    def test_scripts_give_the_same_sums_and_pay_their_own_table(self):
+        scripts = ("--scripts", "short,long")
+        old, new, free = (self.summary_of(self.sim(*options))
+                          for options in ((), scripts, (*scripts, "--script-costs", "none")))
+        self.assertEqual((new["wrong"], new["digest"]), (0, old["digest"]))
+        self.assertLess(free["node_message_cpu_us"], new["node_message_cpu_us"])
+
+        table = self.scratch / "rows.toml"
+        table.write_text((ROOT / "machines/costs/scripts.toml").read_text().replace("reduce_us", "# ", 1))
+        self.assert_refused(self.sim(*scripts, "--script-costs", table), "'reduce_us' is missing")
+        self.assert_refused(self.sim("--scripts", "all"), "short, long or short,long")
+        self.assert_refused(self.sim(*scripts, machine="tcp-10g"), "cannot play a machine whose cores")
+
     def test_only_tables_without_costs_of_bytes_pay_the_machines_checksum(self):
         slow = self.scratch / "slow-checksum.toml"
         slow.write_text((ROOT / "machines/karsvik.toml").read_text() + "checksum_gbyte = 1\n")

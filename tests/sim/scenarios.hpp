@@ -1,10 +1,17 @@
 #pragma once
 
+#include <random>
+
 #include "sim/results/summary.hpp"
 #include "sim/simulation.hpp"
 #include "workload/generate.hpp"
 
 namespace lc::sim {
+
+template <typename Value>
+Value any_of(std::mt19937_64& random, std::initializer_list<Value> values) {
+  return values.begin()[random() % values.size()];
+}
 
 // A small job on the Karsvik machine.
 inline Scenario small_job(const std::string& name, uint32_t ranks, uint32_t ranks_per_node = 8) {

@@ -15,11 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 using workload::Summary;
 
-template <typename Value>
-Value any_of(std::mt19937_64& random, std::initializer_list<Value> values) {
-  return values.begin()[random() % values.size()];
-}
-
 Scenario random_scenario(std::mt19937_64& random) {
   const auto names = workload::public_workload_names();
   Scenario scenario = small_job("calm", 1);

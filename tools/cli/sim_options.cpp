@@ -48,7 +48,22 @@ void add_cost_options(CLI::App& command, sim::Scenario& scenario) {
                                  ->type_name("FLOAT")
                                  ->default_str("1")
                                  ->check(CLI::Range(0.0, 1e3).description(""));
-  command.parse_complete_callback([&scenario, file, scale] {
+  CLI::Option* scripts = command.add_option_function<std::string>(
+      "--scripts",
+      [&scenario](const std::string& names) {
+        scenario.choices.tuning.scripted = protocol::Scripted::parse(names);
+      },
+      "As LATECOMER_SCRIPTS, with a prototype's costs [none]");
+  const CLI::Option* rows =
+      command.add_option("--script-costs", "A table of what their rows cost, or none")
+          ->type_name("FILE")
+          ->needs(scripts);
+  command.parse_complete_callback([&scenario, file, rows, scale] {
+    const std::string rows_path = *rows
+                                      ? rows->as<std::string>()
+                                      : (shipped_machines_folder() / "costs/scripts.toml").string();
+    if (scenario.has_scripts() && rows_path != "none")
+      scenario.row_costs = sim::read_row_costs(rows_path, scale->as<double>());
     std::string path = *file ? file->as<std::string>() : "none";
     if (!*file && !scenario.machine.host.copies_payloads())
       path = shipped_machines_folder() / "costs/engine.toml";

@@ -29,14 +29,19 @@ lc_component(sim
     node/sim_ranks.cpp
     node/sim_ranks_claiming.cpp
     node/sim_ranks_computing.cpp
+    node/sim_ranks_playing.cpp
     node/sim_ranks_waiting.cpp
     node/victim.cpp
     node/watchdogs.cpp
     results/floor.cpp
     results/recorder.cpp
     results/summary.cpp
+    scripts/row_costs.cpp
+    scripts/sample_buffers.cpp
+    scripts/sim_players.cpp
+    scripts/sim_slots.cpp
     simulation.cpp
     sweep.cpp
     world.cpp
-  LINKS lc_base lc_baselines lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_sum lc_workload
-        PkgConfig::MPFR Threads::Threads)
+  LINKS lc_base lc_baselines lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_script lc_sum
+        lc_workload PkgConfig::MPFR Threads::Threads)

@@ -23,6 +23,7 @@ constexpr double kRankBytesForHalo = 6 * kKiB;
 constexpr double kRankBytesForFaults = 48 * kKiB;
 constexpr double kRankBytesForEachLost = 24;  // Every rank has several copies of the verdict.
 constexpr double kMessageBytes = 400;
+constexpr double kScriptedMessageBytes = 800;  // Rows, their lines, and their outcomes.
 constexpr double kRecordedMessageBytes = 800;
 constexpr double kTrainBytes = 64;
 constexpr double kStepBytes = 3 * sizeof(StepOutcome);  // While their list is moved to grow.
@@ -55,7 +56,8 @@ uint64_t footprint_bytes(const Scenario& scenario) {
   const double trains = sent_bytes / scenario.machine.fabric.packet_bytes / scenario.train_packets;
   const double node_bytes =
       kNodeBytes + trains * kTrainBytes +
-      messages * (kMessageBytes + (scenario.recorded_step ? kRecordedMessageBytes : 0));
+      messages * (kMessageBytes + (scenario.has_scripts() ? kScriptedMessageBytes : 0) +
+                  (scenario.recorded_step ? kRecordedMessageBytes : 0));
   const double rank_bytes = kRankBytes + (workload.halo_bytes > 0 ? kRankBytesForHalo : 0) +
                             rank_bytes_for_faults(scenario) +
                             (scenario.recorded_step ? 8 * kRecordedMessageBytes : 0);

@@ -8,6 +8,7 @@
 #include "sim/fault.hpp"
 #include "sim/host/engine_costs.hpp"
 #include "sim/machine.hpp"
+#include "sim/scripts/row_costs.hpp"
 #include "workload/play_options.hpp"
 #include "workload/workload.hpp"
 
@@ -29,6 +30,7 @@ struct Scenario {
   workload::Workload workload;
   Machine machine;
   EngineCostTable engine_costs;
+  RowCosts row_costs;
   workload::PlayOptions play;
   Choices choices;
   // These come first, and only their wrong results count. All times are from their end.
@@ -59,6 +61,10 @@ struct Scenario {
   uint32_t step_played(uint32_t turn) const {
     return workload.steps - 1 - (turns() - 1 - turn) % workload.steps;
   }
+  // Sums then go over writes into slots. Off because it is off in the library, and the shipped
+  // `row_costs` are a prototype's. Turn it on to judge a change to scripts. For what it gains, see
+  // journal/scripts-in-the-simulator.md.
+  bool has_scripts() const { return choices.tuning.scripted.any(); }
   bool exact() const { return !plain_sums && is_agreed(algorithm()); }
 };
 

@@ -89,7 +89,12 @@ class Simulation final : Fabric::Listener {
 
   void on_sent(NodeId id, uint32_t receipt) override {
     if (nodes_[id]->stack) return;  // Its engine has not waited for this.
-    nodes_[id]->engines[SimEngine::number_of(receipt)]->note_gone(receipt);
+    if ((receipt & kSlotReceipt) != 0) {
+      nodes_[id]->players->slots().note_acknowledged(receipt);
+      nodes_[id]->ranks.wake(SimRanks::kAll);
+    } else {
+      nodes_[id]->engines[SimEngine::number_of(receipt)]->note_gone(receipt);
+    }
     nodes_[id]->settle();
   }
 
@@ -111,18 +116,28 @@ class Simulation final : Fabric::Listener {
     prefetch_for_writing(transfer.content.get(), sizeof(Parcel) + kCacheLineBytes);
     Load& load = world_.totals().load;
     ++load.messages;
-    load.offers += transfer.as<Parcel>().way == Parcel::Way::kOffer ? 1 : 0;
-    load.grants_and_acknowledgements += transfer.as<Parcel>().way > Parcel::Way::kOffer ? 1 : 0;
     load.wire_bytes += world_.scenario.machine.fabric.wire_bytes(transfer.bytes);
     (transfer.bulk ? load.bulk_queue : load.control_queue).add(transfer.queued);
+    Node& node = *nodes_[transfer.to];
+    if (transfer.to_slot) {
+      node.players->slots().land(transfer);
+      node.ranks.wake(SimRanks::kAll);
+    } else {
+      deliver_to_engine(node, transfer);
+    }
+    node.settle();
+  }
+
+  void deliver_to_engine(Node& node, const Transfer& transfer) {
+    Load& load = world_.totals().load;
+    load.offers += transfer.as<Parcel>().way == Parcel::Way::kOffer ? 1 : 0;
+    load.grants_and_acknowledgements += transfer.as<Parcel>().way > Parcel::Way::kOffer ? 1 : 0;
     const protocol::Envelope& envelope = transfer.as<Parcel>().envelope;
     if (world_.recorder && transfer.as<Parcel>().has_envelope() && envelope.stamp.has_message() &&
         envelope.comm == kComm) {
       world_.recorder->note_message(transfer, envelope.message, world_.now());
     }
-    Node& node = *nodes_[transfer.to];
     node.engines[transfer.as<Parcel>().engine]->deliver(transfer);
-    node.settle();
   }
 
   void sample_links() {
@@ -219,6 +234,7 @@ uint32_t useful_threads(const Scenario& scenario, uint32_t available) {
 
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step) {
   check(scenario.play, scenario.workload);
+  if (scenario.has_scripts()) check_scripts(scenario);
   refuse_if_too_large(scenario, workload::available_memory_bytes());
   const auto simulation = std::make_unique<Simulation>(scenario);
   for (uint32_t turn = 0; turn < scenario.turns(); ++turn) {

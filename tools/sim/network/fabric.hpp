@@ -50,6 +50,7 @@ struct Transfer {
 
   // The rest is only for the caller, and so lies apart from what the fabric touches.
   bool datagram = false;
+  bool to_slot = false;  // As in scripts/sim_slots.hpp.
   std::shared_ptr<void> content;
   // These two are for a part of a message (stack.hpp). The last has the size of the whole.
   bool shares_packet = false;

@@ -4,6 +4,7 @@
 #include "sim/network/stack.hpp"
 #include "sim/node/sim_engine.hpp"
 #include "sim/node/sim_ranks.hpp"
+#include "sim/scripts/sim_players.hpp"
 
 namespace lc::sim {
 
@@ -16,6 +17,8 @@ class Node {
         cores(world, self, world.layout.ranks_on(self).size()),
         stack(world.host.stack ? std::make_unique<Stack>(world, self, cores, deliver) : nullptr),
         memory(world, *this),
+        players(world.scenario.has_scripts() ? std::make_unique<SimPlayers>(world, self, cores)
+                                             : nullptr),
         ranks(world, *this) {
     for (uint32_t number = 0; world.layout.node_count() > 1 && number < world.engines; ++number)
       engines.push_back(std::make_unique<SimEngine>(world, *this, number));
@@ -47,6 +50,7 @@ class Node {
   Cores cores;
   const std::unique_ptr<Stack> stack;
   SimMemory memory;
+  const std::unique_ptr<SimPlayers> players;
   std::vector<std::unique_ptr<SimEngine>> engines;  // By engine. None if the job has one node.
   bool engine_woke_another = false;
   SimRanks ranks;

@@ -62,6 +62,7 @@ uint32_t SimMemory::enter(Seq seq, Rank rank, Duration stride) {
 void SimMemory::set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed) {
   SimOp& open = op_state(seq);
   open.set_ready(ticket, ready, passed);
+  if (open.scripted) node_.players->note_new_inputs();
   may_have_finals_ = true;
   early_due_ = {};
   node_.wake_engines();

@@ -4,6 +4,7 @@
 // its threads may do for all.
 
 #include <memory>
+#include <ranges>
 
 #include "base/cache.hpp"
 #include "engine/halo_bundles.hpp"
@@ -60,6 +61,7 @@ class SimMemory final : public engine::NodeMemory {
   uint32_t enter(Seq seq, Rank rank, Duration stride);
   void set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed);
   void finish(Seq seq, Rank rank);
+  void committed(Seq seq) override;
 
   engine::StripeBoard& stripes() { return stripes_; }
   engine::TaskQueue& tasks(uint32_t number) { return tasks_[number].queue; }
@@ -111,7 +113,10 @@ class SimMemory final : public engine::NodeMemory {
   std::optional<Work> claim_take(engine::TakeOrder order);
   Work& work_at(Work::TaskPlace at) { return tasks_[at.engine].work[at.place]; }
 
-  engine::OpView* find(Seq seq) override { return is_open(seq) ? &op_state(seq) : nullptr; }
+  bool is_scripted(Seq seq) override { return is_open(seq) && op_state(seq).scripted; }
+  engine::OpView* find(Seq seq) override {
+    return is_open(seq) && !op_state(seq).scripted ? &op_state(seq) : nullptr;
+  }
   Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) override;
   protocol::Arrivals arrivals(Seq seq) override { return op_state(seq).arrivals(); }
   std::vector<Rank> absent_ranks(Seq seq) override;
@@ -122,10 +127,11 @@ class SimMemory final : public engine::NodeMemory {
   protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
   void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
                   uint64_t offset) override;
-  void committed(Seq seq) override;
 
-  std::span<const std::unique_ptr<SimOp>> uncommitted() const {
-    return std::span(op_states_).subspan(committed_ - completed_);
+  // Scripts have folds of their own.
+  auto uncommitted() const {
+    return std::span(op_states_).subspan(committed_ - completed_) |
+           std::views::filter([](const std::unique_ptr<SimOp>& open) { return !open->scripted; });
   }
   void prepare_divided(Work& work, SimOp& op_state, const protocol::Fold& fold, sum::Form form);
   void combine(Work& work, std::span<const protocol::Addend> addends, std::span<const Rank> ranks,

@@ -17,10 +17,11 @@ SimOp::SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
              protocol::FoldBoard(counters, cells, world.layout.ranks_on(node).size())),
       step(world.program.step_of(seq)),
       role(world.program[seq].role),
+      scripted(world.tuning.scripted.covers(operation)),
       copies_out(operation.bytes() > protocol::kSmallBytes &&
                  world.scenario.play.buffers != workload::Buffers::kShared),
       copies_in((copies_out && world.scenario.play.buffers == workload::Buffers::kPrivate) ||
-                (passes_through() && operation.is_bulk())),
+                (!scripted && passes_through() && operation.is_bulk())),
       partials(piece_count()),
       world_(world),
       node_(node),
@@ -28,6 +29,11 @@ SimOp::SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
       halo_blocks_(role == Role::kHalo ? local_ranks() : 0) {
   entered.reserve(local_ranks());
   entries_.reserve(local_ranks());
+}
+
+bool SimOp::has_inputs(uint32_t index) const {
+  return entered.size() == local_ranks() &&
+         (!copies_in || order().position_of(index) < ready_in_all());
 }
 
 uint32_t SimOp::enter(Rank rank, uint32_t domain, Duration stride) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/op_view.hpp"
+#include "sim/scripts/sample_buffers.hpp"
 #include "sim/world.hpp"
 
 namespace lc::sim {
@@ -12,7 +13,7 @@ struct FoldCells {
 };
 
 // An operation that is open on one node. All the node's threads share this one view of it.
-class SimOp final : FoldCells, public engine::OpView {
+class SimOp final : FoldCells, public engine::OpView, public OpenCall {
  public:
   struct HaloSample {
     uint64_t place;
@@ -46,7 +47,8 @@ class SimOp final : FoldCells, public engine::OpView {
     return domains_->sums[engine::DomainBoard::place_of(fold)][domain];
   }
 
-  void store_piece(uint32_t index, const protocol::Payload& payload);
+  bool has_inputs(uint32_t index) const override;
+  void store_piece(uint32_t index, const protocol::Payload& payload) override;
   void store_small(ByteView result);
   void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload, uint64_t offset);
   bool is_stored(uint32_t index) const { return stored_[index]; }
@@ -58,6 +60,7 @@ class SimOp final : FoldCells, public engine::OpView {
 
   const uint32_t step;
   const Role role;
+  const bool scripted;
   const bool copies_out;  // The ranks' results, to private buffers.
   const bool copies_in;
   std::vector<Rank> entered;                // By ticket.

@@ -35,8 +35,12 @@ void SimRanks::dispatch() {
     return member.activity == Activity::kNone && is_held(member);
   };
   if (idle_ == asleep_ + std::ranges::count_if(hosts(), is_only_driving)) return;
+  if (node_.players) offer_writes();
   if (own_due_) own_due_ = !offer(&SimRanks::start_own);
-  for (const engine::WorkKind work_kind : engine::kWorkOrder) offer(work_kind);
+  for (const engine::WorkKind work_kind : engine::kWorkOrder) {
+    if (node_.players && work_kind == engine::WorkKind::kCopyResult) offer_rows();
+    offer(work_kind);
+  }
   looked_ = node_.cores.any_free();
   set_alarm();
 }
@@ -145,7 +149,9 @@ Effort SimRanks::halo_sealing() const {
 
 // As measured, so with the handoffs.
 Duration SimRanks::bookkeeping(Activity activity) const {
-  if (activity == Activity::kCopyIn || activity == Activity::kCopyOut) return Duration::zero();
+  if (activity == Activity::kCopyIn || activity == Activity::kCopyOut ||
+      activity == Activity::kPlay)
+    return Duration::zero();
   const RankCosts& measured = world_.engine_costs.ranks;
   return activity == Activity::kWork ? measured.help : measured.call;
 }
@@ -223,7 +229,7 @@ void SimRanks::start_staging(Member& member) {
   const auto [position, fold] = member.staging.next(&op_state);
   member.copying_in = op_state.order().piece_at(position);
   if (!fold) {
-    const bool is_sent = member.ticket + 1 == members_.size() &&
+    const bool is_sent = !op_state.scripted && member.ticket + 1 == members_.size() &&
                          (op_state.passes_through() || op_state.board().went_ahead(position));
     const uint64_t sent_bytes = is_sent ? op_state.operation().bytes() / op_state.piece_count() : 0;
     Effort effort = copy_of(op_state, 1) + node_.memory.sealing(sent_bytes);
@@ -276,6 +282,8 @@ void SimRanks::end_activity(Member& member, Activity activity) {
     if (const auto* fold = std::get_if<protocol::Fold>(&member.work->what); fold && fold->direct)
       publish_staging(member);
     if (auto next = memory.publish(std::move(*member.work))) start_work(member, std::move(*next));
+  } else if (activity == Activity::kPlay) {
+    finish_job(member);
   } else if (activity == Activity::kCopyOut) {
     ++member.copied_out;
   } else if (activity == Activity::kDeliver) {
@@ -291,7 +299,9 @@ void SimRanks::end_activity(Member& member, Activity activity) {
 void SimRanks::post(Member& member) {
   const Duration stride = world_.now() - std::exchange(member.last_entered, world_.now());
   member.ticket = node_.memory.enter(++member.posted, member.rank, stride);
-  const SimOp& op_state = node_.memory.op_state(member.posted);
+  SimOp& op_state = node_.memory.op_state(member.posted);
+  if (op_state.scripted)
+    node_.players->enter(&member - members_.data(), member.posted, op_state.operation(), op_state);
   if (completes_locally()) node_.ledger.await_locally(member.posted);
   const uint32_t ready = op_state.copies_in ? 0 : op_state.piece_count();
   node_.memory.set_ready(member.posted, member.ticket, ready, ready);
@@ -299,7 +309,7 @@ void SimRanks::post(Member& member) {
   if (member.may_drive && engine::hands_back_to_stage(op_state.operation().bytes()))
     engine_of(member)->hand_back();
   member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(),
-                    member.posted >= member.direct_folds_resume &&
+                    !op_state.scripted && member.posted >= member.direct_folds_resume &&
                         op_state.mechanisms().allows(protocol::Mechanism::kDirectFolds)};
 }
 

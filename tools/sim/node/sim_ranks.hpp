@@ -11,6 +11,7 @@
 #include "engine/staging_order.hpp"
 #include "sim/host/contention.hpp"
 #include "sim/node/sim_memory.hpp"
+#include "sim/scripts/sim_players.hpp"
 
 namespace lc::sim {
 
@@ -67,6 +68,7 @@ class SimRanks {
     kPost,
     kCopyIn,
     kWork,
+    kPlay,
     kCopyOut,
     kDeliver,
     kReturn
@@ -139,6 +141,12 @@ class SimRanks {
   void queue_to_post(Member& member, bool halo);
   void queue_to_return(Member& member);
   void set_alarm();
+
+  const Member* poster() const;
+  void offer_writes();
+  void offer_rows();
+  void start_job(Member& member, const SimPlayers::Job& job);
+  void finish_job(const Member& member);
 
   void leave_core(Member& member);
   void stop(Member& member);

@@ -1,0 +1,28 @@
+#include "sim/scripts/row_costs.hpp"
+
+#include "sim/machine.hpp"
+#include "workload/key_file.hpp"
+
+namespace lc::sim {
+
+RowCosts read_row_costs(const std::filesystem::path& path, double scale) {
+  constexpr auto kCosts = std::to_array<std::pair<std::string_view, Duration RowCosts::*>>({
+      {"reduce_us", &RowCosts::reduce},
+      {"forward_us", &RowCosts::forward},
+      {"take_control_us", &RowCosts::take_control},
+      {"take_addend_us", &RowCosts::take_addend},
+      {"take_result_us", &RowCosts::take_result},
+      {"post_control_us", &RowCosts::post_control},
+      {"post_addend_us", &RowCosts::post_addend},
+      {"post_result_us", &RowCosts::post_result},
+  });
+  std::vector<std::string_view> names;
+  names.reserve(kCosts.size());
+  for (const auto& [name, member] : kCosts) names.push_back(name);
+  const workload::KeyFile keys(path, names);
+  RowCosts costs;
+  for (const auto& [name, member] : kCosts) costs.*member = scaled(keys.time(name), scale);
+  return costs;
+}
+
+}  // namespace lc::sim
