@@ -71,10 +71,26 @@ std::optional<RowId> Player::claim_follower(Progress& progress) const {
 std::optional<RowId> Player::claim_in_queues(Progress& progress, Reach reach) const {
   const size_t count = progress.passed.size();
   std::optional<RowId> id = claim_first(progress, kCommonQueue);
+  if (!id && reach == Reach::kAllQueues) id = claim_neglected(progress);
   if (!id && queue_ < count) id = claim_first(progress, queue_);
   for (size_t step = 1; !id && reach == Reach::kAllQueues && step <= count; ++step)
     id = claim_first(progress, (queue_ + step) % count);
   return id;
+}
+
+// A rank that is busy with the link neglects its queue, and every sum waits for a row of it. So in
+// each round a player looks at one line of another queue, a different one for each player.
+std::optional<RowId> Player::claim_neglected(Progress& progress) const {
+  constexpr uint32_t kRoundsBehind = 2;  // See journal/scripts-in-the-simulator.md.
+  const size_t ranks = progress.passed.size() - 1;
+  if (queue_ == kCommonQueue || queue_ > ranks || ranks == 1) return std::nullopt;
+  const uint32_t round = progress.passed[queue_];
+  if (round < kRoundsBehind) return std::nullopt;
+  const QueueId other = queue_of_rank((queue_ + round % (ranks - 1)) % ranks);
+  const std::span<const RowId> rows = progress.play.script->queue(other);
+  const uint32_t due = round - kRoundsBehind;
+  if (due >= rows.size() || !progress.play.board.is_free(rows[due])) return std::nullopt;
+  return claim_first(progress, other);
 }
 
 std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue) const {

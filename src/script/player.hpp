@@ -89,6 +89,7 @@ class Player {
   void drop_ended();
   std::optional<RowId> claim_follower(Progress& progress) const;
   std::optional<RowId> claim_first(Progress& progress, QueueId queue) const;
+  std::optional<RowId> claim_neglected(Progress& progress) const;
   std::optional<RowId> claim_in_queues(Progress& progress, Reach reach) const;
   bool is_ready(Progress& progress, RowId id) const;
   bool ledger_allows(const Play& play, Action action) const;

@@ -198,6 +198,21 @@ TEST(Player, SumsRightOnThreads) {
   expect_right_results(job);
 }
 
+TEST(Player, AQueueWhoseRankIsBusyIsNotLeftToTheEnd) {
+  constexpr uint32_t kRanks = 4;
+  std::mt19937 random(5);
+  Job job(layout_of({kRanks, 1}), {sum_of(64 * 64, 64)}, random);
+  std::vector<Player> players;
+  for (Rank rank = 0; rank < kRanks; ++rank)
+    job.enter(rank, players.emplace_back(job.ledger(0), queue_of_rank(rank)));
+  for (uint32_t turn = 0; turn < 64; ++turn) {
+    Player& player = players[turn % (kRanks - 1)];
+    const Player::Claim claim = player.claim(Reach::kAllQueues).value();
+    player.finish(claim, player.make(claim).value());
+    EXPECT_LT(turn, claim.id + 4 * kRanks);
+  }
+}
+
 // Node 1 has played what it can of the first operation, and node 0 has a message of that.
 class TwoNodes : public testing::Test {
  protected:
