@@ -30,6 +30,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [What replaces the engine?](scripts.md) | A table for each node, worked out once, which any waiting rank plays. |
+| [What do scripts gain in the model?](scripts-in-the-simulator.md) | A quarter of a calm step, with a prototype's costs. The simulator plays the library's own player. |
 | [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 
 ## Schedules
