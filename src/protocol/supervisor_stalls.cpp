@@ -76,8 +76,8 @@ std::vector<JobRank> Supervisor::peers_that_may_stall() const {
   for (const auto& [comm, watched] : watched_) {
     const Membership& member = watched.member;
     for (NodeId node = 0; node < member.layout->node_count(); ++node) {
-      if (node != member.node())
-        peers.insert(member.members[member.layout->ranks_on(node).front()]);
+      if (node == member.node()) continue;
+      for (const Rank rank : member.senders_on(node)) peers.insert(member.members[rank]);
     }
   }
   return {peers.begin(), peers.end()};
@@ -88,12 +88,13 @@ std::vector<JobRank> Supervisor::peers_that_may_stall() const {
 // instead.
 void Supervisor::announce_queue(Watched& watched) {
   const Membership& member = watched.member;
-  if (member.self != member.local_ranks().front() || timing_.path_setup > Duration(0)) return;
+  const bool reads_data = member.all_ranks_send || member.self == member.local_ranks().front();
+  if (!reads_data || timing_.path_setup > Duration(0)) return;
   const uint32_t node_count = member.layout->node_count();
   for (size_t i = 0; i < std::min<size_t>(node_count, kMostDatagramsAtOnce); ++i) {
     const NodeId node = watched.told_of_queue++ % node_count;
-    if (node != member.node())
-      detector_.send_reply(member.members[member.layout->ranks_on(node).front()]);
+    if (node == member.node()) continue;
+    for (const Rank rank : member.senders_on(node)) detector_.send_reply(member.members[rank]);
   }
 }
 

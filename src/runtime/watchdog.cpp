@@ -197,7 +197,8 @@ bool Watchdog::begin_watch(Registration&& given) {
     const bool has_work = supervisor_.watch(
         {registration.id, registration.self, registration.layout, registration.members,
          registration.ledger, registration.shared, registration.starting, recovery::kCommitteeSeats,
-         seam, std::move(job_nodes), job_node_count, registration.last_use});
+         seam, std::move(job_nodes), job_node_count, registration.last_use, std::nullopt,
+         registration.all_ranks_send});
     lock.unlock();
     if (has_work) wake();
     return true;

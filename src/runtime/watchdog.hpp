@@ -53,6 +53,7 @@ class Watchdog : protocol::recovery::DatagramSink {
     // What it returns is watched from then on.
     std::function<std::optional<Registration>()> on_join_request;
     const protocol::recovery::LastUse* last_use = nullptr;
+    bool all_ranks_send = false;  // As in recovery::Membership.
   };
 
   // Starts `socket` and the thread. The first two arguments must outlive the watchdog. It runs

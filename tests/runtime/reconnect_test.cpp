@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <mutex>
+#include <set>
 
 #include "baselines/communicator.hpp"
 #include "protocol/core/stripe.hpp"
@@ -28,7 +30,14 @@ uint64_t cookie_of(int socket) {
   return cookie;
 }
 
+std::mutex payload_mutex;
+std::set<uint64_t> payload_sockets;  // By cookie: those to which a long write has gone.
+
 bool swallows(int socket, size_t bytes) {
+  if (bytes >= kCount) {
+    const std::lock_guard lock(payload_mutex);
+    payload_sockets.insert(cookie_of(socket));
+  }
   int armed = kNextWithAPayload;
   if (bytes >= kCount && swallowing.compare_exchange_strong(armed, socket))
     swallowing_cookie = cookie_of(socket);
@@ -117,6 +126,43 @@ TEST_P(ReconnectAStripe, ShortSumsAfterALongOneDoNotRunOutOfMemory) {
   }
   EXPECT_EQ(lc_comm_free(baseline), LC_OK);
 }
+
+// These need LATECOMER_SCRIPTS=long. Without pacing every rank sends, and with a window the first.
+class ScriptedSums : public Reconnect {
+ protected:
+  static constexpr size_t kLongCount = 100'000;
+
+  size_t count_payload_sockets() {
+    const std::vector<double> input = input_of(rank, kLongCount);
+    const std::vector<double> total = total_of(size, kLongCount);
+    std::vector<double> output(kLongCount);
+    for (int call = 0; call < 20; ++call) {
+      dawdle();
+      comm.allreduce(input, output);
+      EXPECT_TRUE(output == total);
+    }
+    const std::lock_guard lock(payload_mutex);
+    return payload_sockets.size();
+  }
+  size_t other_nodes() const { return comm.node(size - 1); }
+  bool is_first() const { return rank == 0 || comm.node(rank - 1) != comm.node(rank); }
+};
+
+TEST_P(ScriptedSums, EveryRankWritesToOneRankOfEachNode) {
+  const size_t sockets = count_payload_sockets();
+  EXPECT_LE(sockets, other_nodes());
+  EXPECT_GT(comm.allreduce(int{!is_first() && sockets > 0}), 0);
+}
+
+TEST_P(ScriptedSums, OnlyTheFirstRankWrites) {
+  EXPECT_EQ(count_payload_sockets(), is_first() ? other_nodes() : 0);
+}
+
+TEST_P(ScriptedSums, OutliveResetsOfTheFirstRank) { sum_through_resets(kLongCount, 0); }
+
+TEST_P(ScriptedSums, OutliveResetsOfAnotherRank) { sum_through_resets(kLongCount, 1); }
+
+INSTANTIATE_TEST_SUITE_P(Each, ScriptedSums, ::testing::Values("latecomer"));
 
 const auto kBaselines = ::testing::Values("doubling", "halving", "binomial", "grid", "grid-agreed");
 INSTANTIATE_TEST_SUITE_P(Each, Reconnect, kBaselines);

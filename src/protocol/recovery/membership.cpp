@@ -33,6 +33,16 @@ std::vector<Relays> shortest_open_routes(const Membership& member, NodeId peer) 
 
 }  // namespace
 
+std::vector<Rank> Membership::senders_on(NodeId other) const {
+  const std::span<const Rank> ranks = layout->ranks_on(other);
+  if (!all_ranks_send) return {ranks.front()};
+  std::vector<Rank> senders;
+  for (size_t index = layout->local_index(self); index < ranks.size();
+       index += local_ranks().size())
+    senders.push_back(ranks[index]);
+  return senders;
+}
+
 std::vector<Rank> Membership::partners_of(Rank local) const {
   std::vector<Rank> ranks;
   for (uint32_t ring = 0; ring < kHeartbeatRings; ++ring) {

@@ -42,6 +42,8 @@ struct Membership {
   const LastUse* last_use = nullptr;
   // If it comes of a shrink that removed nobody, the last success before that.
   std::optional<Seq> retried_after;
+  // Whether rank i sends data to rank i of other nodes, modulo their size. Else only the first do.
+  bool all_ranks_send = false;
 
   Seq last_decided() const { return std::max(ledger->committed(), ledger->last_decided_alone()); }
   NodeId node() const { return layout->node_of(self); }
@@ -54,6 +56,8 @@ struct Membership {
   // The ranks on other nodes with which one of this node exchanges heartbeats.
   std::vector<Rank> partners_of(Rank local) const;
   std::vector<Rank> partners() const { return partners_of(self); }
+  // The ranks of another node whose data this rank reads, or would read as its node's first.
+  std::vector<Rank> senders_on(NodeId other) const;
   Overlay overlay() const { return {layout->node_count(), max_seats}; }
   bool on_line_with(Rank peer) const {
     return overlay().on_line(node(), layout->node_of(peer), seam);
