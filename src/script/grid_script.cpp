@@ -46,7 +46,9 @@ class GridBuilder {
   // The ranks take turns, and slip by one before an owner would get the same rank again.
   QueueId queue_of(uint32_t piece) const {
     const uint32_t ranks = layout_.ranks_on(self_).size();
-    return queue_of_rank((piece + piece / std::lcm(row_nodes_, ranks)) % ranks);
+    const uint32_t period = std::lcm(row_nodes_, ranks);
+    LC_CHECK(period > 0);
+    return queue_of_rank((piece + piece / period) % ranks);
   }
 
   // If there is no other node, a fold makes the result.
