@@ -25,5 +25,20 @@ TEST(Planner, EveryOperationOfALongVectorIsBulk) {
   }
 }
 
+// Before anything has been measured.
+uint32_t scripted_pieces(uint32_t nodes, uint32_t ranks, uint64_t bytes) {
+  std::vector<uint32_t> labels;
+  for (uint32_t node = 0; node < nodes; ++node) labels.insert(labels.end(), ranks, node);
+  const Call call{bytes / sizeof(double), 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
+  return plan_operation(call, 0, Layout(labels), {.scripted = {.long_sums = true}}).piece_count();
+}
+
+TEST(Planner, AScriptsFirstSumHasAPieceForEveryNodeAndThenForEveryRank) {
+  EXPECT_EQ(scripted_pieces(8, 2, 30'000), 8);
+  EXPECT_EQ(scripted_pieces(4, 8, kMiB), 4 * 8);
+  EXPECT_EQ(scripted_pieces(16, 2, 4 * kMiB), 16 * 2);
+  EXPECT_EQ(scripted_pieces(3, 2, 3 * kMiB), 4 * 3 * 2);
+}
+
 }  // namespace
 }  // namespace lc::protocol
