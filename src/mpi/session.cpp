@@ -1,5 +1,6 @@
 #include "mpi/session.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <numeric>
@@ -17,6 +18,16 @@
 namespace lc::mpi {
 
 namespace {
+
+// Unless it is told not to, Open MPI goes on to wait for all ranks in its launcher. After a loss,
+// the alarm would end this one there, and that can hang the launcher of Open MPI 4.
+void wait_outside_the_launcher(MPI_Comm all) {
+  const void* waits_for_nobody = dlsym(RTLD_DEFAULT, "ompi_async_mpi_finalize");
+  if (!waits_for_nobody || *static_cast<const bool*>(waits_for_nobody) || Ulfm::is_on()) return;
+  LC_REAL(Barrier)(all);
+  // The launcher wakes a stopped rank as it ends the job, and that one passes the first barrier.
+  LC_REAL(Barrier)(all);
+}
 
 lc_cause cause_of_failure(lc_comm* comm) {
   lc_failure failure{};
@@ -193,6 +204,7 @@ void Session::stop() {
   end_lookouts();  // Only now can no other job be waiting for a rank of this one.
   CallCounts* counts = Process::instance().call_counts();
   if (counts && !LossAlarm::instance().has_sounded()) print_summary(*counts, transport);
+  wait_outside_the_launcher(own_comm_);
   LC_REAL(Comm_free)(&own_comm_);
 }
 

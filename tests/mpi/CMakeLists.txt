@@ -46,6 +46,7 @@ function(shim_programs mpi)
     add_executable(${name}_${mpi} ${name}.c)
     target_link_libraries(${name}_${mpi} PRIVATE latecomer-${mpi} mpi::${mpi})
   endforeach()
+  target_link_options(blocked_${mpi} PRIVATE LINKER:--export-dynamic-symbol=PMIx_Fence_nb)
   add_executable(half_ported_${mpi} half_ported.c)
   target_link_libraries(half_ported_${mpi} PRIVATE latecomer mpi::${mpi})
   set_target_properties(${mpi}_test blocked_${mpi} half_ported_${mpi} traffic_${mpi} PROPERTIES

@@ -2,6 +2,7 @@
  * whole_step_test.py. Usage: blocked fatal|return CALL VICTIM... The victims print their pids and
  * the time, and stop. */
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <sched.h>
@@ -155,6 +156,16 @@ static int fetch_while_starved(void) {
   return fetch_until_set();
 }
 
+static int reports_fences;
+#ifdef OPEN_MPI
+/* By this, Open MPI waits in its launcher for the other ranks. */
+int PMIx_Fence_nb(void* ranks, size_t count, void* info, size_t infos, void* done, void* context) {
+  if (reports_fences) fputs("waiting in the launcher\n", stderr);
+  __typeof__(&PMIx_Fence_nb) real = dlsym(dlopen("libpmix.so.2", RTLD_LAZY), __func__);
+  return real(ranks, count, info, infos, done, context);
+}
+#endif
+
 static void stop(void) {
   printf("stopping %d %f\n", getpid(), now_s());
   fflush(stdout);
@@ -214,6 +225,10 @@ static int block_on(int victim, const char* call) {
   pthread_t thread;
   if (!strcmp(call, "scatter_with_threads")) pthread_create(&thread, NULL, gather_alone, NULL);
   if (strstr(call, "scatter")) return MPI_Scatter(NULL, 1, MPI_INT, &in, 1, MPI_INT, victim, world);
+  if (!strcmp(call, "finalize_and_say_so") && MPI_Finalize() == MPI_SUCCESS) {
+    fputs("finalized\n", stderr);
+    pause();
+  }
   if (strstr(call, "finalize")) return MPI_Finalize();
   if (!strcmp(call, "intercomm_create"))
     return MPI_Intercomm_create(side, 0, world, victim, 2, &bridge);
@@ -297,6 +312,7 @@ int main(int argc, char** argv) {
     if (next) call = next;
   }
   MPI_Barrier(MPI_COMM_WORLD);
+  reports_fences = 1;
   if (strstr(call, "save_after")) return save_after_an_error(rank, call);
   double values[2] = {0};
   if (strstr(call, "after_a_mismatch"))

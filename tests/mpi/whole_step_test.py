@@ -263,6 +263,20 @@ class OpenMpiErrors(Errors, ProgramTest):
         (at, _), *_ = self.await_lines("lost rank 2 .*cannot be interrupted", 1)
         self.assertLess(at - stopped_at, 2 * DEADLINE_S + PATIENCE_TO_FINALIZE_S)
 
+    def test_survivors_do_not_end_while_they_wait_in_the_launcher(self):
+        """Now and then, that hangs the launcher of Open MPI 4."""
+        healthy = run(LAUNCH, self.mpi, 2, 2, BIN.parent / "tests" / "blocked_openmpi", "return",
+                      "save_after_a_sum_of_its_own", -1)
+        self.assertIn("waiting in the launcher", healthy.stderr)
+        self.freeze(3, 3, "return", "finalize", [2])
+        self.await_lines("lost rank 2 .*cannot be interrupted", 1)
+        self.assertNotEqual(self.job.wait(60), 0)
+        self.assertFalse([line for _, line in self.lines if "waiting in the launcher" in line])
+
+    def test_survivors_finalize_if_open_mpi_is_told_to_wait_for_nobody(self):
+        self.freeze(3, 3, "return", "finalize_and_say_so", [2], "OMPI_MCA_async_mpi_finalize=1")
+        self.await_lines("finalized", 2)
+
     def test_the_deadline_holds_beyond_the_communicators_that_can_be_set_up(self):
         self.freeze(3, 1, "return", "first_sum_in_a_crowd,late_first_sum", [2], "LATECOMER_DEADLINE=2s")
         for _, found in self.await_lines("returned [01] .*", 2):
