@@ -130,7 +130,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What about `ulimit` and `fork`?](limits-and-forks.md) | Shared memory fits itself to the limits, and a child cannot harm its parent's job. |
 | [What if recovery runs out of memory?](recovery-without-memory.md) | Every step of it is safe to repeat. |
 | [What if a rank is paused at the worst instruction?](pauses.md) | It once gave a wrong sum. A test now pauses the real library at every access to shared memory. |
-| [Do the seeded faults strike the real engine?](seeded-faults-on-the-engine.md) | Yes, with its tasks, folds and pacer. Eight bugs are planted in it. |
+| [Do the seeded faults strike the real engine?](seeded-faults-on-the-engine.md) | Yes, with its tasks, folds and pacer, and on integers or doubles. Eight bugs are planted in it. |
 | [Does it work over real verbs, and when are they chosen?](soft-roce-and-auto.md) | CI runs it on Soft-RoCE, which found a wrong sum and a late error. `auto` chooses RDMA after a checked trial. |
 | [Why did a job over verbs crash as it ended?](closing-verbs.md) | The provider answered our goodbye with a credit. A closing transport now lingers for 0.2 s. |
 | [Do the promises hold, judged from outside?](independent-check.md) | Every check by a reader who had not seen the code, with what it found and what was fixed. |
@@ -213,4 +213,5 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What should the README and the demo show?](documents.md) | Only like beside like, with the other libraries tuned, even where we then lose. |
 | [Which mechanisms pay?](what-pays.md) | Each has a switch, and one command measures it off. Eight went, and the baselines left the library. It is still larger than it was. |
 | [How does CI stay short?](ci-time.md) | Cached builds and lint, lanes for the fault tests, and one pool for the rest. |
+| [What can be tested in five minutes?](the-quick-check.md) | The data path. `make check` caught 60 of 64 planted bugs. |
 | [What breaks under random use?](random-use.md) | Only direct reads did, at the edges of a process's life. Reading found those faults, and 110 random jobs found none. |
