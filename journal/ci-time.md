@@ -3,6 +3,29 @@
 **Decision.** Stages run one after another, but for lint, which takes idle cores. Compilations and clang-tidy's passes are cached, for any checkout. The small fault tests run in lanes of eight cores, and the scenarios in lanes of sixteen. The
 ordinary tests of all presets are one run of CTest, with the widest and then the longest first.
 
+## The fourth attempt
+
+A whole run had grown to about 35 minutes, and the goal was 25. **What was redundant comes to under two minutes, so the goal is missed.** No whole run was made. The gains are **estimated** from the list of long tests, as reserved core-seconds over 32 cores.
+
+| Deleted | Why nothing is lost | Gain |
+|---|---|--:|
+| The transports' 62 tests over `udp;ofi_rxd`, in three presets | The library refuses that provider, and only the tests could switch that off. The refusal is tested | 12 s |
+| Under ThreadSanitizer, all runs of `fault_sim` but `recovery.seeds` | A seed has one thread. The same seeds are played under AddressSanitizer, and without a sanitizer | 45 s |
+| Under it, the unit tests of recovery but `RecoveryBoard`, and their compilation | They have one thread, and run in those two presets | 10 s |
+| Under it, the transports' tests of cuts, of a million frames, and of peers that are late or gone | Likewise | 12 s |
+| Under it, the transports' tests over `net;ofi_rxm` | `tcp;ofi_rxm` has the same threads. AddressSanitizer keeps both, since they treat strangers differently | 5 s |
+
+**The rest is compiling, and waiting on reserved cores.** With a cold cache the default preset alone took 6,200 core-seconds to build, which is over three minutes, and there are five presets, lint and two installs.
+With warm caches the last measured run took 23 minutes, and tests have been added since. What would gain more, and why it was not done:
+
+| Option | Estimate | Why not |
+|---|--:|---|
+| The two installs only before a release | 160 s | Nothing else checks them |
+| Simulations at idle priority beside the lanes | 170 s | The tests of deadlines would lose their own cores |
+| Two tests in each lane | 140 s | Likewise |
+| Marked tests only before a release | 80 s | Their set-ups are checks, and some classes have unmarked tests too |
+| Python's lint beside the pool | 10 s | It walks the tree and writes a cache there, while tests pack that tree |
+
 ## The third attempt
 
 With warm caches, 0bf2be43 took 1,548 s on 32 cores: build and lint 39, pool 799, pauses 139, pinned 136, lanes 350 and alone 85.
