@@ -13,7 +13,7 @@ pkg_check_modules(LIBFABRIC libfabric>=1.11)
 target_sources(lc_net PRIVATE fabric/detour.cpp fabric/grants.cpp fabric/inbox.cpp
                               fabric/link_keeping.cpp fabric/link_receiving.cpp fabric/link_sending.cpp
                               fabric/registry.cpp fabric/seals.cpp fabric/transport.cpp
-                              fabric/transport_health.cpp fabric/sendings.cpp)
+                              fabric/transport_health.cpp fabric/sendings.cpp fabric/slot_endpoint.cpp)
 if(LIBFABRIC_FOUND)
   target_sources(lc_net PRIVATE fabric/domain.cpp fabric/library.cpp fabric/port.cpp
                                 fabric/private_copy.cpp)

@@ -3,7 +3,7 @@ lc_test(net
           path_test_test.cpp rail_shares_test.cpp rails_test.cpp reconnect_test.cpp send_throttle_test.cpp socket_test.cpp tcp_test.cpp
           detour_test.cpp rdma_cards_test.cpp transport_test.cpp transport_trial_test.cpp
           short_packets_test.cpp provider_test.cpp seals_test.cpp landed_test.cpp splice_test.cpp io_board_test.cpp
-          sendings_test.cpp ../support/libfabric_leaks.cpp
+          sendings_test.cpp slot_endpoint_test.cpp ../support/libfabric_leaks.cpp
   LINKS lc_net)
 
 # The fabric's tests again, with receivers that keep what lands and take it later, in any order.

@@ -146,6 +146,7 @@ class UnkindFabric::UnkindCard final : public Card {
     copy_bytes(first.first(half), start);
     if (fabric_.on_landing) fabric_.on_landing({start, first.size() + second.size()});
     sender.written.push_back(write.scratch);
+    if (write.is_silent) return true;
     client->prefetch_landed(write.data);
     client->on_landed(write.data);
     return true;

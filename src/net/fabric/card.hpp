@@ -75,7 +75,8 @@ class Card {
     Scratch* scratch = nullptr;     // The card's, until on_written.
     std::array<Source, 2> sources;  // They land back to back. The second may be empty.
     Target target;
-    uint64_t data = 0;  // Within `data_mask`.
+    uint64_t data = 0;       // Within `data_mask`.
+    bool is_silent = false;  // It has no data, and its receiver is told nothing.
   };
 
   virtual ~Card() = default;

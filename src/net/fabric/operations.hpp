@@ -24,6 +24,7 @@ struct Operation {
   fi_context2 context;  // First, so that a completion's context is the operation.
   Route to;
   Kind kind;
+  bool is_silent;
   bool has_failed;     // These two are for a write,
   uint8_t parts_left;  // and count its second too.
 };

@@ -27,7 +27,7 @@ constexpr size_t kCompletionsPerProgress = 64;
 constexpr int kMaxWakesWithoutCompletion = 1000;
 
 // How a write's data travels: with it, or in a packet of its own.
-enum class DataGoes : uint8_t { kWithIt, kRightBehind, kOnceDelivered };
+enum class DataGoes : uint8_t { kWithIt, kRightBehind, kOnceDelivered, kNowhere };
 
 DataGoes how_data_goes(const Domain& domain) {
   if (domain.has_plain_writes()) return DataGoes::kOnceDelivered;
@@ -84,6 +84,9 @@ class Port final : public Card {
   PacketOperation& begin(Operation::Kind kind, Route to);
   [[gnu::cold]] void add_slab();
   void end(PacketOperation& operation) { idle_.push_back(&operation); }
+  DataGoes data_of(const WriteOperation& write) const {
+    return write.is_silent ? DataGoes::kNowhere : data_goes_;
+  }
   ssize_t post_write(WriteOperation& operation, Source first, Source second, Target target);
   [[gnu::noinline]] void write_second(WriteOperation& first, const Write& write);
   bool post_second(const SecondWrite& second);
@@ -204,6 +207,7 @@ bool Port::write(const Write& write) {
   auto& operation = *new (write.scratch->bytes.data()) WriteOperation;
   operation.to = write.to;
   operation.kind = Operation::Kind::kWrite;
+  operation.is_silent = write.is_silent;
   operation.has_failed = false;
   operation.parts_left = 1;
   operation.data = write.data;
@@ -214,7 +218,8 @@ bool Port::write(const Write& write) {
   if (status != 0) return accepted(status, write.to, "write");
   if (in_two) {
     write_second(operation, write);
-  } else if (data_goes_ == DataGoes::kRightBehind && !send(write.to, bytes_of(write.data))) {
+  } else if (data_of(operation) == DataGoes::kRightBehind &&
+             !send(write.to, bytes_of(write.data))) {
     unsent_data_.emplace_back(write.to, write.data);
   }
   return true;
@@ -225,6 +230,7 @@ void Port::write_second(WriteOperation& first, const Write& write) {
   idle_seconds_.pop_back();
   operation.to = write.to;
   operation.kind = Operation::Kind::kSecondWrite;
+  operation.is_silent = write.is_silent;
   operation.first = &first;
   ++first.parts_left;
   const Target behind{write.target.address + write.sources[0].bytes.size(), write.target.key};
@@ -247,8 +253,9 @@ ssize_t Port::post_write(WriteOperation& operation, Source first, Source second,
                            .rma_iov_count = 1,
                            .context = &operation,
                            .data = operation.data};
-  const uint64_t flags = (data_goes_ == DataGoes::kWithIt ? FI_REMOTE_CQ_DATA : 0) |
-                         (data_goes_ == DataGoes::kOnceDelivered ? FI_DELIVERY_COMPLETE : 0);
+  const uint64_t flags =
+      (data_of(operation) == DataGoes::kWithIt ? FI_REMOTE_CQ_DATA : 0) |
+      (data_of(operation) == DataGoes::kOnceDelivered ? FI_DELIVERY_COMPLETE : 0);
   return fi_writemsg(domain_.sender(), &message, flags | FI_COMPLETION);
 }
 
@@ -269,7 +276,7 @@ void Port::end_write(WriteOperation& part, ssize_t status) {
     std::erase_if(unsent_data_, [&](auto& each) { return each.first.peer == whole.to.peer; });
   }
   if (--whole.parts_left > 0) return;
-  if (data_goes_ == DataGoes::kOnceDelivered && !whole.has_failed)
+  if (data_of(whole) == DataGoes::kOnceDelivered && !whole.has_failed)
     unsent_data_.emplace_back(whole.to, whole.data);
   client_->on_written(*std::launder(reinterpret_cast<Scratch*>(&whole)));
 }
