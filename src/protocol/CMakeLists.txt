@@ -22,6 +22,7 @@ lc_component(protocol
     participant.cpp
     participant_commit.cpp
     participant_entry.cpp
+    plan/learner.cpp
     plan/patience.cpp
   plan/planner.cpp
     plan/scripted.cpp

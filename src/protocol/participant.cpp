@@ -32,11 +32,9 @@ Participant::Participant(const Layout& layout, NodeId self, Ledger& ledger, Node
       ledger_(ledger),
       io_(io),
       options_(options),
-      late_threshold_(options.late_threshold),
       agreement_(layout, self, ledger, io),
       absence_query_(layout, self, io, options.stats ? &options.stats->absentees : nullptr),
-      forecast_(layout),
-      selector_(layout, options.tuning) {}
+      learner_(layout, ledger, options.tuning, options.algorithm, options.late_threshold) {}
 
 bool Participant::Active::holds_result() const {
   return arrived && !is_scripted && (!schedule || has_all_pieces()) && (!halo || halo->finished());
@@ -232,7 +230,7 @@ void Participant::note_activity(Time now, Active& active) const {
   active.context.set_time(now);
   if (!active.schedule || !follows_arrivals(options_.algorithm)) return;
   const Duration busy = now - std::min(now, active.busy_since);
-  active.idle = now + std::max(late_threshold_.get(), busy / kIdleDivisor);
+  active.idle = now + std::max(late_threshold(), busy / kIdleDivisor);
 }
 
 void Participant::handle_timeout(Time now) {

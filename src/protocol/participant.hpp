@@ -28,13 +28,11 @@
 #include "protocol/commit/absence_query.hpp"
 #include "protocol/commit/agreement.hpp"
 #include "protocol/commit/straggler_sum.hpp"
-#include "protocol/core/late_threshold.hpp"
-#include "protocol/plan/straggler_forecast.hpp"
+#include "protocol/plan/learner.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
 #include "protocol/schedule/refetch.hpp"
 #include "protocol/schedule/relief.hpp"
 #include "protocol/schedule/schedule.hpp"
-#include "protocol/stats/comm_stats.hpp"
 
 namespace lc::protocol {
 
@@ -49,6 +47,8 @@ class Participant {
     EngineRole role;
     std::optional<Patience> patience;  // To force that.
     CommStats* stats = nullptr;        // To be kept up to date, if anybody is to read it.
+    // It does not hear of every operation, so another Learner makes the plans and keeps the stats.
+    bool beside_scripts = false;
   };
 
   Participant(const Layout& layout, NodeId self, Ledger& ledger, NodeIo& io, Options options);
@@ -90,7 +90,7 @@ class Participant {
   std::optional<ReduceTask> poll_task(Priority priority);
   Time poll_timeout() const;
 
-  Duration late_threshold() const { return late_threshold_.get(); }
+  Duration late_threshold() const { return learner_.late_threshold(); }
 
  private:
   // What each operation begins afresh. What most events need comes first.
@@ -158,7 +158,6 @@ class Participant {
   void commit(Seq seq);
   // What it returns lasts until the next entry.
   Active& retire(Seq seq);
-  void keep_stats(const Operation& operation, const Observation& seen) const;
   bool needs_agreement(const Active& active) const;
   void complain_about_oldest();
 
@@ -177,15 +176,13 @@ class Participant {
   Options options_;
   std::vector<std::unique_ptr<Active>> retired_;   // The latest last.
   std::vector<std::pair<NodeId, Message>> early_;  // For operations not entered yet.
-  LateThreshold late_threshold_;
   Agreement agreement_;
   Relief relief_;
   AbsenceQuery absence_query_;
   std::map<Seq, uint32_t> unsent_after_commit_;  // Payloads, of a baseline.
   TruncationPauses truncation_pauses_;
   PatienceRule patience_;
-  StragglerForecast forecast_;
-  Selector selector_;
+  Learner learner_;
 };
 
 }  // namespace lc::protocol

@@ -78,37 +78,33 @@ bool Participant::commit_next() {
   // A witness recorded it when it voted, and recovery may be reading that record.
   if (!agreement_.is_witness()) ledger_.record_result(seq, decision->value);
   // The ranks need not wait for the learning, so what it yields is recorded with the next commit.
-  ledger_.record_shapes(seq, selector_.shapes(), forecast_.stragglers());
+  if (options_.beside_scripts) {
+    ledger_.record_observation(seq, decision->seen);
+  } else {
+    learner_.record_choices(seq);
+  }
   commit(seq);
   // Before the learning, which may fail to allocate: a committed operation must not stay active.
   Active& committed = retire(seq);
   learn(committed, decision->seen);
   io_.committed(seq);
-  keep_stats(committed.context.operation(), decision->seen);
+  if (options_.stats && !options_.beside_scripts)
+    learner_.keep_stats(committed.context.operation(), decision->seen, *options_.stats);
   return true;
-}
-
-void Participant::keep_stats(const Operation& operation, const Observation& seen) const {
-  if (!options_.stats || !is_agreed(options_.algorithm)) return;
-  options_.stats->add(layout_, seen, late_threshold_.get());
-  options_.stats->note_choice(operation, selector_);
 }
 
 void Participant::learn(Active& active, const Observation& seen) {
   if (!is_agreed(options_.algorithm)) return;
-  if (seen.plausible()) late_threshold_.observe(seen.round_trip);
+  const Operation& operation = active.context.operation();
+  learner_.learn(operation, seen);
   if (seen.plausible() && follows_arrivals(options_.algorithm)) {
-    const Operation& operation = active.context.operation();
-    selector_.observe(operation, seen, late_threshold_.round_trip());
     if (options_.tuning.over_sockets && Candidacy::is_possible(active.context))
       patience_.observe(operation, seen);
     if (operation.plan.straggler != Plan::kNoStraggler)
       ledger_.mechanisms().count(Mechanism::kStragglerAsRoot);
-    if (ledger_.mechanisms().allows(Mechanism::kStragglerAsRoot))
-      forecast_.observe(operation, seen);
   }
   if (active.relief.number > 0)
-    relief_.handle_commit(active.context, active.relief, seen, late_threshold_.get());
+    relief_.handle_commit(active.context, active.relief, seen, late_threshold());
 }
 
 void Participant::commit(Seq seq) {

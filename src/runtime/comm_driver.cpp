@@ -32,6 +32,12 @@ Payload with_seal(Ref<SharedBlock> block, shm::Seal seal) {
   return block;
 }
 
+protocol::Participant::Options beside_scripts_of(const Group& group,
+                                                 protocol::Participant::Options options) {
+  options.beside_scripts = group.info.scripted.any();
+  return options;
+}
+
 }  // namespace
 
 CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
@@ -48,7 +54,7 @@ CommDriver::CommDriver(std::shared_ptr<const Group> group, Services services,
           {id_, group_->layout(), group_->info.node(),
            static_cast<uint32_t>(services.core_budget.node_cores), memory_.ledger(),
            memory_.header().stripes, tasks_, services.pacer, services.tally, *this, *this, *this},
-          options),
+          beside_scripts_of(*group_, options)),
       landings_(memory_, role_.index, engine_, services.transport, services.tally) {
   if (!is_agreed(group_->info.algorithm))
     unacknowledged_sends_ = std::make_shared<UnacknowledgedSends>(group_, role_.index);

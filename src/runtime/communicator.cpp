@@ -35,6 +35,10 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
+  if (group_->info.scripted.any() && group_->local_index() == 0) {
+    learner_ = std::make_unique<protocol::Learner>(group_->layout(), memory_.ledger(),
+                                                   process_->tuning(), group_->info.algorithm);
+  }
   if (group_->info.scripted.any()) player_ = process_->engine().players().attach(group_);
 }
 
@@ -193,6 +197,9 @@ bool Communicator::complete_next(Time now) {
     deliver(posted, *small_result);
   }
   if (player_) process_->engine().players().let_go();
+  // No local rank can enter the operation a window later before this one has completed.
+  if (learner_ && posted.seq <= memory_.ledger().committed())
+    learner_->follow(posted.seq, posted.operation, memory_.header().stats);
   copier_.complete(posted);
 
   Request& request = *posted.request;

@@ -16,6 +16,7 @@
 #include "base/fifo.hpp"
 #include "base/polite_mutex.hpp"
 #include "base/thread.hpp"
+#include "protocol/plan/learner.hpp"
 #include "runtime/failure_monitor.hpp"
 #include "runtime/history.hpp"
 #include "runtime/input_stager.hpp"
@@ -174,7 +175,8 @@ class Communicator {
   InputStager stager_;
   InputGuard input_guard_;
   ResultCopier copier_;
-  std::shared_ptr<CommPlayer> player_;  // Null unless some operations have scripts.
+  std::shared_ptr<CommPlayer> player_;          // Null unless some operations have scripts.
+  std::unique_ptr<protocol::Learner> learner_;  // Likewise, and only the node's first rank has one.
   History history_;
   uint64_t calls_ = 0;
   Fifo<Request*> queue_;            // Pending, in order.

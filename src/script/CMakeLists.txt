@@ -3,5 +3,6 @@ lc_component(script
     agreement_script.cpp
     grid_script.cpp
     player.cpp
+    timings.cpp
     writer.cpp
   LINKS lc_protocol)

@@ -16,9 +16,6 @@ constexpr uint8_t kVoted = 3;
 constexpr uint8_t kPassedDown = 4;
 constexpr uint8_t kCommitted = 5;
 
-// One player sums all of a node's reports, however many ranks have read them.
-constexpr uint32_t kMostFan = 32;
-
 // Each node's parent.
 using Forest = std::vector<NodeId>;
 constexpr NodeId kNoParent = UINT32_MAX;
@@ -82,7 +79,7 @@ class AgreementBuilder {
     for (const RowId end : writer_.loose_ends()) {
       if (std::ranges::find(votes, end) == votes.end()) votes.push_back(end);
     }
-    writer_.add(Action::kCommit, {kCommitted}, votes);
+    writer_.commit({kCommitted}, votes, count_hops());
     return std::move(writer_).finish();
   }
 
@@ -131,6 +128,15 @@ class AgreementBuilder {
                                        {node, node, ranks_under_[node]}));
     }
     return reports;
+  }
+
+  uint8_t count_hops() const {
+    if (witnesses_.size() == 1 && witnesses_.front() == self_) return 0;
+    uint8_t hops = 0;
+    for (const Forest* forest : {&forests_.up, &forests_.down}) {
+      for (NodeId node = self_; node != kNoParent; node = (*forest)[node]) ++hops;
+    }
+    return hops;
   }
 
   // Without this node, and beginning after it, so that the witnesses send to different ones.

@@ -19,6 +19,10 @@
 
 namespace lc::script {
 
+// One player sums all of a node's reports, however many ranks have read them.
+inline constexpr uint32_t kMostFan = 32;
+inline constexpr uint32_t kMostReports = protocol::Layout::kMostWitnesses * (kMostFan + 1);
+
 // `tree_radix` is the operation's: how many sends of one rank take as long as a hop.
 Script agreement_script(const protocol::Layout& layout, NodeId self,
                         uint32_t tree_radix = protocol::Plan{}.tree_radix);

@@ -21,6 +21,8 @@ struct Content {
   uint32_t bytes = 0;
   sum::Form form = sum::Form::kRaw;
   Checksum digest = kNoChecksum;  // Whoever makes a body seals it, if its carrier needs that.
+  // Not on the wire. When it reached this node, if it has waited since: see timings.hpp.
+  Time came{};
 };
 
 struct Outcome {

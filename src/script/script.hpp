@@ -20,6 +20,9 @@ using RowId = uint32_t;
 // A bit for each of Layout::witnesses.
 using Votes = uint8_t;
 
+// An agreement begins with the node's report.
+inline constexpr RowId kReportRow = 0;
+
 // An operation has one script of each topic at most.
 enum class Topic : uint8_t {
   kPieces,     // Brings every node the pieces of a long result.
@@ -69,7 +72,8 @@ constexpr QueueId queue_of_rank(uint32_t local_index) { return local_index + 1; 
 struct Row {
   Label label;
   Action action;
-  Votes votes = 0;  // Which the node knows of once this row is done.
+  Votes votes = 0;   // Which the node knows of once this row is done.
+  uint8_t hops = 0;  // Of a commit: from this node's report to here, if no other node is later.
   QueueId queue = kCommonQueue;
   uint32_t ranks = 0;  // Whose inputs the outcome counts.
   NodeId from = 0;     // Who usually sends it, if it is a message.

@@ -71,6 +71,11 @@ RowId Writer::pass(RowId row, QueueId queue) {
   return id;
 }
 
+void Writer::commit(Step step, std::vector<RowId> needs, uint8_t hops) {
+  const RowId id = add(Action::kCommit, step, std::move(needs));
+  drafts_[id].row.hops = hops;
+}
+
 void Writer::send(RowId row, NodeId to, Urgency urgency) {
   LC_CHECK(to != self_ && to < layout_.node_count());
   drafts_.at(row).sends.push_back({to, urgency});
@@ -92,6 +97,7 @@ void Writer::check_agreement() const {
   if (topic_ == Topic::kPieces)
     return LC_CHECK(count(Action::kReport) + count(Action::kVote) + count(Action::kCommit) == 0);
   LC_CHECK(count(Action::kReport) == 1 && count(Action::kFold) == 0);
+  LC_CHECK(drafts_[kReportRow].row.action == Action::kReport);
   LC_CHECK(count(Action::kVote) == (layout_.is_witness(self_) ? 1 : 0));
   LC_CHECK(count(Action::kCommit) == 1 && drafts_.back().row.action == Action::kCommit);
   LC_CHECK(drafts_.back().row.votes == all_votes(layout_));

@@ -39,6 +39,8 @@ class Writer {
   RowId add(Action action, Step step, std::vector<RowId> needs, QueueId queue = kCommonQueue);
   // A kPass under the label of `row`.
   RowId pass(RowId row, QueueId queue);
+  // The last row of an agreement.
+  void commit(Step step, std::vector<RowId> needs, uint8_t hops);
   // In the order of these calls.
   void send(RowId row, NodeId to, Urgency urgency);
   // The rows that no other needs so far. The last row must need them.

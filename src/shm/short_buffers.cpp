@@ -1,15 +1,39 @@
 #include "shm/short_buffers.hpp"
 
+#include <cstring>
+
+#include "base/clock.hpp"
 #include "base/error.hpp"
+#include "base/inplace_vector.hpp"
+#include "script/agreement_script.hpp"
 
 namespace lc::shm {
 
 using script::Outcome;
 using script::Row;
+using script::Timing;
 
-ShortBuffers::ShortBuffers(CommMemory& memory, Seq seq, const protocol::Operation& operation,
-                           const script::Play* pieces, RowSums& sums, Rooms& rooms)
-    : memory_(memory), operation_(operation), sums_(sums), rooms_(rooms), entries_(memory, seq) {
+namespace {
+
+constexpr uint32_t kSeenBytes = sizeof(protocol::Observation);
+static_assert(offsetof(Timing, at) == kSeenBytes && sizeof(Timing) == kSeenBytes + sizeof(Time));
+
+Outcome value_of(Outcome outcome) {
+  outcome.content.bytes -= kSeenBytes;
+  return outcome;
+}
+
+}  // namespace
+
+ShortBuffers::ShortBuffers(CommMemory& memory, const CommInfo& info, Seq seq,
+                           const protocol::Operation& operation, const script::Play* pieces,
+                           RowSums& sums, Rooms& rooms)
+    : memory_(memory),
+      info_(info),
+      operation_(operation),
+      sums_(sums),
+      rooms_(rooms),
+      entries_(memory, seq) {
   if (pieces == nullptr) return;
   pieces_board_ = pieces->board;
   last_of_pieces_ = pieces->script->last_row();
@@ -22,34 +46,72 @@ bool ShortBuffers::has_inputs(const Row& /*row*/) {
 
 std::optional<Outcome> ShortBuffers::reduce(script::RowId /*id*/, const Row& row,
                                             std::span<const Outcome> addends) {
-  if (operation_.small_result_bytes() == 0) return Outcome{};
-  const ByteView made = sums_.reduce(entries_, row, addends);
-  const Outcome outcome{{static_cast<uint32_t>(made.size()), RowSums::form_of(row)},
-                        take_room(made.size())};
+  script::TimingSum timings;
+  InplaceVector<Outcome, script::kMostReports> values;
+  for (const Outcome& addend : addends) {
+    timings.add(timing_of(addend));
+    values.push_back(value_of(addend));
+  }
+  const ByteView made =
+      operation_.small_result_bytes() == 0 ? ByteView() : sums_.reduce(entries_, row, values);
+  const Time now = monotonic_now();
+  const Outcome outcome =
+      take_room({static_cast<uint32_t>(made.size() + kSeenBytes), RowSums::form_of(row)});
   copy_bytes(made, bytes_of(outcome).data());
+  const Timing timing = row.reads_inputs() ? time_own_report(now) : timings.at(now);
+  std::memcpy(room_of_timing(outcome).data(), &timing, sizeof timing);
   return outcome;
+}
+
+Timing ShortBuffers::time_own_report(Time now) {
+  protocol::Arrivals arrivals = memory_.arrivals(entries_.seq());
+  arrivals.rank = info_.local_ranks()[arrivals.rank];
+  const Time entered = entries_.at(memory_.local_ranks() - 1).entered;
+  return script::time_report(now, entered, arrivals, memory_.ledger());
 }
 
 std::optional<uint64_t> ShortBuffers::place_for(script::RowId /*id*/, const Row& row,
                                                 const script::Content& content) {
-  const bool is_empty = operation_.small_result_bytes() == 0 || row.ranks == 0;
-  if (is_empty ? content.bytes > 0 : !sums_.fits(operation_, row, content)) return std::nullopt;
-  return is_empty ? 0 : take_room(content.bytes);
+  if (!script::has_timing(row)) return content.bytes == 0 ? std::optional(0) : std::nullopt;
+  if (content.bytes < kSeenBytes) return std::nullopt;
+  const script::Content value = value_of({content}).content;
+  if (operation_.small_result_bytes() == 0 ? value.bytes > 0 : !sums_.fits(operation_, row, value))
+    return std::nullopt;
+  const Outcome outcome = take_room(content);
+  const Time came = content.came == Time() ? monotonic_now() : content.came;
+  std::memcpy(&room_of_timing(outcome)[kSeenBytes], &came, sizeof came);
+  return outcome.place;
 }
 
 // See script::kAgreementsKept.
-uint64_t ShortBuffers::take_room(uint64_t bytes) {
-  return place_of(rooms_.take(bytes, entries_.seq() + protocol::kWindow));
+Outcome ShortBuffers::take_room(const script::Content& content) {
+  const Seq until = entries_.seq() + protocol::kWindow;
+  return {content, place_of(rooms_.take(content.bytes + sizeof(Time), until))};
 }
 
 std::span<std::byte> ShortBuffers::bytes_of(const Outcome& outcome) {
   return memory_.at(address_of(outcome.place), outcome.content.bytes);
 }
 
-std::optional<ByteView> ShortBuffers::decide(const Row& /*row*/, const Outcome& outcome) {
+std::span<std::byte> ShortBuffers::room_of_timing(const Outcome& outcome) {
+  return memory_.at(address_of(outcome.place) + value_of(outcome).content.bytes, sizeof(Timing));
+}
+
+Timing ShortBuffers::timing_of(const Outcome& outcome) {
+  Timing timing;
+  std::memcpy(&timing, room_of_timing(outcome).data(), sizeof timing);
+  return timing;
+}
+
+std::optional<ByteView> ShortBuffers::decide(const Row& row, const Outcome& outcome) {
   if (outcome.content.form != sum::Form::kRaw)
     throw Error(LC_ERR_FAILED, "a vote without a result was received");
-  return bytes_of(outcome);
+  if (row.action == script::Action::kCommit) {
+    const Seq seq = entries_.seq();
+    const Timing report = timing_of(memory_.board_of_agreement(seq).outcome(script::kReportRow));
+    script::time_commit(monotonic_now(), seq, row, report, timing_of(outcome), memory_.ledger());
+  }
+  return bytes_of(value_of(outcome));
 }
 
 }  // namespace lc::shm

@@ -1,16 +1,19 @@
 #pragma once
 
+#include "script/timings.hpp"
 #include "shm/row_sums.hpp"
 
 namespace lc::shm {
 
-// The values of one operation's agreement in the node's memory, as one process sees them. They are
-// empty if the result comes in pieces.
+// The outcomes of one operation's agreement in the node's memory, as one process sees them. A room
+// holds the value, which is empty if the result comes in pieces, and then its script::Timing. The
+// body of a message ends before the timing's last field, which is on this node's clock.
 class ShortBuffers final : public script::Buffers {
  public:
   // `pieces` is the play that must end before the node reports, if there is one.
-  ShortBuffers(CommMemory& memory, Seq seq, const protocol::Operation& operation,
-               const script::Play* pieces, RowSums& sums, Rooms& rooms);
+  ShortBuffers(CommMemory& memory, const CommInfo& info, Seq seq,
+               const protocol::Operation& operation, const script::Play* pieces, RowSums& sums,
+               Rooms& rooms);
 
   bool has_inputs(const script::Row& row) override;
   std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
@@ -23,9 +26,13 @@ class ShortBuffers final : public script::Buffers {
   std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
 
  private:
-  uint64_t take_room(uint64_t bytes);
+  script::Timing time_own_report(Time now);
+  script::Outcome take_room(const script::Content& content);
+  std::span<std::byte> room_of_timing(const script::Outcome& outcome);
+  script::Timing timing_of(const script::Outcome& outcome);
 
   CommMemory& memory_;
+  const CommInfo& info_;
   protocol::Operation operation_;
   RowSums& sums_;
   Rooms& rooms_;

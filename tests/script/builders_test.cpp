@@ -51,6 +51,7 @@ Cost cost_of_agreement(uint32_t nodes, uint32_t ranks, uint32_t radix) {
   EXPECT_EQ(find_fault(layout, scripts), "");
 
   Cost cost;
+  uint32_t most_hops_told = 0;
   std::map<Label, uint32_t> hops;  // Until that outcome is made.
   const auto hops_of = [&](const Row& row) { return hops[row.label] + (row.is_message() ? 1 : 0); };
   for (int pass = 0; pass < 8; ++pass) {
@@ -60,10 +61,13 @@ Cost cost_of_agreement(uint32_t nodes, uint32_t ranks, uint32_t radix) {
         for (const RowId need : row.needs)
           hops[row.label] = std::max(hops[row.label], hops_of(script.rows()[need]));
         cost.hops = std::max(cost.hops, hops[row.label]);
+        EXPECT_LE(row.reduces() ? row.needs.size() : 0, kMostReports);
+        most_hops_told = std::max<uint32_t>(most_hops_told, row.hops);
         cost.most_sends_of_row = std::max(cost.most_sends_of_row, row.sends.size());
       }
     }
   }
+  EXPECT_EQ(most_hops_told, cost.hops);
   return cost;
 }
 
@@ -71,6 +75,7 @@ TEST(AgreementScript, TradesHopsForSends) {
   EXPECT_EQ(cost_of_agreement(8, 4, 2), (Cost{2, 2, 9}));      // Flat.
   EXPECT_EQ(cost_of_agreement(8, 1, 2), (Cost{3, 3, 9}));      // Thirds.
   EXPECT_EQ(cost_of_agreement(8, 1, 7), (Cost{2, 7, 9}));      // Flat, on a long wire.
+  EXPECT_EQ(cost_of_agreement(99, 8, 6), (Cost{3, 4, 100}));   // The most in thirds.
   EXPECT_EQ(cost_of_agreement(1024, 8, 6), (Cost{4, 5, 36}));  // A tree.
 }
 

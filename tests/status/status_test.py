@@ -58,9 +58,9 @@ class StatusTest(ProgramTest):
 
 
 class Lateness(StatusTest):
-    def late_rank_is_named(self, nodes):
-        report = self.when_waiting_for(self.hold(6, nodes, [0], *LATENESS, 3), [0], 6)
-        self.assertEqual(report["late_ranks"][0]["rank"], 3)
+    def late_rank_is_named(self, nodes, late=3):
+        report = self.when_waiting_for(self.hold(6, nodes, [0], *LATENESS, late), [0], 6)
+        self.assertEqual(report["late_ranks"][0]["rank"], late)
         self.assertGreaterEqual(report["late_ranks"][0]["times"], STEPS / 2)
         self.assert_costs_planted_time(report["late_ranks"][0], report)
         return report
@@ -79,6 +79,21 @@ class Lateness(StatusTest):
         self.assertGreater(plan["piece_bytes"], 0)
         self.assertIsNone(plan["straggler"])
         self.assertIn((1, "late"), [(row["node"], row["reason"]) for row in report["relieved"]])
+
+    def late_rank_is_named_with_scripts(self, scripts, late):
+        with mock.patch.dict(os.environ, LATECOMER_SCRIPTS=scripts):
+            report = self.late_rank_is_named(3, late)
+        self.assertEqual(report["late_hosts"][0]["node"], late // 2)
+        (plan,) = report["plans"]
+        self.assertEqual(plan["bytes"], 160_000)
+        self.assertTrue(plan["one_node_late"])
+        self.assertEqual(report["relieved"], [])  # Scripts do not step round anybody.
+
+    def test_with_scripts_whose_reports_wait_on_the_late_witness(self):
+        self.late_rank_is_named_with_scripts("short,long", 0)
+
+    def test_with_scripts_beside_operations_that_have_none(self):
+        self.late_rank_is_named_with_scripts("long", 3)
 
     def test_also_if_the_others_reports_wait_for_the_late_rank_to_read_them(self):
         job = self.hold(2, 2, [0], "--brief", "--steps", 500, "--late-ms", 2, "--late", 0)

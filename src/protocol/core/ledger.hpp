@@ -27,6 +27,7 @@
 #include "base/small_limits.hpp"
 #include "base/types.hpp"
 #include "protocol/core/mechanisms.hpp"
+#include "protocol/core/observation.hpp"
 #include "protocol/core/shape.hpp"
 
 namespace lc::protocol {
@@ -96,6 +97,15 @@ class Ledger {
   }
   const Shapes& shapes_for(Seq seq) const { return shapes_[seq % kWindow]; }
   const Stragglers& stragglers_for(Seq seq) const { return stragglers_[seq % kWindow]; }
+  // Where ranks play scripts, whoever commits records this first, for the node's Learner.
+  void record_observation(Seq seq, const Observation& seen) { observations_[seq % kWindow] = seen; }
+  const Observation& observation(Seq seq) const { return observations_[seq % kWindow]; }
+  // The players' latest sample, for the node's next report.
+  void note_round_trip(Duration time) { round_trip_.store(time, std::memory_order_relaxed); }
+  Duration round_trip() const {
+    const Duration time = round_trip_.load(std::memory_order_relaxed);
+    return time > Duration(0) ? time : Observation::kUnknown;
+  }
 
   // A frozen node still honours commits.
   void commit(Seq seq) { committed_.store(seq); }
@@ -147,6 +157,7 @@ class Ledger {
   alignas(kCacheLineBytes) std::atomic<uint64_t> promises_;
   std::atomic<Seq> committed_;
   std::atomic<Seq> oldest_sending_;
+  std::atomic<Duration> round_trip_;
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
   std::array<Result, kWindow> early_results_;
@@ -159,6 +170,7 @@ class Ledger {
   mutable Mechanisms mechanisms_;
   alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
   std::array<Decision, kMostRanksDecidingAlone> decided_;
+  std::array<Observation, kWindow> observations_;
   // Apart, so that a program without such results never touches their pages.
   std::array<std::array<std::byte, kLongestSmallBytes>, 2 * kWindow> long_results_;
 };

@@ -1,5 +1,6 @@
 #include "runtime/scripts/comm_player.hpp"
 
+#include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
 #include "script/agreement_script.hpp"
@@ -84,7 +85,7 @@ void CommPlayer::join(const Call& call) {
     player_.join(play);
   }
   play.buffers = &short_buffers_[seq % short_buffers_.size()].emplace(
-      memory_, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
+      memory_, group_->info, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
   play.script = agreement_;
   play.board = memory_.board_of_agreement(seq);
   player_.join(std::move(play));
@@ -120,7 +121,9 @@ script::Player::Admission CommPlayer::admit(const script::Head& head) {
 }
 
 void CommPlayer::receive(const script::Head& head, ByteView body) {
-  if (!try_to_receive(head, body)) early_.push_back({head, {body.begin(), body.end()}});
+  if (try_to_receive(head, body)) return;
+  early_.push_back({head, {body.begin(), body.end()}});
+  early_.back().head.content.came = monotonic_now();
 }
 
 bool CommPlayer::try_to_receive(const script::Head& head, ByteView body) {
