@@ -21,6 +21,7 @@ from planting import compile_planted
 
 CHECKER = "../../tests/recovery/sim/checker.cpp"
 ENGINE = "../engine/node_engine.cpp"
+PLAYER = "../script/player.cpp"
 
 
 def pinned(seed):
@@ -113,6 +114,21 @@ BUGS = {
     "messages for different nodes are merged": (ENGINE, "held.to == envelope.to &&", ""),
     "held messages wait for the next that comes": (ENGINE, "handle_timeout(now); send_held();", "handle_timeout(now);"),
     "a commit wakes nobody": (ENGINE, "wakeup_pending_ = true;", ""),
+    "a script's commit waits only for the first vote": (
+        PLAYER, "done < row.needs.size(); ++done", "done < (row.action == Action::kCommit ? 1 : row.needs.size()); ++done",
+        "--scripts"),
+    "a player sends a vote that the ledger has refused": (
+        PLAYER, "|| ledger_.vote(play.seq);", "|| ledger_.vote(play.seq) || true;", "--scripts"),
+    "a player's vote is not recorded": (
+        PLAYER, "row.action == Action::kVote || !play.script->votes()", "row.action == Action::kCommit", "--scripts"),
+    "players pass on what they sum on a frozen node": (
+        PLAYER, "namespace lc::script {", "#define frozen() committed() == ~Seq{0}\nnamespace lc::script {",
+        "--scripts", "--local"),
+    "scripts fill the window with more than a verdict carries": (
+        PLAYER, "return unconfirmed_bytes <= protocol::kWindowResultBytes;", "return true;", "--scripts", "--long"),
+    "a script's commit overtakes a halo's": (PLAYER, "return ledger_.committed() + 1 == play.seq;", "return true;", "--scripts"),
+    "a lost message is not sent again": (PLAYER, "if (!outcome) continue;", "continue;", "--scripts"),
+    "the engine misses what players do to the ledger": (ENGINE, "progressed |= poll_ledger(now);", "", "--scripts"),
 }
 
 

@@ -1,14 +1,14 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(fault_sim checker.cpp draws.cpp main.cpp network.cpp node.cpp node_ranks.cpp open_operation.cpp
-                         process.cpp scarce_memory.cpp scenario.cpp scenario_text.cpp scheduler.cpp
-                         shrink_checker.cpp values.cpp world.cpp)
+add_executable(fault_sim checker.cpp draws.cpp main.cpp network.cpp node.cpp node_players.cpp node_ranks.cpp
+                         open_operation.cpp process.cpp scarce_memory.cpp scenario.cpp scenario_text.cpp
+                         scheduler.cpp shrink_checker.cpp values.cpp world.cpp)
 set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_test_data lc_test_support CLI11::CLI11)
+target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_script lc_test_data lc_test_support CLI11::CLI11)
 
 # For ../plant_bugs.py, which links it again.
 file(GENERATE OUTPUT ${PROJECT_BINARY_DIR}/tests/fault_sim.inputs CONTENT
-     "$<TARGET_OBJECTS:fault_sim>;$<TARGET_FILE:lc_engine>;$<TARGET_FILE:lc_recovery>;\
+     "$<TARGET_OBJECTS:fault_sim>;$<TARGET_FILE:lc_engine>;$<TARGET_FILE:lc_recovery>;$<TARGET_FILE:lc_script>;\
 $<TARGET_FILE:lc_test_data>;$<TARGET_FILE:lc_test_support>;$<TARGET_FILE:lc_protocol>;$<TARGET_FILE:lc_sum>;\
 $<TARGET_FILE:lc_checksum>;$<TARGET_FILE:lc_base>;${HIGHWAY_LDFLAGS};${LATECOMER_SODIUM};${MPFR_LDFLAGS}")
 
@@ -58,6 +58,15 @@ doubles_test(doubles_with_shares --shares)
 doubles_test(doubles_with_claims --claims)
 doubles_test(doubles_in_slices --butterfly --slices --local)
 doubles_test(doubles_in_long_results --long)
+function(scripts_test name seeds)
+  add_test(NAME recovery.${name} COMMAND fault_sim --scripts --seeds ${seeds} --threads 4 ${ARGN})
+  set_tests_properties(recovery.${name} PROPERTIES LABELS recovery PROCESSORS 4)
+endfunction()
+math(EXPR script_seeds "${seeds} / 10")
+scripts_test(scripts ${stall_seeds})
+scripts_test(scripts_with_local_completion ${script_seeds} --local)
+scripts_test(scripts_with_long_results ${script_seeds} --long)
+scripts_test(scripts_with_doubles ${doubles_seeds} --doubles)
 # A seed that once failed, and its job in further interleavings, since those move with the code.
 # ../plant_bugs.py checks that the last two still reach their cases.
 function(pinned_seed name seed)

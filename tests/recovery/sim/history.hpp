@@ -56,11 +56,13 @@ struct History {
   uint64_t largest_datagram_bytes = 0;
   uint64_t most_datagrams_to_a_node = 0;
   uint64_t overflowed_datagrams = 0;
-  bool declined = false;   // Some node, its share.
-  bool claimed = false;    // Some node, to be the straggler.
-  bool paced = false;      // Some pacer has held a payload back.
-  bool packed = false;     // Some node, a payload of doubles.
-  bool refetched = false;  // Some node, a piece whose rounding was in doubt.
+  bool declined = false;    // Some node, its share.
+  bool claimed = false;     // Some node, to be the straggler.
+  bool paced = false;       // Some pacer has held a payload back.
+  bool packed = false;      // Some node, a payload of doubles.
+  bool refetched = false;   // Some node, a piece whose rounding was in doubt.
+  bool played = false;      // Some node, a script up to its commit.
+  bool sent_again = false;  // Some player, the messages of an agreement.
   bool stopped_inside_a_step = false;
 };
 

@@ -12,6 +12,7 @@
 //   fault_sim --claims --seeds 20000     a single row, whose late nodes make themselves stragglers
 //   fault_sim --long --seeds 20000       the same jobs, with long results that ride on the commit
 //   fault_sim --doubles --seeds 20000    any of those, with doubles in place of integers
+//   fault_sim --scripts --seeds 20000    any of those, with sums from scripts beside halos
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 
@@ -52,6 +53,7 @@ struct Options {
   bool slices = false;
   bool long_results = false;
   bool doubles = false;
+  bool scripts = false;
   bool path_setup = false;
   bool scarce_memory = false;
   bool shrink = false;
@@ -69,7 +71,9 @@ class CommStats {
                 .claims = history.claimed,
                 .paced = history.paced,
                 .packed = history.packed,
-                .refetched = history.refetched};
+                .refetched = history.refetched,
+                .played = history.played,
+                .sent_again = history.sent_again};
     Seq last_success = 0;
     Seq first_doubt = ~Seq{0};
     Time last_error_at{0};
@@ -105,6 +109,10 @@ class CommStats {
         total_.runs, total_.stopped_inside, total_.overflows, total_.errors, total_.verdicts,
         total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines, total_.claims,
         total_.paced, total_.packed, total_.refetched);
+    if (total_.played > 0) {
+      fmt::print("{} committed a script, and {} sent one's messages again\n", total_.played,
+                 total_.sent_again);
+    }
     fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
                largest_datagram_bytes_, most_datagrams_);
     if (times_to_error_.empty()) return;
@@ -120,14 +128,15 @@ class CommStats {
 
  private:
   struct Counts {
-    uint64_t runs, stopped_inside, overflows, declines, claims, paced, packed, refetched, errors,
-        verdicts, doubts, mixed, ready_in_vain;
+    uint64_t runs, stopped_inside, overflows, declines, claims, paced, packed, refetched, played,
+        sent_again, errors, verdicts, doubts, mixed, ready_in_vain;
 
     void operator+=(const Counts& other) {
       for (const auto count :
            {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::declines,
-            &Counts::claims, &Counts::paced, &Counts::packed, &Counts::refetched, &Counts::errors,
-            &Counts::verdicts, &Counts::doubts, &Counts::mixed, &Counts::ready_in_vain}) {
+            &Counts::claims, &Counts::paced, &Counts::packed, &Counts::refetched, &Counts::played,
+            &Counts::sent_again, &Counts::errors, &Counts::verdicts, &Counts::doubts,
+            &Counts::mixed, &Counts::ready_in_vain}) {
         this->*count += other.*count;
       }
     }
@@ -178,6 +187,7 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   scenario.doubles = options.doubles;
   scenario.shrinks = options.shrink;
   scenario.uneven_queues = options.uneven;
+  if (options.scripts) add_scripts(scenario);
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   stats.add(scenario, history);
@@ -240,6 +250,7 @@ int main(int argc, char** argv) {
   app.add_flag("--slices", options.slices, "Let that scatter even the shortest");
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
   app.add_flag("--doubles", options.doubles, "Add up hostile doubles, in place of integers");
+  app.add_flag("--scripts", options.scripts, "Play sums from scripts, and exchange halos too");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
   app.add_flag("--trace", options.trace, "Print every event");

@@ -63,6 +63,7 @@ void Node::take_turn() {
   engine::Turn turn;
   while (!turn.over()) turn.take_step(*this);
   LC_CHECK(!ranks_.lack_a_wake_up());
+  ranks_.players().notice_ledger();
   wake_at(turn.progressed() ? now() + dice_.up_to(5us)
                             : std::min(engine_.poll_timeout(), pacer_.poll_timeout()));
 }

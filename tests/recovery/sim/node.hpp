@@ -15,6 +15,8 @@ class Node final : engine::NodeLink {
   void handle_call(Rank rank) { ranks_.handle_call(rank); }
   const protocol::TestResults& results() const { return ranks_.results(); }
 
+  NodePlayers& players() { return ranks_.players(); }
+
   // The steps of an engine::Turn.
   bool poll_engines();
   bool send_envelopes();

@@ -19,7 +19,8 @@ NodeRanks::NodeRanks(World& world, NodeId self, Dice& dice, Scheduler::Action wa
       wake_engine_(std::move(wake_engine)),
       ledger_(world.memories[self].ledger()),
       leave_all_to_engine_(dice.percent(50)),
-      results_(ledger_) {
+      results_(ledger_),
+      players_(world, self, *this, wake_engine_) {
   for (const Rank rank : world.layout->ranks_on(self)) workers_.push_back({rank});
 }
 
@@ -55,9 +56,11 @@ void NodeRanks::post(Worker& worker) {
         !open(seq).scheduled() || open(seq).passes_through() || dice_.percent(25);
     worker.ticket = open(seq).enter({worker.rank, now, now - std::exchange(worker.posted_at, now),
                                      world_.input(worker.rank, seq), is_staged});
+    if (world_.is_scripted(seq)) players_.join(worker.rank, open(seq));
   }
   if (is_staging(worker)) open(worker.posted).stage(worker.ticket, dice_.between(1, 8));
   wake_engine_();
+  players_.rouse();
   rouse_spinners();
 }
 
@@ -116,6 +119,7 @@ NodeRanks::Job NodeRanks::claim_task() {
 
 NodeRanks::Job NodeRanks::claim_fold(Seq last, bool early) {
   for (Seq seq = ledger_.committed() + 1; seq <= last; ++seq) {
+    if (world_.is_scripted(seq)) continue;
     const std::optional<protocol::Fold> fold =
         early ? open(seq).claim_early(world_.scheduler.now(), 0s) : open(seq).claim_final();
     if (!fold) continue;
@@ -141,8 +145,12 @@ OpenOperation& NodeRanks::open(Seq seq) {
   return operations_.at(seq - 1);
 }
 
+bool NodeRanks::is_scripted(Seq seq) {
+  return seq <= operations_.size() && world_.is_scripted(seq);
+}
+
 engine::OpView* NodeRanks::find(Seq seq) {
-  return seq <= operations_.size() ? &open(seq) : nullptr;
+  return seq <= operations_.size() && !world_.is_scripted(seq) ? &open(seq) : nullptr;
 }
 
 protocol::Arrivals NodeRanks::arrivals(Seq seq) {
@@ -178,26 +186,41 @@ void NodeRanks::store_result(Seq seq, uint32_t piece, const Payload& payload) {
 }
 
 void NodeRanks::committed(Seq seq) {
-  results_.commit(seq);
   lack_a_wake_up_ = true;
+  note_commit(seq);
+  world_.scheduler.point(workers_.front().rank);
+}
+
+void NodeRanks::note_commit(Seq seq) {
+  results_.commit(seq);
   for (Worker& worker : workers_) {
     if (has_more_to_post(worker)) rouse(worker);
   }
   world_.trace(workers_.front().rank, "commits " + std::to_string(seq));
   world_.nudge_ranks(self_);
-  world_.scheduler.point(workers_.front().rank);
 }
 
-// The programs exchange no halos.
-Rank NodeRanks::halo(Seq /*seq*/, uint32_t /*ticket*/, protocol::HaloLists& /*lists*/) {
-  std::abort();
+// The nodes' first ranks form a ring, and all send the same block: the call's right result.
+Rank NodeRanks::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
+  const Rank rank = open(seq).entries()[ticket].rank;
+  if (rank != workers_.front().rank) return rank;
+  const uint32_t nodes = world_.layout->node_count();
+  const auto first_on = [&](NodeId node) { return world_.layout->ranks_on(node % nodes).front(); };
+  const uint64_t bytes = world_.history.right_results[seq - 1].size();
+  lists.sends.push_back({{rank, first_on(self_ + 1), 0}, bytes, 0});
+  lists.receives.push_back({{first_on(self_ + nodes - 1), rank, 0}, bytes, 0});
+  return rank;
 }
-Payload NodeRanks::halo_payload(Seq /*seq*/, uint64_t /*place*/, uint64_t /*bytes*/) {
-  std::abort();
+
+Payload NodeRanks::halo_payload(Seq seq, uint64_t /*place*/, uint64_t /*bytes*/) {
+  return protocol::payload_at(world_.history.right_results[seq - 1]);
 }
-void NodeRanks::store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/,
-                           const Payload& /*payload*/, uint64_t /*offset*/) {
-  std::abort();
+
+void NodeRanks::store_halo(Seq seq, Rank /*rank*/, uint32_t /*index*/, const Payload& payload,
+                           uint64_t offset) {
+  const ByteView block = protocol::data_of(payload).subspan(offset);
+  for (size_t index = 0; index < block.size(); ++index)
+    results_.store_byte(seq, index, block[index]);
 }
 
 // ---- Cores ----

@@ -9,6 +9,7 @@
 
 #include "engine/node.hpp"
 #include "recovery/sim/dice.hpp"
+#include "recovery/sim/node_players.hpp"
 #include "recovery/sim/open_operation.hpp"
 #include "recovery/sim/scheduler.hpp"
 
@@ -23,6 +24,10 @@ class NodeRanks final : public engine::NodeMemory, public engine::NodeCores {
   // That rank's program has started a call.
   void handle_call(Rank rank);
 
+  // By the engine, or by a player.
+  void note_commit(Seq seq);
+
+  NodePlayers& players() { return players_; }
   engine::TaskQueue& tasks() { return queue_; }
   protocol::TestResults& results() { return results_; }
   const protocol::TestResults& results() const { return results_; }
@@ -44,6 +49,7 @@ class NodeRanks final : public engine::NodeMemory, public engine::NodeCores {
     protocol::Payload output;
   };
 
+  bool is_scripted(Seq seq) override;
   engine::OpView* find(Seq seq) override;
   Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) override;
   protocol::Arrivals arrivals(Seq seq) override;
@@ -94,6 +100,7 @@ class NodeRanks final : public engine::NodeMemory, public engine::NodeCores {
   engine::TaskQueue queue_{};
   std::map<uint32_t, Place> places_;  // Those that are occupied.
   protocol::TestResults results_;
+  NodePlayers players_;
   bool lack_a_wake_up_ = false;
 };
 

@@ -48,10 +48,11 @@ class OpenOperation final : FoldCells, public engine::OpView {
   uint32_t passed_pieces(uint32_t ticket) const override { return ready_pieces(ticket); }
   bool is_staged(uint32_t ticket) const override { return entries_.at(ticket).is_staged; }
 
- private:
   protocol::TestSums sums(sum::Truncation truncation) const {
     return {layout_, operation(), protocol::Algorithm::kLatecomer, truncation};
   }
+
+ private:
   size_t offset_of(uint32_t position, uint32_t side) const {
     return (2 * position + side) * stride_bytes_;
   }

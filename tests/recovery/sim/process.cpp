@@ -203,7 +203,7 @@ bool Process::settle(Seq seq, History::Call& call) {
       (seq > outcome_->given_up_after || (!committed && seq > outcome_->last_success))) {
     call.error = {seq <= outcome_->last_in_doubt, outcome_->agreed, outcome_->last_success + 1,
                   outcome_->complaint, outcome_at_};
-  } else if (committed || world_.is_bulk(seq)) {
+  } else if (committed || world_.is_bulk(seq) || world_.is_halo(seq)) {
     call.result = world_.stored_result(node_, seq);
   } else {
     const Seq from_end = outcome_->last_success - seq;

@@ -273,4 +273,14 @@ Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node) 
   return scenario;
 }
 
+void add_scripts(Scenario& scenario) {
+  if (scenario.ranks_by_node.size() == 1) return;
+  Dice dice(mix(scenario.seed, 21));
+  const uint32_t lot = dice.below(4);
+  scenario.tuning.scripted = {.short_calls = lot != 0, .long_sums = lot != 1};
+  const uint32_t halo_percent = dice.one_of({0, 20, 40});
+  for (Scenario::Call& call : scenario.calls)
+    call.is_halo = call.elements > 0 && dice.percent(halo_percent);
+}
+
 }  // namespace lc::faultsim

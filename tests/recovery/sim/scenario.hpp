@@ -51,6 +51,8 @@ struct Scenario {
     // Whether it is issued without waiting for the calls before it.
     bool overlaps;
     Duration computes_for{0};  // Every rank, before it.
+    // In place of the allreduce, each node sends the next a block of so many elements.
+    bool is_halo = false;
   };
   // How one rank's program behaves.
   struct Habits {
@@ -141,6 +143,10 @@ Scenario queued_cut_scenario(uint64_t seed, Duration delay);
 Scenario queued_pair_scenario(uint64_t seed, Duration delay);
 // A job of the given size on one-core nodes, with one lasting fault.
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
+
+// Has any of those jobs play its short sums from scripts, or its long ones, or both. Some of its
+// calls become halo exchanges, which have no script.
+void add_scripts(Scenario& scenario);
 
 std::string describe(const Fault& fault);
 std::string describe(const Scenario& scenario);

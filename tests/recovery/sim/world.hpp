@@ -101,6 +101,8 @@ class World : Network::Listener {
   Bytes stored_result(NodeId node, Seq seq) const;
   const protocol::Operation& operation(Seq seq) const { return operations_[seq - 1]; }
   bool is_bulk(Seq seq) const { return operation(seq).is_bulk(); }
+  bool is_halo(Seq seq) const { return scenario.calls[seq - 1].is_halo; }
+  bool is_scripted(Seq seq) const { return scenario.tuning.scripted.covers(operation(seq)); }
   ByteView input(Rank rank, Seq seq) const { return inputs_[seq - 1][rank]; }
   void nudge_ranks(NodeId node);
   void trace(Rank rank, const std::string& event) const;
