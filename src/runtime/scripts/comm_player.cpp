@@ -64,7 +64,9 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
 bool CommPlayer::join_posted() {
   bool any = false;
   for (; !posted_.empty(); any = true) {
-    const Call& call = posted_.front();
+    Call& call = posted_.front();
+    // Others have played it all. Its slot may serve again as soon as this rank has completed it.
+    if (call.seq <= memory_.ledger().committed()) call.pieces = nullptr;
     if (call.pieces &&
         (!memory_.is_open(call.seq) || memory_.entry(call.seq, 0).operation != call.operation))
       break;
