@@ -24,7 +24,7 @@ struct Parcel {
   script::Send send;
 };
 
-// No method may call the poster.
+// A method may tell the poster of failures, and must call nothing else of it.
 class Wire {
  public:
   enum class Status : uint8_t { kPosted, kLater, kNoLink };
