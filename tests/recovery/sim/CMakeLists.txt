@@ -66,6 +66,8 @@ math(EXPR script_seeds "${seeds} / 10")
 scripts_test(scripts ${stall_seeds})
 scripts_test(scripts_with_local_completion ${script_seeds} --local)
 scripts_test(scripts_with_long_results ${script_seeds} --long)
+# Its bursts of vectors fill the window.
+scripts_test(scripts_with_shares ${doubles_seeds} --shares)
 scripts_test(scripts_with_doubles ${doubles_seeds} --doubles)
 # A seed that once failed, and its job in further interleavings, since those move with the code.
 # ../plant_bugs.py checks that the last two still reach their cases.

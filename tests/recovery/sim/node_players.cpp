@@ -273,6 +273,7 @@ void NodePlayers::prepare_stages() {
 }
 
 void NodePlayers::join(Rank rank, const OpenOperation& open) {
+  LC_CHECK(open.seq() <= world_.memories[self_].ledger().committed() + protocol::kWindow);
   Seat& seat = *seats_[world_.layout->local_index(rank)];
   if (open.operation().is_bulk()) seat.join(open, Topic::kPieces);
   seat.join(open, Topic::kAgreement);

@@ -47,6 +47,9 @@ bool NodeRanks::is_staging(const Worker& worker) const {
 
 // A vector is a library buffer, which is read in place, or is copied a few pieces at a time.
 void NodeRanks::post(Worker& worker) {
+  // A new call may have done this job since it was claimed. The old engine bears one operation past
+  // the window, and its seeds keep that. A script's board would still be in use.
+  if (world_.scenario.tuning.scripted.any() && !has_more_to_post(worker)) return;
   if (!is_staging(worker)) {
     const Seq seq = ++worker.posted;
     if (seq > operations_.size())
