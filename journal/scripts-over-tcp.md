@@ -2,7 +2,7 @@
 
 **Decision.** Rank *i* of a node writes only to rank *i* of another, on its own `net::Transport` and through its own pacer. On a slow link, or on shared cores, the ranks hand
 their pieces to the first rank instead, whose pacer is then the node's one limit. The code is [`frame_carrier.hpp`](../src/runtime/scripts/frame_carrier.hpp), behind `LATECOMER_SCRIPTS=long`.
-**So far it is level with the old path, and no quicker.**
+**So far it is no quicker than the old path:** 3 to 5% slower on fast links, mostly within the ranges, and 8% slower on capped ones.
 
 ## The problem
 
@@ -47,7 +47,7 @@ Above 2.4 Gb/s each process has a backlog limit of its own, as the old stripes h
 
 ## Pieces
 
-No observation rides on a script's commit yet, so the selector cannot size its pieces. Over sockets the rule is fixed: a piece for each node, down to 2 KiB; then one for each rank of each node, down to 32 KiB;
+When this was built no observation rode on a script's commit, so the selector could not size its pieces. Over sockets the rule is fixed: a piece for each node, down to 2 KiB; then one for each rank of each node, down to 32 KiB;
 then whole rounds of those, of 128 KiB at most. So a job's first sum is spread like any other.
 
 ## Results
@@ -69,6 +69,26 @@ The scripts are a104bf52. MPICH 5 ran nonblocking and in place, and was not tune
 - **The pacer** costs nothing that shows on these links.
 - The queues, and summing early addends in place, were not timed by themselves. The scripts had no direct folds, early folds or late root here, which the old path has.
 
+A second set, likewise, at 4c9e91f8. The capped job has 8 nodes of 2 on 16 cores, and links of 400 Mb/s behind hidden queues of 1 MiB (`scripts/shaped_lab.py --hidden`). The job on four cores has 15 steps.
+
+| calm | capped | capped, unpaced | 4 x 8 on four cores | 16 x 2 |
+|---|--:|--:|--:|--:|
+| 90f3ae10 | 156 (152 to 157) | 178 (175 to 183) | 17.6 (15.1 to 18.9) | 13.1 (12.9 to 13.6) |
+| **scripts** | 168 (168 to 180) | 197 (197 to 198) | 19.5 (17.3 to 22.9) | 13.6 (13.5 to 13.9) |
+| but with pieces of 64 KiB | | | | 14.4 (14.2 to 15.4) |
+| but with pieces of 256 KiB | | | | 14.5 (14.2 to 14.7) |
+
+- **Pacing through the first rank** takes 14% off the capped job, and takes 12% off the old path. This lab does not show the halving that real capped machines did, for either.
+- **The scripts lose 8% there,** and 10% unpaced. We suspect that they do not pack payloads, or that their pieces are too long for such a link. Neither was tried.
+- In a profile of the whole 16 x 2 program, `copy_lines` and `memmove` have 21%, the sockets' copy 4%, the sums' kernels 4%, and looking for rows 0.6%. The engines' threads have 11 to 12%, on cores that their ranks need.
+
+One rough run on a crowded machine, with only the incoming links capped and a queue of 6 ms, was *quicker* unpaced: 229 ms, against 349 paced and 359 on the old path. That was not followed up.
+
+## Faults
+
+`tests/faults/drive.py` played its 36 usual scenarios once with `LATECOMER_SCRIPTS=long`, and once more with `LATECOMER_PACING=off`, so that all ranks send. No promise was broken.
+Its scenarios on request, such as rails and jammed links, were not played. `ScriptedSums` of `tests/runtime/reconnect_test.cpp` resets either kind of sender's connection, and counts the connections.
+
 ## Wrong guesses
 
 - **That ranks on their own sockets were the prototype's quarter on 16 nodes.** Its notes inferred that, since no switch explained the gain. Here one sender for a node is as quick as two, so the gain lies elsewhere.
@@ -78,6 +98,6 @@ The scripts are a104bf52. MPICH 5 ran nonblocking and in place, and was not tune
 
 - Find that quarter. Land addends in a few warm blocks, and keep the engine's thread off a core whose rank is staging.
 - A rank's turn at its transport is still the whole engine's turn, with one `epoll_wait` and the players' mutex.
-- Let observations ride on a script's commit, so that pieces and rows follow the link again. Payloads are not packed on slow links, and damage is not counted for the status.
+- Let the selector size the pieces again. Payloads are not packed on slow links, and damage is not counted for the status.
 - Share the backlog limit on fast links, and measure two rails and links of 10 Gb/s.
 - The butterfly as a builder, for 8 to 256 KiB.
