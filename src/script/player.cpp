@@ -176,8 +176,11 @@ void Player::finish(const Claim& claim, const Outcome& outcome) {
   if (!row.sends.empty()) play.carrier->send(play.head_of(row, outcome.content), body, row.sends);
 
   for (const RowId id : std::views::reverse(row.followers)) {
-    const QueueId queue = play.script->rows()[id].queue;
-    if ((queue == kCommonQueue || queue == queue_) && is_ready(*claim.progress, id))
+    const Row& next = play.script->rows()[id];
+    // In another's queue, a sum would wait behind all of that rank's folds.
+    const bool is_sum = next.reduces() && !next.reads_inputs();
+    if ((is_sum || next.queue == kCommonQueue || next.queue == queue_) &&
+        is_ready(*claim.progress, id))
       claim.progress->followers.push_back(id);
   }
 }

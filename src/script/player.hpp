@@ -24,7 +24,7 @@ class Player {
  public:
   // How far to look for a row. Each includes those before it.
   enum class Reach : uint8_t {
-    kFollowers,  // Only those in the queues that the next names.
+    kFollowers,  // Sums, and others only if they are in the queues that the next names.
     kOwnQueues,  // The common one, and this player's.
     kAllQueues,  // Not before their own ranks have had a chance, if those are waiting too.
   };

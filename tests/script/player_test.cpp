@@ -109,8 +109,9 @@ class RandomRun {
       thread.player.finish(*thread.claim, *std::exchange(thread.outcome, std::nullopt));
     } else if (thread.claim->row().is_message()) {
       thread.player.release(*thread.claim);
-    } else if ((thread.outcome = thread.player.make(*thread.claim))) {
-      return;
+    } else {
+      thread.outcome = thread.player.make(*thread.claim);
+      if (thread.outcome) return;
     }
     thread.claim.reset();
   }
@@ -211,6 +212,28 @@ TEST(Player, AQueueWhoseRankIsBusyIsNotLeftToTheEnd) {
     player.finish(claim, player.make(claim).value());
     EXPECT_LT(turn, claim.id + 4 * kRanks);
   }
+}
+
+TEST(Player, WhoeverTakesTheLastAddendMakesTheSum) {
+  std::mt19937 random(6);
+  Job job(layout_of({2, 1}), {sum_of(64 * 16, 64)}, random);
+  std::vector<Player> players;
+  for (Rank rank = 0; rank < 3; ++rank) {
+    players.emplace_back(job.ledger(rank / 2), queue_of_rank(rank % 2));
+    job.enter(rank, players.back());
+  }
+  for (Player& player : players) {
+    while (player.play(Reach::kAllQueues)) {
+    }
+  }
+  uint32_t sums = 0;
+  while (const std::optional<Job::Message> message = job.take_message(0, 0)) {
+    const Player::Admission admission = players[0].admit(message->head);
+    copy_bytes(message->body, admission.room.data());
+    players[0].finish(admission.claim, admission.outcome);
+    sums += players[0].play(Reach::kFollowers) == Action::kRound;
+  }
+  EXPECT_EQ(sums, 8);
 }
 
 // Node 1 has played what it can of the first operation, and node 0 has a message of that.
