@@ -9,6 +9,7 @@ namespace lc::sim {
 namespace {
 
 using namespace std::chrono_literals;
+using workload::DataKind;
 
 Scenario scripted(Scenario scenario, std::string_view which = "short,long") {
   scenario.choices.tuning.scripted = protocol::Scripted::parse(which);
@@ -29,7 +30,7 @@ Scenario random_job(std::mt19937_64& random) {
        .compute = any_of(random, {0us, 700us}),
        .halo_bytes = any_of<uint64_t>(random, {0, 16 * kKiB}),
        .vector_bytes = any_of<uint64_t>(random, {0, 8, 264, 70'000, 300'000, 4 * kMiB + 8}),
-       .data = static_cast<workload::DataKind>(random() % 4),
+       .data = any_of(random, {DataKind::kForces, DataKind::kSparse, DataKind::kOwned}),
        .seed = random()},
       // The longer lateness lets ranks fall asleep.
       {.late = any_of(random, {400us, 9000us}), .burst_gap = 1ms});
@@ -101,6 +102,7 @@ TEST(Scripts, WhatTheModelLacksIsRefused) {
   expect_refused([](Scenario& it) { it.play.completion = workload::Completion::kLocal; });
   expect_refused([](Scenario& it) { it.play.pacing = "off"; });
   expect_refused([](Scenario& it) { it.faults.emplace_back(); });
+  expect_refused([](Scenario& it) { it.workload.data = DataKind::kWide; });
   expect_refused([](Scenario& it) { it.recorded_step = 0; });
 }
 

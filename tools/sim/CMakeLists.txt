@@ -43,5 +43,5 @@ lc_component(sim
     simulation.cpp
     sweep.cpp
     world.cpp
-  LINKS lc_base lc_baselines lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_script lc_sum
-        lc_workload PkgConfig::MPFR Threads::Threads)
+  LINKS lc_base lc_baselines lc_engine lc_kernel_costs lc_protocol lc_record lc_recovery lc_script lc_slots
+        lc_sum lc_workload PkgConfig::MPFR Threads::Threads)

@@ -6,11 +6,11 @@
 
 namespace lc::sim {
 
-// The last that waits, since the first has the halos to send. It does not leave before the commit,
-// and makes what writes are left before it does.
+// The first rank's process has the card. While that rank is away, the next that waits stands for
+// its engine's thread. A poster makes what writes are left before it leaves.
 const SimRanks::Member* SimRanks::poster() const {
-  const auto found = std::ranges::find(members_.rbegin(), members_.rend(), true, &Member::waiting);
-  return found == members_.rend() ? nullptr : &*found;
+  const auto found = std::ranges::find(members_, true, &Member::waiting);
+  return found == members_.end() ? nullptr : &*found;
 }
 
 void SimRanks::offer_writes() {

@@ -1,13 +1,22 @@
 #include "sim/scripts/sim_slots.hpp"
 
+#include "script/grid_script.hpp"
+
 namespace lc::sim {
 
 using protocol::Urgency;
 
 namespace {
 
-constexpr uint32_t kTrailerBytes = 128;
-constexpr uint64_t kWindowBytes = 256 * kKiB;
+constexpr uint64_t kSetBytes = 4 * protocol::kOperationBytes;
+const uint64_t kAreaBytes = slots::Area::bytes_for(1, kSetBytes);
+// No write is ever lost here.
+constexpr Duration kPatience = std::chrono::hours(24);
+
+const slots::Keys& public_keys() {
+  static const slots::Keys kKeys;
+  return kKeys;
+}
 
 SimSlots::Inbox inbox_of(const SlotMessage& message) {
   if (!message.is_piece()) return SimSlots::Inbox::kControl;
@@ -17,48 +26,70 @@ SimSlots::Inbox inbox_of(const SlotMessage& message) {
 
 }  // namespace
 
+SimSlots::SimSlots(World& world, NodeId node, Cores& cores, Places& places)
+    : world_(world),
+      node_(node),
+      cores_(cores),
+      places_(places),
+      memory_(kAreaBytes),
+      area_({memory_.as<std::byte>(), kAreaBytes}, 1, kSetBytes),
+      poster_(area_, public_keys(), world.ledgers.of(node), *this,
+              {node, world.layout.node_count(), slots::Window::for_nodes(world.layout.node_count()),
+               kPatience, [&world](NodeId peer, const protocol::Operation& operation) {
+                 return script::grid_script(world.layout, peer, operation);
+               }}) {}
+
+// ---- Sending ----
+
 void SimSlots::send(const script::Head& head, const script::Body& body,
                     std::span<const script::Send> sends) {
-  const protocol::Payload payload = head.content.bytes > 0 ? places_[body.place] : nullptr;
-  for (const auto [to, urgency] : sends) {
-    // The receiver may be on another thread, and a payload's count is not made for that.
-    SlotMessage message{head, urgency, payload ? resized(payload, payload->bytes) : nullptr};
-    orders_[static_cast<size_t>(urgency)].push_back({to, make_recycled(std::move(message))});
-  }
-  may_have_write_ = true;
+  if (head.label.topic == script::Topic::kPieces) return orders_.push({head, body.place, sends});
+  for (const script::Send& each : sends)
+    control_writes_.push(transfer_of({head, body.place, each}));
 }
 
-bool SimSlots::fits_window(const Order& order) const {
-  return !order.message->is_piece() ||
-         std::ranges::find(under_way_, order.to, &UnderWay::to) == under_way_.end();
+Transfer SimSlots::transfer_of(const slots::Parcel& parcel) {
+  const uint32_t bytes = parcel.head.content.bytes;
+  // A copy, since the receiver may be on another thread, and a payload's count is not made for
+  // that.
+  SlotMessage message{parcel.head, parcel.send.urgency,
+                      bytes > 0 ? resized(places_[parcel.place], bytes) : nullptr};
+  return {.from = node_,
+          .to = parcel.send.to,
+          .bytes = bytes + sizeof(slots::Trailer),
+          .bulk = message.is_piece(),
+          .acknowledged = true,
+          .to_slot = true,
+          .content = make_recycled(std::move(message))};
 }
 
 std::optional<Transfer> SimSlots::prepare_write() {
-  if (!may_have_write_) return std::nullopt;
-  for (std::deque<Order>& orders : orders_) {
-    if (!orders.empty() && orders.front().message->is_piece() && bytes_under_way_ >= kWindowBytes)
-      break;
-    const auto next =
-        std::ranges::find_if(orders, [&](const Order& it) { return fits_window(it); });
-    if (next == orders.end()) continue;
-    const uint32_t bytes = next->message->head.content.bytes + kTrailerBytes;
-    Transfer write{.from = node_,
-                   .to = next->to,
-                   .bytes = bytes,
-                   .bulk = next->message->is_piece(),
-                   .acknowledged = true,
-                   .receipt = next->to | kSlotReceipt,
-                   .to_slot = true,
-                   .content = next->message};
-    orders.erase(next);
-    if (write.bulk) {
-      under_way_.push_back({write.to, bytes});
-      bytes_under_way_ += bytes;
-    }
-    return write;
+  if (!control_writes_.empty()) return control_writes_.pop();
+  if (piece_writes_.empty()) give_poster_a_turn();
+  while (piece_writes_.empty() && !orders_.empty()) give_poster_a_turn();
+  return piece_writes_.empty() ? std::nullopt : std::optional(piece_writes_.pop());
+}
+
+void SimSlots::give_poster_a_turn() {
+  for (; !orders_.empty(); orders_.drop_front()) {
+    Order& order = orders_.front();
+    order.sends = area_.rings().front().push(order.head, order.place, order.sends);
+    if (!order.sends.empty()) break;
   }
-  may_have_write_ = false;
-  return std::nullopt;
+  poster_.take_turn(world_.now());
+}
+
+slots::Wire::Status SimSlots::write(const slots::Parcel& parcel, const slots::Trailer& /*trailer*/,
+                                    uint64_t /*end*/) {
+  piece_writes_.push(transfer_of(parcel));
+  piece_writes_.back().receipt =
+      under_way_.put({parcel.send.to, parcel.head.content.bytes}) | kSlotReceipt;
+  return Status::kPosted;
+}
+
+void SimSlots::send_reliably(const slots::Parcel& /*parcel*/) {
+  throw Error(LC_ERR_ARGUMENT,
+              "--scripts cannot play a message that fits no slot, and so would go over TCP");
 }
 
 void SimSlots::post(Transfer write) {
@@ -68,11 +99,11 @@ void SimSlots::post(Transfer write) {
 }
 
 void SimSlots::note_acknowledged(uint32_t receipt) {
-  const auto gone = std::ranges::find(under_way_, receipt & ~kSlotReceipt, &UnderWay::to);
-  bytes_under_way_ -= gone->bytes;
-  under_way_.erase(gone);
-  may_have_write_ = true;
+  const auto [to, body_bytes] = under_way_.take(receipt & ~kSlotReceipt);
+  poster_.on_written(to, body_bytes);
 }
+
+// ---- Receiving ----
 
 void SimSlots::land(const Transfer& write) {
   cores_.use_memory(write.bytes);

@@ -3,13 +3,17 @@
 // The Carrier of one node, for a card that writes into other nodes' memory. Each message is one
 // write into a slot of its own, and ends with its head. So it needs no grant and no completion: any
 // waiting rank finds it, and takes the body out. One rank, the *poster*, makes all of the node's
-// writes, in the order of their urgency and as far as a window allows.
+// writes. For pieces it runs the library's own slots::Poster, with its order and its window.
+//
+// The agreement's messages are writes too, which go first and need no room in the window. Slots
+// have no bytes here, so inboxes stand in for slots::Reader.
 
-#include <deque>
 #include <map>
 
 #include "sim/host/cores.hpp"
+#include "sim/node/lazy_pages.hpp"
 #include "sim/scripts/sample_buffers.hpp"
+#include "slots/poster.hpp"
 
 namespace lc::sim {
 
@@ -24,7 +28,7 @@ struct SlotMessage {
   bool is_piece() const { return head.label.topic == script::Topic::kPieces; }
 };
 
-class SimSlots final : public script::Carrier {
+class SimSlots final : public script::Carrier, slots::Wire {
  public:
   // What a rank looks at, in this order.
   enum class Inbox : uint8_t {
@@ -34,13 +38,12 @@ class SimSlots final : public script::Carrier {
     kStaying,
   };
 
-  SimSlots(World& world, NodeId node, Cores& cores, Places& places)
-      : world_(world), node_(node), cores_(cores), places_(places) {}
+  SimSlots(World& world, NodeId node, Cores& cores, Places& places);
 
   void send(const script::Head& head, const script::Body& body,
             std::span<const script::Send> sends) override;
 
-  // The poster's two steps. The first returns the next write, and counts it as under way.
+  // The poster's two steps. The first returns the next write.
   std::optional<Transfer> prepare_write();
   void post(Transfer write);
   void note_acknowledged(uint32_t receipt);
@@ -52,24 +55,32 @@ class SimSlots final : public script::Carrier {
 
  private:
   struct Order {
-    NodeId to;
-    std::shared_ptr<SlotMessage> message;
+    script::Head head;
+    uint64_t place;
+    std::span<const script::Send> sends;
   };
   struct UnderWay {
     NodeId to;
-    uint32_t bytes;
+    uint32_t body_bytes;
   };
 
-  bool fits_window(const Order& order) const;
+  Status write(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end) override;
+  void send_reliably(const slots::Parcel& parcel) override;
+
+  Transfer transfer_of(const slots::Parcel& parcel);
+  void give_poster_a_turn();
 
   World& world_;
   NodeId node_;
   Cores& cores_;
   Places& places_;
-  std::array<std::deque<Order>, protocol::kUrgencies> orders_;
-  std::vector<UnderWay> under_way_;
-  uint64_t bytes_under_way_ = 0;
-  bool may_have_write_ = false;
+  LazyPages memory_;  // Only its ring of orders is touched.
+  slots::Area area_;
+  slots::Poster poster_;
+  Fifo<Order> orders_;  // The ranks' rings, as one.
+  Fifo<Transfer> control_writes_;
+  Fifo<Transfer> piece_writes_;  // Of the poster's turn, which have yet to take their time.
+  Pool<UnderWay> under_way_;     // By receipt.
   std::map<std::pair<Inbox, Seq>, Fifo<std::shared_ptr<SlotMessage>>> landed_;  // None is empty.
 };
 
