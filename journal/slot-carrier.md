@@ -65,3 +65,4 @@ If an endpoint cannot be opened, its process warns and sends frames.
 9. **A third communicator gets no endpoint,** even after another has been freed, and nodes may choose different ones.
 10. **Fault tests.** By hand, on `net` with three nodes of two, 15 pauses of 0.3 s changed no sum, and a kill ended the job in 0.3 s with the right rank named.
     The fault suites and cuts have not been played over slots, nor has a model been checked.
+11. **A job over `libfabric:net` sometimes takes a quarter of its timeout longer,** outside its sums: 1 of 16 runs with scripts, and 2 of 16 without, on four nodes with a timeout of 40 s. The cause was not found.
