@@ -62,6 +62,7 @@ void ProgressEngine::flush() {
 
 void ProgressEngine::flush_in_turn() {
   const uint64_t wanted = flushes_wanted_;
+  players_.send_again();
   players_.hand_over(pacer_);
   send_envelopes();
   if (!transport_->drained()) transport_->flush();
