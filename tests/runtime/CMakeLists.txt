@@ -164,6 +164,12 @@ if(NOT LATECOMER_SANITIZE)
   set(program reconnect_test)
   job_test(baselines_reconnect 4 2 "*/Reconnect.*")
   job_test(baselines_reconnect_lone_ranks 2 2 "*/Reconnect.*")
+  set(all_send LATECOMER_SCRIPTS=long LATECOMER_PACING=off)
+  set(first_sends LATECOMER_SCRIPTS=long LATECOMER_PACING=64K)
+  job_test(scripted_connections_of_all 6 3 "*/ScriptedSums.Every*" ${all_send})
+  job_test(scripted_connections_of_first 6 3 "*/ScriptedSums.Only*" ${first_sends})
+  job_test(scripted_reconnect_another_rank 4 2 "*/ScriptedSums.*AnotherRank*" ${all_send})
+  job_test(scripted_reconnect_first_rank 4 2 "*/ScriptedSums.*OfTheFirstRank*" ${first_sends})
   job_test(baselines_reconnect_a_stripe 4 2 "*/ReconnectAStripe.*" LATECOMER_ENGINES=2
            LATECOMER_PIECE_BYTES=32768 LATECOMER_DISABLE=io-threads)
 
