@@ -1,6 +1,6 @@
 # The compiler puts a call before each of these targets' accesses to memory, as for ThreadSanitizer.
 # But it is hooks.cpp that answers, and not the sanitizer's library.
-foreach(target latecomer lc_baselines lc_engine lc_net lc_protocol lc_recovery lc_shm lc_watchdog)
+foreach(target latecomer lc_baselines lc_engine lc_net lc_protocol lc_recovery lc_script lc_shm lc_watchdog)
   target_compile_options(${target} PRIVATE -fsanitize=thread -U__SANITIZE_THREAD__ -Wno-tsan
                                            --param=tsan-instrument-func-entry-exit=0)
 endforeach()

@@ -56,6 +56,15 @@ SLOT_BUGS = {
     "a damaged body counts as sound": (
         WRONG_VALUE, "net/fabric/link_keeping.cpp", "of_copy != entry.body_digest", "false"),
 }
+# These are hunted with LATECOMER_SCRIPTS set, and so also show that its jobs reach the scripts.
+SCRIPT_BUGS = {
+    "a row's piece may be copied out before it is made": (
+        WRONG_VECTOR, "script/player.cpp", "addends_.clear();",
+        "if (row.yields_result()) play.buffers->keep(row, {}); addends_.clear();"),
+    "a row's piece may be copied out before it has arrived": (
+        WRONG_VECTOR, "script/player.cpp", "const Outcome outcome{head.content, *place};",
+        "const Outcome outcome{head.content, *place}; if (row.yields_result()) play.buffers->keep(row, outcome);"),
+}
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {
     "an output is ready on a frozen node": (
@@ -68,7 +77,7 @@ RARE_BUGS = {
 
 def hunt(name, options):
     """A race may also crash a job, but so may a broken set-up: only the failure that is named for it is a catch."""
-    symptom, *change = (BUGS | SLOT_BUGS | RARE_BUGS)[name]
+    symptom, *change = (BUGS | SLOT_BUGS | SCRIPT_BUGS | RARE_BUGS)[name]
     command = [options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6", "--most-failures", "100"]
     if name in SLOT_BUGS:
         command.append("--slots")
@@ -76,6 +85,8 @@ def hunt(name, options):
     caught, others = None, []
     with tempfile.TemporaryDirectory() as folder:
         environment = {**os.environ, "LD_PRELOAD": link_planted(options.build, f"lib/{library.name}", change, folder)}
+        if name in SCRIPT_BUGS:
+            environment["LATECOMER_SCRIPTS"] = "short,long"
         start = time.monotonic()
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
             for line in run.stderr:
@@ -94,7 +105,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000, help="how long to look")
     parser.add_argument("--rare", action="store_true", help="plant the bugs that take long to find")
     options = parser.parse_args()
-    names = RARE_BUGS if options.rare else SLOT_BUGS | BUGS
+    names = RARE_BUGS if options.rare else SLOT_BUGS | SCRIPT_BUGS | BUGS
     with ThreadPoolExecutor(4) as pool:
         sys.exit(not all(list(pool.map(lambda name: hunt(name, options), names))))
 
