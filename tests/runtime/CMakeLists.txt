@@ -188,6 +188,13 @@ if(NOT LATECOMER_SANITIZE)
     job_test(fork_beside_sockets 2 2 "*" LATECOMER_TRANSPORT=tcp)
   endif()
 
+  add_executable(missed_script_test job.cpp missed_script_test.cpp)
+  set_target_properties(missed_script_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(missed_script_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
+  set(program missed_script_test)
+  job_test(missed_script 4 2 "*" LATECOMER_SCRIPTS=short,long LATECOMER_TRANSPORT=tcp LATECOMER_PACING=off
+           LATECOMER_PIECE_BYTES=8192 LATECOMER_TIMEOUT=10)
+
   add_executable(exhaustion_test exhaustion_test.cpp)
   set_target_properties(exhaustion_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(exhaustion_test PRIVATE latecomer lc_test_support lc_watchdog GTest::gmock
