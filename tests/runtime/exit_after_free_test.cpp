@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "datagram_sockets.hpp"
 #include "latecomer/latecomer.h"
 
 namespace {
@@ -44,6 +45,13 @@ extern "C" [[gnu::visibility("default")]] ssize_t sendto(int socket, const void*
   return ::syscall(SYS_sendto, socket, packet, bytes, flags, to, to_bytes);
 }
 
+extern "C" [[gnu::visibility("default")]] ssize_t send(int socket, const void* packet, size_t bytes,
+                                                       int flags) {
+  if (lc::test::is_datagram_socket(socket) && datagrams_to_pass-- <= 0)
+    return static_cast<ssize_t>(bytes);
+  return ::syscall(SYS_sendto, socket, packet, bytes, flags, nullptr, 0);
+}
+
 int main() {
   lc_comm* world = nullptr;
   lc_comm* comm = nullptr;
@@ -52,8 +60,8 @@ int main() {
   for (int step = 0; step < 2000; ++step) require_success(lc_barrier(comm));
   require(datagrams_to_pass < INT32_MAX, "no message went as a datagram");
 
-  // Its report passes, and its vote does not.
-  if (lc_comm_rank(comm) == 0) datagrams_to_pass = 1;
+  // Its report passes, and its vote does not. In a script, the only witness sends no report.
+  if (lc_comm_rank(comm) == 0) datagrams_to_pass = std::getenv("LATECOMER_SCRIPTS") ? 0 : 1;
   if (std::getenv("LC_TEST_WITHOUT_FREE") != nullptr) {
     require_success(lc_barrier(comm));
     return 0;
