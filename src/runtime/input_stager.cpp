@@ -170,11 +170,14 @@ Seq InputStager::over_for_all(Seq enough) const {
 }
 
 void InputStager::open(Seq seq, const Operation& operation, size_t board_rows) {
-  if (!group_.info.scripted.covers(operation)) return open_for_engine(seq, operation);
+  const bool scripted = group_.info.scripted.covers(operation);
+  const bool lends = scripted ? operation.is_bulk()
+                              : group_.info.is_scheduled(operation) || !shm::fits_entry(operation);
+  if (lends) await_earlier_openers(seq);
+  if (!scripted) return open_for_engine(seq, operation);
   shm::Slot& slot = memory_.slot(seq);
   slot.scripted = seq;
-  if (!operation.is_bulk()) return;
-  await_earlier_openers(seq);
+  if (!lends) return;
   const auto lend_board = [&](size_t lines) {
     const uint64_t bytes = lines * sizeof(script::Board::Line);
     return memory_.board_pool().lend(memory_.file(), bytes, seq, over_for_engine()).address;
@@ -192,8 +195,6 @@ void InputStager::open_for_engine(Seq seq, const Operation& operation) {
   protocol::FoldBoard(slot.counters, std::span(slot.cells).first(pieces), ranks).reset();
   const bool scheduled = group_.info.is_scheduled(operation);
   if (!scheduled && shm::fits_entry(operation)) return;
-
-  await_earlier_openers(seq);
 
   shm::SharedHeader& header = memory_.header();
   const uint64_t partial_bytes = 2 * pieces * partial_stride_bytes(group_.info, operation);
