@@ -19,9 +19,12 @@ target_link_libraries(pause_test PRIVATE latecomer lc_baselines lc_checksum CLI1
 add_test(NAME pauses.seeds COMMAND pause_test --seeds 140 --jobs 24)
 add_test(NAME pauses.stripes COMMAND pause_test --first 140 --seeds 48 --jobs 24)
 set_tests_properties(pauses.stripes PROPERTIES ENVIRONMENT LATECOMER_ENGINES=3)
+add_test(NAME pauses.scripts COMMAND pause_test --first 288 --seeds 24 --jobs 24)
+set_tests_properties(pauses.scripts PROPERTIES ENVIRONMENT LATECOMER_SCRIPTS=short,long)
 add_test(NAME pauses.planted_bugs
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
-set_tests_properties(pauses.seeds pauses.stripes pauses.planted_bugs PROPERTIES LABELS pauses PROCESSORS 8)
+set_tests_properties(pauses.seeds pauses.stripes pauses.scripts pauses.planted_bugs
+                     PROPERTIES LABELS pauses PROCESSORS 8)
 if(LIBFABRIC_FOUND)
   add_test(NAME pauses.slots COMMAND pause_test --slots --first 192 --seeds 96 --jobs 24)
   set_tests_properties(pauses.slots PROPERTIES LABELS pauses PROCESSORS 8)
