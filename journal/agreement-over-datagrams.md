@@ -39,7 +39,7 @@ The guess was that a current libsodium would make AES-GCM quick. That build does
 
 ## What each change gains
 
-These figures are **rough**: four cores of a 32-core Intel machine whose load was 44 to 75, over loopback. No idle machine was to be had, so **32 ranks were not timed.**
+These figures are **rough**: four cores of a 32-core Intel machine whose load was 44 to 75, over loopback. No idle machine was to be had then; [the next section](#on-an-idle-machine) has 32 ranks.
 They are the microseconds that a blocking sum adds to a step with 200 us of compute: the median of three alternated runs, and their range. Every result was checked, and none was wrong.
 The library had Debian's libsodium, three witnesses among four nodes, and no timings in its scripts yet. The prototype has two witnesses and a cipher of its own. Each row after the fourth takes one thing away from the scripts.
 
@@ -58,16 +58,38 @@ The library had Debian's libsodium, three witnesses among four nodes, and no tim
 
 With one rank a node, the last two rows change nothing, so they show the noise: about 3 us. Connected sockets and patience are within it.
 Two nodes also give a second reader nothing to read. So one reader was chosen for its simplicity, and the question is open: a witness of eight nodes reads seven reports in a row.
-The switches were a few lines each, and are not in the history.
+The switches are in ed81d4a9.
 
 Scalars take 0.55 of the engine's time, but 1.2 to 1.4 of MPI's and up to twice the prototype's. At 4 KiB the gain is small; by the table above, AES-GCM costs 7 to 11 us for each message there.
 A profile of calls back to back on 2x2 was flat, and its first entries were the spinning itself, so the path into and out of a call was not thinned.
 
 At an MTU of 1,500, one run of 8 bytes on 2x2 took 42 us with the engine and 27 with scripts; 31 with a range of ports, and 49 with one too tight for the socket.
 
+## On an idle machine
+
+90f3ae10 and c78fb6c4 ran in turn, three times each, on an idle virtual EPYC of 32 cores, over loopback with Reno and with Debian's libsodium. The figure is as above: the median run, and the range.
+Every result was checked, and none was wrong. "MPI" is the best for each cell of four settings that won for the prototype: MPICH 5 over UCX, plain and with eager recursive doubling, and `han` of Open MPI 4 and 5. They were not tuned again.
+
+| nodes x ranks | bytes | 90f3ae10 | c78fb6c4, switch off | scripts | MPI | scripts / MPI | required |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 4x8 | 8 | 87 (82-89) | 76 (69-85) | 45 (44-49) | 47 (45-51) | 0.96 | 0.75 |
+| | 512 | 102 (95-108) | 86 (83-92) | 54 (52-56) | 49 (44-54) | 1.10 | 0.75 |
+| | 4,096 | 134 (122-147) | 112 (90-117) | 85 (79-86) | 73 (73-82) | 1.16 | 0.9 |
+| 8x4 | 8 | 124 (113-136) | 113 (104-117) | 60 (53-78) | 65 (57-69) | 0.92 | 0.75 |
+| | 512 | 137 (127-154) | 133 (123-139) | 70 (65-78) | 70 (69-72) | 1.00 | 0.75 |
+| | 4,096 | 183 (156-188) | 164 (157-177) | 116 (111-118) | 90 (85-120) | 1.28 | 0.9 |
+| 2x4 | 8 | 39 (30-49) | 30 (29-35) | 24 (22-24) | 17 (17-19) | 1.42 | 1.0 |
+| | 512 | 43 (37-46) | 38 (35-41) | 27 (27-29) | 22 (20-22) | 1.27 | 1.0 |
+| | 4,096 | 50 (50-53) | 43 (42-55) | 44 (42-46) | 28 (27-28) | 1.59 | 1.0 |
+| 8x1 | 8 | 83 (83-91) | 79 (76-90) | 49 (49-57) | 43 (41-46) | 1.13 | 1.0 |
+| | 512 | 104 (86-107) | 99 (89-119) | 60 (54-62) | 44 (41-46) | 1.35 | 1.0 |
+| | 4,096 | 115 (113-116) | 117 (110-121) | 106 (100-111) | 49 (47-54) | 2.18 | 1.6 |
+
+So on 32 ranks a scalar takes half of 90f3ae10's time and about MPI's, and **every required ratio is missed.** With the switch off, two and four nodes have one witness fewer than at 90f3ae10, which may explain their gain.
+
 ## Still to do
 
-1. Time 4x8, 8x4, 2x4 and 8x1 on an idle machine, with AEGIS, and with several readers. Those need each reader's thread, and the rule for filters must not take an unread datagram for a lost one.
+1. Time those shapes with AEGIS, and with several readers. Those need each reader's thread, and the rule for filters must not take an unread datagram for a lost one.
 2. Trace the 10 us between a scalar here and in the prototype, with cold caches. A body is also copied into its packet and sealed once for each receiver.
 3. A report that lies in the socket while this node's rank is late is timed from when it is read, so its sender may seem late too. The kernel's time of arrival would mend that.
 4. Sums of 1 KiB still go one by one, because of the ledger's `kWindowResultBytes`. Sharing datagrams does not change that.

@@ -56,6 +56,6 @@ One rank often took a quarter of the timeout longer to exit than the others. Tha
 2. **Play everything again** on the library as it then is, and on idle cores. Not played at all: the other scenarios of `tests/faults`, `tests/faults/detection`, `tests/shortage`, `tests/rdma`,
    the limits on descriptors and memory, the tests of MPI, Python and PyTorch, and every sanitizer.
 3. **Exit without datagrams.** Any rank may send a vote, and over its own connection, which it may first have to dial. One turn at exit does not finish that. This needs a test, as does the flush above.
-4. **The pause test** has no set of seeds under the switch in CI yet, since none was played on the library with presums. It needs 96 to try every point in every layout. It should also pause a whole process, and catch a planted bug in the agreement: both of today's are in pieces, which `short` alone does not play.
+4. **The pause test** plays 24 seeds under the switch in CI. It needs 96 to try every point in every layout. It should also pause a whole process, and catch a planted bug in the agreement: both of today's are in pieces, which `short` alone does not play.
 5. **A failed communicator's plays never end,** so its process counts as busy until the communicator is freed, and its engine cannot nap. Drop them at the verdict. This is from reading, and its cost was not measured.
 6. **Scenarios that count a mechanism** (`quick_*`, `lent_*`, `striped_*`, `relayed_*`, `claimed_*`) must count the scripts' own, or go with the old path. Otherwise they pass without reaching what they are for.

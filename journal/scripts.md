@@ -47,6 +47,25 @@ Once a rank enters operation *k* + 32, its node has committed *k* + 16. So every
   That was found on paper.
 - **`Ledger::acknowledge` took a failed exchange for a freeze.** That held for one engine. Two players can acknowledge one operation and vote for the one before at once, so both now try again.
 
+## Where it stood at c78fb6c4
+
+`LATECOMER_SCRIPTS=short,long` plays short calls and long allreduces, and is off. Such an operation never reaches the old `Participant`, unless it is slow. The two paths share only the ledger, in order.
+The other way to bring scripts up was the stripes' seam, with the old agreement behind them. That needs code for each pairing of old and new parts, all of which would be deleted again.
+
+Sockets belong to a process, and its rank and its engine's thread share one player under a mutex. So no descriptor is passed between processes, and a half-read body never changes hands. The price is that nobody else can read a late rank's connections.
+
+| Part | State | Next | Page |
+|---|---|---|---|
+| Short sums | Half of the engine's time for scalars on 32 ranks, and about MPI's | Thin a call's entry and exit; several readers; AEGIS | [datagrams](agreement-over-datagrams.md), [agreement](agreement-script.md) |
+| Long sums over TCP | 4 to 5% slower than the engine, or level | Thin the rank's turn; packing; one limit for fast links | [TCP](scripts-over-tcp.md) |
+| Within a node | Up to a tenth slower | Find out why timed groups lost, where the prototype's gained a quarter | [folding](folding-in-scripts.md) |
+| libfabric | The carrier is tested, but the library does not use it | Pick up 4424557f, which wires it in; a third set of slots | [slots](slot-carrier.md) |
+| Simulator | Modelled `karsvik` takes 1,865 us, and 1,665 with a third set of slots | Measure the rows' costs; halos as rows; stepping out | [simulator](scripts-in-the-simulator.md) |
+| 8 to 256 KiB | Plays the grid | Pick up 3bae3880, an untimed builder of the butterfly | |
+| Faults | No wrong answer in the tests that were played | The list on its page | [faults](scripts-under-faults.md) |
+
+4424557f, 3bae3880 and ed81d4a9 are in the history, but none of their changes is in the tree.
+
 ## Not built: arrivals that shape the tree
 
 A row waits for all that it needs, and its count of ranks is fixed and checked. A late node is to *step out*: it sends its input straight to the roots, and others take its duties.
