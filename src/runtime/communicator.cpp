@@ -31,7 +31,7 @@ Communicator::Communicator(std::shared_ptr<Process> process,
           shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       exchange_(memory_, group_->info),
       reducer_(memory_, group_->info, process_->paths()),
-      stager_(*process_, *group_, exchange_, reducer_),
+      stager_(*process_, *group_, exchange_, reducer_, [this](Time now) { return play(now); }),
       copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
@@ -113,7 +113,7 @@ void Communicator::enqueue(Request& request) {
 // Called before returning to the user's computation, which must not hold up other ranks.
 void Communicator::leave_to_others() {
   if (group_->info.single_node()) wake_if_all_arrived();
-  if (player_) process_->engine().wake();
+  if (player_ && group_->runs_engine()) process_->engine().wake();
   if (!has_backlog()) return;
   try {
     if (!streamer_.joinable()) streamer_.start("lc-stream", [this] { stream_backlog(); });
@@ -285,7 +285,7 @@ bool Communicator::post_next(Time now) {
 
 // Returns the rows of the script of pieces, if there is one.
 size_t Communicator::post_to_player(const Operation& operation) {
-  if (!group_->info.scripted.covers(operation)) return 0;
+  if (!group_->info.scripted.covers(operation) || exchange_.carries(operation)) return 0;
   CommPlayer::Call call = player_->prepare(stager_.last_posted() + 1, operation);
   const size_t rows = call.pieces ? call.pieces->rows().size() : 0;
   process_->engine().players().post(*player_, std::move(call));

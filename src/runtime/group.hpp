@@ -28,7 +28,7 @@ struct Group {
   uint32_t local_index() const { return layout().local_index(info.rank); }
   // Every process that plays scripts has messages of its own.
   bool runs_engine() const {
-    return info.scripted.any() || (!info.single_node() && local_index() < info.engines);
+    return !info.single_node() && (info.scripted.any() || local_index() < info.engines);
   }
   // The local ranks that have not entered `seq`, which must not be over.
   std::vector<Rank> absent_ranks(Seq seq) const {

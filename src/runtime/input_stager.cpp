@@ -48,12 +48,13 @@ bool may_read_in_place(const shm::CommInfo& info, const Operation& operation) {
 }  // namespace
 
 InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
-                         shm::LocalReducer& reducer)
+                         shm::LocalReducer& reducer, PieceStager::Play play)
     : process_(process),
       group_(group),
       memory_(*group.memory),
       exchange_(exchange),
       reducer_(reducer),
+      piece_stager_(group, std::move(play)),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
 bool InputStager::slot_free(size_t queued_requests) {
@@ -89,6 +90,7 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   const bool staged = input.area == Address::kBlocks;
   uint64_t halo_balance = 0;
   if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
+  if (board_rows > 0) piece_stager_.prepare(seq, operation, staged, over_for_engine());
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
   if (ticket == 0) open(seq, operation, board_rows);
@@ -116,6 +118,7 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   entry.excused = excused;
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
   entry.passed_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
+  if (board_rows > 0) piece_stager_.describe_input(entry, seq, staged, now);
   if (exchange_.in_use()) exchange_.post(seq, call, {}, now - excused, stride - excused);
   entry.seq.store(seq);
   last_posted_ = seq;
@@ -123,7 +126,9 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   announce(operation);
   if (call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))
     memory_.header().wait_queue.wake();
-  if (staged) stage_pieces(ticket, source.data(), given);
+  if (staged)
+    board_rows > 0 ? stage_for_script(ticket, source.data())
+                   : stage_pieces(ticket, source.data(), given);
   return {seq, operation, &request, ticket};
 }
 
@@ -170,8 +175,13 @@ void InputStager::open(Seq seq, const Operation& operation, size_t board_rows) {
   slot.scripted = seq;
   if (!operation.is_bulk()) return;
   await_earlier_openers(seq);
-  const uint64_t bytes = board_rows * sizeof(script::Board::Line);
-  slot.board = memory_.board_pool().lend(memory_.file(), bytes, seq, over_for_engine()).address;
+  const auto lend_board = [&](size_t lines) {
+    const uint64_t bytes = lines * sizeof(script::Board::Line);
+    return memory_.board_pool().lend(memory_.file(), bytes, seq, over_for_engine()).address;
+  };
+  slot.board = lend_board(board_rows);
+  slot.presums =
+      lend_board(script::Presums::board_lines(memory_.local_ranks(), operation.piece_count()));
   lend_result(seq, operation);
 }
 
@@ -270,6 +280,14 @@ std::pair<Address, uint64_t> InputStager::stage_halo(Seq seq, const Request& req
                                        request.receives)};
 }
 
+void InputStager::stage_for_script(uint32_t ticket, const std::byte* source) {
+  const Operation& operation = memory_.entry(last_posted_, ticket).operation;
+  if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
+    process_.engine().hand_back();
+  piece_stager_.stage(last_posted_, ticket, source, staging_route(operation, memory_.local_ranks()),
+                      [&] { announce(operation); });
+}
+
 // Piece by piece, so that the others can fold the first while this rank copies the rest.
 void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, ElementRange given) {
   const Seq seq = last_posted_;
@@ -282,10 +300,9 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
   const CachePath cache_path = staging_route(operation, memory_.local_ranks());
   const bool is_last = ticket + 1 == memory_.local_ranks() && !group_.info.single_node();
   StagingBreaks breaks(process_, group_, seq, ticket, operation.bytes());
-  engine::StagingOrder steps(
-      group_.layout(), group_.info.rank, ticket, operation,
-      !group_.info.scripted.covers(operation) && seq >= direct_folds_resume_ &&
-          memory_.ledger().mechanisms().allows(protocol::Mechanism::kDirectFolds));
+  engine::StagingOrder steps(group_.layout(), group_.info.rank, ticket, operation,
+                             seq >= direct_folds_resume_ && memory_.ledger().mechanisms().allows(
+                                                                protocol::Mechanism::kDirectFolds));
   while (!steps.done()) {
     shm::OpState* open = reducer_.op_state(seq);
     // If the opener's call differs, so do its pieces.

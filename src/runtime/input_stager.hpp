@@ -6,6 +6,7 @@
 #include "runtime/group.hpp"
 #include "runtime/process.hpp"
 #include "runtime/request.hpp"
+#include "runtime/scripts/piece_stager.hpp"
 #include "shm/local_reducer.hpp"
 #include "shm/small_exchange.hpp"
 
@@ -16,7 +17,7 @@ namespace lc::runtime {
 class InputStager {
  public:
   InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
-              shm::LocalReducer& reducer);
+              shm::LocalReducer& reducer, PieceStager::Play play);
 
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
@@ -48,6 +49,7 @@ class InputStager {
   void await_opener(Seq seq);
   // Returns its table, and that table's balance.
   std::pair<shm::Address, uint64_t> stage_halo(Seq seq, const Request& request);
+  void stage_for_script(uint32_t ticket, const std::byte* source);
   void stage_pieces(uint32_t ticket, const std::byte* source, protocol::ElementRange given);
   void seal_if_sent(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes);
   void announce(const protocol::Operation& operation);
@@ -57,6 +59,7 @@ class InputStager {
   shm::CommMemory& memory_;
   shm::SmallExchange& exchange_;
   shm::LocalReducer& reducer_;
+  PieceStager piece_stager_;
   uint32_t local_index_;
   Seq last_posted_ = 0;
   Seq direct_folds_resume_ = 0;

@@ -197,15 +197,19 @@ void Process::open_local_processes() {
 
 // One rank does it for all, since reading a large machine's topology takes long.
 void Process::assign_domains() {
+  const bool has_domains = engine::may_have_domains(local_processes_.size());
   if (local_processes_.begin()->first != roster_.self ||
-      !engine::may_have_domains(local_processes_.size()))
+      !(has_domains || tuning_.scripted.long_sums))
     return;
   std::vector<cpu_set_t> cpus;
   cpus.reserve(local_processes_.size());
   for (const auto& [rank, process] : local_processes_) cpus.push_back(cpus_of(roster_.cards[rank]));
-  const std::vector<uint32_t> domains = find_domains(cpus);
-  auto domain = domains.begin();
-  for (const auto& [rank, process] : local_processes_) process->domain() = *domain++;
+  const auto assign = [&](const std::vector<uint32_t>& numbers, auto field) {
+    auto number = numbers.begin();
+    for (const auto& [rank, process] : local_processes_) std::invoke(field, *process) = *number++;
+  };
+  if (has_domains) assign(find_domains(cpus), &shm::LocalProcess::domain);
+  if (tuning_.scripted.long_sums) assign(find_caches(cpus), &shm::LocalProcess::cache);
 }
 
 // Steps are matched between ranks by counting, so each world has files of its own. Only the first

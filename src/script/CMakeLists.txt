@@ -3,6 +3,8 @@ lc_component(script
     agreement_script.cpp
     grid_script.cpp
     player.cpp
+    presums.cpp
+    staging.cpp
     timings.cpp
     writer.cpp
   LINKS lc_protocol)

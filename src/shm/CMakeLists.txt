@@ -5,6 +5,7 @@ lc_component(shm
     comm_memory.cpp
     core_loan.cpp
     entries.cpp
+    folds.cpp
     gaps.cpp
     halo_digests.cpp
     halo_table.cpp

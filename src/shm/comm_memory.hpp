@@ -21,6 +21,7 @@
 #include "protocol/schedule/fold_board.hpp"
 #include "protocol/stats/comm_stats.hpp"
 #include "script/play.hpp"
+#include "script/presums.hpp"
 #include "shm/block_pool.hpp"
 #include "shm/local_process.hpp"
 #include "shm/piece_flags.hpp"
@@ -53,6 +54,7 @@ struct SharedHeader {
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
   std::atomic<Address> halo_area;  // Of all teams' bundles. Zero until a rank needs it.
+  std::atomic<Address> probes;     // Likewise: see runtime/scripts/neighbour_finder.hpp.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
@@ -106,6 +108,8 @@ struct alignas(2 * kCacheLineBytes) Slot {
   Address domain_sums;
   Address compact_partials;                    // See op_state.hpp.
   Address board;                               // Of a script's pieces.
+  Address presums;                             // Their board.
+  std::atomic<uint64_t> cut;                   // See script/presums.hpp.
   alignas(kCacheLineBytes) PieceFlags stored;  // Pieces of the result.
 
   // All that a small operation changes lies in this cache line.
@@ -134,6 +138,8 @@ struct alignas(2 * kCacheLineBytes) Entry {
   Duration stride;  // For these two, see protocol/core/arrivals.hpp.
   Duration excused;
   std::array<std::byte, protocol::kSmallBytes> small_input;  // For a halo, its table's balance.
+  Address ring;  // These two are for a long sum that has a script.
+  script::Giver giver;
 };
 
 // See small_exchange.hpp.
@@ -219,8 +225,10 @@ class CommMemory {
   // For openers, which take turns. Its blocks hold nothing else, as a Board demands.
   BlockPool& board_pool() { return board_pool_.front(); }
   script::Board board_of_pieces(Seq seq, size_t rows) {
-    void* lines = at(slot(seq).board, rows * sizeof(script::Board::Line)).data();
-    return {{static_cast<script::Board::Line*>(lines), rows}, seq};
+    return board_at(slot(seq).board, rows, seq);
+  }
+  script::Board board_of_presums(Seq seq, size_t lines) {
+    return board_at(slot(seq).presums, lines, seq);
   }
   script::Board board_of_agreement(Seq seq) {
     return {
@@ -291,6 +299,10 @@ class CommMemory {
   }
 
  private:
+  script::Board board_at(Address address, size_t lines, Seq seq) {
+    void* first = at(address, lines * sizeof(script::Board::Line)).data();
+    return {{static_cast<script::Board::Line*>(first), lines}, seq};
+  }
   Entry* entries(Seq seq) {
     return reinterpret_cast<Entry*>(&slots_[seq % protocol::kWindow * slot_bytes_]);
   }

@@ -31,11 +31,14 @@ class LocalProcess {
   CoreLoan& core_loan() { return flags_->core_loan; }
   // Zero until the node's lowest rank has set it. Only speed depends on it.
   std::atomic<uint32_t>& domain() { return flags_->domain; }
+  // Likewise. Ranks with the same number share a last-level cache.
+  std::atomic<uint32_t>& cache() { return flags_->cache; }
 
  private:
   struct Flags {
     std::atomic<bool> engine_asleep;
     std::atomic<uint32_t> domain;
+    std::atomic<uint32_t> cache;
     CoreLoan core_loan;
     Bells bells;
   };

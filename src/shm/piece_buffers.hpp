@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/schedule/grid.hpp"
-#include "shm/row_sums.hpp"
+#include "shm/folds.hpp"
 
 namespace lc::shm {
 
@@ -12,7 +11,11 @@ class PieceBuffers final : public script::Buffers {
   // The operation must be open.
   PieceBuffers(CommMemory& memory, const CommInfo& info, Seq seq, RowSums& sums, Rooms& rooms);
 
-  bool has_inputs(const script::Row& row) override;
+  Seq seq() const { return folds_.entries().seq(); }
+  // For a player that has found no row. Returns whether one was ready.
+  bool make_any_presum(Time now) { return folds_.make_any_presum(now); }
+
+  bool has_inputs(const script::Row& row) override { return folds_.has_inputs(row.label.piece); }
   std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
                                         std::span<const script::Outcome> addends) override;
   std::optional<uint64_t> place_for(script::RowId id, const script::Row& row,
@@ -24,13 +27,9 @@ class PieceBuffers final : public script::Buffers {
   std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
 
  private:
-  Address room_for(const script::Row& row, uint64_t bytes);
-
   CommMemory& memory_;
   RowSums& sums_;
-  Rooms& rooms_;
-  Entries entries_;
-  protocol::PieceOrder order_;
+  Folds folds_;
 };
 
 }  // namespace lc::shm

@@ -15,6 +15,8 @@ inline Address address_of(uint64_t place) { return std::bit_cast<Address>(place)
 // just the room that it needs, cut from a block that is lent to its operation.
 class Rooms {
  public:
+  static constexpr uint64_t kPieceBlockBytes = scaled(kMiB);
+
   Rooms(CommMemory& memory, uint64_t block_bytes) : memory_(memory), block_bytes_(block_bytes) {}
 
   // The room lasts until the node has committed `until`, and starts on a cache line.

@@ -24,6 +24,10 @@ class RowSums {
   // Valid until the next call. Throws if an addend is malformed.
   ByteView reduce(const Entries& entries, const script::Row& row,
                   std::span<const script::Outcome> addends);
+  // The same in two steps, between which the caller adds to the operands. Those stand for `ranks`.
+  OperandList& new_operands(std::span<const script::Outcome> addends = {});
+  ByteView combine(const protocol::Operation& operation, uint32_t piece, uint32_t ranks,
+                   sum::Form form, bool reads_inputs);
   PayloadWriter& writer() { return writer_; }
 
  private:

@@ -53,6 +53,14 @@ TEST(Domains, OfVeryManyRanksAreCutUp) {
   EXPECT_EQ(domains_on("package:1 core:256 pu:1", 256), Sizes(4, 64));
 }
 
+TEST(Caches, AreKnownForRanksThatStayInOne) {
+  const lc::testing::ScopedEnvironment environment{{"HWLOC_SYNTHETIC", kTwoSockets}};
+  std::vector<cpu_set_t> cpus(4);
+  for (const auto& [rank, cpu] : {std::pair(0, 0), {1, 6}, {1, 7}, {2, 8}, {3, 7}, {3, 8}})
+    CPU_SET(cpu, &cpus[rank]);
+  EXPECT_EQ(find_caches(cpus), (std::vector<uint32_t>{1, 1, 2, kUnknownCache}));
+}
+
 TEST(Domains, DoWithoutATopologyThatCannotBeRead) {
   const lc::testing::ScopedEnvironment environment{{"HWLOC_COMPONENTS", "stop"}};
   EXPECT_EQ(find_domains(std::vector<cpu_set_t>(32)), std::vector<uint32_t>(32, 0));

@@ -1,7 +1,8 @@
-// Shows that LATECOMER_SCRIPTS reaches the scripts. Needs several nodes.
+// Shows that LATECOMER_SCRIPTS reaches the scripts. The first test needs several nodes.
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "runtime/job.hpp"
 #include "support/scoped_environment.hpp"
@@ -64,6 +65,23 @@ TEST_F(Scripts, PlayTheCallsThatTheSettingNames) {
   // A job's last barrier may end by a verdict instead.
   EXPECT_NEAR(count_played("short", sums), barriers + 5 * nodes, nodes);
   EXPECT_NEAR(count_played("short,long", sums), barriers + 10 * nodes, nodes);
+}
+
+// Long enough for rings, where each rank has a core. In the last step nobody is late.
+TEST_F(Scripts, SumLongVectorsWhicheverRankIsLate) {
+  constexpr size_t kCount = 300'001;
+  const int nodes = comm.node(size - 1) + 1;
+  const std::vector<double> total = total_of(size, kCount);
+  const auto sums = [&](latecomer::Communicator& job) {
+    for (int late = 0; late <= size; ++late) {
+      std::vector<double> vector = input_of(rank, kCount);
+      job.barrier();
+      if (rank == late) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      job.allreduce(vector, vector);
+      EXPECT_TRUE(vector == total) << "with rank " << late << " late";
+    }
+  };
+  EXPECT_EQ(count_played("long", sums), (size + 1) * nodes);
 }
 
 TEST_F(Scripts, RefuseAnUnknownWord) {

@@ -4,6 +4,7 @@ lc_test(script
     check.cpp
     job.cpp
     player_test.cpp
+    presums_test.cpp
   LINKS lc_script lc_test_support fmt::fmt-header-only)
 
 if(NOT LATECOMER_SANITIZE)

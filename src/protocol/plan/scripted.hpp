@@ -21,7 +21,8 @@ struct Scripted {
   bool any() const { return short_calls || long_sums; }
   // What is left of it for one communicator.
   Scripted on(const Layout& layout, Algorithm algorithm) const {
-    return layout.node_count() > 1 && follows_arrivals(algorithm) ? *this : Scripted{};
+    if (!follows_arrivals(algorithm)) return {};
+    return {short_calls && layout.node_count() > 1, long_sums};
   }
   bool covers(const Operation& operation) const {
     return operation.is_bulk() ? long_sums && operation.call.kind == Kind::kAllreduce

@@ -14,7 +14,6 @@ using script::Action;
 using Answer = script::Player::Admission::Answer;
 
 constexpr uint64_t kShortBlockBytes = shm::kPageBytes;
-constexpr uint64_t kPieceBlockBytes = scaled(kMiB);
 
 }  // namespace
 
@@ -32,7 +31,7 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
           script::agreement_script(group_->layout(), group_->info.node()))),
       sums_(memory_, group_->info),
       short_rooms_(memory_, kShortBlockBytes),
-      piece_rooms_(memory_, kPieceBlockBytes),
+      piece_rooms_(memory_, shm::Rooms::kPieceBlockBytes),
       player_(memory_.ledger(), script::queue_of_rank(group_->local_index())) {}
 
 CommPlayer::Call CommPlayer::prepare(Seq seq, const protocol::Operation& operation) {
@@ -51,7 +50,7 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
     const std::optional<Action> action = player_.play(reach);
     if (action) tell_others(*action);
     if (other_call_) complain_of_other_call();
-    return joined || received || action;
+    return joined || received || action || (reach == Reach::kAllQueues && make_presum());
   } catch (const std::exception& error) {
     retry_on_bad_alloc([&] { complain({LC_CAUSE_ABORTED, {group_->info.rank}, describe(error)}); });
     return false;
@@ -83,12 +82,21 @@ void CommPlayer::join(const Call& call) {
     play.buffers = &piece_buffers_[seq % piece_buffers_.size()].emplace(memory_, group_->info, seq,
                                                                         sums_, piece_rooms_);
     player_.join(play);
+    last_with_pieces_ = seq;
   }
   play.buffers = &short_buffers_[seq % short_buffers_.size()].emplace(
       memory_, group_->info, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
   play.script = agreement_;
   play.board = memory_.board_of_agreement(seq);
   player_.join(std::move(play));
+}
+
+bool CommPlayer::make_presum() {
+  for (Seq seq = memory_.ledger().committed() + 1; seq <= last_with_pieces_; ++seq) {
+    std::optional<shm::PieceBuffers>& pieces = piece_buffers_[seq % piece_buffers_.size()];
+    if (pieces && pieces->seq() == seq && pieces->make_any_presum(monotonic_now())) return true;
+  }
+  return false;
 }
 
 // The node's engine may wait for the ledger, with an operation that has no script.

@@ -80,6 +80,7 @@ class CommPlayer final : script::Carrier {
   void join(const Call& call);
   bool try_to_receive(const script::Head& head, ByteView body);
   bool receive_early();
+  bool make_presum();
   void tell_others(script::Action action);
   void complain_of_other_call();
   void complain(protocol::Complaint complaint);
@@ -96,6 +97,7 @@ class CommPlayer final : script::Carrier {
   shm::Rooms piece_rooms_;
   std::array<std::optional<shm::ShortBuffers>, script::kAgreementsKept> short_buffers_;
   std::array<std::optional<shm::PieceBuffers>, protocol::kWindow> piece_buffers_;
+  Seq last_with_pieces_ = 0;
 
   script::Player player_;
   Fifo<Call> posted_;  // Not yet joined.

@@ -1,0 +1,75 @@
+#include "runtime/scripts/piece_stager.hpp"
+
+#include "base/clock.hpp"
+
+namespace lc::runtime {
+
+using Kind = script::Staging::Step::Kind;
+
+PieceStager::PieceStager(const Group& group, Play play)
+    : group_(group),
+      memory_(*group.memory),
+      play_(std::move(play)),
+      finder_(memory_, group.local_index()),
+      sums_(memory_, group.info),
+      rooms_(memory_, shm::Rooms::kPieceBlockBytes) {}
+
+// A shorter input stays in the caches anyway, and ranks that share a core would flush each other's
+// rings.
+void PieceStager::prepare(Seq seq, const protocol::Operation& operation, bool is_private,
+                          Seq over) {
+  ring_ = {};
+  looks_for_neighbours_ = operation.bytes() >= scaled(kMiB) && group_.info.ranks_to_a_core == 1 &&
+                          finder_.show_presence(seq);
+  if (!looks_for_neighbours_ || !is_private) return;
+  if (!rings_) rings_ = std::make_unique<shm::BlockPool>();
+  const uint32_t depth = script::Presums::most_ring_depth(operation.piece_count());
+  ring_ = rings_->lend(memory_.file(), shm::offset_of_piece(operation, depth), seq, over).address;
+}
+
+void PieceStager::describe_input(shm::Entry& entry, Seq seq, bool is_private, Time now) {
+  entry.ring = ring_;
+  entry.giver.reset(entry.local_index, now,
+                    looks_for_neighbours_ ? finder_.find(seq) : script::Neighbours(),
+                    is_private ? 0 : entry.operation.piece_count());
+}
+
+void PieceStager::stage(Seq seq, uint32_t ticket, const std::byte* input, CachePath cache_path,
+                        const std::function<void()>& announce) {
+  shm::Entry& entry = memory_.entry(seq, ticket);
+  const protocol::Operation& operation = entry.operation;
+  const protocol::PieceOrder order(operation, group_.layout().node_count(), group_.info.node());
+  script::Staging staging(entry.giver, operation.piece_count(), ring_ != shm::Address{},
+                          script::Staging::patience(operation.bytes()));
+  shm::Entries entries(memory_, seq);
+  std::optional<shm::Folds> folds;
+  for (;;) {
+    if (!folds && entry.giver.passed.load() < operation.piece_count() && entries.count() > ticket)
+      folds.emplace(memory_, group_.info, seq, sums_, rooms_);
+    const Time now = monotonic_now();
+    const script::Staging::Step step = staging.next(folds ? &folds->presums() : nullptr, now);
+    if (step.kind == Kind::kEnd) return;
+    if (step.kind == Kind::kWait) {
+      if (!play_(now)) relax();
+      continue;
+    }
+    if (step.kind == Kind::kPresum) {
+      folds->make_presum({*folds->presums().own_group(), step.position}, input);
+      play_(now);  // Its row may be ready, and other nodes wait for that.
+    } else {
+      const uint32_t piece = order.piece_at(step.position);
+      const uint64_t offset = shm::offset_of_piece(operation, piece);
+      const ByteView bytes(input + offset,
+                           operation.piece(piece).count * operation.element_bytes());
+      const bool in_ring = step.kind == Kind::kStageInRing;
+      const shm::Address place =
+          in_ring ? ring_ + shm::offset_of_piece(operation, step.ring_slot) : entry.input + offset;
+      copy_lines(memory_.at(place, bytes.size()).data(), bytes,
+                 in_ring ? CachePath::kThroughCache : cache_path);
+      staging.publish(step);
+    }
+    announce();
+  }
+}
+
+}  // namespace lc::runtime
