@@ -47,7 +47,6 @@ add_library(latecomer SHARED
   result_copier.cpp
   scripts/comm_player.cpp
   scripts/frame_carrier.cpp
-  scripts/neighbour_finder.cpp
   scripts/piece_stager.cpp
   scripts/players.cpp
   staging_breaks.cpp

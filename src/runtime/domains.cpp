@@ -40,12 +40,12 @@ hwloc_obj_t smallest_part_with(hwloc_topology_t topology, const cpu_set_t& cpus)
   return part ? part : hwloc_get_root_obj(topology);
 }
 
-bool is_virtual_machine() {
+bool is_guest_on_amd() {
 #ifdef __x86_64__
   constexpr unsigned kHypervisorBit = 1U << 31;
   std::array<unsigned, 4> words{};
   __cpuid(1, words[0], words[1], words[2], words[3]);
-  return (words[2] & kHypervisorBit) != 0;
+  return (words[2] & kHypervisorBit) != 0 && __builtin_cpu_is("amd");
 #else
   return false;
 #endif
@@ -53,19 +53,10 @@ bool is_virtual_machine() {
 
 }  // namespace
 
-bool caches_can_be_timed() {
-#ifdef __x86_64__
-  return __builtin_cpu_is("amd");
-#else
-  return false;
-#endif
-}
-
 std::vector<uint32_t> find_caches(std::span<const cpu_set_t> cpus_of_ranks) {
   std::vector<uint32_t> caches(cpus_of_ranks.size(), kUnknownCache);
   const Topology topology = load_topology();
-  if (!topology || (hwloc_topology_is_thissystem(topology.get()) && caches_can_be_timed() &&
-                    is_virtual_machine()))
+  if (!topology || (hwloc_topology_is_thissystem(topology.get()) && is_guest_on_amd()))
     return caches;
   for (size_t rank = 0; rank < caches.size(); ++rank) {
     hwloc_obj_t part = smallest_part_with(topology.get(), cpus_of_ranks[rank]);

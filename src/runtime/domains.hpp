@@ -16,9 +16,7 @@ std::vector<uint32_t> find_domains(std::span<const cpu_set_t> cpus_of_ranks);
 
 inline constexpr uint32_t kUnknownCache = 0;
 // A number for the last-level cache of each rank. It is unknown for a rank that may run in several,
-// and for all in a virtual machine whose caches can be timed: its topology is often made up.
+// and for all in a virtual machine on AMD's processors, whose guests are told of one for many.
 std::vector<uint32_t> find_caches(std::span<const cpu_set_t> cpus_of_ranks);
-// Whether a line from a core of another cache takes several times as long, as on AMD's processors.
-bool caches_can_be_timed();
 
 }  // namespace lc::runtime

@@ -118,7 +118,7 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   entry.excused = excused;
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
   entry.passed_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
-  if (board_rows > 0) piece_stager_.describe_input(entry, seq, staged, now);
+  if (board_rows > 0) piece_stager_.describe_input(entry, staged, now);
   if (exchange_.in_use()) exchange_.post(seq, call, {}, now - excused, stride - excused);
   entry.seq.store(seq);
   last_posted_ = seq;

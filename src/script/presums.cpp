@@ -62,8 +62,8 @@ std::optional<uint32_t> Presums::find_cut(Time now) {
   return cut - stamp;
 }
 
-// A timed neighbour may be wrong. So each rank joins the earlier ones of which it has named most,
-// if it has named half of them.
+// Ranks need not agree on their neighbours. Each rank joins the earlier ones of which it has named
+// most, if it has named half of them.
 Presums::Labels Presums::label_by_cache(uint32_t early) const {
   Labels labels;
   InplaceVector<Neighbours, kMostEarlyRanks> caches;

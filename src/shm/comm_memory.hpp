@@ -54,7 +54,6 @@ struct SharedHeader {
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
   std::atomic<Address> halo_area;  // Of all teams' bundles. Zero until a rank needs it.
-  std::atomic<Address> probes;     // Likewise: see runtime/scripts/neighbour_finder.hpp.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;

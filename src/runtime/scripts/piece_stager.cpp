@@ -1,6 +1,7 @@
 #include "runtime/scripts/piece_stager.hpp"
 
 #include "base/clock.hpp"
+#include "runtime/domains.hpp"
 
 namespace lc::runtime {
 
@@ -10,27 +11,38 @@ PieceStager::PieceStager(const Group& group, Play play)
     : group_(group),
       memory_(*group.memory),
       play_(std::move(play)),
-      finder_(memory_, group.local_index()),
       sums_(memory_, group.info),
       rooms_(memory_, shm::Rooms::kPieceBlockBytes) {}
 
 // A shorter input stays in the caches anyway, and ranks that share a core would flush each other's
 // rings.
+script::Neighbours PieceStager::neighbours_for(const protocol::Operation& operation) const {
+  const auto cache_of = [&](uint32_t index) {
+    return memory_.local_process(index)->cache().load();
+  };
+  const uint32_t own = group_.local_index();
+  script::Neighbours near;
+  if (operation.bytes() < scaled(kMiB) || group_.info.ranks_to_a_core > 1 ||
+      cache_of(own) == kUnknownCache)
+    return near;
+  for (uint32_t index = 0; index < std::min(memory_.local_ranks(), script::kMostEarlyRanks);
+       ++index)
+    near[index] = index != own && cache_of(index) == cache_of(own);
+  return near;
+}
+
 void PieceStager::prepare(Seq seq, const protocol::Operation& operation, bool is_private,
                           Seq over) {
   ring_ = {};
-  looks_for_neighbours_ = operation.bytes() >= scaled(kMiB) && group_.info.ranks_to_a_core == 1 &&
-                          finder_.show_presence(seq);
-  if (!looks_for_neighbours_ || !is_private) return;
+  if (!is_private || neighbours_for(operation).none()) return;
   if (!rings_) rings_ = std::make_unique<shm::BlockPool>();
   const uint32_t depth = script::Presums::most_ring_depth(operation.piece_count());
   ring_ = rings_->lend(memory_.file(), shm::offset_of_piece(operation, depth), seq, over).address;
 }
 
-void PieceStager::describe_input(shm::Entry& entry, Seq seq, bool is_private, Time now) {
+void PieceStager::describe_input(shm::Entry& entry, bool is_private, Time now) const {
   entry.ring = ring_;
-  entry.giver.reset(entry.local_index, now,
-                    looks_for_neighbours_ ? finder_.find(seq) : script::Neighbours(),
+  entry.giver.reset(entry.local_index, now, neighbours_for(entry.operation),
                     is_private ? 0 : entry.operation.piece_count());
 }
 

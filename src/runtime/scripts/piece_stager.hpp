@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "runtime/scripts/neighbour_finder.hpp"
+#include "runtime/group.hpp"
 #include "script/staging.hpp"
 #include "shm/folds.hpp"
 
@@ -20,18 +20,18 @@ class PieceStager {
   // Before the rank draws its ticket, since it may throw. Operations up to `over` have committed.
   void prepare(Seq seq, const protocol::Operation& operation, bool is_private, Seq over);
   // Before the entry is published.
-  void describe_input(shm::Entry& entry, Seq seq, bool is_private, Time now);
+  void describe_input(shm::Entry& entry, bool is_private, Time now) const;
   // `announce` wakes those who may have work after a step. If this throws, nobody can succeed.
   void stage(Seq seq, uint32_t ticket, const std::byte* input, CachePath cache_path,
              const std::function<void()>& announce);
 
  private:
+  script::Neighbours neighbours_for(const protocol::Operation& operation) const;
+
   const Group& group_;
   shm::CommMemory& memory_;
   Play play_;
-  NeighbourFinder finder_;
-  bool looks_for_neighbours_ = false;  // These two are of the latest operation.
-  shm::Address ring_{};
+  shm::Address ring_{};  // Of the latest operation, if it has one.
   std::unique_ptr<shm::BlockPool> rings_;
   shm::RowSums sums_;
   shm::Rooms rooms_;
