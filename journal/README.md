@@ -30,6 +30,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [What replaces the engine?](scripts.md) | A table for each node, worked out once, which any waiting rank plays. |
+| [How does a node fold under scripts?](folding-in-scripts.md) | Through presums of its early ranks, which take a third off a late step. Timed groups with rings lost a tenth. |
 | [What do scripts gain in the model?](scripts-in-the-simulator.md) | A quarter of a calm step, with a prototype's costs. The simulator plays the library's own player. |
 | [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 | [How does TCP carry a script?](scripts-over-tcp.md) | Rank i writes to rank i, and on slow links the first rank sends for all. Level with the old path so far. |
