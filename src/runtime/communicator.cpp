@@ -35,7 +35,7 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
-  if (group_->info.scripted.any() && group_->local_index() == 0) {
+  if (group_->info.scripted.any() && !group_->info.single_node() && group_->local_index() == 0) {
     learner_ = std::make_unique<protocol::Learner>(group_->layout(), memory_.ledger(),
                                                    process_->tuning(), group_->info.algorithm);
   }
