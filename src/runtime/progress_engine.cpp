@@ -44,9 +44,11 @@ bool may_share_slots(const ProgressEngine::Dependencies& deps) {
 
 }  // namespace
 
-ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport)
+ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport,
+                               std::unique_ptr<DatagramCarrier> datagrams)
     : deps_(dependencies),
       shares_slots_(may_share_slots(deps_)),
+      players_(deps_.watchdog, deps_.paths, std::move(datagrams), deps_.self.doorbell_fd()),
       pacer_(pacing_from(deps_.settings), backlog_of(deps_.settings),
              deps_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
                                            : protocol::Pacer::Driver::kSharesCore),
@@ -60,7 +62,7 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
   const bootstrap::Roster& roster = deps_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
-      deps_.self.doorbell_fd());
+      players_.wake_fd());
   enlist_for_exit();
 }
 
@@ -246,6 +248,12 @@ void ProgressEngine::hand_back() {
   lease_given_back_.wake();
 }
 
+void ProgressEngine::leave_plays() {
+  if (!players_.needs_thread()) return;
+  hand_back();
+  wake();
+}
+
 // The steps of one engine::Turn.
 struct ProgressEngine::TurnHost {
   bool poll_engines() const { return self.poll_engines(); }
@@ -259,8 +267,10 @@ struct ProgressEngine::TurnHost {
     for (CommDriver& driver : self.drivers_.awake()) driver.engine().tell_ranks_of_commit();
   }
   bool help() const {
+    // A rank that drives for a communicator without scripts plays none by itself.
+    const bool plays = !self.is_driven_ || self.players_.needs_thread();
     const bool helped =
-        (!self.is_driven_ && self.players_.take_turn(monotonic_now(), Players::Caller::kEngine)) ||
+        (plays && self.players_.take_turn(monotonic_now(), Players::Caller::kEngine)) ||
         std::ranges::any_of(self.drivers_.awake(),
                             [&](CommDriver& driver) { return driver.help(self.now_); });
     if (helped) self.now_ = monotonic_now();
@@ -268,6 +278,7 @@ struct ProgressEngine::TurnHost {
   }
   bool receive(bool idle) const {
     const bool sleeps = may_sleep && idle && !self.stopping_ && !self.is_leased(now);
+    if (sleeps) self.players_.prepare_to_sleep();
     return self.receive(sleeps ? self.time_to_sleep(now) : 0ns);
   }
 
@@ -296,6 +307,7 @@ bool ProgressEngine::poll_engines() {
     if (CommDriver* driver = drivers_.find(id)) driver->engine().handle_sent(now_, seq);
   }
   if (next_trim_ <= now_) trim_memory();
+  players_.handle_timeout(now_);
   return drivers_.poll(now_) || progressed;
 }
 
@@ -317,7 +329,7 @@ bool ProgressEngine::receive(Duration timeout) {
 Duration ProgressEngine::time_to_sleep(Time now) const {
   const bool awaits_room = pacer_.awaits_backlog() || players_.has_unsent();
   Time wake = now + (awaits_room ? kLinkCheckPeriod : kLongestSleep);
-  wake = std::min(wake, pacer_.poll_timeout());
+  wake = std::min({wake, pacer_.poll_timeout(), players_.poll_timeout()});
   for (CommDriver& driver : drivers_.awake())
     wake = std::min({wake, driver.engine().poll_timeout(), driver.landings().poll_timeout()});
   return std::max(wake - now, 0ns);
