@@ -37,3 +37,39 @@ Microseconds to seal and open one datagram, the best of 30 runs of 100, on one c
 
 The guess was that a current libsodium would make AES-GCM quick. That build does not; AEGIS does. AEGIS-256 keeps the length of the job's keys, and is used with its whole tag of 32 bytes.
 
+## What each change gains
+
+These figures are **rough**: four cores of a 32-core Intel machine whose load was 44 to 75, over loopback. No idle machine was to be had, so **32 ranks were not timed.**
+They are the microseconds that a blocking sum adds to a step with 200 us of compute: the median of three alternated runs, and their range. Every result was checked, and none was wrong.
+The library had Debian's libsodium, three witnesses among four nodes, and no timings in its scripts yet. The prototype has two witnesses and a cipher of its own. Each row after the fourth takes one thing away from the scripts.
+
+| | 2x2: 8 B | 512 B | 4 KiB | 4x1: 8 B | 512 B | 4 KiB |
+|---|--:|--:|--:|--:|--:|--:|
+| the engine | 42 (41-44) | 50 (42-54) | 55 (40-60) | 70 (65-76) | 90 (82-93) | 103 (102-122) |
+| MPICH 5, defaults | 20 (14-21) | 27 (26-32) | 34 (27-36) | 28 (25-32) | 50 (49-55) | 51 (43-57) |
+| the prototype | 14 (9-16) | 17 (13-17) | 21 (15-22) | 19 (18-19) | 21 (20-23) | 29 (28-31) |
+| **the scripts** | 24 (17-25) | 26 (23-34) | 51 (44-54) | 39 (37-39) | 49 (43-52) | 85 (75-86) |
+| frames for datagrams | 43 (38-49) | 52 (50-52) | 61 (54-62) | 67 (65-72) | 80 (76-81) | 93 (91-106) |
+| an engine's turn between looks | 28 (23-30) | 38 (34-44) | 59 (55-60) | 50 (47-59) | 57 (55-74) | 98 (92-103) |
+| ChaCha20 for AES-GCM | 29 (25-32) | 38 (37-39) | 59 (53-65) | 43 (42-46) | 56 (52-59) | 96 (88-109) |
+| unconnected sockets | 27 (22-29) | 35 (33-37) | 54 (51-55) | 41 (37-46) | 48 (47-56) | 82 (69-84) |
+| rows stolen at once | 24 (23-28) | 31 (26-33) | 53 (49-55) | 42 (37-43) | 49 (43-51) | 85 (85-90) |
+| every rank reads | 23 (22-25) | 27 (22-34) | 53 (44-53) | 36 (36-39) | 49 (47-50) | 88 (74-93) |
+
+With one rank a node, the last two rows change nothing, so they show the noise: about 3 us. Connected sockets and patience are within it.
+Two nodes also give a second reader nothing to read. So one reader was chosen for its simplicity, and the question is open: a witness of eight nodes reads seven reports in a row.
+The switches were a few lines each, and are not in the history.
+
+Scalars take 0.55 of the engine's time, but 1.2 to 1.4 of MPI's and up to twice the prototype's. At 4 KiB the gain is small; by the table above, AES-GCM costs 7 to 11 us for each message there.
+A profile of calls back to back on 2x2 was flat, and its first entries were the spinning itself, so the path into and out of a call was not thinned.
+
+At an MTU of 1,500, one run of 8 bytes on 2x2 took 42 us with the engine and 27 with scripts; 31 with a range of ports, and 49 with one too tight for the socket.
+
+## Still to do
+
+1. Time 4x8, 8x4, 2x4 and 8x1 on an idle machine, with AEGIS, and with several readers. Those need each reader's thread, and the rule for filters must not take an unread datagram for a lost one.
+2. Trace the 10 us between a scalar here and in the prototype, with cold caches. A body is also copied into its packet and sealed once for each receiver.
+3. A report that lies in the socket while this node's rank is late is timed from when it is read, so its sender may seem late too. The kernel's time of arrival would mend that.
+4. Sums of 1 KiB still go one by one, because of the ledger's `kWindowResultBytes`. Sharing datagrams does not change that.
+5. A node's ranks share the rows of operations in flight, so those share fewer datagrams than they could. That was not timed.
+6. Several rails and a real filter have not been tried under the switch.
