@@ -1,10 +1,10 @@
 #include "script/grid_script.hpp"
 
-#include <numeric>
 #include <ranges>
 
 #include "base/check.hpp"
 #include "protocol/schedule/grid.hpp"
+#include "script/piece_queues.hpp"
 #include "script/writer.hpp"
 
 namespace lc::script {
@@ -43,12 +43,8 @@ class GridBuilder {
  private:
   const protocol::Hierarchy& tree() const { return grid_.hierarchy(); }
 
-  // The ranks take turns, and slip by one before an owner would get the same rank again.
   QueueId queue_of(uint32_t piece) const {
-    const uint32_t ranks = layout_.ranks_on(self_).size();
-    const uint32_t period = std::lcm(row_nodes_, ranks);
-    LC_CHECK(period > 0);
-    return queue_of_rank((piece + piece / period) % ranks);
+    return queue_of_piece(piece, row_nodes_, layout_.ranks_on(self_).size());
   }
 
   // If there is no other node, a fold makes the result.

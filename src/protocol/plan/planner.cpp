@@ -187,12 +187,11 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   plan.piece_elements = operation.count;  // For now, so that it counts as bulk.
   const bool is_scripted = tuning.scripted.on(layout, algorithm).covers(operation);
   if (!is_scripted) plan.straggler = straggler_of(operation, layout, stragglers);
-  if (!is_scripted && takes_butterfly(operation, layout, tuning, algorithm))
+  if (takes_butterfly(operation, layout, tuning, algorithm))
     plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
-  const uint64_t pieces = is_scripted && tuning.over_sockets && !tuning.piece_forced
+  const uint64_t pieces = operation.is_butterfly() ? butterfly_pieces(operation, layout, start)
+                          : is_scripted && tuning.over_sockets && !tuning.piece_forced
                               ? scripted_pieces(operation, layout)
-                          : operation.is_butterfly()
-                              ? butterfly_pieces(operation, layout, start)
                               : pieces_of(operation, layout, tuning, algorithm.routing_of(call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements =
