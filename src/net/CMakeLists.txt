@@ -1,5 +1,5 @@
 lc_component(net
-  SOURCES auth.cpp datagram_copies.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
+  SOURCES auth.cpp cipher.cpp datagram_copies.cpp datagram_seal.cpp datagram_socket.cpp deferred_io.cpp
           endpoint.cpp express_lane.cpp frames.cpp handshake.cpp loss_counter.cpp path_test.cpp
           packet_limit.cpp poller.cpp rail_shares.cpp rails.cpp send_throttle.cpp
           socket.cpp socket_write.cpp tcp_address.cpp tcp_channel.cpp tcp_channel_health.cpp tcp_connector.cpp

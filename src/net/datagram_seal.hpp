@@ -1,7 +1,7 @@
 #pragma once
 
-// Encryption of datagrams by ChaCha20-Poly1305, with no I/O. Whoever binds a port that a rank has
-// left gets that rank's datagrams, so a signature would not be enough.
+// Encryption of datagrams, with no I/O. Whoever binds a port that a rank has left gets that rank's
+// datagrams, so a signature would not be enough.
 //
 // A packet is a MAC, the sender's rank, a counter and the payload. Rank and counter are the nonce.
 // Each receiver has a key of its own, derived from the job's. Each pair of ranks counts its packets
@@ -35,7 +35,7 @@ class DatagramSeal {
  public:
   static constexpr size_t kOverheadBytes = sizeof(Mac) + sizeof(JobRank) + sizeof(uint64_t);
 
-  DatagramSeal(JobRank self, const JobKey& key);
+  DatagramSeal(JobRank self, const JobKey& key, Cipher cipher = Cipher::kChaCha20Poly1305);
 
   // The packet is valid until the next seal.
   ByteView seal(JobRank to, ByteView payload);
@@ -49,15 +49,16 @@ class DatagramSeal {
 
   struct Peer {
     uint64_t sent = 0;
-    JobKey key{};  // Once any has been sent.
+    std::optional<CipherKey> key;  // Once any has been sent.
     ReplayWindow received;
   };
 
-  JobKey key_of(JobRank receiver) const;
+  CipherKey key_of(JobRank receiver) const;
 
   JobRank self_;
   JobKey key_;
-  JobKey own_key_;
+  Cipher cipher_;
+  CipherKey own_key_;
   uint64_t first_counter_;
   std::unordered_map<JobRank, Peer> peers_;
   Bytes packet_;

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/check.hpp"
+#include "base/flat_map.hpp"
 #include "net/datagram_seal.hpp"
 #include "net/poller.hpp"
 #include "net/socket.hpp"
@@ -46,10 +47,24 @@ struct DatagramSocket::State {
         use(sockets[i].get(), to_sockaddr(rails.locate(to, rail, endpoint)));
     }
   }
+  // One for each way, or none.
+  std::span<const Fd> connected_to(JobRank to) {
+    if (const std::vector<Fd>* known = connected.find(to)) return *known;
+    if (peers_to_connect == 0) return {};
+    --peers_to_connect;
+    std::vector<Fd> ways;
+    for_each_way(to, std::nullopt, [&](int socket, const sockaddr_in& address) {
+      ways.push_back(connect_udp(from_sockaddr(address), local_endpoint(socket).ip));
+    });
+    if (std::ranges::any_of(ways, [](const Fd& way) { return !way; })) ways.clear();
+    return connected.find_or_add(to, std::move(ways));
+  }
 
   Rails rails;
   std::vector<Fd> sockets;      // As `rails.own()`.
   std::unique_ptr<Poller> all;  // Of those, if there are several.
+  FlatMap<std::vector<Fd>> connected;
+  uint32_t peers_to_connect = 0;
   size_t turn = 0;
   sockaddr_in source{};
   Directory directory;
@@ -92,17 +107,22 @@ void DatagramSocket::go_first() {
     try_socket_option(socket.get(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
 }
 
-void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key) {
+void DatagramSocket::start(JobRank self, Directory directory, const JobKey& key, Cipher cipher) {
   state_->directory = std::move(directory);
-  if (!state_->seal) state_->seal.emplace(self, key);
+  if (!state_->seal) state_->seal.emplace(self, key, cipher);
 }
+
+void DatagramSocket::connect_to_first(uint32_t peers) { state_->peers_to_connect = peers; }
 
 void DatagramSocket::send(JobRank to, ByteView bytes, std::optional<Rail> only_on) {
   LC_CHECK(state_->seal);
   LC_CHECK(bytes.size() <= kMaxBytes);
   const ByteView packet = state_->seal->seal(to, bytes);
+  // An error here is one more way of losing a datagram.
+  const std::span<const Fd> connected = only_on ? std::span<const Fd>() : state_->connected_to(to);
+  for (const Fd& socket : connected) ::send(socket.get(), packet.data(), packet.size(), 0);
+  if (!connected.empty()) return;
   state_->for_each_way(to, only_on, [&](int socket, const sockaddr_in& address) {
-    // An error here is one more way of losing a datagram.
     ::sendto(socket, packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&address),
              sizeof address);
   });

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/settings.hpp"
+#include "net/cipher.hpp"
 #include "net/rails.hpp"
 
 namespace lc::net {
@@ -53,7 +54,11 @@ class DatagramSocket {
   void go_first();
 
   // Must precede send and receive. A second call changes only the directory.
-  void start(JobRank self, Directory directory, const JobKey& key);
+  void start(JobRank self, Directory directory, const JobKey& key,
+             Cipher cipher = Cipher::kChaCha20Poly1305);
+  // The first so many peers to be sent something get it from connected sockets, which spares the
+  // kernel a look for the route. The kernel chooses their ports, and nobody reads a `reply` there.
+  void connect_to_first(uint32_t peers);
   void send(JobRank to, ByteView bytes, std::optional<Rail> only_on = std::nullopt);
   // For the caller to send, before any later datagram or never.
   void seal_for_later(JobRank to, ByteView bytes, std::vector<Sealed>& packets);

@@ -234,8 +234,11 @@ Duration time_since_heard(int socket) {
   return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv));
 }
 
-Fd connect_udp(Endpoint to) {
+Fd connect_udp(Endpoint to, uint32_t from_ip) {
   Fd socket = open_socket(SOCK_DGRAM);
+  const sockaddr_in source = to_sockaddr({from_ip, 0});
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source) != 0)
+    return {};
   const sockaddr_in address = to_sockaddr(to);
   const bool connected =
       ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;

@@ -77,8 +77,8 @@ Duration time_since_heard(int socket);
 // As TCP has measured it. Zero until the connection is established.
 Duration round_trip_of(int socket);
 
-// A datagram socket that sends to `to`.
-Fd connect_udp(Endpoint to);
+// A datagram socket that sends to `to`. Unless it is 0, `from_ip` is the source address.
+Fd connect_udp(Endpoint to, uint32_t from_ip = 0);
 
 // Zero if the socket has no such address.
 Endpoint local_endpoint(int socket);
