@@ -60,7 +60,7 @@ struct CardRecord {
   auto fields() {
     return std::tie(card.control.ip, card.control.port, card.safe_datagram_bytes,
                     card.rejoins_at_ms, card.pid, card.heap_fd, card.world_fd, card.doorbell_fd,
-                    card.recordings, card.stage, transport, host);
+                    card.recordings, card.stage, card.agreement_port, card.cipher, transport, host);
   }
 };
 

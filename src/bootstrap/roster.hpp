@@ -6,6 +6,7 @@
 
 #include "base/exported_fd.hpp"
 #include "base/switches.hpp"
+#include "net/cipher.hpp"
 #include "net/rails.hpp"
 
 namespace lc::bootstrap {
@@ -36,6 +37,9 @@ struct BusinessCard {
   ExportedFd doorbell_fd;   // A pipe that wakes its engine.
   uint16_t recordings = 0;  // Of earlier worlds, in its folder for them.
   Bytes cpus;  // Its cpu_set_t, if its node spans containers: `pid` may mean nothing there.
+  // These two are for runtime/scripts/datagram_carrier.hpp.
+  uint16_t agreement_port = 0;  // At the address of `control`. Zero if it has none.
+  net::Cipher cipher{};         // The quickest that it has.
 };
 
 // The job's processes. Apart from `self`, and which of the `rails`' addresses are its own, the same

@@ -46,7 +46,9 @@ add_library(latecomer SHARED
   request.cpp
   result_copier.cpp
   scripts/comm_player.cpp
+  scripts/datagram_carrier.cpp
   scripts/frame_carrier.cpp
+  scripts/losses.cpp
   scripts/players.cpp
   staging_breaks.cpp
   trace.cpp

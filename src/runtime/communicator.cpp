@@ -109,7 +109,6 @@ void Communicator::enqueue(Request& request) {
 // Called before returning to the user's computation, which must not hold up other ranks.
 void Communicator::leave_to_others() {
   if (group_->info.single_node()) wake_if_all_arrived();
-  if (player_) process_->engine().wake();
   if (!has_backlog()) return;
   try {
     if (!streamer_.joinable()) streamer_.start("lc-stream", [this] { stream_backlog(); });
@@ -264,6 +263,10 @@ bool Communicator::post_next(Time now) {
     throw;
   }
   bytes_in_flight_ += operation.bytes();
+  if (!request.blocks && group_->info.scripted.covers(operation)) {
+    process_->engine().leave_plays();
+    memory_.wake_engine(0);
+  }
   if (!request.internal && request.number <= awaited_locally_)
     memory_.ledger().await_locally(stager_.last_posted());
   request.next_element += operation.count;

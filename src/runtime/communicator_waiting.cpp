@@ -190,10 +190,11 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
+    const bool has_turns = drives && !watch_agreement(spinner);
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
     engine_idle =
-        !drives || !(process_->engine().take_turns(now, is_spared) || process_->engine().run_io());
+        !has_turns || !(process_->engine().take_turns(now, is_spared) || process_->engine().run_io());
     if (!engine_idle) spinner.note_progress();
     work_may_be_left = step(now);
     const Lent lent = loan && !finished
@@ -241,6 +242,7 @@ template <typename Step>
 void Communicator::sleep_unless(Step step, bool drives, Duration timeout) {
   set_awake(false);
   if (drives) process_->engine().hand_back();
+  if (player_) process_->engine().leave_plays();
   memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); }, timeout);
   set_awake(true);
 }
@@ -308,6 +310,31 @@ void Communicator::watch_only_operation() {
       [&] { return header.ledger.committed() >= seq || header.left_to_others.load() >= seq; });
 }
 
+// While only short scripts are in flight, nothing matters until the next commit but their rows and
+// datagrams. This plays them until then, or for a short while. Returns false if the engine's turns
+// are needed too.
+bool Communicator::watch_agreement(Spinner& spinner) {
+  if (!player_ || player_->expects_frames()) return false;
+  std::unique_lock lock(mutex_);
+  const auto is_short_script = [&](const Posted& posted) {
+    return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation);
+  };
+  if (in_flight_.empty() || !std::ranges::all_of(in_flight_, is_short_script)) return false;
+  const Seq seq = in_flight_.front().seq;
+  // A request that has completed may be the very one that is awaited.
+  const bool may_stay = completed_ == 0 && !has_backlog();
+  lock.unlock();
+  Players& players = process_->engine().players();
+  Time now = monotonic_now();
+  for (Time limit = now + kLongestPassiveWait; may_stay && now < limit; now = monotonic_now()) {
+    if (memory_.ledger().committed() >= seq || players.has_unsent()) break;
+    if (!players.take_turn(now, Players::Caller::kPatientRank)) continue;
+    spinner.note_progress();
+    limit = now + kLongestPassiveWait;
+  }
+  return !players.has_unsent();
+}
+
 template <typename Done>
 void Communicator::poll_briefly(Done done) {
   Time limit = kNever;
@@ -323,12 +350,13 @@ void Communicator::poll_briefly(Done done) {
 
 void Communicator::set_awake(bool awake) {
   if (!group_->info.single_node()) memory_.team_of(group_->local_index()).awake += awake ? 1 : -1;
+  if (player_) process_->engine().players().note_waiting(awake);
 }
 
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
 // land before any rank has entered its operation.
 void Communicator::leave_work_to_engine() {
-  if (player_ && process_->engine().players().has_work()) process_->engine().wake();
+  if (player_) process_->engine().leave_plays();
   for (uint32_t number = 0; number < group_->info.engines; ++number) {
     if (memory_.header().takes[number].has_unclaimed()) memory_.engine_host(number).wake_engine();
   }

@@ -97,7 +97,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
       tuning_(tuning_from(settings_)) {
   bootstrap::Discovery discovery(connect(), settings_, rejoins, stage.command);
   settings_.startup_timeout = startup_timeout;
-  auto [transport, heap_file, doorbell] = join(discovery, rejoins, stage);
+  auto [transport, heap_file, doorbell, agreement_socket] = join(discovery, rejoins, stage);
   local_files_.start_serving();
   stage_ = bootstrap::common_stage(roster_);
   bootstrap::note_world_made();
@@ -126,7 +126,7 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   engine_ = std::make_unique<ProgressEngine>(
       ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *watchdog_,
                                    *paths_},
-      std::move(transport));
+      std::move(transport), DatagramCarrier::start(std::move(agreement_socket), settings_, roster_));
   if (std::ranges::max(roster_.node_of) > 0) engine_->start();
 }
 
@@ -139,6 +139,9 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     if (so_far.self == 0 && discovery.kept_apart()) tell_once_why_apart(*discovery.kept_apart());
     std::unique_ptr<net::Transport> transport = open_transport(discovery);
     control_socket_ = std::make_unique<net::DatagramSocket>(settings_, rails);
+    std::unique_ptr<net::DatagramSocket> agreement_socket;
+    if (tuning_.scripted.short_calls && settings_.over_tcp() && discovery.node_count() > 1)
+      agreement_socket = DatagramCarrier::open_socket(settings_, rails, so_far.node_of.size());
     const StandIn stand_in(so_far, *control_socket_);
     world_file_ = shm::create_shared_file("latecomer-comm");
     Fd heap_file = shm::create_shared_file("latecomer-heap");
@@ -150,8 +153,8 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
                               rejoins ? wall_clock_ms() : 0, stage, ::getpid(),
                               export_fd(heap_file), export_fd(world_file_), export_fd(doorbell),
                               trace_folder_.first_free_place(),
-                              discovery.node_spans_containers() ? own_cpus() : Bytes()});
-    return {std::move(transport), std::move(heap_file), std::move(doorbell)};
+                              discovery.node_spans_containers() ? own_cpus() : Bytes(), agreement_socket ? agreement_socket->endpoint().port : uint16_t{0}, net::quickest_cipher()});
+    return {std::move(transport), std::move(heap_file), std::move(doorbell), std::move(agreement_socket)};
   } catch (const std::exception&) {
     discovery.withdraw();
     throw;

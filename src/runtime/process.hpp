@@ -80,6 +80,7 @@ class Process {
     std::unique_ptr<net::Transport> transport;
     Fd heap_file;
     Fd doorbell;
+    std::unique_ptr<net::DatagramSocket> agreement_socket;
   };
 
   Offered join(bootstrap::Discovery& discovery, bool rejoins, bootstrap::Stage stage);

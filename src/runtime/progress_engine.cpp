@@ -44,9 +44,10 @@ bool may_share_slots(const ProgressEngine::Dependencies& deps) {
 
 }  // namespace
 
-ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport)
+ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport, std::unique_ptr<DatagramCarrier> datagrams)
     : deps_(dependencies),
       shares_slots_(may_share_slots(deps_)),
+      players_(deps_.watchdog, deps_.paths, std::move(datagrams), deps_.self.doorbell_fd()),
       pacer_(pacing_from(deps_.settings), backlog_of(deps_.settings),
              deps_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
                                            : protocol::Pacer::Driver::kSharesCore),
@@ -60,7 +61,7 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
   const bootstrap::Roster& roster = deps_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,
-      deps_.self.doorbell_fd());
+      players_.wake_fd());
   enlist_for_exit();
 }
 
@@ -246,6 +247,12 @@ void ProgressEngine::hand_back() {
   lease_given_back_.wake();
 }
 
+void ProgressEngine::leave_plays() {
+  if (!players_.needs_thread()) return;
+  hand_back();
+  wake();
+}
+
 // The steps of one engine::Turn.
 struct ProgressEngine::TurnHost {
   bool poll_engines() const { return self.poll_engines(); }
@@ -268,6 +275,7 @@ struct ProgressEngine::TurnHost {
   }
   bool receive(bool idle) const {
     const bool sleeps = may_sleep && idle && !self.stopping_ && !self.is_leased(now);
+    if (sleeps) self.players_.prepare_to_sleep();
     return self.receive(sleeps ? self.time_to_sleep(now) : 0ns);
   }
 
@@ -296,6 +304,7 @@ bool ProgressEngine::poll_engines() {
     if (CommDriver* driver = drivers_.find(id)) driver->engine().handle_sent(now_, seq);
   }
   if (next_trim_ <= now_) trim_memory();
+  players_.handle_timeout(now_);
   return drivers_.poll(now_) || progressed;
 }
 
@@ -317,7 +326,7 @@ bool ProgressEngine::receive(Duration timeout) {
 Duration ProgressEngine::time_to_sleep(Time now) const {
   const bool awaits_room = pacer_.awaits_backlog() || players_.has_unsent();
   Time wake = now + (awaits_room ? kLinkCheckPeriod : kLongestSleep);
-  wake = std::min(wake, pacer_.poll_timeout());
+  wake = std::min({wake, pacer_.poll_timeout(), players_.poll_timeout()});
   for (CommDriver& driver : drivers_.awake())
     wake = std::min({wake, driver.engine().poll_timeout(), driver.landings().poll_timeout()});
   return std::max(wake - now, 0ns);

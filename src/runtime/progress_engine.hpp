@@ -46,7 +46,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
     shm::PathLog& paths;
   };
 
-  ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport);
+  ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport, std::unique_ptr<DatagramCarrier> datagrams);
   // First lets what has been sent reach its peers, for a short while at most.
   ~ProgressEngine() override;
 
@@ -70,6 +70,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   void hand_back();
   // Ends the thread's wait for the network.
   void wake() { deps_.self.wake_engine(); }
+  // For a rank that leaves or sleeps. The thread goes on with the plays that need this process.
+  void leave_plays();
   Players& players() { return players_; }
   // Before a rank of this process posts an operation: see DriverLease.
   void note_call(bool brief);
@@ -176,7 +178,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   std::atomic<bool> lenders_have_left_ = false;  // Since the thread last had nothing to do.
   std::atomic<std::thread::id> driver_;          // Of the latest turn but the thread's.
   net::IoBoard io_board_;
-  Players players_{deps_.watchdog, deps_.paths};
+  Players players_;
 
   std::mutex turn_mutex_;
   engine::DriverLease lease_;

@@ -51,7 +51,7 @@ void ProgressEngine::delist_for_exit() {
 }
 
 void ProgressEngine::flush() {
-  if (!has_sent_quickly_ && !players_.has_unsent()) return;
+  if (!has_sent_quickly_ && !players_.has_unsent() && !players_.looks_for_losses()) return;
   const uint64_t number = ++flushes_wanted_;
   hand_back();
   deps_.self.wake_engine();
@@ -61,6 +61,7 @@ void ProgressEngine::flush() {
 
 void ProgressEngine::flush_in_turn() {
   const uint64_t wanted = flushes_wanted_;
+  players_.send_again();
   players_.hand_over(pacer_);
   send_envelopes();
   if (!transport_->drained()) transport_->flush();

@@ -29,7 +29,7 @@ bool ProgressEngine::work(Spinner& spinner) {
 
 bool ProgressEngine::has_work() const {
   const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
-  return failure_ || players_.is_busy() || std::ranges::any_of(drivers_.awake(), is_busy) ||
+  return failure_ || players_.needs_thread() || std::ranges::any_of(drivers_.awake(), is_busy) ||
          has_unsent();
 }
 

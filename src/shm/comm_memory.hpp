@@ -52,6 +52,7 @@ struct SharedHeader {
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
+  std::atomic<Seq> frames_through;  // Up to here, no script sends datagrams.
   std::atomic<Address> halo_area;  // Of all teams' bundles. Zero until a rank needs it.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(

@@ -14,6 +14,10 @@ using Answer = script::Player::Admission::Answer;
 
 constexpr uint64_t kShortBlockBytes = shm::kPageBytes;
 constexpr uint64_t kPieceBlockBytes = scaled(kMiB);
+// For so many operations after an agreement has needed frames, its ranks drive the engine.
+constexpr Seq kFramesExpectedFor = 32;
+// After a loss, the agreement takes frames up to the next multiple of this.
+constexpr Seq kRestOfDatagrams = 1024;
 
 }  // namespace
 
@@ -32,7 +36,8 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
       sums_(memory_, group_->info),
       short_rooms_(memory_, kShortBlockBytes),
       piece_rooms_(memory_, kPieceBlockBytes),
-      player_(memory_.ledger(), script::queue_of_rank(group_->local_index())) {}
+      player_(memory_.ledger(), script::queue_of_rank(group_->local_index())),
+      losses_(memory_.ledger()) {}
 
 CommPlayer::Call CommPlayer::prepare(Seq seq, const protocol::Operation& operation) {
   if (!operation.is_bulk()) return {seq, operation};
@@ -42,19 +47,36 @@ CommPlayer::Call CommPlayer::prepare(Seq seq, const protocol::Operation& operati
   return {seq, operation, piece_scripts_.get(operation, build)};
 }
 
-bool CommPlayer::take_turn(Reach reach) noexcept {
-  if (complained_) return false;
+void CommPlayer::post(Call call) {
+  last_posted_ = call.seq;
+  if (call.pieces) last_with_pieces_ = call.seq;
+  posted_.push(std::move(call));
+}
+
+template <typename Work>
+void CommPlayer::or_complain(Work work) noexcept {
   try {
-    const bool joined = join_posted();
-    const bool received = receive_early();
-    const std::optional<Action> action = player_.play(reach);
-    if (action) tell_others(*action);
-    if (other_call_) complain_of_other_call();
-    return joined || received || action;
+    work();
   } catch (const std::exception& error) {
     retry_on_bad_alloc([&] { complain({LC_CAUSE_ABORTED, {group_->info.rank}, describe(error)}); });
-    return false;
   }
+}
+
+bool CommPlayer::take_turn(Reach reach) noexcept {
+  if (complained_) return false;
+  bool advanced = false;
+  or_complain([&] {
+    advanced = join_posted();
+    advanced |= receive_early();
+    const bool plays_all = last_posted_ > memory_.ledger().committed() + 1 && !has_pieces();
+    while (const std::optional<Action> action = player_.play(reach)) {
+      advanced = true;
+      tell_others(*action);
+      if (!plays_all) break;
+    }
+    if (other_call_) complain_of_other_call();
+  });
+  return advanced;
 }
 
 // ---- Plays ----
@@ -87,6 +109,7 @@ void CommPlayer::join(const Call& call) {
       memory_, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
   play.script = agreement_;
   play.board = memory_.board_of_agreement(seq);
+  if (reads_datagrams()) losses_.watch(play);
   player_.join(std::move(play));
 }
 
@@ -103,7 +126,60 @@ void CommPlayer::tell_others(Action action) {
   }
 }
 
-// ---- Messages ----
+// ---- Sending ----
+
+void CommPlayer::send(const script::Head& head, const script::Body& body,
+                      std::span<const script::Send> sends) {
+  if (services_.datagrams && services_.datagrams->fits(head) &&
+      head.seq > memory_.header().frames_through.load(std::memory_order_relaxed))
+    return services_.datagrams->send(*group_, head, body.bytes, sends);
+  if (head.label.topic == script::Topic::kAgreement) last_with_frames_ = head.seq;
+  services_.carrier.send(*this, head, body, sends);
+}
+
+bool CommPlayer::expects_frames() const {
+  const Seq last = last_with_frames_.load();
+  return !services_.datagrams ||
+         (last > 0 && memory_.ledger().committed() < last + kFramesExpectedFor);
+}
+
+struct CommPlayer::Reliably final : script::Carrier {
+  explicit Reliably(CommPlayer& from) : from(from) {}
+
+  void send(const script::Head& head, const script::Body& body,
+            std::span<const script::Send> sends) override {
+    from.services_.carrier.send(from, head, body, sends);
+  }
+
+  CommPlayer& from;
+};
+
+// Once the ledger is frozen, the verdict tells every node what it needs.
+bool CommPlayer::look_for_losses() noexcept {
+  if (!reads_datagrams() || (losses_.is_settled() && posted_.empty()) || memory_.ledger().frozen())
+    return false;
+  or_complain([&] {
+    join_posted();
+    Reliably reliably(*this);
+    losses_.look(reliably);
+  });
+  return true;
+}
+
+void CommPlayer::send_again() noexcept {
+  if (!reads_datagrams() || memory_.ledger().frozen()) return;
+  or_complain([&] {
+    join_posted();
+    Reliably reliably(*this);
+    losses_.send_again(reliably);
+  });
+}
+
+void CommPlayer::make_connections() noexcept {
+  if (!has_connections_ && memory_.ledger().committed() > 0) has_connections_ = true, send_again();
+}
+
+// ---- Receiving ----
 
 script::Player::Admission CommPlayer::admit(const script::Head& head) {
   join_posted();
@@ -119,23 +195,49 @@ script::Player::Admission CommPlayer::admit(const script::Head& head) {
   return admission;
 }
 
-void CommPlayer::receive(const script::Head& head, ByteView body) {
-  if (!try_to_receive(head, body)) early_.push_back({head, {body.begin(), body.end()}});
+void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexcept {
+  or_complain([&] {
+    // Of two copies, the one that came first counts.
+    receive_early();
+    if (try_to_receive(head, body, way)) return;
+    if (early_count_ == early_.size()) early_.emplace_back();
+    Message& message = early_[early_count_];
+    message.body.assign(body.begin(), body.end());
+    message.head = head;
+    message.way = way;
+    ++early_count_;
+  });
 }
 
-bool CommPlayer::try_to_receive(const script::Head& head, ByteView body) {
+bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way) {
   LC_CHECK(body.size() == head.content.bytes);
   const script::Player::Admission admission = admit(head);
   if (admission.answer != Answer::kWanted) return admission.answer != Answer::kLater;
+  if (way == Way::kFrame && head.label.topic == script::Topic::kAgreement) note_frame(head);
+  if (way == Way::kDatagram) services_.paths.record({group_->id(), head.seq, "datagram"});
   copy_bytes(body, admission.room.data());
   player_.finish(admission.claim, admission.outcome);
   return true;
 }
 
+// If a datagram would have done, it was lost, or its sender knows of a loss. A filter may be
+// dropping them all, and each would cost a look's time. The frames that this node now sends tell
+// the others, and all try datagrams again at the same operation.
+void CommPlayer::note_frame(const script::Head& head) {
+  if (head.seq == 1) return;  // See make_connections.
+  last_with_frames_ = head.seq;
+  if (!services_.datagrams || !services_.datagrams->fits(head)) return;
+  std::atomic<Seq>& through = memory_.header().frames_through;
+  if (through.load() < head.seq) through = round_up(head.seq, kRestOfDatagrams);
+}
+
 bool CommPlayer::receive_early() {
-  return std::erase_if(early_, [&](const Message& message) {
-           return try_to_receive(message.head, message.body);
-         }) > 0;
+  size_t kept = 0;
+  for (Message& message : std::span(early_).first(early_count_)) {
+    if (try_to_receive(message.head, message.body, message.way)) continue;
+    if (Message& place = early_[kept++]; &place != &message) std::swap(place, message);
+  }
+  return std::exchange(early_count_, kept) != kept;
 }
 
 // A row is sent only once all ranks of its node agree. The same must hold here, and the operations

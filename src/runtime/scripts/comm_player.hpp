@@ -6,6 +6,8 @@
 #include "base/fifo.hpp"
 #include "runtime/arena.hpp"
 #include "runtime/group.hpp"
+#include "runtime/scripts/datagram_carrier.hpp"
+#include "runtime/scripts/losses.hpp"
 #include "runtime/watchdog.hpp"
 #include "script/cache.hpp"
 #include "script/player.hpp"
@@ -29,11 +31,13 @@ class ProcessCarrier {
 class CommPlayer final : script::Carrier {
  public:
   using Reach = script::Player::Reach;
+  enum class Way : uint8_t { kFrame, kDatagram };
 
   struct Services {
     Watchdog& watchdog;
     shm::PathLog& paths;
     ProcessCarrier& carrier;
+    DatagramCarrier* datagrams;  // May be null.
   };
   // What the rank is about to enter.
   struct Call {
@@ -53,32 +57,49 @@ class CommPlayer final : script::Carrier {
   // For the thread that posts the rank's operations. It needs no mutex.
   Call prepare(Seq seq, const protocol::Operation& operation);
 
-  void post(Call call) { posted_.push(std::move(call)); }
+  // These two need no mutex. The second tells whether the agreement will soon need the transport.
+  bool reads_datagrams() const { return services_.datagrams && group_->local_index() == 0; }
+  bool expects_frames() const;
+
+  void post(Call call);
+  bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
+  // Otherwise any player of the node can do all that this one could.
+  bool needs_own_process() const { return group_->local_index() == 0 || has_pieces(); }
   // It forgets the plays that have ended, whose memory may then serve again.
   bool is_busy() { return player_.is_busy() || !posted_.empty(); }
-  // Plays a row at most, and returns whether anything happened. A fault fails the communicator.
+  // Plays a row, or all that are ready if those may share datagrams. Returns whether anything
+  // happened. A fault fails the communicator.
   bool take_turn(Reach reach) noexcept;
 
   // These are for carriers, as in script::Player. `admit` deals with messages that are wrong.
   script::Player::Admission admit(const script::Head& head);
   script::Player& player() { return player_; }
   // For a body that has been verified elsewhere. It is copied, at once or when it is wanted.
-  void receive(const script::Head& head, ByteView body);
+  void receive(const script::Head& head, ByteView body, Way way = Way::kFrame) noexcept;
+
+  // These three are as in Losses. The first returns whether it had anything to look at.
+  bool look_for_losses() noexcept;
+  void send_again() noexcept;
+  // Sends the opening barrier again. A process that exits has no time to dial.
+  void make_connections() noexcept;
 
  private:
   struct Message {
     script::Head head;
     Bytes body;
+    Way way;
   };
+  struct Reliably;
 
   void send(const script::Head& head, const script::Body& body,
-            std::span<const script::Send> sends) override {
-    services_.carrier.send(*this, head, body, sends);
-  }
+            std::span<const script::Send> sends) override;
+  template <typename Work>
+  void or_complain(Work work) noexcept;
 
   bool join_posted();
   void join(const Call& call);
-  bool try_to_receive(const script::Head& head, ByteView body);
+  bool try_to_receive(const script::Head& head, ByteView body, Way way);
+  void note_frame(const script::Head& head);
   bool receive_early();
   void tell_others(script::Action action);
   void complain_of_other_call();
@@ -99,7 +120,13 @@ class CommPlayer final : script::Carrier {
 
   script::Player player_;
   Fifo<Call> posted_;  // Not yet joined.
-  std::vector<Message> early_;
+  Seq last_posted_ = 0;
+  Seq last_with_pieces_ = 0;
+  std::vector<Message> early_;  // Those past `early_count_` only keep their memory.
+  size_t early_count_ = 0;
+  Losses losses_;
+  std::atomic<Seq> last_with_frames_ = 0;  // Of an agreement, to or from this process.
+  bool has_connections_ = false;
   std::optional<script::Head> other_call_;  // The earliest.
   bool complained_ = false;
 };

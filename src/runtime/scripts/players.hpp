@@ -3,21 +3,31 @@
 // All of a process's players and carriers. The rank takes their turns while it waits, and the
 // engine's thread otherwise, so an operation advances without its caller. Thread-safe.
 //
+// A rank that waits for short operations needs no other thread, and no turn of the engine. It sends
+// and reads datagrams itself, while the thread sleeps and does not watch their socket.
+//
 // Its mutex comes after a communicator's, and after the engine's turn.
 
 #include <deque>
 #include <mutex>
 #include <unordered_map>
 
+#include "net/poller.hpp"
 #include "runtime/scripts/frame_carrier.hpp"
 
 namespace lc::runtime {
 
 class Players {
  public:
-  enum class Caller : uint8_t { kRank, kEngine };
+  enum class Caller : uint8_t {
+    kPatientRank,  // It leaves their own rows to the other ranks, if all of those wait.
+    kRank,
+    kEngine,
+  };
 
-  Players(Watchdog& watchdog, shm::PathLog& paths) : watchdog_(watchdog), paths_(paths) {}
+  // Without `datagrams`, every message is a frame.
+  Players(Watchdog& watchdog, shm::PathLog& paths, std::unique_ptr<DatagramCarrier> datagrams,
+          int doorbell_fd);
 
   std::shared_ptr<CommPlayer> attach(std::shared_ptr<const Group> group);
   void detach(CommId id);
@@ -31,8 +41,21 @@ class Players {
   bool take_turn(Time now, Caller caller);
 
   bool has_unsent() const { return frames_.has_unsent(); }
-  bool has_work() const { return is_busy() || has_unsent(); }
+  // For a thread of the rank, when it begins and ceases to take turns.
+  void note_waiting(bool waits) { waiting_ += waits ? 1 : -1; }
+  // Whether something would stand still without the engine's thread.
+  bool needs_thread() const { return has_unsent() || (is_needed_.load() && waiting_.load() == 0); }
+  // Whether this process is the first of its node in some communicator that uses datagrams, or was.
+  bool looks_for_losses() const { return looks_for_losses_.load(); }
+  // Readable when the engine's thread is to wake up.
+  int wake_fd() const { return wakers_ ? wakers_->fd() : doorbell_fd_; }
+
   // The rest needs the engine's turn. The last two return nothing if the frame is no script's.
+  void prepare_to_sleep();
+  Time poll_timeout() const { return next_look_ < looks_end_ ? next_look_ : kNever; }
+  void handle_timeout(Time now);
+  // All that may have been lost, at once.
+  void send_again();
   bool hand_over(protocol::Pacer& pacer);
   void forget_frames(CommId id);
   std::optional<net::Body> place_body(ByteView head, uint64_t body_bytes);
@@ -46,6 +69,10 @@ class Players {
   };
 
   void drop_idle();
+  void note_busy();
+  bool read_datagram();
+  void deliver(const script::Head& head, ByteView body, CommPlayer::Way way);
+  void flush_datagrams();
 
   Watchdog& watchdog_;
   shm::PathLog& paths_;
@@ -53,8 +80,20 @@ class Players {
   std::unordered_map<CommId, std::shared_ptr<CommPlayer>> all_;
   std::vector<CommPlayer*> busy_;
   std::atomic<bool> is_busy_ = false;
+  std::atomic<bool> is_needed_ = false;  // By a busy player: see CommPlayer::needs_own_process.
+  std::atomic<bool> reads_ = false;             // Datagrams, for a busy player.
+  std::atomic<int> waiting_ = 0;
+  std::atomic<bool> looks_for_losses_ = false;
   std::deque<Unexpected> unexpected_;
   FrameCarrier frames_;
+  const std::unique_ptr<DatagramCarrier> datagrams_;
+
+  // The rest belongs to whoever has the engine's turn.
+  const int doorbell_fd_;
+  std::optional<net::Poller> wakers_;  // The doorbell, and at times the datagrams' socket.
+  bool wakes_for_datagrams_ = false;
+  Time next_look_{};  // For losses.
+  Time looks_end_{};
 };
 
 }  // namespace lc::runtime

@@ -1,0 +1,50 @@
+#pragma once
+
+// Makes up for lost datagrams, with no copies and no receipts. A node's first process does it for
+// the whole node, since the boards show what any of its players has sent.
+//
+// A node that lacks a message soon holds up all others. So when nothing has moved between two
+// looks, all that may be missing goes again, reliably. That is every agreement that is open, and
+// the last window of those that have committed: their votes may still be needed.
+
+#include "script/player.hpp"
+
+namespace lc::runtime {
+
+class Losses {
+ public:
+  // As long as TCP itself waits before it sends again.
+  static constexpr Duration kLookPeriod = std::chrono::milliseconds(20);
+
+  explicit Losses(const protocol::Ledger& ledger) : ledger_(ledger) {}
+
+  // For every agreement, in order. Its buffers must last for script::kAgreementsKept operations.
+  void watch(const script::Play& play);
+  // Whether all that has been watched has arrived, or has been sent again.
+  bool is_settled() const { return settled_ >= latest_; }
+
+  void look(script::Carrier& reliable);
+  // Without waiting for a standstill.
+  void send_again(script::Carrier& reliable);
+
+ private:
+  // How far the node has come.
+  struct Mark {
+    Seq committed = 0;
+    size_t rows_done = 0;  // Of the operations after that.
+
+    bool operator==(const Mark&) const = default;
+  };
+
+  Mark mark() const;
+  const script::Play* find(Seq seq) const;
+
+  const protocol::Ledger& ledger_;
+  std::array<script::Play, script::kAgreementsKept> plays_;
+  Seq latest_ = 0;
+  Seq settled_ = 0;
+  Mark at_last_look_;
+  Mark at_last_sending_;
+};
+
+}  // namespace lc::runtime
