@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "latecomer/latecomer.h"
+#include "datagram_sockets.hpp"
 
 namespace {
 
@@ -42,6 +43,13 @@ extern "C" [[gnu::visibility("default")]] ssize_t sendto(int socket, const void*
   if (to != nullptr && !is_the_watchdog() && datagrams_to_pass-- <= 0)
     return static_cast<ssize_t>(bytes);
   return ::syscall(SYS_sendto, socket, packet, bytes, flags, to, to_bytes);
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t send(int socket, const void* packet, size_t bytes,
+                                                       int flags) {
+  if (lc::test::is_datagram_socket(socket) && datagrams_to_pass-- <= 0)
+    return static_cast<ssize_t>(bytes);
+  return ::syscall(SYS_sendto, socket, packet, bytes, flags, nullptr, 0);
 }
 
 int main() {

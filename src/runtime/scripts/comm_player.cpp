@@ -131,8 +131,11 @@ void CommPlayer::tell_others(Action action) {
 void CommPlayer::send(const script::Head& head, const script::Body& body,
                       std::span<const script::Send> sends) {
   if (services_.datagrams && services_.datagrams->fits(head) &&
-      head.seq > memory_.header().frames_through.load(std::memory_order_relaxed))
-    return services_.datagrams->send(*group_, head, body.bytes, sends);
+      head.seq > memory_.header().frames_through.load(std::memory_order_relaxed)) {
+    for (const script::Send& send : sends)
+      services_.datagrams->send(group_->engine_of(send.to), head, body.bytes);
+    return;
+  }
   if (head.label.topic == script::Topic::kAgreement) last_with_frames_ = head.seq;
   services_.carrier.send(*this, head, body, sends);
 }

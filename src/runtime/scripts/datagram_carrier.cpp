@@ -1,5 +1,8 @@
 #include "runtime/scripts/datagram_carrier.hpp"
 
+#include <utility>
+
+#include "base/check.hpp"
 #include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
@@ -44,14 +47,11 @@ std::unique_ptr<DatagramCarrier> DatagramCarrier::start(std::unique_ptr<net::Dat
       std::min<size_t>(least(&BusinessCard::safe_datagram_bytes), net::DatagramSocket::kMaxBytes));
 }
 
-void DatagramCarrier::send(const Group& group, const script::Head& head, ByteView body,
-                           std::span<const script::Send> sends) {
+void DatagramCarrier::send(JobRank to, const script::Head& head, ByteView body) {
   LC_CHECK(fits(head) && body.size() == head.content.bytes);
-  for (const script::Send& send : sends) {
-    WireWriter writer(packet_for(group.engine_of(send.to), kWireHeadBytes + body.size()).bytes);
-    put_head(writer, head);
-    writer.put_raw(body);
-  }
+  WireWriter writer(packet_for(to, kWireHeadBytes + body.size()).bytes);
+  put_head(writer, head);
+  writer.put_raw(body);
 }
 
 DatagramCarrier::Packet& DatagramCarrier::packet_for(JobRank to, size_t bytes) {

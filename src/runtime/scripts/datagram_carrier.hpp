@@ -8,7 +8,6 @@
 
 #include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
-#include "runtime/group.hpp"
 #include "runtime/scripts/wire_head.hpp"
 
 namespace lc::runtime {
@@ -34,8 +33,7 @@ class DatagramCarrier {
   }
 
   // The message must fit, and may wait for the next flush.
-  void send(const Group& group, const script::Head& head, ByteView body,
-            std::span<const script::Send> sends);
+  void send(JobRank to, const script::Head& head, ByteView body);
   void flush() noexcept;
 
   // Calls `deliver(head, body)` for the messages of one datagram. Returns false if none has come.
