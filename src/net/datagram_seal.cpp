@@ -40,7 +40,8 @@ ByteView DatagramSeal::seal(JobRank to, ByteView payload) {
   const size_t bytes = kOverheadBytes + payload.size();
   packet_.resize(std::max(packet_.size(), bytes));
   RoomWriter(packet_).put(Mac{}, self_, first_counter_ + peer.sent++);
-  peer.key->encrypt(&packet_[sizeof(Mac)], payload, packet_.data() + kOverheadBytes, packet_.data());
+  peer.key->encrypt(&packet_[sizeof(Mac)], payload, packet_.data() + kOverheadBytes,
+                    packet_.data());
   return ByteView(packet_).first(bytes);
 }
 

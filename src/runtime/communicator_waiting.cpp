@@ -193,8 +193,8 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     const bool has_turns = drives && !watch_agreement(spinner);
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
-    engine_idle =
-        !has_turns || !(process_->engine().take_turns(now, is_spared) || process_->engine().run_io());
+    engine_idle = !has_turns ||
+                  !(process_->engine().take_turns(now, is_spared) || process_->engine().run_io());
     if (!engine_idle) spinner.note_progress();
     work_may_be_left = step(now);
     const Lent lent = loan && !finished

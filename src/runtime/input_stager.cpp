@@ -321,7 +321,8 @@ void InputStager::seal_if_sent(shm::OpState* open, uint32_t position, uint32_t p
 // rank for each core but its own.
 void InputStager::announce(const Operation& operation) {
   // A short script is played by its caller, or else that wakes the engine.
-  if (!group_.info.single_node() && (operation.is_bulk() || !group_.info.scripted.covers(operation)))
+  if (!group_.info.single_node() &&
+      (operation.is_bulk() || !group_.info.scripted.covers(operation)))
     memory_.wake_engines(group_.info.engines_for(operation));
   if (operation.is_bulk() &&
       memory_.slot(last_posted_).tickets.load() % memory_.local_ranks() == 0) {

@@ -126,7 +126,8 @@ Process::Process(const lc_config& config, Settings settings, Duration startup_ti
   engine_ = std::make_unique<ProgressEngine>(
       ProgressEngine::Dependencies{settings_, tuning_, roster_, core_budget_, *self, *watchdog_,
                                    *paths_},
-      std::move(transport), DatagramCarrier::start(std::move(agreement_socket), settings_, roster_));
+      std::move(transport),
+      DatagramCarrier::start(std::move(agreement_socket), settings_, roster_));
   if (std::ranges::max(roster_.node_of) > 0) engine_->start();
 }
 
@@ -148,13 +149,15 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     Fd doorbell = create_doorbell();
     if (so_far.self == 0 && !rejoins) trace_folder_.skip_places_of_other_processes();
     if (stage.command != 0) stage.is_ahead = bootstrap::has_had_a_program(discovery.commands());
-    roster_ = discovery.join({transport->address(), control_socket_->endpoint(),
-                              control_socket_->safe_bytes(bootstrap::least_mtu(rails)),
-                              rejoins ? wall_clock_ms() : 0, stage, ::getpid(),
-                              export_fd(heap_file), export_fd(world_file_), export_fd(doorbell),
-                              trace_folder_.first_free_place(),
-                              discovery.node_spans_containers() ? own_cpus() : Bytes(), agreement_socket ? agreement_socket->endpoint().port : uint16_t{0}, net::quickest_cipher()});
-    return {std::move(transport), std::move(heap_file), std::move(doorbell), std::move(agreement_socket)};
+    roster_ = discovery.join(
+        {transport->address(), control_socket_->endpoint(),
+         control_socket_->safe_bytes(bootstrap::least_mtu(rails)), rejoins ? wall_clock_ms() : 0,
+         stage, ::getpid(), export_fd(heap_file), export_fd(world_file_), export_fd(doorbell),
+         trace_folder_.first_free_place(), discovery.node_spans_containers() ? own_cpus() : Bytes(),
+         agreement_socket ? agreement_socket->endpoint().port : uint16_t{0},
+         net::quickest_cipher()});
+    return {std::move(transport), std::move(heap_file), std::move(doorbell),
+            std::move(agreement_socket)};
   } catch (const std::exception&) {
     discovery.withdraw();
     throw;

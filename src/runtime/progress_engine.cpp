@@ -44,7 +44,8 @@ bool may_share_slots(const ProgressEngine::Dependencies& deps) {
 
 }  // namespace
 
-ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport, std::unique_ptr<DatagramCarrier> datagrams)
+ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport,
+                               std::unique_ptr<DatagramCarrier> datagrams)
     : deps_(dependencies),
       shares_slots_(may_share_slots(deps_)),
       players_(deps_.watchdog, deps_.paths, std::move(datagrams), deps_.self.doorbell_fd()),

@@ -46,7 +46,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
     shm::PathLog& paths;
   };
 
-  ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport, std::unique_ptr<DatagramCarrier> datagrams);
+  ProgressEngine(Dependencies dependencies, std::unique_ptr<net::Transport> transport,
+                 std::unique_ptr<DatagramCarrier> datagrams);
   // First lets what has been sent reach its peers, for a short while at most.
   ~ProgressEngine() override;
 

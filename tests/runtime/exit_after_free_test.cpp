@@ -11,8 +11,8 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "latecomer/latecomer.h"
 #include "datagram_sockets.hpp"
+#include "latecomer/latecomer.h"
 
 namespace {
 

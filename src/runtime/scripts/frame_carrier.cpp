@@ -1,6 +1,6 @@
 #include "runtime/scripts/frame_carrier.hpp"
 
-#include "base/wire.hpp"
+#include "runtime/scripts/wire_head.hpp"
 
 namespace lc::runtime {
 
@@ -12,7 +12,9 @@ using Answer = script::Player::Admission::Answer;
 
 bool has_own_body(const Head& head) { return head.label.topic == script::Topic::kPieces; }
 
-JobRank reader_on(NodeId node, const Group& group) {
+// While only short calls are open, nobody listens for a node's other ranks.
+JobRank reader_on(NodeId node, const Group& group, const Head& head) {
+  if (!has_own_body(head) && group.info.scripted.short_calls) return group.engine_of(node);
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
   return group.members[ranks[group.local_index() % ranks.size()]];
 }
@@ -31,11 +33,8 @@ std::optional<FrameCarrier::Frame> FrameCarrier::decode(ByteView bytes) {
   WireReader reader(bytes);
   const auto stamp = reader.get<Stamp>();
   if (stamp.kind != Stamp::Kind::kScript) return std::nullopt;
-  Head head;
-  reader.get_into(head.comm, head.seq, head.operation, head.label, head.ranks, head.votes,
-                  head.content.bytes, head.content.form, head.content.digest);
-  if (!reader.ok() || head.content.form > sum::Form::kPartial ||
-      reader.rest().size() != (has_own_body(head) ? 0 : head.content.bytes))
+  const Head head = get_head(reader);
+  if (!reader.ok() || reader.rest().size() != (has_own_body(head) ? 0 : head.content.bytes))
     return std::nullopt;
   return Frame{stamp, head, reader.rest()};
 }
@@ -50,7 +49,7 @@ void FrameCarrier::send(CommPlayer& from, const Head& head, const script::Body& 
   for (const script::Send& send : sends) {
     const Letter letter{head, shm::address_of(body.place), send};
     if (!is_handed_over) {
-      departures_.push_back({letter, reader_on(send.to, group), from.arena()});
+      departures_.push_back({letter, reader_on(send.to, group, head), from.arena()});
     } else if (!handover.post(letter)) {
       delayed_.push_back({letter, handover, group.memory});
     }
@@ -73,7 +72,7 @@ bool FrameCarrier::take_turn(std::span<CommPlayer* const> busy, protocol::Pacer&
     const Group& group = player->group();
     if (group.local_index() > 0) continue;
     Handover(*group.memory, 0).collect([&](const Letter& letter) {
-      pace(letter, reader_on(letter.send.to, group), *player->arena(), pacer);
+      pace(letter, reader_on(letter.send.to, group, letter.head), *player->arena(), pacer);
       progressed = true;
     });
   }

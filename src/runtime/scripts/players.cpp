@@ -24,16 +24,19 @@ CommPlayer::Reach reach_of(Players::Caller caller, const CommPlayer& player) {
 
 }  // namespace
 
-Players::Players(Watchdog& watchdog, shm::PathLog& paths, std::unique_ptr<DatagramCarrier> datagrams,
-                 int doorbell_fd)
-    : watchdog_(watchdog), paths_(paths), datagrams_(std::move(datagrams)), doorbell_fd_(doorbell_fd) {
+Players::Players(Watchdog& watchdog, shm::PathLog& paths,
+                 std::unique_ptr<DatagramCarrier> datagrams, int doorbell_fd)
+    : watchdog_(watchdog),
+      paths_(paths),
+      datagrams_(std::move(datagrams)),
+      doorbell_fd_(doorbell_fd) {
   if (datagrams_) wakers_.emplace().add(doorbell_fd, EPOLLIN, 0);
 }
 
 std::shared_ptr<CommPlayer> Players::attach(std::shared_ptr<const Group> group) {
   const CommId id = group->id();
-  auto player = std::make_shared<CommPlayer>(std::move(group),
-                                             CommPlayer::Services{watchdog_, paths_, frames_, datagrams_.get()});
+  auto player = std::make_shared<CommPlayer>(
+      std::move(group), CommPlayer::Services{watchdog_, paths_, frames_, datagrams_.get()});
   const std::lock_guard lock(mutex_);
   busy_.reserve(all_.size() + 1);
   std::erase_if(unexpected_, [&](const Unexpected& message) {
@@ -82,7 +85,9 @@ bool Players::take_turn(Time now, Caller caller) {
   if (!is_busy() || watchdog_.is_in_quarantine(now)) return false;
   const std::lock_guard lock(mutex_);
   drop_idle();
-  const auto plays = [&](CommPlayer* player) { return player->take_turn(reach_of(caller, *player)); };
+  const auto plays = [&](CommPlayer* player) {
+    return player->take_turn(reach_of(caller, *player));
+  };
   const bool advanced = std::ranges::any_of(busy_, plays) || (reads_ && read_datagram());
   flush_datagrams();
   return advanced;

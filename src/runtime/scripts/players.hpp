@@ -81,7 +81,7 @@ class Players {
   std::vector<CommPlayer*> busy_;
   std::atomic<bool> is_busy_ = false;
   std::atomic<bool> is_needed_ = false;  // By a busy player: see CommPlayer::needs_own_process.
-  std::atomic<bool> reads_ = false;             // Datagrams, for a busy player.
+  std::atomic<bool> reads_ = false;      // Datagrams, for a busy player.
   std::atomic<int> waiting_ = 0;
   std::atomic<bool> looks_for_losses_ = false;
   std::deque<Unexpected> unexpected_;
