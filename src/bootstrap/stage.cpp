@@ -298,9 +298,7 @@ bool has_made_a_world(const Fd& file) { return header_of(file).has_made_a_world;
 
 bool has_met_a_loss(const Fd& file) { return header_of(file).has_met_a_loss; }
 
-struct stat input_of_latest_stage(const Fd& file) {
-  return header_of(file).input;
-}
+struct stat input_of_latest_stage(const Fd& file) { return header_of(file).input; }
 
 void note_sighting(const Fd& file, pid_t pid) {
   const std::string command = command_of(std::to_string(pid)).value_or("");
