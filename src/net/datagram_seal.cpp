@@ -7,11 +7,13 @@ namespace {
 
 static_assert(DatagramSeal::kOverheadBytes == sizeof(Mac) + CipherKey::kNonceBytes);
 
+size_t overhead_of(const CipherKey& key) { return key.tag_bytes() + CipherKey::kNonceBytes; }
+
 bool decrypt(const CipherKey& key, ByteView packet, std::span<std::byte> payload) {
-  if (packet.size() < DatagramSeal::kOverheadBytes) return false;
-  const ByteView sealed = packet.subspan(DatagramSeal::kOverheadBytes);
+  if (packet.size() < overhead_of(key)) return false;
+  const ByteView sealed = packet.subspan(overhead_of(key));
   return sealed.size() <= payload.size() &&
-         key.decrypt(&packet[sizeof(Mac)], sealed, packet.data(), payload.data());
+         key.decrypt(&packet[key.tag_bytes()], sealed, packet.data(), payload.data());
 }
 
 }  // namespace
@@ -37,17 +39,19 @@ DatagramSeal::DatagramSeal(JobRank self, const JobKey& key, Cipher cipher)
 ByteView DatagramSeal::seal(JobRank to, ByteView payload) {
   Peer& peer = peers_[to];
   if (!peer.key) peer.key = key_of(to);
-  const size_t bytes = kOverheadBytes + payload.size();
+  const size_t bytes = overhead_of(*peer.key) + payload.size();
   packet_.resize(std::max(packet_.size(), bytes));
-  RoomWriter(packet_).put(Mac{}, self_, first_counter_ + peer.sent++);
-  peer.key->encrypt(&packet_[sizeof(Mac)], payload, packet_.data() + kOverheadBytes,
-                    packet_.data());
+  const uint64_t counter = first_counter_ + peer.sent++;
+  std::byte* nonce = &packet_[peer.key->tag_bytes()];
+  std::memcpy(nonce, &self_, sizeof self_);
+  std::memcpy(nonce + sizeof self_, &counter, sizeof counter);
+  peer.key->encrypt(nonce, payload, nonce + CipherKey::kNonceBytes, packet_.data());
   return ByteView(packet_).first(bytes);
 }
 
 std::optional<DatagramSocket::Datagram> DatagramSeal::open(ByteView packet) {
   WireReader in(packet);
-  in.get<Mac>();
+  in.get_raw(own_key_.tag_bytes());
   const auto from = in.get<JobRank>();
   const auto counter = in.get<uint64_t>();
   if (!decrypt(own_key_, packet, *payload_)) return std::nullopt;
@@ -57,7 +61,7 @@ std::optional<DatagramSocket::Datagram> DatagramSeal::open(ByteView packet) {
 
 std::optional<JobRank> DatagramSeal::addressee(ByteView packet) const {
   WireReader in(packet);
-  in.get<Mac>();
+  in.get_raw(own_key_.tag_bytes());
   if (in.get<JobRank>() != self_ || !in.ok()) return std::nullopt;
   Bytes scratch(packet.size());
   for (const auto& [rank, peer] : peers_) {
@@ -67,8 +71,7 @@ std::optional<JobRank> DatagramSeal::addressee(ByteView packet) const {
 }
 
 CipherKey DatagramSeal::key_of(JobRank receiver) const {
-  const char* purpose = cipher_ == Cipher::kAes256Gcm ? "datagram by AES" : "datagram";
-  return {cipher_, derive_key(key_, purpose, {bytes_of(receiver)})};
+  return {cipher_, derive_key(key_, "datagram", {bytes_of(receiver), bytes_of(cipher_)})};
 }
 
 }  // namespace lc::net

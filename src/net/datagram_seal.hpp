@@ -33,7 +33,9 @@ class ReplayWindow {
 
 class DatagramSeal {
  public:
+  // With the usual cipher, and with any.
   static constexpr size_t kOverheadBytes = sizeof(Mac) + sizeof(JobRank) + sizeof(uint64_t);
+  static constexpr size_t kMostOverheadBytes = CipherKey::kMostTagBytes + CipherKey::kNonceBytes;
 
   DatagramSeal(JobRank self, const JobKey& key, Cipher cipher = Cipher::kChaCha20Poly1305);
 

@@ -70,7 +70,7 @@ struct DatagramSocket::State {
   Directory directory;
   std::optional<DatagramSeal> seal;
   bool keeps_returned = false;
-  std::array<std::byte, DatagramSeal::kOverheadBytes + kMaxBytes> packet;
+  std::array<std::byte, DatagramSeal::kMostOverheadBytes + kMaxBytes> packet;
 };
 
 DatagramSocket::DatagramSocket(const Settings& settings, const Rails& rails)

@@ -18,7 +18,7 @@ class Datagrams : public ::testing::TestWithParam<std::pair<net::Cipher, net::Ci
       sockets[rank] = DatagramCarrier::open_socket({}, INADDR_LOOPBACK, 2);
       for (bootstrap::Roster& roster : rosters) {
         roster.cards.push_back({.control = {INADDR_LOOPBACK},
-                                .safe_datagram_bytes = kMostBytes,
+                                .safe_datagram_bytes = kMostBytes + sizeof(net::Mac),
                                 .agreement_port = sockets[rank]->endpoint().port,
                                 .cipher = std::min(ciphers[rank], net::quickest_cipher())});
       }
@@ -66,7 +66,8 @@ TEST_P(Datagrams, AreSharedUntilTheyAreFull) {
 
 using enum net::Cipher;
 INSTANTIATE_TEST_SUITE_P(Ciphers, Datagrams,
-                         ::testing::Values(std::pair(kAes256Gcm, kAes256Gcm),
+                         ::testing::Values(std::pair(kAegis256, kAegis256),
+                                           std::pair(kAegis256, kAes256Gcm),
                                            std::pair(kAes256Gcm, kChaCha20Poly1305)));
 
 TEST(DatagramPorts, AreLeftToTheOtherSocketsIfTheRangeIsTight) {

@@ -42,9 +42,10 @@ std::unique_ptr<DatagramCarrier> DatagramCarrier::start(std::unique_ptr<net::Dat
                 least(&BusinessCard::cipher));
   // A firewall may look at the sender's port too.
   if (settings.ports.empty()) socket->connect_to_first(kMostConnectedPeers);
-  return std::make_unique<DatagramCarrier>(
-      std::move(socket),
-      std::min<size_t>(least(&BusinessCard::safe_datagram_bytes), net::DatagramSocket::kMaxBytes));
+  constexpr size_t kLongerTagBytes = net::CipherKey::kMostTagBytes - sizeof(net::Mac);
+  const size_t safe_bytes = std::clamp<size_t>(least(&BusinessCard::safe_datagram_bytes),
+                                               kLongerTagBytes, net::DatagramSocket::kMaxBytes);
+  return std::make_unique<DatagramCarrier>(std::move(socket), safe_bytes - kLongerTagBytes);
 }
 
 void DatagramCarrier::send(JobRank to, const script::Head& head, ByteView body) {
