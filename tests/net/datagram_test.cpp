@@ -56,6 +56,26 @@ TEST(DatagramSeal, OpensOnlyUnchangedOnceAndForItsReceiver) {
   EXPECT_FALSE(receiver.open(packet));
 }
 
+TEST(DatagramSeal, RefusesEveryChangedByteWithTheQuickerCiphers) {
+  const JobKey key = random_key();
+  const Bytes payload(100, std::byte{7});
+  for (const Cipher wanted : {Cipher::kAes256Gcm, Cipher::kAegis256}) {
+    const Cipher cipher = std::min(wanted, quickest_cipher());
+    DatagramSeal receiver(4, key, cipher);
+    Bytes packet = copy_of(DatagramSeal(3, key, cipher).seal(4, payload));
+    EXPECT_LE(packet.size(), payload.size() + DatagramSeal::kMostOverheadBytes);
+    for (std::byte& byte : packet) {
+      byte ^= std::byte{1};
+      EXPECT_FALSE(receiver.open(packet));
+      byte ^= std::byte{1};
+    }
+    const auto opened = receiver.open(packet);
+    ASSERT_TRUE(opened);
+    EXPECT_EQ(copy_of(opened->bytes), payload);
+    EXPECT_FALSE(receiver.open(packet));
+  }
+}
+
 TEST(DatagramSeal, ShowsNothingOfItsPayloadEvenBesideThatOfARestartedSender) {
   const JobKey key = random_key();
   const Bytes payload = pattern(200, 1);
