@@ -267,8 +267,10 @@ struct ProgressEngine::TurnHost {
     for (CommDriver& driver : self.drivers_.awake()) driver.engine().tell_ranks_of_commit();
   }
   bool help() const {
+    // A rank that drives for a communicator without scripts plays none by itself.
+    const bool plays = !self.is_driven_ || self.players_.needs_thread();
     const bool helped =
-        (!self.is_driven_ && self.players_.take_turn(monotonic_now(), Players::Caller::kEngine)) ||
+        (plays && self.players_.take_turn(monotonic_now(), Players::Caller::kEngine)) ||
         std::ranges::any_of(self.drivers_.awake(),
                             [&](CommDriver& driver) { return driver.help(self.now_); });
     if (helped) self.now_ = monotonic_now();

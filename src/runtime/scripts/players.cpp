@@ -78,10 +78,12 @@ void Players::drop_idle() {
 void Players::note_busy() {
   is_busy_ = !busy_.empty();
   is_needed_ = std::ranges::any_of(busy_, &CommPlayer::needs_own_process);
+  has_pieces_ = std::ranges::any_of(busy_, &CommPlayer::has_pieces);
   reads_ = std::ranges::any_of(busy_, &CommPlayer::reads_datagrams);
 }
 
 bool Players::take_turn(Time now, Caller caller) {
+  if (caller == Caller::kEngine && keeps_thread_out()) return false;
   if (!is_busy() || watchdog_.is_in_quarantine(now)) return false;
   const std::lock_guard lock(mutex_);
   drop_idle();
@@ -90,7 +92,14 @@ bool Players::take_turn(Time now, Caller caller) {
   };
   const bool advanced = std::ranges::any_of(busy_, plays) || (reads_ && read_datagram());
   flush_datagrams();
+  if (caller == Caller::kEngine && !advanced) has_just_looked_ = false;
   return advanced;
+}
+
+// On a spare core it would go on for ever, and fight the waiting rank for the mutex. It still helps
+// after each look for losses, since the rank may be stuck in its idle callback.
+bool Players::keeps_thread_out() const {
+  return looks_for_losses() && waiting_ > 0 && !has_pieces_ && !has_just_looked_;
 }
 
 // ---- Datagrams ----
@@ -121,6 +130,7 @@ void Players::prepare_to_sleep() {
 void Players::handle_timeout(Time now) {
   if (!looks_for_losses() || now < next_look_) return;
   next_look_ = now + Losses::kLookPeriod;
+  has_just_looked_ = is_busy();
   const std::lock_guard lock(mutex_);
   for (const auto& [id, player] : all_) {
     if (player->look_for_losses()) looks_end_ = now + kLooksGoOnFor;

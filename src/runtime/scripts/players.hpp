@@ -70,6 +70,7 @@ class Players {
 
   void drop_idle();
   void note_busy();
+  bool keeps_thread_out() const;
   bool read_datagram();
   void deliver(const script::Head& head, ByteView body, CommPlayer::Way way);
   void flush_datagrams();
@@ -82,6 +83,7 @@ class Players {
   std::atomic<bool> is_busy_ = false;
   std::atomic<bool> is_needed_ = false;  // By a busy player: see CommPlayer::needs_own_process.
   std::atomic<bool> reads_ = false;      // Datagrams, for a busy player.
+  std::atomic<bool> has_pieces_ = false;
   std::atomic<int> waiting_ = 0;
   std::atomic<bool> looks_for_losses_ = false;
   std::deque<Unexpected> unexpected_;
@@ -92,6 +94,7 @@ class Players {
   const int doorbell_fd_;
   std::optional<net::Poller> wakers_;  // The doorbell, and at times the datagrams' socket.
   bool wakes_for_datagrams_ = false;
+  bool has_just_looked_ = false;
   Time next_look_{};  // For losses.
   Time looks_end_{};
 };
