@@ -314,7 +314,7 @@ void Communicator::watch_only_operation() {
 // datagrams. This plays them until then, or for a short while. Returns false if the engine's turns
 // are needed too.
 bool Communicator::watch_agreement(Spinner& spinner) {
-  if (!player_ || player_->expects_frames()) return false;
+  if (!XWATCH || !player_ || player_->expects_frames()) return false;
   std::unique_lock lock(mutex_);
   const auto is_short_script = [&](const Posted& posted) {
     return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation);

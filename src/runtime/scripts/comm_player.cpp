@@ -133,7 +133,7 @@ void CommPlayer::send(const script::Head& head, const script::Body& body,
   if (services_.datagrams && services_.datagrams->fits(head) &&
       head.seq > memory_.header().frames_through.load(std::memory_order_relaxed)) {
     for (const script::Send& send : sends)
-      services_.datagrams->send(group_->engine_of(send.to), head, body.bytes);
+      services_.datagrams->send(group_->members[group_->layout().ranks_on(send.to)[group_->info.node() % std::min<size_t>(XR, group_->layout().ranks_on(send.to).size())]], head, body.bytes);
     return;
   }
   if (head.label.topic == script::Topic::kAgreement) last_with_frames_ = head.seq;
@@ -227,7 +227,7 @@ bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way
 // dropping them all, and each would cost a look's time. The frames that this node now sends tell
 // the others, and all try datagrams again at the same operation.
 void CommPlayer::note_frame(const script::Head& head) {
-  if (head.seq == 1) return;  // See make_connections.
+  if (head.seq == 1 || XR > 1) return;  // See make_connections.
   last_with_frames_ = head.seq;
   if (!services_.datagrams || !services_.datagrams->fits(head)) return;
   std::atomic<Seq>& through = memory_.header().frames_through;

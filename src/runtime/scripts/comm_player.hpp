@@ -58,13 +58,13 @@ class CommPlayer final : script::Carrier {
   Call prepare(Seq seq, const protocol::Operation& operation);
 
   // These two need no mutex. The second tells whether the agreement will soon need the transport.
-  bool reads_datagrams() const { return services_.datagrams && group_->local_index() == 0; }
+  bool reads_datagrams() const { return services_.datagrams && group_->local_index() < XR; }
   bool expects_frames() const;
 
   void post(Call call);
   bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
   // Otherwise any player of the node can do all that this one could.
-  bool needs_own_process() const { return group_->local_index() == 0 || has_pieces(); }
+  bool needs_own_process() const { return group_->local_index() < XR || has_pieces(); }
   // It forgets the plays that have ended, whose memory may then serve again.
   bool is_busy() { return player_.is_busy() || !posted_.empty(); }
   // Plays a row, or all that are ready if those may share datagrams. Returns whether anything

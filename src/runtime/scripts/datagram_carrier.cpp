@@ -33,15 +33,15 @@ std::unique_ptr<DatagramCarrier> DatagramCarrier::start(std::unique_ptr<net::Dat
                                                         const Settings& settings,
                                                         const bootstrap::Roster& roster) {
   const auto least = [&](auto field) { return std::ranges::min(roster.cards, {}, field).*field; };
-  if (!socket || least(&BusinessCard::agreement_port) == 0) return nullptr;
+  if (!XUDP || !socket || least(&BusinessCard::agreement_port) == 0) return nullptr;
   const auto locate = [&roster](JobRank rank) {
     const BusinessCard& card = roster.cards.at(rank);
     return net::Endpoint{card.control.ip, card.agreement_port};
   };
   socket->start(roster.self, locate, net::derive_key(roster.key, "agreement"),
-                least(&BusinessCard::cipher));
+                XAES ? least(&BusinessCard::cipher) : net::Cipher{});
   // A firewall may look at the sender's port too.
-  if (settings.ports.empty()) socket->connect_to_first(kMostConnectedPeers);
+  if (XCONN) socket->connect_to_first(kMostConnectedPeers);
   constexpr size_t kLongerTagBytes = net::CipherKey::kMostTagBytes - sizeof(net::Mac);
   const size_t safe_bytes = std::clamp<size_t>(least(&BusinessCard::safe_datagram_bytes),
                                                kLongerTagBytes, net::DatagramSocket::kMaxBytes);

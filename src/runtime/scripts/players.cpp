@@ -15,7 +15,7 @@ constexpr Duration kLooksGoOnFor = std::chrono::seconds(1);
 CommPlayer::Reach reach_of(Players::Caller caller, const CommPlayer& player) {
   using enum CommPlayer::Reach;
   const shm::CommMemory& memory = *player.group().memory;
-  if (caller == Players::Caller::kPatientRank && memory.awake_ranks() >= memory.local_ranks())
+  if (XPAT && caller == Players::Caller::kPatientRank && memory.awake_ranks() >= memory.local_ranks())
     return kOwnQueues;
   if (caller == Players::Caller::kEngine && player.has_pieces() && memory.awake_ranks() > 0)
     return kFollowers;

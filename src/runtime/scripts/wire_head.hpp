@@ -5,7 +5,10 @@
 #include "base/wire.hpp"
 #include "script/play.hpp"
 
+#include <cstdlib>
 namespace lc::runtime {
+inline int xopt(const char* n,int d){const char* v=std::getenv(n);return v?std::atoi(v):d;}
+inline const uint32_t XR=xopt("XR",1), XCONN=xopt("XCONN",1), XAES=xopt("XAES",1), XWATCH=xopt("XWATCH",1), XUDP=xopt("XUDP",1), XPAT=xopt("XPAT",1);
 
 template <typename Head, typename Use>
 constexpr auto use_fields_of(Head& head, Use use) {
