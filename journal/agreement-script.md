@@ -75,3 +75,6 @@ That took the first one's board. The library cannot post so far, and the old eng
 - The seeded faults have buffers and a carrier of their own, so they run neither `ShortBuffers` nor the library's rules for waking and resending. Only the pause test and real processes can.
 - The last node's report climbs the whole tree. The old engine sends it straight to the witnesses.
 - Operations that are in flight together do not share messages.
+
+The planted bug "a script's commit waits only for the first vote" at first also skipped the node's own rows. The simulation then crashed without naming a seed, which does not count as a catch.
+It now skips only the other votes, and seed 5 shows a certain error beside a success.

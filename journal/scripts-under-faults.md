@@ -50,11 +50,18 @@ This was found by reading, and has no test.
 
 One rank often took a quarter of the timeout longer to exit than the others. That is the watchdog's lingering, and it happens as often without scripts.
 
+## ThreadSanitizer cannot see through another process
+
+Its first run of `runtime.scripted_api` reported races between a rank and its own engine's thread. In each, one thread wrote, *another process* finished the next row, and the other thread then read.
+That is ordered, but the sanitizer sees only its own process. Three such chains now have a step that it can see: a rank takes the players' lock before it reads a result, a staging block serves again only once its own rank has completed,
+and a sum loads the entries first. A fourth remains, in one run of three: a presum that another process's row hands back for sending. So the jobs that play scripts are left out of that preset for now, and **no race in them is ruled out.**
+`script_test`'s threads pass under it, but CI does not run them so.
+
 ## Before `short` can be the default
 
 1. **Statistics.** Scripts have them now. `status.Lateness` and `status.Summary` must pass under the switch.
 2. **Play everything again** on the library as it then is, and on idle cores. Not played at all: the other scenarios of `tests/faults`, `tests/faults/detection`, `tests/shortage`, `tests/rdma`,
-   the limits on descriptors and memory, the tests of MPI, Python and PyTorch, and every sanitizer.
+   the limits on descriptors and memory, and the tests of MPI, Python and PyTorch. The jobs must also come back under ThreadSanitizer.
 3. **Exit without datagrams.** Any rank may send a vote, and over its own connection, which it may first have to dial. One turn at exit does not finish that. This needs a test, as does the flush above.
 4. **The pause test** plays 24 seeds under the switch in CI. It needs 96 to try every point in every layout. It should also pause a whole process, and catch a planted bug in the agreement: both of today's are in pieces, which `short` alone does not play.
 5. **A failed communicator's plays never end,** so its process counts as busy until the communicator is freed, and its engine cannot nap. Drop them at the verdict. This is from reading, and its cost was not measured.

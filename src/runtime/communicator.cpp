@@ -172,8 +172,12 @@ std::optional<ByteView> Communicator::small_result_of(const Posted& posted) {
       ledger.commit_through(exchange_.last_decided());
     return exchange_.result(posted.seq, posted.operation);
   }
-  if (posted.seq <= ledger.committed()) return ledger.result(posted.seq);
-  if (!by_verdict) return std::nullopt;
+  const bool is_committed = posted.seq <= ledger.committed();
+  if (!is_committed && !by_verdict) return std::nullopt;
+  // Before the result is read: this process's engine may have written it, and another process have
+  // committed. Only this lock shows that order to ThreadSanitizer.
+  if (player_) process_->engine().players().let_go();
+  if (is_committed) return ledger.result(posted.seq);
   return outcome->small_result(posted.seq, posted.operation.small_result_bytes());
 }
 
@@ -195,7 +199,6 @@ bool Communicator::complete_next(Time now) {
   } else {
     deliver(posted, *small_result);
   }
-  if (player_) process_->engine().players().let_go();
   // No local rank can enter the operation a window later before this one has completed.
   if (learner_ && posted.seq <= memory_.ledger().committed())
     learner_->follow(posted.seq, posted.operation, memory_.header().stats);

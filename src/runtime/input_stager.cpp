@@ -163,7 +163,13 @@ InputStager::Interval InputStager::since_last_entry(const protocol::Call& call, 
   return {stride, std::min(stride, waited - std::exchange(waited_elsewhere_, waited))};
 }
 
-Seq InputStager::over_for_engine() const { return memory_.reusable(memory_.ledger().committed()); }
+// Another thread of this process may have played an operation that another process has committed.
+// Only its completion here shows that order to ThreadSanitizer.
+Seq InputStager::over_for_engine() const {
+  const Seq committed = memory_.ledger().committed();
+  if (!group_.info.scripted.any()) return memory_.reusable(committed);
+  return memory_.reusable(std::min(committed, memory_.rank_state(local_index_).completed.load()));
+}
 
 Seq InputStager::over_for_all(Seq enough) const {
   return memory_.reusable(memory_.completed_by_all(enough));

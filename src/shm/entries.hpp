@@ -23,6 +23,14 @@ class Entries {
   // Whether all ranks agree, and have their inputs in the node's memory up to this position.
   bool have_inputs(uint32_t position);
 
+  // For a thread that knows only from another process's work that all have entered. Only these
+  // loads show that order to ThreadSanitizer.
+  void show_order() const {
+#ifdef __SANITIZE_THREAD__
+    for (uint32_t ticket = 0; ticket < memory_.local_ranks(); ++ticket) at(ticket).seq.load();
+#endif
+  }
+
   // These two are for once all agree.
   Address input(uint32_t ticket, protocol::ElementRange range) const {
     return at(ticket).input + (range.first - operation().first) * operation().element_bytes();

@@ -15,6 +15,7 @@ bool RowSums::fits(const protocol::Operation& operation, const script::Row& row,
 
 ByteView RowSums::reduce(const Entries& entries, const script::Row& row,
                          std::span<const script::Outcome> addends) {
+  entries.show_order();
   const protocol::Operation& operation = entries.operation();
   const protocol::ElementRange range = operation.piece(row.label.piece);
   const uint64_t raw_bytes = range.count * operation.element_bytes();

@@ -46,6 +46,7 @@ bool ShortBuffers::has_inputs(const Row& /*row*/) {
 
 std::optional<Outcome> ShortBuffers::reduce(script::RowId /*id*/, const Row& row,
                                             std::span<const Outcome> addends) {
+  entries_.show_order();
   script::TimingSum timings;
   InplaceVector<Outcome, script::kMostReports> values;
   for (const Outcome& addend : addends) {

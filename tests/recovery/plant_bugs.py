@@ -115,8 +115,9 @@ BUGS = {
     "held messages wait for the next that comes": (ENGINE, "handle_timeout(now); send_held();", "handle_timeout(now);"),
     "a commit wakes nobody": (ENGINE, "wakeup_pending_ = true;", ""),
     "a script's commit waits only for the first vote": (
-        PLAYER, "done < row.needs.size(); ++done", "done < (row.action == Action::kCommit ? 1 : row.needs.size()); ++done",
-        "--scripts"),
+        PLAYER, "if (!play.board.is_done(row.needs[done]))",
+        "if (row.action == Action::kCommit && done > 0 && play.script->rows()[row.needs[done]].is_message()) continue;"
+        " if (!play.board.is_done(row.needs[done]))", "--scripts"),
     "a player sends a vote that the ledger has refused": (
         PLAYER, "|| ledger_.vote(play.seq);", "|| ledger_.vote(play.seq) || true;", "--scripts"),
     "a player's vote is not recorded": (
