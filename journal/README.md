@@ -30,7 +30,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [What replaces the engine?](scripts.md) | A table for each node, worked out once, which any waiting rank plays. |
-| [How do scripts agree?](agreement-script.md) | Flat, in thirds or as a tree, by one rule, with fewer witnesses in small jobs. |
+| [How do scripts agree?](agreement-script.md) | Flat, in thirds or as a tree, by one rule. Fewer witnesses in small jobs hid a late rank, and were undone. |
 | [How does a node fold under scripts?](folding-in-scripts.md) | Through presums of its early ranks, which take a third off a late step. Timed groups with rings lost a tenth. |
 | [How does the agreement travel?](agreement-over-datagrams.md) | As datagrams that the waiting ranks send and read themselves. What is lost goes again from the boards. |
 | [What do scripts gain in the model?](scripts-in-the-simulator.md) | A sixth of a calm step, and nothing yet on `karsvik`, with a prototype's costs. Two sets of slots are too few. |

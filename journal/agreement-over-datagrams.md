@@ -85,7 +85,7 @@ Every result was checked, and none was wrong. "MPI" is the best for each cell of
 | | 512 | 104 (86-107) | 99 (89-119) | 60 (54-62) | 44 (41-46) | 1.35 | 1.0 |
 | | 4,096 | 115 (113-116) | 117 (110-121) | 106 (100-111) | 49 (47-54) | 2.18 | 1.6 |
 
-So on 32 ranks a scalar takes half of 90f3ae10's time and about MPI's, and **every required ratio is missed.** With the switch off, two and four nodes have one witness fewer than at 90f3ae10, which may explain their gain.
+So on 32 ranks a scalar takes half of 90f3ae10's time and about MPI's, and **every required ratio is missed.** At c78fb6c4, two and four nodes had one witness fewer than at 90f3ae10, which may explain their gain with the switch off. That was [undone](agreement-script.md#fewer-witnesses), and 4x8 and 2x4 were not timed again.
 
 ## Still to do
 

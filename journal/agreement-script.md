@@ -1,6 +1,6 @@
 # The agreement as a script
 
-**Decision.** One builder writes the agreement for any layout, from two forests. A job of up to four nodes has fewer witnesses. Timings travel in the
+**Decision.** One builder writes the agreement for any layout, from two forests. Fewer witnesses for up to four nodes were tried, and undone. Timings travel in the
 script's bodies, and the node's first rank learns from them. [The scripts' own page](scripts.md) has the table and its player.
 
 **Nothing here was timed.** Times are those of a throwaway prototype, over loopback with 200 us of compute between calls. The rest is counted.
@@ -28,6 +28,10 @@ Reports climb one forest and votes descend another. A node serves *fan* others i
 | A report that sums its children before it acknowledges | It saves a row on inner nodes. But a node would then not acknowledge while a child is late, and the ledger would say less than it knows. |
 
 ## Fewer witnesses
+
+**This is b1815cde, and it was undone.** `status.Lateness` then failed in two runs of four: a rank that was 2 ms late in each of 500 steps was charged 0.02 or 0.13 s in all. By reading, a sole witness that is always late reads all of its peer's messages late,
+so the pacer takes that wait for the link's round trip, and a report never seems to have lain unread. Before, the peer's vote was read at once. Try again once messages carry the kernel's time of arrival, or the old pacer no longer times the agreement.
+The rest of this section tells that version.
 
 There are min(3, ⌈*n*/2⌉), the first of the three that the manual names. Node 0 is in every majority of two nodes, and node 0 or 1 in every majority of three or four. So the
 quorums are the same sets as before. Recovery reads a vote only when it makes a proposal, which needs a majority, so a minority knows what it knew.

@@ -60,8 +60,8 @@ int main() {
   for (int step = 0; step < 2000; ++step) require_success(lc_barrier(comm));
   require(datagrams_to_pass < INT32_MAX, "no message went as a datagram");
 
-  // Its report passes, and its vote does not. In a script, the only witness sends no report.
-  if (lc_comm_rank(comm) == 0) datagrams_to_pass = std::getenv("LATECOMER_SCRIPTS") ? 0 : 1;
+  // Its report passes, and its vote does not.
+  if (lc_comm_rank(comm) == 0) datagrams_to_pass = 1;
   if (std::getenv("LC_TEST_WITHOUT_FREE") != nullptr) {
     require_success(lc_barrier(comm));
     return 0;

@@ -91,14 +91,14 @@ TEST_F(LostDatagrams, AreSeldomTriedBehindAFilter) {
 
 using LostVote = LostDatagrams;
 
-// Node 0 is the only witness, and sends only its vote. It makes no further call until node 1 has
+// Node 0's report passes, and its vote does not. It makes no further call until node 1 has
 // returned.
 TEST_F(LostVote, IsSentAgainWhileItsRankComputes) {
   int id = getpid();
   comm.broadcast(std::span(&id, 1), 0);
   const auto returned = std::filesystem::temp_directory_path() / ("lc-vote-" + std::to_string(id));
   latecomer::Communicator fresh = comm.dup();
-  if (rank == 0) lose(0, 1'000'000);
+  if (rank == 0) lose(1, 1'000'000);
   sum(fresh, 1);
   if (rank == 1) std::ofstream(returned) << "yes";
   if (rank != 0) return;

@@ -201,10 +201,9 @@ void Agreement::commit_down(Instance& instance, Ref<const Annex> decision) {
   if (instance.decision) return;
   for (const NodeId child : instance.tree->children) tell(child, instance, Commit{}, decision);
   instance.decision = std::move(decision);
-  // The way of the report and the commit together gives a sample of the round trip. Those of a sole
-  // witness go nowhere.
+  // The way of the report and the commit together gives a sample of the round trip.
   const uint32_t hops = instance.hops_up + instance.tree->hops;
-  if (instance.reported <= now_ && !(is_witness_ && witnesses_.size() == 1))
+  if (instance.reported <= now_)
     round_trip_ = std::min(round_trip_, 2 * (now_ - instance.reported) / hops);
 }
 

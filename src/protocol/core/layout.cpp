@@ -52,9 +52,9 @@ Layout::Layout(std::span<const uint32_t> label_of_rank, std::span<const Switches
   fewest_ranks_ = *std::min_element(first_member_.begin() + 1, first_member_.end());
   std::partial_sum(first_member_.begin(), first_member_.end(), first_member_.begin());
 
-  const uint32_t witness_count = std::min(kMostWitnesses, (node_count() + 1) / 2);
+  const uint32_t witness_count = std::min(kMostWitnesses, node_count());
   for (uint32_t i = 0; i < witness_count; ++i)
-    witnesses_.push_back(i * node_count() / kMostWitnesses);
+    witnesses_.push_back(i * node_count() / witness_count);
 }
 
 uint32_t Layout::local_index(Rank rank) const {

@@ -50,8 +50,7 @@ class Layout {
   // The smallest range that holds the nodes of ranks `first` to `last` inclusive.
   NodeRange nodes_of(Rank first, Rank last) const;
 
-  // The nodes whose votes make a commit: three, spread over the job. Fewer do for up to four nodes,
-  // since every majority has one of their first half, and node 0 breaks a tie.
+  // The nodes whose votes make a commit: up to three, spread over the job.
   std::span<const NodeId> witnesses() const { return witnesses_; }
   bool is_witness(NodeId node) const;
 

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "protocol/test_data.hpp"
-#include "recovery/sim/draws.hpp"
 #include "recovery/sim/history.hpp"
 
 namespace lc::faultsim {
@@ -286,7 +285,7 @@ class Checker {
     uint32_t half_votes = in_reach(0) ? 1 : 0;
     for (uint32_t seat = 0; seat < seats; ++seat)
       half_votes += in_reach(seat * nodes / seats) ? 2 : 0;
-    return half_votes > seats && std::ranges::any_of(documented_witnesses(nodes), in_reach);
+    return half_votes > seats && std::ranges::any_of(layout_.witnesses(), in_reach);
   }
 
   // Freeing a process's last communicator returns only when the process may exit.

@@ -11,7 +11,7 @@ using protocol::Layout;
 // One node, a witness, all the witnesses, a stretch of the ring, or a random share.
 std::vector<NodeId> draw_nodes(Dice& dice, const Layout& layout) {
   const uint32_t count = layout.node_count();
-  const auto witnesses = documented_witnesses(count);
+  const auto witnesses = layout.witnesses();
   std::vector<NodeId> nodes;
   switch (dice.below(8)) {
     case 0:
@@ -37,12 +37,6 @@ std::vector<NodeId> draw_nodes(Dice& dice, const Layout& layout) {
 }
 
 }  // namespace
-
-std::vector<NodeId> documented_witnesses(uint32_t node_count) {
-  std::vector<NodeId> nodes{0, node_count / 3, 2 * node_count / 3};
-  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
-  return nodes;
-}
 
 // On each node: all its ranks, the one with the engine, any one, or about half.
 std::vector<Rank> draw_ranks(Dice& dice, const Layout& layout) {

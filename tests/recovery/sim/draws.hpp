@@ -7,9 +7,6 @@
 
 namespace lc::faultsim {
 
-// As docs/failures.md names them for a quorum. Of up to four nodes, not all of them vote.
-std::vector<NodeId> documented_witnesses(uint32_t node_count);
-
 std::vector<Rank> draw_ranks(Dice& dice, const protocol::Layout& layout);
 std::vector<std::pair<NodeId, NodeId>> draw_links(Dice& dice, const protocol::Layout& layout,
                                                   bool partial);
