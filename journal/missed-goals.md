@@ -115,3 +115,22 @@ We set ourselves goals before we measured. These are the ones that we missed.
 | A vector in quarters 100 us quicker than whole | level, with one engine a node | that engine had no time to spare |
 | On an imitation of fast cards, a prediction within 15% | up to 29% off | [see the validation](../docs/validation.md#fast-links) |
 | 4 to 64 KiB: within 15 us of fixed, or 3 if local | 20 to 25 us behind, or up to 5, before our own costs were charged | the agreement takes a round of its own |
+
+## With the first scripts (be92b63f)
+
+Scripts are off by default, and every goal of speed is missed. [Their page](scripts.md) says where each part stands, and [the short sums](agreement-over-datagrams.md#on-an-idle-machine) have their own table.
+
+The real step, in exposed ms: 32 ranks, private buffers, nodes as network namespaces on a virtual EPYC of 32 cores. 90f3ae10 and 411de57b ran in turn, three times 60 steps, with every answer checked. Each cell has the median and the range.
+
+| | 90f3ae10 | 411de57b, switch off | 411de57b, scripts |
+|---|--:|--:|--:|
+| 1 node, calm | 7.1 (5.7-15.2) | 5.6 (5.0-5.9) | 5.9 (5.3-6.0) |
+| one late | 4.2 (2.5-8.8) | 2.5 (1.9-2.5) | 2.5 (2.4-2.7) |
+| 4 nodes, calm | 9.6 (7.8-19.8) | 8.1 (7.6-8.4) | 8.3 (8.1-8.8) |
+| one late | 4.7 (3.7-16.5) | 4.4 (4.2-4.7) | 4.7 (4.1-6.2) |
+| 16 nodes, calm | 15.8 (13.6-36.0) | 14.0 (13.4-15.2) | 15.4 (15.3-16.1) |
+| one late | 10.0 (9.5-22.4) | 10.5 (9.8-16.5) | 11.2 (10.9-21.1) |
+
+The host disturbed the first runs, so this shows no gain over 90f3ae10. Four nodes then had two witnesses, which was undone afterwards.
+
+Also missed: the modelled `karsvik` takes 1,865 us from scripts, for a goal of 1,500. `src/` has 74,490 lines for 68,000, `docs/` 45,191 words for 30,000, and the README 982 for 900. CI takes over 25 minutes.
