@@ -193,6 +193,12 @@ class Transport {
 // a rank sends follows from what it has received, so this is an error and not a broken invariant.
 void check_frame(JobRank self, JobRank to, Lane lane, ByteView head, const Body& body);
 
+namespace fabric {
+class Card;
+}
+// Another endpoint of the provider that the settings name, which must be one of libfabric's.
+std::unique_ptr<fabric::Card> open_card(const Settings& settings, const Rails& rails);
+
 // Listens on each rail, at a port that the settings allow.
 std::unique_ptr<Transport> open_transport(const Settings& settings, const Rails& rails);
 

@@ -51,6 +51,7 @@ add_library(latecomer SHARED
   scripts/losses.cpp
   scripts/piece_stager.cpp
   scripts/players.cpp
+  scripts/slot_carrier.cpp
   staging_breaks.cpp
   trace.cpp
   trace_folder.cpp
@@ -58,7 +59,7 @@ add_library(latecomer SHARED
   failure_text.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_definitions(latecomer PRIVATE LATECOMER_VERSION="${PROJECT_VERSION}")
-target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_domains lc_shm lc_status lc_watchdog
+target_link_libraries(latecomer PRIVATE lc_bootstrap lc_core_budget lc_domains lc_shm lc_slots lc_status lc_watchdog
                                         ${CMAKE_DL_LIBS})
 target_link_options(latecomer PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # Threads and exit handlers of ours may outlast a dlclose.

@@ -21,6 +21,7 @@ using engine::kLinkCheckPeriod;
 // Of a turn that only posts its long reads and writes, and of one of those or a sum.
 constexpr Duration kLongestTurn = 25us;
 constexpr Duration kLongestWork = 2ms;
+constexpr Duration kSlotCheckPeriod = 100us;
 constexpr int kMostTurnsInARow = 16;
 // Long enough that faulting the pages in again is never a noticeable share of the time.
 constexpr Duration kTrimEvery = 10s;
@@ -48,7 +49,8 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
                                std::unique_ptr<DatagramCarrier> datagrams)
     : deps_(dependencies),
       shares_slots_(may_share_slots(deps_)),
-      players_(deps_.watchdog, deps_.paths, std::move(datagrams), deps_.self.doorbell_fd()),
+      players_(deps_.watchdog, deps_.paths, std::move(datagrams),
+               SlotFabric::of(deps_.settings, deps_.roster), deps_.self.doorbell_fd()),
       pacer_(pacing_from(deps_.settings), backlog_of(deps_.settings),
              deps_.core_budget.spare_cores ? protocol::Pacer::Driver::kHasOwnCore
                                            : protocol::Pacer::Driver::kSharesCore),
@@ -258,7 +260,8 @@ void ProgressEngine::leave_plays() {
 struct ProgressEngine::TurnHost {
   bool poll_engines() const { return self.poll_engines(); }
   bool send_envelopes() const {
-    const bool had_rows = self.players_.hand_over(self.pacer_);
+    const bool had_writes = self.players_.post_writes(self.now_);
+    const bool had_rows = self.players_.hand_over(self.pacer_) || had_writes;
     const bool sent = self.send_envelopes();
     self.publish_backlog();
     return had_rows || sent;
@@ -279,7 +282,9 @@ struct ProgressEngine::TurnHost {
   bool receive(bool idle) const {
     const bool sleeps = may_sleep && idle && !self.stopping_ && !self.is_leased(now);
     if (sleeps) self.players_.prepare_to_sleep();
-    return self.receive(sleeps ? self.time_to_sleep(now) : 0ns);
+    if (!sleeps) return self.receive(0ns);
+    const Duration longest = self.players_.watches_slots() ? kSlotCheckPeriod : kLongestSleep;
+    return self.receive(std::min(longest, self.time_to_sleep(now)));
   }
 
   ProgressEngine& self;

@@ -37,7 +37,9 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
       short_rooms_(memory_, kShortBlockBytes),
       piece_rooms_(memory_, shm::Rooms::kPieceBlockBytes),
       player_(memory_.ledger(), script::queue_of_rank(group_->local_index())),
-      losses_(memory_.ledger()) {}
+      losses_(memory_.ledger()) {
+  if (services_.slots) slots_.emplace(*group_, *services_.slots, reliably_, services_.paths);
+}
 
 CommPlayer::Call CommPlayer::prepare(Seq seq, const protocol::Operation& operation) {
   if (!operation.is_bulk()) return {seq, operation};
@@ -64,15 +66,17 @@ void CommPlayer::or_complain(Work work) noexcept {
 
 bool CommPlayer::take_turn(Reach reach) noexcept {
   if (complained_) return false;
+  if (slots_ && has_pieces() && slots_->only_posts()) reach = Reach::kFollowers;
   bool advanced = false;
   or_complain([&] {
     advanced = join_posted();
     advanced |= receive_early();
     const bool plays_all = last_posted_ > memory_.ledger().committed() + 1 && !has_pieces();
-    while (const std::optional<Action> action = player_.play(reach)) {
+    const auto play = [&] { return slots_ ? slots_->play(player_, reach) : player_.play(reach); };
+    while (const std::optional<Action> action = play()) {
       advanced = true;
       tell_others(*action);
-      if (!plays_all) break;
+      if (!plays_all && !(slots_ && slots_->plays_on())) break;
     }
     if (other_call_) complain_of_other_call();
     advanced = advanced || (reach == Reach::kAllQueues && make_presum());
@@ -106,13 +110,17 @@ void CommPlayer::join(const Call& call) {
     play.board = memory_.board_of_pieces(seq, pieces->rows().size());
     play.buffers = &piece_buffers_[seq % piece_buffers_.size()].emplace(memory_, group_->info, seq,
                                                                         sums_, piece_rooms_);
+    if (slots_) play.carrier = &*slots_;
     player_.join(play);
+    if (slots_) slots_->join(play);
   }
   play.buffers = &short_buffers_[seq % short_buffers_.size()].emplace(
       memory_, group_->info, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
+  play.carrier = this;
   play.script = agreement_;
   play.board = memory_.board_of_agreement(seq);
   if (reads_datagrams()) losses_.watch(play);
+  if (slots_) slots_->join(play);
   player_.join(std::move(play));
 }
 
@@ -157,16 +165,11 @@ bool CommPlayer::expects_frames() const {
          (last > 0 && memory_.ledger().committed() < last + kFramesExpectedFor);
 }
 
-struct CommPlayer::Reliably final : script::Carrier {
-  explicit Reliably(CommPlayer& from) : from(from) {}
-
-  void send(const script::Head& head, const script::Body& body,
-            std::span<const script::Send> sends) override {
-    from.services_.carrier.send(from, head, body, sends);
-  }
-
-  CommPlayer& from;
-};
+bool CommPlayer::post_writes(Time now) noexcept {
+  bool posted = false;
+  if (slots_) or_complain([&] { posted = slots_->post(now); });
+  return posted;
+}
 
 // Once the ledger is frozen, the verdict tells every node what it needs.
 bool CommPlayer::look_for_losses() noexcept {
@@ -174,8 +177,7 @@ bool CommPlayer::look_for_losses() noexcept {
     return false;
   or_complain([&] {
     join_posted();
-    Reliably reliably(*this);
-    losses_.look(reliably);
+    losses_.look(reliably_);
   });
   return true;
 }
@@ -184,8 +186,7 @@ void CommPlayer::send_again() noexcept {
   if (!reads_datagrams() || memory_.ledger().frozen()) return;
   or_complain([&] {
     join_posted();
-    Reliably reliably(*this);
-    losses_.send_again(reliably);
+    losses_.send_again(reliably_);
   });
 }
 
@@ -211,6 +212,7 @@ script::Player::Admission CommPlayer::admit(const script::Head& head) {
 
 void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexcept {
   or_complain([&] {
+    if (slots_ && SlotCarrier::is_address(head)) return slots_->receive_address(head, body);
     // Of two copies, the one that came first counts.
     receive_early();
     if (try_to_receive(head, body, way)) return;

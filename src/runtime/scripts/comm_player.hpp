@@ -8,6 +8,7 @@
 #include "runtime/group.hpp"
 #include "runtime/scripts/datagram_carrier.hpp"
 #include "runtime/scripts/losses.hpp"
+#include "runtime/scripts/slot_carrier.hpp"
 #include "runtime/watchdog.hpp"
 #include "script/cache.hpp"
 #include "script/player.hpp"
@@ -38,6 +39,7 @@ class CommPlayer final : script::Carrier {
     shm::PathLog& paths;
     ProcessCarrier& carrier;
     DatagramCarrier* datagrams;  // May be null.
+    SlotFabric* slots;           // Likewise.
   };
   // What the rank is about to enter.
   struct Call {
@@ -73,6 +75,11 @@ class CommPlayer final : script::Carrier {
   // happened. A fault fails the communicator.
   bool take_turn(Reach reach) noexcept;
 
+  // Nothing wakes anybody when a write lands.
+  bool watches_slots() const { return slots_ && has_pieces() && !memory_.ledger().frozen(); }
+  // As SlotCarrier::post.
+  bool post_writes(Time now) noexcept;
+
   // These are for carriers, as in script::Player. `admit` deals with messages that are wrong.
   script::Player::Admission admit(const script::Head& head);
   script::Player& player() { return player_; }
@@ -91,7 +98,16 @@ class CommPlayer final : script::Carrier {
     Bytes body;
     Way way;
   };
-  struct Reliably;
+  struct Reliably final : script::Carrier {
+    explicit Reliably(CommPlayer& player) : from(player) {}
+
+    void send(const script::Head& head, const script::Body& body,
+              std::span<const script::Send> sends) override {
+      from.services_.carrier.send(from, head, body, sends);
+    }
+
+    CommPlayer& from;
+  };
 
   void send(const script::Head& head, const script::Body& body,
             std::span<const script::Send> sends) override;
@@ -120,6 +136,9 @@ class CommPlayer final : script::Carrier {
   shm::Rooms piece_rooms_;
   std::array<std::optional<shm::ShortBuffers>, script::kAgreementsKept> short_buffers_;
   std::array<std::optional<shm::PieceBuffers>, protocol::kWindow> piece_buffers_;
+
+  Reliably reliably_{*this};
+  std::optional<SlotCarrier> slots_;
 
   script::Player player_;
   Fifo<Call> posted_;  // Not yet joined.

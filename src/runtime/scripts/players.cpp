@@ -25,9 +25,11 @@ CommPlayer::Reach reach_of(Players::Caller caller, const CommPlayer& player) {
 }  // namespace
 
 Players::Players(Watchdog& watchdog, shm::PathLog& paths,
-                 std::unique_ptr<DatagramCarrier> datagrams, int doorbell_fd)
+                 std::unique_ptr<DatagramCarrier> datagrams, std::unique_ptr<SlotFabric> slots,
+                 int doorbell_fd)
     : watchdog_(watchdog),
       paths_(paths),
+      slots_(std::move(slots)),
       datagrams_(std::move(datagrams)),
       doorbell_fd_(doorbell_fd) {
   if (datagrams_) wakers_.emplace().add(doorbell_fd, EPOLLIN, 0);
@@ -36,7 +38,8 @@ Players::Players(Watchdog& watchdog, shm::PathLog& paths,
 std::shared_ptr<CommPlayer> Players::attach(std::shared_ptr<const Group> group) {
   const CommId id = group->id();
   auto player = std::make_shared<CommPlayer>(
-      std::move(group), CommPlayer::Services{watchdog_, paths_, frames_, datagrams_.get()});
+      std::move(group),
+      CommPlayer::Services{watchdog_, paths_, frames_, datagrams_.get(), slots_.get()});
   const std::lock_guard lock(mutex_);
   busy_.reserve(all_.size() + 1);
   std::erase_if(unexpected_, [&](const Unexpected& message) {
@@ -141,6 +144,22 @@ void Players::send_again() {
   if (!looks_for_losses()) return;
   const std::lock_guard lock(mutex_);
   for (const auto& [id, player] : all_) player->send_again();
+}
+
+// ---- Slots ----
+
+bool Players::post_writes(Time now) {
+  if (!slots_ || !is_busy()) return false;
+  const std::lock_guard lock(mutex_);
+  bool posted = false;
+  for (CommPlayer* player : busy_) posted |= player->post_writes(now);
+  return posted;
+}
+
+bool Players::watches_slots() {
+  if (!slots_ || !is_busy()) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(busy_, &CommPlayer::watches_slots);
 }
 
 // ---- Frames ----

@@ -25,9 +25,9 @@ class Players {
     kEngine,
   };
 
-  // Without `datagrams`, every message is a frame.
+  // Without `datagrams`, no message is a datagram, and without `slots` none is a remote write.
   Players(Watchdog& watchdog, shm::PathLog& paths, std::unique_ptr<DatagramCarrier> datagrams,
-          int doorbell_fd);
+          std::unique_ptr<SlotFabric> slots, int doorbell_fd);
 
   std::shared_ptr<CommPlayer> attach(std::shared_ptr<const Group> group);
   void detach(CommId id);
@@ -56,6 +56,9 @@ class Players {
   void handle_timeout(Time now);
   // All that may have been lost, at once.
   void send_again();
+  bool post_writes(Time now);
+  // If so, the thread may sleep only briefly.
+  bool watches_slots();
   bool hand_over(protocol::Pacer& pacer);
   void forget_frames(CommId id);
   std::optional<net::Body> place_body(ByteView head, uint64_t body_bytes);
@@ -77,6 +80,7 @@ class Players {
 
   Watchdog& watchdog_;
   shm::PathLog& paths_;
+  const std::unique_ptr<SlotFabric> slots_;
   std::mutex mutex_;
   std::unordered_map<CommId, std::shared_ptr<CommPlayer>> all_;
   std::vector<CommPlayer*> busy_;

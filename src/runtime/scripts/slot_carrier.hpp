@@ -1,0 +1,94 @@
+#pragma once
+
+// Carries one communicator's pieces as remote writes into slots (src/slots), as one process sees
+// it. Every process reads slots and gives orders. That of the node's first rank also has the card
+// and the poster. Nothing is set up before the first long operation.
+//
+// Two posters tell each other their cards' addresses in a frame, when one first has a piece for the
+// other. Until they are linked, and whenever the poster gives up on a write, pieces go as frames.
+//
+// Every method needs the mutex of the process's Players.
+
+#include "bootstrap/roster.hpp"
+#include "net/fabric/slot_endpoint.hpp"
+#include "runtime/group.hpp"
+#include "script/player.hpp"
+#include "shm/path_log.hpp"
+#include "slots/poster.hpp"
+#include "slots/reader.hpp"
+
+namespace lc::runtime {
+
+// What a process's slot carriers share.
+struct SlotFabric {
+  // Each costs the locked memory and the connections that docs/networks.md states. Further
+  // communicators send frames.
+  static constexpr uint32_t kMostEndpoints = 2;
+
+  // Null unless the job's transport is libfabric. Both must outlive it.
+  static std::unique_ptr<SlotFabric> of(const Settings& settings, const bootstrap::Roster& roster);
+  SlotFabric(const Settings& its_settings, const bootstrap::Roster& its_roster)
+      : settings(its_settings), roster(its_roster) {}
+
+  const Settings& settings;
+  const bootstrap::Roster& roster;
+  std::atomic<uint32_t> endpoints = 0;
+};
+
+class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::SlotEndpoint::Client {
+ public:
+  // `reliable` sends frames. All must outlive the carrier.
+  SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,
+              shm::PathLog& paths);
+  ~SlotCarrier() override;
+
+  // Every play that the process's player joins.
+  void join(const script::Play& play);
+  void send(const script::Head& head, const script::Body& body,
+            std::span<const script::Send> sends) override;
+  // As Player::play, but it also takes messages from their slots.
+  std::optional<script::Action> play(script::Player& player, script::Player::Reach reach);
+  // After a row: whether to play the next at once. The caller's loop costs more than a row does.
+  bool plays_on() { return area_ && !poster_ && ++rows_played_ % kRowsInARun != 0; }
+  // Whether this process should leave the rows to the others, since the link would wait meanwhile.
+  bool only_posts() const { return endpoint_ && engine::spares_driver(memory_.awake_ranks()); }
+
+  // A turn of the poster and its card, if this process has those. With a software provider, the
+  // others' writes land only meanwhile. Returns whether anything happened.
+  bool post(Time now);
+  // A card's address travels as a message of the operation zero, which no communicator has.
+  static bool is_address(const script::Head& head) { return head.seq == 0; }
+  void receive_address(const script::Head& head, ByteView body);
+
+ private:
+  static constexpr uint32_t kRowsInARun = 16;
+
+  void attach();
+  void open_endpoint();
+  void tell_address(NodeId to);
+
+  Status write(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end) override;
+  void send_reliably(const slots::Parcel& parcel) override;
+  void on_written(NodeId to, uint32_t body_bytes) override { poster_->on_written(to, body_bytes); }
+  void on_failed(NodeId to) override { poster_->on_failed(to); }
+
+  const Group& group_;
+  shm::CommMemory& memory_;
+  SlotFabric& fabric_;
+  script::Carrier& reliable_;
+  shm::PathLog& paths_;
+  net::JobKey key_;
+  slots::Keys keys_;
+  net::Home home_;
+
+  uint32_t rows_played_ = 0;
+  std::optional<slots::Area> area_;
+  std::optional<slots::Reader> reader_;
+  std::optional<slots::Poster> poster_;
+  std::optional<net::fabric::SlotEndpoint> endpoint_;
+  shm::Address own_address_{};  // Of the card's address, in the node's memory.
+  uint32_t own_address_bytes_ = 0;
+  std::vector<bool> is_told_;  // By node.
+};
+
+}  // namespace lc::runtime

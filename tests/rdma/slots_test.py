@@ -1,0 +1,66 @@
+"""Long sums from scripts, whose pieces are remote writes into slots. Verbs runs under scripts/rdma-guest."""
+
+import os
+import unittest
+from unittest import mock
+
+from programs import BIN, LATECOMER, ProgramTest, run_job
+
+PIECES = 32
+PIECE_BYTES = 16384
+
+
+class Slots(ProgramTest):
+    TRANSPORT = "libfabric:net"
+
+    def setUp(self):
+        super().setUp()
+        # With this timeout, a busy machine does not use up the poster's patience.
+        self.set(LATECOMER_TRANSPORT=self.TRANSPORT, LATECOMER_SCRIPTS="long", LATECOMER_TIMEOUT="120")
+
+    def set(self, **variables):
+        self.enterContext(mock.patch.dict(os.environ, variables))
+
+    def share_in_slots(self, ranks, nodes, steps, *options):
+        """Checks every sum. Each piece goes up from every node but its root, and down to each."""
+        paths = self.scratch / "paths"
+        self.set(LATECOMER_PATHS=str(paths), LATECOMER_PIECE_BYTES=str(PIECE_BYTES))
+        workload = self.workload("few-late", "--ranks", ranks, "--ranks-per-node", 1, "--steps", steps,
+                                 "--vector-bytes", PIECES * PIECE_BYTES, *options)
+        summary = self.summary_of(run_job(ranks, nodes, LATECOMER, "bench", workload, "--json", "--check", "all"))
+        self.assertEqual([summary[key] for key in ("wrong", "inexact", "checked_share")], [0, 0, 1])
+        log = "".join(file.read_text() for file in paths.rglob("*.csv"))
+        sums = log.count(",played,") // nodes
+        self.assertGreaterEqual(sums, steps)
+        return log.count(",slot,") / (sums * PIECES * 2 * (nodes - 1))
+
+
+class Software(Slots):
+    def test_pieces_land_in_slots_once_the_nodes_are_linked(self):
+        self.set(LATECOMER_ROW_NODES="2")
+        self.assertGreater(self.share_in_slots(7, 4, 40), 0.5)
+
+    def test_partials_that_outgrow_their_slots_go_as_frames(self):
+        share = self.share_in_slots(6, 2, 40, "--data", "wide")
+        self.assertTrue(0.25 < share < 0.9, share)
+
+    def test_second_copies_change_no_sum(self):
+        self.set(LATECOMER_TIMEOUT="2")
+        self.assertGreater(self.share_in_slots(4, 2, 8, "--time-scale", 300), 0)
+
+    def test_the_calls_of_the_api(self):
+        output = self.output_of(run_job(5, 3, BIN.parent / "tests/runtime_test", "--gtest_brief=1",
+                                        "--gtest_filter=Collectives.*"))
+        self.assertRegex(output, r"PASSED  \] [1-9]")
+
+
+class Verbs(Slots):
+    TRANSPORT = "libfabric:verbs"
+
+    def test_pieces_land_in_slots_once_the_nodes_are_linked(self):
+        self.set(LATECOMER_INTERFACE="rdma0")
+        self.assertGreater(self.share_in_slots(4, 3, 12), 0.5)
+
+
+if __name__ == "__main__":
+    unittest.main()
