@@ -33,3 +33,8 @@ if(GLOO_LIBRARY AND GLOO_INCLUDE_DIR)
 else()
   lc_left_out("The benchmark of Gloo" "Gloo was not found")
 endif()
+
+# build/lib/libtime-sheet.so: see tools/bench/time_sheet.hpp.
+add_library(time-sheet MODULE time_sheet.cpp)
+target_include_directories(time-sheet PRIVATE $<TARGET_PROPERTY:lc_bench,INCLUDE_DIRECTORIES>)
+target_link_libraries(time-sheet PRIVATE ${CMAKE_DL_LIBS})

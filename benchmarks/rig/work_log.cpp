@@ -99,7 +99,7 @@ WorkLog work_log;
 
 void end_timer(const TimedWork& work) {
   const OpenTimer timer = open_timers[--depth];
-  if (work.kind == TimedWork::kLook) return;
+  if (work.kind == TimedWork::kLook || work.kind > TimedWork::kTake) return;
   const uint64_t end = fenced_ticks();
   const uint64_t own_ticks = end - timer.start_ticks - timer.inner_ticks;
   work_log.add(work, end, own_ticks);

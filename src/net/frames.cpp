@@ -254,6 +254,7 @@ bool FrameParser::take_part() {
 // In one pass, since a body fits in the cache that it has just been written to.
 bool FrameParser::verify_body(std::optional<Checksum> checksum) {
   if (body_.bytes.empty()) return true;
+  const sum::WorkTimer timer(sum::TimedWork::kVerify, body_.bytes.size());
   if ((checksum ? *checksum : digest_of(body_key_, body_.bytes)) != prefix_->body_checksum)
     return false;
   if (body_.checksum != nullptr) *body_.checksum = prefix_->body_checksum;

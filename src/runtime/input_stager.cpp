@@ -322,6 +322,7 @@ void InputStager::stage_pieces(uint32_t ticket, const std::byte* source, Element
       direct_folds_resume_ = seq + engine::pause_after_direct_fold(part.count, bytes);
     } else if (part.count > 0) {
       const ByteView bytes(source + offset, part.count * size);
+      const sum::WorkTimer timer(sum::TimedWork::kStage, bytes.size());
       copy_lines(staging + offset, bytes, cache_path);
       if (is_last) seal_if_sent(open, position, order.piece_at(position), bytes);
     }

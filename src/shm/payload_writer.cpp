@@ -31,8 +31,9 @@ std::span<std::byte> PayloadWriter::scratch(uint64_t most_bytes) {
 }
 
 void PayloadWriter::put(ByteView made, std::byte* place) const {
-  if (made.data() != place)
-    copy_lines(place, made, path_to_other_cores(made.size(), memory_.local_ranks()));
+  if (made.data() == place) return;
+  const sum::WorkTimer timer(sum::TimedWork::kPut, made.size());
+  copy_lines(place, made, path_to_other_cores(made.size(), memory_.local_ranks()));
 }
 
 Seal PayloadWriter::put_sealed(ByteView made, std::byte* place) const {

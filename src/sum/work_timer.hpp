@@ -19,6 +19,11 @@ struct TimedWork {
     kHaloCopy,  // Between the program's buffers and shared memory.
     kSeal,      // A payload is hashed, to be sent, and perhaps streamed to its place.
     kTake,      // A payload is copied out of its slot, and verified.
+    // Only the time sheet (tools/bench/time_sheet.hpp) counts these apart from the work around.
+    kStage,    // A private input is copied to shared memory.
+    kPut,      // A payload is copied to its place, without a seal.
+    kVerify,   // A body from a socket is hashed.
+    kCopyOut,  // A result is copied to the program's buffer.
   };
 
   Kind kind;

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "bench/breakdown.hpp"
 #include "bench/results.hpp"
 #include "bench/run_record.hpp"
 #include "bench/sweep.hpp"
@@ -152,6 +153,7 @@ int run_workload(Collectives& job, BenchOptions options, std::ostream& out, std:
   const Results results = merge(job, placement, workload, own);
   Summary summary = summary_of(workload, options, results, victim_calls);
   summary["ready_unix_s"] = ready_unix_s;
+  if (!own.sheets.empty()) print_breakdown(job, own, errors);
   if (job.rank() == 0) {
     print_notes(errors, workload, results);
     print_summary(out, summary, options.play.json);

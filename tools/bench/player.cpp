@@ -97,8 +97,11 @@ class Player {
   Time take_turn() {
     const Time arrival =
         options_.play.compute() == workload::Compute::kWork ? do_work() : await_deadline();
+    if (lc_begin_time_sheet != nullptr) lc_begin_time_sheet();
     sums_ = exchange_->run(ring_.scalar(turn_));
     turn_start_ = monotonic_now();
+    if (lc_end_time_sheet != nullptr && turn_ >= options_.warmup_steps)
+      lc_end_time_sheet(&seen_.sheets.emplace_back());
     ++turn_;
     return arrival + workload_.compute - main_work();
   }

@@ -10,6 +10,7 @@
 #include "bench/checker.hpp"
 #include "bench/options.hpp"
 #include "bench/placement.hpp"
+#include "bench/time_sheet.hpp"
 
 namespace lc::bench {
 
@@ -21,7 +22,8 @@ struct Performance {
   std::vector<Time> arrivals;
   std::vector<Time> ends;
   std::vector<StepHashes> hashes;
-  CheckCounts checks;  // Includes the warm-up.
+  std::vector<TimeSheet> sheets;  // Empty unless its library is preloaded.
+  CheckCounts checks;             // Includes the warm-up.
   Duration cpu{0};
   int64_t peak_memory_bytes = 0;
 };

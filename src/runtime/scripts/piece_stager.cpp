@@ -76,6 +76,7 @@ void PieceStager::stage(Seq seq, uint32_t ticket, const std::byte* input, CacheP
       const bool in_ring = step.kind == Kind::kStageInRing;
       const shm::Address place =
           in_ring ? ring_ + shm::offset_of_piece(operation, step.ring_slot) : entry.input + offset;
+      const sum::WorkTimer timer(sum::TimedWork::kStage, bytes.size());
       copy_lines(memory_.at(place, bytes.size()).data(), bytes,
                  in_ring ? CachePath::kThroughCache : cache_path);
       staging.publish(step);
