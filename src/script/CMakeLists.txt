@@ -5,6 +5,7 @@ lc_component(script
     player.cpp
     presums.cpp
     staging.cpp
+    stepping_out.cpp
     timings.cpp
     writer.cpp
   LINKS lc_protocol)

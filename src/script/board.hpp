@@ -28,6 +28,8 @@ struct Content {
 struct Outcome {
   Content content;
   uint64_t place = 0;  // Only the operation's Buffers know what this means.
+  // Whose inputs it counts, which the player sets. Of a notice: the Premise::member that is out.
+  uint32_t ranks = 0;
 };
 
 class Board {

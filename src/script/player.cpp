@@ -6,6 +6,31 @@
 
 namespace lc::script {
 
+namespace {
+
+using Verdict = Outs::Verdict;
+
+Body body_of(const Play& play, const Row& row, const Outcome& outcome) {
+  const bool has_body = !row.sends.empty() && outcome.content.bytes > 0;
+  return {has_body ? play.buffers->bytes_of(outcome) : ByteView(), outcome.place};
+}
+
+// Of all rows that are done. With `notice`, only what that row has brought into force.
+void send_from_board(const Play& play, Outs& outs, Carrier& carrier, std::optional<RowId> notice) {
+  const std::span<const Row> rows = play.script->rows();
+  const auto is_woken = [&](const Guard& guard) {
+    return guard.waits_for(*notice) && outs.judge(play, guard) == Verdict::kHolds;
+  };
+  for (RowId id = 0; id < rows.size(); ++id) {
+    const Row& row = rows[id];
+    if (notice ? std::ranges::none_of(row.send_guards, is_woken) : row.sends.empty()) continue;
+    if (const std::optional<Outcome> outcome = play.board.find_outcome(id))
+      outs.send(play, row, *outcome, body_of(play, row, *outcome), carrier, notice);
+  }
+}
+
+}  // namespace
+
 void Player::join(Play play) {
   LC_CHECK(play.seq >= last_joined_ && play.board.size() >= play.script->rows().size());
   drop_ended();
@@ -16,6 +41,8 @@ void Player::join(Play play) {
   progress.passed.assign(play.script->queue_count(), 0);
   progress.followers.clear();
   progress.followers.reserve(play.script->rows().size());
+  progress.outs.reset(*play.script);
+  progress.is_summoned = false;
   progress.play = std::move(play);
   plays_.push_back(std::move(spares_.back()));
   spares_.pop_back();
@@ -70,6 +97,12 @@ std::optional<RowId> Player::claim_follower(Progress& progress) const {
 
 std::optional<RowId> Player::claim_in_queues(Progress& progress, Reach reach) const {
   const size_t count = progress.passed.size();
+  // The player may have passed a stand-in's rows while those were dormant.
+  if (const std::optional<RowId> summons = progress.play.script->summons();
+      summons && !progress.is_summoned && progress.play.board.is_done(*summons)) {
+    progress.is_summoned = true;
+    std::ranges::fill(progress.passed, 0);
+  }
   std::optional<RowId> id = claim_first(progress, kCommonQueue);
   if (!id && reach == Reach::kAllQueues) id = claim_neglected(progress);
   if (!id && queue_ < count) id = claim_first(progress, queue_);
@@ -89,7 +122,10 @@ std::optional<RowId> Player::claim_neglected(Progress& progress) const {
   const QueueId other = queue_of_rank((queue_ + round % (ranks - 1)) % ranks);
   const std::span<const RowId> rows = progress.play.script->queue(other);
   const uint32_t due = round - kRoundsBehind;
-  if (due >= rows.size() || !progress.play.board.is_free(rows[due])) return std::nullopt;
+  if (due >= rows.size() || !progress.play.board.is_free(rows[due]) ||
+      progress.outs.judge(progress.play, progress.play.script->rows()[rows[due]].guard) !=
+          Verdict::kHolds)
+    return std::nullopt;
   return claim_first(progress, other);
 }
 
@@ -98,7 +134,9 @@ std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue) cons
   const std::span<const RowId> rows = progress.play.script->queue(queue);
   for (uint32_t& passed = progress.passed[queue]; passed < rows.size(); ++passed) {
     const RowId id = rows[passed];
-    if (!board.is_free(id)) continue;
+    const Verdict verdict =
+        progress.outs.judge(progress.play, progress.play.script->rows()[id].guard);
+    if (verdict == Verdict::kDormant || verdict == Verdict::kVoid || !board.is_free(id)) continue;
     if (!is_ready(progress, id)) return std::nullopt;
     if (board.claim(id)) return id;
   }
@@ -108,10 +146,32 @@ std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue) cons
 bool Player::is_ready(Progress& progress, RowId id) const {
   const Play& play = progress.play;
   const Row& row = play.script->rows()[id];
+  if (progress.outs.judge(play, row.guard) != Verdict::kHolds) return false;
   for (uint32_t& done = progress.needs_done[id]; done < row.needs.size(); ++done) {
-    if (!play.board.is_done(row.needs[done])) return false;
+    if (!play.board.is_done(row.needs[done]) &&
+        !is_settled(progress, row.needs[done], id == play.script->last_row()))
+      return false;
+  }
+  if (play.script->notice_count() > 0) {
+    if (row.action == Action::kDecide) return decide(play, row).has_value();
+    if (row.action == Action::kRound && count_ranks(play, row) != row.ranks) return false;
   }
   return (!row.reads_inputs() || play.buffers->has_inputs(row)) && ledger_allows(play, row.action);
+}
+
+// Whether a row that is not done can be done without. A message that nobody needs may still be
+// under way, so the last row *closes* the row of such a message, and waits if that is being filled.
+bool Player::is_settled(Progress& progress, RowId need, bool closes) {
+  const Play& play = progress.play;
+  if (play.script->notice_count() == 0) return false;
+  const Row& row = play.script->rows()[need];
+  const Verdict verdict =
+      row.action == Action::kNotice ? Verdict::kVoid : progress.outs.judge(play, row.guard);
+  if (verdict != Verdict::kVoid) return verdict == Verdict::kDormant;
+  if (!closes || !row.is_message()) return true;
+  if (!play.board.claim(need)) return play.board.is_done(need);
+  play.board.publish(need, {});
+  return true;
 }
 
 // Each of the ledger's numbers moves by one, so the claim on a row makes its player the only
@@ -140,11 +200,21 @@ std::optional<Outcome> Player::make(const Claim& claim) {
   const Row& row = claim.row();
   LC_CHECK(!row.is_message());
   if (row.forwards()) return play.board.outcome(row.needs.front());
+  if (row.action == Action::kDecide) return decide(play, row).value_or(Outcome{});
   if (!row.reduces()) return Outcome{};
   if (ledger_.frozen()) return std::nullopt;
   addends_.clear();
-  for (const RowId need : row.needs) addends_.push_back(play.board.outcome(need));
-  return play.buffers->reduce(claim.id, row, addends_);
+  uint32_t ranks = 0;
+  for (const RowId need : row.needs) {
+    // It is not in force, and may have been closed.
+    if (!play.board.is_done(need) || play.board.outcome(need).ranks == 0) continue;
+    ranks += addends_.emplace_back(play.board.outcome(need)).ranks;
+  }
+  if (row.reads_inputs()) ranks = row.ranks;
+  LC_CHECK(row.yields_result() ? ranks == row.ranks : ranks <= row.ranks);
+  std::optional<Outcome> outcome = play.buffers->reduce(claim.id, row, addends_);
+  if (outcome) outcome->ranks = ranks;
+  return outcome;
 }
 
 // Returns whether the outcome counts. A rank may overwrite its input once it has its error, and the
@@ -169,11 +239,13 @@ void Player::finish(const Claim& claim, const Outcome& outcome) {
   const Play& play = claim.play();
   const Row& row = claim.row();
   if (!record(play, row, outcome)) return;
-  const bool has_body = !row.sends.empty() && outcome.content.bytes > 0;
-  const Body body{has_body ? play.buffers->bytes_of(outcome) : ByteView(), outcome.place};
+  const Body body = body_of(play, row, outcome);
   play.board.publish(claim.id, outcome);
   if (row.action == Action::kCommit) ledger_.commit(play.seq);
-  if (!row.sends.empty()) play.carrier->send(play.head_of(row, outcome.content), body, row.sends);
+  Outs& outs = claim.progress->outs;
+  outs.send(play, row, outcome, body, *play.carrier);
+  // Of two players that finish a notice and a row at once, at least one sees the other's.
+  if (row.action == Action::kNotice) send_from_board(play, outs, *play.carrier, claim.id);
 
   for (const RowId id : std::views::reverse(row.followers)) {
     const Row& next = play.script->rows()[id];
@@ -205,16 +277,21 @@ Player::Admission Player::admit(const Head& head) {
   const std::optional<RowId> id = play.script->find_message(head.label);
   if (!id) return {Answer::kMalformed};
   const Row& row = play.script->rows()[*id];
-  if (head.ranks != row.ranks || head.votes != row.votes) return {Answer::kMalformed};
+  const bool may_be_short = play.script->notice_count() > 0 && !row.yields_result();
+  if ((may_be_short ? head.ranks == 0 || head.ranks > row.ranks : head.ranks != row.ranks) ||
+      head.votes != row.votes || (row.action == Action::kNotice && head.content.bytes > 0))
+    return {Answer::kMalformed};
+  if (found->outs.judge(play, row.guard) == Verdict::kVoid) return {Answer::kUnwanted};
   if (!play.board.claim(*id)) return {play.board.is_done(*id) ? Answer::kUnwanted : Answer::kLater};
 
   const Claim claim{found, *id};
+  if (row.action == Action::kNotice) return {Answer::kWanted, claim, {.ranks = head.ranks}};
   const std::optional<uint64_t> place = play.buffers->place_for(*id, row, head.content);
   if (!place) {
     release(claim);
     return {Answer::kMalformed};
   }
-  const Outcome outcome{head.content, *place};
+  const Outcome outcome{head.content, *place, head.ranks};
   return {Answer::kWanted, claim, outcome, play.buffers->bytes_of(outcome)};
 }
 
@@ -224,15 +301,9 @@ void Player::release(const Claim& claim) {
 }
 
 void send_again(const Play& play, Carrier& carrier) {
-  const std::span<const Row> rows = play.script->rows();
-  for (RowId id = 0; id < rows.size(); ++id) {
-    const std::optional<Outcome> outcome =
-        rows[id].sends.empty() ? std::nullopt : play.board.find_outcome(id);
-    if (!outcome) continue;
-    const ByteView bytes =
-        outcome->content.bytes > 0 ? play.buffers->bytes_of(*outcome) : ByteView();
-    carrier.send(play.head_of(rows[id], outcome->content), {bytes, outcome->place}, rows[id].sends);
-  }
+  Outs outs;
+  outs.reset(*play.script);
+  send_from_board(play, outs, carrier, std::nullopt);
 }
 
 }  // namespace lc::script

@@ -14,7 +14,7 @@
 // pause there: claim, make and finish. One thread at a time may use a Player. If a call throws, its
 // row stays claimed, and the communicator must fail.
 
-#include "script/play.hpp"
+#include "script/stepping_out.hpp"
 
 namespace lc::script {
 
@@ -83,6 +83,8 @@ class Player {
     std::vector<uint32_t> needs_done;  // By row: so many of its first needs.
     std::vector<uint32_t> passed;      // By queue: so many of its first rows are claimed.
     std::vector<RowId> followers;      // To look at, the last first.
+    Outs outs;
+    bool is_summoned = false;
   };
 
   bool has_ended(const Play& play) const;
@@ -92,6 +94,7 @@ class Player {
   std::optional<RowId> claim_neglected(Progress& progress) const;
   std::optional<RowId> claim_in_queues(Progress& progress, Reach reach) const;
   bool is_ready(Progress& progress, RowId id) const;
+  static bool is_settled(Progress& progress, RowId need, bool closes);
   bool ledger_allows(const Play& play, Action action) const;
   bool record(const Play& play, const Row& row, const Outcome& outcome);
 

@@ -10,6 +10,7 @@
 
 #include <optional>
 
+#include "base/inplace_vector.hpp"
 #include "protocol/core/layout.hpp"
 #include "protocol/core/urgency.hpp"
 
@@ -40,7 +41,8 @@ struct Label {
 };
 
 enum class Action : uint8_t {
-  // A message fills these two.
+  // A message fills these three.
+  kNotice,  // Which node of a row is out (stepping_out.hpp). It has no body.
   kTake,
   kKeep,  // It is the piece's result.
 
@@ -55,12 +57,34 @@ enum class Action : uint8_t {
   kVote,    // The node records the result, and votes.
   kCommit,  // The node commits, and its ranks may return.
 
+  kDecide,  // Whether this node steps out. If it does, the outcome is its notice.
   kSignal,  // Only waits. Its outcome is empty, and counts no rank.
 };
 
 struct Send {
   NodeId to;
   Urgency urgency;
+};
+
+// That a node is out, or that it is not.
+struct Premise {
+  static constexpr uint16_t kNone = 0;  // It always holds.
+  static constexpr uint16_t kAnyone = UINT16_MAX;
+
+  RowId notice = 0;         // The row that tells. For this node, that is its kDecide.
+  uint16_t member = kNone;  // The node's place in its row of nodes, from one.
+  bool is_out = false;
+};
+
+// A row or a send is *in force* only if both premises hold.
+struct Guard {
+  Premise own;    // On whose behalf this node acts: its own, or as a stand-in.
+  Premise other;  // About the node at the other end of a message.
+
+  bool is_empty() const { return own.member == Premise::kNone && other.member == Premise::kNone; }
+  bool waits_for(RowId notice) const {
+    return (own.is_out && own.notice == notice) || (other.is_out && other.notice == notice);
+  }
 };
 
 // Every row that is no message stands in one *queue*, in the order of the script. Each local rank
@@ -75,12 +99,21 @@ struct Row {
   Votes votes = 0;   // Which the node knows of once this row is done.
   uint8_t hops = 0;  // Of a commit: from this node's report to here, if no other node is later.
   QueueId queue = kCommonQueue;
-  uint32_t ranks = 0;  // Whose inputs the outcome counts.
+  uint32_t ranks = 0;  // Whose inputs the outcome counts. Fewer if nodes are out.
   NodeId from = 0;     // Who usually sends it, if it is a message.
+  // If more than one, it comes from whichever is out of so many nodes from `from` on.
+  uint16_t senders = 1;
+  InplaceVector<NodeId, 2> or_from;  // Who else may send a result, if a node is out.
+  Guard guard;
   std::span<const RowId> needs;
   std::span<const RowId> followers;  // The rows that need this one.
   std::span<const Send> sends;
+  std::span<const Guard> send_guards;  // One for each, or none at all.
 
+  // Whether it is unused unless a node is out.
+  bool is_spare() const {
+    return action == Action::kNotice || guard.own.is_out || guard.other.is_out;
+  }
   bool is_message() const { return action <= Action::kKeep; }
   bool reduces() const { return action >= Action::kFold && action <= Action::kRound; }
   bool forwards() const { return action >= Action::kPass && action <= Action::kCommit; }
@@ -92,7 +125,7 @@ struct Row {
 };
 
 // Made by a Writer. The last row needs all others, if only through further rows. So once that is
-// done, no row is left and nobody writes the operation's memory any more.
+// done, no row in force is left and nobody writes the operation's memory any more.
 class Script {
  public:
   Script(Script&&) = default;
@@ -106,6 +139,13 @@ class Script {
   // There may be fewer than the node has ranks.
   size_t queue_count() const { return queues_.size(); }
   std::span<const RowId> queue(QueueId id) const { return queues_[id]; }
+
+  // The first so many rows are notices, and the node's decision. None unless nodes may step out.
+  size_t notice_count() const { return notice_count_; }
+  // The notice from the node's own row, which may call on it to stand in.
+  std::optional<RowId> summons() const { return summons_; }
+  // The addends that show that the others of its row are in, by sender.
+  std::span<const RowId> signs() const { return signs_; }
 
   // The rows that messages fill, in the order of their labels.
   std::span<const RowId> messages() const { return messages_; }
@@ -121,11 +161,15 @@ class Script {
   Script() = default;
 
   std::vector<Row> rows_;
-  std::vector<RowId> links_;  // The rows' spans point into these two.
+  std::vector<RowId> links_;  // The rows' spans point into these three.
   std::vector<Send> sends_;
+  std::vector<Guard> send_guards_;
   std::vector<std::vector<RowId>> queues_;
   std::vector<RowId> messages_;
   bool votes_ = false;
+  size_t notice_count_ = 0;
+  std::optional<RowId> summons_;
+  std::vector<RowId> signs_;
 };
 
 }  // namespace lc::script

@@ -23,21 +23,29 @@ Votes vote_of(const protocol::Layout& layout, NodeId node) {
 
 Votes all_votes(const protocol::Layout& layout) { return (1U << layout.witnesses().size()) - 1; }
 
-RowId Writer::expect(Action action, Step step, Expected message) {
+RowId Writer::expect(Action action, Step step, const Expected& message, Guard guard) {
   const Row row{.label = label_of(message.origin, step),
                 .action = action,
                 .votes = message.votes,
                 .ranks = message.ranks,
-                .from = message.from};
-  LC_CHECK(row.is_message() && row.from != self_ && row.from < layout_.node_count());
+                .from = message.from,
+                .senders = message.senders,
+                .or_from = message.or_from,
+                .guard = guard};
+  LC_CHECK(row.is_message() && (row.from != self_ || row.senders > 1));
+  LC_CHECK(row.from + row.senders <= layout_.node_count());
   LC_CHECK(!row.yields_result() || row.ranks == layout_.rank_count());
   drafts_.push_back({row});
   return drafts_.size() - 1;
 }
 
-RowId Writer::add(Action action, Step step, std::vector<RowId> needs, QueueId queue) {
+RowId Writer::add(Action action, Step step, std::vector<RowId> needs, QueueId queue, Guard guard) {
   const RowId id = drafts_.size();
-  Row row{.label = label_of(self_, step), .action = action, .queue = queue, .needs = needs};
+  Row row{.label = label_of(step.origin.value_or(self_), step),
+          .action = action,
+          .queue = queue,
+          .guard = guard,
+          .needs = needs};
   LC_CHECK(!row.is_message() && queue <= layout_.ranks_on(self_).size());
   LC_CHECK(row.reads_inputs() || action == Action::kSignal || !needs.empty());
   for (const RowId need : needs) {
@@ -49,6 +57,8 @@ RowId Writer::add(Action action, Step step, std::vector<RowId> needs, QueueId qu
   }
   if (action == Action::kVote) row.votes |= vote_of(layout_, self_);
   row.ranks = count_ranks(row);
+  // A stand-in has the rest from the node that is out.
+  if (action == Action::kRound && guard.own.is_out) row.ranks = layout_.rank_count();
   const bool has_result =
       row.yields_result() || action == Action::kVote || action == Action::kCommit;
   LC_CHECK(has_result ? row.ranks == layout_.rank_count() : row.ranks <= layout_.rank_count());
@@ -61,8 +71,18 @@ uint32_t Writer::count_ranks(const Row& row) const {
   if (row.forwards()) return drafts_[row.needs.front()].row.ranks;
   if (!row.reduces()) return 0;
   uint32_t ranks = row.reads_inputs() ? layout_.ranks_on(self_).size() : 0;
-  for (const RowId need : row.needs) ranks += drafts_[need].row.ranks;
+  for (const RowId need : row.needs) {
+    // Such a message only takes the place of another.
+    if (!drafts_[need].row.guard.other.is_out) ranks += drafts_[need].row.ranks;
+  }
   return ranks;
+}
+
+RowId Writer::add_decision(Step step, uint16_t member, RowId summons) {
+  summons_ = summons;
+  drafts_.push_back(
+      {{.label = label_of(*step.origin, step), .action = Action::kDecide, .ranks = member}});
+  return drafts_.size() - 1;
 }
 
 RowId Writer::pass(RowId row, QueueId queue) {
@@ -76,9 +96,13 @@ void Writer::commit(Step step, std::vector<RowId> needs, uint8_t hops) {
   drafts_[id].row.hops = hops;
 }
 
-void Writer::send(RowId row, NodeId to, Urgency urgency) {
+void Writer::send(RowId row, NodeId to, Urgency urgency, Guard guard) {
   LC_CHECK(to != self_ && to < layout_.node_count());
   drafts_.at(row).sends.push_back({to, urgency});
+  if (!guard.is_empty() || !drafts_[row].send_guards.empty()) {
+    drafts_[row].send_guards.resize(drafts_[row].sends.size());
+    drafts_[row].send_guards.back() = guard;
+  }
 }
 
 std::vector<RowId> Writer::loose_ends() const {
@@ -108,20 +132,29 @@ Script Writer::finish() && {
   check_agreement();
   size_t links = 0;
   size_t sends = 0;
+  size_t send_guards = 0;
   for (const Draft& draft : drafts_) {
     links += draft.needs.size() + draft.followers.size();
     sends += draft.sends.size();
+    send_guards += draft.send_guards.size();
   }
   Script script;
   script.links_.reserve(links);
   script.sends_.reserve(sends);
+  script.send_guards_.reserve(send_guards);
   script.queues_.resize(1);
+  script.summons_ = summons_;
+  std::ranges::stable_sort(signs_, {}, [&](RowId id) { return row(id).from; });
+  script.signs_ = std::move(signs_);
   for (RowId id = 0; id < drafts_.size(); ++id) {
     const Draft& draft = drafts_[id];
     Row& row = script.rows_.emplace_back(draft.row);
     row.needs = append(script.links_, draft.needs);
     row.followers = append(script.links_, draft.followers);
     row.sends = append(script.sends_, draft.sends);
+    row.send_guards = append(script.send_guards_, draft.send_guards);
+    if (row.action == Action::kNotice || row.action == Action::kDecide)
+      LC_CHECK(id == script.notice_count_++);
     script.votes_ |= row.action == Action::kVote;
     if (row.queue >= script.queues_.size()) script.queues_.resize(row.queue + 1);
     (row.is_message() ? script.messages_ : script.queues_[row.queue]).push_back(id);

@@ -23,26 +23,34 @@ class Writer {
     NodeId origin;
     uint32_t ranks = 0;
     Votes votes = 0;
+    uint16_t senders = 1;  // These two as in a Row.
+    InplaceVector<NodeId, 2> or_from{};
   };
   // The rest of a label.
   struct Step {
     uint8_t stage;
     uint16_t piece = 0;
+    std::optional<NodeId> origin{};  // Of a row that is no message, if that is not this node.
   };
 
   Writer(const protocol::Layout& layout, NodeId self, Topic topic)
       : layout_(layout), self_(self), topic_(topic) {}
 
-  // A kTake or a kKeep.
-  RowId expect(Action action, Step step, Expected message);
-  // Any other row. Its label has this node as the origin.
-  RowId add(Action action, Step step, std::vector<RowId> needs, QueueId queue = kCommonQueue);
+  RowId expect(Action action, Step step, const Expected& message, Guard guard = {});
+  // Any other row.
+  RowId add(Action action, Step step, std::vector<RowId> needs, QueueId queue = kCommonQueue,
+            Guard guard = {});
+  // It follows the notices, and `summons` is one of those. The node is `member` of its row.
+  RowId add_decision(Step step, uint16_t member, RowId summons);
+  void count_as_sign(RowId take) { signs_.push_back(take); }
   // A kPass under the label of `row`.
   RowId pass(RowId row, QueueId queue);
   // The last row of an agreement.
   void commit(Step step, std::vector<RowId> needs, uint8_t hops);
   // In the order of these calls.
-  void send(RowId row, NodeId to, Urgency urgency);
+  void send(RowId row, NodeId to, Urgency urgency, Guard guard = {});
+  size_t size() const { return drafts_.size(); }
+  const Row& row(RowId id) const { return drafts_[id].row; }
   // The rows that no other needs so far. The last row must need them.
   std::vector<RowId> loose_ends() const;
 
@@ -54,6 +62,7 @@ class Writer {
     std::vector<RowId> needs;
     std::vector<RowId> followers;
     std::vector<Send> sends;
+    std::vector<Guard> send_guards;
   };
 
   Label label_of(NodeId origin, Step step) const {
@@ -66,6 +75,8 @@ class Writer {
   NodeId self_;
   Topic topic_;
   std::vector<Draft> drafts_;
+  std::optional<RowId> summons_;
+  std::vector<RowId> signs_;
 };
 
 }  // namespace lc::script

@@ -90,6 +90,32 @@ TEST(GridScript, IsSoundForAnyNodesAndPlans) {
   }
 }
 
+TEST(GridScript, IsSoundWhoeverIsOut) {
+  std::mt19937 random(3);
+  size_t out_count = 0;
+  for (uint32_t nodes = 1; nodes <= 70; ++nodes) {
+    const Layout layout = ragged_layout(nodes, 5, random);
+    auto operation = sum_of(64 * (1 + random() % 50), 64, 2 + random() % 7, 2 + random() % 4);
+    operation.plan.straggler = protocol::Plan::kAnyStraggler;
+    std::vector<Script> scripts;
+    for (NodeId node = 0; node < nodes; ++node)
+      scripts.push_back(grid_script(layout, node, operation));
+    for (uint32_t share = 0; share <= 4; ++share) {
+      std::vector<NodeId> outs;
+      for (NodeId node = 0; node < nodes; ++node) {
+        const std::optional<RowId> summons = scripts[node].summons();
+        if (!summons) continue;
+        const Row& notice = scripts[node].rows()[*summons];
+        if (notice.from == node && random() % 4 < share)
+          outs.push_back(node + random() % notice.senders);
+      }
+      out_count += outs.size();
+      EXPECT_EQ(find_fault(layout, scripts, outs), "") << nodes << " nodes, share " << share;
+    }
+  }
+  EXPECT_GT(out_count, 1000);
+}
+
 TEST(GridScript, IsSoundForTheLabsMachine) {
   const Layout layout = layout_of(std::vector(1024, 8U));
   const auto operation = sum_of(512 * 1024, 2048, 16, 8);

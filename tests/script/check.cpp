@@ -28,8 +28,9 @@ struct Known {
 
 class Checker {
  public:
-  Checker(const protocol::Layout& layout, std::span<const Script> scripts)
-      : layout_(layout), scripts_(scripts) {
+  Checker(const protocol::Layout& layout, std::span<const Script> scripts,
+          std::span<const NodeId> outs)
+      : layout_(layout), scripts_(scripts), outs_(outs) {
     for (const Script& script : scripts) {
       known_.emplace_back(script.rows().size());
       passed_.emplace_back(script.queue_count());
@@ -41,7 +42,7 @@ class Checker {
     }
     for (NodeId node = 0; node < scripts_.size(); ++node) {
       for (RowId id = 0; id < known_[node].size(); ++id)
-        require(known_[node][id].done, node, id, "is never done");
+        require(known_[node][id].done || !is_in_force(node, id), node, id, "is never done");
       if (scripts_[node].topic() == Topic::kPieces && results_of(node) != results_of(0))
         throw Fault(fmt::format("node {} has other pieces than node 0", node));
     }
@@ -52,11 +53,32 @@ class Checker {
     if (!holds) throw Fault(fmt::format("row {} of node {} {}", id, node, otherwise));
   }
 
+  bool holds(NodeId node, Premise premise) const {
+    if (premise.member == Premise::kNone) return true;
+    const Row& notice = scripts_[node].rows()[premise.notice];
+    const auto is_meant = [&](NodeId out) {
+      const uint32_t member = out - notice.label.origin + 1;
+      return premise.member == Premise::kAnyone ? member - 1 < notice.ranks
+                                                : member == premise.member;
+    };
+    return std::ranges::any_of(outs_, is_meant) == premise.is_out;
+  }
+  bool holds(NodeId node, const Guard& guard) const {
+    return holds(node, guard.own) && holds(node, guard.other);
+  }
+  bool is_out(NodeId node) const { return std::ranges::find(outs_, node) != outs_.end(); }
+  bool is_in_force(NodeId node, RowId id) const {
+    const Row& row = scripts_[node].rows()[id];
+    if (row.action != Action::kNotice) return holds(node, row.guard);
+    return holds(node, Premise{id, Premise::kAnyone, true}) &&
+           !(is_out(node) && id == scripts_[node].summons());
+  }
+
   std::set<uint16_t> results_of(NodeId node) const {
     std::set<uint16_t> pieces;
     for (RowId id = 0; id < known_[node].size(); ++id) {
       const Row& row = scripts_[node].rows()[id];
-      if (row.yields_result())
+      if (row.yields_result() && known_[node][id].done)
         require(pieces.insert(row.label.piece).second, node, id, "writes a result again");
     }
     return pieces;
@@ -65,10 +87,13 @@ class Checker {
   bool play_what_is_ready() {
     bool any = false;
     for (NodeId node = 0; node < scripts_.size(); ++node) {
-      const auto is_done = [&](RowId id) { return known_[node][id].done; };
-      for (QueueId queue = 0; queue < scripts_[node].queue_count(); ++queue) {
+      const auto is_done = [&](RowId id) {
+        return known_[node][id].done || !is_in_force(node, id);
+      };
+      for (size_t queue = 0; queue < scripts_[node].queue_count(); ++queue) {
         const std::span<const RowId> rows = scripts_[node].queue(queue);
         for (size_t& next = passed_[node][queue]; next < rows.size(); ++next, any = true) {
+          if (!is_in_force(node, rows[next])) continue;
           if (!std::ranges::all_of(scripts_[node].rows()[rows[next]].needs, is_done)) break;
           finish(node, rows[next], make(node, rows[next]));
         }
@@ -84,7 +109,7 @@ class Checker {
     for (const RowId need : row.needs) {
       const Known& part = known_[node][need];
       made.votes |= part.votes;
-      if (!row.reduces()) continue;
+      if (!row.reduces() || !part.done) continue;
       require((made.inputs & part.inputs).none(), node, id, "counts an input twice");
       require(!part.is_rounded, node, id, "sums what has been rounded");
       require(scripts_[node].rows()[need].label.piece == row.label.piece, node, id, "mixes pieces");
@@ -108,28 +133,37 @@ class Checker {
             "lets a quorum miss a success");
     known_[node][id] = made;
     known_[node][id].done = true;
-    for (const Send& send : row.sends) {
+    if (row.action == Action::kDecide && !is_out(node)) return;
+    for (size_t index = 0; index < row.sends.size(); ++index) {
+      if (!row.send_guards.empty() && !holds(node, row.send_guards[index])) continue;
+      const Send& send = row.sends[index];
       const std::optional<RowId> there = scripts_[send.to].find_message(row.label);
       require(there.has_value(), node, id, "sends what nobody expects");
       const Row& expected = scripts_[send.to].rows()[*there];
       require(!known_[send.to][*there].done, node, id, "sends what has come before");
-      require(expected.from == node && expected.ranks == row.ranks, node, id,
-              "sends something other than is expected");
+      require(is_in_force(send.to, *there), node, id, "sends what is not needed");
+      const bool is_its_sender =
+          node - expected.from < expected.senders || std::ranges::count(expected.or_from, node) > 0;
+      const bool fits =
+          expected.is_spare() ? row.ranks <= expected.ranks : row.ranks == expected.ranks;
+      require(is_its_sender && fits, node, id, "sends something other than is expected");
       finish(send.to, *there, made);
     }
   }
 
   const protocol::Layout& layout_;
   std::span<const Script> scripts_;
+  std::span<const NodeId> outs_;
   std::vector<std::vector<Known>> known_;    // By node and row.
   std::vector<std::vector<size_t>> passed_;  // By node and queue.
 };
 
 }  // namespace
 
-std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts) {
+std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts,
+                       std::span<const NodeId> outs) {
   try {
-    Checker(layout, scripts).check();
+    Checker(layout, scripts, outs).check();
   } catch (const Fault& fault) {
     return fault.what();
   }

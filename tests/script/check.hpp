@@ -11,7 +11,9 @@ namespace lc::script {
 
 // Empty if every message has its row and every row is reached, each result counts every rank once,
 // all nodes have the same pieces, and each commit rests on the votes of all witnesses, which had
-// heard of every node's report. Otherwise it tells the first fault.
-std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts);
+// heard of every node's report. Otherwise it tells the first fault. All know from the start that
+// `outs` step out.
+std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts,
+                       std::span<const NodeId> outs = {});
 
 }  // namespace lc::script

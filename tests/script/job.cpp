@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.hpp"
+#include "base/hash.hpp"
 #include "script/agreement_script.hpp"
 #include "script/grid_script.hpp"
 #include "support/oracle.hpp"
@@ -30,6 +31,13 @@ class Job::Vectors final : public Buffers {
     const auto has_entered = [&](Rank rank) { return job_.entered_[rank] >= seq_; };
     return std::ranges::all_of(job_.layout_.ranks_on(node_), has_entered) &&
            (pieces_ == nullptr || pieces_->board.is_done(pieces_->script->last_row()));
+  }
+
+  // A node whose ranks are all there lags for a random while, as if its link were slow.
+  bool lags() override {
+    const auto has_entered = [&](Rank rank) { return job_.entered_[rank] >= seq_; };
+    return !std::ranges::all_of(job_.layout_.ranks_on(node_), has_entered) ||
+           looks_++ < mix(node_, seq_) % 4 * 40;
   }
 
   std::optional<Outcome> reduce(RowId id, const Row& row,
@@ -76,6 +84,7 @@ class Job::Vectors final : public Buffers {
   const Operation& operation_;
   bool is_empty_;
   const Play* pieces_;
+  std::atomic<uint32_t> looks_ = 0;
   std::vector<Bytes> rooms_;
   std::vector<double> result_;
 };
@@ -83,7 +92,7 @@ class Job::Vectors final : public Buffers {
 struct Job::Node final : Carrier {
   static constexpr size_t kLines = 512;
 
-  Node(Job& its_job, NodeId node) : job(its_job) {
+  Node(Job& its_job, NodeId its_node) : job(its_job), node(its_node) {
     for (Seq seq = 1; seq <= job.last_seq(); ++seq) {
       const Operation& operation = job.operations_[seq - 1];
       const auto add = [&](const auto& script, size_t board, const Play* pieces) {
@@ -103,11 +112,17 @@ struct Job::Node final : Carrier {
   }
 
   void send(const Head& head, const Body& body, std::span<const Send> sends) override {
+    const Script& script = *std::ranges::find(plays, head.seq, &Play::seq)->script;
+    if (script.summons() && sends.data() == script.rows()[script.notice_count() - 1].sends.data()) {
+      const std::lock_guard lock(job.outs_mutex_);
+      job.outs_[head.seq].insert(node);
+    }
     for (const Send& each : sends)
       job.post(each.to, {head, {body.bytes.begin(), body.bytes.end()}});
   }
 
   Job& job;
+  NodeId node;
   std::unique_ptr<protocol::Ledger> ledger = std::make_unique<protocol::Ledger>();
   std::vector<Board::Line> lines{(kAgreementsKept + protocol::kWindow) * kLines};
   std::deque<Vectors> vectors;  // These two run in step.

@@ -4,7 +4,9 @@
 // buffers and a bag of messages for each node. A test decides who moves when.
 
 #include <deque>
+#include <map>
 #include <mutex>
+#include <set>
 
 #include "script/layouts.hpp"
 #include "script/player.hpp"
@@ -43,6 +45,8 @@ class Job {
 
   // Of the short results that the node has acknowledged and not committed, as the window counts.
   uint32_t unconfirmed_bytes(NodeId node);
+  // The nodes that have stepped out, by operation.
+  const std::map<Seq, std::set<NodeId>>& outs() const { return outs_; }
   std::vector<double> result(NodeId node, Seq seq) const;
   std::vector<double> reference(Seq seq) const;
 
@@ -56,6 +60,8 @@ class Job {
   std::deque<std::atomic<Seq>> entered_;                  // These two are by rank.
   std::deque<std::atomic<Seq>> completed_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::mutex outs_mutex_;
+  std::map<Seq, std::set<NodeId>> outs_;
 };
 
 }  // namespace lc::script

@@ -13,7 +13,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "support"))
 from planting import link_planted
 
 BUGS = {
-    "a row does not wait for what it needs": ("if (!play.board.is_done(row.needs[done])) return false;", ""),
+    "a row does not wait for what it needs": ("if (!play.board.is_done(row.needs[done]) &&", "if (false &&"),
     "a fold does not wait for the inputs": ("!row.reads_inputs() || play.buffers->has_inputs(row)", "true"),
     "a sum counts on a frozen node": ("if (row.reduces() && ledger_.frozen()) return false;", ""),
     "commits overtake each other": ("return ledger_.committed() + 1 == play.seq;", "return true;"),
@@ -23,6 +23,10 @@ BUGS = {
     "a copy is dropped while another may fail": ("Answer::kUnwanted : Answer::kLater", "Answer::kUnwanted : Answer::kUnwanted"),
     "another call's message is taken": ("if (progress->play.operation != head.operation) return {Answer::kOtherCall};", ""),
     "a damaged body blocks its row": ("claim.play().board.release(claim.id);", ""),
+    "an addend is not sent again to the stand-in": ("if (row.action == Action::kNotice) send_from_board(", "if (false) send_from_board("),
+    "a root does not count the ranks": ("row.action == Action::kRound && count_ranks(play, row) != row.ranks", "false"),
+    "a stand-in forgets the rows that it has passed": ("std::ranges::fill(progress.passed, 0);", ""),
+    "a message that nobody needs outlives its play": ("if (!closes || !row.is_message()) return true;", "return true;"),
 }
 
 

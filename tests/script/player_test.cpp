@@ -20,6 +20,8 @@ std::vector<Operation> mixed_sums(std::mt19937& random, size_t count = 3 * kAgre
     operations.push_back(kind == 0 ? sum_of(1 + random() % 700, 64, 2 + random() % 3)
                                    : sum_of(kind == 1 ? 100 : random() % 4));
     operations.back().plan.tree_radix = 2 + operations.size() % 3 * 2;
+    if (kind == 0 && operations.size() % 4 != 0)
+      operations.back().plan.straggler = protocol::Plan::kAnyStraggler;
   }
   return operations;
 }
@@ -49,6 +51,8 @@ class RandomRun {
   }
 
   Job& job() { return job_; }
+  // Nothing is then sent again from the boards either.
+  void lose_nothing() { loses_ = false; }
   bool is_over() const {
     return std::ranges::all_of(threads_, [&](const Thread& each) {
       return !each.rank || job_.has_completed_all(*each.rank);
@@ -61,7 +65,7 @@ class RandomRun {
     if (random_() % 200 == 0) thread.paused_until = now_ + random_() % 3000;
     if (thread.claim) return go_on(thread);
     const uint32_t lot = random_() % 1000;
-    if (lot == 0) return job_.send_again(thread.node);
+    if (lot == 0 && loses_) return job_.send_again(thread.node);
     if (lot < 100 && thread.rank) return enter_or_complete(thread);
     if (lot < 700) return receive(thread);
     thread.claim = thread.player.claim(static_cast<Reach>(random_() % 3));
@@ -106,6 +110,9 @@ class RandomRun {
 
   void go_on(Thread& thread) {
     if (thread.outcome) {
+      // Its board and buffers could be serving another operation.
+      const Play& play = thread.claim->play();
+      ASSERT_FALSE(play.board.is_done(play.script->last_row()));
       thread.player.finish(*thread.claim, *std::exchange(thread.outcome, std::nullopt));
     } else if (thread.claim->row().is_message()) {
       thread.player.release(*thread.claim);
@@ -119,7 +126,7 @@ class RandomRun {
   void receive(Thread& thread) {
     const std::optional<Job::Message> message = job_.take_message(thread.node, random_());
     const uint32_t fate = random_() % 100;
-    if (!message || fate == 0) return;
+    if (!message || (fate == 0 && loses_)) return;
     const Player::Admission admission = thread.player.admit(message->head);
     ASSERT_NE(admission.answer, Answer::kMalformed);
     ASSERT_NE(admission.answer, Answer::kOtherCall);
@@ -135,9 +142,11 @@ class RandomRun {
   Job job_;
   std::deque<Thread> threads_;  // The ranks, and then the engines.
   uint64_t now_ = 0;
+  bool loses_ = true;
 };
 
 TEST(Player, SumsRightWhoeverMovesWhen) {
+  std::array<uint32_t, 3> sums_by_outs{};
   for (uint32_t seed = 0; seed < 26; ++seed) {
     SCOPED_TRACE(seed);
     // The last two have enough nodes for the agreement's trees.
@@ -147,6 +156,23 @@ TEST(Player, SumsRightWhoeverMovesWhen) {
       run.step();
       if (steps % 16 == 0) run.expect_ledgers_in_order();
       if (HasFailure()) return;
+    }
+    expect_right_results(run.job());
+    for (const auto& [seq, outs] : run.job().outs())
+      ++sums_by_outs[std::min<size_t>(outs.size(), 2)];
+  }
+  EXPECT_GT(sums_by_outs[1], 20);
+  EXPECT_GT(sums_by_outs[2], 20);
+}
+
+TEST(Player, SumsRightWhoeverStepsOutWithNoSecondTry) {
+  for (uint32_t seed = 200; seed < 212; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomRun run(seed, 2 + seed % 12, 24);
+    run.lose_nothing();
+    for (uint32_t steps = 0; !run.is_over() && !HasFailure(); ++steps) {
+      ASSERT_LT(steps, 5'000'000U);
+      run.step();
     }
     expect_right_results(run.job());
   }

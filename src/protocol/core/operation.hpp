@@ -84,6 +84,8 @@ Complaint call_mismatch(const Layout& layout, NodeId a, const Call& a_call, Node
 // The choices that every node must make alike for one operation.
 struct Plan {
   static constexpr uint16_t kNoStraggler = UINT16_MAX;
+  // Nobody is expected last, but whoever lags may step out: see script/stepping_out.hpp.
+  static constexpr uint16_t kAnyStraggler = UINT16_MAX - 1;
 
   uint32_t piece_elements = 0;  // Zero if the result is small.
   uint16_t row_nodes = 2;       // The first dimension of the grid.
@@ -94,6 +96,7 @@ struct Plan {
   uint16_t straggler = kNoStraggler;
 
   bool operator==(const Plan&) const = default;
+  bool steps_out() const { return straggler == kAnyStraggler; }
 };
 
 inline constexpr uint32_t kMaxPieces = 1024;
