@@ -1,0 +1,81 @@
+#include "runtime/scripts/exchanges.hpp"
+
+#include "shm/entries.hpp"
+
+namespace lc::runtime {
+
+shm::Exchange& Exchanges::open(Seq seq, const shm::BlockLists& lists) {
+  std::unique_ptr<shm::Exchange>& exchange = exchanges_[seq % exchanges_.size()];
+  if (!exchange) exchange = std::make_unique<shm::Exchange>(memory_, group_.info);
+  const shm::Address block = lend(seq, exchange->plan(seq, lists));
+  const std::vector<Rank>& peers = exchange->remote_peers();
+  const auto build = [&] {
+    return script::exchange_script(group_.layout(), group_.info.rank, peers);
+  };
+  exchange->open(lists, block, peers.empty() ? nullptr : scripts_.get(peers, build));
+  return *exchange;
+}
+
+// Local peers read a block until they have completed. If every rank read every other's progress,
+// that would grow with the square of their number. So a short block rather takes turns with another.
+shm::Address Exchanges::lend(Seq seq, uint64_t bytes) {
+  const bool takes_turns = bytes <= kMiB && memory_.local_ranks() > engine::kTeamRanks;
+  const Seq over = memory_.completed_by_all(latest_[takes_turns ? 1 : 0]);
+  latest_ = {seq, latest_[0]};
+  if (!pool_) pool_ = std::make_unique<shm::BlockPool>();
+  return pool_->lend(memory_.file(), bytes, seq, over).address;
+}
+
+void Exchanges::join(shm::Exchange& exchange, script::Play play, script::Player& player) {
+  joined_[play.seq % joined_.size()] = {play.seq, play.operation, exchange.script()};
+  if (!exchange.script()) return;
+  play.script = exchange.script();
+  play.board = exchange.board();
+  play.buffers = &exchange;
+  open_.push_back(&exchange);
+  player.join(std::move(play));
+}
+
+bool Exchanges::finish(script::Player& player) {
+  const auto ended = std::ranges::find_if_not(open_, &shm::Exchange::has_rows_left);
+  if (ended == open_.end()) return false;
+  shm::Exchange& exchange = **ended;
+  open_.erase(ended);
+  player.is_busy();  // It drops the play, whose board the rank may soon use again.
+  const Seq seq = exchange.seq();
+  if (auto complaint = exchange.finish(); complaint && (!mismatch_ || seq < mismatch_->seq))
+    mismatch_ = {seq, std::move(*complaint)};
+  return true;
+}
+
+bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carrier) {
+  const Joined& joined = joined_[head.seq % joined_.size()];
+  if (joined.seq != head.seq || joined.operation != head.operation) return false;
+  if (joined.script && joined.script->find_message(head.label)) return false;
+  const protocol::Layout& layout = group_.layout();
+  const NodeId node = head.label.origin;
+  const uint32_t sender = script::sender_of(head.label);
+  if (node >= layout.node_count() || node == group_.info.node() ||
+      sender >= layout.ranks_on(node).size())
+    return false;
+  const Rank stranger = layout.ranks_on(node)[sender];
+  const script::Send send{node, script::Urgency::kControl};
+  carrier.send({.comm = head.comm,
+                .seq = head.seq,
+                .operation = head.operation,
+                .label = script::parcel_label(layout, group_.info.rank, stranger)},
+               {}, {&send, 1});
+  return true;
+}
+
+// As with calls that differ, it waits until all local ranks agree.
+std::optional<protocol::Complaint> Exchanges::find_complaint() {
+  const Seq seq = memory_.ledger().committed() + 1;
+  if (joined_[seq % joined_.size()].seq != seq) return std::nullopt;
+  if (mismatch_ && mismatch_->seq == seq) return mismatch_->complaint;
+  if (!memory_.is_open(seq) || shm::Entries(memory_, seq).count() < memory_.local_ranks())
+    return std::nullopt;
+  return shm::find_local_mismatch(memory_, group_.info, seq);
+}
+
+}  // namespace lc::runtime

@@ -1,0 +1,58 @@
+#pragma once
+
+// One rank's exchanges on one communicator (script/exchange_script.hpp): their memory, their plays,
+// and what is wrong with them. It is a part of the CommPlayer.
+
+#include "runtime/group.hpp"
+#include "script/cache.hpp"
+#include "script/player.hpp"
+#include "shm/exchange.hpp"
+
+namespace lc::runtime {
+
+class Exchanges {
+ public:
+  explicit Exchanges(const Group& group) : group_(group), memory_(*group.memory) {}
+
+  // For the thread that posts the rank's operations, just before it enters `seq`. The exchange
+  // lasts until the rank has completed that.
+  shm::Exchange& open(Seq seq, const shm::BlockLists& lists);
+
+  // The rest needs the mutex of the process's Players. `play` lacks only what the exchange has.
+  void join(shm::Exchange& exchange, script::Play play, script::Player& player);
+  // Whether the node cannot report without this process.
+  bool are_open() const { return !open_.empty(); }
+  // Compares the parcels of those that have no row left. Returns whether there were any.
+  bool finish(script::Player& player);
+  // For a parcel of the call that this rank is in. If that is from a stranger, it answers.
+  bool answers_stranger(const script::Head& head, script::Carrier& carrier);
+  // About the oldest operation that has not committed, so that those before it succeed.
+  std::optional<protocol::Complaint> find_complaint();
+
+ private:
+  struct Joined {
+    Seq seq = 0;
+    protocol::Operation operation;
+    std::shared_ptr<const script::Script> script;  // May be null.
+  };
+  struct Mismatch {
+    Seq seq;
+    protocol::Complaint complaint;
+  };
+
+  shm::Address lend(Seq seq, uint64_t bytes);
+
+  const Group& group_;
+  shm::CommMemory& memory_;
+
+  std::array<std::unique_ptr<shm::Exchange>, protocol::kWindow> exchanges_;  // By slot.
+  std::unique_ptr<shm::BlockPool> pool_;
+  std::array<Seq, 2> latest_{};  // The newer first.
+  script::Cache<std::vector<Rank>> scripts_;
+
+  std::array<Joined, protocol::kWindow> joined_;  // By slot.
+  std::vector<shm::Exchange*> open_;
+  std::optional<Mismatch> mismatch_;  // The earliest.
+};
+
+}  // namespace lc::runtime

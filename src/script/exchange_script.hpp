@@ -1,0 +1,31 @@
+#pragma once
+
+// The script of an *exchange*, in which ranks send each other blocks of bytes. Only a rank knows
+// its own lists. So unlike any other, this script is one rank's, and has a board of its own.
+//
+// A rank's *peers* are those that it sends to or receives from. It sends each of them one parcel
+// (parcel.hpp), even with no block in it, and expects one from each. A rank that gets a parcel from
+// a stranger answers with an empty body. So whoever lists another learns that rank's side of the
+// lists, and any mismatch shows at a rank whose node has not acknowledged. That needs no clock, and
+// nothing of the agreement.
+//
+// Peers on the rank's own node read each other's parcels where they lie, and have no rows.
+// journal/halo-script.md has the reasons.
+
+#include "script/script.hpp"
+
+namespace lc::script {
+
+// `peers` are on other nodes. Row i makes the parcel for the i-th, and sends it.
+Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers);
+// The row that the i-th peer's parcel fills.
+inline RowId incoming_row(const Script& script, size_t peer) {
+  return script.messages().size() + peer;
+}
+
+// A parcel's label has the local indices of its two ranks, in place of a piece and a stage.
+Label parcel_label(const protocol::Layout& layout, Rank from, Rank to);
+uint32_t sender_of(Label label);
+uint32_t receiver_of(Label label);
+
+}  // namespace lc::script

@@ -1,0 +1,98 @@
+#pragma once
+
+// One rank's part in one exchange (script/exchange_script.hpp), in the node's memory: its outbox,
+// and room for the parcels from other nodes.
+//
+// The node may report once all ranks have entered and two numbers in the slot are zero. Each rank
+// changes both before it enters, so a sound operation leaves them zero for the next:
+//
+//   unfinished  counts the ranks that have yet to get and compare their parcels from other nodes;
+//   unmatched   is a *balance*: of two local peers, one adds a hash of the pair and the other takes
+//               it off. Whichever comes later also compares their parcels, and spoils the balance
+//               if they do not match. So no rank is needed for this after it has entered.
+//
+// The rank opens it and reads it. Its process's player fills it, and those two share only the board.
+
+#include "script/exchange_script.hpp"
+#include "script/play.hpp"
+#include "shm/outbox.hpp"
+
+namespace lc::shm {
+
+// For an operation that all local ranks have entered.
+inline bool exchanges_are_done(const Slot& slot) {
+  return slot.exchanges_unfinished.load() == 0 && slot.exchanges_unmatched.load() == 0;
+}
+// Likewise: what is wrong between the node's own ranks, if anything.
+std::optional<protocol::Complaint> find_local_mismatch(CommMemory& memory, const CommInfo& info,
+                                                       Seq seq);
+
+class Exchange final : public script::Buffers {
+ public:
+  Exchange(CommMemory& memory, const CommInfo& info) : memory_(memory), info_(info) {}
+
+  // ---- For the rank ----
+
+  // Begins another exchange. Returns the bytes that `open` needs for it.
+  uint64_t plan(Seq seq, BlockLists lists);
+  const std::vector<Rank>& remote_peers() const { return remote_peers_; }
+  // Packs the parcels, before the rank enters. `script` is null if there are no remote peers.
+  void open(BlockLists lists, Address block, std::shared_ptr<const script::Script> script);
+
+  // Whether every parcel that has blocks for this rank is there, and matches.
+  bool has_blocks();
+  // Copies out one more peer's blocks, if there are any yet. Returns whether it did.
+  bool copy_ahead(BlockLists lists);
+  // Once it has its blocks, or the operation has succeeded.
+  void copy_the_rest(BlockLists lists);
+  // Whether the rank waits for another node, or that for this rank.
+  bool has_rows_left() const { return script_ && !board().is_done(script_->last_row()); }
+
+  // ---- For the player ----
+
+  Seq seq() const { return seq_; }
+  const std::shared_ptr<const script::Script>& script() const { return script_; }
+  script::Board board() const { return {lines_, seq_}; }
+  // Once no row is left. It lets the node report, unless it returns what is wrong.
+  std::optional<protocol::Complaint> finish();
+
+  bool has_inputs(const script::Row& /*row*/) override { return true; }
+  std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
+                                        std::span<const script::Outcome> addends) override;
+  std::optional<uint64_t> place_for(script::RowId id, const script::Row& row,
+                                    const script::Content& content) override;
+  std::span<std::byte> bytes_of(const script::Outcome& outcome) override;
+  void keep(const script::Row& /*row*/, const script::Outcome& /*outcome*/) override {}
+  std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
+
+ private:
+  // What only the rank needs to know of a peer.
+  struct Incoming {
+    static constexpr uint32_t kLocal = UINT32_MAX;
+
+    uint32_t remote;  // Its place among the remote peers.
+    bool is_needed;   // The rank wants bytes of it, or a length, and has not copied them yet.
+    std::optional<Address> matched;
+  };
+  struct Remote {
+    ParcelPlace outgoing;
+    ParcelPlace room;
+  };
+
+  void settle_with_local_peers();
+  std::optional<ParcelPlace> find_parcel(size_t peer) const;
+  ParcelPlace received(size_t remote) const;
+  bool has_match(size_t peer);
+
+  CommMemory& memory_;
+  const CommInfo& info_;
+  Seq seq_ = 0;
+  std::vector<Outbox::Item> outgoing_;  // These two are by peer.
+  std::vector<Incoming> incoming_;
+  std::vector<Rank> remote_peers_;  // These two are by remote peer.
+  std::vector<Remote> remotes_;
+  std::shared_ptr<const script::Script> script_;
+  mutable std::vector<script::Board::Line> lines_;
+};
+
+}  // namespace lc::shm
