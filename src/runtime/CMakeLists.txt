@@ -47,6 +47,7 @@ add_library(latecomer SHARED
   result_copier.cpp
   scripts/comm_player.cpp
   scripts/datagram_carrier.cpp
+  scripts/exchanges.cpp
   scripts/frame_carrier.cpp
   scripts/losses.cpp
   scripts/piece_stager.cpp

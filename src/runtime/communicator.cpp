@@ -267,7 +267,7 @@ bool Communicator::post_next(Time now) {
   // Once it is posted the others may succeed, so there must be room to remember it.
   Posted& posted = in_flight_.emplace_back();
   try {
-    posted = stager_.post(request, operation, post_to_player(operation), now);
+    posted = post(request, operation, now);
   } catch (const std::exception&) {
     in_flight_.pop_back();
     throw;
@@ -289,13 +289,20 @@ bool Communicator::post_next(Time now) {
   return true;
 }
 
-// Returns the rows of the script of pieces, if there is one.
-size_t Communicator::post_to_player(const Operation& operation) {
-  if (!group_->info.scripted.covers(operation) || exchange_.carries(operation)) return 0;
+Posted Communicator::post(Request& request, const Operation& operation, Time now) {
+  if (!group_->info.scripted.covers(operation) || exchange_.carries(operation))
+    return stager_.post(request, operation, 0, now);
   CommPlayer::Call call = player_->prepare(stager_.last_posted() + 1, operation);
   const size_t rows = call.pieces ? call.pieces->rows().size() : 0;
+  shm::Exchange* parcels = nullptr;
+  if (operation.call.kind == Kind::kHalo) {
+    next_input(request, operation);
+    parcels = &player_->pack(call, request.blocks());
+  }
   process_->engine().players().post(*player_, std::move(call));
-  return rows;
+  Posted posted = stager_.post(request, operation, rows, now);
+  posted.parcels = parcels;
+  return posted;
 }
 
 bool Communicator::play(Time now) {

@@ -105,7 +105,7 @@ class Communicator {
   void block_on(Request& request);
   void leave_to_others();
   void wake_if_all_arrived();
-  size_t post_to_player(const protocol::Operation& operation);
+  Posted post(Request& request, const protocol::Operation& operation, Time now);
   void check_entries();
   void stream_backlog();
   template <typename Done>

@@ -66,8 +66,9 @@ bool Communicator::move_output(Request& request, const std::byte* from, std::spa
   uint64_t unwritten_elements = 0;
   for (size_t i = delivered_; i < in_flight_.size(); ++i) {
     const Posted& posted = in_flight_[i];
-    if (posted.request == &request && posted.copied_pieces == 0)
-      unwritten_elements += posted.operation.count;
+    if (posted.request != &request) continue;
+    if (posted.copied_pieces > 0) return false;
+    unwritten_elements += posted.operation.count;
   }
   if (unwritten_elements < request.next_element) return false;
 

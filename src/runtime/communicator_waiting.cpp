@@ -317,7 +317,8 @@ bool Communicator::watch_agreement(Spinner& spinner) {
   if (!player_ || player_->expects_frames()) return false;
   std::unique_lock lock(mutex_);
   const auto is_short_script = [&](const Posted& posted) {
-    return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation);
+    return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation) &&
+           (posted.parcels == nullptr || posted.parcels->is_over_for_rank());
   };
   if (in_flight_.empty() || !std::ranges::all_of(in_flight_, is_short_script)) return false;
   const Seq seq = in_flight_.front().seq;

@@ -89,7 +89,8 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
     input = place_input(seq, request, operation, source);
   const bool staged = input.area == Address::kBlocks;
   uint64_t halo_balance = 0;
-  if (call.kind == Kind::kHalo) std::tie(input, halo_balance) = stage_halo(seq, request);
+  if (call.kind == Kind::kHalo && !group_.info.scripted.halos)
+    std::tie(input, halo_balance) = stage_halo(seq, request);
   if (board_rows > 0) piece_stager_.prepare(seq, operation, staged, over_for_engine());
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();

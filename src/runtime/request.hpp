@@ -7,6 +7,7 @@
 #include "base/checksum.hpp"
 #include "base/fifo.hpp"
 #include "protocol/core/operation.hpp"
+#include "shm/exchange.hpp"
 
 namespace lc::runtime {
 
@@ -36,6 +37,7 @@ struct Request {
   const void** shared_result = nullptr;
   std::vector<lc_tagged_send> sends;
   std::vector<lc_tagged_receive> receives;
+  std::vector<uint64_t*> received_bytes;  // As BlockLists::lengths, in shm/outbox.hpp.
   // A part of the previous call, or of making the communicator: it has no number of its own.
   bool internal = false;
 
@@ -63,6 +65,7 @@ struct Request {
   std::shared_ptr<std::atomic<bool>> failure_told;
 
   bool pending() const { return state.load(std::memory_order_acquire) == State::kPending; }
+  shm::BlockLists blocks() const { return {sends, receives, received_bytes}; }
   ByteView input() const { return {in, given.count * sum::element_bytes(call.reduction().type)}; }
 };
 
@@ -82,6 +85,7 @@ struct Posted {
   bool exchanged = false;  // Through the SmallExchange, without a ticket.
   uint32_t copied_pieces = 0;
   uint32_t parts_found = 0;  // Pieces or halo blocks known to be there, or not needed.
+  shm::Exchange* parcels = nullptr;  // Of a halo that has a script.
 };
 
 }  // namespace lc::runtime

@@ -1,7 +1,9 @@
 lc_component(script
   SOURCES
     agreement_script.cpp
+    exchange_script.cpp
     grid_script.cpp
+    parcel.cpp
     player.cpp
     presums.cpp
     staging.cpp

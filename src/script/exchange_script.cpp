@@ -29,12 +29,13 @@ uint32_t receiver_of(Label label) { return pair_of(label) % (1U << kIndexBits); 
 Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers) {
   Writer writer(layout, layout.node_of(self), Topic::kExchange);
   for (const Rank peer : peers) {
-    const RowId row = writer.add(Action::kPack, step_of(parcel_label(layout, self, peer)), {});
+    const RowId row = writer.add(Action::kFold, step_of(parcel_label(layout, self, peer)), {});
     writer.send(row, layout.node_of(peer), Urgency::kHalo);
   }
   for (const Rank peer : peers) {
     const NodeId node = layout.node_of(peer);
-    writer.expect(Action::kTake, step_of(parcel_label(layout, peer, self)), {node, node});
+    const Writer::Expected parcel{node, node, static_cast<uint32_t>(layout.ranks_on(node).size())};
+    writer.expect(Action::kTake, step_of(parcel_label(layout, peer, self)), parcel);
   }
   writer.add(Action::kSignal, {}, writer.loose_ends());
   return std::move(writer).finish();

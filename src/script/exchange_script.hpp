@@ -16,7 +16,7 @@
 
 namespace lc::script {
 
-// `peers` are on other nodes. Row i makes the parcel for the i-th, and sends it.
+// `peers` are on other nodes. Row i is a fold that seals the parcel for the i-th, and sends it.
 Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers);
 // The row that the i-th peer's parcel fills.
 inline RowId incoming_row(const Script& script, size_t peer) {

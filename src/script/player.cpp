@@ -51,7 +51,7 @@ void Player::join(Play play) {
 
 bool Player::has_ended(const Play& play) const {
   return play.board.is_done(play.script->last_row()) &&
-         (play.script->topic() == Topic::kPieces || ledger_.committed() >= play.seq);
+         (play.script->topic() != Topic::kAgreement || ledger_.committed() >= play.seq);
 }
 
 void Player::drop_ended() {

@@ -28,6 +28,7 @@ inline constexpr RowId kReportRow = 0;
 enum class Topic : uint8_t {
   kPieces,     // Brings every node the pieces of a long result.
   kAgreement,  // Agrees that the operation has succeeded. A short result travels in its messages.
+  kExchange,   // Brings one rank its blocks from other nodes: see exchange_script.hpp.
 };
 
 // Names an outcome within its operation. It stays the same when the outcome is passed on.

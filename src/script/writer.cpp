@@ -118,7 +118,7 @@ void Writer::check_agreement() const {
   const auto count = [&](Action action) {
     return std::ranges::count(drafts_, action, [](const Draft& draft) { return draft.row.action; });
   };
-  if (topic_ == Topic::kPieces)
+  if (topic_ != Topic::kAgreement)
     return LC_CHECK(count(Action::kReport) + count(Action::kVote) + count(Action::kCommit) == 0);
   LC_CHECK(count(Action::kReport) == 1 && count(Action::kFold) == 0);
   LC_CHECK(drafts_[kReportRow].row.action == Action::kReport);

@@ -5,6 +5,7 @@ lc_component(shm
     comm_memory.cpp
     core_loan.cpp
     entries.cpp
+    exchange.cpp
     folds.cpp
     gaps.cpp
     halo_digests.cpp
@@ -17,6 +18,7 @@ lc_component(shm
     mismatch.cpp
     op_state.cpp
     operand_list.cpp
+    outbox.cpp
     path_log.cpp
     payload_writer.cpp
     piece_buffers.cpp

@@ -90,7 +90,7 @@ struct alignas(kCacheLineBytes) RankState {
 
   struct Halo {
     std::atomic<Seq> seq;  // Stored last.
-    Address table;
+    Address table;  // Or its Outbox.
   };
   alignas(kCacheLineBytes) std::array<Halo, protocol::kWindow> halos;  // By slot.
 };
@@ -101,6 +101,8 @@ struct alignas(2 * kCacheLineBytes) Slot {
   std::atomic<Seq> failed_fold;
   std::atomic<Rank> failed_folder;
   std::atomic<Seq> scripted;  // The latest operation here that has been opened with a script.
+  std::atomic<uint32_t> exchanges_unfinished;  // For these two, see exchange.hpp.
+  std::atomic<uint64_t> exchanges_unmatched;
 
   // For a scheduled operation.
   alignas(kCacheLineBytes) Address result;

@@ -163,7 +163,7 @@ bool Exchange::copy_ahead(BlockLists lists) {
 void Exchange::copy_the_rest(BlockLists lists) {
   for (size_t peer = 0; peer < incoming_.size(); ++peer) {
     const BlockLists blocks = lists.take_first_peer();
-    if (!incoming_[peer].is_needed) continue;
+    if (!std::exchange(incoming_[peer].is_needed, false)) continue;
     const std::optional<Address> matched = incoming_[peer].matched;
     unpack_parcel(memory_, matched ? *matched : find_parcel(peer).value().address, blocks);
   }

@@ -45,8 +45,11 @@ class Exchange final : public script::Buffers {
   bool copy_ahead(BlockLists lists);
   // Once it has its blocks, or the operation has succeeded.
   void copy_the_rest(BlockLists lists);
-  // Whether the rank waits for another node, or that for this rank.
   bool has_rows_left() const { return script_ && !board().is_done(script_->last_row()); }
+  // Whether it has nothing left to do but wait for the agreement.
+  bool is_over_for_rank() const {
+    return !has_rows_left() && std::ranges::none_of(incoming_, &Incoming::is_needed);
+  }
 
   // ---- For the player ----
 

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/inplace_vector.hpp"
 #include "script/agreement_script.hpp"
+#include "shm/exchange.hpp"
 
 namespace lc::shm {
 
@@ -41,7 +42,9 @@ ShortBuffers::ShortBuffers(CommMemory& memory, const CommInfo& info, Seq seq,
 
 // The pieces cannot end unless all local ranks agree.
 bool ShortBuffers::has_inputs(const Row& /*row*/) {
-  return last_of_pieces_ ? pieces_board_.is_done(*last_of_pieces_) : entries_.have_inputs(0);
+  if (last_of_pieces_) return pieces_board_.is_done(*last_of_pieces_);
+  return entries_.have_inputs(0) && (operation_.call.kind != protocol::Kind::kHalo ||
+                                     exchanges_are_done(memory_.slot(entries_.seq())));
 }
 
 std::optional<Outcome> ShortBuffers::reduce(script::RowId /*id*/, const Row& row,

@@ -12,21 +12,22 @@ namespace lc::protocol {
 struct Scripted {
   bool short_calls = false;  // Whose result travels with the agreement.
   bool long_sums = false;
+  bool halos = false;
 
   bool operator==(const Scripted&) const = default;
 
-  // From "short" and "long", between commas. Throws on any other word.
+  // From "short", "long" and "halo", between commas. Throws on any other word.
   static Scripted parse(std::string_view names);
 
-  bool any() const { return short_calls || long_sums; }
+  bool any() const { return short_calls || long_sums || halos; }
   // What is left of it for one communicator.
   Scripted on(const Layout& layout, Algorithm algorithm) const {
     if (!follows_arrivals(algorithm)) return {};
-    return {short_calls && layout.node_count() > 1, long_sums};
+    return {short_calls && layout.node_count() > 1, long_sums, halos};
   }
   bool covers(const Operation& operation) const {
-    return operation.is_bulk() ? long_sums && operation.call.kind == Kind::kAllreduce
-                               : short_calls && operation.call.kind != Kind::kHalo;
+    if (operation.call.kind == Kind::kHalo) return halos;
+    return operation.is_bulk() ? long_sums && operation.call.kind == Kind::kAllreduce : short_calls;
   }
 };
 

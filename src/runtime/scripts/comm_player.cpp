@@ -49,7 +49,14 @@ CommPlayer::Call CommPlayer::prepare(Seq seq, const protocol::Operation& operati
   return {seq, operation, piece_scripts_.get(operation, build)};
 }
 
+shm::Exchange& CommPlayer::pack(Call& call, const shm::BlockLists& lists) {
+  shm::Exchange& exchange = exchanges_.open(call.seq, lists);
+  if (exchange.script()) call.exchange = &exchange;
+  return exchange;
+}
+
 void CommPlayer::post(Call call) {
+  if (call.exchange != nullptr) exchanges_.note_posted();
   last_posted_ = call.seq;
   if (call.pieces) last_with_pieces_ = call.seq;
   posted_.push(std::move(call));
@@ -76,8 +83,11 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
     while (const std::optional<Action> action = play()) {
       advanced = true;
       tell_others(*action);
-      if (!plays_all && !(slots_ && slots_->plays_on())) break;
+      if (!plays_all && !exchanges_.are_open() && !(slots_ && slots_->plays_on())) break;
     }
+    advanced |= exchanges_.finish(player_);
+    if (auto complaint = advanced ? std::nullopt : exchanges_.find_complaint())
+      complain(std::move(*complaint));
     if (other_call_) complain_of_other_call();
     advanced = advanced || (reach == Reach::kAllQueues && make_presum());
   });
@@ -103,8 +113,9 @@ bool CommPlayer::join_posted() {
 }
 
 void CommPlayer::join(const Call& call) {
-  const auto& [seq, operation, pieces] = call;
+  const auto& [seq, operation, pieces, exchange] = call;
   script::Play play{.comm = group_->id(), .seq = seq, .operation = operation, .carrier = this};
+  if (operation.call.kind == protocol::Kind::kHalo) exchanges_.join(exchange, play, player_);
   if (pieces) {
     play.script = pieces;
     play.board = memory_.board_of_pieces(seq, pieces->rows().size());
@@ -198,6 +209,8 @@ void CommPlayer::make_connections() noexcept {
 
 script::Player::Admission CommPlayer::admit(const script::Head& head) {
   join_posted();
+  if (head.label.topic == script::Topic::kExchange && exchanges_.answers_stranger(head, *this))
+    return {Answer::kUnwanted};
   const script::Player::Admission admission = player_.admit(head);
   const bool is_other_call = admission.answer == Answer::kOtherCall;
   if (admission.answer == Answer::kMalformed ||

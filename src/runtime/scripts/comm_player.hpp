@@ -7,6 +7,7 @@
 #include "runtime/arena.hpp"
 #include "runtime/group.hpp"
 #include "runtime/scripts/datagram_carrier.hpp"
+#include "runtime/scripts/exchanges.hpp"
 #include "runtime/scripts/losses.hpp"
 #include "runtime/scripts/slot_carrier.hpp"
 #include "runtime/watchdog.hpp"
@@ -46,6 +47,7 @@ class CommPlayer final : script::Carrier {
     Seq seq;
     protocol::Operation operation;
     std::shared_ptr<const script::Script> pieces;  // Null for a short operation.
+    shm::Exchange* exchange = nullptr;             // Of a halo with other nodes' ranks.
   };
 
   // Of the node's agreement, for which its memory has boards.
@@ -58,6 +60,8 @@ class CommPlayer final : script::Carrier {
   const std::shared_ptr<Arena>& arena() const { return arena_; }
   // For the thread that posts the rank's operations. It needs no mutex.
   Call prepare(Seq seq, const protocol::Operation& operation);
+  // Likewise, for a halo. The result is as that of Exchanges::open.
+  shm::Exchange& pack(Call& call, const shm::BlockLists& lists);
 
   // These two need no mutex. The second tells whether the agreement will soon need the transport.
   bool reads_datagrams() const {
@@ -68,7 +72,7 @@ class CommPlayer final : script::Carrier {
   void post(Call call);
   bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
   // Otherwise any player of the node can do all that this one could.
-  bool needs_own_process() const { return group_->local_index() == 0 || has_pieces(); }
+  bool needs_own_process() const { return group_->local_index() == 0 || has_pieces() || exchanges_.are_open(); }
   // It forgets the plays that have ended, whose memory may then serve again.
   bool is_busy() { return player_.is_busy() || !posted_.empty(); }
   // Plays a row, or all that are ready if those may share datagrams. Returns whether anything
@@ -147,6 +151,7 @@ class CommPlayer final : script::Carrier {
   std::vector<Message> early_;  // Those past `early_count_` only keep their memory.
   size_t early_count_ = 0;
   Losses losses_;
+  Exchanges exchanges_{*group_};
   std::atomic<Seq> last_with_frames_ = 0;  // Of an agreement, to or from this process.
   bool has_connections_ = false;
   std::optional<script::Head> other_call_;  // The earliest.

@@ -26,13 +26,13 @@ shm::Address Exchanges::lend(Seq seq, uint64_t bytes) {
   return pool_->lend(memory_.file(), bytes, seq, over).address;
 }
 
-void Exchanges::join(shm::Exchange& exchange, script::Play play, script::Player& player) {
-  joined_[play.seq % joined_.size()] = {play.seq, play.operation, exchange.script()};
-  if (!exchange.script()) return;
-  play.script = exchange.script();
-  play.board = exchange.board();
-  play.buffers = &exchange;
-  open_.push_back(&exchange);
+void Exchanges::join(shm::Exchange* exchange, script::Play play, script::Player& player) {
+  play.script = exchange != nullptr ? exchange->script() : nullptr;
+  joined_[play.seq % joined_.size()] = {play.seq, play.operation, play.script};
+  if (exchange == nullptr) return;
+  play.board = exchange->board();
+  play.buffers = exchange;
+  open_.push_back(exchange);
   player.join(std::move(play));
 }
 
@@ -41,6 +41,7 @@ bool Exchanges::finish(script::Player& player) {
   if (ended == open_.end()) return false;
   shm::Exchange& exchange = **ended;
   open_.erase(ended);
+  --unfinished_;
   player.is_busy();  // It drops the play, whose board the rank may soon use again.
   const Seq seq = exchange.seq();
   if (auto complaint = exchange.finish(); complaint && (!mismatch_ || seq < mismatch_->seq))
@@ -63,7 +64,8 @@ bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carr
   carrier.send({.comm = head.comm,
                 .seq = head.seq,
                 .operation = head.operation,
-                .label = script::parcel_label(layout, group_.info.rank, stranger)},
+                .label = script::parcel_label(layout, group_.info.rank, stranger),
+                .ranks = memory_.local_ranks()},
                {}, {&send, 1});
   return true;
 }

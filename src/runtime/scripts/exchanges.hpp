@@ -19,9 +19,11 @@ class Exchanges {
   shm::Exchange& open(Seq seq, const shm::BlockLists& lists);
 
   // The rest needs the mutex of the process's Players. `play` lacks only what the exchange has.
-  void join(shm::Exchange& exchange, script::Play play, script::Player& player);
-  // Whether the node cannot report without this process.
-  bool are_open() const { return !open_.empty(); }
+  // That is null if it has no script, since the others may then have played it all long ago.
+  void join(shm::Exchange* exchange, script::Play play, script::Player& player);
+  // Whether the node cannot report without this process, because of one that has been posted.
+  void note_posted() { ++unfinished_; }
+  bool are_open() const { return unfinished_ > 0; }
   // Compares the parcels of those that have no row left. Returns whether there were any.
   bool finish(script::Player& player);
   // For a parcel of the call that this rank is in. If that is from a stranger, it answers.
@@ -52,6 +54,7 @@ class Exchanges {
 
   std::array<Joined, protocol::kWindow> joined_;  // By slot.
   std::vector<shm::Exchange*> open_;
+  size_t unfinished_ = 0;  // With those that have not been joined.
   std::optional<Mismatch> mismatch_;  // The earliest.
 };
 

@@ -10,10 +10,16 @@ using protocol::Stamp;
 using script::Head;
 using Answer = script::Player::Admission::Answer;
 
-bool has_own_body(const Head& head) { return head.label.topic == script::Topic::kPieces; }
+bool is_parcel(const Head& head) { return head.label.topic == script::Topic::kExchange; }
+
+bool has_own_body(const Head& head) {
+  return head.label.topic == script::Topic::kPieces || (is_parcel(head) && head.content.bytes > 0);
+}
 
 // While only short calls are open, nobody listens for a node's other ranks.
 JobRank reader_on(NodeId node, const Group& group, const Head& head) {
+  if (is_parcel(head))
+    return group.members[group.layout().ranks_on(node)[script::receiver_of(head.label)]];
   if (!has_own_body(head) && group.info.scripted.short_calls) return group.engine_of(node);
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
   return group.members[ranks[group.local_index() % ranks.size()]];
@@ -24,7 +30,7 @@ bool goes_by_first_rank(const Head& head, const Group& group) {
   const uint32_t senders = group.memory->header().link.all_ranks_send.load()
                                ? FrameCarrier::kMostSendersToARank * group.layout().fewest_ranks()
                                : 1;
-  return has_own_body(head) && group.local_index() >= senders;
+  return head.label.topic == script::Topic::kPieces && group.local_index() >= senders;
 }
 
 }  // namespace
@@ -131,7 +137,10 @@ void FrameCarrier::on_body(const net::Body& body) {
 
 bool FrameCarrier::offer_early() {
   std::erase_if(in_use_, [](const Arrival& used) {
-    return used.head.seq <= used.to->group().memory->ledger().committed();
+    const Group& group = used.to->group();  // A parcel may be copied out after the commit.
+    return used.head.seq <= (is_parcel(used.head)
+                                 ? group.memory->rank_state(group.local_index()).completed.load()
+                                 : group.memory->ledger().committed());
   });
   return std::erase_if(early_, [this](const Arrival& early) { return offer(early); }) > 0;
 }
