@@ -297,7 +297,7 @@ Posted Communicator::post(Request& request, const Operation& operation, Time now
   shm::Exchange* parcels = nullptr;
   if (operation.call.kind == Kind::kHalo) {
     next_input(request, operation);
-    parcels = &player_->pack(call, request.blocks());
+    parcels = &player_->pack(call, request.lists());
   }
   process_->engine().players().post(*player_, std::move(call));
   Posted posted = stager_.post(request, operation, rows, now);

@@ -65,7 +65,7 @@ struct Request {
   std::shared_ptr<std::atomic<bool>> failure_told;
 
   bool pending() const { return state.load(std::memory_order_acquire) == State::kPending; }
-  shm::BlockLists blocks() const { return {sends, receives, received_bytes}; }
+  shm::BlockLists lists() const { return {sends, receives, received_bytes}; }
   ByteView input() const { return {in, given.count * sum::element_bytes(call.reduction().type)}; }
 };
 
