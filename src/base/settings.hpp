@@ -68,7 +68,8 @@ struct Settings {
   // LATECOMER_SCRIPTS: `short`, `long` or both have the waiting ranks play those calls between
   // nodes from scripts, in place of the engine. Prototypes of that took a fifth of the engine's
   // time for 8 bytes, and up to a quarter off for 4 MiB. Off because the path is unfinished. Set it
-  // only to work on that. See journal/scripts.md.
+  // only to work on that. See journal/scripts.md. `halo` sends halos from rank to rank, which
+  // lacks a node's one pacer and the card's slots: see journal/halo-script.md.
   std::string scripts;
   // LATECOMER_PATHS: where to record the path of every piece, which a report then shows. Off
   // because it writes a line for every message. Neither gain nor cost was measured, and it has no

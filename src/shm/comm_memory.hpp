@@ -90,7 +90,7 @@ struct alignas(kCacheLineBytes) RankState {
 
   struct Halo {
     std::atomic<Seq> seq;  // Stored last.
-    Address table;  // Or its Outbox.
+    Address table;         // Or its Outbox.
   };
   alignas(kCacheLineBytes) std::array<Halo, protocol::kWindow> halos;  // By slot.
 };

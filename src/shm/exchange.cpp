@@ -54,8 +54,8 @@ uint64_t Exchange::plan(Seq seq, BlockLists lists) {
     const Rank peer = lists.first_peer();
     const BlockLists blocks = lists.take_first_peer();
     const uint64_t sent = blocks.outgoing_bytes();
-    const bool is_needed = !blocks.lengths.empty() ||
-                           std::ranges::any_of(blocks.receives, &lc_tagged_receive::bytes);
+    const bool is_needed =
+        !blocks.lengths.empty() || std::ranges::any_of(blocks.receives, &lc_tagged_receive::bytes);
     outgoing_.push_back({peer, {.bytes = sent}});
     incoming_.push_back({Incoming::kLocal, is_needed});
     bytes += in_lines(sent);

@@ -11,7 +11,8 @@
 //               it off. Whichever comes later also compares their parcels, and spoils the balance
 //               if they do not match. So no rank is needed for this after it has entered.
 //
-// The rank opens it and reads it. Its process's player fills it, and those two share only the board.
+// The rank opens it and reads it. Its process's player fills it, and those two share only the
+// board.
 
 #include "script/exchange_script.hpp"
 #include "script/play.hpp"

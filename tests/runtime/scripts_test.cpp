@@ -67,6 +67,20 @@ TEST_F(Scripts, PlayTheCallsThatTheSettingNames) {
   EXPECT_NEAR(count_played("short,long", sums), barriers + 10 * nodes, nodes);
 }
 
+TEST_F(Scripts, PlayHalosIfTheSettingNamesThem) {
+  const int nodes = comm.node(size - 1) + 1;
+  const auto halos = [&](latecomer::Communicator& job) {
+    for (int call = 0; call < 10; ++call) {
+      int ghost = -1;
+      const lc_halo_send send{(rank + 1) % size, &rank, sizeof rank};
+      const lc_halo_receive receive{(rank + size - 1) % size, &ghost, sizeof ghost};
+      EXPECT_EQ(lc_halo(job.get(), &send, 1, &receive, 1), LC_OK);
+      EXPECT_EQ(ghost, receive.rank);
+    }
+  };
+  EXPECT_NEAR(count_played("halo", halos), count_played("short", halos) + 10 * nodes, nodes);
+}
+
 // Long enough for rings, where each rank has a core. In the last step nobody is late.
 TEST_F(Scripts, SumLongVectorsWhicheverRankIsLate) {
   constexpr size_t kCount = 300'001;

@@ -72,7 +72,9 @@ class CommPlayer final : script::Carrier {
   void post(Call call);
   bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
   // Otherwise any player of the node can do all that this one could.
-  bool needs_own_process() const { return group_->local_index() == 0 || has_pieces() || exchanges_.are_open(); }
+  bool needs_own_process() const {
+    return group_->local_index() == 0 || has_pieces() || exchanges_.are_open();
+  }
   // It forgets the plays that have ended, whose memory may then serve again.
   bool is_busy() { return player_.is_busy() || !posted_.empty(); }
   // Plays a row, or all that are ready if those may share datagrams. Returns whether anything

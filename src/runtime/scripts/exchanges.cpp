@@ -17,7 +17,8 @@ shm::Exchange& Exchanges::open(Seq seq, const shm::BlockLists& lists) {
 }
 
 // Local peers read a block until they have completed. If every rank read every other's progress,
-// that would grow with the square of their number. So a short block rather takes turns with another.
+// that would grow with the square of their number. So a short block rather takes turns with
+// another.
 shm::Address Exchanges::lend(Seq seq, uint64_t bytes) {
   const bool takes_turns = bytes <= kMiB && memory_.local_ranks() > engine::kTeamRanks;
   const Seq over = memory_.completed_by_all(latest_[takes_turns ? 1 : 0]);

@@ -54,7 +54,7 @@ class Exchanges {
 
   std::array<Joined, protocol::kWindow> joined_;  // By slot.
   std::vector<shm::Exchange*> open_;
-  size_t unfinished_ = 0;  // With those that have not been joined.
+  size_t unfinished_ = 0;             // With those that have not been joined.
   std::optional<Mismatch> mismatch_;  // The earliest.
 };
 
