@@ -115,9 +115,9 @@ BUGS = {
     "held messages wait for the next that comes": (ENGINE, "handle_timeout(now); send_held();", "handle_timeout(now);"),
     "a commit wakes nobody": (ENGINE, "wakeup_pending_ = true;", ""),
     "a script's commit waits only for the first vote": (
-        PLAYER, "if (!play.board.is_done(row.needs[done]))",
+        PLAYER, "if (!play.board.is_done(row.needs[done]) &&",
         "if (row.action == Action::kCommit && done > 0 && play.script->rows()[row.needs[done]].is_message()) continue;"
-        " if (!play.board.is_done(row.needs[done]))", "--scripts"),
+        " if (!play.board.is_done(row.needs[done]) &&", "--scripts"),
     "a player sends a vote that the ledger has refused": (
         PLAYER, "|| ledger_.vote(play.seq);", "|| ledger_.vote(play.seq) || true;", "--scripts"),
     "a player's vote is not recorded": (
@@ -128,7 +128,7 @@ BUGS = {
     "scripts fill the window with more than a verdict carries": (
         PLAYER, "return unconfirmed_bytes <= protocol::kWindowResultBytes;", "return true;", "--scripts", "--long"),
     "a script's commit overtakes a halo's": (PLAYER, "return ledger_.committed() + 1 == play.seq;", "return true;", "--scripts"),
-    "a lost message is not sent again": (PLAYER, "if (!outcome) continue;", "continue;", "--scripts"),
+    "a lost message is not sent again": (PLAYER, "send_from_board(play, outs, carrier, std::nullopt);", "", "--scripts"),
     "the engine misses what players do to the ledger": (ENGINE, "progressed |= poll_ledger(now);", "", "--scripts"),
 }
 
