@@ -6,3 +6,4 @@ lc_component(slots
     streams.cpp
     trailer.cpp
   LINKS lc_script lc_checksum)
+target_include_directories(lc_slots PRIVATE ${SODIUM_INCLUDE_DIRS})

@@ -1,5 +1,7 @@
 #include "slots/poster.hpp"
 
+#include <bit>
+
 #include "base/check.hpp"
 
 namespace lc::slots {
@@ -8,6 +10,7 @@ namespace {
 // A peer whose link has failed is avoided for so many times the patience.
 constexpr int kPatiencesAvoided = 8;
 constexpr int kChecksPerPatience = 4;
+constexpr auto kControl = static_cast<size_t>(script::Urgency::kControl);
 }  // namespace
 
 Poster::Poster(const Area& area, const Keys& keys, const protocol::Ledger& ledger, Wire& wire,
@@ -17,58 +20,104 @@ Poster::Poster(const Area& area, const Keys& keys, const protocol::Ledger& ledge
       ledger_(ledger),
       wire_(wire),
       options_(std::move(options)),
-      peers_(options_.node_count) {}
+      peers_(options_.node_count) {
+  LC_CHECK(area.sets().size() <= UINT32_MAX);
+}
 
 Poster::Peer& Poster::peer(NodeId node) {
   LC_CHECK(node < peers_.size() && node != options_.node);
   if (!peers_[node]) {
-    peers_[node] = std::make_unique<Peer>();
-    peers_[node]->node = node;
-    known_.push_back(peers_[node].get());
+    auto made = std::make_unique<Peer>();
+    made->node = node;
+    known_.push_back(made.get());
+    peers_[node] = std::move(made);
   }
   return *peers_[node];
 }
 
-bool Poster::is_busy() const {
-  return !early_.empty() || !written_.empty() ||
-         std::ranges::any_of(turns_, [](const auto& peers) { return !peers.empty(); }) ||
+bool Poster::has_arrived(const Gist& gist) {
+  return gist.seq + (gist.is_agreement() ? protocol::kWindow : 0) <= committed_ ||
+         open_of(gist).seq > gist.seq;
+}
+
+Parcel Poster::parcel_of(const Letter& letter) {
+  const Call& call = open_of(letter.gist).call;
+  return {letter.gist.head_in(call.comm, call.operation), letter.place, letter.send};
+}
+
+bool Poster::has_work() const {
+  return writes_ > 0 || !early_.empty() || std::ranges::any_of(known_, &Peer::queued) ||
          std::ranges::any_of(area_.rings(), &OrderRing::front);
 }
 
+bool Poster::is_busy() const { return !written_[0].empty() || !written_[1].empty() || has_work(); }
+
 bool Poster::take_turn(Time now) {
   now_ = now;
-  if (const Seq committed = ledger_.committed(); committed != committed_) {
-    committed_ = committed;
-    std::erase_if(early_, [&](const Parcel& parcel) {
-      const bool is_due = parcel.head.seq <= committed + kSets;
-      if (is_due) enqueue(parcel);
-      return is_due;
-    });
-  }
   const bool collected = collect_orders();
+  follow_commits();
   if (now >= next_check_) check_peers();
+  for (Peer* each : refused_) offer(*each);
+  refused_.clear();
   const bool posted = std::exchange(may_post_, false) && post();
-  return repeat_overdue() || collected || posted;
+  const Time overdue = now - options_.patience;
+  const bool had_pieces = repeat(written_[0], overdue);
+  const bool had_agreements = repeat(written_[1], committed_at_ <= overdue ? overdue : Time::min());
+  return collected || posted || had_pieces || had_agreements;
 }
+
+// ---- Orders ----
 
 bool Poster::collect_orders() {
   bool any = false;
   for (OrderRing& ring : area_.rings()) {
     for (; const Order* order = ring.front(); ring.pop(), any = true) {
+      Gist gist = order->gist;
+      gist.from = options_.node;
+      if (has_arrived(gist)) continue;
+      if (Open& open = open_of(gist); open.seq != gist.seq) {
+        const Call& call = order->call;
+        const auto build = [&] { return Chart{keys_.tag_of(call.comm, call.operation)}; };
+        open = {gist.seq, call, charts_.get({call.operation, gist.label.topic}, build)};
+      }
       for (const script::Send& send : std::span(order->sends).first(order->send_count))
-        enqueue({order->head, order->place, send});
+        enqueue({gist, order->place, send});
     }
   }
   return any;
 }
 
-void Poster::enqueue(const Parcel& parcel) {
-  if (parcel.head.seq > committed_ + kSets) return early_.push_back(parcel);
-  Peer& to = peer(parcel.send.to);
-  const auto urgency = static_cast<size_t>(parcel.send.urgency);
-  if (to.queues[urgency].empty()) turns_[urgency].push(&to);
-  to.queues[urgency].push(parcel);
-  may_post_ = true;
+void Poster::follow_commits() {
+  const Seq committed = ledger_.committed();
+  if (committed == committed_) return;
+  committed_ = committed;
+  committed_at_ = now_;
+  std::erase_if(early_, [&](const Letter& letter) {
+    if (has_arrived(letter.gist)) return true;
+    const bool is_due = open_of(letter.gist).call.set.follows <= committed;
+    if (is_due) enqueue(letter);
+    return is_due;
+  });
+}
+
+void Poster::enqueue(const Letter& letter) {
+  if (open_of(letter.gist).call.set.follows > committed_) return early_.push_back(letter);
+  Peer& to = peer(letter.send.to);
+  const auto urgency = static_cast<size_t>(letter.send.urgency);
+  to.queues[urgency].push(letter);
+  to.queued |= 1U << urgency;
+  if (urgency <= kControl || to.writes < options_.window.writes_per_peer || now_ < to.avoided_until)
+    offer(to);
+}
+
+// A peer without room stays out of the turns until this is called again.
+void Poster::offer(Peer& to) {
+  for (uint32_t wanted = to.queued & ~to.in_turns; wanted != 0; wanted &= wanted - 1) {
+    const int urgency = std::countr_zero(wanted);
+    turns_[urgency].push(&to);
+    to.in_turns |= 1U << urgency;
+    may_post_ = true;
+  }
 }
 
 // ---- Writing ----
@@ -76,64 +125,71 @@ void Poster::enqueue(const Parcel& parcel) {
 bool Poster::post() {
   bool any = false;
   for (size_t urgency = 0; urgency < turns_.size(); ++urgency) {
-    Fifo<Peer*>& turns = turns_[urgency];
-    for (size_t passed = 0; passed < turns.size();) {
-      if (window_bytes_ >= options_.window.bytes) return any;
-      Peer* to = turns.pop();
-      Fifo<Parcel>& queue = to->queues[urgency];
-      const bool has_gone = post_one(*to, queue.front());
-      if (has_gone) queue.drop_front();
-      if (!queue.empty()) turns.push(to);
-      passed = has_gone ? 0 : passed + 1;
-      any |= has_gone;
+    for (Fifo<Peer*>& turns = turns_[urgency]; !turns.empty();) {
+      if (urgency > kControl && window_bytes_ >= options_.window.bytes) return any;
+      Peer& to = *turns.front();
+      Fifo<Letter>& queue = to.queues[urgency];
+      const Fate fate = post_one(to, queue.front());
+      turns.drop_front();
+      if (fate == Fate::kRefused) refused_.push_back(&to);
+      if (fate == Fate::kGone) queue.drop_front(), any = true;
+      if (queue.empty()) to.queued &= ~(1U << urgency);
+      if (fate == Fate::kGone && !queue.empty()) {
+        turns.push(&to);
+      } else {
+        to.in_turns &= ~(1U << urgency);
+      }
     }
   }
   return any;
 }
 
-// Returns whether the parcel has been dealt with.
-bool Poster::post_one(Peer& to, const Parcel& parcel) {
-  const script::Head& head = parcel.head;
-  if (head.seq <= committed_) return true;
-  if (now_ < to.avoided_until) return wire_.send_reliably(parcel), true;
-  if (to.writes == options_.window.writes_per_peer) return false;
-  Stream* stream = stream_for(to, head);
-  if (stream == nullptr || head.content.bytes + sizeof(Trailer) > stream->slot_bytes)
-    return wire_.send_reliably(parcel), true;
+Poster::Fate Poster::post_one(Peer& to, const Letter& letter) {
+  const Gist& gist = letter.gist;
+  const auto send_reliably = [&] { return wire_.send_reliably(parcel_of(letter)), Fate::kGone; };
+  if (has_arrived(gist)) return Fate::kGone;
+  if (now_ < to.avoided_until) return send_reliably();
+  if (letter.send.urgency > script::Urgency::kControl &&
+      to.writes >= options_.window.writes_per_peer)
+    return Fate::kNoRoom;
 
-  const Trailer trailer = trailer_of(keys_.seals, head, {options_.node, to.node});
-  const Wire::Status status =
-      wire_.write(parcel, trailer, area_.start_of_set(head.seq) + stream->end_of(0));
-  if (status == Wire::Status::kNoLink) return wire_.send_reliably(parcel), true;
+  const Open& open = open_of(gist);
+  const Set set = open.call.set;
+  LC_CHECK(open.seq == gist.seq && set.follows <= committed_);
+  Lane& lane = lane_for(open, to.node, gist.label);
+  uint32_t& filled = lane.filled[set.number % kLongSets];
+  if (std::exchange(lane.seqs[set.number % kLongSets], gist.seq) != gist.seq) filled = 0;
+  if (filled == lane.slots || gist.bytes + sizeof(Trailer) > lane.slot_bytes)
+    return send_reliably();
+
+  const Trailer trailer{keys_.seal_of(gist, open.chart->tag, to.node), gist};
+  const uint64_t end = area_.start_of(set) + lane.offset + uint64_t{filled + 1} * lane.slot_bytes;
+  const Wire::Status status = wire_.write(parcel_of(letter), trailer, end);
+  if (status == Wire::Status::kNoLink) return send_reliably();
   to.waiting_since = std::min(to.waiting_since, now_);
-  if (status == Wire::Status::kLater) return may_post_ = true, false;
+  if (status == Wire::Status::kLater) return Fate::kRefused;
 
-  stream->offset += stream->slot_bytes;
-  --stream->slots;
-  ++to.writes;
-  to.window_bytes += head.content.bytes;
-  window_bytes_ += head.content.bytes;
-  written_.push({parcel, now_});
-  return true;
+  ++filled, ++to.writes, ++writes_;
+  const uint32_t piece_bytes = gist.is_agreement() ? 0 : gist.bytes;
+  to.window_bytes += piece_bytes;
+  window_bytes_ += piece_bytes;
+  written_[gist.is_agreement()].push({letter, now_});
+  return Fate::kGone;
 }
 
-// Null unless it has a slot left.
-Stream* Poster::stream_for(Peer& to, const script::Head& head) {
-  LC_CHECK(head.seq > committed_ && head.seq <= committed_ + kSets);
-  Filling& filling = to.fillings[head.seq % kSets];
-  if (filling.seq != head.seq) {
-    filling.streams = *to.streams.get(head.operation, [&] {
-      const std::vector<Stream> all = streams_of(options_.script_of(to.node, head.operation),
-                                                 head.operation, area_.set_bytes());
-      std::vector<Stream> ours;
-      std::ranges::copy_if(all, std::back_inserter(ours),
-                           [&](const Stream& each) { return each.from == options_.node; });
-      return ours;
-    });
-    filling.seq = head.seq;
+// It has no slots if the peer has no such stream.
+Poster::Lane& Poster::lane_for(const Open& open, NodeId to, script::Label label) {
+  FlatMap<Lane>& lanes = open.chart->lanes;
+  const auto key_of = [to](uint8_t stage) { return to << 8 | stage; };
+  if (Lane* known = lanes.find(key_of(label.stage))) return *known;
+  const protocol::Operation& operation = open.call.operation;
+  for (const Stream& stream : streams_of(options_.script_of(to, operation, label.topic), operation,
+                                         area_.bytes_of(open.call.set))) {
+    if (!stream.has_sender(options_.node)) continue;
+    lanes.find_or_add(key_of(stream.stage),
+                      Lane{static_cast<uint32_t>(stream.offset), stream.slot_bytes, stream.slots});
   }
-  const auto found = std::ranges::find(filling.streams, head.label.stage, &Stream::stage);
-  return found != filling.streams.end() && found->slots > 0 ? &*found : nullptr;
+  return lanes.find_or_add(key_of(label.stage));
 }
 
 void Poster::on_written(NodeId to, uint32_t bytes) {
@@ -142,7 +198,9 @@ void Poster::on_written(NodeId to, uint32_t bytes) {
   const uint64_t freed_bytes = std::min<uint64_t>(bytes, done.window_bytes);
   done.window_bytes -= freed_bytes;
   window_bytes_ -= freed_bytes;
+  --writes_;
   done.waiting_since = --done.writes > 0 ? now_ : kNever;
+  offer(done);
   may_post_ = true;
 }
 
@@ -162,25 +220,40 @@ void Poster::check_peers() {
     each->avoided_until = now_ + (has_failed ? kPatiencesAvoided : 1) * options_.patience;
     if (each->writes == 0) each->waiting_since = kNever;
     window_bytes_ -= std::exchange(each->window_bytes, 0);
+    offer(*each);
     may_post_ = true;
-    written_.erase_if([&](const Written& write) {
-      const bool is_its = write.parcel.send.to == each->node;
-      if (is_its && write.parcel.head.seq > committed_) wire_.send_reliably(write.parcel);
-      return is_its;
-    });
+    for (Fifo<Written>& written : written_) {
+      written.erase_if([&](const Written& write) {
+        const bool is_its = write.letter.send.to == each->node;
+        if (is_its && !has_arrived(write.letter.gist)) wire_.send_reliably(parcel_of(write.letter));
+        return is_its;
+      });
+    }
   }
 }
 
-bool Poster::repeat_overdue() {
+bool Poster::repeat(Fifo<Written>& written, Time written_by) {
   bool any = false;
-  for (; !written_.empty(); written_.drop_front()) {
-    const auto& [parcel, when] = written_.front();
-    if (parcel.head.seq <= committed_) continue;
-    if (now_ < when + options_.patience) break;
-    wire_.send_reliably(parcel);
+  for (; !written.empty(); written.drop_front()) {
+    const auto& [letter, when] = written.front();
+    if (has_arrived(letter.gist)) continue;
+    if (when > written_by) break;
+    wire_.send_reliably(parcel_of(letter));
     any = true;
   }
   return any;
+}
+
+void Poster::repeat_all(Time now) {
+  take_turn(now);
+  for (Peer* each : known_) {
+    for (Fifo<Letter>& queue : each->queues) {
+      for (size_t index = 0; index < queue.size(); ++index) {
+        if (!has_arrived(queue[index].gist)) wire_.send_reliably(parcel_of(queue[index]));
+      }
+    }
+  }
+  for (Fifo<Written>& written : written_) repeat(written, now);
 }
 
 }  // namespace lc::slots

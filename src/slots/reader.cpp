@@ -1,78 +1,152 @@
 #include "slots/reader.hpp"
 
 #include "base/check.hpp"
+#include "sum/work_timer.hpp"
 
 namespace lc::slots {
 
 namespace {
 
+using Answer = script::Player::Admission::Answer;
+
 // So a body that stays damaged is hashed once in about a thousand looks.
 constexpr uint32_t kMostDoublings = 10;
+// Of a busy player's looks, one in so many takes in the spare streams.
+constexpr uint64_t kLooksPerSpareLook = 4;
 
 // The slot must not be read before this, nor be taken from an earlier read.
 Seq seq_before(std::byte* end) {
   return std::atomic_ref(*reinterpret_cast<Seq*>(end - sizeof(Seq))).load();
 }
 
+bool is_piece(const script::Head& head) { return head.label.topic == script::Topic::kPieces; }
+
 }  // namespace
 
-void Reader::join(const script::Play& play) {
-  LC_CHECK(play.script->topic() == script::Topic::kPieces);
-  const auto build = [&] { return streams_of(*play.script, play.operation, area_.set_bytes()); };
-  plays_.push_back({play, streams_.get(play.operation, build)});
+void Reader::join(const script::Play& play, Set set) {
+  drop_ended();
+  if (count_ == plays_.size()) plays_.emplace_back();
+  Watched& watched = plays_[count_];
+  watched.seq = play.seq;
+  watched.call = {play.comm, play.operation, set};
+  watched.chart = charts_.get({play.operation, play.script->topic()}, [&] {
+    return Chart{streams_of(*play.script, play.operation, area_.bytes_of(set)),
+                 keys_.tag_of(play.comm, play.operation)};
+  });
+  for (std::vector<Watch>& watches : watched.watches) watches.clear();
+  std::byte* start = &area_.sets()[area_.start_of(set)];
+  for (uint16_t number = 0; const Stream& stream : watched.chart->streams)
+    watched.watches[static_cast<size_t>(stream.need)].push_back(
+        {start + stream.end_of(0), number++});
+  // Readers begin at different streams, or all would race for each message.
+  for (std::vector<Watch>& watches : watched.watches) {
+    const size_t first = watches.size() * options_.local_index / area_.rings().size();
+    std::ranges::rotate(watches, watches.begin() + first);
+  }
+  ++count_;
 }
 
-std::optional<Reader::Landed> Reader::find() {
-  ++looks_;
-  // A node acknowledges only when all its rows are done.
-  const Seq over = ledger_.promises().acked;
-  std::erase_if(plays_, [&](const Watched& each) { return each.play.seq <= over; });
-  std::erase_if(unfinished_, [&](const Unfinished& each) { return each.landed.head.seq <= over; });
-  if (std::optional<Landed> landed = find_finished()) return landed;
-  for (const Watched& watched : plays_) {
-    if (watched.play.seq > over + kSets) break;
-    if (std::optional<Landed> landed = find_in(watched)) return landed;
+// A node acknowledges only when it has all of its pieces.
+bool Reader::has_ended(Seq seq, bool is_pieces) const {
+  return seq <= (is_pieces ? ledger_.promises().acked : ledger_.committed());
+}
+
+void Reader::drop_ended() {
+  size_t kept = 0;
+  for (Watched& watched : std::span(plays_).first(count_)) {
+    if (has_ended(watched.seq, watched.call.set.is_long())) continue;
+    if (Watched& place = plays_[kept++]; &place != &watched) std::swap(place, watched);
+  }
+  count_ = kept;
+  std::erase_if(unfinished_, [&](const Unfinished& each) {
+    return has_ended(each.landed.head.seq, is_piece(each.landed.head));
+  });
+}
+
+bool Reader::is_watching() {
+  drop_ended();
+  return count_ > 0;
+}
+
+// ---- Finding ----
+
+std::optional<Reader::Landed> Reader::find(Haste haste) {
+  const bool is_urgent = haste == Haste::kUrgent;
+  if (is_urgent) {
+    ++looks_;
+    drop_ended();
+    if (std::optional<Landed> landed = find_finished()) return landed;
+  }
+  for (Watched& watched : std::span(plays_).first(count_)) {
+    const Call& call = watched.call;
+    if (call.set.follows > ledger_.promises().acked) continue;
+    // The reports for a long operation are of no use before its last pieces.
+    const bool can_wait = call.operation.is_bulk() && !call.set.is_long();
+    std::optional<Landed> landed;
+    if (is_urgent != can_wait) landed = find_in(watched, Need::kOfOtherNodes);
+    if (!landed && (!is_urgent || looks_ % kLooksPerSpareLook == 0))
+      landed = find_in(watched, Need::kSpare);
+    if (!landed && is_urgent != can_wait) landed = find_in(watched, Need::kOfSums);
+    if (!landed && !is_urgent) landed = find_in(watched, Need::kOfRanks);
+    if (landed) return landed;
   }
   return std::nullopt;
 }
 
-std::optional<Reader::Landed> Reader::find_in(const Watched& watched) {
-  const Seq seq = watched.play.seq;
-  std::byte* set = &area_.sets()[area_.start_of_set(seq)];
-  Cursor* next_cursor = area_.cursors(seq).data();
-  for (const Stream& stream : *watched.streams) {
-    Cursor& cursor = *next_cursor++;
-    const uint32_t slot = cursor.next(seq);
-    if (slot >= stream.slots || seq_before(set + stream.end_of(slot)) != seq) continue;
-    std::optional<Landed> landed = verify(watched.play, stream, set + stream.end_of(slot));
-    if (landed && cursor.claim(seq, slot)) return landed;
+// Until something lands, this reads only lines that no other core writes.
+std::optional<Reader::Landed> Reader::find_in(Watched& watched, Need need) {
+  std::vector<Watch>& watches = watched.watches[static_cast<size_t>(need)];
+  for (auto watch = watches.begin(); watch != watches.end();) {
+    if (seq_before(watch->end) != watched.seq) {
+      ++watch;
+      continue;
+    }
+    std::optional<Landed> landed = claim_next(watched, *watch);
+    watch = watch->end == nullptr ? watches.erase(watch) : watch + 1;
+    if (landed) return landed;
   }
   return std::nullopt;
 }
 
-std::optional<Reader::Landed> Reader::verify(const script::Play& play, const Stream& stream,
-                                             const std::byte* end) const {
+// It moves the watch on, and past the stream's last slot to null.
+std::optional<Reader::Landed> Reader::claim_next(const Watched& watched, Watch& watch) {
+  const Stream& stream = watched.chart->streams[watch.stream];
+  Cursor& cursor = area_.cursors(watched.call.set)[watch.stream];
+  const auto move_to = [&](uint32_t slot) {
+    watch.end =
+        slot < stream.slots ? watch.end + uint64_t{slot - watch.slot} * stream.slot_bytes : nullptr;
+    watch.slot = slot;
+  };
+  move_to(cursor.next(watched.seq));
+  if (watch.end == nullptr || seq_before(watch.end) != watched.seq) return std::nullopt;
+
   Trailer copy;
-  std::memcpy(&copy, end - sizeof copy, sizeof copy);
-  std::atomic_signal_fence(
-      std::memory_order_seq_cst);  // Or the compiler might read the slot twice.
-  const std::optional<script::RowId> id = play.script->find_message(copy.label);
-  if (!id || copy.bytes > stream.slot_bytes - sizeof copy ||
-      copy.form > static_cast<uint32_t>(sum::Form::kPartial))
+  std::memcpy(&copy, watch.end - sizeof copy, sizeof copy);
+  // Or the compiler might read the slot twice.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  const Gist& gist = copy.gist;
+  if (gist.seq != watched.seq || gist.bytes > stream.slot_bytes - sizeof copy ||
+      gist.is_agreement() == watched.call.set.is_long() || !stream.has_sender(gist.from) ||
+      keys_.seal_of(gist, watched.chart->tag, options_.node) != copy.seal ||
+      !cursor.claim(watched.seq, watch.slot))
     return std::nullopt;
-  const script::Head head = play.head_of(play.script->rows()[*id], copy.content());
-  if (trailer_of(keys_.seals, head, {stream.from, node_}).seal != copy.seal) return std::nullopt;
-  return Landed{head, {end - sizeof copy - copy.bytes, copy.bytes}};
+  const ByteView body(watch.end - sizeof copy - gist.bytes, gist.bytes);
+  prefetch(body.data(), std::min<size_t>(body.size(), 4 * kCacheLineBytes));
+  move_to(watch.slot + 1);
+  if (watch.end != nullptr) prefetch_lines<1>(watch.end - sizeof(Seq));
+  return Landed{gist.head_in(watched.call.comm, watched.call.operation), body};
 }
 
-// It is hashed where it lies, since each claim keeps other copies from the row and costs a room.
+// A piece is hashed where it lies, since each claim keeps other copies from the row and costs a
+// room.
 std::optional<Reader::Landed> Reader::find_finished() {
   const auto due = std::ranges::find_if(
       unfinished_, [&](const Unfinished& each) { return each.next_look <= looks_; });
   if (due == unfinished_.end()) return std::nullopt;
   const Landed landed = due->landed;
   unfinished_.erase(due);
-  if (digest_of(keys_.bodies, landed.body) == landed.head.content.digest) return landed;
+  if (!is_piece(landed.head) || digest_of(keys_.bodies, landed.body) == landed.head.content.digest)
+    return landed;
   look_later(landed);
   return std::nullopt;
 }
@@ -82,19 +156,40 @@ void Reader::look_later(Landed landed) {
   unfinished_.push_back({landed, looks_ + wait});
 }
 
-// A head that no script has is left to the reliable way, which complains of it.
+// ---- Taking. A head that no script has is left to the reliable way, which complains of it. ----
+
 bool Reader::take(const Landed& landed, script::Player& player) {
-  using Answer = script::Player::Admission::Answer;
+  return is_piece(landed.head) ? take_piece(landed, player) : take_short(landed, player);
+}
+
+bool Reader::take_piece(const Landed& landed, script::Player& player) {
   const script::Player::Admission admission = player.admit(landed.head);
   if (admission.answer == Answer::kLater) look_later(landed);
   if (admission.answer != Answer::kWanted) return false;
   LC_CHECK(admission.room.size() == landed.body.size());
-  const Checksum of_copy = copy_and_digest(keys_.bodies, landed.body, admission.room.data());
-  if (of_copy != landed.head.content.digest) {
+  const auto copy = [&] {
+    const CachePath path = options_.path_for(landed.body.size());
+    const sum::WorkTimer timer(sum::TimedWork::kTake, landed.body.size());
+    return copy_and_digest(keys_.bodies, landed.body, admission.room.data(), path);
+  };
+  if (copy() != landed.head.content.digest) {
     player.release(admission.claim);
     look_later(landed);
     return false;
   }
+  player.finish(admission.claim, admission.outcome);
+  return true;
+}
+
+bool Reader::take_short(const Landed& landed, script::Player& player) {
+  std::array<std::byte, kShortSlotBytes> room;
+  keys_.veil(Gist::of(landed.head), landed.body, room.data());
+  const ByteView copy(room.data(), landed.body.size());
+  if (digest_of(keys_.bodies, copy) != landed.head.content.digest) return look_later(landed), false;
+  const script::Player::Admission admission = player.admit(landed.head);
+  if (admission.answer == Answer::kLater) look_later(landed);
+  if (admission.answer != Answer::kWanted) return false;
+  copy_bytes(copy, admission.room.data());
   player.finish(admission.claim, admission.outcome);
   return true;
 }

@@ -8,10 +8,11 @@
 // means "not yet": the reader gives the row back, and looks again ever more seldom. If the body
 // never becomes right, its sender's patience ends and the row is filled another way (poster.hpp).
 
+#include <functional>
+
 #include "script/cache.hpp"
 #include "script/player.hpp"
 #include "slots/area.hpp"
-#include "slots/trailer.hpp"
 
 namespace lc::slots {
 
@@ -23,42 +24,68 @@ class Reader {
     ByteView body;       // In its slot, where it may change at any time.
     uint32_t tries = 0;  // That have found a wrong digest.
   };
+  // A player asks for the first kind before it folds, and for the second if it has nothing else.
+  enum class Haste : uint8_t { kUrgent, kIdle };
+  struct Options {
+    NodeId node;
+    uint32_t local_index = 0;
+    // How to copy a body of so many bytes.
+    std::function<CachePath(uint64_t)> path_for = [](uint64_t) { return CachePath::kThroughCache; };
+  };
 
   // All must outlive the reader.
-  Reader(const Area& area, const Keys& keys, NodeId node, const protocol::Ledger& ledger)
-      : area_(area), keys_(keys), node_(node), ledger_(ledger) {}
+  Reader(const Area& area, const Keys& keys, const protocol::Ledger& ledger, Options options)
+      : area_(area), keys_(keys), ledger_(ledger), options_(std::move(options)) {}
 
-  // A play of pieces, which the reader's player has joined.
-  void join(const script::Play& play);
+  // A play that the reader's player joins.
+  void join(const script::Play& play, Set set);
+  // Whether a message may yet land for a play that it has joined.
+  bool is_watching();
 
-  // Two calls, so that the simulator can let time pass between them, and a test can pause there.
-  std::optional<Landed> find();
+  // Two calls, so that a test can pause between them.
+  std::optional<Landed> find(Haste haste);
   // Returns whether it has filled its row.
   bool take(const Landed& landed, script::Player& player);
 
  private:
-  using Streams = std::vector<Stream>;
+  // What follows from a script and its call.
+  struct Chart {
+    std::vector<Stream> streams;
+    Checksum tag;
+  };
+  // A stream, at the first slot that this reader does not know to be claimed.
+  struct Watch {
+    std::byte* end;
+    uint16_t stream;
+    uint16_t slot;
+  };
   struct Watched {
-    script::Play play;
-    std::shared_ptr<const Streams> streams;
+    Seq seq = 0;
+    Call call;
+    std::shared_ptr<const Chart> chart;
+    std::array<std::vector<Watch>, static_cast<size_t>(Need::kSpare) + 1> watches;  // By need.
   };
   struct Unfinished {
     Landed landed;
     uint64_t next_look;
   };
 
-  std::optional<Landed> find_in(const Watched& watched);
-  std::optional<Landed> verify(const script::Play& play, const Stream& stream,
-                               const std::byte* end) const;
+  void drop_ended();
+  bool has_ended(Seq seq, bool is_pieces) const;
+  std::optional<Landed> find_in(Watched& watched, Need need);
+  std::optional<Landed> claim_next(const Watched& watched, Watch& watch);
   std::optional<Landed> find_finished();
   void look_later(Landed landed);
+  bool take_piece(const Landed& landed, script::Player& player);
+  bool take_short(const Landed& landed, script::Player& player);
 
   const Area& area_;
   const Keys& keys_;
-  NodeId node_;
   const protocol::Ledger& ledger_;
-  script::Cache<protocol::Operation, Streams> streams_;
-  std::vector<Watched> plays_;  // The oldest first.
+  Options options_;
+  script::Cache<std::pair<protocol::Operation, script::Topic>, Chart> charts_;
+  std::vector<Watched> plays_;  // The oldest first. Those past `count_` only keep their memory.
+  size_t count_ = 0;
   std::vector<Unfinished> unfinished_;
   uint64_t looks_ = 0;
 };

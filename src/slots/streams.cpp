@@ -11,14 +11,13 @@ namespace {
 // The exact sum of ordinary data takes 8 to 11, and that of the worst 270.
 constexpr uint64_t kPartialBytesPerElement = 12;
 
-enum class Need : uint8_t { kOfOtherNodes, kOfSums, kOfRanks };
-
 Need need_for(const script::Row& row) {
   if (!row.sends.empty()) return Need::kOfOtherNodes;
   return row.yields_result() ? Need::kOfRanks : Need::kOfSums;
 }
 
 uint32_t slot_bytes_for(const script::Row& row, const protocol::Operation& operation) {
+  if (row.label.topic == script::Topic::kAgreement) return kShortSlotBytes;
   const uint64_t count = operation.piece(row.label.piece).count;
   uint64_t bytes = count * operation.element_bytes();
   if (!row.yields_result()) {
@@ -32,27 +31,24 @@ uint32_t slot_bytes_for(const script::Row& row, const protocol::Operation& opera
 
 std::vector<Stream> streams_of(const script::Script& script, const protocol::Operation& operation,
                                uint64_t set_bytes) {
-  struct Wanted {
-    Stream stream;
-    Need need = Need::kOfRanks;
-  };
-  std::map<std::pair<NodeId, uint8_t>, Wanted> wanted;
+  std::map<std::pair<NodeId, uint8_t>, Stream> wanted;
   for (const script::RowId id : script.messages()) {
     const script::Row& row = script.rows()[id];
-    auto& [stream, need] = wanted[{row.from, row.label.stage}];
-    stream = {row.from, row.label.stage, stream.slots + 1,
-              std::max(stream.slot_bytes, slot_bytes_for(row, operation))};
-    need = std::min(need, need_for(row));
+    Stream& stream = wanted[{row.from, row.label.stage}];
+    stream.from = row.from;
+    stream.stage = row.label.stage;
+    stream.need = std::min(stream.need, need_for(row));
+    stream.slot_bytes = std::max(stream.slot_bytes, slot_bytes_for(row, operation));
+    ++stream.slots;
   }
 
   std::vector<Stream> streams;
   uint64_t used_bytes = 0;
-  for (const Need need : {Need::kOfOtherNodes, Need::kOfSums, Need::kOfRanks}) {
-    for (const auto& [key, each] : wanted) {
-      Stream stream = each.stream;
+  for (const Need need : {Need::kOfOtherNodes, Need::kOfSums, Need::kOfRanks, Need::kSpare}) {
+    for (auto [key, stream] : wanted) {
       stream.offset = used_bytes;
       stream.slots = std::min<uint64_t>(stream.slots, (set_bytes - used_bytes) / stream.slot_bytes);
-      if (each.need != need || stream.slots == 0 || streams.size() == kMostStreams) continue;
+      if (stream.need != need || stream.slots == 0 || streams.size() == kMostStreams) continue;
       used_bytes = stream.end_of(stream.slots - 1);
       streams.push_back(stream);
     }

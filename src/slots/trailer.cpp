@@ -1,22 +1,46 @@
 #include "slots/trailer.hpp"
 
+#include <sodium.h>
+
 namespace lc::slots {
 
-Trailer trailer_of(const DigestKey& key, const script::Head& head, Direction direction) {
-  const script::Content& content = head.content;
-  Trailer trailer{
-      0, content.digest, head.label, content.bytes, static_cast<uint32_t>(content.form), head.seq};
-  const struct Sealed {
-    Trailer trailer;
+namespace {
+
+template <typename Plain>
+const unsigned char* raw(const Plain& plain) {
+  static_assert(std::has_unique_object_representations_v<Plain>);
+  return reinterpret_cast<const unsigned char*>(&plain);
+}
+
+}  // namespace
+
+Checksum Keys::tag_of(CommId comm, const protocol::Operation& operation) const {
+  const struct Tagged {
     CommId comm;
     protocol::Operation operation;
-    Direction direction;
-    uint32_t ranks;
-    uint32_t votes;
-  } sealed{trailer, head.comm, head.operation, direction, head.ranks, head.votes};
-  static_assert(std::has_unique_object_representations_v<Sealed>);
-  trailer.seal = digest_of(key, std::as_bytes(std::span(&sealed, 1)));
-  return trailer;
+  } tagged{comm, operation};
+  return digest_of(calls, std::as_bytes(std::span(raw(tagged), sizeof tagged)));
+}
+
+Checksum Keys::seal_of(const Gist& gist, Checksum tag, NodeId to) const {
+  const struct Sealed {
+    Gist gist;
+    Checksum tag;
+    uint64_t to;
+  } sealed{gist, tag, to};
+  Checksum seal;
+  crypto_shorthash_siphash24(reinterpret_cast<unsigned char*>(&seal), raw(sealed), sizeof sealed,
+                             seals.data());
+  return seal;
+}
+
+// The nonce has the text's keyed digest, as that of a packet has its seal.
+void Keys::veil(const Gist& gist, ByteView from, std::byte* to) const {
+  const std::array<uint64_t, 2> nonce{gist.digest, gist.seq};
+  static_assert(sizeof nonce >= crypto_stream_chacha20_ietf_NONCEBYTES);
+  if (from.empty()) return;
+  crypto_stream_chacha20_ietf_xor(reinterpret_cast<unsigned char*>(to), raw(from.front()),
+                                  from.size(), raw(nonce), veils.data());
 }
 
 }  // namespace lc::slots

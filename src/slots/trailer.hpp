@@ -1,35 +1,59 @@
 #pragma once
 
-// A message is one write: its body, and right behind that a *trailer*. The trailer has only what
-// the receiver's script cannot know. Its *seal* is a keyed digest of the whole head and of both
-// nodes, so it fits one row of one call, and a trailer that is torn, stale or made up fits none.
+// A message is one write: its body, and right behind that a *trailer*. The trailer has all of the
+// head but the call, which the receiver knows. Its *seal* is a keyed hash of that, of the call and
+// of both nodes. So it fits one row of one call, and a trailer that is torn, stale or made up fits
+// none.
 
 #include "base/digest.hpp"
 #include "script/play.hpp"
 
 namespace lc::slots {
 
-struct Trailer {
-  script::Content content() const { return {bytes, static_cast<sum::Form>(form), digest}; }
+// A head without its call.
+struct Gist {
+  static Gist of(const script::Head& head) {
+    return {.digest = head.content.digest,
+            .label = head.label,
+            .bytes = head.content.bytes,
+            .ranks = head.ranks,
+            .form = head.content.form,
+            .votes = head.votes,
+            .seq = head.seq};
+  }
+  script::Head head_in(CommId comm, const protocol::Operation& operation) const {
+    return {comm, seq, operation, label, ranks, votes, {bytes, form, digest}};
+  }
+  bool is_agreement() const { return label.topic == script::Topic::kAgreement; }
 
-  Checksum seal;
   Checksum digest;  // Of the body.
   script::Label label;
   uint32_t bytes;
-  uint32_t form;
+  uint32_t ranks;
+  NodeId from;  // The poster fills this in.
+  sum::Form form;
+  script::Votes votes;
+  uint16_t unused;
   Seq seq;  // Readers watch this. It is last, since most cards write in order.
 };
 
+struct Trailer {
+  Checksum seal;
+  Gist gist;
+};
+
+// One communicator's.
 struct Keys {
-  DigestKey seals;
+  // Stands for the call in all of its seals, and is never sent.
+  Checksum tag_of(CommId comm, const protocol::Operation& operation) const;
+  Checksum seal_of(const Gist& gist, Checksum tag, NodeId to) const;
+  // Encrypts or decrypts the body of an agreement's message, which may hold a short value.
+  void veil(const Gist& gist, ByteView from, std::byte* to) const;
+
   DigestKey bodies;
+  DigestKey calls;
+  std::array<unsigned char, 32> seals{};
+  std::array<unsigned char, 32> veils{};
 };
-
-struct Direction {
-  NodeId from;
-  NodeId to;
-};
-
-Trailer trailer_of(const DigestKey& key, const script::Head& head, Direction direction);
 
 }  // namespace lc::slots

@@ -13,7 +13,7 @@ class NodeMemory {
   const Area& area() const { return area_; }
 
  private:
-  struct alignas(kCacheLineBytes) Line {
+  struct alignas(Order) Line {
     std::array<std::byte, kCacheLineBytes> bytes;
   };
 

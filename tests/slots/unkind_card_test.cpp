@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "script/agreement_script.hpp"
 #include "script/grid_script.hpp"
 #include "script/job.hpp"
 #include "slots/node_memory.hpp"
@@ -95,13 +96,15 @@ class UnkindJob {
                   job.job_.layout().node_count(),
                   {2, 2 * kKiB},
                   job.weather_.patience,
-                  [this](NodeId node, const protocol::Operation& operation) {
-                    return script::grid_script(job.job_.layout(), node, operation);
+                  [this](NodeId node, const protocol::Operation& operation, script::Topic topic) {
+                    const protocol::Layout& layout = job.job_.layout();
+                    return topic == script::Topic::kPieces
+                               ? script::grid_script(layout, node, operation)
+                               : script::agreement_script(layout, node, operation.plan.tree_radix);
                   }}) {
       for (script::Play& play : job.job_.plays(id)) {
-        if (play.script->topic() != script::Topic::kPieces) continue;
         play.carrier = this;
-        pieces[play.seq] = &play;
+        plays[{play.seq, play.script->topic()}] = &play;
       }
     }
 
@@ -109,16 +112,20 @@ class UnkindJob {
               std::span<const script::Send> sends) override {
       script::Head sealed = head;
       sealed.content.digest = digest_of(job.keys_.bodies, body.bytes);
-      EXPECT_TRUE(memory.area().rings()[caller].push(sealed, body.place, sends).empty());
+      const Set set = rota->set_of(head.seq, head.label.topic);
+      EXPECT_TRUE(memory.area().rings()[caller].push(sealed, set, body.place, sends).empty());
     }
     Bytes body_of(const Parcel& parcel) {
+      const script::Head& head = parcel.head;
+      if (head.content.bytes == 0) return {};
       const ByteView bytes =
-          pieces[parcel.head.seq]->buffers->bytes_of({parcel.head.content, parcel.place});
+          plays[{head.seq, head.label.topic}]->buffers->bytes_of({head.content, parcel.place});
       return {bytes.begin(), bytes.end()};
     }
     Status write(const Parcel& parcel, const Trailer& trailer, uint64_t end) override {
       if (job.strikes()) return job.random_() % 2 == 0 ? Status::kLater : Status::kNoLink;
       Bytes bytes = body_of(parcel);
+      if (trailer.gist.is_agreement()) job.keys_.veil(trailer.gist, bytes, bytes.data());
       bytes.resize(bytes.size() + sizeof trailer);
       std::memcpy(&bytes[bytes.size() - sizeof trailer], &trailer, sizeof trailer);
       const uint64_t start = end - bytes.size();
@@ -138,8 +145,9 @@ class UnkindJob {
     NodeId id;
     NodeMemory memory;
     Poster poster;
-    std::map<Seq, script::Play*> pieces;
+    std::map<std::pair<Seq, script::Topic>, script::Play*> plays;
     uint32_t caller = 0;
+    const Rota* rota = nullptr;  // The caller's.
   };
 
   struct Thread {
@@ -148,13 +156,14 @@ class UnkindJob {
           node(job.nodes_[job.job_.layout().node_of(rank)]),
           index(job.job_.layout().local_index(rank)),
           player(job.job_.ledger(node.id), script::queue_of_rank(index)),
-          reader(node.memory.area(), job.keys_, node.id, job.job_.ledger(node.id)) {}
+          reader(node.memory.area(), job.keys_, job.job_.ledger(node.id), {node.id, index}) {}
 
     Rank rank;
     Node& node;
     uint32_t index;
     Player player;
     Reader reader;
+    Rota rota;
     std::optional<Reader::Landed> landed;
     Seq entered = 0;
     Time paused_until{};
@@ -187,7 +196,9 @@ class UnkindJob {
     }
     if (!write->shreds.empty()) return;
     if (write->fails) nodes_[write->from].poster.on_failed(to);
-    nodes_[write->from].poster.on_written(to, write->parcel.head.content.bytes);
+    const script::Head& head = write->parcel.head;
+    nodes_[write->from].poster.on_written(
+        to, head.label.topic == script::Topic::kPieces ? head.content.bytes : 0);
     if (weather_.has_stranger && random_() % 8 == 0) meddle(*write);
     writes_.erase(write);
   }
@@ -204,6 +215,7 @@ class UnkindJob {
     if (now_ < thread.paused_until) return;
     if (random_() % 500 == 0) thread.paused_until = now_ + 1ns * (random_() % 3000);
     thread.node.caller = thread.index;
+    thread.node.rota = &thread.rota;
     if (const auto landed = std::exchange(thread.landed, std::nullopt)) {
       ++(thread.reader.take(*landed, thread.player) ? counts_.taken : counts_.unfinished);
       return;
@@ -212,7 +224,8 @@ class UnkindJob {
     if (lot == 0) return enter_or_complete(thread);
     if (lot < 3) return receive(thread);
     if (lot < 6) {
-      thread.landed = thread.reader.find();
+      thread.landed =
+          thread.reader.find(random_() % 2 == 0 ? Reader::Haste::kUrgent : Reader::Haste::kIdle);
     } else if (lot < 8 && thread.index == 0) {
       thread.node.poster.take_turn(now_);
     } else {
@@ -224,8 +237,13 @@ class UnkindJob {
     job_.complete(thread.rank);
     if (!job_.may_enter(thread.rank)) return;
     job_.enter(thread.rank, thread.player);
-    const auto play = thread.node.pieces.find(++thread.entered);
-    if (play != thread.node.pieces.end()) thread.reader.join(*play->second);
+    const Seq seq = ++thread.entered;
+    for (const script::Topic topic : {script::Topic::kPieces, script::Topic::kAgreement}) {
+      const auto play = thread.node.plays.find({seq, topic});
+      if (play == thread.node.plays.end()) continue;
+      if (topic == script::Topic::kPieces) thread.rota.enter(seq);
+      thread.reader.join(*play->second, thread.rota.set_of(seq, topic));
+    }
   }
 
   void receive(Thread& thread) {

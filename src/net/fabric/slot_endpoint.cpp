@@ -18,7 +18,7 @@ SlotEndpoint::SlotEndpoint(std::unique_ptr<Card> card, std::span<std::byte> sets
       seals_(options.key),
       registry_(*card_),
       peers_(options.node_count),
-      flights_(size_t{options.node_count} * options.writes_per_peer),
+      flights_(kMostWrites),
       trailers_(flights_.size()) {
   for (Flight& flight : flights_) idle_.push_back(&flight);
   registry_.share_limit(options.registry_shares);
@@ -43,25 +43,30 @@ SlotEndpoint::~SlotEndpoint() {
 
 bool SlotEndpoint::write(const Write& write, const Home& home_of_body) {
   const Peer& to = peers_[write.to];
-  LC_CHECK(is_linked(write.to) && !idle_.empty() && write.trailer.size() <= kMostTrailerBytes);
+  LC_CHECK(is_linked(write.to) && write.trailer.size() <= kMostCopiedBytes);
   if (!to.is_trusted) return attend_to(write.to), false;
+  if (idle_.empty()) return false;
 
-  Registry::Entry& source = registry_.find_source(write.body, home_of_body);
+  Registry::Entry* source =
+      write.body.empty() ? nullptr : &registry_.find_source(write.body, home_of_body);
   Flight& flight = *idle_.back();
   std::byte* trailer = trailers_[&flight - flights_.data()].data();
   copy_bytes(write.trailer, trailer);
   const uint64_t start = write.end - write.trailer.size() - write.body.size();
   const Card::Source behind{{trailer, write.trailer.size()}, trailers_region_->descriptor};
-  if (!card_->write({.to = *to.route,
-                     .scratch = &flight,
-                     .sources = {Card::Source{write.body, source.descriptor}, behind},
-                     .target = {to.sets->address + start, to.sets->key},
-                     .is_silent = true}))
+  if (!card_->write(
+          {.to = *to.route,
+           .scratch = &flight,
+           .sources = source ? std::array{Card::Source{write.body, source->descriptor}, behind}
+                             : std::array{behind, Card::Source{}},
+           .target = {to.sets->address + start, to.sets->key},
+           .is_silent = true}))
     return false;
   idle_.pop_back();
   flight.to = write.to;
   flight.body_bytes = write.body.size();
-  flight.source = registry_.pin(source);
+  if (source != nullptr) flight.source = registry_.pin(*source);
+  registry_.prefetch_next_source();
   return true;
 }
 

@@ -16,7 +16,9 @@ namespace lc::net::fabric {
 
 class SlotEndpoint final : Card::Client {
  public:
-  static constexpr size_t kMostTrailerBytes = kCacheLineBytes;
+  static constexpr size_t kMostCopiedBytes = 512;
+  // A completion queue has room for these, and a link needs far fewer.
+  static constexpr size_t kMostWrites = 256;
 
   // It may be called from within `write` and `progress`.
   class Client {
@@ -28,16 +30,14 @@ class SlotEndpoint final : Card::Client {
   struct Options {
     NodeId node;
     uint32_t node_count;
-    uint32_t writes_per_peer;  // The caller never has more under way.
     JobKey key;                // The communicator's own.
-    uint32_t
-        registry_shares;  // It registers at most this share of Registry::kMostBytes as sources.
+    uint32_t registry_shares;  // Its sources take at most this share of Registry::kMostBytes.
   };
   struct Write {
     NodeId to;
-    std::span<std::byte> body;
-    ByteView trailer;
-    uint64_t end;  // In the peer's sets.
+    std::span<std::byte> body;  // The card reads it where it lies. It may be empty.
+    ByteView trailer;           // It is copied.
+    uint64_t end;               // In the peer's sets.
   };
 
   // `sets` and `client` must outlive it. Throws if the memory cannot be registered.
@@ -95,7 +95,7 @@ class SlotEndpoint final : Card::Client {
   std::vector<NodeId> to_greet_;
   std::vector<NodeId> greeting_;
   std::vector<Flight> flights_;  // These two run in step.
-  std::vector<std::array<std::byte, kMostTrailerBytes>> trailers_;
+  std::vector<std::array<std::byte, kMostCopiedBytes>> trailers_;
   std::vector<Flight*> idle_;
   std::unique_ptr<Region> trailers_region_;
   std::unique_ptr<Region> sets_region_;

@@ -121,9 +121,8 @@ void CommPlayer::join(const Call& call) {
     play.board = memory_.board_of_pieces(seq, pieces->rows().size());
     play.buffers = &piece_buffers_[seq % piece_buffers_.size()].emplace(memory_, group_->info, seq,
                                                                         sums_, piece_rooms_);
-    if (slots_) play.carrier = &*slots_;
-    player_.join(play);
     if (slots_) slots_->join(play);
+    player_.join(play);
   }
   play.buffers = &short_buffers_[seq % short_buffers_.size()].emplace(
       memory_, group_->info, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);

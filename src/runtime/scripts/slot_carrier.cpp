@@ -3,28 +3,53 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "script/agreement_script.hpp"
 #include "script/grid_script.hpp"
+#include "shm/payload_writer.hpp"
 #include "shm/rooms.hpp"
 
 namespace lc::runtime {
 
 namespace {
 
-// An operation of 4 MiB needs about 10.
-constexpr uint64_t kSetBytes = scaled(16 * kMiB);
+using net::fabric::SlotEndpoint;
+using script::Topic;
+using Haste = slots::Reader::Haste;
+using Reach = script::Player::Reach;
+
 // Together, a process's endpoints may register half as many sources as a node's transport.
 constexpr uint32_t kRegistryShares = 2 * SlotFabric::kMostEndpoints;
 // 50 ms by default. Any sooner, and ranks that are merely late would often cause second copies.
 constexpr int kPatiencesPerTimeout = 40;
 
-static_assert(sizeof(slots::Trailer) <= net::fabric::SlotEndpoint::kMostTrailerBytes);
+static_assert(slots::kShortSlotBytes <= SlotEndpoint::kMostCopiedBytes);
 
 }  // namespace
 
 std::unique_ptr<SlotFabric> SlotFabric::of(const Settings& settings,
                                            const bootstrap::Roster& roster) {
   if (settings.over_tcp()) return nullptr;
-  return std::make_unique<SlotFabric>(settings, roster);
+  auto fabric = std::make_unique<SlotFabric>();
+  fabric->job_key = roster.key;
+  fabric->patience = settings.timeout / kPatiencesPerTimeout;
+  fabric->open_card = [&] { return net::open_card(settings, roster.rails); };
+  return fabric;
+}
+
+net::JobKey SlotCarrier::key_for(const net::JobKey& job_key, CommId id) {
+  return net::derive_key(job_key, "slots", {net::bytes_of(id)});
+}
+
+slots::Keys SlotCarrier::keys_for(const net::JobKey& job_key, CommId id) {
+  const net::JobKey key = key_for(job_key, id);
+  return {net::body_key_of(job_key), DigestKey(net::bytes_of(net::derive_key(key, "calls"))),
+          net::derive_key(key, "trailers"), net::derive_key(key, "short bodies")};
+}
+
+script::Script SlotCarrier::script_of(const protocol::Layout& layout, NodeId node,
+                                      const protocol::Operation& operation, Topic topic) {
+  return topic == Topic::kPieces ? script::grid_script(layout, node, operation)
+                                 : script::agreement_script(layout, node);
 }
 
 SlotCarrier::SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,
@@ -34,9 +59,8 @@ SlotCarrier::SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier
       fabric_(fabric),
       reliable_(reliable),
       paths_(paths),
-      key_(net::derive_key(fabric.roster.key, "slots", {net::bytes_of(group.id())})),
-      keys_{DigestKey(net::bytes_of(net::derive_key(key_, "trailers"))), memory_.body_key()},
-      home_{group.memory} {}
+      home_{group.memory},
+      local_index_(group.local_index()) {}
 
 SlotCarrier::~SlotCarrier() {
   if (endpoint_) --fabric_.endpoints;
@@ -44,33 +68,34 @@ SlotCarrier::~SlotCarrier() {
 
 void SlotCarrier::attach() {
   if (area_) return;
-  const uint64_t bytes = slots::Area::bytes_for(memory_.local_ranks(), kSetBytes);
+  const uint32_t ranks = memory_.local_ranks();
+  const uint64_t bytes = slots::Area::bytes_for(ranks, kSetBytes);
   std::atomic<shm::Address>& address = memory_.header().slot_area;
   if (shm::Address none{}; address.load() == none)
     address.compare_exchange_strong(none, memory_.file().take(bytes));
-  area_.emplace(memory_.at(address.load(), bytes), memory_.local_ranks(), kSetBytes);
-  reader_.emplace(*area_, keys_, group_.info.node(), memory_.ledger());
-  if (group_.local_index() != 0) return;
+  keys_ = std::make_unique<slots::Keys>(keys_for(fabric_.job_key, group_.id()));
+  area_.emplace(memory_.at(address.load(), bytes), ranks, kSetBytes);
+  const auto path_for = [ranks](uint64_t body) { return shm::path_to_other_cores(body, ranks); };
+  reader_.emplace(*area_, *keys_, memory_.ledger(),
+                  slots::Reader::Options{group_.info.node(), local_index_, path_for});
+  if (local_index_ != 0) return;
 
-  const uint32_t nodes = group_.layout().node_count();
-  const auto script_of = [this](NodeId node, const protocol::Operation& operation) {
-    return script::grid_script(group_.layout(), node, operation);
-  };
-  poster_.emplace(
-      *area_, keys_, memory_.ledger(), static_cast<slots::Wire&>(*this),
+  const protocol::Layout& layout = group_.layout();
+  const uint32_t nodes = layout.node_count();
+  poster_ = std::make_unique<slots::Poster>(
+      *area_, *keys_, memory_.ledger(), static_cast<slots::Wire&>(*this),
       slots::Poster::Options{group_.info.node(), nodes, slots::Window::for_nodes(nodes),
-                             fabric_.settings.timeout / kPatiencesPerTimeout, script_of});
+                             fabric_.patience, std::bind_front(script_of, std::cref(layout))});
   if (fabric_.endpoints < SlotFabric::kMostEndpoints) open_endpoint();
 }
 
 void SlotCarrier::open_endpoint() {
   const uint32_t nodes = group_.layout().node_count();
-  const net::fabric::SlotEndpoint::Options options{group_.info.node(), nodes,
-                                                   slots::Window::for_nodes(nodes).writes_per_peer,
-                                                   key_, kRegistryShares};
+  const SlotEndpoint::Options options{group_.info.node(), nodes,
+                                      key_for(fabric_.job_key, group_.id()), kRegistryShares};
   try {
-    endpoint_.emplace(net::open_card(fabric_.settings, fabric_.roster.rails), area_->sets(),
-                      options, static_cast<net::fabric::SlotEndpoint::Client&>(*this));
+    endpoint_ = std::make_unique<SlotEndpoint>(fabric_.open_card(), area_->sets(), options,
+                                               static_cast<SlotEndpoint::Client&>(*this));
   } catch (const Error& error) {
     return fmt::print(stderr, "latecomer: warning: long vectors are sent without slots: {}\n",
                       error.what());
@@ -85,34 +110,49 @@ void SlotCarrier::open_endpoint() {
 
 // ---- Any process ----
 
-void SlotCarrier::join(const script::Play& play) {
-  if (play.script->topic() != script::Topic::kPieces) return;
-  attach();
-  reader_->join(play);
+// A process joins no pieces that have ended already, but it joins every agreement.
+void SlotCarrier::join(script::Play& play) {
+  if (group_.info.single_node()) return;
+  if (play.operation.is_bulk()) {
+    attach();
+    rota_.enter(play.seq);
+    has_pieces_ = true;
+  }
+  const Topic topic = play.script->topic();
+  if (!has_pieces_ || (topic != Topic::kPieces && !fabric_.carries_agreements)) return;
+  reader_->join(play, rota_.set_of(play.seq, topic));
+  play.carrier = this;
 }
 
 void SlotCarrier::send(const script::Head& head, const script::Body& body,
                        std::span<const script::Send> sends) {
   script::Head sealed = head;
   if (head.content.digest == kNoChecksum)
-    sealed.content.digest = digest_of(keys_.bodies, body.bytes);
-  sends = area_->rings()[group_.local_index()].push(sealed, body.place, sends);
+    sealed.content.digest = digest_of(keys_->bodies, body.bytes);
+  const slots::Set set = rota_.set_of(head.seq, head.label.topic);
+  sends = area_->rings()[local_index_].push(sealed, set, body.place, sends);
   if (!sends.empty()) reliable_.send(sealed, body, sends);
   memory_.wake_engine(0);
 }
 
-std::optional<script::Action> SlotCarrier::play(script::Player& player,
-                                                script::Player::Reach reach) {
-  const std::optional<script::Action> action = player.play(reach);
-  if (action || !reader_ || reach == script::Player::Reach::kFollowers) return action;
-  const std::optional<slots::Reader::Landed> landed = reader_->find();
-  if (!landed) return std::nullopt;
+// Other nodes wait for what comes of the urgent messages, and only this one for the rest.
+std::optional<script::Action> SlotCarrier::play(script::Player& player, Reach reach) {
+  if (!reader_ || reach == Reach::kFollowers) return player.play(reach);
+  if (const std::optional<script::Action> action = player.play(Reach::kFollowers)) return action;
+  if (read(player, Haste::kUrgent)) return script::Action::kTake;
+  if (const std::optional<script::Action> action = player.play(reach)) return action;
+  return read(player, Haste::kIdle) ? std::optional(script::Action::kTake) : std::nullopt;
+}
+
+bool SlotCarrier::read(script::Player& player, Haste haste) {
+  const std::optional<slots::Reader::Landed> landed = reader_->find(haste);
+  if (!landed) return false;
   const script::Head& head = landed->head;
-  if (reader_->take(*landed, player)) {
-    paths_.record({head.comm, head.seq, "slot", head.label.piece, head.label.origin, head.ranks,
-                   head.content.bytes});
+  if (reader_->take(*landed, player) && paths_.enabled()) {
+    paths_.record({head.comm, head.seq, head.label.topic == Topic::kPieces ? "slot" : "short slot",
+                   head.label.piece, head.label.origin, head.ranks, head.content.bytes});
   }
-  return script::Action::kTake;
+  return true;
 }
 
 // ---- The poster ----
@@ -124,27 +164,44 @@ bool SlotCarrier::post(Time now) {
   return poster_->take_turn(now) || progressed;
 }
 
+std::span<std::byte> SlotCarrier::body_of(const slots::Parcel& parcel) const {
+  if (parcel.head.content.bytes == 0) return {};
+  return memory_.at(shm::address_of(parcel.place), parcel.head.content.bytes);
+}
+
 slots::Wire::Status SlotCarrier::write(const slots::Parcel& parcel, const slots::Trailer& trailer,
                                        uint64_t end) {
   const NodeId to = parcel.send.to;
   if (!endpoint_ || !endpoint_->is_linked(to)) return tell_address(to), Status::kNoLink;
-  const std::span body = memory_.at(shm::address_of(parcel.place), parcel.head.content.bytes);
-  return endpoint_->write({to, body, net::bytes_of(trailer), end}, home_) ? Status::kPosted
-                                                                          : Status::kLater;
+  const bool is_posted =
+      trailer.gist.is_agreement()
+          ? write_short(parcel, trailer, end)
+          : endpoint_->write({to, body_of(parcel), net::bytes_of(trailer), end}, home_);
+  return is_posted ? Status::kPosted : Status::kLater;
+}
+
+bool SlotCarrier::write_short(const slots::Parcel& parcel, const slots::Trailer& trailer,
+                              uint64_t end) {
+  const slots::Gist& gist = trailer.gist;
+  if (const std::pair message(gist.seq, gist.label); message != veiled_message_) {
+    keys_->veil(gist, body_of(parcel), veiled_.data());
+    veiled_message_ = message;
+  }
+  copy_bytes(net::bytes_of(trailer), &veiled_[gist.bytes]);
+  const ByteView whole(veiled_.data(), gist.bytes + sizeof trailer);
+  return endpoint_->write({parcel.send.to, {}, whole, end}, home_);
 }
 
 void SlotCarrier::send_reliably(const slots::Parcel& parcel) {
-  const ByteView body = memory_.at(shm::address_of(parcel.place), parcel.head.content.bytes);
-  reliable_.send(parcel.head, {body, parcel.place}, {&parcel.send, 1});
+  reliable_.send(parcel.head, {body_of(parcel), parcel.place}, {&parcel.send, 1});
 }
 
 void SlotCarrier::tell_address(NodeId to) {
   if (!endpoint_ || is_told_[to]) return;
   is_told_[to] = true;
-  const script::Head head{
-      .comm = group_.id(),
-      .label = {.origin = group_.info.node(), .topic = script::Topic::kAgreement},
-      .content = {own_address_bytes_}};
+  const script::Head head{.comm = group_.id(),
+                          .label = {.origin = group_.info.node(), .topic = Topic::kAgreement},
+                          .content = {own_address_bytes_}};
   const script::Send send{to, script::Urgency::kControl};
   reliable_.send(head, {memory_.at(own_address_, own_address_bytes_), shm::place_of(own_address_)},
                  {&send, 1});

@@ -1,11 +1,12 @@
 #pragma once
 
-// Carries one communicator's pieces as remote writes into slots (src/slots), as one process sees
+// Carries one communicator's messages as remote writes into slots (src/slots), as one process sees
 // it. Every process reads slots and gives orders. That of the node's first rank also has the card
 // and the poster. Nothing is set up before the first long operation.
 //
-// Two posters tell each other their cards' addresses in a frame, when one first has a piece for the
-// other. Until they are linked, and whenever the poster gives up on a write, pieces go as frames.
+// Two posters tell each other their cards' addresses in a frame, when one first has a message for
+// the other. Until they are linked, and whenever the poster gives up on a write, messages go as
+// frames.
 //
 // Every method needs the mutex of the process's Players.
 
@@ -27,23 +28,32 @@ struct SlotFabric {
 
   // Null unless the job's transport is libfabric. Both must outlive it.
   static std::unique_ptr<SlotFabric> of(const Settings& settings, const bootstrap::Roster& roster);
-  SlotFabric(const Settings& its_settings, const bootstrap::Roster& its_roster)
-      : settings(its_settings), roster(its_roster) {}
 
-  const Settings& settings;
-  const bootstrap::Roster& roster;
+  net::JobKey job_key;
+  Duration patience;
+  std::function<std::unique_ptr<net::fabric::Card>()> open_card;
+  bool carries_agreements = false;
   std::atomic<uint32_t> endpoints = 0;
 };
 
 class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::SlotEndpoint::Client {
  public:
+  // An operation of 4 MiB needs about 10.
+  static constexpr uint64_t kSetBytes = scaled(16 * kMiB);
+
+  static net::JobKey key_for(const net::JobKey& job_key, CommId id);
+  static slots::Keys keys_for(const net::JobKey& job_key, CommId id);
+  // Any node's, as its players would build it.
+  static script::Script script_of(const protocol::Layout& layout, NodeId node,
+                                  const protocol::Operation& operation, script::Topic topic);
+
   // `reliable` sends frames. All must outlive the carrier.
   SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,
               shm::PathLog& paths);
   ~SlotCarrier() override;
 
-  // Every play that the process's player joins.
-  void join(const script::Play& play);
+  // Before the process's player joins any play. It may become the play's carrier.
+  void join(script::Play& play);
   void send(const script::Head& head, const script::Body& body,
             std::span<const script::Send> sends) override;
   // As Player::play, but it also takes messages from their slots.
@@ -66,29 +76,37 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   void attach();
   void open_endpoint();
   void tell_address(NodeId to);
+  bool read(script::Player& player, slots::Reader::Haste haste);
 
   Status write(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end) override;
+  bool write_short(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end);
   void send_reliably(const slots::Parcel& parcel) override;
   void on_written(NodeId to, uint32_t body_bytes) override { poster_->on_written(to, body_bytes); }
   void on_failed(NodeId to) override { poster_->on_failed(to); }
+  std::span<std::byte> body_of(const slots::Parcel& parcel) const;
 
   const Group& group_;
   shm::CommMemory& memory_;
   SlotFabric& fabric_;
   script::Carrier& reliable_;
   shm::PathLog& paths_;
-  net::JobKey key_;
-  slots::Keys keys_;
   net::Home home_;
+  uint32_t local_index_;
 
+  slots::Rota rota_;
+  bool has_pieces_ = false;  // In some operation that it has joined.
   uint32_t rows_played_ = 0;
+  std::unique_ptr<const slots::Keys> keys_;
   std::optional<slots::Area> area_;
   std::optional<slots::Reader> reader_;
-  std::optional<slots::Poster> poster_;
-  std::optional<net::fabric::SlotEndpoint> endpoint_;
+  std::unique_ptr<slots::Poster> poster_;
+  std::unique_ptr<net::fabric::SlotEndpoint> endpoint_;
   shm::Address own_address_{};  // Of the card's address, in the node's memory.
   uint32_t own_address_bytes_ = 0;
   std::vector<bool> is_told_;  // By node.
+  // The latest short write, which the next may repeat to another node.
+  std::pair<Seq, script::Label> veiled_message_{};
+  std::array<std::byte, slots::kShortSlotBytes> veiled_{};
 };
 
 }  // namespace lc::runtime

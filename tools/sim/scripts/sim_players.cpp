@@ -72,6 +72,7 @@ void SimPlayers::open(Seq seq, const protocol::Operation& operation, OpenCall& c
   const auto agreement = [&] { return script::agreement_script(world_.layout, node_, radix); };
   const script::Play* pieces =
       operation.is_bulk() ? add(grids_.get(operation, grid), nullptr) : nullptr;
+  if (pieces != nullptr) slots_.enter(seq);
   add(agreements_.get(radix, agreement), pieces);
   opened_ = seq;
 }

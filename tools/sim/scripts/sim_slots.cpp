@@ -33,17 +33,19 @@ SimSlots::SimSlots(World& world, NodeId node, Cores& cores, Places& places)
       places_(places),
       memory_(kAreaBytes),
       area_({memory_.as<std::byte>(), kAreaBytes}, 1, kSetBytes),
-      poster_(area_, public_keys(), world.ledgers.of(node), *this,
-              {node, world.layout.node_count(), slots::Window::for_nodes(world.layout.node_count()),
-               kPatience, [&world](NodeId peer, const protocol::Operation& operation) {
-                 return script::grid_script(world.layout, peer, operation);
-               }}) {}
+      poster_(
+          area_, public_keys(), world.ledgers.of(node), *this,
+          {node, world.layout.node_count(), slots::Window::for_nodes(world.layout.node_count()),
+           kPatience, [&world](NodeId peer, const protocol::Operation& operation, script::Topic) {
+             return script::grid_script(world.layout, peer, operation);
+           }}) {}
 
 // ---- Sending ----
 
 void SimSlots::send(const script::Head& head, const script::Body& body,
                     std::span<const script::Send> sends) {
-  if (head.label.topic == script::Topic::kPieces) return orders_.push({head, body.place, sends});
+  if (head.label.topic == script::Topic::kPieces)
+    return orders_.push({head, rota_.set_of(head.seq, head.label.topic), body.place, sends});
   for (const script::Send& each : sends)
     control_writes_.push(transfer_of({head, body.place, each}));
 }
@@ -73,7 +75,7 @@ std::optional<Transfer> SimSlots::prepare_write() {
 void SimSlots::give_poster_a_turn() {
   for (; !orders_.empty(); orders_.drop_front()) {
     Order& order = orders_.front();
-    order.sends = area_.rings().front().push(order.head, order.place, order.sends);
+    order.sends = area_.rings().front().push(order.head, order.set, order.place, order.sends);
     if (!order.sends.empty()) break;
   }
   poster_.take_turn(world_.now());

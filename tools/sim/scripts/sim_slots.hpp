@@ -40,6 +40,8 @@ class SimSlots final : public script::Carrier, slots::Wire {
 
   SimSlots(World& world, NodeId node, Cores& cores, Places& places);
 
+  // For every operation with pieces.
+  void enter(Seq seq) { rota_.enter(seq); }
   void send(const script::Head& head, const script::Body& body,
             std::span<const script::Send> sends) override;
 
@@ -56,6 +58,7 @@ class SimSlots final : public script::Carrier, slots::Wire {
  private:
   struct Order {
     script::Head head;
+    slots::Set set;
     uint64_t place;
     std::span<const script::Send> sends;
   };
@@ -77,6 +80,7 @@ class SimSlots final : public script::Carrier, slots::Wire {
   LazyPages memory_;  // Only its ring of orders is touched.
   slots::Area area_;
   slots::Poster poster_;
+  slots::Rota rota_;
   Fifo<Order> orders_;  // The ranks' rings, as one.
   Fifo<Transfer> control_writes_;
   Fifo<Transfer> piece_writes_;  // Of the poster's turn, which have yet to take their time.
