@@ -23,6 +23,13 @@ target_link_libraries(rig_calibrate PRIVATE lc_calibrate lc_rig)
 add_executable(rig_contention contention.cpp)
 target_link_libraries(rig_contention PRIVATE lc_calibrate lc_engine)
 
+find_package(CLI11 REQUIRED)
+add_executable(rig_replay replay/link.cpp replay/meter.cpp replay/peers.cpp replay/rank.cpp
+               replay/replay.cpp replay/scene.cpp
+               ${PROJECT_SOURCE_DIR}/src/runtime/scripts/slot_carrier.cpp)
+target_include_directories(rig_replay PRIVATE ${PROJECT_SOURCE_DIR}/benchmarks)
+target_link_libraries(rig_replay PRIVATE lc_net lc_shm lc_slots CLI11::CLI11)
+
 # In a folder of their own, so that no search path finds the stand-in by accident.
-set_target_properties(rig_fabric rig_calibrate rig_contention PROPERTIES
+set_target_properties(rig_fabric rig_calibrate rig_contention rig_replay PROPERTIES
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/rig RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/rig)
