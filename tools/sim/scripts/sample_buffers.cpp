@@ -32,8 +32,8 @@ std::optional<script::Outcome> SampleBuffers::reduce(script::RowId /*id*/, const
                         .bytes = ranks.size() * count * sizeof(double)};
   std::vector<protocol::Addend> samples;
   for (size_t index = 0; index < addends.size(); ++index) {
-    const auto& [content, place] = addends[index];
-    samples.push_back({places_[place], content.form, play_.script->rows()[row.needs[index]].ranks});
+    const auto& [content, place, counted] = addends[index];
+    samples.push_back({places_[place], content.form, counted});
     operands.add(content.form, content.bytes);
   }
   const Form form = row.action == Action::kRound ? Form::kRaw : Form::kPartial;
