@@ -17,6 +17,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | Question | Outcome |
 |---|---|
 | [How to sum exactly, and fast?](exact-sums.md) | Blocks of 256 elements are added as integers on a guessed scale. Out of cache, that costs what a plain sum does. |
+| [A sum that does not depend on the decomposition?](sums-of-terms.md) | Each rank adds its terms into one wide integer, in less time than a plain loop takes, and an allreduce adds those. |
 | [Would one pass be quicker?](one-pass.md) | Out of cache, by a tenth to a half. In cache the separate passes were already lean. |
 | [Averages, and 16-bit floats?](averages.md) | They use the same exact sum. An average is divided before the only rounding. |
 | [How does a partial sum travel?](wire-format.md) | Each block as integers of one width, or as the operands if those are shorter. |

@@ -261,6 +261,16 @@ LC_API lc_status lc_allreduce(lc_comm* comm, const void* in, void* out, uint64_t
 LC_API lc_status lc_iallreduce(lc_comm* comm, const void* in, void* out, uint64_t count,
                                lc_type type, lc_op op, lc_request** request);
 
+/* The exact sum of the terms of all ranks, rounded once, so it has the same bits however they are
+ * shared out, and among however many ranks. It makes `sum_count` such sums. `terms` holds this
+ * rank's `term_count` terms of the first, then those of the second, and so on. Only `term_count`
+ * may differ between ranks, and it may be 0. `type` is LC_FLOAT64 or LC_FLOAT32. A sum of zero is
+ * +0. The buffers may overlap. */
+LC_API lc_status lc_sum_terms(lc_comm* comm, const void* terms, uint64_t term_count, void* sums,
+                              uint64_t sum_count, lc_type type);
+LC_API lc_status lc_isum_terms(lc_comm* comm, const void* terms, uint64_t term_count, void* sums,
+                               uint64_t sum_count, lc_type type, lc_request** request);
+
 /* `out` is used at the root only. */
 LC_API lc_status lc_reduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
                            lc_op op, int root);

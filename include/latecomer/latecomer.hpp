@@ -7,6 +7,7 @@
 #include <chrono>
 #include <exception>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <span>
@@ -114,15 +115,15 @@ using InputLike = std::span<const Element<Range>>;
 // A temporary container is refused: it would be gone before a request completes.
 template <typename Range>
 concept Array = std::ranges::contiguous_range<Range> && std::ranges::borrowed_range<Range> &&
-                std::is_trivially_copyable_v<Element<Range>>;
+    std::is_trivially_copyable_v<Element<Range>>;
 
 // The same for the input of a request: a span, but not of a temporary container.
 template <typename T>
 struct Lasting : std::span<const T> {
   Lasting() = default;
   template <std::convertible_to<std::span<const T>> From>
-    requires(std::ranges::borrowed_range<From> || !std::ranges::range<From>)
-  Lasting(From&& from) : std::span<const T>(std::forward<From>(from)) {}
+  requires(std::ranges::borrowed_range<From> || !std::ranges::range<From>) Lasting(From&& from)
+      : std::span<const T>(std::forward<From>(from)) {}
   template <std::contiguous_iterator First, typename Last>
   Lasting(First first, Last end_or_count) : std::span<const T>(first, end_or_count) {}
 };
@@ -379,6 +380,15 @@ class Communicator {
     return {get(), in, op};
   }
 
+  // `terms` is cut into equal runs, one for each of the `sums`.
+  template <detail::Array Sums>
+  Request isum_terms(detail::LastingLike<Sums> terms, Sums&& sums) {
+    const size_t count = std::ranges::size(sums);
+    const size_t each = count == 0 ? 0 : (terms.size() + count - 1) / count;
+    return start(lc_isum_terms, if_sized(terms, each * count), each, std::ranges::data(sums), count,
+                 kType<Sums>);
+  }
+
   // `out` may be empty except at the root.
   template <detail::Array Out>
   Request ireduce(detail::LastingLike<Out> in, Out&& out, lc_op op, int root) {
@@ -409,6 +419,16 @@ class Communicator {
                  count_to_move<Out>(count), kTypeToMove<Out>);
   }
 
+  template <detail::Array Out>
+  Request iallgatherv(detail::LastingLike<Out> in, Out&& out, std::span<const uint64_t> counts) {
+    const bool fits = std::cmp_equal(counts.size(), size()) && counts[rank()] == in.size() &&
+                      std::reduce(counts.begin(), counts.end()) == std::ranges::size(out);
+    std::vector<uint64_t> moved(counts.size());
+    std::ranges::transform(counts, moved.begin(), count_to_move<Out>);
+    return start(lc_iallgatherv, in.data(), std::ranges::data(out), fits ? moved.data() : nullptr,
+                 kTypeToMove<Out>);
+  }
+
   Request ibarrier() { return start(lc_ibarrier); }
 
   Request ihalo(std::span<const lc_halo_send> sends, std::span<const lc_halo_receive> receives) {
@@ -424,14 +444,24 @@ class Communicator {
     iallreduce(in, out, op).wait();
   }
   template <typename T>
-    requires(!std::ranges::range<T>)
-  [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
+  requires(!std::ranges::range<T>) [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
     check(lc_allreduce(get(), &value, &value, 1, detail::type_of<T>(), op));
     return value;
   }
   template <detail::Array In>
   SharedResult<detail::Element<In>> allreduce_shared(In&& in, lc_op op = LC_SUM) {
     return iallreduce_shared(in, op).wait();
+  }
+  template <detail::Array Sums>
+  void sum_terms(detail::InputLike<Sums> terms, Sums&& sums) {
+    isum_terms(terms, sums).wait();
+  }
+  template <std::ranges::contiguous_range Terms>
+  [[nodiscard]] detail::Element<Terms> sum_terms(const Terms& terms) {
+    detail::Element<Terms> sum{};
+    check(lc_sum_terms(get(), std::ranges::data(terms), std::ranges::size(terms), &sum, 1,
+                       kType<Terms>));
+    return sum;
   }
   template <detail::Array Out>
   void reduce(detail::InputLike<Out> in, Out&& out, lc_op op, int root) {
@@ -448,6 +478,10 @@ class Communicator {
   template <detail::Array Out>
   void allgather(detail::InputLike<Out> in, Out&& out) {
     iallgather(in, out).wait();
+  }
+  template <detail::Array Out>
+  void allgatherv(detail::InputLike<Out> in, Out&& out, std::span<const uint64_t> counts) {
+    iallgatherv(in, out, counts).wait();
   }
   void barrier() { check(lc_barrier(get())); }
   void halo(std::span<const lc_halo_send> sends, std::span<const lc_halo_receive> receives) {

@@ -1,8 +1,9 @@
 from __future__ import annotations
 
 import functools
+import math
 import operator
-from ctypes import byref, sizeof
+from ctypes import byref, c_uint64, sizeof
 from typing import Any, Callable, Iterable, Optional, Sequence, Tuple, TypeVar, Union, cast
 
 import numpy as np
@@ -178,6 +179,11 @@ class Communicator:
         """The result is read-only and shared by the node, so nothing is copied out. Drop it soon."""
         return self.iallreduce_shared(array, op).wait()
 
+    def sum_terms(self, terms: ArrayLike, *, out: np.ndarray | None = None) -> Any:
+        """The exact sum along the last axis and over all ranks, rounded once. That axis may have
+        any length on each rank, and the bits do not depend on how the terms are shared out."""
+        return self.isum_terms(terms, out=out).wait()
+
     def reduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
                out: np.ndarray | None = None) -> Any:
         """Returns None, and ignores `out`, except at the root."""
@@ -195,6 +201,11 @@ class Communicator:
     def allgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> np.ndarray:
         """Stacks the ranks' arrays along a new first axis. Any dtype but objects will do."""
         return self.iallgather(array, out=out).wait()
+
+    def allgatherv(self, array: ArrayLike, counts: Sequence[int], *,
+                   out: np.ndarray | None = None) -> np.ndarray:
+        """Joins the ranks' arrays along the first axis, whose length on rank r is `counts[r]`."""
+        return self.iallgatherv(array, counts, out=out).wait()
 
     def barrier(self) -> None:
         self.ibarrier().wait()
@@ -225,6 +236,17 @@ class Communicator:
 
         arguments = (given.ctypes.data, byref(loan.address), *_reduction(given, op))
         return self._start(lib.lc_iallreduce_shared, arguments, given, finish)
+
+    @_collective
+    def isum_terms(self, terms: ArrayLike, *, out: np.ndarray | None = None) -> Request[Any]:
+        given = readable(terms, "the terms")
+        if name_of(given.dtype) not in ("float64", "float32"):
+            raise ArgumentError(f"the terms must be float64 or float32, not {name_of(given.dtype)}")
+        result = output(out, given.shape[:-1], given.dtype)
+        arguments = (given.ctypes.data, given.shape[-1] if given.ndim else 1, result.ctypes.data,
+                     *_movement(result))
+        return self._start(lib.lc_isum_terms, arguments, given,
+                           lambda: result[()] if out is None and given.ndim < 2 else result)
 
     @_collective
     def ireduce(self, array: ArrayLike, op: Op = "sum", *, root: int = 0,
@@ -263,6 +285,21 @@ class Communicator:
         result = output(out, (self.size, *given.shape), given.dtype)
         arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_movement(given))
         return self._start(lib.lc_iallgather, arguments, given, lambda: result, outputs)
+
+    @_collective
+    def iallgatherv(self, array: ArrayLike, counts: Sequence[int], *,
+                    out: np.ndarray | None = None) -> Request[np.ndarray]:
+        given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
+        rows = [operator.index(count) for count in counts]
+        if len(rows) != self.size or min(rows) < 0:
+            raise ArgumentError("counts must have one number for each rank, and no negative one")
+        if given.shape[:1] != (rows[self.rank],):
+            raise ArgumentError(f"the input has shape {given.shape}, but its count is {rows[self.rank]}")
+        result, row = output(out, (sum(rows), *given.shape[1:]), given.dtype), math.prod(given.shape[1:])
+        unit, type_code = movement(name_of(given.dtype), row, row * given.itemsize)
+        arguments = (given.ctypes.data, outputs.add(result).ctypes.data,
+                     (c_uint64 * self.size)(*(count * unit for count in rows)), type_code)
+        return self._start(lib.lc_iallgatherv, arguments, given, lambda: result, outputs)
 
     @_collective
     def ibarrier(self) -> Request[None]:

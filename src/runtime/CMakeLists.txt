@@ -53,7 +53,9 @@ add_library(latecomer SHARED
   scripts/piece_stager.cpp
   scripts/players.cpp
   scripts/slot_carrier.cpp
+  stages.cpp
   staging_breaks.cpp
+  sums_of_terms.cpp
   trace.cpp
   trace_folder.cpp
   unacknowledged_sends.cpp

@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "runtime/issue.hpp"
 #include "runtime/lifecycle.hpp"
+#include "runtime/sums_of_terms.hpp"
 
 using lc::protocol::Kind;
 using namespace lc::runtime;
@@ -23,6 +24,11 @@ auto uneven(const void* in, void* out, const uint64_t* counts, lc_type type) {
   return [=](Request& request, const Group& group) {
     prepare_allgatherv(request, group, {Kind::kAllgatherv, in, out, 0, type}, counts);
   };
+}
+
+auto sums_of_terms(lc_comm* comm, TermArguments arguments) {
+  return
+      [=](Request& request, const Group&) { prepare_sum_terms(request, unwrap(comm), arguments); };
 }
 
 template <typename Send, typename Receive>
@@ -176,6 +182,17 @@ lc_status lc_allreduce_shared(lc_comm* comm, const void* in, const void** result
 lc_status lc_iallreduce_shared(lc_comm* comm, const void* in, const void** result, uint64_t count,
                                lc_type type, lc_op op, lc_request** request) {
   return start(__func__, comm, shared(in, result, count, type, op), request);
+}
+
+lc_status lc_sum_terms(lc_comm* comm, const void* terms, uint64_t term_count, void* sums,
+                       uint64_t sum_count, lc_type type) {
+  return run(__func__, comm, sums_of_terms(comm, {terms, term_count, sums, sum_count, type}));
+}
+
+lc_status lc_isum_terms(lc_comm* comm, const void* terms, uint64_t term_count, void* sums,
+                        uint64_t sum_count, lc_type type, lc_request** request) {
+  return start(__func__, comm, sums_of_terms(comm, {terms, term_count, sums, sum_count, type}),
+               request);
 }
 
 lc_status lc_reduce(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,

@@ -226,6 +226,7 @@ void Communicator::deliver(const Posted& posted, ByteView small_result) {
     process_->engine().hand_back();
   copier_.deliver(posted, small_result);
   if (posted.seq != posted.request->last_seq) return;
+  if (posted.request->stages) posted.request->stages->finish();
   buffer_table::remove(*posted.request);
   input_guard_.note_delivered(posted.request->number);
 }
@@ -246,6 +247,10 @@ bool Communicator::post_next(Time now) {
   if (!stager_.slot_free(queue_.size() - unposted_) || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
   if (request.held) return false;
+  if (request.stages && request.stages->next_is_due) {
+    if (!in_flight_.empty()) return false;
+    begin_next_stage(request);
+  }
   const uint32_t ranks = group_->layout().rank_count();
   if (request.next_element == 0) {
     if (request.reads_earlier_output && delivered_ < in_flight_.size()) return false;
@@ -280,7 +285,10 @@ bool Communicator::post_next(Time now) {
   if (!request.internal && request.number <= awaited_locally_)
     memory_.ledger().await_locally(stager_.last_posted());
   request.next_element += operation.count;
-  if (request.next_element == request.call.vector_elements(ranks)) {
+  if (request.next_element < request.call.vector_elements(ranks)) return true;
+  if (request.stages && request.stages->has_next) {
+    request.stages->next_is_due = true;
+  } else {
     request.last_seq = stager_.last_posted();
     ++unposted_;
     if (!request.read_in_place) buffer_table::remove_inputs(request);

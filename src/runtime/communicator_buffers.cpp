@@ -37,6 +37,7 @@ bool Communicator::is_left_in_private_memory(const Request& request) const {
 // exception is a library buffer, which the program has chosen to have read where it lies.
 void Communicator::protect_unread_input(Request& request) noexcept {
   if (!request.pending() || (request.last_seq != 0 && !request.read_in_place)) return;
+  if (request.stages && !request.stages->input_is_due) return;
   try {
     if (!request.reads_earlier_output && is_left_in_private_memory(request)) {
       if (request.input_may_go || request.call.kind == protocol::Kind::kHalo)
@@ -61,7 +62,7 @@ bool Communicator::copy_ahead() {
 bool Communicator::move_output(Request& request, const std::byte* from, std::span<std::byte> to) {
   const std::lock_guard lock(mutex_);
   request.output_may_move = false;
-  if (!request.pending() || request.ready) return false;
+  if (!request.pending() || request.ready || request.stages) return false;
 
   uint64_t unwritten_elements = 0;
   for (size_t i = delivered_; i < in_flight_.size(); ++i) {

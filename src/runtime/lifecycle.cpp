@@ -171,6 +171,7 @@ void require_leave_to_go_on(Communicator& failed, const protocol::Outcome& outco
 }  // namespace
 
 void check(const Request& request) {
+  if (request.stages && request.state == Request::State::kSucceeded) request.stages->check();
   if (request.state != Request::State::kFailed) return;
   if (request.failure_told) *request.failure_told = true;
   throw Error(LC_ERR_FAILED, request.error.empty() ? "the collective failed" : request.error);

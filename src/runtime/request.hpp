@@ -7,6 +7,7 @@
 #include "base/checksum.hpp"
 #include "base/fifo.hpp"
 #include "protocol/core/operation.hpp"
+#include "runtime/stages.hpp"
 #include "shm/exchange.hpp"
 
 namespace lc::runtime {
@@ -40,6 +41,7 @@ struct Request {
   std::vector<uint64_t*> received_bytes;  // As BlockLists::lengths, in shm/outbox.hpp.
   // A part of the previous call, or of making the communicator: it has no number of its own.
   bool internal = false;
+  std::unique_ptr<Stages> stages;  // Null unless the call is made of others.
 
   // The rest is filled in by the communicator, which is not touched once the request has ended.
   Communicator* comm = nullptr;

@@ -1,6 +1,6 @@
 lc_component(sum
   SOURCES accumulator.cpp block_sum.cpp elementwise.cpp exact_sum.cpp kernels.cpp near_overflow.cpp
-          packing.cpp quotient.cpp reduction.cpp
+          packing.cpp quotient.cpp reduction.cpp term_sum.cpp
   LINKS lc_base PkgConfig::HIGHWAY)
 # Processors older than AVX2 get the portable kernels.
 target_compile_definitions(lc_sum PUBLIC "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4)")

@@ -44,6 +44,7 @@ class Accumulator {
   void pack(PlaneLayout layout, int shift, std::byte* planes);
 
   int base() const { return limbs_.base; }
+  const Limbs& limbs() const { return limbs_; }
 
  private:
   bool near_overflow() const { return limbs_.unit(limbs_.top()) > kHighestVectorUnit; }

@@ -1,7 +1,6 @@
 #include "sum/near_overflow.hpp"
 
-#include <cerrno>
-#include <cmath>
+#include "sum/nearest.hpp"
 
 namespace lc::sum {
 namespace {
@@ -25,20 +24,6 @@ void add_element(uint64_t bits, const Limbs& limbs, size_t element) {
   limbs.at[j].of[element] += static_cast<uint64_t>(rest);
 }
 
-// Takes limbs until there are more bits than a double has. The rest are not negative, and are
-// together less than the last bit taken, so setting that bit can stand for them.
-double nearest(const Limbs& limbs, size_t element) {
-  constexpr __int128_t kEnough = __int128_t{1} << 60;
-  int j = limbs.top();
-  __int128_t head = static_cast<int64_t>(limbs.at[j].of[element]);
-  while (j > 0 && -kEnough < head && head < kEnough) {
-    head = head << kDigitBits | limbs.at[--j].of[element];
-  }
-  const int unit = limbs.unit(j);
-  while (j > 0 && (head & 1) == 0) head |= limbs.at[--j].of[element] != 0 ? 1 : 0;
-  return std::ldexp(static_cast<double>(head), unit);
-}
-
 }  // namespace
 
 void split_near_overflow(std::span<const std::byte* const> blocks, const Limbs& limbs) {
@@ -51,9 +36,10 @@ void split_near_overflow(std::span<const std::byte* const> blocks, const Limbs& 
 }
 
 void round_near_overflow(const Limbs& limbs, std::byte* out) {
-  const int callers_errno = errno;  // ldexp reports an overflow there.
-  for (size_t i = 0; i < limbs.rows * kRowElements; ++i) store(nearest(limbs, i), out, i);
-  errno = callers_errno;
+  for (size_t i = 0; i < limbs.rows * kRowElements; ++i) {
+    const auto digit_at = [&](int j) { return limbs.at[j].of[i]; };
+    store(nearest<double, kDigitBits>(digit_at, limbs.top(), limbs.base), out, i);
+  }
 }
 
 }  // namespace lc::sum

@@ -28,6 +28,15 @@ program module_test
   call expect(lc_allreduce(comm, x, x, 1_c_int64_t, LC_FLOAT64, LC_SUM) == LC_OK, "allreduce")
   call expect(x == 1 .and. shared == 1, "the exact sum")
 
+  many = [1d100, 1d0, -1d100, 1d0, 2d0, 3d0]
+  call expect(lc_sum_terms(comm, many(:3 * min(rank, 1)), x) == LC_OK, "sum_terms")
+  call expect(x == 2, "the exact sum of the terms")
+  call expect(lc_isum_terms(comm, many(6:1:-1), 2, request) == LC_OK, "isum_terms")
+  call expect(lc_wait(request, own) == LC_OK, "its wait")
+  call expect(all(own == [18, 3]), "its two sums")
+  call refused(lc_sum_terms(comm, many(:5), own), "must be a multiple")
+  call refused(lc_sum_terms(comm, [1, 2], done), "must be real")
+
   many = [1, 2, 3, 4, 5, 6]
   call expect(lc_reduce_scatter(comm, many, own, 2, LC_FLOAT64, LC_SUM) == LC_OK, "reduce_scatter")
   call expect(all(own == 3 * many(2 * rank + 1:2 * rank + 2)), "its block")

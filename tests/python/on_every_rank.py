@@ -42,6 +42,21 @@ class Collectives(unittest.TestCase):
         assert_array_equal(out, EXACT.ravel())
         assert_array_equal(comm.allreduce(own, out=own), EXACT)
 
+    def test_a_sum_of_terms_does_not_depend_on_who_has_them(self):
+        terms = wide(0, (3, 1000))
+        own = terms[:, comm.rank**2:1000 if comm.rank + 1 == comm.size else (comm.rank + 1)**2].copy()
+        assert_array_equal(comm.sum_terms(own), [math.fsum(row) for row in terms], strict=True)
+        self.assertEqual(comm.isum_terms(own[0]).wait(), math.fsum(terms[0]))
+        self.assertIs(type(comm.sum_terms(np.ones(comm.rank, "f4"))), np.float32)
+        self.assertEqual(comm.sum_terms([1e100, 1.0, -1e100] * comm.rank), RANK_SUM)
+        self.assertRaisesRegex(latecomer.ArgumentError, "float64 or float32", comm.sum_terms, [1])
+
+    def test_allgatherv_joins_unequal_blocks(self):
+        for dtype in "f8", "i2":
+            blocks = [np.full((rank, 3), rank, dtype) for rank in RANKS]
+            assert_array_equal(comm.allgatherv(blocks[comm.rank], RANKS), np.concatenate(blocks), strict=True)
+        self.assertRaisesRegex(latecomer.ArgumentError, "its count is 2", comm.allgatherv, [1], [2] * comm.size)
+
     def test_every_type_and_operation_agrees_with_numpy(self):
         arithmetic = {"sum": np.add, "min": np.minimum, "max": np.maximum}
         bitwise = {f"{kind}_{name}": getattr(np, f"{numpy_kind}_{name}")

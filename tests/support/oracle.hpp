@@ -16,6 +16,14 @@ using Inputs = std::vector<std::vector<T>>;
 template <typename T>
 std::vector<T> exact_sum(const Inputs<T>& inputs);
 
+// As lc_sum_terms defines it: the same of one list of terms, to which +0 is added.
+template <typename T>
+T exact_sum_of_terms(const std::vector<T>& terms) {
+  Inputs<T> inputs{{T{0}}};
+  for (const T term : terms) inputs.push_back({term});
+  return exact_sum(inputs).front();
+}
+
 // Empty if the two are the same bit for bit, and otherwise a description of where they first
 // differ.
 template <typename T>

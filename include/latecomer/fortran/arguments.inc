@@ -24,6 +24,7 @@ module latecomer_arguments
     enumerator :: CALL_BROADCAST, CALL_ALLGATHER, CALL_ALLGATHERV, CALL_BARRIER, CALL_HALO
     enumerator :: CALL_WAIT, CALL_WAIT_ALL, CALL_TEST, CALL_WAIT_FOR
     enumerator :: CALL_WAIT_LOCAL, CALL_TEST_LOCAL, CALL_WAIT_LOCAL_FOR
+    enumerator :: CALL_SUM_TERMS
   end enum
   integer, parameter :: ANY_ELEMENT = 0, INTEGER_ELEMENT = 1, LOGICAL_ELEMENT = 2
   integer, parameter :: REAL_ELEMENT = 3, COMPLEX_ELEMENT = 4, POINTER_ELEMENT = 5

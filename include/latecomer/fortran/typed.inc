@@ -4,7 +4,8 @@
   public :: lc_allreduce, lc_iallreduce, lc_allreduce_shared, lc_iallreduce_shared, lc_reduce, &
         lc_ireduce, lc_reduce_scatter, lc_ireduce_scatter, lc_broadcast, lc_ibroadcast, &
         lc_allgather, lc_iallgather, lc_allgatherv, lc_iallgatherv, lc_halo, lc_ihalo, lc_wait, &
-        lc_test, lc_wait_for, lc_wait_local, lc_test_local, lc_wait_local_for, lc_wait_all
+        lc_test, lc_wait_for, lc_wait_local, lc_test_local, lc_wait_local_for, lc_wait_all, &
+        lc_sum_terms, lc_isum_terms
 
   interface lc_allreduce
     module procedure allreduce
@@ -17,6 +18,12 @@
   end interface
   interface lc_iallreduce_shared
     module procedure iallreduce_shared
+  end interface
+  interface lc_sum_terms
+    module procedure sum_terms
+  end interface
+  interface lc_isum_terms
+    module procedure isum_terms
   end interface
   interface lc_reduce
     module procedure reduce_to_root
@@ -111,6 +118,21 @@ contains
     integer(c_int), intent(in), optional :: type
     iallreduce_shared = start(arguments(CALL_ALLREDUCE_SHARED, element, comm, op), request, in, &
         type=type)
+  end function
+
+  integer(c_int) function sum_terms(comm, in, out)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    sum_terms = run(arguments(CALL_SUM_TERMS, element, comm), in, out)
+  end function
+
+  integer(c_int) function isum_terms(comm, in, sum_count, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    integer(c_int), intent(in) :: sum_count
+    type(lc_request), intent(out) :: request
+    isum_terms = start(arguments(CALL_SUM_TERMS, element, comm, count=sum_count), request, in)
   end function
 
   integer(c_int) function reduce_to_root(comm, in, out, op, root)

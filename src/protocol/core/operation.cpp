@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sum/term_sum.hpp"
+
 namespace lc::protocol {
 
 namespace {
@@ -10,6 +12,21 @@ namespace {
 NodeRange block_nodes(const Call& call, ElementRange range, const Layout& layout) {
   const uint64_t block = call.block_elements();
   return layout.nodes_of(range.first / block, (range.end() - 1) / block);
+}
+
+std::string describe_purpose(const Call& call) {
+  const uint64_t sums = call.count / sum::TermSum::kWords;
+  switch (static_cast<Purpose>(call.root)) {
+    case Purpose::kSumDoubleTerms:
+      return fmt::format("sum_terms({} x float64)", sums);
+    case Purpose::kSumFloatTerms:
+      return fmt::format("sum_terms({} x float32)", sums);
+    case Purpose::kSave:
+      return "save";
+    case Purpose::kRestore:
+      return "restore";
+  }
+  return "an unknown collective";
 }
 
 }  // namespace
@@ -38,6 +55,8 @@ ElementRange Call::output_of(Rank rank, uint32_t rank_count) const {
 }
 
 std::string describe(const Call& call) {
+  if (call.root != 0 && (call.kind == Kind::kAllreduce || call.kind == Kind::kAllgather))
+    return describe_purpose(call);
   const std::string data =
       fmt::format("{} x {}", call.count, sum::name_of(static_cast<lc_type>(call.type)));
   const std::string_view op = sum::name_of(static_cast<lc_op>(call.op));

@@ -75,6 +75,15 @@ struct Call {
   ElementRange output_of(Rank rank, uint32_t rank_count) const;
 };
 
+// The call of the user's that a collective stands for, if it is not that call itself. Such a one
+// has no root, and holds this in its place, so that it matches no other.
+enum class Purpose : Rank { kSumDoubleTerms = 1, kSumFloatTerms, kSave, kRestore };
+
+inline Call call_for(Purpose purpose, Call call) {
+  call.root = static_cast<Rank>(purpose);
+  return call;
+}
+
 std::string describe(const Call& call);
 std::string describe_mismatch(Rank a, const Call& a_call, Rank b, const Call& b_call);
 // For two nodes, each of whose ranks agree among themselves.

@@ -31,7 +31,8 @@ constexpr std::array<const char*, 2> kNames[] = {{"lc_allreduce", "lc_iallreduce
                                                  {"lc_wait_for"},
                                                  {"lc_wait_local"},
                                                  {"lc_test_local"},
-                                                 {"lc_wait_local_for"}};
+                                                 {"lc_wait_local_for"},
+                                                 {"lc_sum_terms", "lc_isum_terms"}};
 
 const char* name_of(const Arguments& arguments, bool starts = false) {
   return kNames[static_cast<size_t>(arguments.function)][starts ? 1 : 0];
@@ -195,6 +196,6 @@ lc_status lc_fortran_call(void* arguments, const void* views, void* requests) {
   Arguments& given = *static_cast<Arguments*>(arguments);
   const Views& arrays = *static_cast<const Views*>(views);
   const std::span open(static_cast<OpenRequest**>(requests), given.request_count);
-  if (given.function >= Function::kWait) return wait_for_all(given, arrays, open);
+  if (is_wait(given.function)) return wait_for_all(given, arrays, open);
   return open.empty() ? run_collective(given, arrays) : start_collective(given, arrays, open[0]);
 }

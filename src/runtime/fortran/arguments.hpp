@@ -28,7 +28,12 @@ enum class Function : int {
   kWaitLocal,
   kTestLocal,
   kWaitLocalFor,
+  kSumTerms,
 };
+
+constexpr bool is_wait(Function function) {
+  return function >= Function::kWait && function <= Function::kWaitLocalFor;
+}
 
 // The type with which the module's procedure declares its arrays.
 struct Element {
@@ -86,7 +91,9 @@ struct Arguments {
   lc_op op;
   int root;
   int type;
-  int64_t count;  // For Category::kAny. In kWaitAll, a bit for each output that may be a copy.
+  // For Category::kAny. In kWaitAll, a bit for each output that may be a copy. In the request of
+  // kSumTerms, the number of sums.
+  int64_t count;
   double timeout_s;
   int done;
   int64_t request_count;  // 0 for a blocking collective.

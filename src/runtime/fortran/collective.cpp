@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "runtime/arguments.hpp"
+#include "runtime/sums_of_terms.hpp"
 
 namespace lc::runtime::fortran {
 
@@ -208,6 +209,19 @@ struct Preparation {
     set_buffers(request, group, vector);
   }
 
+  void prepare_terms() {
+    const Element element = arguments.element;
+    require(element.category == kReal, "the terms must be real(8) or real(4)");
+    const int64_t sums = blocking ? views.outs[0].count : arguments.count;
+    require(sums > 0 && sums < kMostElements, "the number of sums must be known, and at least 1");
+    const uint64_t terms = in.known_bytes() / element.bytes;
+    require(terms % sums == 0, "the number of terms must be a multiple of that of the sums");
+    prepare_sum_terms(request, comm,
+                      {input(start_of_array(in.known_bytes())), terms / sums,
+                       output(element, start_of_array(sums * element.bytes)),
+                       static_cast<uint64_t>(sums), *type_to_reduce(element, LC_SUM)});
+  }
+
   void prepare_blocks() {
     const HaloSide sent(views.list, arguments.element.bytes);
     const HaloSide received(views.receives, arguments.element.bytes);
@@ -225,6 +239,7 @@ void prepare_collective(Request& request, Communicator& comm, const Arguments& a
   if (arguments.function == Function::kBarrier)
     return prepare(request, comm.group(), {Kind::kBarrier});
   Preparation preparation{request, comm, arguments, views, buffers};
+  if (arguments.function == Function::kSumTerms) return preparation.prepare_terms();
   arguments.function == Function::kHalo ? preparation.prepare_blocks()
                                         : preparation.prepare_vector();
 }
