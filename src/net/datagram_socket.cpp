@@ -2,6 +2,8 @@
 
 #include <linux/errqueue.h>
 #include <linux/pkt_sched.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/check.hpp"
@@ -144,6 +146,14 @@ std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {
     if (auto datagram = state_->seal->open(ByteView(state_->packet).first(count))) return datagram;
   }
   return std::nullopt;
+}
+
+Duration DatagramSocket::age_of_latest() const {
+  timespec came{};
+  if (::ioctl(state_->sockets[state_->turn].get(), SIOCGSTAMPNS, &came) != 0) return {};
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() -
+                       std::chrono::seconds(came.tv_sec) - Duration(came.tv_nsec);
+  return std::max(age, Duration(0));
 }
 
 void DatagramSocket::reply(JobRank to, ByteView bytes) {

@@ -63,6 +63,8 @@ class DatagramSocket {
   // For the caller to send, before any later datagram or never.
   void seal_for_later(JobRank to, ByteView bytes, std::vector<Sealed>& packets);
   std::optional<Datagram> receive();
+  // Since the kernel received it. The kernel notes that only once it has been asked.
+  Duration age_of_latest() const;
   // To where the latest datagram came from, whose sender that must be. It needs no directory.
   void reply(JobRank to, ByteView bytes);
 

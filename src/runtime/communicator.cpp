@@ -176,7 +176,11 @@ std::optional<ByteView> Communicator::small_result_of(const Posted& posted) {
   if (!is_committed && !by_verdict) return std::nullopt;
   // Before the result is read: this process's engine may have written it, and another process have
   // committed. Only this lock shows that order to ThreadSanitizer.
-  if (player_) process_->engine().players().let_go();
+  if (player_) {
+    Players& players = process_->engine().players();
+    players.let_go();
+    if (players.has_unsent()) process_->engine().leave_plays();
+  }
   if (is_committed) return ledger.result(posted.seq);
   return outcome->small_result(posted.seq, posted.operation.small_result_bytes());
 }
@@ -278,7 +282,7 @@ bool Communicator::post_next(Time now) {
     throw;
   }
   bytes_in_flight_ += operation.bytes();
-  if (!request.blocks && group_->runs_engine() && group_->info.scripted.covers(operation)) {
+  if (!request.blocks && !group_->info.single_node() && group_->info.scripted.covers(operation)) {
     process_->engine().leave_plays();
     memory_.wake_engine(0);
   }

@@ -75,7 +75,7 @@ void Communicator::fail_all(Time now) noexcept {
             ? lc_failure{outcome.complaint.cause, first, false, true, named_.data(), named_.size()}
             : lc_failure{LC_CAUSE_LOST, first, doubt};
   }
-  if (player_) process_->engine().players().let_go();
+  if (player_) process_->engine().players().give_up(*player_);
   in_flight_.clear();
   input_guard_.forget_all();
   completed_ = unposted_ = delivered_ = 0;

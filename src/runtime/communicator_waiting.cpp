@@ -190,7 +190,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
-    const bool has_turns = drives && !watch_agreement(spinner);
+    const bool has_turns = !(may_spin && watch_agreement(spinner)) && drives;
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
     engine_idle = !has_turns ||
@@ -262,7 +262,7 @@ bool Communicator::takes_over_engine() {
   const CoreBudget& core_budget = process_->core_budget();
   const std::lock_guard lock(mutex_);
   const bool is_main = group_->local_index() == 0;
-  if (!is_main && !player_ && !engine_carries_pieces()) return false;
+  if (!is_main && !group_->all_ranks_send() && !engine_carries_pieces()) return false;
   if (is_main && ranks_lend_cores() && process_->engine().start_io_threads(*group_)) return true;
   if (engine::rank_drives(core_budget.own_core, core_budget.spare_cores, bytes_in_flight_))
     return true;
@@ -314,7 +314,7 @@ void Communicator::watch_only_operation() {
 // datagrams. This plays them until then, or for a short while. Returns false if the engine's turns
 // are needed too.
 bool Communicator::watch_agreement(Spinner& spinner) {
-  if (!player_ || player_->expects_frames()) return false;
+  if (!player_ || group_->info.single_node() || player_->expects_frames()) return false;
   std::unique_lock lock(mutex_);
   const auto is_short_script = [&](const Posted& posted) {
     return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation) &&
@@ -323,7 +323,7 @@ bool Communicator::watch_agreement(Spinner& spinner) {
   if (in_flight_.empty() || !std::ranges::all_of(in_flight_, is_short_script)) return false;
   const Seq seq = in_flight_.front().seq;
   // A request that has completed may be the very one that is awaited.
-  const bool may_stay = completed_ == 0 && !has_backlog();
+  const bool may_stay = completed_ == 0 && !has_backlog() && process_->core_budget().own_core;
   lock.unlock();
   Players& players = process_->engine().players();
   Time now = monotonic_now();

@@ -150,7 +150,7 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
           .on_outcome = on_outcome,
           .on_join_request = [this] { return join_successor(); },
           .last_use = &last_use_,
-          .all_ranks_send = group_->info.scripted.any()};
+          .all_ranks_send = group_->all_ranks_send()};
 }
 
 // The watchdog thread must not wait for a program that is shrinking, and may have lost its core.

@@ -26,11 +26,13 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
   for (const Rank local : info.local_ranks())
     local_processes.push_back(process.local_process(members[local]));
   const size_t recovery_bytes = Watchdog::shared_bytes(local_processes.size(), members.size());
+  auto agreement = CommPlayer::agreement_of(info, process.tuning());
   auto memory = std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
                                                   recovery_bytes, net::body_key_of(roster.key),
-                                                  CommPlayer::agreement_rows(info));
+                                                  agreement ? agreement->rows().size() : 0);
   memory->ledger().mechanisms().disable(process.tuning().disabled);
-  return std::make_shared<Group>(Group{info, std::move(members), std::move(memory)});
+  return std::make_shared<Group>(
+      Group{info, std::move(members), std::move(memory), std::move(agreement)});
 }
 
 }  // namespace lc::runtime

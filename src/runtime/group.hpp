@@ -13,6 +13,7 @@ struct Group {
   shm::CommInfo info;
   std::vector<JobRank> members;  // By rank.
   std::shared_ptr<shm::CommMemory> memory;
+  std::shared_ptr<const script::Script> agreement;  // The node's. Null if nothing has a script.
 
   CommId id() const { return info.id; }
   enum class Child : uint64_t { kStripe, kSplit, kCreate };
@@ -26,9 +27,10 @@ struct Group {
     return members[ranks[engine::host_of(number, ranks.size())]];
   }
   uint32_t local_index() const { return layout().local_index(info.rank); }
-  // Every process that plays scripts has messages of its own.
+  // Otherwise only a node's engines have connections.
+  bool all_ranks_send() const { return info.scripted.long_sums || info.scripted.halos; }
   bool runs_engine() const {
-    return !info.single_node() && (info.scripted.any() || local_index() < info.engines);
+    return !info.single_node() && (all_ranks_send() || local_index() < info.engines);
   }
   // The local ranks that have not entered `seq`, which must not be over.
   std::vector<Rank> absent_ranks(Seq seq) const {

@@ -83,6 +83,7 @@ protocol::Tuning tuning_from(const Settings& settings) {
   tuning.row_forced = settings.row_nodes != 0;
   tuning.disabled = protocol::parse_mechanisms(settings.disable);
   tuning.scripted = protocol::Scripted::parse(settings.scripts);
+  tuning.scripted.short_calls = true;
   return tuning;
 }
 
@@ -141,7 +142,7 @@ Process::Offered Process::join(bootstrap::Discovery& discovery, bool rejoins,
     std::unique_ptr<net::Transport> transport = open_transport(discovery);
     control_socket_ = std::make_unique<net::DatagramSocket>(settings_, rails);
     std::unique_ptr<net::DatagramSocket> agreement_socket;
-    if (tuning_.scripted.short_calls && settings_.over_tcp() && discovery.node_count() > 1)
+    if (settings_.over_tcp() && discovery.node_count() > 1)
       agreement_socket = DatagramCarrier::open_socket(settings_, rails, so_far.node_of.size());
     const StandIn stand_in(so_far, *control_socket_);
     world_file_ = shm::create_shared_file("latecomer-comm");

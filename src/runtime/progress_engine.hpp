@@ -164,11 +164,10 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
 
   std::mutex mutex_;
   std::condition_variable standby_ends_;
-  bool has_served_ = false;
+  std::atomic<bool> has_served_ = false;
   std::vector<Command> commands_;
   std::atomic<bool> commands_waiting_ = false;
   std::atomic<bool> stopping_ = false;
-  std::atomic<bool> has_sent_quickly_ = false;  // On Lane::kQuick, ever.
   std::atomic<uint64_t> flushes_wanted_ = 0;
   std::atomic<uint64_t> flushes_done_ = 0;
   BackgroundThread thread_;

@@ -52,7 +52,7 @@ void ProgressEngine::delist_for_exit() {
 
 void ProgressEngine::flush() {
   // A script's commit does not wait for its frames to leave the pacer or the transport.
-  if (!has_sent_quickly_ && !deps_.tuning.scripted.any()) return;
+  if (!has_served_) return;
   const uint64_t number = ++flushes_wanted_;
   hand_back();
   deps_.self.wake_engine();

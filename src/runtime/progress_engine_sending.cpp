@@ -76,7 +76,6 @@ bool ProgressEngine::send_envelopes() {
     // Each peer has one of these at most. If they were stamped together and then written one after
     // another, the last would seem to have had a long way.
     if (!quick) return;
-    has_sent_quickly_.store(true, std::memory_order_relaxed);
     transport_->flush();
     now_ = monotonic_now();
     // On shared cores a hop mostly waits for one, which the link's figures leave out.

@@ -47,7 +47,7 @@ bool lends_cores(const Process& process, const Group& group, uint64_t bytes_in_f
   const bool fast_link = !group.memory->header().link_policy.load().one_core_is_enough;
   return engine::lends_cores(process.core_budget().own_core, fast_link, group.layout().node_count(),
                              bytes_in_flight) &&
-         process.settings().over_tcp() && !group.info.scripted.any() &&
+         process.settings().over_tcp() && !group.all_ranks_send() &&
          group.memory->ledger().mechanisms().try_use(protocol::Mechanism::kIoThreads);
 }
 

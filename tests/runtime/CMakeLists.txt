@@ -186,15 +186,13 @@ if(NOT LATECOMER_SANITIZE)
   target_link_libraries(${program} PRIVATE latecomer)
   job_test(exit_after_free 2 2 "*")
   job_test(exit_without_free 2 2 "*" LC_TEST_WITHOUT_FREE=1)
-  job_test(scripted_exit_after_free 2 2 "*" LATECOMER_SCRIPTS=short)
-  job_test(scripted_exit_without_free 2 2 "*" LATECOMER_SCRIPTS=short LC_TEST_WITHOUT_FREE=1)
 
   add_executable(lost_datagrams_test job.cpp lost_datagrams_test.cpp)
   set_target_properties(lost_datagrams_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(lost_datagrams_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
   set(program lost_datagrams_test)
-  job_test(lost_datagrams 5 3 "LostDatagrams.*" LATECOMER_SCRIPTS=short LATECOMER_TRANSPORT=tcp)
-  job_test(lost_vote 2 2 "LostVote.*" LATECOMER_SCRIPTS=short LATECOMER_TRANSPORT=tcp)
+  job_test(lost_datagrams 5 3 "LostDatagrams.*" LATECOMER_TRANSPORT=tcp)
+  job_test(lost_vote 2 2 "LostVote.*" LATECOMER_TRANSPORT=tcp)
 
   # The sanitizers' own locks do not outlast a fork beside other threads.
   if(NOT LATECOMER_SANITIZE)

@@ -39,7 +39,7 @@ class Datagrams : public ::testing::TestWithParam<std::pair<net::Cipher, net::Ci
     pollfd readable{reader->fd(), POLLIN};
     ::poll(&readable, 1, 10'000);
     std::vector<Seq> seqs;
-    reader->receive([&](const script::Head& head, ByteView body) {
+    reader->receive(Time(), [&](const script::Head& head, ByteView body) {
       EXPECT_EQ(std::ranges::count(body, static_cast<std::byte>(head.seq)), head.content.bytes);
       seqs.push_back(head.seq);
     });

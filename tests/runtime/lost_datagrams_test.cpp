@@ -1,5 +1,4 @@
-// Under LATECOMER_SCRIPTS=short, with a `send` that loses datagrams. Only the agreement's are sent
-// on connected sockets.
+// With a `send` that loses datagrams. Only the agreement's are sent on connected sockets.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -98,6 +97,7 @@ TEST_F(LostVote, IsSentAgainWhileItsRankComputes) {
   comm.broadcast(std::span(&id, 1), 0);
   const auto returned = std::filesystem::temp_directory_path() / ("lc-vote-" + std::to_string(id));
   latecomer::Communicator fresh = comm.dup();
+  fresh.barrier();  // Its first call takes frames.
   if (rank == 0) lose(1, 1'000'000);
   sum(fresh, 1);
   if (rank == 1) std::ofstream(returned) << "yes";

@@ -92,14 +92,9 @@ TEST_P(Paths, ALateValueMeetsFinishedSumsAndGoesStraightToTheTop) {
   EXPECT_GE(count("sent_report_to_witness",
                   [&](auto& event) { return on_late_node(event) && !early(event); }),
             2);
-  // Afterwards only its own report climbs to the root of its tree, which tells three witnesses.
-  EXPECT_LE(count("sent_report", [&](auto& event) { return !early(event); }), 2);
-  EXPECT_LE(count("sent_report_to_witness", [&](auto& event) { return !early(event); }), 2 * 3);
-  if (GetParam().ranks == 1) {
-    EXPECT_EQ(
-        count("fold_final", [](auto& event) { return on_late_node(event) && event.ranks == 1; }),
-        1);
-  }
+  // No other node's report has waited for it.
+  EXPECT_EQ(count("sent_report", [&](auto& event) { return !early(event); }), 0);
+  EXPECT_LE(count("sent_report_to_witness", [&](auto& event) { return !early(event); }), 3);
 }
 
 TEST_P(Paths, ALateVectorIsSentOnceAndTheResultReceivedOnce) {

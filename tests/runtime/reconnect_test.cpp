@@ -30,11 +30,13 @@ uint64_t cookie_of(int socket) {
   return cookie;
 }
 
+constexpr size_t kLeastPieceBytes =
+    10'000;  // More than a window of agreements that are sent again.
 std::mutex payload_mutex;
 std::set<uint64_t> payload_sockets;  // By cookie: those to which a long write has gone.
 
 bool swallows(int socket, size_t bytes) {
-  if (bytes >= kCount) {
+  if (bytes >= kLeastPieceBytes) {
     const std::lock_guard lock(payload_mutex);
     payload_sockets.insert(cookie_of(socket));
   }

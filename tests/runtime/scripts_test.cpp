@@ -1,4 +1,4 @@
-// Shows that LATECOMER_SCRIPTS reaches the scripts. The first test needs several nodes.
+// Shows which calls reach the scripts. The first test needs several nodes.
 
 #include <filesystem>
 #include <fstream>
@@ -13,9 +13,9 @@ namespace {
 class Scripts : public Job {
  protected:
   // How many operations the nodes together have committed from scripts, in a job that makes
-  // `calls`.
+  // `calls`. The job's own barriers are left out: it makes `operations` between them.
   template <typename Calls>
-  int count_played(const char* scripts, Calls calls) {
+  int count_played(const char* scripts, int operations, Calls calls) {
     int id = getpid();
     comm.broadcast(std::span(&id, 1), 0);
     const auto folder = std::filesystem::temp_directory_path() /
@@ -30,8 +30,12 @@ class Scripts : public Job {
     int played = 0;
     for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
       std::ifstream lines(file.path());
-      for (std::string line; std::getline(lines, line);)
-        played += line.find(",played,") != std::string::npos;
+      for (std::string line; std::getline(lines, line);) {
+        const size_t end = line.find(",played,");
+        if (end == std::string::npos) continue;
+        const int seq = std::stoi(line.substr(line.rfind(',', end - 1) + 1));
+        played += seq > 1 && seq <= 1 + operations;
+      }
     }
     comm.barrier();
     if (rank == 0) std::filesystem::remove_all(folder);
@@ -56,15 +60,11 @@ class Scripts : public Job {
   int jobs_ = 0;
 };
 
-TEST_F(Scripts, PlayTheCallsThatTheSettingNames) {
+TEST_F(Scripts, PlayShortCallsAndThoseThatTheSettingNames) {
   const int nodes = comm.node(size - 1) + 1;
   const auto sums = [&](latecomer::Communicator& job) { sum_in_turn(job); };
-  const int barriers = count_played("short", [](latecomer::Communicator&) {});
-  EXPECT_EQ(count_played("", sums), 0);
-  EXPECT_EQ(count_played("long", sums), 5 * nodes);
-  // A job's last barrier may end by a verdict instead.
-  EXPECT_NEAR(count_played("short", sums), barriers + 5 * nodes, nodes);
-  EXPECT_NEAR(count_played("short,long", sums), barriers + 10 * nodes, nodes);
+  EXPECT_EQ(count_played("", 10, sums), 5 * nodes);
+  EXPECT_EQ(count_played("long", 10, sums), 10 * nodes);
 }
 
 TEST_F(Scripts, PlayHalosIfTheSettingNamesThem) {
@@ -78,7 +78,8 @@ TEST_F(Scripts, PlayHalosIfTheSettingNamesThem) {
       EXPECT_EQ(ghost, receive.rank);
     }
   };
-  EXPECT_NEAR(count_played("halo", halos), count_played("short", halos) + 10 * nodes, nodes);
+  EXPECT_EQ(count_played("", 10, halos), 0);
+  EXPECT_EQ(count_played("halo", 10, halos), 10 * nodes);
 }
 
 // Long enough for rings, where each rank has a core. In the last step nobody is late.
@@ -95,7 +96,8 @@ TEST_F(Scripts, SumLongVectorsWhicheverRankIsLate) {
       EXPECT_TRUE(vector == total) << "with rank " << late << " late";
     }
   };
-  EXPECT_EQ(count_played("long", sums), (size + 1) * nodes);
+  // One node plays no barriers.
+  EXPECT_EQ(count_played("long", 2 * (size + 1), sums), (size + 1) * (nodes == 1 ? 1 : 2 * nodes));
 }
 
 TEST_F(Scripts, RefuseAnUnknownWord) {

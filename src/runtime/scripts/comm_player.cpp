@@ -18,21 +18,31 @@ constexpr uint64_t kShortBlockBytes = shm::kPageBytes;
 constexpr Seq kFramesExpectedFor = 32;
 // After a loss, the agreement takes frames up to the next multiple of this.
 constexpr Seq kRestOfDatagrams = 1024;
+constexpr uint32_t kLooksBetweenTries = 2;
 
 }  // namespace
 
-uint32_t CommPlayer::agreement_rows(const shm::CommInfo& info) {
-  return info.scripted.any() ? script::agreement_script(*info.layout, info.node()).rows().size()
-                             : 0;
+// While reports go straight to the witnesses, sends cost more than a third hop. In a tree, every
+// level costs two hops more.
+std::shared_ptr<const script::Script> CommPlayer::agreement_of(const shm::CommInfo& info,
+                                                               const protocol::Tuning& tuning) {
+  constexpr uint32_t kRadixOfFewNodes = 2;
+  constexpr uint32_t kRadixOfMany = 6;
+  if (!info.scripted.any()) return nullptr;
+  const protocol::Layout& layout = *info.layout;
+  const bool are_few = layout.node_count() <= protocol::Layout::kMostWitnesses *
+                                                  (kRadixOfFewNodes * layout.fewest_ranks() + 1);
+  const uint32_t usual = are_few ? kRadixOfFewNodes : kRadixOfMany;
+  return std::make_shared<const script::Script>(script::agreement_script(
+      layout, info.node(), tuning.tree_radix != 0 ? tuning.tree_radix : usual));
 }
 
 CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
     : group_(std::move(group)),
       memory_(*group_->memory),
       services_(services),
+      is_first_(!group_->info.single_node() && group_->local_index() == 0),
       arena_(std::make_shared<Arena>(group_->memory)),
-      agreement_(std::make_shared<const script::Script>(
-          script::agreement_script(group_->layout(), group_->info.node()))),
       sums_(memory_, group_->info),
       short_rooms_(memory_, kShortBlockBytes),
       piece_rooms_(memory_, shm::Rooms::kPieceBlockBytes),
@@ -71,6 +81,13 @@ void CommPlayer::or_complain(Work work) noexcept {
   }
 }
 
+// Others may have played all that was posted.
+bool CommPlayer::is_busy() noexcept {
+  if (has_given_up_) return false;
+  if (!posted_.empty()) or_complain([&] { join_posted(); });
+  return player_.is_busy() || !posted_.empty();
+}
+
 bool CommPlayer::take_turn(Reach reach) noexcept {
   if (complained_) return false;
   if (slots_ && has_pieces() && slots_->only_posts()) reach = Reach::kFollowers;
@@ -85,6 +102,7 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
       tell_others(*action);
       if (!plays_all && !exchanges_.are_open() && !(slots_ && slots_->plays_on())) break;
     }
+    send_new_frames();
     advanced |= exchanges_.finish(player_);
     if (auto complaint = advanced ? std::nullopt : exchanges_.find_complaint())
       complain(std::move(*complaint));
@@ -99,14 +117,16 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
 // The opener lends the memory of the pieces. If its call is another, the ranks' entries show that.
 bool CommPlayer::join_posted() {
   bool any = false;
-  for (; !posted_.empty(); any = true) {
+  for (; !posted_.empty() && !is_half_joined_; any = true) {
     Call& call = posted_.front();
     // Others have played it all. Its slot may serve again as soon as this rank has completed it.
     if (call.seq <= memory_.ledger().committed()) call.pieces = nullptr;
     if (call.pieces &&
         (!memory_.is_open(call.seq) || memory_.entry(call.seq, 0).operation != call.operation))
       break;
+    is_half_joined_ = true;
     join(call);
+    is_half_joined_ = false;
     posted_.drop_front();
   }
   return any;
@@ -127,10 +147,10 @@ void CommPlayer::join(const Call& call) {
   play.buffers = &short_buffers_[seq % short_buffers_.size()].emplace(
       memory_, group_->info, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
   play.carrier = this;
-  play.script = agreement_;
+  play.script = group_->agreement;
   play.board = memory_.board_of_agreement(seq);
-  if (reads_datagrams()) losses_.watch(play);
   if (slots_) slots_->join(play);
+  if (is_first_ && play.carrier == this) losses_.watch(play);
   player_.join(std::move(play));
 }
 
@@ -159,26 +179,62 @@ void CommPlayer::tell_others(Action action) {
 
 void CommPlayer::send(const script::Head& head, const script::Body& body,
                       std::span<const script::Send> sends) {
-  if (services_.datagrams && services_.datagrams->fits(head) &&
-      head.seq > memory_.header().frames_through.load(std::memory_order_relaxed)) {
+  if (head.label.topic != script::Topic::kAgreement) {
+    return services_.carrier.send(*this, head, body, sends);
+  }
+  if (services_.paths.enabled()) record(head, sends);
+  if (takes_datagram(head)) {
     for (const script::Send& send : sends)
       services_.datagrams->send(group_->engine_of(send.to), head, body.bytes);
-    return;
+  } else if (!is_first_) {
+    memory_.wake_engine(0);  // It finds the row on the board.
   }
-  if (head.label.topic == script::Topic::kAgreement) last_with_frames_ = head.seq;
-  services_.carrier.send(*this, head, body, sends);
+}
+
+void CommPlayer::record(const script::Head& head, std::span<const script::Send> sends) {
+  for (const script::Send& send : sends) {
+    const std::string_view what = head.votes != 0                        ? "sent_vote"
+                                  : group_->layout().is_witness(send.to) ? "sent_report_to_witness"
+                                                                         : "sent_report";
+    services_.paths.record({head.comm, head.seq, what, 0, send.to, head.ranks, head.content.bytes});
+  }
+}
+
+bool CommPlayer::takes_datagram(const script::Head& head) const {
+  return services_.datagrams && services_.datagrams->fits(head) && head.seq > Losses::kOpening &&
+         head.seq > memory_.header().frames_through.load(std::memory_order_relaxed);
 }
 
 bool CommPlayer::expects_frames() const {
   const Seq last = last_with_frames_.load();
-  return !services_.datagrams ||
-         (last > 0 && memory_.ledger().committed() < last + kFramesExpectedFor);
+  const Seq end = last > Losses::kOpening ? last + kFramesExpectedFor : Losses::kOpening;
+  return !services_.datagrams || memory_.ledger().committed() < end;
 }
 
 bool CommPlayer::post_writes(Time now) noexcept {
   bool posted = false;
   if (slots_) or_complain([&] { posted = slots_->post(now); });
   return posted;
+}
+
+// For the rows that no datagram has taken.
+struct CommPlayer::Remainder final : script::Carrier {
+  explicit Remainder(CommPlayer& player) : from(player) {}
+
+  void send(const script::Head& head, const script::Body& body,
+            std::span<const script::Send> sends) override {
+    if (from.takes_datagram(head)) return;
+    from.last_with_frames_ = head.seq;
+    from.reliably_.send(head, body, sends);
+  }
+
+  CommPlayer& from;
+};
+
+void CommPlayer::send_new_frames() {
+  if (!is_first_) return;
+  Remainder remainder(*this);
+  losses_.offer_new(remainder);
 }
 
 // Once the ledger is frozen, the verdict tells every node what it needs.
@@ -188,20 +244,30 @@ bool CommPlayer::look_for_losses() noexcept {
   or_complain([&] {
     join_posted();
     losses_.look(reliably_);
+    const Seq committed = memory_.ledger().committed();
+    const bool goes_on = std::exchange(committed_at_look_, committed) < committed;
+    if (goes_on && ++looks_ % kLooksBetweenTries == 0) try_connections();
   });
   return true;
 }
 
 void CommPlayer::send_again() noexcept {
-  if (!reads_datagrams() || memory_.ledger().frozen()) return;
+  if (!is_first_ || memory_.ledger().frozen()) return;
   or_complain([&] {
     join_posted();
-    losses_.send_again(reliably_);
+    send_new_frames();
+    if (services_.datagrams) losses_.send_again(reliably_);
   });
 }
 
-void CommPlayer::make_connections() noexcept {
-  if (!has_connections_ && memory_.ledger().committed() > 0) has_connections_ = true, send_again();
+// Frames that nobody wants. A cut connection is then found as soon as if it carried everything.
+void CommPlayer::try_connections() {
+  for (const script::Row& row : group_->agreement->rows())
+    services_.carrier.send(*this, {.comm = group_->id(), .label = row.label}, {}, row.sends);
+}
+
+void CommPlayer::send_last_frames() noexcept {
+  or_complain([&] { send_new_frames(); });
 }
 
 // ---- Receiving ----
@@ -232,7 +298,7 @@ void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexc
     Message& message = early_[early_count_];
     message.body.assign(body.begin(), body.end());
     message.head = head;
-    message.head.content.came = monotonic_now();
+    if (way == Way::kFrame) message.head.content.came = monotonic_now();
     message.way = way;
     ++early_count_;
   });
@@ -253,11 +319,8 @@ bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way
 // dropping them all, and each would cost a look's time. The frames that this node now sends tell
 // the others, and all try datagrams again at the same operation.
 void CommPlayer::note_frame(const script::Head& head) {
-  if (head.seq == 1) return;  // See make_connections.
   last_with_frames_ = head.seq;
-  if (!services_.datagrams || !services_.datagrams->fits(head)) return;
-  std::atomic<Seq>& through = memory_.header().frames_through;
-  if (through.load() < head.seq) through = round_up(head.seq, kRestOfDatagrams);
+  if (takes_datagram(head)) memory_.header().frames_through = round_up(head.seq, kRestOfDatagrams);
 }
 
 bool CommPlayer::receive_early() {

@@ -50,8 +50,9 @@ class CommPlayer final : script::Carrier {
     shm::Exchange* exchange = nullptr;             // Of a halo with other nodes' ranks.
   };
 
-  // Of the node's agreement, for which its memory has boards.
-  static uint32_t agreement_rows(const shm::CommInfo& info);
+  // For Group::agreement.
+  static std::shared_ptr<const script::Script> agreement_of(const shm::CommInfo& info,
+                                                            const protocol::Tuning& tuning);
 
   CommPlayer(std::shared_ptr<const Group> group, Services services);
 
@@ -64,19 +65,16 @@ class CommPlayer final : script::Carrier {
   shm::Exchange& pack(Call& call, const shm::BlockLists& lists);
 
   // These two need no mutex. The second tells whether the agreement will soon need the transport.
-  bool reads_datagrams() const {
-    return services_.datagrams && group_->runs_engine() && group_->local_index() == 0;
-  }
+  bool reads_datagrams() const { return services_.datagrams && is_first_; }
   bool expects_frames() const;
 
   void post(Call call);
   bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
   // Otherwise any player of the node can do all that this one could.
-  bool needs_own_process() const {
-    return group_->local_index() == 0 || has_pieces() || exchanges_.are_open();
-  }
+  bool needs_own_process() const { return is_first_ || has_pieces() || exchanges_.are_open(); }
   // It forgets the plays that have ended, whose memory may then serve again.
-  bool is_busy() { return player_.is_busy() || !posted_.empty(); }
+  bool is_busy() noexcept;
+  void give_up() { has_given_up_ = true; }
   // Plays a row, or all that are ready if those may share datagrams. Returns whether anything
   // happened. A fault fails the communicator.
   bool take_turn(Reach reach) noexcept;
@@ -92,11 +90,11 @@ class CommPlayer final : script::Carrier {
   // For a body that has been verified elsewhere. It is copied, at once or when it is wanted.
   void receive(const script::Head& head, ByteView body, Way way = Way::kFrame) noexcept;
 
-  // These three are as in Losses. The first returns whether it had anything to look at.
+  // These two are as in Losses. The first returns whether it had anything to look at.
   bool look_for_losses() noexcept;
   void send_again() noexcept;
-  // Sends the opening barrier again. A process that exits has no time to dial.
-  void make_connections() noexcept;
+  // Once it has ceased to be busy.
+  void send_last_frames() noexcept;
 
  private:
   struct Message {
@@ -114,12 +112,17 @@ class CommPlayer final : script::Carrier {
 
     CommPlayer& from;
   };
+  struct Remainder;
 
   void send(const script::Head& head, const script::Body& body,
             std::span<const script::Send> sends) override;
   template <typename Work>
   void or_complain(Work work) noexcept;
 
+  void record(const script::Head& head, std::span<const script::Send> sends);
+  bool takes_datagram(const script::Head& head) const;
+  void send_new_frames();
+  void try_connections();
   bool join_posted();
   void join(const Call& call);
   bool try_to_receive(const script::Head& head, ByteView body, Way way);
@@ -133,8 +136,8 @@ class CommPlayer final : script::Carrier {
   std::shared_ptr<const Group> group_;
   shm::CommMemory& memory_;
   Services services_;
+  const bool is_first_;  // Of its node, among several.
   std::shared_ptr<Arena> arena_;
-  std::shared_ptr<const script::Script> agreement_;
   script::Cache<protocol::Operation> piece_scripts_;
 
   shm::RowSums sums_;
@@ -147,7 +150,8 @@ class CommPlayer final : script::Carrier {
   std::optional<SlotCarrier> slots_;
 
   script::Player player_;
-  Fifo<Call> posted_;  // Not yet joined.
+  Fifo<Call> posted_;            // Not yet joined.
+  bool is_half_joined_ = false;  // It stays so if memory runs out, which fails the communicator.
   Seq last_posted_ = 0;
   Seq last_with_pieces_ = 0;
   std::vector<Message> early_;  // Those past `early_count_` only keep their memory.
@@ -155,9 +159,11 @@ class CommPlayer final : script::Carrier {
   Losses losses_;
   Exchanges exchanges_{*group_};
   std::atomic<Seq> last_with_frames_ = 0;  // Of an agreement, to or from this process.
-  bool has_connections_ = false;
+  Seq committed_at_look_ = Losses::kOpening;
+  uint32_t looks_ = 0;                      // That have found more commits.
   std::optional<script::Head> other_call_;  // The earliest.
   bool complained_ = false;
+  bool has_given_up_ = false;
 };
 
 }  // namespace lc::runtime

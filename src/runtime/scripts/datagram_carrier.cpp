@@ -40,6 +40,7 @@ std::unique_ptr<DatagramCarrier> DatagramCarrier::start(std::unique_ptr<net::Dat
   };
   socket->start(roster.self, locate, net::derive_key(roster.key, "agreement"),
                 least(&BusinessCard::cipher));
+  socket->age_of_latest();
   // A firewall may look at the sender's port too.
   if (settings.ports.empty()) socket->connect_to_first(kMostConnectedPeers);
   constexpr size_t kLongerTagBytes = net::CipherKey::kMostTagBytes - sizeof(net::Mac);

@@ -38,18 +38,24 @@ class DatagramCarrier {
 
   // Calls `deliver(head, body)` for the messages of one datagram. Returns false if none has come.
   template <typename Deliver>
-  bool receive(Deliver deliver) {
+  bool receive(Time now, Deliver deliver) {
     const std::optional<net::DatagramSocket::Datagram> datagram = socket_->receive();
-    for (WireReader reader(datagram ? datagram->bytes : ByteView()); !reader.rest().empty();) {
-      const script::Head head = get_head(reader);
+    if (!datagram) return last_empty_ = now, false;
+    const Time came = now - last_empty_ < kBriefWait ? now : now - socket_->age_of_latest();
+    for (WireReader reader(datagram->bytes); !reader.rest().empty();) {
+      script::Head head = get_head(reader);
+      head.content.came = came;
       const ByteView body = reader.get_raw(head.content.bytes);
       if (!reader.ok() || !fits(head)) break;
       deliver(head, body);
     }
-    return datagram.has_value();
+    return true;
   }
 
  private:
+  // A report that has waited longer in the socket would make its sender seem late.
+  static constexpr Duration kBriefWait = std::chrono::microseconds(20);
+
   struct Packet {
     JobRank to;
     Bytes bytes;
@@ -61,6 +67,7 @@ class DatagramCarrier {
   size_t most_bytes_;
   std::vector<Packet> packets_;  // Those not in use keep their memory.
   size_t packets_used_ = 0;
+  Time last_empty_{};
 };
 
 }  // namespace lc::runtime

@@ -1,7 +1,8 @@
 #pragma once
 
-// Makes up for lost datagrams, with no copies and no receipts. A node's first process does it for
-// the whole node, since the boards show what any of its players has sent.
+// Sends the agreement's frames: for rows that take no datagram, and for datagrams that were lost.
+// A node's first process does it for the whole node, with no copies and no receipts, since the
+// boards show what any of its players has made. So the other ranks need no connections.
 //
 // A node that lacks a message soon holds up all others. So when nothing has moved between two
 // looks, all that may be missing goes again, reliably. That is every agreement that is open, and
@@ -15,6 +16,9 @@ class Losses {
  public:
   // As long as TCP itself waits before it sends again.
   static constexpr Duration kLookPeriod = std::chrono::milliseconds(20);
+  // A communicator's first operation takes frames, and so makes the connections. A process
+  // that exits after a loss would have no time to dial.
+  static constexpr Seq kOpening = 1;
 
   explicit Losses(const protocol::Ledger& ledger) : ledger_(ledger) {}
 
@@ -23,6 +27,8 @@ class Losses {
   // Whether all that has been watched has arrived, or has been sent again.
   bool is_settled() const { return settled_ >= latest_; }
 
+  // Offers `carrier` each row once, soon after it is done. All are before the commit.
+  void offer_new(script::Carrier& carrier);
   void look(script::Carrier& reliable);
   // Without waiting for a standstill.
   void send_again(script::Carrier& reliable);
@@ -41,8 +47,10 @@ class Losses {
 
   const protocol::Ledger& ledger_;
   std::array<script::Play, script::kAgreementsKept> plays_;
+  std::array<std::vector<bool>, script::kAgreementsKept> is_offered_;  // By row.
+  Seq all_offered_ = 0;
   Seq latest_ = 0;
-  Seq settled_ = 0;
+  Seq settled_ = kOpening;
   Mark at_last_look_;
   Mark at_last_sending_;
 };

@@ -1,5 +1,6 @@
 #include "runtime/scripts/players.hpp"
 
+#include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
 
 namespace lc::runtime {
@@ -69,10 +70,16 @@ void Players::let_go() {
   drop_idle();
 }
 
+void Players::give_up(CommPlayer& player) {
+  const std::lock_guard lock(mutex_);
+  player.give_up();
+  drop_idle();
+}
+
 void Players::drop_idle() {
   const auto goes = [](CommPlayer* player) {
     if (player->is_busy()) return false;
-    player->make_connections();
+    player->send_last_frames();
     return true;
   };
   if (std::erase_if(busy_, goes) > 0) note_busy();
@@ -93,7 +100,7 @@ bool Players::take_turn(Time now, Caller caller) {
   const auto plays = [&](CommPlayer* player) {
     return player->take_turn(reach_of(caller, *player));
   };
-  const bool advanced = std::ranges::any_of(busy_, plays) || (reads_ && read_datagram());
+  const bool advanced = std::ranges::any_of(busy_, plays) || (reads_ && read_datagram(now));
   flush_datagrams();
   if (caller == Caller::kEngine && !advanced) has_just_looked_ = false;
   return advanced;
@@ -108,10 +115,10 @@ bool Players::keeps_thread_out() const {
 // ---- Datagrams ----
 
 // A lack of memory is one more way of losing one.
-bool Players::read_datagram() {
+bool Players::read_datagram(Time now) {
   bool has_read = false;
   if_memory_allows([&] {
-    has_read = datagrams_->receive([&](const script::Head& head, ByteView body) {
+    has_read = datagrams_->receive(now, [&](const script::Head& head, ByteView body) {
       deliver(head, body, CommPlayer::Way::kDatagram);
     });
   });
@@ -141,7 +148,6 @@ void Players::handle_timeout(Time now) {
 }
 
 void Players::send_again() {
-  if (!looks_for_losses()) return;
   const std::lock_guard lock(mutex_);
   for (const auto& [id, player] : all_) player->send_again();
 }
@@ -193,7 +199,7 @@ bool Players::on_frame(ByteView head, const net::Body& body) {
     frames_.on_body(body);
   } else if (frame->rest.size() == frame->head.content.bytes) {
     // Its datagram may not be lost, but only unread.
-    while (looks_for_losses() && read_datagram()) continue;
+    while (looks_for_losses() && read_datagram(monotonic_now())) continue;
     deliver(frame->head, frame->rest, CommPlayer::Way::kFrame);
   }
   flush_datagrams();

@@ -33,9 +33,10 @@ class Players {
   void detach(CommId id);
 
   void post(CommPlayer& player, CommPlayer::Call call);
-  // Afterwards, no thread of this process reads an operation that had committed before. Nor does
-  // any read an input, if the ledger was frozen before.
+  // Afterwards, no thread of this process reads an operation that had committed before.
   void let_go();
+  // After the verdict. No thread of this process reads one of the communicator's inputs any more.
+  void give_up(CommPlayer& player);
   bool is_busy() const { return is_busy_.load(); }
   // Returns whether anything happened.
   bool take_turn(Time now, Caller caller);
@@ -74,7 +75,7 @@ class Players {
   void drop_idle();
   void note_busy();
   bool keeps_thread_out() const;
-  bool read_datagram();
+  bool read_datagram(Time now);
   void deliver(const script::Head& head, ByteView body, CommPlayer::Way way);
   void flush_datagrams();
 
