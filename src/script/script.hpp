@@ -151,10 +151,9 @@ class Script {
   // The rows that messages fill, in the order of their labels.
   std::span<const RowId> messages() const { return messages_; }
   std::optional<RowId> find_message(Label label) const {
-    const auto label_of = [this](RowId id) { return rows_[id].label; };
-    const auto found = std::ranges::lower_bound(messages_, label, {}, label_of);
-    if (found == messages_.end() || label_of(*found) != label) return std::nullopt;
-    return *found;
+    const auto found = std::ranges::lower_bound(labels_, label);
+    if (found == labels_.end() || *found != label) return std::nullopt;
+    return messages_[found - labels_.begin()];
   }
 
  private:
@@ -167,6 +166,7 @@ class Script {
   std::vector<Guard> send_guards_;
   std::vector<std::vector<RowId>> queues_;
   std::vector<RowId> messages_;
+  std::vector<Label> labels_;  // Theirs, so that a search reads few cache lines.
   bool votes_ = false;
   size_t notice_count_ = 0;
   std::optional<RowId> summons_;

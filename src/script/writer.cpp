@@ -161,8 +161,8 @@ Script Writer::finish() && {
   }
   const auto label_of_row = [&](RowId id) { return script.rows_[id].label; };
   std::ranges::sort(script.messages_, {}, label_of_row);
-  LC_CHECK(std::ranges::adjacent_find(script.messages_, {}, label_of_row) ==
-           script.messages_.end());
+  std::ranges::transform(script.messages_, std::back_inserter(script.labels_), label_of_row);
+  LC_CHECK(std::ranges::adjacent_find(script.labels_) == script.labels_.end());
   return script;
 }
 
