@@ -23,6 +23,7 @@ class Link::NodesCard final : public Card {
   }
   std::unique_ptr<net::fabric::Region> register_memory(std::span<std::byte> /*bytes*/,
                                                        net::fabric::Access /*access*/) override {
+    meter().add(Job::kRegistration, 0);
     return std::make_unique<net::fabric::Region>();
   }
   bool send(Route to, ByteView packet) override {

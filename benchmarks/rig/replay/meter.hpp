@@ -19,7 +19,8 @@ enum class Job : uint8_t {
   kPostAddend,
   kPostResult,
   kIdleLook,
-  kFoldPass,  // These four are the passes.
+  kRegistration,  // Only counted. A card would take tens of microseconds for each.
+  kFoldPass,      // These four are the passes.
   kSumPass,
   kSealPass,
   kTakePass,

@@ -46,7 +46,7 @@ void print_table(const Options& options, std::span<const Tally> tallies) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"reduce_us", "# reduce_control_us", "forward_us", "take_control_us", "take_addend_us",
        "take_result_us", "post_control_us", "post_addend_us", "post_result_us", "# idle_look_us",
-       "# fold_pass_us", "# sum_pass_us", "# seal_pass_us", "# take_pass_us"});
+       "# registration_us", "# fold_pass_us", "# sum_pass_us", "# seal_pass_us", "# take_pass_us"});
   static_assert(kNames.size() == kJobs);
   const double steps = options.steps - options.warm_up_steps;
   double own_us = 0;
@@ -54,8 +54,8 @@ void print_table(const Options& options, std::span<const Tally> tallies) {
     Tally::Sum all{};
     for (const Tally& tally : tallies)
       all = {all.ns + tally.sums[job].ns, all.count + tally.sums[job].count};
-    fmt::print("{} = {:.3f}  # {:.0f} a step\n", kNames[job], all.ns / all.count / 1000,
-               all.count / steps);
+    fmt::print("{} = {:.3f}  # {:.4g} a step\n", kNames[job],
+               all.ns / std::max(all.count, 1.0) / 1000, all.count / steps);
     if (static_cast<Job>(job) < Job::kIdleLook) own_us += all.ns / steps / 1000;
   }
   uint64_t interrupted = 0;

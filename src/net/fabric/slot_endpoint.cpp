@@ -48,7 +48,7 @@ bool SlotEndpoint::write(const Write& write, const Home& home_of_body) {
   if (idle_.empty()) return false;
 
   Registry::Entry* source =
-      write.body.empty() ? nullptr : &registry_.find_source(write.body, home_of_body);
+      write.body.empty() ? nullptr : &registry_.find_source(write.source, home_of_body);
   Flight& flight = *idle_.back();
   std::byte* trailer = trailers_[&flight - flights_.data()].data();
   copy_bytes(write.trailer, trailer);

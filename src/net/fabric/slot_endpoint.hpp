@@ -35,9 +35,10 @@ class SlotEndpoint final : Card::Client {
   };
   struct Write {
     NodeId to;
-    std::span<std::byte> body;  // The card reads it where it lies. It may be empty.
-    ByteView trailer;           // It is copied.
-    uint64_t end;               // In the peer's sets.
+    std::span<std::byte> source;  // All of this is registered, for the sake of later bodies.
+    ByteView body;     // The card reads it where it lies, within `source`. It may be empty.
+    ByteView trailer;  // It is copied.
+    uint64_t end;      // In the peer's sets.
   };
 
   // `sets` and `client` must outlive it. Throws if the memory cannot be registered.

@@ -21,6 +21,8 @@ using Reach = script::Player::Reach;
 constexpr uint32_t kRegistryShares = 2 * SlotFabric::kMostEndpoints;
 // 50 ms by default. Any sooner, and ranks that are merely late would often cause second copies.
 constexpr int kPatiencesPerTimeout = 40;
+constexpr uint64_t kStretchBytes = 512 * kKiB;
+constexpr uint64_t kOverhangBytes = 32 * kKiB;
 
 static_assert(slots::kShortSlotBytes <= SlotEndpoint::kMostCopiedBytes);
 
@@ -173,11 +175,27 @@ slots::Wire::Status SlotCarrier::write(const slots::Parcel& parcel, const slots:
                                        uint64_t end) {
   const NodeId to = parcel.send.to;
   if (!endpoint_ || !endpoint_->is_linked(to)) return tell_address(to), Status::kNoLink;
-  const bool is_posted =
-      trailer.gist.is_agreement()
-          ? write_short(parcel, trailer, end)
-          : endpoint_->write({to, body_of(parcel), net::bytes_of(trailer), end}, home_);
+  const bool is_posted = trailer.gist.is_agreement() ? write_short(parcel, trailer, end)
+                                                     : write_piece(parcel, trailer, end);
   return is_posted ? Status::kPosted : Status::kLater;
+}
+
+// Rooms lie elsewhere in every step, so a registration covers a whole stretch of the node's file.
+bool SlotCarrier::write_piece(const slots::Parcel& parcel, const slots::Trailer& trailer,
+                              uint64_t end) {
+  const uint32_t bytes = trailer.gist.bytes;
+  SlotEndpoint::Write write{.to = parcel.send.to, .trailer = net::bytes_of(trailer), .end = end};
+  if (bytes > 0) {
+    shm::Address start = shm::address_of(parcel.place);
+    LC_CHECK(start.area == shm::Address::kBlocks);
+    const uint64_t lead = start.offset % kStretchBytes;
+    start.offset -= lead;
+    const uint64_t wanted = kStretchBytes + round_up(bytes, kOverhangBytes);
+    write.source =
+        memory_.at(start, std::min(wanted, memory_.file().capacity_bytes() - start.offset));
+    write.body = write.source.subspan(lead, bytes);
+  }
+  return endpoint_->write(write, home_);
 }
 
 bool SlotCarrier::write_short(const slots::Parcel& parcel, const slots::Trailer& trailer,
@@ -189,7 +207,7 @@ bool SlotCarrier::write_short(const slots::Parcel& parcel, const slots::Trailer&
   }
   copy_bytes(net::bytes_of(trailer), &veiled_[gist.bytes]);
   const ByteView whole(veiled_.data(), gist.bytes + sizeof trailer);
-  return endpoint_->write({parcel.send.to, {}, whole, end}, home_);
+  return endpoint_->write({.to = parcel.send.to, .trailer = whole, .end = end}, home_);
 }
 
 void SlotCarrier::send_reliably(const slots::Parcel& parcel) {

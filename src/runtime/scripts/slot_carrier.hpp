@@ -79,6 +79,7 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   bool read(script::Player& player, slots::Reader::Haste haste);
 
   Status write(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end) override;
+  bool write_piece(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end);
   bool write_short(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end);
   void send_reliably(const slots::Parcel& parcel) override;
   void on_written(NodeId to, uint32_t body_bytes) override { poster_->on_written(to, body_bytes); }
