@@ -46,7 +46,7 @@ target_include_directories(fabric_client PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fabric_client PRIVATE latecomer fmt::fmt Threads::Threads ${CMAKE_DL_LIBS})
 
 foreach(test losses.Software losses.Verbs detours.Software detours.SoftwareLinks detours.VerbsLinks
-             slots.Software slots.Verbs)
+             slots.Software slots.Faults slots.Verbs)
   string(REPLACE "." "_test.py;" file_and_class ${test})
   set(machine)
   if(test MATCHES Verbs)

@@ -53,6 +53,9 @@ class Job:
         promise(len(ends) == ranks and all(re.match(pattern, end) for end in ends),
                 f"{len(ends)} of {ranks} ranks ended: {[end[:200] for end in ends]}")
 
+    def await_end(self):
+        self._launcher.wait(SET_UP_S)
+
     def close(self):
         self._launcher.kill()  # Its ranks die with it.
         self._launcher.wait()

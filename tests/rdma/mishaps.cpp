@@ -51,6 +51,7 @@ ssize_t sendmsg(int socket, const msghdr* message, int flags) {
   if (bytes.size() < kLongWriteBytes) return send_message(socket, message, flags);
   if (strikes("bit")) bytes[kInData] ^= 1;
   if (strikes("length")) bytes[kInLength] ^= 1;
+  if (strikes("loss")) return std::ssize(bytes);
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
   if (strikes("reset")) ::connect(socket, &nowhere, sizeof nowhere);
   return ::send(socket, bytes.data(), bytes.size(), flags);

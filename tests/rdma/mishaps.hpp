@@ -4,6 +4,7 @@
 // once prints "STRUCK".
 //
 //   bit, length   One of rank 1's long writes to a socket has a bit of its data or length changed.
+//   loss          It is dropped whole.
 //   reset         Its connection is reset just before it.
 //   pause         Rank 1 is stopped between the provider's looks at its completions and its
 //                 connections.

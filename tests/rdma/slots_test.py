@@ -1,9 +1,13 @@
 """Long sums from scripts, whose pieces are remote writes into slots. Verbs runs under scripts/rdma-guest."""
 
 import os
+import signal
+import time
 import unittest
 from unittest import mock
 
+from fabric_jobs import FabricTest
+from open_bugs import promise
 from programs import BIN, LATECOMER, ProgramTest, run_job
 
 PIECES = 32
@@ -52,6 +56,54 @@ class Software(Slots):
         output = self.output_of(run_job(5, 3, BIN.parent / "tests/runtime_test", "--gtest_brief=1",
                                         "--gtest_filter=Collectives.*"))
         self.assertRegex(output, r"PASSED  \] [1-9]")
+
+
+class Faults(FabricTest):
+    timeout_s = 10
+
+    def setUp(self):
+        super().setUp()
+        self.paths = self.scratch / "paths"
+        self.enterContext(mock.patch.dict(os.environ, LATECOMER_SCRIPTS="long", LATECOMER_PATHS=str(self.paths)))
+
+    def costs_only_time(self, mishap):
+        """Rank 1 is a node of its own. By the last sums, its writes land in slots again."""
+        job = self.job(3, 3, "sums", 32768, 150, 20, mishap=mishap)
+        self.assertTrue(job.await_lines("STRUCK"), job)
+        job.promise_ends("ok", 3, seconds=30)
+        job.await_end()
+        rows = [line.split(",") for file in self.paths.rglob("*.csv") for line in file.read_text().splitlines()]
+        header = rows[0]
+        taken = [dict(zip(header, row)) for row in rows if "slot" in row]
+        promise(any(row["peer"] == "1" and int(row["seq"]) > 150 for row in taken), "slots were given up for good")
+
+    def test_a_changed_bit_costs_only_time(self):
+        self.costs_only_time("bit")
+
+    def test_a_lost_write_costs_only_time(self):
+        self.costs_only_time("loss")
+
+    def test_a_reset_costs_only_time(self):
+        self.costs_only_time("reset")
+
+    def test_pauses_beyond_the_patience_cost_only_time(self):
+        job = self.job(6, 3, "sums", 131072, 60, 0)
+        for rank in (0, 3, 4):
+            os.kill(job.pid(rank), signal.SIGSTOP)
+            time.sleep(0.4)
+            os.kill(job.pid(rank), signal.SIGCONT)
+            time.sleep(0.02)
+        job.promise_ends("ok", 6, seconds=30)
+
+    def test_a_killed_poster_is_blamed(self):
+        job = self.job(6, 3, "sums", 131072, 1000000, 0)
+        job.await_lines("READY", 6)
+        time.sleep(0.3)
+        os.kill(job.pid(2), signal.SIGKILL)
+        job.promise_ends("blames 2:", 5, seconds=self.timeout_s)
+
+    def test_survivors_sum_after_a_shrink(self):
+        self.job(6, 3, "shrink", 200).promise_ends("ok", 5, seconds=20)
 
 
 class Verbs(Slots):
