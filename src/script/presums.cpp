@@ -20,6 +20,7 @@ void Giver::reset(uint32_t index, Time now, const Neighbours& near, uint32_t sta
   local_index = index;
   entered = now;
   neighbours = near;
+  is_in_place = staged > 0;
   passed.store(staged, std::memory_order_relaxed);
   for (std::atomic<uint32_t>* position : {&kept_from, &ring_from, &ring_end})
     position->store(kNone, std::memory_order_relaxed);
@@ -42,6 +43,8 @@ bool Presums::find_groups(Time now) {
     while (alike.size() < *early) alike.push_back(0);
     form_groups(alike);
   }
+  const auto is_in_place = [this](uint16_t ticket) { return givers_.at(ticket).is_in_place; };
+  if (covers_node() && std::ranges::all_of(members(0), is_in_place)) form_groups({});
   LC_CHECK(size_t{group_count()} * setup_.pieces <= setup_.board.size());
   return has_cut_ = true;
 }

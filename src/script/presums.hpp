@@ -8,7 +8,7 @@
 // inputs. The piece's row then reads the presums, and only the inputs of the ranks in no group.
 //
 // So one sum leaves each cache, and a late rank's input meets little else. If a group is the whole
-// node, its presum is the row's outcome.
+// node, its presum is the row's outcome. If it has nothing to stage either, it is no group at all.
 //
 // Each presum has a line on a board, and a *folder* among the members, which reads its own piece
 // where the program has it (staging.hpp). Anybody else may make it once that piece has been staged.
@@ -38,6 +38,7 @@ struct Giver {
   uint32_t local_index;
   Time entered;
   Neighbours neighbours;
+  bool is_in_place;                 // It had nothing to stage.
   std::atomic<uint32_t> passed;     // The pieces before this are staged, unless they are kept.
   std::atomic<uint32_t> kept_from;  // From here on it keeps those whose folder it is.
   std::atomic<uint32_t> ring_from;  // Between these two, the other folders' pieces are in its ring.
