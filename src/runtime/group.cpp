@@ -2,6 +2,7 @@
 
 #include "net/body_key.hpp"
 #include "runtime/process.hpp"
+#include "script/agreement_script.hpp"
 
 namespace lc::runtime {
 
@@ -26,13 +27,18 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
   for (const Rank local : info.local_ranks())
     local_processes.push_back(process.local_process(members[local]));
   const size_t recovery_bytes = Watchdog::shared_bytes(local_processes.size(), members.size());
-  auto agreement = CommPlayer::agreement_of(info, process.tuning());
+  const uint32_t forced_radix = process.tuning().tree_radix;
+  const uint32_t radix = forced_radix != 0 ? forced_radix : script::usual_radix(*layout);
+  std::shared_ptr<const script::Script> agreement;
+  if (info.scripted.any())
+    agreement =
+        std::make_shared<script::Script>(script::agreement_script(*layout, info.node(), radix));
   auto memory = std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
                                                   recovery_bytes, net::body_key_of(roster.key),
                                                   agreement ? agreement->rows().size() : 0);
   memory->ledger().mechanisms().disable(process.tuning().disabled);
   return std::make_shared<Group>(
-      Group{info, std::move(members), std::move(memory), std::move(agreement)});
+      Group{info, std::move(members), std::move(memory), std::move(agreement), radix});
 }
 
 }  // namespace lc::runtime

@@ -14,6 +14,7 @@ struct Group {
   std::vector<JobRank> members;  // By rank.
   std::shared_ptr<shm::CommMemory> memory;
   std::shared_ptr<const script::Script> agreement;  // The node's. Null if nothing has a script.
+  uint32_t agreement_radix = 0;
 
   CommId id() const { return info.id; }
   enum class Child : uint64_t { kStripe, kSplit, kCreate };

@@ -46,7 +46,7 @@ Parcel Poster::parcel_of(const Letter& letter) {
 }
 
 bool Poster::has_work() const {
-  return writes_ > 0 || !early_.empty() || std::ranges::any_of(known_, &Peer::queued) ||
+  return !early_.empty() || std::ranges::any_of(known_, &Peer::queued) ||
          std::ranges::any_of(area_.rings(), &OrderRing::front);
 }
 
@@ -169,7 +169,7 @@ Poster::Fate Poster::post_one(Peer& to, const Letter& letter) {
   to.waiting_since = std::min(to.waiting_since, now_);
   if (status == Wire::Status::kLater) return Fate::kRefused;
 
-  ++filled, ++to.writes, ++writes_;
+  ++filled, ++to.writes;
   const uint32_t piece_bytes = gist.is_agreement() ? 0 : gist.bytes;
   to.window_bytes += piece_bytes;
   window_bytes_ += piece_bytes;
@@ -198,7 +198,6 @@ void Poster::on_written(NodeId to, uint32_t bytes) {
   const uint64_t freed_bytes = std::min<uint64_t>(bytes, done.window_bytes);
   done.window_bytes -= freed_bytes;
   window_bytes_ -= freed_bytes;
-  --writes_;
   done.waiting_since = --done.writes > 0 ? now_ : kNever;
   offer(done);
   may_post_ = true;
@@ -242,18 +241,6 @@ bool Poster::repeat(Fifo<Written>& written, Time written_by) {
     any = true;
   }
   return any;
-}
-
-void Poster::repeat_all(Time now) {
-  take_turn(now);
-  for (Peer* each : known_) {
-    for (Fifo<Letter>& queue : each->queues) {
-      for (size_t index = 0; index < queue.size(); ++index) {
-        if (!has_arrived(queue[index].gist)) wire_.send_reliably(parcel_of(queue[index]));
-      }
-    }
-  }
-  for (Fifo<Written>& written : written_) repeat(written, now);
 }
 
 }  // namespace lc::slots

@@ -68,10 +68,8 @@ class Poster {
   void on_written(NodeId to, uint32_t bytes);
   // Writes to that node may have been lost.
   void on_failed(NodeId to);
-  // Ends its patience with all that may not have arrived.
-  void repeat_all(Time now);
 
-  // Whether it has something to write, or the card has.
+  // Whether it has something to write.
   bool has_work() const;
   // Whether it needs a turn now and then, even if no order comes.
   bool is_busy() const;
@@ -145,7 +143,6 @@ class Poster {
   Seq committed_ = 0;
   Time committed_at_{};
   uint64_t window_bytes_ = 0;
-  uint32_t writes_ = 0;
   bool may_post_ = false;  // Something has changed that could let a write go.
   Time next_check_{};
   std::vector<std::unique_ptr<Peer>> peers_;  // By node, once they are needed.

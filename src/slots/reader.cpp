@@ -11,8 +11,9 @@ using Answer = script::Player::Admission::Answer;
 
 // So a body that stays damaged is hashed once in about a thousand looks.
 constexpr uint32_t kMostDoublings = 10;
-// Of a busy player's looks, one in so many takes in the spare streams.
+// Of a busy player's looks, one in so many takes in the spare streams, and the others' addends.
 constexpr uint64_t kLooksPerSpareLook = 4;
+constexpr uint64_t kLooksPerWideLook = 16;
 
 // The slot must not be read before this, nor be taken from an earlier read.
 Seq seq_before(std::byte* end) {
@@ -33,17 +34,23 @@ void Reader::join(const script::Play& play, Set set) {
     return Chart{streams_of(*play.script, play.operation, area_.bytes_of(set)),
                  keys_.tag_of(play.comm, play.operation)};
   });
-  for (std::vector<Watch>& watches : watched.watches) watches.clear();
+  for (std::vector<Watch>& list : watched.lists) list.clear();
   std::byte* start = &area_.sets()[area_.start_of(set)];
-  for (uint16_t number = 0; const Stream& stream : watched.chart->streams)
-    watched.watches[static_cast<size_t>(stream.need)].push_back(
-        {start + stream.end_of(0), number++});
-  // Readers begin at different streams, or all would race for each message.
-  for (std::vector<Watch>& watches : watched.watches) {
-    const size_t first = watches.size() * options_.local_index / area_.rings().size();
-    std::ranges::rotate(watches, watches.begin() + first);
+  for (uint16_t number = 0; const Stream& stream : watched.chart->streams) {
+    const auto list = static_cast<size_t>(list_for(stream.need, number));
+    watched.lists[list].push_back({start + stream.end_of(0), number++});
   }
+  // Readers begin at different streams, or all would race for each message.
+  for (std::vector<Watch>& list : watched.lists)
+    std::ranges::rotate(list, list.begin() + list.size() * options_.turn / options_.turns);
   ++count_;
+}
+
+Reader::List Reader::list_for(Need need, uint32_t stream) const {
+  const bool is_own = stream % options_.turns == options_.turn;
+  if (need == Need::kOfSums) return is_own ? List::kOwnAddends : List::kAddends;
+  if (need == Need::kOfRanks) return is_own ? List::kOwnResults : List::kResults;
+  return need == Need::kSpare ? List::kSpare : List::kOnward;
 }
 
 // A node acknowledges only when it has all of its pieces.
@@ -63,39 +70,48 @@ void Reader::drop_ended() {
   });
 }
 
-bool Reader::is_watching() {
-  drop_ended();
-  return count_ > 0;
-}
-
 // ---- Finding ----
 
 std::optional<Reader::Landed> Reader::find(Haste haste) {
-  const bool is_urgent = haste == Haste::kUrgent;
-  if (is_urgent) {
+  if (haste == Haste::kUrgent) {
     ++looks_;
     drop_ended();
     if (std::optional<Landed> landed = find_finished()) return landed;
   }
+  const Seq acked = ledger_.promises().acked;
+  Seq with_pieces = 0;
   for (Watched& watched : std::span(plays_).first(count_)) {
-    const Call& call = watched.call;
-    if (call.set.follows > ledger_.promises().acked) continue;
     // The reports for a long operation are of no use before its last pieces.
-    const bool can_wait = call.operation.is_bulk() && !call.set.is_long();
-    std::optional<Landed> landed;
-    if (is_urgent != can_wait) landed = find_in(watched, Need::kOfOtherNodes);
-    if (!landed && (!is_urgent || looks_ % kLooksPerSpareLook == 0))
-      landed = find_in(watched, Need::kSpare);
-    if (!landed && is_urgent != can_wait) landed = find_in(watched, Need::kOfSums);
-    if (!landed && !is_urgent) landed = find_in(watched, Need::kOfRanks);
-    if (landed) return landed;
+    if (watched.call.set.follows > acked || (haste == Haste::kUrgent && watched.seq == with_pieces))
+      continue;
+    if (watched.call.set.is_long()) with_pieces = watched.seq;
+    if (std::optional<Landed> landed = find_in(watched, haste)) return landed;
   }
   return std::nullopt;
 }
 
+// A look at another's stream takes its lines from that core, so a busy player seldom makes one.
+std::optional<Reader::Landed> Reader::find_in(Watched& watched, Haste haste) {
+  std::optional<Landed> landed;
+  const auto look = [&](List list, uint64_t period = 1) {
+    if (!landed && looks_ % period == 0) landed = find_in(watched, list);
+  };
+  if (haste == Haste::kUrgent) {
+    look(List::kOnward);
+    look(List::kSpare, kLooksPerSpareLook);
+    look(List::kOwnAddends);
+    look(List::kAddends, kLooksPerWideLook);
+  } else {
+    for (const List list : {List::kOnward, List::kOwnAddends, List::kOwnResults, List::kSpare,
+                            List::kAddends, List::kResults})
+      look(list);
+  }
+  return landed;
+}
+
 // Until something lands, this reads only lines that no other core writes.
-std::optional<Reader::Landed> Reader::find_in(Watched& watched, Need need) {
-  std::vector<Watch>& watches = watched.watches[static_cast<size_t>(need)];
+std::optional<Reader::Landed> Reader::find_in(Watched& watched, List list) {
+  std::vector<Watch>& watches = watched.lists[static_cast<size_t>(list)];
   for (auto watch = watches.begin(); watch != watches.end();) {
     if (seq_before(watch->end) != watched.seq) {
       ++watch;

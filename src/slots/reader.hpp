@@ -28,7 +28,9 @@ class Reader {
   enum class Haste : uint8_t { kUrgent, kIdle };
   struct Options {
     NodeId node;
-    uint32_t local_index = 0;
+    // Each of the node's usual readers looks after some streams, and takes others when idle.
+    uint32_t turn = 0;
+    uint32_t turns = 1;
     // How to copy a body of so many bytes.
     std::function<CachePath(uint64_t)> path_for = [](uint64_t) { return CachePath::kThroughCache; };
   };
@@ -39,8 +41,6 @@ class Reader {
 
   // A play that the reader's player joins.
   void join(const script::Play& play, Set set);
-  // Whether a message may yet land for a play that it has joined.
-  bool is_watching();
 
   // Two calls, so that a test can pause between them.
   std::optional<Landed> find(Haste haste);
@@ -59,20 +59,23 @@ class Reader {
     uint16_t stream;
     uint16_t slot;
   };
+  enum class List : uint8_t { kOnward, kOwnAddends, kAddends, kOwnResults, kResults, kSpare };
   struct Watched {
     Seq seq = 0;
     Call call;
     std::shared_ptr<const Chart> chart;
-    std::array<std::vector<Watch>, static_cast<size_t>(Need::kSpare) + 1> watches;  // By need.
+    std::array<std::vector<Watch>, static_cast<size_t>(List::kSpare) + 1> lists;
   };
   struct Unfinished {
     Landed landed;
     uint64_t next_look;
   };
 
+  List list_for(Need need, uint32_t stream) const;
   void drop_ended();
   bool has_ended(Seq seq, bool is_pieces) const;
-  std::optional<Landed> find_in(Watched& watched, Need need);
+  std::optional<Landed> find_in(Watched& watched, Haste haste);
+  std::optional<Landed> find_in(Watched& watched, List list);
   std::optional<Landed> claim_next(const Watched& watched, Watch& watch);
   std::optional<Landed> find_finished();
   void look_later(Landed landed);

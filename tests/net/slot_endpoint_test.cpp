@@ -15,11 +15,11 @@ constexpr uint32_t kSlots = 8;
 // One of two nodes.
 struct Side final : SlotEndpoint::Client {
   Side(std::unique_ptr<Card> card, NodeId its_node, const JobKey& key = {})
-      : node(its_node), endpoint(std::move(card), sets, {node, 2, kSlots, key, 1}, *this) {}
+      : node(its_node), endpoint(std::move(card), sets, {node, 2, key, 1}, *this) {}
 
   bool write(uint32_t slot) {
     return endpoint.is_linked(1 - node) &&
-           endpoint.write({1 - node, *body, trailer, (slot + 1) * kSlotBytes}, {body});
+           endpoint.write({1 - node, *body, *body, trailer, (slot + 1) * kSlotBytes}, {body});
   }
   // Whether the slot ends with what `other` writes, and has nothing else.
   bool holds(uint32_t slot, const Side& other) const {

@@ -31,18 +31,18 @@ class Slots(ProgramTest):
         self.set(LATECOMER_PATHS=str(paths), LATECOMER_PIECE_BYTES=str(PIECE_BYTES))
         workload = self.workload("few-late", "--ranks", ranks, "--ranks-per-node", 1, "--steps", steps,
                                  "--vector-bytes", PIECES * PIECE_BYTES, *options)
-        summary = self.summary_of(run_job(ranks, nodes, LATECOMER, "bench", workload, "--json", "--check", "all"))
+        summary = self.summary_of(run_job(ranks, nodes, LATECOMER, "bench", workload, "--json", "--check", "all",
+                                          "--warmup", 0))
         self.assertEqual([summary[key] for key in ("wrong", "inexact", "checked_share")], [0, 0, 1])
-        log = "".join(file.read_text() for file in paths.rglob("*.csv"))
-        sums = log.count(",played,") // nodes
-        self.assertGreaterEqual(sums, steps)
-        return log.count(",slot,") / (sums * PIECES * 2 * (nodes - 1))
+        self.log = "".join(file.read_text() for file in paths.rglob("*.csv"))
+        return self.log.count(",slot,") / (steps * PIECES * 2 * (nodes - 1))
 
 
 class Software(Slots):
     def test_pieces_land_in_slots_once_the_nodes_are_linked(self):
         self.set(LATECOMER_ROW_NODES="2")
         self.assertGreater(self.share_in_slots(7, 4, 40), 0.5)
+        self.assertGreater(self.log.count(",short slot,"), 40 * 4)
 
     def test_partials_that_outgrow_their_slots_go_as_frames(self):
         share = self.share_in_slots(6, 2, 40, "--data", "wide")
@@ -72,6 +72,7 @@ class Faults(FabricTest):
         self.assertTrue(job.await_lines("STRUCK"), job)
         job.promise_ends("ok", 3, seconds=30)
         job.await_end()
+        self.assertNotIn("TCP is used", str(job))
         rows = [line.split(",") for file in self.paths.rglob("*.csv") for line in file.read_text().splitlines()]
         header = rows[0]
         taken = [dict(zip(header, row)) for row in rows if "slot" in row]

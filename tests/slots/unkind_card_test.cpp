@@ -156,7 +156,8 @@ class UnkindJob {
           node(job.nodes_[job.job_.layout().node_of(rank)]),
           index(job.job_.layout().local_index(rank)),
           player(job.job_.ledger(node.id), script::queue_of_rank(index)),
-          reader(node.memory.area(), job.keys_, job.job_.ledger(node.id), {node.id, index}) {}
+          reader(node.memory.area(), job.keys_, job.job_.ledger(node.id),
+                 {node.id, index, static_cast<uint32_t>(node.memory.area().rings().size())}) {}
 
     Rank rank;
     Node& node;

@@ -54,6 +54,8 @@ class SlotEndpoint final : Card::Client {
   bool is_linked(NodeId node) const { return peers_[node].sets.has_value(); }
   // To a peer that is linked. False means: try again later.
   bool write(const Write& write, const Home& home_of_body);
+  // Whether a write would stand still without `progress`.
+  bool needs_progress() const { return idle_.size() < flights_.size() && !card_->is_hardware(); }
   // Some providers move nothing without this, in either direction. Returns whether anything has.
   bool progress(Time now);
 

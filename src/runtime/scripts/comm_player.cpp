@@ -3,7 +3,6 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
-#include "script/agreement_script.hpp"
 #include "script/grid_script.hpp"
 
 namespace lc::runtime {
@@ -21,21 +20,6 @@ constexpr Seq kRestOfDatagrams = 1024;
 constexpr uint32_t kLooksBetweenTries = 2;
 
 }  // namespace
-
-// While reports go straight to the witnesses, sends cost more than a third hop. In a tree, every
-// level costs two hops more.
-std::shared_ptr<const script::Script> CommPlayer::agreement_of(const shm::CommInfo& info,
-                                                               const protocol::Tuning& tuning) {
-  constexpr uint32_t kRadixOfFewNodes = 2;
-  constexpr uint32_t kRadixOfMany = 6;
-  if (!info.scripted.any()) return nullptr;
-  const protocol::Layout& layout = *info.layout;
-  const bool are_few = layout.node_count() <= protocol::Layout::kMostWitnesses *
-                                                  (kRadixOfFewNodes * layout.fewest_ranks() + 1);
-  const uint32_t usual = are_few ? kRadixOfFewNodes : kRadixOfMany;
-  return std::make_shared<const script::Script>(script::agreement_script(
-      layout, info.node(), tuning.tree_radix != 0 ? tuning.tree_radix : usual));
-}
 
 CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
     : group_(std::move(group)),
@@ -85,7 +69,11 @@ void CommPlayer::or_complain(Work work) noexcept {
 bool CommPlayer::is_busy() noexcept {
   if (has_given_up_) return false;
   if (!posted_.empty()) or_complain([&] { join_posted(); });
-  return player_.is_busy() || !posted_.empty();
+  if (player_.is_busy() || !posted_.empty()) return true;
+  // The votes that the node passes on must leave before its first rank goes back to computing.
+  if (!has_poster()) return false;
+  post_writes(monotonic_now());
+  return slots_->owes_writes() && !complained_;
 }
 
 bool CommPlayer::take_turn(Reach reach) noexcept {
@@ -150,7 +138,7 @@ void CommPlayer::join(const Call& call) {
   play.script = group_->agreement;
   play.board = memory_.board_of_agreement(seq);
   if (slots_) slots_->join(play);
-  if (is_first_ && play.carrier == this) losses_.watch(play);
+  if (is_first_) losses_.watch(play, play.carrier == this);
   player_.join(std::move(play));
 }
 
@@ -256,7 +244,7 @@ void CommPlayer::send_again() noexcept {
   or_complain([&] {
     join_posted();
     send_new_frames();
-    if (services_.datagrams) losses_.send_again(reliably_);
+    if (services_.datagrams || has_poster()) losses_.send_again(reliably_);
   });
 }
 

@@ -50,10 +50,6 @@ class CommPlayer final : script::Carrier {
     shm::Exchange* exchange = nullptr;             // Of a halo with other nodes' ranks.
   };
 
-  // For Group::agreement.
-  static std::shared_ptr<const script::Script> agreement_of(const shm::CommInfo& info,
-                                                            const protocol::Tuning& tuning);
-
   CommPlayer(std::shared_ptr<const Group> group, Services services);
 
   const Group& group() const { return *group_; }
@@ -80,7 +76,8 @@ class CommPlayer final : script::Carrier {
   bool take_turn(Reach reach) noexcept;
 
   // Nothing wakes anybody when a write lands.
-  bool watches_slots() const { return slots_ && has_pieces() && !memory_.ledger().frozen(); }
+  bool watches_slots() const { return slots_ && slots_->needs_looks(has_pieces()); }
+  bool has_poster() const { return slots_ && slots_->has_poster(); }
   // As SlotCarrier::post.
   bool post_writes(Time now) noexcept;
 

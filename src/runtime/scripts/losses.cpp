@@ -6,9 +6,9 @@
 
 namespace lc::runtime {
 
-void Losses::watch(const script::Play& play) {
+void Losses::watch(const script::Play& play, bool offers) {
   LC_CHECK(play.seq > latest_ && play.script->topic() == script::Topic::kAgreement);
-  is_offered_[play.seq % plays_.size()].assign(play.script->rows().size(), false);
+  is_offered_[play.seq % plays_.size()].assign(play.script->rows().size(), !offers);
   plays_[play.seq % plays_.size()] = play;
   latest_ = play.seq;
 }

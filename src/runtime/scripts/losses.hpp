@@ -23,7 +23,8 @@ class Losses {
   explicit Losses(const protocol::Ledger& ledger) : ledger_(ledger) {}
 
   // For every agreement, in order. Its buffers must last for script::kAgreementsKept operations.
-  void watch(const script::Play& play);
+  // Without `offers`, its own carrier sends each row the first time.
+  void watch(const script::Play& play, bool offers);
   // Whether all that has been watched has arrived, or has been sent again.
   bool is_settled() const { return settled_ >= latest_; }
 

@@ -53,7 +53,9 @@ std::shared_ptr<CommPlayer> Players::attach(std::shared_ptr<const Group> group) 
 
 void Players::detach(CommId id) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(busy_, [&](const CommPlayer* player) { return player->group().id() == id; });
+  const auto is_it = [&](const CommPlayer* player) { return player->group().id() == id; };
+  std::erase_if(busy_, is_it);
+  std::erase_if(posters_, is_it);
   note_busy();
   all_.erase(id);
 }
@@ -154,18 +156,27 @@ void Players::send_again() {
 
 // ---- Slots ----
 
+// A poster works for its whole node, also while its own rank is late or has left.
 bool Players::post_writes(Time now) {
-  if (!slots_ || !is_busy()) return false;
+  if (!slots_ || slots_->posters_made == 0) return false;
   const std::lock_guard lock(mutex_);
+  if (posters_seen_ != slots_->posters_made) {
+    posters_.clear();
+    for (const auto& [id, player] : all_) {
+      if (player->has_poster()) posters_.push_back(player.get());
+    }
+    posters_seen_ = slots_->posters_made;
+  }
   bool posted = false;
-  for (CommPlayer* player : busy_) posted |= player->post_writes(now);
+  for (CommPlayer* player : posters_) posted |= player->post_writes(now);
   return posted;
 }
 
 bool Players::watches_slots() {
-  if (!slots_ || !is_busy()) return false;
+  if (!slots_ || (!is_busy() && slots_->posters_made == 0)) return false;
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(busy_, &CommPlayer::watches_slots);
+  return std::ranges::any_of(busy_, &CommPlayer::watches_slots) ||
+         std::ranges::any_of(posters_, &CommPlayer::watches_slots);
 }
 
 // ---- Frames ----

@@ -85,6 +85,8 @@ class Players {
   std::mutex mutex_;
   std::unordered_map<CommId, std::shared_ptr<CommPlayer>> all_;
   std::vector<CommPlayer*> busy_;
+  std::vector<CommPlayer*> posters_;
+  uint32_t posters_seen_ = 0;  // Of SlotFabric::posters_made.
   std::atomic<bool> is_busy_ = false;
   std::atomic<bool> is_needed_ = false;  // By a busy player: see CommPlayer::needs_own_process.
   std::atomic<bool> reads_ = false;      // Datagrams, for a busy player.

@@ -48,10 +48,11 @@ slots::Keys SlotCarrier::keys_for(const net::JobKey& job_key, CommId id) {
           net::derive_key(key, "trailers"), net::derive_key(key, "short bodies")};
 }
 
-script::Script SlotCarrier::script_of(const protocol::Layout& layout, NodeId node,
-                                      const protocol::Operation& operation, Topic topic) {
+script::Script SlotCarrier::script_of(const protocol::Layout& layout, uint32_t agreement_radix,
+                                      NodeId node, const protocol::Operation& operation,
+                                      Topic topic) {
   return topic == Topic::kPieces ? script::grid_script(layout, node, operation)
-                                 : script::agreement_script(layout, node);
+                                 : script::agreement_script(layout, node, agreement_radix);
 }
 
 SlotCarrier::SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,
@@ -78,16 +79,20 @@ void SlotCarrier::attach() {
   keys_ = std::make_unique<slots::Keys>(keys_for(fabric_.job_key, group_.id()));
   area_.emplace(memory_.at(address.load(), bytes), ranks, kSetBytes);
   const auto path_for = [ranks](uint64_t body) { return shm::path_to_other_cores(body, ranks); };
-  reader_.emplace(*area_, *keys_, memory_.ledger(),
-                  slots::Reader::Options{group_.info.node(), local_index_, path_for});
+  const uint32_t readers = engine::spares_driver(ranks) ? ranks - 1 : ranks;
+  reader_.emplace(
+      *area_, *keys_, memory_.ledger(),
+      slots::Reader::Options{group_.info.node(), local_index_ % readers, readers, path_for});
   if (local_index_ != 0) return;
 
   const protocol::Layout& layout = group_.layout();
   const uint32_t nodes = layout.node_count();
   poster_ = std::make_unique<slots::Poster>(
       *area_, *keys_, memory_.ledger(), static_cast<slots::Wire&>(*this),
-      slots::Poster::Options{group_.info.node(), nodes, slots::Window::for_nodes(nodes),
-                             fabric_.patience, std::bind_front(script_of, std::cref(layout))});
+      slots::Poster::Options{
+          group_.info.node(), nodes, slots::Window::for_nodes(nodes), fabric_.patience,
+          std::bind_front(script_of, std::cref(layout), group_.agreement_radix)});
+  ++fabric_.posters_made;
   if (fabric_.endpoints < SlotFabric::kMostEndpoints) open_endpoint();
 }
 
@@ -120,9 +125,9 @@ void SlotCarrier::join(script::Play& play) {
     rota_.enter(play.seq);
     has_pieces_ = true;
   }
-  const Topic topic = play.script->topic();
-  if (!has_pieces_ || (topic != Topic::kPieces && !fabric_.carries_agreements)) return;
-  reader_->join(play, rota_.set_of(play.seq, topic));
+  // The last barrier's votes must outlast the endpoint.
+  if (!has_pieces_ || play.operation.call.kind == protocol::Kind::kFree) return;
+  reader_->join(play, rota_.set_of(play.seq, play.script->topic()));
   play.carrier = this;
 }
 
@@ -157,7 +162,20 @@ bool SlotCarrier::read(script::Player& player, Haste haste) {
   return true;
 }
 
+// The first rank's process looks for all who sleep. With a software provider, nothing lands
+// without it, also in an operation that its rank has yet to enter.
+bool SlotCarrier::needs_looks(bool plays_pieces) const {
+  const protocol::Ledger& ledger = memory_.ledger();
+  if (!reader_ || ledger.frozen()) return false;
+  return plays_pieces || (poster_ && (memory_.is_open(ledger.committed() + 1) || owes_writes()));
+}
+
 // ---- The poster ----
+
+bool SlotCarrier::owes_writes() const {
+  return !memory_.ledger().frozen() &&
+         (poster_->has_work() || (endpoint_ && endpoint_->needs_progress()));
+}
 
 // The card goes first, or a write that ended while no operation was in flight would seem overdue.
 bool SlotCarrier::post(Time now) {

@@ -2,7 +2,8 @@
 
 // Carries one communicator's messages as remote writes into slots (src/slots), as one process sees
 // it. Every process reads slots and gives orders. That of the node's first rank also has the card
-// and the poster. Nothing is set up before the first long operation.
+// and the poster. Nothing is set up before the first long operation, and from that one on the
+// agreements go this way too.
 //
 // Two posters tell each other their cards' addresses in a frame, when one first has a message for
 // the other. Until they are linked, and whenever the poster gives up on a write, messages go as
@@ -32,20 +33,21 @@ struct SlotFabric {
   net::JobKey job_key;
   Duration patience;
   std::function<std::unique_ptr<net::fabric::Card>()> open_card;
-  bool carries_agreements = false;
   std::atomic<uint32_t> endpoints = 0;
+  std::atomic<uint32_t> posters_made = 0;
 };
 
 class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::SlotEndpoint::Client {
  public:
-  // An operation of 4 MiB needs about 10.
-  static constexpr uint64_t kSetBytes = scaled(16 * kMiB);
+  // An operation of 4 MiB needs about 10, and up to 31 if nodes may step out.
+  static constexpr uint64_t kSetBytes = scaled(32 * kMiB);
 
   static net::JobKey key_for(const net::JobKey& job_key, CommId id);
   static slots::Keys keys_for(const net::JobKey& job_key, CommId id);
   // Any node's, as its players would build it.
-  static script::Script script_of(const protocol::Layout& layout, NodeId node,
-                                  const protocol::Operation& operation, script::Topic topic);
+  static script::Script script_of(const protocol::Layout& layout, uint32_t agreement_radix,
+                                  NodeId node, const protocol::Operation& operation,
+                                  script::Topic topic);
 
   // `reliable` sends frames. All must outlive the carrier.
   SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,
@@ -62,6 +64,13 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   bool plays_on() { return area_ && !poster_ && ++rows_played_ % kRowsInARun != 0; }
   // Whether this process should leave the rows to the others, since the link would wait meanwhile.
   bool only_posts() const { return endpoint_ && engine::spares_driver(memory_.awake_ranks()); }
+
+  // Nothing wakes anybody when a write lands or ends, so a thread that sleeps must look now and
+  // then.
+  bool needs_looks(bool plays_pieces) const;
+  bool has_poster() const { return poster_ != nullptr; }
+  // Whether the poster has a message that would stand still without its turns.
+  bool owes_writes() const;
 
   // A turn of the poster and its card, if this process has those. With a software provider, the
   // others' writes land only meanwhile. Returns whether anything happened.
