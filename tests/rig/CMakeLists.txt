@@ -1,3 +1,5 @@
 if(TARGET rig_fabric)
   lc_program_tests(rig rig_test.py Fit Rig NEEDS numpy)
+  add_test(NAME rig.replay COMMAND rig_replay --ranks 2 --steps 3 --warm-up 1)
+  set_tests_properties(rig.replay PROPERTIES LABELS rig TIMEOUT 120 PROCESSORS 3)
 endif()

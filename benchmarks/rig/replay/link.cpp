@@ -44,11 +44,10 @@ Link::Link(const Scene& scene, Stage& stage) : scene_(scene), stage_(stage) {
   const net::JobKey key = runtime::SlotCarrier::key_for(Scene::kJobKey, Scene::kComm);
   for (const Part* part : {&scene.scalar, &scene.pieces, &scene.agreement}) {
     for (const script::Row& row : part->script->rows()) {
-      for (const script::Send& send : row.sends) {
-        if (peers_.contains(send.to)) continue;
-        const net::fabric::SlotEndpoint::Options options{send.to, scene.options.nodes, key, 1};
-        peers_
-            .try_emplace(send.to, card_of(send.to), no_sets_, options, static_cast<Client&>(*this))
+      for (const NodeId to : receivers_of(row)) {
+        if (peers_.contains(to)) continue;
+        const net::fabric::SlotEndpoint::Options options{to, scene.options.nodes, key, 1};
+        peers_.try_emplace(to, card_of(to), no_sets_, options, static_cast<Client&>(*this))
             .first->second.learn_address(scene.node, {});
       }
     }

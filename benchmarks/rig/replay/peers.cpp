@@ -13,7 +13,8 @@ using script::Row;
 // Counts the writes of a script's rows, of those that `is_counted`.
 uint32_t count_sends(const Part& part, auto is_counted) {
   uint32_t sends = 0;
-  for (const Row& row : part.script->rows()) sends += is_counted(row) ? row.sends.size() : 0;
+  for (const Row& row : part.script->rows())
+    sends += is_counted(row) ? receivers_of(row).size() : 0;
   return sends;
 }
 
@@ -76,7 +77,7 @@ class Peers {
     uint32_t addends = 0;
     for (size_t id = 0; const Row& row : part.script->rows()) {
       Bytes body = part.outcomes[id++];
-      if (!row.is_message()) continue;
+      if (!row.is_message() || row.is_spare()) continue;
       const bool comes_down = row.yields_result() || row.votes != 0;
       slots::Gist gist =
           slots::Gist::of({.seq = seq,

@@ -159,7 +159,7 @@ class RankPlay {
       const Seq seq = part == &scene_.scalar ? Scene::scalar_seq(step) : Scene::vector_seq(step);
       if (seq == 0) continue;
       for (const script::Row& row : part->script->rows()) {
-        for (const script::Send& send : row.sends) writes.emplace(seq, row.label, send.to);
+        for (const NodeId to : receivers_of(row)) writes.emplace(seq, row.label, to);
       }
     }
     return writes;
@@ -170,6 +170,7 @@ class RankPlay {
     std::map<script::Label, const Bytes*> outcomes;
     for (size_t id = 0; const script::Row& row : pieces.script->rows()) {
       const Bytes& outcome = pieces.outcomes[id++];
+      if (row.is_spare()) continue;
       if (!row.sends.empty()) outcomes[row.label] = &outcome;
       if (!row.yields_result()) continue;
       const shm::Address place = memory_.slot(Scene::vector_seq(step)).result +
@@ -200,8 +201,7 @@ class RankPlay {
   std::optional<Link> link_;
   runtime::SlotFabric fabric_{.job_key = Scene::kJobKey,
                               .patience = std::chrono::hours(1),
-                              .open_card = [this] { return link_->open_card(); },
-                              .carries_agreements = true};
+                              .open_card = [this] { return link_->open_card(); }};
   NoFrames frames_;
   shm::PathLog paths_{{}, 0};
   runtime::SlotCarrier carrier_{group_, fabric_, frames_, paths_};

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "net/body_key.hpp"
 #include "runtime/scripts/slot_carrier.hpp"
+#include "script/agreement_script.hpp"
 #include "script/timings.hpp"
 
 namespace lc::replay {
@@ -43,10 +44,15 @@ Bytes random_partial(std::mt19937_64& random, size_t count, uint32_t ranks) {
 
 void record_pieces(Part& part, std::span<const Bytes> inputs, std::mt19937_64& random) {
   for (const Row& row : part.script->rows()) {
+    if (row.is_spare()) {
+      part.outcomes.emplace_back();
+      continue;
+    }
     const protocol::ElementRange range = part.operation.piece(row.label.piece);
     std::vector<sum::Operand> operands;
-    for (const script::RowId need : row.needs)
-      operands.push_back({Form::kPartial, part.outcomes[need]});
+    for (const script::RowId need : row.needs) {
+      if (!part.outcomes[need].empty()) operands.push_back({Form::kPartial, part.outcomes[need]});
+    }
     for (const ByteView input : row.reads_inputs() ? inputs : std::span<const Bytes>()) {
       operands.push_back(
           {Form::kRaw, input.subspan(range.first * sizeof(double), range.count * sizeof(double))});
@@ -82,6 +88,16 @@ protocol::Operation sum_operation(uint32_t count, protocol::Plan plan) {
 
 }  // namespace
 
+std::vector<NodeId> receivers_of(const Row& row) {
+  std::vector<NodeId> nodes;
+  if (row.is_spare() || row.action == Action::kDecide) return nodes;
+  for (size_t index = 0; index < row.sends.size(); ++index) {
+    const script::Guard guard = row.send_guards.empty() ? script::Guard() : row.send_guards[index];
+    if (!guard.own.is_out && !guard.other.is_out) nodes.push_back(row.sends[index].to);
+  }
+  return nodes;
+}
+
 Bytes rounded(const protocol::Operation& operation, Form form, ByteView bytes) {
   const sum::Operand operand{form, bytes};
   return sum_of(operation.plan.piece_elements, {&operand, 1}, Form::kRaw);
@@ -100,6 +116,9 @@ Scene::Scene(const Options& its_options)
                      .row_nodes = options.row_nodes,
                      .upper_radix = 8,
                      .tree_radix = 4});
+  if (!options.is_fixed_grid)
+    pieces.operation.plan.straggler = agreement.operation.plan.straggler =
+        protocol::Plan::kAnyStraggler;
   choose_node();
 
   std::mt19937_64 random(1);
@@ -116,8 +135,9 @@ Scene::Scene(const Options& its_options)
 void Scene::choose_node() {
   const auto build = [&](Part& part, Topic topic, Action wanted) {
     part.script = std::make_shared<const script::Script>(
-        SlotCarrier::script_of(*layout, node, part.operation, topic));
-    return std::ranges::count(part.script->rows(), wanted, &Row::action) > 0;
+        SlotCarrier::script_of(*layout, script::usual_radix(*layout), node, part.operation, topic));
+    const auto is_wanted = [&](const Row& row) { return row.action == wanted && !row.is_spare(); };
+    return std::ranges::any_of(part.script->rows(), is_wanted);
   };
   for (; node < options.nodes; ++node) {
     if (!layout->is_witness(node) && build(scalar, Topic::kAgreement, Action::kSum) &&
@@ -141,7 +161,9 @@ runtime::Group Scene::group_of(uint32_t local_index) const {
       info,
       {},
       std::make_shared<shm::CommMemory>(shm::CommMemory::Place{file_}, std::move(processes), 0,
-                                        net::body_key_of(kJobKey), scalar.script->rows().size())};
+                                        net::body_key_of(kJobKey), scalar.script->rows().size()),
+      scalar.script,
+      script::usual_radix(*layout)};
 }
 
 }  // namespace lc::replay

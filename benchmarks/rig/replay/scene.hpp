@@ -19,6 +19,7 @@ struct Options {
   uint32_t vector_bytes = 4 * kMiB;
   uint32_t piece_bytes = 16 * kKiB;
   uint16_t row_nodes = 16;
+  bool is_fixed_grid = false;  // Otherwise the script lets nodes step out, though none does.
   double link_bytes_per_ns = 24.6;
   Duration round_trip = std::chrono::microseconds(3);
 };
@@ -59,6 +60,9 @@ class Scene {
   std::shared_ptr<Fd> file_;
   std::vector<Fd> heaps_;
 };
+
+// Those that a row sends to, if nobody steps out.
+std::vector<NodeId> receivers_of(const script::Row& row);
 
 // Of a piece or a partial, as the result would have it.
 Bytes rounded(const protocol::Operation& operation, sum::Form form, ByteView bytes);
