@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/cache.hpp"
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/inplace_vector.hpp"
@@ -50,6 +51,9 @@ bool ShortBuffers::has_inputs(const Row& /*row*/) {
 std::optional<Outcome> ShortBuffers::reduce(script::RowId /*id*/, const Row& row,
                                             std::span<const Outcome> addends) {
   entries_.show_order();
+  // Other cores have taken them.
+  for (const Outcome& addend : addends)
+    prefetch(bytes_of(addend).data(), std::min<size_t>(addend.content.bytes, 4 * kCacheLineBytes));
   script::TimingSum timings;
   InplaceVector<Outcome, script::kMostReports> values;
   for (const Outcome& addend : addends) {
