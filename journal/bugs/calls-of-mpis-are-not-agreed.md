@@ -41,6 +41,17 @@ By reading, it also loses the slots' seals: ranks that pass two types of one siz
 | Close with the library's `lc_ibarrier`, where there is a communicator | On paper only. It would be a full agreement, but every nonblocking call that is taken would have to flush the sums before it. |
 | A barrier beside ranks that pass `MPI_PROC_NULL` | On paper only. They may pass any count and type, so they cannot tell that the sum is carried, and would not join. The root's broadcast closes a blocking sum instead, since they do nothing in one. A nonblocking broadcast would put their count of collectives out of step, so that form has no closing. |
 
+**Tried afterwards,** in a plain program of three ranks: an `MPI_Ibcast` after the `MPI_Ireduce` with a bystander, and then the program's own `MPI_Ibarrier`, which was given 15 s.
+
+| Who broadcasts | Open MPI 4.1 | MPICH 4.0 |
+|---|---|---|
+| All, one byte | ends | ends |
+| All but the bystander, as in a sum that only they know to be carried | never ends | never ends |
+| Only the bystander, as in a reduce that is passed on | never ends | never ends |
+| The bystander one byte, and the others none | never ends | ends |
+
+So the shim would have to add a real broadcast to every such reduce, of integers too. That is the third row as soon as a spawned or connected rank runs without the shim, and such a program is right today. It was not built.
+
 Short sums now stay in the backlog, which only long ones did. Reading found two hangs that this would have added: a blocking collective waited for a persistent sum that other ranks start only afterwards, and, under ULFM, for a sum with a frozen member. It now waits only for rounds, and not for a persistent sum's.
 
 **Tests.** `test_no_blocking_carried_sum_succeeds_beside_a_lost_rank` and `test_nor_does_a_nonblocking_one_even_if_that_rank_had_begun_it` in `tests/mpi/whole_step_test.py`, and `Persistent.ASumMayStartBeforeOrAfterABlockingCollective`.

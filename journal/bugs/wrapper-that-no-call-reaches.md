@@ -24,4 +24,7 @@
 The hook is not called if the program has its own, as with `-pg`, or if no new library has the compiler's start-up code. The refusal then comes with the next library that calls it, or in `MPI_Finalize`.
 
 **Too wide at first.** A tester found that the refusal ended right programs that link sequential MUMPS, as Debian's Ipopt does, and that the shim no longer ran under Valgrind, whose preloaded library asks to be first.
-Both now rest on one test: whether the library itself names a call of MPI's or `dlsym`. That also replaced the exception for `libpthread` by its name. A wrapper that passes its calls on only through another library is not noticed.
+Both now rest on one test: whether the library itself names a call of MPI's or `dlsym`. That also replaced the exception for `libpthread` by its name.
+
+**Too narrow then.** A wrapper that passes its calls on only through another library was not noticed. Now the libraries that it links count too, if they name a call of MPI's (`test_also_if_it_reaches_mpi_only_through_other_libraries`).
+Their `dlsym` does not count. Debian's `libdmumps_seq` defines four stand-ins and links LAPACK, which may link `libgomp`, and that names `dlsym`. By what a library names, it cannot be told from a wrapper whose helper looks MPI up, so that one is still bypassed.

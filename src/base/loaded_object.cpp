@@ -120,6 +120,13 @@ std::span<const Elf64_Dyn> LoadedObject::dynamic_entries() const {
   return {};
 }
 
+std::vector<std::string_view> LoadedObject::needed() const {
+  std::vector<std::string_view> names;
+  for (const Elf64_Dyn& entry : dynamic_entries())
+    if (entry.d_tag == DT_NEEDED) names.emplace_back(names_ + entry.d_un.d_val);
+  return names;
+}
+
 uint64_t LoadedObject::dynamic_entry(int64_t tag) const {
   for (const Elf64_Dyn& entry : dynamic_entries())
     if (entry.d_tag == tag) return entry.d_un.d_val;

@@ -26,6 +26,8 @@ class LoadedObject {
   const char* path() const { return info_.dlpi_name; }
   bool holds(const void* address) const { return segment_at(address) != nullptr; }
   std::string_view soname() const { return names_ + dynamic_entry(DT_SONAME); }
+  // The libraries that it links, by soname or, if they have none, as the linker was given them.
+  std::vector<std::string_view> needed() const;
   bool asks_to_be_first() const { return (dynamic_entry(DT_FLAGS_1) & DF_1_INITFIRST) != 0; }
   // How many objects the process had ever loaded when this one was found.
   uint64_t loads_so_far() const { return info_.dlpi_adds; }

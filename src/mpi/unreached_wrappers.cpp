@@ -75,13 +75,36 @@ void check_new_objects() {
   loads_checked = loads;
 }
 
+bool refers_to(const LoadedObject& object, bool (*is_wanted)(std::string_view)) {
+  return std::ranges::any_of(object.references(), [&](const LoadedObject::Reference& reference) {
+    return is_wanted(object.name_of(reference.symbol));
+  });
+}
+
+// Itself, and all that it links, if only through others.
+std::vector<LoadedObject> with_its_libraries(const LoadedObject& object) {
+  std::vector<LoadedObject> found{object};
+  std::vector<LoadedObject> others = LoadedObject::all();
+  for (size_t next = 0; next < found.size(); ++next) {
+    for (const std::string_view name : found[next].needed()) {
+      const auto library = std::ranges::find_if(others, [&](const LoadedObject& other) {
+        return other.soname() == name || std::string_view(other.path()).ends_with(name);
+      });
+      if (library == others.end()) continue;
+      found.push_back(*library);
+      others.erase(library);
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
+// Only its own dlsym counts, since OpenMP's library has one, and serial solvers link that.
 bool may_call_mpi(const LoadedObject& object) {
-  return std::ranges::any_of(object.references(), [&](const LoadedObject::Reference& reference) {
-    const std::string_view name = object.name_of(reference.symbol);
-    return is_of_mpi(name) || name == "dlsym" || name == "dlvsym";
-  });
+  const auto looks_up = [](std::string_view name) { return name == "dlsym" || name == "dlvsym"; };
+  const auto calls_mpi = [](const LoadedObject& each) { return refers_to(each, is_of_mpi); };
+  return refers_to(object, looks_up) || std::ranges::any_of(with_its_libraries(object), calls_mpi);
 }
 
 void start_refusing_wrappers() {

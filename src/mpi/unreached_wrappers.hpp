@@ -8,7 +8,7 @@
 
 namespace lc::mpi {
 
-// Whether it names a call of MPI's, or can look one up.
+// Whether it can look up a call of MPI's, or it or a library that it links names one.
 bool may_call_mpi(const LoadedObject& object);
 
 // As MPI, or a session of it, starts and ends. Both end the process if it has such a wrapper.

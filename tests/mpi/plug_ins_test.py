@@ -154,6 +154,14 @@ class PlugIns:
         self.assertEqual(self.output_of(finished).count("wrapped"), 3)
         self.assertRegex(finished.stderr, " allreduce +3 taken")
 
+    def test_also_if_it_reaches_mpi_only_through_other_libraries(self):
+        inner = self.library_of("inner.so", "int PMPI_Barrier(void*); int inner(void* comm) { return PMPI_Barrier(comm); }")
+        middle = self.library_of("middle.so", "int inner(void*); int middle(void* comm) { return inner(comm); }", *inner)
+        wrapper = self.library_of("thin.so", "int middle(void*); int MPI_Barrier(void* comm) { return middle(comm); }", *middle)
+        self.build("mpicc", "first_sum.c", "library.so", "-shared", "-DLIBRARY", *wrapper)
+        self.build("mpicc", "first_sum.c", "caller", "-DCALLER", self.folder / "library.so", "-Wl,--as-needed")
+        self.assert_refused(self.job_behind("", self.folder / "caller"), "thin.so' wraps MPI_Barrier")
+
     def test_also_if_mpi_comes_first_without_the_shim(self):
         self.assert_refused(self.job_of_a_wrapped_library(program_options=["-Wl,--no-as-needed"]))
 
