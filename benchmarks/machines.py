@@ -16,6 +16,7 @@ from pathlib import Path
 
 import contenders
 from campaign import lammps, machine, plan, results, roll_call
+from campaign.watch import Watch
 
 # Beyond a run's own limit, for machines that are slow to start or to notice.
 PATIENCE_S = 90
@@ -88,11 +89,16 @@ class Campaign:
                "LATECOMER_STARTUP_TIMEOUT": str(max(run.keys["limit_s"], 120)), **run.env()}
         command = [*machine.launcher(build, options, run.keys["ranks"], options.port + 1 + index),
                    *run.preloading(), *self.prepare(run)]
+        if watch := options.watch and Watch(options.interface, self.scratch / f"phases-{index}"):
+            command += watch.arguments
         with tempfile.TemporaryFile("w+", errors="replace") as output:
             report = machine.run_metered(command, run.keys["limit_s"], options.interface, env=env,
                                          stdout=output, stderr=output)
             output.seek(0)
             lines = output.read().splitlines()
+        if watch:
+            watch.finish(options.watch / f"{run.case}-{run.contender}-{self.digest[:4]}-{index}.json.xz",
+                         machine=options.machine, keys=run.keys)
         if run.keys["lammps"]:
             figures = lammps.figures_in("\n".join(lines), **run.keys["lammps"])
             lines = [] if figures else lines[-12:]
@@ -131,6 +137,8 @@ def parse_options():
     machine.add_options(parser)
     parser.add_argument("--out", type=Path, required=True, help="a file of JSON lines")
     parser.add_argument("--logs", type=Path, help="a folder for each machine's complaints")
+    parser.add_argument("--watch", type=Path,
+                        help="a folder for what this machine did, for where_time_goes.py; needs root")
     parser.add_argument("--cases", nargs="+", help="only these, in this order")
     parser.add_argument("--only", nargs="+", help="these contenders instead of each case's field")
     parser.add_argument("--tune", choices=("algorithm", "rest", "all"),

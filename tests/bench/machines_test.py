@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import sys
 import unittest
 from pathlib import Path
@@ -71,6 +72,21 @@ class Rehearsal(ProgramTest):
         self.assertEqual((slow["failed_machines"], slow["complaint"]), (2, "out of time"))
         self.assertEqual([sound[key] for key in ("failed_machines", "wrong", "ranks", "nodes")],
                          [0, 0, 3, 2])
+
+    def test_the_table_of_a_watched_run_shows_who_waited_for_a_late_rank(self):
+        folders = [self.scratch / str(machine) for machine in range(2)]
+        for folder in folders:
+            folder.mkdir()
+            limits = dict.fromkeys(["read_s", "write_s", "swap_s", "swap_cpu_s", "clock_offset_s", "clock_error_s"], 0)
+            (folder / "limits.json").write_text(json.dumps(limits))
+        self.play("benchmarks/machines.py", "benchmarks/plans/step.toml",
+                  ["repeats=1", "steps=2", "vector_bytes=80000", "late_us=5e5", "contenders.latecomer.warmup=1"],
+                  "--cases", "late", "--only", "latecomer", "--out", self.scratch / "runs", "--watch", self.scratch / "{}")
+        (seen,) = folders[0].glob("*.xz")
+        tables = self.output_of(run(ROOT / "benchmarks/where_time_goes.py", seen.name.removesuffix(".json.xz"), *folders))
+        (halo_ms,) = re.findall(r"^\| halo \| ([\d,]+)", tables, re.MULTILINE)
+        self.assertGreater(int(halo_ms.replace(",", "")), 400)
+        self.assertIn("2 steps on 2 machines", tables)
 
     def test_a_missing_archive_is_a_violation(self):
         self.play("tests/faults/play_machines.py", "tests/faults/plans/faults.toml",

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cmath>
+#include <fstream>
 #include <sstream>
 
 #include "bench/bench.hpp"
@@ -166,6 +167,26 @@ TEST_F(PlayerTest, RecordsALateRankAndTheStepThatWaitedForIt) {
   EXPECT_NEAR(summary["max_step_us"].get<double>(),
               std::max({end_of(0) - first_start_us, end_of(1) - end_of(0), end_of(2) - end_of(1)}),
               0.01);
+}
+
+TEST_F(PlayerTest, WritesEachRanksPhasesAlsoForTheWarmUp) {
+  workload = {.ranks = 3, .steps = 2, .compute = 1ms, .vector_bytes = 0, .late = {{1, 2, 30ms}}};
+  options.phases_folder = folder;
+  play();
+
+  const auto last_row = [&](const char* file) {
+    std::vector<std::string> lines;
+    std::ifstream in(folder / file);
+    for (std::string line; std::getline(in, line);) lines.push_back(line);
+    EXPECT_EQ(lines.size(), 1 + options.warmup_steps + 2);
+    EXPECT_THAT(lines.at(1), testing::StartsWith(fmt::format("-{},", options.warmup_steps)));
+    std::pair<double, double> arrived_and_ended;
+    EXPECT_EQ(std::sscanf(lines.back().c_str(), "1,%lf,,,,%lf", &arrived_and_ended.first,  // NOLINT
+                          &arrived_and_ended.second),
+              2);
+    return arrived_and_ended;
+  };
+  EXPECT_GE(last_row("0.csv").second, last_row("2.csv").first);
 }
 
 TEST_F(PlayerTest, SaysOnceThatTheJobHasTheWrongSize) {

@@ -121,6 +121,7 @@ bool write_outputs(Collectives& job, const Workload& workload, const BenchOption
       std::ostream nowhere(nullptr);
       job.rank() == 0 ? write_file(options.times_file, write) : write(nowhere);
     }
+    if (own.phases) own.phases->write(fmt::format("{}/{}.csv", options.phases_folder, job.rank()));
     if (record && job.rank() == 0) write_record(*record, options.record_file);
   });
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/types.hpp"
+#include "bench/phases.hpp"
 #include "record/record.hpp"
 #include "workload/play_options.hpp"
 
@@ -33,6 +34,8 @@ struct ExchangePlan {
   // Only Latecomer's player has parts. It calls `work_on_part` between two of them.
   uint32_t parts = 1;
   std::function<void()> work_on_part;
+  // If there is one, Latecomer's player waits for each call in turn, and notes that here.
+  PhaseLog* phases = nullptr;
 };
 
 struct Sums {

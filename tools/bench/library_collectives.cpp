@@ -44,6 +44,7 @@ class LibraryExchange final : public StepExchange {
     if (plan_.has_scalar)
       small_ = in_order(comm_.iallreduce({&scalar_, 1}, std::span(&scalar_, 1)));
     if (!parts_.empty()) start_part(parts_.size() - 1);
+    if (plan_.phases) await_each_phase();
     // Collectives complete in order, so waiting for the vector first loses nothing.
     for (size_t part = 0; part < parts_.size(); ++part) {
       if (part > 0) plan_.work_on_part();
@@ -85,6 +86,14 @@ class LibraryExchange final : public StepExchange {
   template <typename AnyRequest>
   auto await(AnyRequest& request) const -> decltype(request.wait()) {
     return plan_.completion == workload::Completion::kLocal ? request.wait_local() : request.wait();
+  }
+
+  void await_each_phase() {
+    plan_.phases->note(Phase::kPosted);
+    await(halo_);
+    plan_.phases->note(Phase::kHalo);
+    await(small_);
+    plan_.phases->note(Phase::kScalar);
   }
 
   Request in_order(Request request) const {

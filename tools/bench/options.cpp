@@ -45,6 +45,9 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
       ->check(CLI::IsMember({"due", "fit", "all"}));
   command.add_option("--times", options.times_file, "A CSV file for every rank's times")
       ->excludes(sweep);
+  command.add_option("--phases", options.phases_folder, "A folder for each rank's times of calls")
+      ->check(CLI::ExistingDirectory.description(""))
+      ->excludes(sweep);
   auto* record = command.add_option("--record", options.record_file, "Write a run record here")
                      ->excludes(sweep);
   command.add_option("--record-step", options.recorded_step, "The step kept in full [the last]")

@@ -30,6 +30,7 @@ struct BenchOptions {
   uint32_t warmup_steps = 10;
   Checking checking = Checking::kFit;
   std::string times_file;
+  std::string phases_folder;
   std::string record_file;
   std::optional<uint32_t> recorded_step;  // By default the last.
   SweepOptions sweep;

@@ -23,14 +23,16 @@ constexpr Duration kCheckMargin = 20us;
 constexpr double kSharedCoreCheckShare = 0.25;
 
 ExchangePlan plan_exchange(const Workload& workload, const BenchOptions& options, Rank rank,
-                           std::span<std::byte> halo_memory, std::function<void()> work_on_part) {
+                           std::span<std::byte> halo_memory, std::function<void()> work_on_part,
+                           PhaseLog* phases) {
   ExchangePlan plan{.has_scalar = !options.sweep.enabled,
                     .vector_count = workload.vector_count(),
                     .order = options.play.order,
                     .buffers = options.play.buffers,
                     .completion = options.play.completion,
                     .parts = options.play.parts,
-                    .work_on_part = std::move(work_on_part)};
+                    .work_on_part = std::move(work_on_part),
+                    .phases = phases};
   if (workload.halo_bytes == 0) return plan;
   const NeighbourGrid grid(workload.ranks);
   const auto block = [&](size_t index) {
@@ -55,8 +57,12 @@ class Player {
         inputs_(workload),
         ring_(inputs_, job.rank()),
         halo_memory_(2 * NeighbourGrid::kDirections * workload.halo_bytes),
-        plan_(
-            plan_exchange(workload, options, job.rank(), halo_memory_, [this] { work_on_part(); })),
+        phases_(options.phases_folder.empty()
+                    ? nullptr
+                    : std::make_unique<PhaseLog>(turns(), options.warmup_steps)),
+        plan_(plan_exchange(
+            workload, options, job.rank(), halo_memory_, [this] { work_on_part(); },
+            phases_.get())),
         checker_(job, inputs_, plan_),
         exchange_(job.prepare(plan_)),
         seen_{.arrivals = std::vector<Time>(workload.steps),
@@ -81,6 +87,7 @@ class Player {
     seen_.peak_memory_bytes = peak_memory_bytes();
     check_previous_turn(kNever);
     seen_.checks = checker_.checks();
+    seen_.phases = std::move(phases_);
     return std::move(seen_);
   }
 
@@ -98,7 +105,9 @@ class Player {
     const Time arrival =
         options_.play.compute() == workload::Compute::kWork ? do_work() : await_deadline();
     if (lc_begin_time_sheet != nullptr) lc_begin_time_sheet();
+    if (phases_) phases_->note(Phase::kArrived);
     sums_ = exchange_->run(ring_.scalar(turn_));
+    if (phases_) phases_->note(Phase::kVector);
     turn_start_ = monotonic_now();
     if (lc_end_time_sheet != nullptr && turn_ >= options_.warmup_steps)
       lc_end_time_sheet(&seen_.sheets.emplace_back());
@@ -179,6 +188,7 @@ class Player {
   const workload::Inputs inputs_;
   const workload::InputRing ring_;
   Bytes halo_memory_;
+  std::unique_ptr<PhaseLog> phases_;
   const ExchangePlan plan_;
   Checker checker_;
   const std::unique_ptr<StepExchange> exchange_;

@@ -22,8 +22,9 @@ struct Performance {
   std::vector<Time> arrivals;
   std::vector<Time> ends;
   std::vector<StepHashes> hashes;
-  std::vector<TimeSheet> sheets;  // Empty unless its library is preloaded.
-  CheckCounts checks;             // Includes the warm-up.
+  std::vector<TimeSheet> sheets;     // Empty unless its library is preloaded.
+  std::unique_ptr<PhaseLog> phases;  // If they were asked for.
+  CheckCounts checks;                // Includes the warm-up.
   Duration cpu{0};
   int64_t peak_memory_bytes = 0;
 };
