@@ -15,7 +15,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-PERIOD_S = 0.02
+PERIOD_S = 0.05
 PHASES = ("arrived", "posted", "halo", "scalar", "vector")
 # The columns of a sample, after its time. The first five are in seconds.
 COUNTS = ("user", "kernel", "idle", "disk", "stolen", "sent_bytes", "received_bytes", "free_mib")
