@@ -247,7 +247,7 @@ void Watchdog::run() {
       const std::optional<Time> due_at = work();
       if (!due_at) return;
       if (fork_heartbeats_.are_needed()) show_life_during_a_fork();
-      priority_.follow_rank(monotonic_now());
+      priority_.prepare_to_sleep(monotonic_now(), *due_at);
       sleep_until(*due_at);
     } catch (const std::exception&) {
       // Every step can be repeated. Whoever is using up the memory would take the reserve too, so

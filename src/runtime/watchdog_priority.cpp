@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
@@ -10,8 +11,8 @@
 #include <cstring>
 
 #include "base/clock.hpp"
-#include "base/fd.hpp"
 #include "base/out_of_memory.hpp"
+#include "net/poller.hpp"
 
 namespace lc::runtime {
 
@@ -19,6 +20,8 @@ namespace {
 
 constexpr Duration kFollowPeriod = std::chrono::milliseconds(50);
 constexpr Duration kStarvedAfter = std::chrono::milliseconds(200);
+// A watchdog that has nothing due may still be needed.
+constexpr Duration kLongestAlarm = std::chrono::seconds(10);
 
 bool has_one_core() {
   cpu_set_t cpus{};
@@ -65,10 +68,8 @@ int highest_priority_below_own(pid_t except) {
 
 WatchdogPriority::~WatchdogPriority() {
   if (!lifter_.joinable()) return;
-  std::unique_lock lock(mutex_);
   stopping_ = true;
-  lock.unlock();
-  stop_.notify_one();
+  set_alarm(Duration(1));
   lifter_.join();
 }
 
@@ -79,15 +80,24 @@ void WatchdogPriority::take() {
   const bool may_turn_real_time = privileged || limit_allows_real_time();
   // Not even the lifter outranks a rank that takes the top priority.
   if (may_turn_real_time && has_one_core()) allow_any_core(watchdog_thread_);
-  follow_rank(monotonic_now());
-  if (may_turn_real_time)
-    if_memory_allows([&] { lifter_.start("lc-lifter", [this] { run_lifter(); }); });
+  if (may_turn_real_time) alarm_ = Fd(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  const Time now = monotonic_now();
+  prepare_to_sleep(now, now);
+  if (alarm_) if_memory_allows([&] { lifter_.start("lc-lifter", [this] { run_lifter(); }); });
 }
 
-void WatchdogPriority::follow_rank(Time now) {
-  if (now < due_at_.load()) return;
-  due_at_ = now + kFollowPeriod;
+void WatchdogPriority::prepare_to_sleep(Time now, Time until) {
+  const Duration sleep = std::clamp(until - now, Duration(0), kLongestAlarm);
+  due_at_ = now + sleep;
+  if (alarm_) set_alarm(sleep + kFollowPeriod);
+  if (now < next_look_) return;
+  next_look_ = now + kFollowPeriod;
   lift(priority_of(rank_thread_));
+}
+
+void WatchdogPriority::set_alarm(Duration after) const {
+  const itimerspec times{net::to_timespec(kFollowPeriod), net::to_timespec(after)};
+  ::timerfd_settime(alarm_.get(), 0, &times, nullptr);
 }
 
 void WatchdogPriority::lift(int priority) {
@@ -100,8 +110,8 @@ void WatchdogPriority::lift(int priority) {
 
 void WatchdogPriority::run_lifter() {
   if (!take_highest_priority()) return;
-  std::unique_lock lock(mutex_);
-  while (!stop_.wait_for(lock, time_to_common_tick(kFollowPeriod), [this] { return stopping_; })) {
+  uint64_t rings = 0;
+  while ((::read(alarm_.get(), &rings, sizeof rings) > 0 || errno == EINTR) && !stopping_) {
     lift(priority_of(rank_thread_));
     if (monotonic_now() - due_at_.load() > kStarvedAfter)
       lift(highest_priority_below_own(watchdog_thread_));

@@ -3,11 +3,13 @@
 import contextlib
 import ctypes
 import os
+import re
 import resource
 import threading
 import unittest
 from array import array
-from time import monotonic
+from pathlib import Path
+from time import monotonic, sleep
 
 from open_bugs import expected_to_fail, promise
 from rank import lc, libc
@@ -53,6 +55,26 @@ class BusyCores(unittest.TestCase):
             me.sums(steps=5)
 
         with Job([1] * 3, program, prepare) as job:
+            job.warm_up()
+            job.go()
+            job.promise_progress()
+
+    def test_the_lifter_sleeps_while_the_watchdog_is_punctual(self):
+        self.require_real_time(1)
+
+        def wake_ups():
+            (status,) = (text for file in Path("/proc/self/task").glob("*/status") if "lc-lifter" in (text := file.read_text()))
+            return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.MULTILINE)[1])
+
+        def program(me):
+            me.sums(steps=5)
+            me.await_go()
+            before = wake_ups()
+            sleep(1)
+            assert wake_ups() - before < 10
+            me.sums(steps=5)
+
+        with Job([1] * 2, program) as job:
             job.warm_up()
             job.go()
             job.promise_progress()
