@@ -17,8 +17,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/faults"))
 
-from campaign.watch import read_counts  # noqa: E402
-from clocks import ClockWatch  # noqa: E402
+from campaign.watch import read_counts
+from clocks import ClockWatch
 
 VECTOR_BYTES = 4 << 20
 VECTORS_IN_MEMORY = 32  # More than a cache holds.

@@ -9,3 +9,63 @@ One machine cannot answer. It has no tunnels, no unequal processors and no host 
 256 machines with 32 ranks each are the fewest cores on which 8,192 ranks have ever kept the promises.
 
 **We expect** a limit of about 100 ms for the exchange and a step of 400 to 600 ms, with the slowest tenth of the machines setting the pace, and the scripts no quicker than the engine.
+
+## The answer, at a46cf568
+
+**The step took 7.7 s, six times its limit, and the machines mostly waited for a slow tenth of them.** The guess was wrong by a factor of 13, and the scripts were much slower than the engine.
+
+256 virtual machines of one EPYC core, joined by tunnels that use that core. 8,192 ranks, private buffers, 60 ms of compute, one rank 96 ms late, and a timeout of 30 s so that nobody is evicted.
+The brief's 1,024 nodes of 8 cores are four times as many cores as we can borrow. One run of 8 steps after 3 of warm-up, with no wrong result ([raw](../benchmarks/results/machines/watched.jsonl), [method](../benchmarks/README.md#where-the-time-goes)).
+
+| | ms | How it was counted |
+|---|--:|---|
+| The step: mean; median; slowest | 7,658; 7,391; 13,494 | From one last rank's end to the next |
+| **The limit** | **1,233** | Compute, and the slowest machine's least exchange. That is the longer of two things: swapping 8 MiB with its neighbours in a ring of all machines, or the processor time for that plus reading 32 inputs and writing 32 outputs. |
+| The limit if all were like the median machine | 289 | Likewise. By processor time alone it would be about 160. |
+
+| Phase, ms after the step's start | Half of the machines | 90% | The last | The tail |
+|---|--:|--:|--:|--:|
+| have computed | 70 | 174 | 1,126 | 951 |
+| have posted their calls | 75 | 203 | 1,202 | 999 |
+| have the halo and the scalar | 3,989 | 4,004 | 4,597 | 593 |
+| have the vector | 7,808 | 7,857 | 8,614 | 757 |
+
+| % of all cores' time, up to the 90% | Computing (user) | Sending (kernel) | Disk | Taken by the host | Idle |
+|---|--:|--:|--:|--:|--:|
+| before the exchange, and posting | 0.5 | 0.5 | 0 | 0.2 | 0.2 |
+| awaiting the halo's agreement | 3.2 | 6.2 | 0 | 3.5 | 36.4 |
+| awaiting the vector | 2.9 | 5.0 | 0 | 3.3 | 37.5 |
+| finished | 0.2 | 0.1 | 0 | 0 | 0.2 |
+
+| Who was last | Busy in a step, ms | Taken by the host | MiB sent |
+|---|--:|--:|--:|
+| the median machine, for comparison | 1,422 | about 220 | 10.3 |
+| the three that were last with the halo | 2,802 to 3,851 | 2,708 to 3,643 | 6.4 to 8.5 |
+| the six that were last with the vector | 1,319 to 3,723 | 1,910 to 2,974 | 6.4 to 10.7 |
+
+**The last were slower machines.** They had no more work and no fault. The tail looks short only because every call ends in an agreement, so nobody passes a phase before the slowest has done its part.
+The user and kernel columns are only roughly computing and sending: the tunnels run in user space, and both include what a waiting machine does. The sampler itself took 4% of the median core and 10% of a slow one, so it now looks every 50 ms and not every 20.
+
+### Why a slow machine costs six times its own limit
+
+From each thread's processor time over 15 s, and from `ss` every 2 s on all machines:
+
+1. **It is saturated while it waits.** A wake-up costs about 150 us there, four times the usual. Our lifter threads woke 640 times a second on each machine, and took 10% of a slow core. Sleeping ranks woke 450 to 490 times, and took 6%. The tunnels took 18%, and the host 35 to 45%.
+2. **Its one reader starves.** Data lay unread in its sockets for up to 3.3 s. Half of all samples in which it had lain for 0.3 s were from eight machines.
+3. **Its senders then back off.** With the default receive buffer of 128 KiB and segments of up to 60 KB, 363 of 1,948 samples of a sending connection were in a retransmission timeout, some the seventh in a row. The stuck ones nearly all led to those same machines.
+4. **All wait for it several times:** for its halo, its addends, its sums and its report.
+
+| Other runs, one each | Mean step |
+|---|---|
+| Without the right to raise priorities, and so without lifters; sampled every 50 ms | 5.9 s, for a limit of 0.9 |
+| `LATECOMER_PACING=off` | No end in 110 s; by its traffic about 6 s |
+| Only the 192 machines that had lost least to their hosts | No end in 70 s; about 5 s. Others had become slow meanwhile. |
+| `LATECOMER_SCRIPTS=short,long` | **Five steps did not end in 170 s,** nor did any of four other runs; by their traffic 10 to 15 s |
+
+**Are the stalls ours?** The sampler has the highest priority. It was never held up for 0.5 s, and in the two whole runs not for 0.2 s in the first step. So no machine stopped. What looked like stalls was probably ordinary threads waiting for a saturated core, as in 2.
+
+### Wrong guesses
+
+- **That pacing throttled the slow machines.** The end of each step showed a trickle of 37 KB every half second to a few of them. But it was the same unpaced. Those were 19 connections of a job that we had killed 18 minutes before, whose kernels still sent the same segments again each second.
+- **That slow machines can be left out beforehand.** Their hosts' load wanders within minutes.
+- **That 20 steps would fit into two minutes.** Nine of eleven runs reached their time limit, and `--phases` writes only at the end. The machines were held for 31 minutes, or 131 core-hours.

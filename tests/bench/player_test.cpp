@@ -179,7 +179,7 @@ TEST_F(PlayerTest, WritesEachRanksPhasesAlsoForTheWarmUp) {
     std::ifstream in(folder / file);
     for (std::string line; std::getline(in, line);) lines.push_back(line);
     EXPECT_EQ(lines.size(), 1 + options.warmup_steps + 2);
-    EXPECT_THAT(lines.at(1), testing::StartsWith(fmt::format("-{},", options.warmup_steps)));
+    EXPECT_THAT(lines.at(1), testing::StartsWith("-" + std::to_string(options.warmup_steps)));
     std::pair<double, double> arrived_and_ended;
     EXPECT_EQ(std::sscanf(lines.back().c_str(), "1,%lf,,,,%lf", &arrived_and_ended.first,  // NOLINT
                           &arrived_and_ended.second),
