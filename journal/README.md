@@ -120,6 +120,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
 | [Why does a queue of 1 s evict a node?](an-eviction-traced.md) | In the job that was traced, TCP filled the queue a second time just as it had drained, with packets too far apart to be taken for one. With that mended, 1 job in 2,100 still fails. |
 | [Does the watchdog make ranks late?](watchdogs-in-step.md) | In every step of a large job, it did. All now wake at the same moments. |
+| [How to keep checkpoints in other nodes' memory?](checkpoints-in-memory.md) | By the public collectives. A restore takes the newest save that no rank has left unsealed. |
 | [How do survivors agree?](recovery.md) | A committee decides one verdict: the last success, and whom to blame. |
 | [How does a job get all its ranks back?](full-size-again.md) | It starts up again, through the launchers. A majority rule keeps a replaced machine from going on too. |
 | [Do all get the same error?](the-same-error.md) | Yes. An error without a verdict names nobody, and a resumed rank shares it. |

@@ -46,6 +46,8 @@ typedef enum lc_status {
   /* Only from lc_wait_local and lc_test_local. Neither is success, and neither is an error. */
   LC_READY = 6,
   LC_PENDING = 7,
+  /* lc_restore, on every rank: the newest checkpoint cannot be had. The communicator goes on. */
+  LC_ERR_CHECKPOINT_LOST = 8,
 } lc_status;
 
 LC_API const char* lc_status_name(lc_status status);
@@ -350,6 +352,39 @@ LC_API lc_status lc_halo_tagged(lc_comm* comm, const lc_tagged_send* sends, size
 LC_API lc_status lc_ihalo_tagged(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
                                  const lc_tagged_receive* receives, size_t receive_count,
                                  lc_request** request);
+
+/* ---- Checkpoints in memory ---- */
+
+/* A checkpoint has one *part* from each rank. A rank has one checkpoint, whichever communicator
+ * saved it. It outlasts shrinks and rejoins, and goes with the last communicator. A rank may have
+ * one save or restore open at a time. See docs/failures.md. */
+
+/* Succeeds only once every rank's part is also in the memory of a rank on another node, or of
+ * another rank if there is one node. The last checkpoint is kept until then. Sizes may differ. */
+LC_API lc_status lc_save(lc_comm* comm, const void* data, uint64_t bytes);
+LC_API lc_status lc_isave(lc_comm* comm, const void* data, uint64_t bytes, lc_request** request);
+
+/* Finds the newest checkpoint whose save may have succeeded on any rank, even on a lost one. Gives
+ * each part to one rank: that which saved it, or another if that is not in `comm`. Each part has
+ * two copies again afterwards. If one has none, it returns LC_ERR_CHECKPOINT_LOST. */
+LC_API lc_status lc_restore(lc_comm* comm);
+LC_API lc_status lc_irestore(lc_comm* comm, lc_request** request);
+
+typedef struct lc_part {
+  int rank; /* That saved it, in the communicator of the save. */
+  const void* data;
+  uint64_t bytes;
+} lc_part;
+
+typedef struct lc_checkpoint {
+  int ranks;            /* So many saved it, or 0 if the ranks have no checkpoint. */
+  const lc_part* parts; /* Those for this rank, in the order of their ranks. */
+  size_t part_count;
+} lc_checkpoint;
+
+/* What the restore has given to this rank. Not collective. It is valid until this rank starts
+ * another save or restore, or frees its last communicator. */
+LC_API lc_status lc_restored(lc_comm* comm, lc_checkpoint* checkpoint);
 
 /* ---- Library buffers ---- */
 

@@ -311,6 +311,19 @@ lc_tagged_receive receive_from(int rank, int tag, Block&& block) {
   return {rank, tag, std::ranges::data(block), std::span(block).size_bytes()};
 }
 
+// As lc_checkpoint, and valid as long.
+struct Checkpoint {
+  int ranks;
+  std::span<const lc_part> parts;
+};
+
+template <typename T>
+std::span<const T> elements_of(const lc_part& part) {
+  static_assert(std::is_trivially_copyable_v<T> && alignof(T) <= alignof(std::max_align_t));
+  if (part.bytes % sizeof(T) != 0) throw Error(LC_ERR_ARGUMENT, "the part has another type");
+  return {static_cast<const T*>(part.data), part.bytes / sizeof(T)};
+}
+
 // Each collective is the C function of the same name. For a reduction in place, pass one range
 // twice. Ranges whose sizes do not fit are refused as a null buffer would be.
 class Communicator {
@@ -439,6 +452,17 @@ class Communicator {
     return start(lc_ihalo_tagged, sends.data(), sends.size(), receives.data(), receives.size());
   }
 
+  template <detail::Array Part>
+  Request isave(Part&& part) {
+    return start(lc_isave, std::ranges::data(part), std::span(part).size_bytes());
+  }
+  Request irestore() { return start(lc_irestore); }
+  Checkpoint restored() const {
+    lc_checkpoint given{};
+    check(lc_restored(get(), &given));
+    return {given.ranks, {given.parts, given.part_count}};
+  }
+
   template <detail::Array Out>
   void allreduce(detail::InputLike<Out> in, Out&& out, lc_op op = LC_SUM) {
     iallreduce(in, out, op).wait();
@@ -490,6 +514,11 @@ class Communicator {
   void halo_tagged(std::span<const lc_tagged_send> sends,
                    std::span<const lc_tagged_receive> receives) {
     ihalo_tagged(sends, receives).wait();
+  }
+  void save(const std::ranges::contiguous_range auto& part) { isave(part).wait(); }
+  Checkpoint restore() {
+    check(lc_restore(get()));
+    return restored();
   }
 
  private:

@@ -3,7 +3,7 @@ from __future__ import annotations
 import functools
 import math
 import operator
-from ctypes import byref, c_uint64, sizeof
+from ctypes import byref, c_char, c_uint64, sizeof
 from typing import Any, Callable, Iterable, Optional, Sequence, Tuple, TypeVar, Union, cast
 
 import numpy as np
@@ -15,7 +15,7 @@ from ._fields import Outputs, steady
 from ._labels import Block, halo_arguments
 from ._lifetime import Handle, adopt
 from ._loan import Loan
-from ._native import Config, lib
+from ._native import Checkpoint, Config, lib
 from ._request import Request, Result
 
 _NUMBERS = (int, float, complex, np.generic)
@@ -215,6 +215,24 @@ class Communicator:
         from A with that tag, which is 0 by default. A rank of None, or a negative one, is skipped."""
         self.ihalo(sends, receives).wait()
 
+    def save(self, part: ArrayLike | bytes) -> None:
+        """Keeps each rank's bytes in its own memory and on another node, in place of the last."""
+        self.isave(part).wait()
+
+    def restore(self) -> dict[int, bytes] | None:
+        """This rank's parts of the newest checkpoint, by the rank that saved each, or None if there
+        is none. If a part is gone, all ranks get an Error whose status is "checkpoint_lost"."""
+        self.irestore().wait()
+        return self.restored()
+
+    def restored(self) -> dict[int, bytes] | None:
+        """What restore() returns, for after irestore(). Not collective."""
+        checkpoint = Checkpoint()
+        self._handle.call(lib.lc_restored, byref(checkpoint))
+        parts = {part.rank: bytes((c_char * part.bytes).from_address(part.data))
+                 for part in checkpoint.parts[:checkpoint.part_count]}
+        return parts if checkpoint.ranks else None
+
     @_collective
     def iallreduce(self, array: ArrayLike, op: Op = "sum", *,
                    out: np.ndarray | None = None) -> Request[Any]:
@@ -315,6 +333,15 @@ class Communicator:
         filled = [(rank, array if rank < 0 else outputs.add(array), *tag) for rank, array, *tag in filled]
         arguments = halo_arguments([_block(*each) for each in sent], [_block(*each) for each in filled])
         return outputs.start(lib.lc_ihalo_tagged, arguments, (sent, filled), lambda: None)
+
+    @_collective
+    def isave(self, part: ArrayLike | bytes) -> Request[None]:
+        given = readable(np.frombuffer(part, np.uint8) if isinstance(part, bytes) else part, "the part")
+        return Outputs(self._handle).start(lib.lc_isave, (given.ctypes.data, given.nbytes), given, lambda: None)
+
+    @_collective
+    def irestore(self) -> Request[None]:
+        return Outputs(self._handle).start(lib.lc_irestore, (), None, lambda: None)
 
     def _start(self, function: Any, arguments: tuple, given: np.ndarray,
                finish: Callable[[], Result], outputs: Outputs | None = None) -> Request[Result]:

@@ -17,7 +17,7 @@ class Error(RuntimeError):
     If `status` is "failed", the communicator has failed for good, and the rest is lc_failure.
     """
 
-    status: str = "argument"  # Or "failed", "startup", "resource" or "no_quorum".
+    status: str = "argument"  # Or "failed", "startup", "resource", "no_quorum" or "checkpoint_lost".
     cause: str | None = None  # "lost", "mismatch", "deadline" or "aborted".
     sequence: int | None = None  # The first collective that failed; a communicator's first is 1.
     in_doubt: bool = False  # That collective may have succeeded on other ranks.

@@ -5,7 +5,7 @@ from ctypes import (CDLL, CFUNCTYPE, POINTER, Structure, c_char_p, c_double, c_i
 from pathlib import Path
 
 # The enumerations, in the header's order.
-STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum", "ready", "pending")
+STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum", "ready", "pending", "checkpoint_lost")
 CAUSES = (None, "lost", "mismatch", "deadline", "aborted")
 TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
          "float64_index", "float32_index", "int32_index", "int64_index",
@@ -33,6 +33,14 @@ class Suspicion(Structure):
 
 class TaggedBlock(Structure):
     _fields_ = [("rank", c_int), ("tag", c_int), ("data", c_void_p), ("bytes", c_uint64)]
+
+
+class Part(Structure):
+    _fields_ = [("rank", c_int), ("data", c_void_p), ("bytes", c_uint64)]
+
+
+class Checkpoint(Structure):
+    _fields_ = [("ranks", c_int), ("parts", POINTER(Part)), ("part_count", c_size_t)]
 
 
 def _load() -> CDLL:
@@ -77,6 +85,9 @@ def _load() -> CDLL:
         "iallgatherv": [pointer, pointer, pointer, pointer, c_int, pointer],
         "ibarrier": [pointer, pointer],
         "ihalo_tagged": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
+        "isave": [pointer, pointer, c_uint64, pointer],
+        "irestore": [pointer, pointer],
+        "restored": [pointer, pointer],
         "alloc": [pointer, c_uint64, pointer],
         "free": [pointer, pointer],
         "keep_buffers": [pointer],

@@ -6,6 +6,7 @@ lc_component(watchdog SOURCES interface_counter.cpp kernel_probes.cpp process_st
                       LINKS lc_bootstrap lc_recovery lc_net)
 
 add_library(latecomer SHARED
+  api_checkpoints.cpp
   api_collectives.cpp
   api_communicators.cpp
   api_errors.cpp
@@ -14,6 +15,8 @@ add_library(latecomer SHARED
   arena.cpp
   arguments.cpp
   buffer_table.cpp
+  checkpoints/calls.cpp
+  checkpoints/plan.cpp
   comm_driver.cpp
   communicator.cpp
   communicator_buffers.cpp

@@ -73,6 +73,8 @@ const char* lc_status_name(lc_status status) {
       return "LC_READY";
     case LC_PENDING:
       return "LC_PENDING";
+    case LC_ERR_CHECKPOINT_LOST:
+      return "LC_ERR_CHECKPOINT_LOST";
   }
   return "an unknown status";
 }

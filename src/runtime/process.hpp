@@ -4,6 +4,7 @@
 
 #include "bootstrap/discovery.hpp"
 #include "protocol/plan/planner.hpp"
+#include "runtime/checkpoints/store.hpp"
 #include "runtime/fork.hpp"
 #include "runtime/idle_hook.hpp"
 #include "runtime/local_files.hpp"
@@ -58,6 +59,8 @@ class Process {
     uint32_t own = latest_generation;
     // The latest of all worlds that came of the same lc_init.
     std::shared_ptr<std::atomic<uint32_t>> of_line = std::make_shared<std::atomic<uint32_t>>(own);
+    // All those worlds share it.
+    std::shared_ptr<checkpoints::Store> checkpoints = std::make_shared<checkpoints::Store>();
   };
   Generation& generation() { return generation_; }
 

@@ -7,7 +7,9 @@ program module_test
   type(c_ptr) :: world, comm, result
   type(lc_request) :: request
   type(lc_failure) :: failure
-  integer(c_int), pointer :: blamed(:)
+  type(lc_checkpoint) :: checkpoint
+  type(lc_part), pointer :: parts(:)
+  integer(c_int), pointer :: blamed(:), saved(:)
   real(c_double), pointer :: shared
 
   call expect(lc_init(world, lc_config(deadline_s=600)) == LC_OK, "init")
@@ -47,6 +49,21 @@ program module_test
   call expect(lc_allgatherv(comm, [rank, rank, rank], numbers, int([1, 2, 3], c_int64_t), LC_INT32) &
       == LC_OK, "allgatherv")
   call expect(all(numbers == [0, 1, 1, 2, 2, 2]), "its unequal blocks")
+  call ok(lc_save(comm, many))
+  call ok(lc_save(comm, failure, c_sizeof(failure)))
+  call refused(lc_save(comm, x, 9.0), "no integer")
+  call ok(lc_isave(comm, numbers(rank + 1::2), request))
+  call ok(lc_wait(request))
+  call ok(lc_restore(comm))
+  call ok(lc_irestore(comm, request))
+  call ok(lc_wait(request))
+  call ok(lc_restored(comm, checkpoint))
+  call c_f_pointer(checkpoint%parts, parts, [checkpoint%part_count])
+  call expect(checkpoint%ranks == 3 .and. size(parts) == 1 .and. parts(1)%rank == rank, "its part")
+  call c_f_pointer(parts(1)%data, saved, [parts(1)%bytes / 4])
+  call expect(size(saved) == size(numbers(rank + 1::2)), "its size")
+  call expect(all(saved == numbers(rank + 1::2)), "its numbers")
+  call expect(lc_status_name(LC_ERR_CHECKPOINT_LOST) == "LC_ERR_CHECKPOINT_LOST", "the last status")
   x = rank
   call expect(lc_broadcast(comm, x, 1, LC_FLOAT64, 2) == LC_OK, "broadcast")
   call expect(x == 2, "its value")

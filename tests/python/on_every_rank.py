@@ -51,6 +51,19 @@ class Collectives(unittest.TestCase):
         self.assertEqual(comm.sum_terms([1e100, 1.0, -1e100] * comm.rank), RANK_SUM)
         self.assertRaisesRegex(latecomer.ArgumentError, "float64 or float32", comm.sum_terms, [1])
 
+    def test_a_checkpoint_comes_back_and_a_lost_one_is_an_error(self):
+        self.assertIsNone(comm.restore())
+        for part in b"", b"with zeros\0\0" * comm.rank, wide(comm.rank):
+            comm.save(part)
+            self.assertEqual(comm.restore(), {comm.rank: bytes(part)})
+        self.assertRaisesRegex(latecomer.ArgumentError, "Python objects", comm.save, {})
+        with comm.split(comm.rank) as alone:
+            if comm.size > 2:
+                with self.assertRaises(latecomer.Error) as caught:
+                    alone.restore()
+                self.assertEqual(caught.exception.status, "checkpoint_lost")
+            alone.barrier()
+
     def test_allgatherv_joins_unequal_blocks(self):
         for dtype in "f8", "i2":
             blocks = [np.full((rank, 3), rank, dtype) for rank in RANKS]

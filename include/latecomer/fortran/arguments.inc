@@ -24,7 +24,7 @@ module latecomer_arguments
     enumerator :: CALL_BROADCAST, CALL_ALLGATHER, CALL_ALLGATHERV, CALL_BARRIER, CALL_HALO
     enumerator :: CALL_WAIT, CALL_WAIT_ALL, CALL_TEST, CALL_WAIT_FOR
     enumerator :: CALL_WAIT_LOCAL, CALL_TEST_LOCAL, CALL_WAIT_LOCAL_FOR
-    enumerator :: CALL_SUM_TERMS
+    enumerator :: CALL_SUM_TERMS, CALL_SAVE, CALL_RESTORE
   end enum
   integer, parameter :: ANY_ELEMENT = 0, INTEGER_ELEMENT = 1, LOGICAL_ELEMENT = 2
   integer, parameter :: REAL_ELEMENT = 3, COMPLEX_ELEMENT = 4, POINTER_ELEMENT = 5
@@ -112,7 +112,7 @@ contains
   recursive integer(c_int) function run(given, in, out, list, receives)
     type(arguments), intent(in) :: given
     type(*), intent(in), target :: in(..)
-    type(*), intent(inout), target :: out(..)
+    type(*), intent(inout), target, optional :: out(..)
     type(*), intent(in), target, optional :: list(..), receives(..)
     type(lc_request) :: none(0)
     run = perform(given, none, out, in=in, list=list, receives=receives)

@@ -5,7 +5,7 @@ module latecomer_c
 
   enum, bind(c)
     enumerator :: LC_OK, LC_ERR_ARGUMENT, LC_ERR_FAILED, LC_ERR_STARTUP, LC_ERR_RESOURCE
-    enumerator :: LC_ERR_NO_QUORUM, LC_READY, LC_PENDING
+    enumerator :: LC_ERR_NO_QUORUM, LC_READY, LC_PENDING, LC_ERR_CHECKPOINT_LOST
   end enum
   enum, bind(c)
     enumerator :: LC_CAUSE_NONE, LC_CAUSE_LOST, LC_CAUSE_MISMATCH, LC_CAUSE_DEADLINE
@@ -51,6 +51,18 @@ module latecomer_c
     integer(c_size_t) :: rank_count
   end type
 
+  type, bind(c) :: lc_part
+    integer(c_int) :: rank
+    type(c_ptr) :: data
+    integer(c_int64_t) :: bytes
+  end type
+
+  type, bind(c) :: lc_checkpoint
+    integer(c_int) :: ranks
+    type(c_ptr) :: parts
+    integer(c_size_t) :: part_count
+  end type
+
   interface
     integer(c_int) function lc_comm_free(comm) bind(c)
       import
@@ -79,6 +91,15 @@ module latecomer_c
     integer(c_int) function lc_barrier(comm) bind(c)
       import
       type(c_ptr), value :: comm
+    end function
+    integer(c_int) function lc_restore(comm) bind(c)
+      import
+      type(c_ptr), value :: comm
+    end function
+    integer(c_int) function lc_restored(comm, checkpoint) bind(c)
+      import
+      type(c_ptr), value :: comm
+      type(lc_checkpoint), intent(out) :: checkpoint
     end function
     integer(c_int64_t) function lc_comm_id(comm) bind(c)
       import

@@ -5,7 +5,7 @@
         lc_ireduce, lc_reduce_scatter, lc_ireduce_scatter, lc_broadcast, lc_ibroadcast, &
         lc_allgather, lc_iallgather, lc_allgatherv, lc_iallgatherv, lc_halo, lc_ihalo, lc_wait, &
         lc_test, lc_wait_for, lc_wait_local, lc_test_local, lc_wait_local_for, lc_wait_all, &
-        lc_sum_terms, lc_isum_terms
+        lc_sum_terms, lc_isum_terms, lc_save, lc_isave
 
   interface lc_allreduce
     module procedure allreduce
@@ -60,6 +60,12 @@
   end interface
   interface lc_ihalo
     module procedure ihalo
+  end interface
+  interface lc_save
+    module procedure save_part
+  end interface
+  interface lc_isave
+    module procedure isave
   end interface
   interface lc_wait
     module procedure wait
@@ -229,6 +235,19 @@ contains
     type(lc_block), intent(in) :: sends(:), receives(:)
     type(lc_request), intent(out) :: request
     ihalo = start(arguments(CALL_HALO, element, comm), request, in, sends, receives)
+  end function
+
+  integer(c_int) function save_part(comm, in)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    save_part = run(arguments(CALL_SAVE, element, comm), in)
+  end function
+
+  integer(c_int) function isave(comm, in, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    type(lc_request), intent(out) :: request
+    isave = start(arguments(CALL_SAVE, element, comm), request, in)
   end function
 
   integer(c_int) function wait(request, out)

@@ -6,7 +6,7 @@ module latecomer_untyped
   private
   public :: lc_allreduce, lc_allreduce_shared, lc_reduce, lc_reduce_scatter, lc_broadcast, &
         lc_allgather, lc_allgatherv, lc_ibarrier, lc_wait, lc_test, lc_wait_for, lc_wait_local, &
-        lc_test_local, lc_wait_local_for, lc_wait_all
+        lc_test_local, lc_wait_local_for, lc_wait_all, lc_save, lc_irestore
 
   integer, parameter :: element(2) = [ANY_ELEMENT, 0], pointer(2) = [POINTER_ELEMENT, 8]
 
@@ -33,6 +33,12 @@ module latecomer_untyped
   end interface
   interface lc_ibarrier
     module procedure ibarrier
+  end interface
+  interface lc_save
+    module procedure save_part
+  end interface
+  interface lc_irestore
+    module procedure irestore
   end interface
   interface lc_wait
     module procedure wait
@@ -132,6 +138,19 @@ contains
     type(c_ptr), intent(in) :: comm
     type(lc_request), intent(out) :: request
     ibarrier = start(arguments(CALL_BARRIER, element, comm), request)
+  end function
+
+  integer(c_int) function save_part(comm, in, bytes)
+    type(c_ptr), intent(in) :: comm
+    type(*), intent(in), target :: in(..)
+    class(*), intent(in) :: bytes
+    save_part = run(arguments(CALL_SAVE, element, comm, count=count_of(bytes)), in)
+  end function
+
+  integer(c_int) function irestore(comm, request)
+    type(c_ptr), intent(in) :: comm
+    type(lc_request), intent(out) :: request
+    irestore = start(arguments(CALL_RESTORE, element, comm), request)
   end function
 
   integer(c_int) function wait(request, result)

@@ -55,8 +55,8 @@ ElementRange Call::output_of(Rank rank, uint32_t rank_count) const {
 }
 
 std::string describe(const Call& call) {
-  if (call.root != 0 && (call.kind == Kind::kAllreduce || call.kind == Kind::kAllgather))
-    return describe_purpose(call);
+  const bool has_root = call.kind == Kind::kReduce || call.kind == Kind::kBroadcast;
+  if (call.root != 0 && !has_root && call.kind != Kind::kAllgatherv) return describe_purpose(call);
   const std::string data =
       fmt::format("{} x {}", call.count, sum::name_of(static_cast<lc_type>(call.type)));
   const std::string_view op = sum::name_of(static_cast<lc_op>(call.op));

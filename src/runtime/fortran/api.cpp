@@ -32,7 +32,9 @@ constexpr std::array<const char*, 2> kNames[] = {{"lc_allreduce", "lc_iallreduce
                                                  {"lc_wait_local"},
                                                  {"lc_test_local"},
                                                  {"lc_wait_local_for"},
-                                                 {"lc_sum_terms", "lc_isum_terms"}};
+                                                 {"lc_sum_terms", "lc_isum_terms"},
+                                                 {"lc_save", "lc_isave"},
+                                                 {"lc_restore", "lc_irestore"}};
 
 const char* name_of(const Arguments& arguments, bool starts = false) {
   return kNames[static_cast<size_t>(arguments.function)][starts ? 1 : 0];

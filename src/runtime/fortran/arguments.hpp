@@ -29,6 +29,8 @@ enum class Function : int {
   kTestLocal,
   kWaitLocalFor,
   kSumTerms,
+  kSave,
+  kRestore,
 };
 
 constexpr bool is_wait(Function function) {

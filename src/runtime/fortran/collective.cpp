@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "runtime/arguments.hpp"
+#include "runtime/checkpoints/calls.hpp"
 #include "runtime/sums_of_terms.hpp"
 
 namespace lc::runtime::fortran {
@@ -222,6 +223,12 @@ struct Preparation {
                        static_cast<uint64_t>(sums), *type_to_reduce(element, LC_SUM)});
   }
 
+  void prepare_part() {
+    const uint64_t bytes = counted ? arguments.count : in.known_bytes();
+    require(bytes < kMostElements, "the part is too large, or its size is no integer");
+    checkpoints::prepare_save(request, comm, input(start_of_array(bytes)), bytes);
+  }
+
   void prepare_blocks() {
     const HaloSide sent(views.list, arguments.element.bytes);
     const HaloSide received(views.receives, arguments.element.bytes);
@@ -238,8 +245,10 @@ void prepare_collective(Request& request, Communicator& comm, const Arguments& a
                         const Views& views, OwnBuffers& buffers) {
   if (arguments.function == Function::kBarrier)
     return prepare(request, comm.group(), {Kind::kBarrier});
+  if (arguments.function == Function::kRestore) return checkpoints::prepare_restore(request, comm);
   Preparation preparation{request, comm, arguments, views, buffers};
   if (arguments.function == Function::kSumTerms) return preparation.prepare_terms();
+  if (arguments.function == Function::kSave) return preparation.prepare_part();
   arguments.function == Function::kHalo ? preparation.prepare_blocks()
                                         : preparation.prepare_vector();
 }

@@ -28,7 +28,8 @@ void Output::hold(Element element, Footprint footprint, const std::byte* data) {
 
 void Output::check(const View& out, Element element) const {
   if (state_ == State::kIgnored) return;
-  require(state_ != State::kNone, "a barrier has no output: leave that argument out");
+  require(state_ != State::kNone,
+          "a barrier has no output, nor has a save or a restore: leave that argument out");
   require(state_ != State::kHandedOver,
           "the request has given its output already: end it with lc_wait(request)");
   if (element != element_) {

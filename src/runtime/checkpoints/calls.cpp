@@ -1,0 +1,283 @@
+// A save and a restore are the same but for where the parts come from. The ranks tell each other
+// what they have, move each part to its heir and to the keeper of the heir's copies, seal the
+// attempt, and pass a barrier. Only then does any of them drop anything. plan.hpp has the terms.
+
+#include "runtime/checkpoints/calls.hpp"
+
+#include "base/small_limits.hpp"
+#include "runtime/api_support.hpp"
+
+namespace lc::runtime::checkpoints {
+
+namespace {
+
+using protocol::Kind;
+using protocol::Purpose;
+
+// Of a part, in one halo exchange, all of whose blocks pass through the node's shared memory.
+constexpr uint64_t kRoundBytes = scaled(4 * kMiB);
+
+Store& store_of(const Communicator& comm) { return *comm.process()->generation().checkpoints; }
+
+void require_no_user(const Store& store) {
+  require(store.user == nullptr || !store.user->pending(),
+          "this rank's last save or restore is still open: wait for that first");
+}
+
+std::vector<Rank> keepers_in(const Communicator& comm) {
+  const Group& group = comm.group();
+  const bootstrap::Roster& roster = comm.process()->roster();
+  std::vector<Switches> switches(group.layout().node_count());
+  for (NodeId node = 0; node < switches.size() && !roster.switches.empty(); ++node)
+    switches[node] = roster.switches[roster.node_of[group.engine_of(node)]];
+  return place_copies(group.layout(), switches);
+}
+
+Copy room_for(Label label) {
+  return {label, std::shared_ptr<std::byte[]>(new std::byte[label.bytes])};
+}
+
+class CheckpointCall : public Stages {
+ public:
+  CheckpointCall(Purpose purpose, const Communicator& comm, const Request& request)
+      : purpose_(purpose),
+        comm_(comm),
+        group_(comm.group()),
+        self_(group_.info.rank),
+        store_(comm.process()->generation().checkpoints),
+        request_(request) {
+    const std::lock_guard lock(store_->mutex);
+    require_no_user(*store_);
+    store_->user = &request;
+  }
+
+  ~CheckpointCall() override {
+    const std::lock_guard lock(store_->mutex);
+    if (store_->user == &request_) store_->user = nullptr;
+  }
+
+  // It may be a part that has been restored.
+  void take_input(ByteView input) override {
+    if (purpose_ == Purpose::kSave) {
+      own_ = room_for({self_, group_.members[self_], input.size()});
+      std::ranges::copy(input, own_.data.get());
+    }
+    store_->restored.reset();
+  }
+
+  bool fill_in_next(Request& request) override {
+    request.call = {};
+    request.in = request.out = nullptr;
+    request.given = {};
+    request.sends.clear();
+    request.receives.clear();
+    const bool is_last = take_next_step(request);
+    request.call = protocol::call_for(purpose_, request.call);
+    return is_last;
+  }
+
+  // Every rank has sealed the attempt.
+  void finish() noexcept override {
+    std::vector<Record>& records = store_->records;
+    if (choice_.attempt) records.erase(records.begin(), records.end() - 1);
+    if (purpose_ == Purpose::kSave || !choice_.problem.empty()) return;
+    store_->restored = std::move(restored_);
+    if (choice_.attempt) return;
+    // All were refuted, and must stay so when the ranks that showed it are gone.
+    for (Record& record : records) {
+      record.attempt.sealed = 0;
+      record.copies.clear();
+    }
+  }
+
+  void check() const override {
+    if (!choice_.problem.empty()) throw Refusal(LC_ERR_CHECKPOINT_LOST, choice_.problem);
+  }
+
+ private:
+  struct Head {
+    Attempt latest;
+    uint64_t size;  // The bytes of the rank's part, or the lines of its inventory.
+  };
+
+  // Of the part of a route, from or to this rank.
+  struct Transfer {
+    Rank peer;
+    Copy copy;
+  };
+
+  bool take_next_step(Request& request) {
+    if (heads_.empty()) {
+      gather_heads(request);
+    } else if (purpose_ == Purpose::kRestore && census_.empty()) {
+      gather_inventories(request);
+    } else if (moved_bytes_ == 0 || moved_bytes_ < longest_bytes_) {
+      if (moved_bytes_ == 0) begin_attempt();
+      move_round(request);
+    } else {
+      seal();
+      return true;  // With the barrier that a call is by default.
+    }
+    return false;
+  }
+
+  template <typename Item>
+  void gather(Request& request, std::span<const Item> own, std::vector<Item>& all) const {
+    static_assert(std::has_unique_object_representations_v<Item>);
+    all.resize(own.size() * group_.members.size());
+    Item* const place = &all[self_ * own.size()];
+    std::ranges::copy(own, place);
+    prepare(request, group_, {Kind::kAllgather, place, all.data(), own.size_bytes()});
+  }
+
+  void gather_heads(Request& request) {
+    const std::vector<Record>& records = store_->records;
+    const Head own{records.empty() ? Attempt{} : records.back().attempt,
+                   purpose_ == Purpose::kSave ? own_.label.bytes : inventory().size()};
+    gather<Head>(request, {&own, 1}, heads_);
+  }
+
+  std::vector<Holding> inventory() const {
+    std::vector<Holding> lines;
+    for (const auto& [attempt, copies] : store_->records) {
+      if (copies.empty()) lines.push_back({attempt});
+      for (const Copy& copy : copies) lines.push_back({attempt, copy.label});
+    }
+    return lines;
+  }
+
+  void gather_inventories(Request& request) {
+    std::vector<Holding> own = inventory();
+    own.resize(std::max<uint64_t>(1, std::ranges::max(heads_, {}, &Head::size).size));
+    gather<Holding>(request, own, census_);
+  }
+
+  // At least one round follows, so no rank seals the attempt before all know its number.
+  void begin_attempt() {
+    const auto number = [](const Head& head) { return head.latest.number; };
+    const Attempt latest = std::ranges::max(heads_, {}, number).latest;
+    const uint64_t name =
+        fingerprint_of(lc_comm_id(reinterpret_cast<const lc_comm*>(&comm_)), latest.number + 1);
+    Attempt attempt{latest.number + 1, name, latest.number > 0 ? latest.line : name};
+    if (purpose_ == Purpose::kSave) {
+      attempt.part_count = heads_.size();
+      choice_.attempt = attempt;
+      for (Rank rank = 0; rank < heads_.size(); ++rank)
+        choice_.routes.push_back({{rank, group_.members[rank], heads_[rank].size}, rank, {rank}});
+    } else {
+      choice_ = choose(census_, group_.members);
+      if (choice_.attempt) attempt.line = choice_.attempt->line;
+    }
+    plan_transfers();
+    store_->records.push_back({attempt});
+  }
+
+  void plan_transfers() {
+    const std::vector<Rank> keepers = keepers_in(comm_);
+    for (const auto& [label, heir, holders] : choice_.routes) {
+      const auto holds = [&](Rank rank) { return std::ranges::count(holders, rank) > 0; };
+      const Rank keeper = keepers[heir];
+      for (const Rank to : {heir, keeper}) {
+        if (holds(to)) continue;
+        longest_bytes_ = std::max(longest_bytes_, label.bytes);
+        if (self_ == holders.front()) sends_.push_back({to, held_copy(label)});
+        if (self_ == to) receives_.push_back({holders.front(), room_for(label)});
+      }
+      if (self_ != heir && self_ != keeper) continue;
+      const Copy& copy =
+          kept_.emplace_back(holds(self_) ? held_copy(label) : receives_.back().copy);
+      if (self_ != heir) continue;
+      restored_.copies.push_back(copy);
+      restored_.parts.push_back({static_cast<int>(label.part), copy.data.get(), label.bytes});
+    }
+    restored_.part_count = choice_.routes.size();
+  }
+
+  Copy held_copy(Label label) const {
+    if (purpose_ == Purpose::kSave) return own_;
+    const Copy* found = nullptr;
+    for (const auto& [attempt, copies] : store_->records) {
+      for (const Copy& copy : copies) {
+        if (attempt.checkpoint == choice_.attempt->checkpoint && copy.label.part == label.part)
+          found = &copy;
+      }
+    }
+    LC_CHECK(found != nullptr);
+    return *found;
+  }
+
+  template <typename Block>
+  std::vector<Block> blocks_of(std::span<const Transfer> transfers) const {
+    std::vector<Block> blocks;
+    for (const auto& [peer, copy] : transfers) {
+      if (copy.label.bytes <= moved_bytes_) continue;
+      blocks.push_back({static_cast<int>(peer), copy.data.get() + moved_bytes_,
+                        std::min(kRoundBytes, copy.label.bytes - moved_bytes_)});
+    }
+    return blocks;
+  }
+
+  void move_round(Request& request) {
+    const auto sends = blocks_of<lc_halo_send>(sends_);
+    const auto receives = blocks_of<lc_halo_receive>(receives_);
+    prepare_halo(request, group_, sends.data(), sends.size(), receives.data(), receives.size());
+    moved_bytes_ += kRoundBytes;
+  }
+
+  // A restore that is left unsealed has a name of its own, and so refutes nothing.
+  void seal() {
+    if (!choice_.attempt) return;
+    Record& record = store_->records.back();
+    record.attempt.checkpoint = choice_.attempt->checkpoint;
+    record.attempt.part_count = choice_.attempt->part_count;
+    record.attempt.sealed = 1;
+    record.copies = std::move(kept_);
+  }
+
+  const Purpose purpose_;
+  const Communicator& comm_;  // This and the group may be gone once the request has ended.
+  const Group& group_;
+  const Rank self_;
+  const std::shared_ptr<Store> store_;
+  const Request& request_;
+
+  Copy own_;
+  std::vector<Head> heads_;
+  std::vector<Holding> census_;
+  Choice choice_;
+  std::vector<Transfer> sends_;
+  std::vector<Transfer> receives_;
+  std::vector<Copy> kept_;
+  Restored restored_;
+  uint64_t longest_bytes_ = 0;  // Of the parts that any rank moves.
+  uint64_t moved_bytes_ = 0;
+};
+
+void prepare_call(Purpose purpose, Request& request, const Communicator& comm, ByteView input) {
+  request.call = protocol::call_for(purpose, {});
+  give_stages(request, comm, std::make_unique<CheckpointCall>(purpose, comm, request), input);
+}
+
+}  // namespace
+
+void prepare_save(Request& request, const Communicator& comm, const void* data, uint64_t bytes) {
+  require(bytes < uint64_t{1} << 56, "the part is too large");
+  require_buffer(data, bytes, "the part to save");
+  prepare_call(Purpose::kSave, request, comm, {static_cast<const std::byte*>(data), bytes});
+}
+
+void prepare_restore(Request& request, const Communicator& comm) {
+  prepare_call(Purpose::kRestore, request, comm, {});
+}
+
+lc_checkpoint restored_to(const Communicator& comm) {
+  Store& store = store_of(comm);
+  const std::lock_guard lock(store.mutex);
+  require_no_user(store);
+  require(store.restored.has_value(),
+          "no restore has succeeded on this rank since it last started a save or a restore");
+  return {static_cast<int>(store.restored->part_count), store.restored->parts.data(),
+          store.restored->parts.size()};
+}
+
+}  // namespace lc::runtime::checkpoints

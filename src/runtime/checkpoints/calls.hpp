@@ -1,0 +1,12 @@
+#pragma once
+
+#include "runtime/communicator.hpp"
+
+namespace lc::runtime::checkpoints {
+
+// All throw LC_ERR_ARGUMENT.
+void prepare_save(Request& request, const Communicator& comm, const void* data, uint64_t bytes);
+void prepare_restore(Request& request, const Communicator& comm);
+lc_checkpoint restored_to(const Communicator& comm);
+
+}  // namespace lc::runtime::checkpoints

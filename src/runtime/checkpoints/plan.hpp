@@ -1,0 +1,60 @@
+#pragma once
+
+// What all ranks work out alike about checkpoints. See journal/checkpoints-in-memory.md.
+//
+// A *checkpoint* has one *part* from each rank that saved it. Every save and every restore is an
+// *attempt*, with a number above any that its ranks have heard of. A rank *seals* an attempt once
+// it holds all that it should, and then enters a barrier. So an attempt that has succeeded anywhere
+// is sealed everywhere, and one rank that has left it unsealed proves that it succeeded nowhere.
+
+#include <optional>
+#include <string>
+
+#include "protocol/core/layout.hpp"
+
+namespace lc::runtime::checkpoints {
+
+// What a rank knows of one attempt.
+struct Attempt {
+  uint64_t number = 0;
+  uint64_t checkpoint = 0;  // Made up by its save. A restore seals the same under a new number.
+  uint64_t line = 0;        // The same in all attempts whose numbers can be compared.
+  uint32_t part_count = 0;
+  uint32_t sealed = 0;
+};
+
+struct Label {
+  static constexpr Rank kNoPart = UINT32_MAX;
+
+  Rank part = kNoPart;
+  JobRank owner = 0;
+  uint64_t bytes = 0;
+};
+
+// A line of a rank's inventory. Every attempt that it knows has at least one, and 0 is no attempt.
+struct Holding {
+  Attempt attempt;
+  Label label;
+};
+
+// For each rank, the one that keeps the second copy of its parts. That is under another switch, on
+// another node, or else another rank. `switches` are by node.
+std::vector<Rank> place_copies(const protocol::Layout& layout, std::span<const Switches> switches);
+
+// Where a part is, and where it belongs.
+struct Route {
+  Label label;
+  Rank heir = 0;              // It is given to the program there.
+  std::vector<Rank> holders;  // Never empty.
+};
+
+struct Choice {
+  std::optional<Attempt> attempt;  // None if no save can have succeeded.
+  std::vector<Route> routes;       // By part.
+  std::string problem;             // If not empty, nothing can be restored.
+};
+
+// The newest checkpoint whose save may have succeeded. `census` has as many lines from each rank.
+Choice choose(std::span<const Holding> census, std::span<const JobRank> members);
+
+}  // namespace lc::runtime::checkpoints

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "latecomer/latecomer.h"
+#include "runtime/checkpoints/plan.hpp"
+
+namespace lc::runtime {
+struct Request;
+}
+
+namespace lc::runtime::checkpoints {
+
+struct Copy {
+  Label label;
+  std::shared_ptr<std::byte[]> data;
+};
+
+struct Record {
+  Attempt attempt;
+  std::vector<Copy> copies;  // None unless it is sealed.
+};
+
+// What a restore has given to this rank.
+struct Restored {
+  uint32_t part_count = 0;
+  std::vector<lc_part> parts;
+  std::vector<Copy> copies;  // They keep those valid.
+};
+
+// A process's checkpoints, in its private memory. It outlasts shrinks and rejoins.
+struct Store {
+  std::mutex mutex;  // For `user`, which alone may touch the rest while it is pending.
+  const Request* user = nullptr;
+  std::vector<Record> records;  // By number, from the latest attempt that has succeeded here.
+  std::optional<Restored> restored;
+};
+
+}  // namespace lc::runtime::checkpoints

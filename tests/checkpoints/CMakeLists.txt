@@ -1,0 +1,10 @@
+lc_test(checkpoints SOURCES plan_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/checkpoints/plan.cpp
+        LINKS lc_protocol)
+
+# The sanitizers have an operator new of their own.
+if(NOT LATECOMER_SANITIZE)
+  add_executable(checkpoint_client client.cpp)
+  set_target_properties(checkpoint_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_link_libraries(checkpoint_client PRIVATE latecomer fmt::fmt)
+  lc_program_tests(checkpoints faults_test.py InASave InARestore)
+endif()

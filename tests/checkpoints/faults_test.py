@@ -1,0 +1,159 @@
+"""Faults at each point of a save and of a restore, on real processes, judged by their log.
+
+CI strikes every few points. LC_TEST_EVERY_POINT=1 strikes all.
+"""
+
+from __future__ import annotations
+
+import itertools
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from programs import BIN, LATECOMER, ProgramTest
+
+CLIENT = BIN.parent / "tests" / "checkpoint_client"
+STRIDE = 1 if os.environ.get("LC_TEST_EVERY_POINT") else 13
+AT_ONCE = 6
+AT_RETURN = 10**6
+LONG_PAUSE_S = 3
+
+Save = tuple[str, int]  # The id of its communicator, and its step.
+
+
+def is_stopped(pid_file: Path) -> bool:
+    try:
+        return Path(f"/proc/{pid_file.read_text()}/stat").read_text().rpartition(") ")[2].startswith("T")
+    except OSError:
+        return False
+
+
+class Faults(ProgramTest):
+    def play(self, ranks: int, nodes: int, recovery: str, form: str, *faults: str,
+             may_lose: bool = False) -> list[list[str]]:
+        """Returns the log, in which all ranks' lines are in the order of time."""
+        folder = Path(tempfile.mkdtemp(dir=self.scratch))
+        options = ["--max-restarts", "4"] if recovery == "rejoin" else ["--grace", "60"]
+        command = [LATECOMER, "run", "-n", ranks, "--emulate-nodes", nodes, "--bind", "none", *options, "--",
+                   CLIENT, folder, recovery, form, *faults]
+        with (folder / "output").open("w") as output, subprocess.Popen(
+                list(map(str, command)), stdin=subprocess.DEVNULL, stdout=output, stderr=output) as job:
+            limit = time.monotonic() + 120
+            while job.poll() is None and time.monotonic() < limit:
+                time.sleep(0.05)
+                for pid_file in filter(is_stopped, folder.glob("pid-*")):
+                    time.sleep(LONG_PAUSE_S)
+                    if is_stopped(pid_file):
+                        os.kill(int(pid_file.read_text()), signal.SIGCONT)
+            hangs = job.poll() is None
+            job.terminate()
+        log = (folder / "log").read_text()
+        try:
+            self.assertFalse(hangs, "the job hangs")
+            self.judge([line.split() for line in log.splitlines()], may_lose)
+        except AssertionError as error:
+            raise AssertionError(f"{command}\n{log}{(folder / 'output').read_text()}") from error
+        return [line.split() for line in log.splitlines()]
+
+    def judge(self, log: list[list[str]], may_lose: bool) -> None:
+        owners: dict[Save, dict[int, str]] = {}  # In the order in which the saves began.
+        confirmed = -1  # The place in that order of the newest that any rank has been given or told of.
+        members: dict[str, set[str]] = defaultdict(set)
+        restores: dict[tuple[str, int], dict[str, list[str]]] = defaultdict(dict)
+        turns: dict[tuple[str, str], int] = defaultdict(int)
+        for comm, _, job_rank, *_ in log:
+            members[comm].add(job_rank)
+        for comm, size, job_rank, event, *rest in log:
+            if event == "saving":
+                owners.setdefault((comm, int(rest[0])), {})[int(rest[1])] = job_rank
+            elif event == "saved":
+                confirmed = max(confirmed, list(owners).index((comm, int(rest[0]))))
+            elif event in ("restored", "lost"):
+                turns[comm, job_rank] += 1
+                answers = restores[comm, turns[comm, job_rank]]
+                answers[job_rank] = [event, *rest]
+                newest = self.judge_restore(answers, int(size), owners, members[comm])
+                if newest is not None and event == "restored" and (rest[0] == "0" or newest >= 0):
+                    self.assertGreaterEqual(newest, confirmed, "a confirmed checkpoint was passed over")
+                    confirmed = newest
+        ends = [line for line in log if line[3] == "done"]
+        if any(line[3] == "lost" for line in log):
+            self.assertTrue(may_lose, "a checkpoint was lost though a copy of each part lived")
+        else:
+            self.assertTrue(ends, "the job did not finish")
+
+    def judge_restore(self, answers: dict[str, list[str]], size: int, owners: dict[Save, dict[int, str]],
+                      members: set[str]) -> int | None:
+        """For the answers so far to one restore. Returns the place of its save, if they show that."""
+        self.assertEqual(len({tuple(answer[:2]) for answer in answers.values()}), 1, "the ranks disagree")
+        parts = [(job_rank, *part.split(":")) for job_rank, answer in answers.items() for part in answer[2:]]
+        self.assertTrue(all(whole == "true" for *_, whole in parts), "a part is damaged")
+        numbers = sorted(int(part[1]) for part in parts)
+        self.assertEqual(len(numbers), len(set(numbers)), "a part was given twice")
+        event, *counts = next(iter(answers.values()))[:2]
+        if event == "restored" and len(answers) == size:
+            self.assertEqual(numbers, list(range(int(counts[0]))), "a part was given to nobody")
+        saves = {(comm, int(step)) for _, _, step, comm, _ in parts if step != "0"}
+        self.assertLessEqual(len(saves), 1, "an older part is beside newer ones")
+        for save in saves:
+            self.assertEqual(int(counts[0]), len(owners[save]))
+            for job_rank, number, *_ in parts:
+                owner = owners[save][int(number)]
+                self.assertTrue(owner == job_rank or owner not in members, "a part is not with its owner")
+            return list(owners).index(save)
+        return -1 if counts == ["0"] else None
+
+    def at_each_point(self, trial: Callable[[int], list[list[str]]], returns: int = 1) -> None:
+        """Until the call has returned before its point, as often as `returns` in one job."""
+        points = itertools.count(0, STRIDE)
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            while True:
+                logs = list(pool.map(trial, itertools.islice(points, AT_ONCE)))
+                self.assertTrue(all(any(line[3] == "failed" for line in log) for log in logs), "no fault struck")
+                if any(sum(line[3] == "returned" for line in log) == returns for log in logs):
+                    return
+
+
+class InASave(Faults):
+    def test_a_node_dies_and_is_restarted(self) -> None:
+        self.at_each_point(lambda point: self.play(6, 3, "rejoin", "blocking", f"2:2:{point}:kill-node"))
+
+    def test_a_node_dies_and_the_rest_shrink(self) -> None:
+        self.at_each_point(lambda point: self.play(5, 3, "shrink", "request", f"0:2:{point}:kill-node"))
+
+    def test_a_rank_of_the_only_node_dies_in_the_first(self) -> None:
+        self.at_each_point(lambda point: self.play(3, 1, "rejoin", "request", f"2:1:{point}:kill"))
+
+    def test_a_rank_is_paused_and_comes_back_with_what_it_had(self) -> None:
+        self.at_each_point(lambda point: self.play(3, 3, "rejoin", "blocking", f"2:2:{point}:stop"))
+
+
+class InARestore(Faults):
+    """Rank 1 has died after the second save. Rank 2 keeps its part, and it keeps that of rank 0."""
+
+    FIRST = f"1:2:{AT_RETURN}:kill"
+
+    def test_the_restarted_rank_dies_again(self) -> None:
+        self.at_each_point(lambda point: self.play(4, 4, "rejoin", "request", self.FIRST, f"1:r:{point}:kill"), 2)
+
+    def test_another_dies_and_the_rest_shrink_again(self) -> None:
+        self.at_each_point(lambda point: self.play(5, 5, "shrink", "blocking", self.FIRST, f"3:r:{point}:kill"), 2)
+
+    def test_the_only_keeper_dies(self) -> None:
+        def trial(point: int) -> list[list[str]]:
+            return self.play(4, 4, "rejoin", "blocking", self.FIRST, f"2:r:{point}:kill", may_lose=True)
+
+        self.at_each_point(trial, 2)
+        self.assertEqual(sum(line[3] == "lost" for line in trial(0)), 4)
+        self.assertFalse(any(line[3] == "lost" for line in trial(AT_RETURN)), "it made no second copies")
+
+
+if __name__ == "__main__":
+    unittest.main()
