@@ -207,6 +207,9 @@ typedef enum lc_type {
   LC_FLOAT32_PAIR,
   LC_FLOAT16,  /* IEEE 754 binary16. */
   LC_BFLOAT16, /* The upper half of a float. */
+  LC_INT8,
+  LC_INT16,
+  LC_UINT16,
 } lc_type;
 
 typedef enum lc_op {

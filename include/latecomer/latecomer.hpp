@@ -101,8 +101,13 @@ constexpr std::optional<lc_type> find_type() {
 
 template <typename T>
 constexpr lc_type type_of() {
-  static_assert(find_type<T>().has_value(), "Latecomer cannot reduce elements of this type");
-  return *find_type<T>();
+  // These three are moved as LC_BYTE, as a rank in C must know.
+  constexpr std::optional<lc_type> kType = std::is_same_v<T, int8_t>     ? LC_INT8
+                                           : std::is_same_v<T, int16_t>  ? LC_INT16
+                                           : std::is_same_v<T, uint16_t> ? LC_UINT16
+                                                                         : find_type<T>();
+  static_assert(kType.has_value(), "Latecomer cannot reduce elements of this type");
+  return *kType;
 }
 
 template <typename Range>

@@ -38,7 +38,8 @@ def name_of(dtype: np.dtype) -> str:
 # The types that the library has, and so compares itself.
 _TYPE_CODES = {"uint8": TYPES.index("byte"),
                **{name: TYPES.index(name) for name in ("float64", "float32", "float16", "bfloat16",
-                                                       "int32", "uint32", "int64", "uint64")},
+                                                       "int8", "int16", "uint16", "int32", "uint32",
+                                                       "int64", "uint64")},
                **{name_of(indexed(name)): TYPES.index(f"{name}_index")
                   for name in ("float64", "float32", "int32", "int64")}}
 _PARTS = {"complex128": "float64", "complex64": "float32"}
@@ -64,7 +65,7 @@ def reduction(type_name: str, count: int, op: Op) -> tuple[int, int, int]:
         return count, _TYPE_CODES["uint8"], op_code("logical_or" if op == "sum" else op)
     if type_name not in _PARTS:
         raise ArgumentError(f"cannot reduce dtype {type_name}: use float64, float32, float16, "
-                            "complex128, complex64, int32, uint32, int64, uint64, uint8, bool or "
+                            "complex128, complex64, an integer of up to 64 bits, bool or "
                             "latecomer.indexed(), in native byte order")
     if op not in ("sum", "avg"):
         raise ArgumentError(f"op is {op!r}, but complex numbers have only a sum and an avg")

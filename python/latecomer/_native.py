@@ -9,7 +9,7 @@ STATUSES = ("ok", "argument", "failed", "startup", "resource", "no_quorum", "rea
 CAUSES = (None, "lost", "mismatch", "deadline", "aborted")
 TYPES = ("float64", "float32", "int32", "uint32", "int64", "uint64", "byte",
          "float64_index", "float32_index", "int32_index", "int64_index",
-         "float64_pair", "float32_pair", "float16", "bfloat16")
+         "float64_pair", "float32_pair", "float16", "bfloat16", "int8", "int16", "uint16")
 
 Allgather = CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_void_p)  # mine, all, bytes, context
 Notify = CFUNCTYPE(None, c_int, c_char_p, c_void_p)  # cause, text, context

@@ -119,6 +119,12 @@ Kernel kernel_for(lc_type type, lc_op op) {
       return number_kernel<int64_t, uint64_t>(op);
     case LC_UINT64:
       return number_kernel<uint64_t>(op);
+    case LC_INT16:
+      return number_kernel<int16_t, uint16_t>(op);
+    case LC_UINT16:
+      return number_kernel<uint16_t>(op);
+    case LC_INT8:
+      return number_kernel<int8_t, uint8_t>(op);
     case LC_BYTE:
       return number_kernel<uint8_t>(op);
     case LC_FLOAT64_INDEX:

@@ -31,7 +31,7 @@ struct TypeFacts {
 };
 
 // In the order of lc_type.
-constexpr std::array<TypeFacts, 15> kTypes{{
+constexpr std::array<TypeFacts, 18> kTypes{{
     {"float64", 8, Family::kFloat},
     {"float32", 4, Family::kFloat},
     {"int32", 4, Family::kInteger},
@@ -47,6 +47,9 @@ constexpr std::array<TypeFacts, 15> kTypes{{
     {"float32_pair", 8, Family::kPair},
     {"float16", 2, Family::kFloat},
     {"bfloat16", 2, Family::kFloat},
+    {"int8", 1, Family::kInteger},
+    {"int16", 2, Family::kInteger},
+    {"uint16", 2, Family::kInteger},
 }};
 
 // In the order of lc_op.

@@ -65,7 +65,7 @@ class Collectives(unittest.TestCase):
             alone.barrier()
 
     def test_allgatherv_joins_unequal_blocks(self):
-        for dtype in "f8", "i2":
+        for dtype in "f8", "c8":
             blocks = [np.full((rank, 3), rank, dtype) for rank in RANKS]
             assert_array_equal(comm.allgatherv(blocks[comm.rank], RANKS), np.concatenate(blocks), strict=True)
         self.assertRaisesRegex(latecomer.ArgumentError, "its count is 2", comm.allgatherv, [1], [2] * comm.size)
@@ -76,7 +76,7 @@ class Collectives(unittest.TestCase):
                    for kind, numpy_kind in (("bit", "bitwise"), ("logical", "logical"))
                    for name in ("and", "or", "xor")}
         numbers = np.random.default_rng(1).integers(-3, 4, size=(comm.size, 50))
-        for dtype in map(np.dtype, ("f8", "f4", "f2", "?", "i4", "u4", "i8", "u8", "u1")):
+        for dtype in map(np.dtype, ("f8", "f4", "f2", "?", "i4", "u4", "i8", "u8", "i2", "u2", "i1", "u1")):
             inputs = numbers.astype(dtype)
             for op, function in {**arithmetic, **({} if dtype.kind == "f" else bitwise)}.items():
                 assert_array_equal(comm.allreduce(inputs[comm.rank], op),
@@ -274,8 +274,8 @@ class Types(unittest.TestCase):
         with comm.dup() as doomed, self.assertRaises(latecomer.Error) as caught:
             doomed.allreduce(True)
             doomed.dup().free()
-            doomed.allgather(np.ones(1, "i2"))
-            requests = [doomed.iallgather(np.ones(1 + (comm.rank == 0) * extra, "i2")) for extra in (1, 0)]
+            doomed.allgather(np.ones(1, ">i2"))
+            requests = [doomed.iallgather(np.ones(1 + (comm.rank == 0) * extra, ">i2")) for extra in (1, 0)]
             requests[-1].wait()
         self.assertEqual(caught.exception.sequence, 4)
 
@@ -418,7 +418,7 @@ class Arguments(unittest.TestCase):
     def test_a_mistake_is_named_and_the_communicator_goes_on(self):
         good = np.ones((4, 4))
         for text, call in [
-            ("dtype int16", lambda: comm.allreduce(good.astype("i2"))),
+            ("dtype >i2", lambda: comm.allreduce(good.astype(">i2"))),
             ("complex numbers", lambda: comm.allreduce(good.astype(complex), "max")),
             ("native byte order", lambda: comm.allreduce(good.astype(">f8"))),
             ("C-contiguous", lambda: comm.allreduce(good[:, ::2])),
@@ -442,7 +442,7 @@ class Arguments(unittest.TestCase):
     def test_a_rank_cannot_skip_a_collective_by_getting_it_wrong(self):
         with comm.dup() as doomed:
             if comm.rank == 0:
-                self.assertRaises(TypeError, doomed.allreduce, np.int16(1))
+                self.assertRaises(TypeError, doomed.allreduce, np.ones(1, ">i2"))
             with self.assertRaises(latecomer.Error) as caught:
                 doomed.allreduce(1.0)
         self.assertEqual((caught.exception.cause, caught.exception.agreed), ("mismatch", True))

@@ -49,11 +49,19 @@ template <typename In>
 constexpr int requests_taking() {
   using Comm = latecomer::Communicator;
   using Out = std::span<double>;
-  return requires(Comm comm) { comm.iallreduce(std::declval<In>(), Out()); } +
-         requires(Comm comm) { comm.ireduce(std::declval<In>(), Out(), LC_SUM, 0); } +
-         requires(Comm comm) { comm.ireduce_scatter(std::declval<In>(), Out()); } +
-         requires(Comm comm) { comm.iallgather(std::declval<In>(), Out()); } +
-         requires(Comm comm) { comm.iallreduce_shared(std::declval<In>()); };
+  return requires(Comm comm) { comm.iallreduce(std::declval<In>(), Out()); }
+  +requires(Comm comm) {
+    comm.ireduce(std::declval<In>(), Out(), LC_SUM, 0);
+  }
+  +requires(Comm comm) {
+    comm.ireduce_scatter(std::declval<In>(), Out());
+  }
+  +requires(Comm comm) {
+    comm.iallgather(std::declval<In>(), Out());
+  }
+  +requires(Comm comm) {
+    comm.iallreduce_shared(std::declval<In>());
+  };
 }
 
 template <typename Comm>
@@ -178,6 +186,24 @@ TEST_F(CppApi, AnExceptionOnOneRankDoesNotLeaveTheOthersWaiting) {
     EXPECT_EQ(rank, 2);
   }
   comm.barrier();
+}
+
+TEST_F(CppApi, AllgathervMovesAnyElement) {
+  using Atom = std::array<int, 3>;
+  std::vector<uint64_t> counts;
+  std::vector<Atom> expected;
+  for (int other = 0; other < size; ++other)
+    expected.insert(expected.end(), counts.emplace_back(other), Atom{other, 1, 2});
+  std::vector<Atom> all(expected.size());
+  comm.allgatherv(std::vector(rank, Atom{rank, 1, 2}), all, counts);
+  EXPECT_EQ(all, expected);
+  EXPECT_THROW(comm.allgatherv(std::vector<Atom>(rank + 1), all, counts), latecomer::Error);
+}
+
+TEST_F(CppApi, NarrowIntegersKeepTheirSignAndWrap) {
+  EXPECT_EQ(comm.allreduce(static_cast<int8_t>(rank - 1), LC_MIN), -1);
+  EXPECT_EQ(comm.allreduce(static_cast<int16_t>(rank - 1), LC_MAX), size - 2);
+  EXPECT_EQ(comm.allreduce(uint16_t{UINT16_MAX}), UINT16_MAX + 1 - size);
 }
 
 TEST_F(CppApi, MovesElementsAsRanksInCDo) {

@@ -122,17 +122,5 @@ TEST_F(SumsOfTerms, MatchNoOtherCall) {
   EXPECT_THAT(type.what(), HasSubstr("sum_terms(1 x float32)"));
 }
 
-TEST_F(SumsOfTerms, AllgathervOfCppMovesAnyElement) {
-  using Atom = std::array<int, 3>;
-  std::vector<uint64_t> counts;
-  std::vector<Atom> expected;
-  for (int other = 0; other < size; ++other)
-    expected.insert(expected.end(), counts.emplace_back(other), Atom{other, 1, 2});
-  std::vector<Atom> all(expected.size());
-  comm.allgatherv(std::vector(rank, Atom{rank, 1, 2}), all, counts);
-  EXPECT_EQ(all, expected);
-  EXPECT_THROW(comm.allgatherv(std::vector<Atom>(rank + 1), all, counts), latecomer::Error);
-}
-
 }  // namespace
 }  // namespace lc::test

@@ -113,6 +113,9 @@ TEST_P(Elementwise, Integers) {
     check_numbers<uint32_t>(LC_UINT32, op);
     check_numbers<int64_t>(LC_INT64, op);
     check_numbers<uint64_t>(LC_UINT64, op);
+    check_numbers<int16_t>(LC_INT16, op);
+    check_numbers<uint16_t>(LC_UINT16, op);
+    check_numbers<int8_t>(LC_INT8, op);
     check_numbers<uint8_t>(LC_BYTE, op);
   }
 }
@@ -190,7 +193,7 @@ TEST_P(Elementwise, WrongSizesAndUndefinedReductionsAreRefused) {
   EXPECT_FALSE(combine({LC_FLOAT32, LC_BIT_OR}, 4, operand, Form::kRaw, out));
   EXPECT_FALSE(combine({LC_INT32_INDEX, LC_SUM}, 2, operand, Form::kRaw, out));
   EXPECT_FALSE(combine({LC_INT32, static_cast<lc_op>(12)}, 4, operand, Form::kRaw, out));
-  EXPECT_FALSE(combine({static_cast<lc_type>(15), LC_SUM}, 4, operand, Form::kRaw, out));
+  EXPECT_FALSE(combine({static_cast<lc_type>(LC_UINT16 + 1), LC_SUM}, 4, operand, Form::kRaw, out));
 }
 
 TEST_P(Elementwise, TheKernelSetIsTheOneAskedFor) {

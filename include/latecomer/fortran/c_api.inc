@@ -15,6 +15,7 @@ module latecomer_c
     enumerator :: LC_FLOAT64, LC_FLOAT32, LC_INT32, LC_UINT32, LC_INT64, LC_UINT64, LC_BYTE
     enumerator :: LC_FLOAT64_INDEX, LC_FLOAT32_INDEX, LC_INT32_INDEX, LC_INT64_INDEX
     enumerator :: LC_FLOAT64_PAIR, LC_FLOAT32_PAIR, LC_FLOAT16, LC_BFLOAT16
+    enumerator :: LC_INT8, LC_INT16, LC_UINT16
   end enum
   enum, bind(c)
     enumerator :: LC_SUM, LC_MIN, LC_MAX, LC_MINLOC, LC_MAXLOC, LC_BIT_AND, LC_BIT_OR, LC_BIT_XOR

@@ -106,8 +106,7 @@ NodeRange Operation::sinks(uint32_t index, const Layout& layout) const {
 }
 
 bool Operation::well_formed() const {
-  const bool known =
-      call.kind <= Kind::kAllgatherv && call.type <= LC_BFLOAT16 && call.op <= LC_AVG;
+  const bool known = call.kind <= Kind::kAllgatherv && call.type <= LC_UINT16 && call.op <= LC_AVG;
   return known && sum::is_defined(call.reduction().type, call.reduction().op) &&
          (is_bulk() ? bytes() > kSmallBytes : bytes() <= kLongestSmallBytes) &&
          !has_piece(kMaxPieces) && plan.row_nodes >= 2 && plan.upper_radix >= 2 &&

@@ -112,8 +112,7 @@ void Collective::reduce_scatter(const Tensors& blocks, const Tensor& target,
 }
 
 void Collective::broadcast(const Tensor& tensor, int root) {
-  const at::ScalarType type = tensor.scalar_type();
-  std::byte* data = root == rank_ ? input(tensor, type) : output(tensor, type);
+  std::byte* data = root == rank_ ? input(tensor) : output(tensor);
   label_type(tensor);
   calls_.emplace_back([data, moved = to_move(tensor), root](lc_comm* comm, lc_request** request) {
     return lc_ibroadcast(comm, data, moved.count, moved.type, root, request);
@@ -122,8 +121,8 @@ void Collective::broadcast(const Tensor& tensor, int root) {
 
 void Collective::allgather(const Tensor& source, const Tensor& target) {
   require_a_block_each(target, checked(source));
-  std::byte* out = output(target, target.scalar_type());
-  const std::byte* in = input(source, source.scalar_type(), out + rank_ * source.nbytes());
+  std::byte* out = output(target);
+  const std::byte* in = input(source, out + rank_ * source.nbytes());
   label_type(source);
   calls_.emplace_back([in, out, moved = to_move(source)](lc_comm* comm, lc_request** request) {
     return lc_iallgather(comm, in, out, moved.count, moved.type, request);
@@ -140,7 +139,7 @@ void Collective::allgather(const Tensor& source, const Tensors& blocks) {
     for (int rank = 0; rank < size_; ++rank) copy_afterwards(whole[rank], blocks[rank]);
     return;
   }
-  const Tensor own = overlaps(source) > 0 ? copy_of(source, source.scalar_type()) : source;
+  const Tensor own = overlaps(source) > 0 ? copy_of(source) : source;
   for (int rank = 0; rank < size_; ++rank) {
     broadcast(rank == rank_ ? own : blocks[rank], rank);
     if (rank == rank_) copy_afterwards(own, blocks[rank]);
@@ -149,10 +148,9 @@ void Collective::allgather(const Tensor& source, const Tensors& blocks) {
 
 void Collective::exchange(const Blocks& sends, const Blocks& receives) {
   HaloCall call;
-  for (const auto& [rank, tensor] : sends)
-    add_block(call.sends, rank, input(tensor, tensor.scalar_type()), tensor);
+  for (const auto& [rank, tensor] : sends) add_block(call.sends, rank, input(tensor), tensor);
   for (const auto& [rank, tensor] : receives)
-    add_block(call.receives, rank, output(tensor, tensor.scalar_type()), tensor);
+    add_block(call.receives, rank, output(tensor), tensor);
   calls_.emplace_back(std::move(call));
 }
 
@@ -191,15 +189,15 @@ std::optional<Collective::Reduction> Collective::reduction(const Tensor& source,
                                                            int64_t count) {
   require(!target || (target->dtype() == source.dtype() && target->numel() == count),
           "the output must have the input's type and number of elements");
-  const at::ScalarType type = widened(checked(source).scalar_type());
+  const at::ScalarType type = checked(source).scalar_type();
   const Elements elements = to_reduce(type, count);
   const lc_op operation = library_op(op, type);
   if (op == c10d::ReduceOp::PRODUCT && type != at::kBool) {
     multiply(source, target, first, count);
     return std::nullopt;
   }
-  std::byte* out = target ? output(*target, type) : nullptr;
-  const std::byte* in = input(source, type, out ? out - first * c10::elementSize(type) : nullptr);
+  std::byte* out = target ? output(*target) : nullptr;
+  const std::byte* in = input(source, out ? out - first * c10::elementSize(type) : nullptr);
   label_type(source);
   return Reduction{in, out, elements, operation};
 }
@@ -251,8 +249,8 @@ void Collective::copy_before(const Tensor& source, const Tensor& target) {
   copies_.emplace_back(source.variable_data(), target);
 }
 
-Tensor Collective::copy_of(const Tensor& tensor, at::ScalarType type) {
-  const Tensor copy = at::empty(tensor.sizes(), type);
+Tensor Collective::copy_of(const Tensor& tensor) {
+  const Tensor copy = at::empty(tensor.sizes(), tensor.scalar_type());
   copy_before(tensor, copy);
   return copy;
 }
@@ -267,16 +265,15 @@ void Collective::copy_afterwards(const Tensor& source, const Tensor& target) {
   });
 }
 
-std::byte* Collective::input(const Tensor& tensor, at::ScalarType type, const void* in_place_at) {
-  const bool serves = !copies_inputs_ && is_plain(tensor) && type == tensor.scalar_type() &&
+std::byte* Collective::input(const Tensor& tensor, const void* in_place_at) {
+  const bool serves = !copies_inputs_ && is_plain(tensor) &&
                       overlaps(tensor) <= (tensor.data_ptr() == in_place_at ? 1 : 0);
-  return keep(serves ? tensor : copy_of(tensor, type), footprint_.inputs);
+  return keep(serves ? tensor : copy_of(tensor), footprint_.inputs);
 }
 
-std::byte* Collective::output(const Tensor& tensor, at::ScalarType type) {
-  if (is_plain(tensor) && type == tensor.scalar_type() && overlaps(tensor) <= 1)
-    return keep(tensor, footprint_.outputs);
-  const Tensor plain = at::empty(tensor.sizes(), type);
+std::byte* Collective::output(const Tensor& tensor) {
+  if (is_plain(tensor) && overlaps(tensor) <= 1) return keep(tensor, footprint_.outputs);
+  const Tensor plain = at::empty(tensor.sizes(), tensor.scalar_type());
   copy_afterwards(plain, tensor);
   return keep(plain, footprint_.outputs);
 }

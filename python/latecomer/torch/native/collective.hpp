@@ -75,7 +75,7 @@ class Collective {
                                      const c10d::ReduceOp& op, int64_t first, int64_t count);
   void multiply(const Tensor& source, const Tensor* target, int64_t first, int64_t count);
   // Will have a row for each of these on each rank.
-  Tensor gathered_rows(const Tensors& several, at::ScalarType type);
+  Tensor gathered_rows(const Tensors& several);
   void require_a_block_each(const Tensor& whole, const Tensor& block) const;
   void label_type(const Tensor& tensor);
   Call comparison_of_labels() const;
@@ -83,11 +83,11 @@ class Collective {
   // The number of outputs that it may share memory with.
   ptrdiff_t overlaps(const Tensor& tensor) const;
   void copy_before(const Tensor& source, const Tensor& target);
-  Tensor copy_of(const Tensor& tensor, at::ScalarType type);
+  Tensor copy_of(const Tensor& tensor);
   void copy_afterwards(const Tensor& source, const Tensor& target);
   // The memory to give to the library.
-  std::byte* input(const Tensor& tensor, at::ScalarType type, const void* in_place_at = nullptr);
-  std::byte* output(const Tensor& tensor, at::ScalarType type);
+  std::byte* input(const Tensor& tensor, const void* in_place_at = nullptr);
+  std::byte* output(const Tensor& tensor);
   std::byte* keep(const Tensor& tensor, Extents& use);
 
   int rank_;

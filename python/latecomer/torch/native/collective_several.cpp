@@ -28,9 +28,9 @@ void reduce_rows(const Tensor& rows, const Tensor& total, lc_op op) {
 
 void Collective::allreduce(const Tensors& several, const c10d::ReduceOp& op) {
   if (several.size() == 1) return allreduce(several[0], op);
-  const at::ScalarType type = widened(first_of_alike(several).scalar_type());
+  const at::ScalarType type = first_of_alike(several).scalar_type();
   const lc_op operation = library_op(op, type);
-  const Tensor rows = gathered_rows(several, type);
+  const Tensor rows = gathered_rows(several);
   const Tensor total = rows.new_empty({rows.size(1)});
   add_label(c10::str("reduction ", static_cast<int>(op.op_), " of ", several[0].dtype()));
   if (op == c10d::ReduceOp::PRODUCT && type != at::kBool) {
@@ -52,7 +52,8 @@ void Collective::broadcast(const Tensors& several, int root, int64_t index_at_ro
 }
 
 void Collective::allgather(const Tensors& several, const std::vector<Tensors>& lists) {
-  const Tensor rows = gathered_rows(several, first_of_alike(several).scalar_type());
+  first_of_alike(several);
+  const Tensor rows = gathered_rows(several);
   require(lists.size() == several.size(), "each input needs one list of outputs");
   for (const Tensors& list : lists) {
     require(std::ssize(list) == rows.size(0),
@@ -62,9 +63,9 @@ void Collective::allgather(const Tensors& several, const std::vector<Tensors>& l
   }
 }
 
-Tensor Collective::gathered_rows(const Tensors& several, at::ScalarType type) {
+Tensor Collective::gathered_rows(const Tensors& several) {
   const int64_t count = std::ssize(several);
-  const Tensor rows = at::empty({size_ * count, several[0].numel()}, type);
+  const Tensor rows = at::empty({size_ * count, several[0].numel()}, several[0].scalar_type());
   const Tensor own = rows.narrow(0, rank_ * count, count);
   for (int64_t row = 0; row < count; ++row)
     copy_before(several[row], own[row].view(several[row].sizes()));

@@ -92,6 +92,12 @@ inline std::optional<lc_type> library_type(at::ScalarType type) {
       return LC_INT32;
     case at::kUInt32:
       return LC_UINT32;
+    case at::kShort:
+      return LC_INT16;
+    case at::kUInt16:
+      return LC_UINT16;
+    case at::kChar:
+      return LC_INT8;
     case at::kByte:
       return LC_BYTE;
     default:
@@ -108,10 +114,6 @@ inline Elements to_move(const Tensor& tensor) {
   const std::optional<lc_type> type = library_type(tensor.scalar_type());
   return type ? Elements{static_cast<uint64_t>(tensor.numel()), *type}
               : Elements{tensor.nbytes(), LC_BYTE};
-}
-
-inline at::ScalarType widened(at::ScalarType type) {
-  return type == at::kChar || type == at::kShort || type == at::kUInt16 ? at::kInt : type;
 }
 
 inline Elements to_reduce(at::ScalarType type, uint64_t count) {
