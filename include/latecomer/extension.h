@@ -55,6 +55,10 @@ LC_API lc_status lc_flush_paths(lc_comm* comm);
 /* Tells LATECOMER_TRACE that this rank has communicated so many bytes outside the library. */
 LC_API lc_status lc_note_unseen_bytes(lc_comm* comm, uint64_t bytes);
 
+/* Where this rank tells `latecomer status` since when it has been waiting in MPI's own calls, in
+ * nanoseconds of CLOCK_MONOTONIC, or 0. Valid as long as `comm`. */
+LC_API int64_t* lc_mpi_wait_word(lc_comm* comm);
+
 /* Sets a flag for each rank of a failed communicator: whether this one may still count on it.
  * Returns whether that is agreed. Unlike other calls, it may be made in an lc_failure_fn. */
 LC_API int lc_find_survivors(lc_comm* comm, int* survives);

@@ -8,12 +8,14 @@
 #include "base/environment.hpp"
 #include "base/error.hpp"
 #include "base/settings.hpp"
+#include "latecomer/extension.h"
 #include "mpi/allocations.hpp"
 #include "mpi/lookouts.hpp"
 #include "mpi/loss_alarm.hpp"
 #include "mpi/newer_calls.hpp"
 #include "mpi/right_mpi.hpp"
 #include "mpi/roll_call.hpp"
+#include "mpi/wait_clock.hpp"
 
 namespace lc::mpi {
 
@@ -118,6 +120,7 @@ Session::Session() {
   node_ = join_own_node();
   LossAlarm::instance().watch(world(), spare_, node_);
   look_out_across(parents);
+  ShownWait::word = lc_mpi_wait_word(world());
 }
 
 // A launcher may forward a variable to some machines only.
@@ -196,6 +199,7 @@ void Session::free_world() {
 
 void Session::stop() {
   running = nullptr;
+  ShownWait::word = nullptr;
   Allocations::instance().close();
   pool_->close();
   request_pool_->close();

@@ -6,16 +6,39 @@
 // within a node. So the clock rests for a while whenever calls have come so thickly that timing
 // them would cost over 1% of the time.
 
+#include <atomic>
+#include <ctime>
 #include <utility>
 
 #include "base/clock.hpp"
 
 namespace lc::mpi {
 
+// While it lives, `latecomer status` shows this rank as waiting. The coarse clock costs 3 ns.
+class ShownWait {
+ public:
+  static inline std::atomic<int64_t*> word = nullptr;  // From lc_mpi_wait_word.
+
+  ShownWait() {
+    timespec now{};
+    ::clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+    show(now.tv_sec * 1'000'000'000 + now.tv_nsec);
+  }
+  ShownWait(const ShownWait&) = delete;
+  ~ShownWait() { show(0); }
+
+ private:
+  static void show(int64_t since_ns) {
+    if (int64_t* const place = word.load(std::memory_order_acquire))
+      std::atomic_ref(*place).store(since_ns, std::memory_order_relaxed);
+  }
+};
+
 class WaitClock {
  public:
   template <typename Call>
   int time(Call call) {
+    const ShownWait shown;
     if (calls_to_skip_ > 0) {
       --calls_to_skip_;
       return call();

@@ -143,6 +143,11 @@ lc_status lc_note_wait(lc_comm* comm, double seconds) {
                  [&] { unwrap(comm).process()->note_wait(lc::from_seconds("the wait", seconds)); });
 }
 
+int64_t* lc_mpi_wait_word(lc_comm* comm) {
+  const Group& group = unwrap_inherited(comm).group();
+  return &group.memory->rank_state(group.local_index()).in_mpi_since_ns;
+}
+
 lc_status lc_note_unseen_bytes(lc_comm* comm, uint64_t bytes) {
   return guarded(__func__, comm, [&] {
     if (Trace* trace = unwrap(comm).process()->trace()) trace->note_other_bytes(bytes);

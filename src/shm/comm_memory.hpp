@@ -93,6 +93,7 @@ struct alignas(kCacheLineBytes) RankState {
     Address table;         // Or its Outbox.
   };
   alignas(kCacheLineBytes) std::array<Halo, protocol::kWindow> halos;  // By slot.
+  alignas(kCacheLineBytes) int64_t in_mpi_since_ns;                    // See lc_mpi_wait_word.
 };
 
 // It follows its entries, and its long arrays come last, so that a call touches few pages.

@@ -39,6 +39,14 @@ std::vector<shm::LateCount> NodeView::late_counts() const {
   return counts;
 }
 
+std::vector<Time> NodeView::waits_in_mpi() const {
+  std::vector<Time> times;
+  for (const shm::RankState& rank_state :
+       copy<shm::RankState>(directory_.places.rank_states, directory_.locals.size()))
+    times.emplace_back(std::max<int64_t>(rank_state.in_mpi_since_ns, 0));
+  return times;
+}
+
 NodeView::Attendance NodeView::attendance(Seq seq) const {
   const std::vector<Directory::Local>& locals = directory_.locals;
   Attendance attendance;

@@ -25,6 +25,8 @@ class NodeView {
   protocol::MechanismUses mechanism_uses() const;
   // By local index.
   std::vector<shm::LateCount> late_counts() const;
+  // Likewise: since when each has been waiting in MPI's own calls, or zero.
+  std::vector<Time> waits_in_mpi() const;
 
   struct Attendance {
     protocol::Call call;  // The first rank's, if any has entered.

@@ -1,5 +1,7 @@
 #include "status/report.hpp"
 
+#include <set>
+
 namespace lc::status {
 
 namespace {
@@ -108,6 +110,31 @@ std::optional<Wait> find_wait(std::span<const NodeView> views, Seq seq, Time now
   return wait;
 }
 
+// A rank that itself waits is hardly the cause, so it comes last.
+void add_waits_in_mpi(std::optional<Wait>& wait, std::span<const NodeView> views, Time now) {
+  Wait in_mpi{.call = "MPI's own calls",
+              .so_far = {},
+              .complete = views.size() == views.front().directory().hosts.size()};
+  std::set<Rank> waiting;
+  for (const NodeView& view : views) {
+    const std::vector<Time> since = view.waits_in_mpi();
+    for (size_t index = 0; index < since.size(); ++index) {
+      const Rank rank = view.directory().locals[index].rank;
+      if (since[index] == Time(0)) {
+        in_mpi.absent.push_back(who_is(rank, views));
+      } else {
+        waiting.insert(rank);
+        in_mpi.so_far = std::max(in_mpi.so_far, now - since[index]);
+      }
+    }
+  }
+  if (waiting.empty()) return;
+  if (!wait) wait = std::move(in_mpi);
+  for (Who& who : wait->absent) who.waits_in_mpi = waiting.contains(who.rank);
+  std::ranges::sort(wait->absent, {},
+                    [](const Who& who) { return std::pair(who.waits_in_mpi, who.rank); });
+}
+
 void add_present(CommReport& report, std::span<const NodeView> views, Time now) {
   for (const NodeView& view : views) {
     const NodeView::Progress progress = view.progress();
@@ -125,6 +152,8 @@ void add_present(CommReport& report, std::span<const NodeView> views, Time now) 
   if (views.front().progress().committed > report.operations + 1) {
     report.wait.reset();
     report.since_last_entry = {};
+  } else {
+    add_waits_in_mpi(report.wait, views, now);
   }
 }
 

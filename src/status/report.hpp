@@ -10,7 +10,8 @@ struct Who {
   Rank rank;
   JobRank job_rank;
   std::string host;
-  int pid = 0;  // Known only on this machine.
+  int pid = 0;                // Known only on this machine.
+  bool waits_in_mpi = false;  // Likewise, and only of an absent rank.
 };
 
 struct RankScore {
@@ -36,7 +37,9 @@ struct RelievedHost : protocol::RelievedNode {
   std::string host;
 };
 
-// The oldest operation that some rank has entered, and that has not ended.
+// The oldest operation that some rank has entered, and that has not ended. If there is none, the
+// calls of MPI's own in which ranks wait under the shim: the absent are then those that wait in
+// none.
 struct Wait {
   std::string call;
   Duration so_far;

@@ -49,7 +49,8 @@ std::string describe_wait(const Wait& wait) {
   text += fmt::format(", waiting for {}{}\n", wait.complete ? "" : "at least ",
                       count_of(wait.absent.size(), "rank"));
   for (const Who& who : std::span(wait.absent).first(std::min(wait.absent.size(), 2 * kMostRows)))
-    text += fmt::format("    {}{}\n", name(who), who.pid ? fmt::format(", pid {}", who.pid) : "");
+    text += fmt::format("    {}{}{}\n", name(who), who.pid ? fmt::format(", pid {}", who.pid) : "",
+                        who.waits_in_mpi ? ", which is itself waiting in MPI" : "");
   return text;
 }
 
@@ -106,7 +107,10 @@ std::string describe_choice(const protocol::CommStats::Choice& choice) {
 std::string describe_relieved(std::span<const RelievedHost> hosts) {
   std::string text = hosts.empty() ? "" : "  Relieved of work, which other nodes did instead\n";
   for (const RelievedHost& row : hosts.first(std::min(hosts.size(), kMostRows))) {
-    text += fmt::format("    {} (node {}): {}, in {}", row.host, row.node, row.reason(),
+    // All that is known of a slow link is that the time was not spent on sums.
+    const bool is_link = row.cause == protocol::Observation::Relieved::Cause::kSlowLink;
+    text += fmt::format("    {} (node {}): {}{}, in {}", row.host, row.node, row.reason(),
+                        is_link ? ", or cores too busy to serve it" : "",
                         count_of(row.operations, "operation"));
     if (row.slowdown > 0)
       text += fmt::format("; took {:.1f} times as long as the others", row.slowdown);

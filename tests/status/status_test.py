@@ -3,15 +3,18 @@
 import json
 import os
 import re
+import shutil
 import subprocess
 import time
 import unittest
+from pathlib import Path
 from unittest import mock
 
 from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 LAGGARD = BIN.parent / "tests" / "laggard"
 ONE_NODE = BIN.parent / "tests" / "one_node_status"
+SHIM = BIN.parent / "lib" / "liblatecomer-openmpi.so"
 STEPS = 6
 LATE_S = 0.5
 LATENESS = ("--steps", STEPS, "--late-ms", int(1000 * LATE_S), "--late")
@@ -128,6 +131,28 @@ class Stuck(StatusTest):
         self.assertEqual([who["pid"] for who in waiting["absent"]], [job.pids[1], job.pids[4]])
         self.assertRegex(self.output_of(run(LATECOMER, "status", job.pid)),
                          rf"waiting for 2 ranks\n +rank 1 on \S+, pid {job.pids[1]}\n")
+
+    @unittest.skipUnless(SHIM.exists() and shutil.which("mpicc.openmpi"), "needs Open MPI")
+    def test_a_rank_that_others_await_in_mpi_is_named(self):
+        program = self.scratch / "stuck_ring"
+        self.output_of(run("mpicc.openmpi", Path(__file__).with_name("stuck_ring.c"), "-o", program))
+        # With one turn, ranks 0 and 1 get through the ring and enter the sum, and only rank 3 waits in MPI.
+        for turns, call, absent in (10, "MPI's own calls", [2]), (1, "allreduce", [2, 3]):
+            release = self.scratch / f"release-{turns}"
+            argv = [LATECOMER, "run", "-n", 4, "--emulate-nodes", 2, "--", "env", f"LD_PRELOAD={SHIM}",
+                    "OMPI_MCA_btl_tcp_if_include=lo", program, release, turns]
+            with subprocess.Popen(list(map(str, argv)), stdout=subprocess.PIPE, stdin=subprocess.DEVNULL) as job:
+                try:
+                    job.stdout.readline()
+                    limit, seen = time.monotonic() + 60, None
+                    wanted = (True, [(rank, rank != 2) for rank in absent])
+                    while seen != wanted and time.monotonic() < limit:
+                        (world,) = [some for some in self.communicators(job.pid) if int(some["id"], 16) == 1]
+                        seen = (waiting := world["waiting"]) and (
+                            waiting["call"].startswith(call), [(who["rank"], who["waits_in_mpi"]) for who in waiting["absent"]])
+                finally:
+                    release.touch()
+            self.assertEqual((job.returncode, seen), (0, wanted))
 
     def test_every_node_learns_of_absent_ranks_on_other_machines(self):
         job = self.hold(19, 19, [5, 18], "--steps", 1)

@@ -53,10 +53,16 @@ Json of_relieved(const RelievedHost& row) {
           {"slowdown", row.slowdown > 0 ? Json(row.slowdown) : Json()}};
 }
 
+Json of_absent(const Who& who) {
+  Json json = of_who(who);
+  json["waits_in_mpi"] = who.waits_in_mpi;
+  return json;
+}
+
 Json of_wait(const Wait& wait) {
   return {{"call", wait.call},
           {"so_far_s", seconds(wait.so_far)},
-          {"absent", array_of(wait.absent, of_who)},
+          {"absent", array_of(wait.absent, of_absent)},
           {"complete", wait.complete}};
 }
 
