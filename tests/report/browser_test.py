@@ -1,5 +1,6 @@
 """The page of `latecomer report`, in headless Chromium."""
 
+import itertools
 import shutil
 import unittest
 
@@ -74,6 +75,24 @@ class Browser(RunsTest):
         self.assertAlmostEqual(self.chart("steps", "datasets[1].data.at(-1).x"), tree["max_step_us"],
                                delta=0.1)
         self.assert_drawn("hours", "steps", "late", "tree", "queue", "pace")
+
+    def test_a_recording_shows_who_was_late_in_each_step(self):
+        folder = self.scratch / "trace"
+        folder.mkdir()
+        (folder / "trace.toml").write_text('name = "md"\nranks = 3\nranks_per_node = 1\n')
+        late_us = {(2, 1): 500, (4, 2): 900}  # By step and rank.
+        for rank in range(3):
+            clock = itertools.accumulate((1000 + late_us.get((step, rank), 0) for step in range(6)), initial=0)
+            (folder / f"calls-{rank}.csv").write_text(
+                "busy_ns,call,bytes\n" + "".join(f"{1000 * us},allreduce,8\n" for us in clock))
+        self.open(folder)
+        points = self.chart("history", "datasets.flatMap(set => set.data)")
+        self.assertEqual(len(points), 6)
+        self.assertEqual({(point["x"], point["rank"]): point["y"] for point in points if point["y"]}, late_us)
+        self.assert_drawn("late", "history")
+        self.assertFalse(self.find("#hours").is_displayed())
+        self.open(folder, self.simulated("ours"))
+        self.assert_drawn("hours", "history")
 
     def test_a_slow_link_is_named(self):
         workload = self.workload("slow-link", "--ranks", 128, "--steps", 2)

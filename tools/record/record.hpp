@@ -115,6 +115,10 @@ struct Record {
   bool operator==(const Record&) const = default;
 };
 
+// Of a folder from LATECOMER_TRACE, which knows only how long each rank computed. So here a step
+// ends with its last arrival. Its summary has `recording` set, and no times.
+Record record_of_recording(const std::filesystem::path& folder);
+
 // Adds the next step, given each rank's times in it. `ranks` and `chosen_step` must be set.
 void add_step(Record& record, std::span<const Time> arrivals, std::span<const Time> ends);
 

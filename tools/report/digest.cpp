@@ -26,6 +26,13 @@ json step_times(const Record& record) {
   return times;
 }
 
+json late_steps(const Record& record) {
+  json rows = json::array();
+  for (const record::StepRow& step : record.steps)
+    rows.push_back({step.last_rank, tenths(step.last_arrival_us - step.median_arrival_us)});
+  return rows;
+}
+
 json rank_rows(const Record& record) {
   json rows = json::array();
   for (const record::RankRow& rank : record.ranks) {
@@ -123,6 +130,7 @@ class StepDigest {
 json digest_of(const Record& record) {
   json digest = {{"summary", record.summary},
                  {"step_us", step_times(record)},
+                 {"late_steps", late_steps(record)},
                  {"ranks", rank_rows(record)},
                  {"relieved", relieved_rows(record)}};
   // A run that failed may not have got that far.

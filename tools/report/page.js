@@ -155,6 +155,33 @@ function showLateness(run) {
       figure((100 * row.last) / steps, 1), figure(row.mean, 1), figure(row.worst, 1)]));
 }
 
+// The three ranks that are most often last have colours of their own.
+function showHistory({ late_steps: steps, ranks, summary }) {
+  const stride = Math.ceil(steps.length / 2000);
+  const points = [];
+  steps.forEach(([rank, y], x) => {
+    const place = Math.floor(x / stride);
+    if (!(points[place]?.y >= y)) points[place] = { x, y, rank };
+  });
+  const named = [...new Set(points.map((point) => point.rank))]
+    .sort((a, b) => ranks[b][1] - ranks[a][1]).slice(0, 3);
+  const dots = (label, colour, chosen) =>
+    line(label, colour, points.filter(chosen), { showLine: false, borderWidth: 0, pointRadius: 3, clip: 6 });
+  const datasets = [
+    ...named.map((rank, i) => dots(`rank ${rank}`, COLOURS[i], (point) => point.rank === rank)),
+    dots("other ranks", FLOOR_GREY, (point) => !named.includes(point.rank)),
+  ].filter((set) => set.data.length > 0);
+  const label = ({ raw }) => `step ${raw.x}: rank ${raw.rank}, ${figure(raw.y, 1)} µs`;
+  draw("history-chart", "scatter", { datasets }, {
+    scales: { x: axis("step", { min: 0, ticks: { precision: 0 } }), y: axis("late, µs", { min: 0 }) },
+    plugins: { tooltip: { callbacks: { label } } },
+  });
+  find("#history .note").textContent = !summary.recording ? "" :
+    "A recording knows how long each rank computed from one main allreduce to the next, and nothing of " +
+    "the time in the library. Ranks are numbered node by node." +
+    (summary.no_hours ? ` Its steps are in doubt: ${summary.no_hours}.` : "");
+}
+
 function showRelief({ relieved }) {
   introduce("#relief", relieved.length > 0,
     "Other nodes did a part of these nodes' work. Each operation names one of them at most.",
@@ -271,8 +298,10 @@ function showLinks({ step }) {
 }
 
 function showRun(run) {
-  for (const section of ["#late", "#relief", "#tree", "#link"]) markOrigin(section, [run]);
+  for (const section of ["#late", "#history", "#relief", "#tree", "#link"]) markOrigin(section, [run]);
+  for (const section of ["#relief", "#tree", "#link"]) find(section).hidden = Boolean(run.summary.recording);
   showLateness(run);
+  showHistory(run);
   showRelief(run);
   showTrees(run);
   showLinks(run);
@@ -288,8 +317,12 @@ function showReport({ runs, run_steps: runSteps }) {
     (modelled ? " Modelled figures come from the simulator, and were not measured on any machine." : "");
   find("#wrong").textContent = runs.filter(({ summary }) => summary.wrong > 0 || summary.error)
     .map(({ name, summary }) => `${name}: ${summary.error ?? count(summary.wrong, "wrong result")}.`).join(" ");
-  for (const section of ["#hours", "#steps"]) markOrigin(section, runs);
-  showHours(runs, runSteps);
-  showStepTimes(runs);
+  const timed = runs.filter((run) => !run.summary.recording);
+  for (const section of ["#hours", "#steps"]) {
+    markOrigin(section, timed);
+    find(section).hidden = timed.length === 0;
+  }
+  showHours(timed, runSteps);
+  showStepTimes(timed);
   offer("#run", runs.map((run) => run.name), (i) => showRun(runs[i]));
 }
