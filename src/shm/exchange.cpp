@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/hash.hpp"
+#include "shm/payload_writer.hpp"
 #include "shm/rooms.hpp"
 #include "sum/work_timer.hpp"
 
@@ -82,11 +83,13 @@ void Exchange::open(BlockLists lists, Address block, std::shared_ptr<const scrip
   for (size_t peer = 0; peer < outgoing_.size(); ++peer) {
     ParcelPlace& parcel = outgoing_[peer].parcel;
     cut(parcel);
-    pack_parcel(memory_, lists.take_first_peer(), parcel.address);
-    if (const uint32_t remote = incoming_[peer].remote; remote != Incoming::kLocal) {
-      remotes_[remote].outgoing = parcel;
-      cut(remotes_[remote].room);
-    }
+    const uint32_t remote = incoming_[peer].remote;
+    // This very core seals and sends what leaves the node.
+    const CachePath path = remote == Incoming::kLocal ? path_to_other_cores(parcel.bytes, memory_.local_ranks()) : CachePath::kThroughCache;
+    pack_parcel(memory_, lists.take_first_peer(), parcel.address, path);
+    if (remote == Incoming::kLocal) continue;
+    remotes_[remote].outgoing = parcel;
+    cut(remotes_[remote].room);
   }
   Outbox::publish(memory_, info_.layout->local_index(info_.rank), seq_, block, outgoing_);
   settle_with_local_peers();

@@ -3,10 +3,8 @@
 #include <cstring>
 #include <numeric>
 
-#include "base/cache.hpp"
 #include "base/error.hpp"
 #include "protocol/schedule/halo_exchange.hpp"
-#include "shm/payload_writer.hpp"
 #include "sum/work_timer.hpp"
 
 namespace lc::shm {
@@ -118,7 +116,7 @@ ParcelPlace Outbox::parcel_for(Rank peer) const {
 
 // ---- Parcels ----
 
-void pack_parcel(CommMemory& memory, const BlockLists& of_peer, Address place) {
+void pack_parcel(CommMemory& memory, const BlockLists& of_peer, Address place, CachePath path) {
   constexpr uint64_t kPartBytes = 4 * kMiB;
   std::byte* to = memory.at(place, of_peer.outgoing_bytes()).data();
   const script::ParcelCounts counts{static_cast<uint32_t>(of_peer.sends.size()),
@@ -132,7 +130,7 @@ void pack_parcel(CommMemory& memory, const BlockLists& of_peer, Address place) {
     for (uint64_t done = 0; done < block.size(); done += kPartBytes) {
       if (memory.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
       copy_lines(to + done, block.subspan(done, std::min(kPartBytes, block.size() - done)),
-                 CachePath::kThroughCache);
+                 path);
     }
     to += block.size();
   }

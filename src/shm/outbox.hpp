@@ -3,6 +3,7 @@
 // A rank's *outbox* holds its parcels of one exchange (script/parcel.hpp) in the node's memory,
 // after a directory of its peers. The links send them from there, and local peers read theirs.
 
+#include "base/cache.hpp"
 #include "script/parcel.hpp"
 #include "shm/comm_info.hpp"
 #include "shm/comm_memory.hpp"
@@ -63,7 +64,7 @@ class Outbox {
 };
 
 // Throws once the communicator has failed, since fresh pages take about a second a gigabyte.
-void pack_parcel(CommMemory& memory, const BlockLists& of_peer, Address place);
+void pack_parcel(CommMemory& memory, const BlockLists& of_peer, Address place, CachePath path);
 // Throws if it is malformed.
 script::Parcel view_parcel(CommMemory& memory, ParcelPlace place);
 // Of a parcel that matches. The others may have succeeded, so this cannot fail.
