@@ -70,9 +70,13 @@ void Communicator::discard() noexcept {
 void Communicator::start(Request& request) {
   request.blocks = false;
   request.keeper = keeper_;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  const bool puts_off = request.call.kind == Kind::kHalo && may_put_off_agreements();
+  const Exchanges::PutOff put_off(puts_off ? &player_->exchanges() : nullptr);
   enqueue(request);
   leave_to_others();
+  lock.unlock();
+  if (puts_off) send_parcels();
 }
 
 uint64_t Communicator::refuse() {
@@ -270,7 +274,8 @@ bool Communicator::post_next(Time now) {
     return false;
 
   if (group_->runs_engine()) {
-    process_->engine().note_call(request.blocks && request.call.kind != Kind::kHalo &&
+    const bool needs_engine = request.call.kind == Kind::kHalo && !group_->info.scripted.halos;
+    process_->engine().note_call(request.blocks && !needs_engine &&
                                  (!operation.is_bulk() || operation.is_butterfly()));
   }
   // Once it is posted the others may succeed, so there must be room to remember it.

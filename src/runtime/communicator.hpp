@@ -134,6 +134,8 @@ class Communicator {
   void leave_work_to_engine();
   void await_locally(const Request& request);
   void leave_unconfirmed();
+  bool may_put_off_agreements() const;  // Needs the mutex.
+  void send_parcels();
 
   // Each of these needs the mutex, and returns whether it achieved anything.
   bool progress(Time now, WorkScope scope);

@@ -96,12 +96,37 @@ void Communicator::call_idle_hook(std::atomic<bool>* in_test) {
 }
 
 void Communicator::wait_local(Request& request, Time limit) {
-  {
-    const std::lock_guard lock(mutex_);
-    await_locally(request);
+  const auto is_ready = [&] { return request.ready || !request.pending(); };
+  std::unique_lock lock(mutex_);
+  await_locally(request);
+  const bool puts_off = may_put_off_agreements();
+  lock.unlock();
+  if (puts_off) {
+    const Exchanges::PutOff put_off(&player_->exchanges());
+    work_until(is_ready, true, std::min(limit, monotonic_now() + Exchanges::kPutOffFor));
+    if (is_ready()) return;
   }
-  work_until([&] { return request.ready || !request.pending(); }, true, limit);
+  work_until(is_ready, true, limit);
   leave_unconfirmed();
+}
+
+// An agreement costs more than a short halo, and without a spare core that comes out of the ranks'
+// time. So halos that nobody waits for share the messages of the next call that somebody does.
+bool Communicator::may_put_off_agreements() const {
+  const CoreBudget& budget = process_->core_budget();
+  return group_->info.scripted.halos && group_->runs_engine() && budget.own_core &&
+         !budget.spare_cores && process_->settings().over_tcp() && !has_backlog() &&
+         in_flight_.size() <= protocol::kWindow / 2 &&
+         std::ranges::all_of(in_flight_, &Posted::parcels);
+}
+
+// That is quicker than waking the engine's thread.
+void Communicator::send_parcels() {
+  ProgressEngine& engine = process_->engine();
+  const Time now = monotonic_now();
+  engine.players().take_turn(now, Players::Caller::kRank);
+  if (engine.players().has_unsent()) engine.take_turn(now);
+  engine.leave_plays();
 }
 
 void Communicator::test_local(Request& request) {

@@ -251,7 +251,7 @@ void ProgressEngine::hand_back() {
 }
 
 void ProgressEngine::leave_plays() {
-  if (!players_.needs_thread()) return;
+  if (!players_.needs_thread() || lets_plays_wait()) return;
   hand_back();
   wake();
 }

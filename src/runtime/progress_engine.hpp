@@ -125,6 +125,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool work(Spinner& spinner);
   bool has_work() const;
   bool has_unsent() const;
+  bool lets_plays_wait();
   bool take_threads_turn(bool may_sleep);
   bool run_turn(Time now, bool may_sleep);
   bool poll_engines();

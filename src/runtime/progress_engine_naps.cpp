@@ -37,6 +37,18 @@ bool ProgressEngine::has_unsent() const {
   return players_.has_unsent() || pacer_.has_envelopes() || transport_->backlog_bytes() > 0;
 }
 
+// What has been written waits in the receivers' sockets, and needs no thread at this end.
+bool ProgressEngine::lets_plays_wait() {
+  if (!players_.are_put_off()) return false;
+  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
+  if (!lock || has_unsent() || std::ranges::any_of(drivers_.awake(), is_busy)) return false;
+  const Time now = monotonic_now();
+  lease_.renew(now);
+  lease_.extend(now + Exchanges::kPutOffFor);
+  return true;
+}
+
 // Some providers of libfabric move nothing unless they are polled.
 void ProgressEngine::note_call(bool brief) {
   if (lease_.note_call(brief && over_tcp_)) lease_given_back_.wake();

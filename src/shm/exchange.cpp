@@ -172,6 +172,14 @@ void Exchange::copy_the_rest(BlockLists lists) {
   }
 }
 
+// A long parcel may have yet to be written.
+bool Exchange::is_over_for_rank() const {
+  constexpr uint64_t kTakenAtOnceBytes = 64 * kKiB;
+  const auto is_short = [](const Remote& peer) { return peer.outgoing.bytes <= kTakenAtOnceBytes; };
+  return !has_rows_left() && std::ranges::none_of(incoming_, &Incoming::is_needed) &&
+         std::ranges::all_of(remotes_, is_short);
+}
+
 // ---- The play ----
 
 std::optional<Complaint> Exchange::finish() {

@@ -48,9 +48,7 @@ class Exchange final : public script::Buffers {
   void copy_the_rest(BlockLists lists);
   bool has_rows_left() const { return script_ && !board().is_done(script_->last_row()); }
   // Whether it has nothing left to do but wait for the agreement.
-  bool is_over_for_rank() const {
-    return !has_rows_left() && std::ranges::none_of(incoming_, &Incoming::is_needed);
-  }
+  bool is_over_for_rank() const;
 
   // ---- For the player ----
 

@@ -59,6 +59,7 @@ class CommPlayer final : script::Carrier {
   Call prepare(Seq seq, const protocol::Operation& operation);
   // Likewise, for a halo. The result is as that of Exchanges::open.
   shm::Exchange& pack(Call& call, const shm::BlockLists& lists);
+  Exchanges& exchanges() { return exchanges_; }
 
   // These two need no mutex. The second tells whether the agreement will soon need the transport.
   bool reads_datagrams() const { return services_.datagrams && is_first_; }

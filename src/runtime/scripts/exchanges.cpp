@@ -38,16 +38,17 @@ void Exchanges::join(shm::Exchange* exchange, script::Play play, script::Player&
 }
 
 bool Exchanges::finish(script::Player& player) {
-  const auto ended = std::ranges::find_if_not(open_, &shm::Exchange::has_rows_left);
-  if (ended == open_.end()) return false;
-  shm::Exchange& exchange = **ended;
-  open_.erase(ended);
-  --unfinished_;
-  player.is_busy();  // It drops the play, whose board the rank may soon use again.
-  const Seq seq = exchange.seq();
-  if (auto complaint = exchange.finish(); complaint && (!mismatch_ || seq < mismatch_->seq))
-    mismatch_ = {seq, std::move(*complaint)};
-  return true;
+  if (open_.empty() || are_put_off()) return false;
+  const size_t finished = std::erase_if(open_, [&](shm::Exchange* exchange) {
+    if (exchange->has_rows_left()) return false;
+    player.is_busy();  // It drops the play, whose board the rank may soon use again.
+    const Seq seq = exchange->seq();
+    if (auto complaint = exchange->finish(); complaint && (!mismatch_ || seq < mismatch_->seq))
+      mismatch_ = {seq, std::move(*complaint)};
+    return true;
+  });
+  unfinished_ -= finished;
+  return finished > 0;
 }
 
 bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carrier) {

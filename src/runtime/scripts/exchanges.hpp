@@ -3,6 +3,8 @@
 // One rank's exchanges on one communicator (script/exchange_script.hpp): their memory, their plays,
 // and what is wrong with them. It is a part of the CommPlayer.
 
+#include <thread>
+
 #include "runtime/group.hpp"
 #include "script/cache.hpp"
 #include "script/player.hpp"
@@ -12,11 +14,31 @@ namespace lc::runtime {
 
 class Exchanges {
  public:
+  // A rank that puts agreements off does so for this long in a wait, and as long after it.
+  static constexpr Duration kPutOffFor = std::chrono::milliseconds(1);
+
   explicit Exchanges(const Group& group) : group_(group), memory_(*group.memory) {}
 
   // For the thread that posts the rank's operations, just before it enters `seq`. The exchange
   // lasts until the rank has completed that.
   shm::Exchange& open(Seq seq, const shm::BlockLists& lists);
+
+  // A node cannot report until its exchanges are finished. So a thread that finishes none for a
+  // while puts off their agreements, which then share their messages. No other thread is bound.
+  class PutOff {
+   public:
+    explicit PutOff(Exchanges* any) : of_(any) {
+      if (of_ != nullptr) of_->putter_ = std::this_thread::get_id();
+    }
+    PutOff(const PutOff&) = delete;
+    ~PutOff() {
+      if (of_ != nullptr) of_->putter_ = std::thread::id();
+    }
+
+   private:
+    Exchanges* of_;
+  };
+  bool are_put_off() const { return putter_.load() == std::this_thread::get_id(); }
 
   // The rest needs the mutex of the process's Players. `play` lacks only what the exchange has.
   // That is null if it has no script, since the others may then have played it all long ago.
@@ -52,6 +74,7 @@ class Exchanges {
   std::array<Seq, 2> latest_{};  // The newer first.
   script::Cache<std::vector<Rank>> scripts_;
 
+  std::atomic<std::thread::id> putter_;
   std::array<Joined, protocol::kWindow> joined_;  // By slot.
   std::vector<shm::Exchange*> open_;
   size_t unfinished_ = 0;             // With those that have not been joined.

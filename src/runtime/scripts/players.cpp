@@ -78,6 +78,12 @@ void Players::give_up(CommPlayer& player) {
   drop_idle();
 }
 
+bool Players::are_put_off() {
+  const std::lock_guard lock(mutex_);
+  const auto is_put_off = [](CommPlayer* player) { return player->exchanges().are_put_off(); };
+  return !busy_.empty() && std::ranges::all_of(busy_, is_put_off);
+}
+
 void Players::drop_idle() {
   const auto goes = [](CommPlayer* player) {
     if (player->is_busy()) return false;
