@@ -343,12 +343,16 @@ bool Communicator::watch_agreement(Spinner& spinner) {
   std::unique_lock lock(mutex_);
   const auto is_short_script = [&](const Posted& posted) {
     return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation) &&
-           (posted.parcels == nullptr || posted.parcels->is_over_for_rank());
+           (posted.parcels == nullptr || !posted.parcels->needs_frames());
+  };
+  const auto has_blocks_to_copy = [](const Posted& posted) {
+    return posted.parcels != nullptr && !posted.parcels->is_copied();
   };
   if (in_flight_.empty() || !std::ranges::all_of(in_flight_, is_short_script)) return false;
   const Seq seq = in_flight_.front().seq;
   // A request that has completed may be the very one that is awaited.
-  const bool may_stay = completed_ == 0 && !has_backlog() && process_->core_budget().own_core;
+  const bool may_stay = completed_ == 0 && !has_backlog() && process_->core_budget().own_core &&
+                        std::ranges::none_of(in_flight_, has_blocks_to_copy);
   lock.unlock();
   Players& players = process_->engine().players();
   Time now = monotonic_now();

@@ -42,10 +42,12 @@ bool ProgressEngine::lets_plays_wait() {
   if (!players_.are_put_off()) return false;
   const std::unique_lock lock(turn_mutex_, std::try_to_lock);
   const auto is_busy = [](CommDriver& driver) { return driver.engine().busy(); };
-  if (!lock || has_unsent() || std::ranges::any_of(drivers_.awake(), is_busy)) return false;
+  if (lock ? has_unsent() || std::ranges::any_of(drivers_.awake(), is_busy) : players_.has_unsent())
+    return false;
   const Time now = monotonic_now();
   lease_.renew(now);
-  lease_.extend(now + Exchanges::kPutOffFor);
+  // If the thread has the turn, it must first leave its wait for the network.
+  lock ? lease_.extend(now + Exchanges::kPutOffFor) : wake();
   return true;
 }
 

@@ -12,9 +12,14 @@
 // Peers on the rank's own node read each other's parcels where they lie, and have no rows.
 // journal/halo-script.md has the reasons.
 
-#include "script/script.hpp"
+#include "base/small_limits.hpp"
+#include "script/play.hpp"
 
 namespace lc::script {
+
+// A parcel up to this long travels as the agreement's messages do: in a datagram, or else in a
+// frame's head. A longer one is a body, like a piece.
+inline constexpr uint64_t kShortParcelBytes = scaled(4 * kKiB) + 256;
 
 // `peers` are on other nodes. Row i is a fold that seals the parcel for the i-th, and sends it.
 Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers);
@@ -27,5 +32,10 @@ inline RowId incoming_row(const Script& script, size_t peer) {
 Label parcel_label(const protocol::Layout& layout, Rank from, Rank to);
 uint32_t sender_of(Label label);
 uint32_t receiver_of(Label label);
+
+inline bool is_parcel(const Head& head) { return head.label.topic == Topic::kExchange; }
+inline bool is_short_parcel(const Head& head) {
+  return is_parcel(head) && head.content.bytes <= kShortParcelBytes;
+}
 
 }  // namespace lc::script

@@ -50,6 +50,7 @@ uint64_t Exchange::plan(Seq seq, BlockLists lists) {
   incoming_.clear();
   remote_peers_.clear();
   remotes_.clear();
+  longest_remote_bytes_ = 0;
   uint64_t bytes = 0;
   while (!lists.empty()) {
     const Rank peer = lists.first_peer();
@@ -67,6 +68,7 @@ uint64_t Exchange::plan(Seq seq, BlockLists lists) {
     incoming_.back().remote = remotes_.size();
     remote_peers_.push_back(peer);
     remotes_.push_back({.room = {.bytes = room}});
+    longest_remote_bytes_ = std::max({longest_remote_bytes_, sent, room});
     bytes += in_lines(room);
   }
   return Outbox::directory_bytes(outgoing_.size()) + bytes;
@@ -85,7 +87,9 @@ void Exchange::open(BlockLists lists, Address block, std::shared_ptr<const scrip
     cut(parcel);
     const uint32_t remote = incoming_[peer].remote;
     // This very core seals and sends what leaves the node.
-    const CachePath path = remote == Incoming::kLocal ? path_to_other_cores(parcel.bytes, memory_.local_ranks()) : CachePath::kThroughCache;
+    const CachePath path = remote == Incoming::kLocal
+                               ? path_to_other_cores(parcel.bytes, memory_.local_ranks())
+                               : CachePath::kThroughCache;
     pack_parcel(memory_, lists.take_first_peer(), parcel.address, path);
     if (remote == Incoming::kLocal) continue;
     remotes_[remote].outgoing = parcel;
@@ -172,12 +176,10 @@ void Exchange::copy_the_rest(BlockLists lists) {
   }
 }
 
-// A long parcel may have yet to be written.
-bool Exchange::is_over_for_rank() const {
-  constexpr uint64_t kTakenAtOnceBytes = 64 * kKiB;
-  const auto is_short = [](const Remote& peer) { return peer.outgoing.bytes <= kTakenAtOnceBytes; };
-  return !has_rows_left() && std::ranges::none_of(incoming_, &Incoming::is_needed) &&
-         std::ranges::all_of(remotes_, is_short);
+bool Exchange::needs_frames() const {
+  constexpr uint64_t kWrittenAtOnceBytes = 64 * kKiB;
+  return longest_remote_bytes_ >
+         (has_rows_left() ? script::kShortParcelBytes : kWrittenAtOnceBytes);
 }
 
 // ---- The play ----
@@ -195,9 +197,11 @@ std::optional<Complaint> Exchange::finish() {
 std::optional<Outcome> Exchange::reduce(script::RowId id, const script::Row& /*row*/,
                                         std::span<const Outcome> /*addends*/) {
   const auto [address, bytes] = remotes_[id].outgoing;
+  Outcome outcome{{static_cast<uint32_t>(bytes)}, place_of(address)};
+  if (bytes <= script::kShortParcelBytes) return outcome;
   const sum::WorkTimer timer(sum::TimedWork::kSeal, bytes);
-  const Checksum digest = digest_of(memory_.body_key(), memory_.at(address, bytes));
-  return Outcome{{static_cast<uint32_t>(bytes), sum::Form::kRaw, digest}, place_of(address)};
+  outcome.content.digest = digest_of(memory_.body_key(), bytes_of(outcome));
+  return outcome;
 }
 
 // A parcel that outgrows its room cannot match, but its lists must tell why.

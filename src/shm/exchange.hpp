@@ -47,8 +47,9 @@ class Exchange final : public script::Buffers {
   // Once it has its blocks, or the operation has succeeded.
   void copy_the_rest(BlockLists lists);
   bool has_rows_left() const { return script_ && !board().is_done(script_->last_row()); }
-  // Whether it has nothing left to do but wait for the agreement.
-  bool is_over_for_rank() const;
+  bool is_copied() const { return std::ranges::none_of(incoming_, &Incoming::is_needed); }
+  // Whether a parcel that is not short may have yet to be written or read.
+  bool needs_frames() const;
 
   // ---- For the player ----
 
@@ -93,6 +94,7 @@ class Exchange final : public script::Buffers {
   std::vector<Incoming> incoming_;
   std::vector<Rank> remote_peers_;  // These two are by remote peer.
   std::vector<Remote> remotes_;
+  uint64_t longest_remote_bytes_ = 0;
   std::shared_ptr<const script::Script> script_;
   mutable std::vector<script::Board::Line> lines_;
 };

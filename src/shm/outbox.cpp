@@ -129,8 +129,7 @@ void pack_parcel(CommMemory& memory, const BlockLists& of_peer, Address place, C
     const ByteView block(static_cast<const std::byte*>(send.data), send.bytes);
     for (uint64_t done = 0; done < block.size(); done += kPartBytes) {
       if (memory.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
-      copy_lines(to + done, block.subspan(done, std::min(kPartBytes, block.size() - done)),
-                 path);
+      copy_lines(to + done, block.subspan(done, std::min(kPartBytes, block.size() - done)), path);
     }
     to += block.size();
   }

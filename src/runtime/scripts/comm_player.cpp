@@ -167,6 +167,9 @@ void CommPlayer::tell_others(Action action) {
 
 void CommPlayer::send(const script::Head& head, const script::Body& body,
                       std::span<const script::Send> sends) {
+  if (is_parcel(head) && takes_datagram(head))
+    return services_.datagrams->send(receiver_on(sends[0].to, *group_, head), head, body.bytes);
+  if (is_short_parcel(head)) last_with_frames_ = head.seq;
   if (head.label.topic != script::Topic::kAgreement) {
     return services_.carrier.send(*this, head, body, sends);
   }
@@ -227,8 +230,10 @@ void CommPlayer::send_new_frames() {
 
 // Once the ledger is frozen, the verdict tells every node what it needs.
 bool CommPlayer::look_for_losses() noexcept {
-  if (!reads_datagrams() || (losses_.is_settled() && posted_.empty()) || memory_.ledger().frozen())
-    return false;
+  if (!services_.datagrams || memory_.ledger().frozen()) return false;
+  bool has_parcels = false;
+  or_complain([&] { has_parcels = exchanges_.look_for_losses(reliably_); });
+  if (!is_first_ || (losses_.is_settled() && posted_.empty())) return has_parcels;
   or_complain([&] {
     join_posted();
     losses_.look(reliably_);
@@ -262,8 +267,7 @@ void CommPlayer::send_last_frames() noexcept {
 
 script::Player::Admission CommPlayer::admit(const script::Head& head) {
   join_posted();
-  if (head.label.topic == script::Topic::kExchange && exchanges_.answers_stranger(head, *this))
-    return {Answer::kUnwanted};
+  if (is_parcel(head) && exchanges_.answers_stranger(head, reliably_)) return {Answer::kUnwanted};
   const script::Player::Admission admission = player_.admit(head);
   const bool is_other_call = admission.answer == Answer::kOtherCall;
   if (admission.answer == Answer::kMalformed ||
@@ -296,7 +300,7 @@ bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way
   LC_CHECK(body.size() == head.content.bytes);
   const script::Player::Admission admission = admit(head);
   if (admission.answer != Answer::kWanted) return admission.answer != Answer::kLater;
-  if (way == Way::kFrame && head.label.topic == script::Topic::kAgreement) note_frame(head);
+  if (way == Way::kFrame && head.label.topic != script::Topic::kPieces) note_frame(head);
   if (way == Way::kDatagram) services_.paths.record({group_->id(), head.seq, "datagram"});
   copy_bytes(body, admission.room.data());
   player_.finish(admission.claim, admission.outcome);

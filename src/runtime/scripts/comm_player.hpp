@@ -62,10 +62,16 @@ class CommPlayer final : script::Carrier {
   Exchanges& exchanges() { return exchanges_; }
 
   // These two need no mutex. The second tells whether the agreement will soon need the transport.
-  bool reads_datagrams() const { return services_.datagrams && is_first_; }
+  bool may_read_datagrams() const {
+    return services_.datagrams &&
+           (is_first_ || (group_->runs_engine() && group_->info.scripted.halos));
+  }
   bool expects_frames() const;
 
   void post(Call call);
+  bool reads_datagrams() const {
+    return services_.datagrams && (is_first_ || exchanges_.are_open());
+  }
   bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
   // Otherwise any player of the node can do all that this one could.
   bool needs_own_process() const { return is_first_ || has_pieces() || exchanges_.are_open(); }

@@ -9,6 +9,7 @@
 #include "bootstrap/roster.hpp"
 #include "net/datagram_socket.hpp"
 #include "runtime/scripts/wire_head.hpp"
+#include "script/exchange_script.hpp"
 
 namespace lc::runtime {
 
@@ -28,7 +29,7 @@ class DatagramCarrier {
   // Readable while a datagram waits.
   int fd() const { return socket_->fd(); }
   bool fits(const script::Head& head) const {
-    return head.label.topic == script::Topic::kAgreement &&
+    return (head.label.topic == script::Topic::kAgreement || is_short_parcel(head)) &&
            kWireHeadBytes + head.content.bytes <= most_bytes_;
   }
 

@@ -4,6 +4,22 @@
 
 namespace lc::runtime {
 
+namespace {
+
+// The others have gone reliably.
+struct ShortParcelsOnly final : script::Carrier {
+  explicit ShortParcelsOnly(script::Carrier& carrier) : next(carrier) {}
+
+  void send(const script::Head& head, const script::Body& body,
+            std::span<const script::Send> sends) override {
+    if (is_short_parcel(head)) next.send(head, body, sends);
+  }
+
+  script::Carrier& next;
+};
+
+}  // namespace
+
 shm::Exchange& Exchanges::open(Seq seq, const shm::BlockLists& lists) {
   std::unique_ptr<shm::Exchange>& exchange = exchanges_[seq % exchanges_.size()];
   if (!exchange) exchange = std::make_unique<shm::Exchange>(memory_, group_.info);
@@ -28,13 +44,16 @@ shm::Address Exchanges::lend(Seq seq, uint64_t bytes) {
 }
 
 void Exchanges::join(shm::Exchange* exchange, script::Play play, script::Player& player) {
-  play.script = exchange != nullptr ? exchange->script() : nullptr;
-  joined_[play.seq % joined_.size()] = {play.seq, play.operation, play.script};
-  if (exchange == nullptr) return;
-  play.board = exchange->board();
-  play.buffers = exchange;
-  open_.push_back(exchange);
-  player.join(std::move(play));
+  if (exchange != nullptr) {
+    play.script = exchange->script();
+    play.board = exchange->board();
+    play.buffers = exchange;
+    open_.push_back(exchange);
+    player.join(play);
+    last_with_script_ = play.seq;
+  }
+  Joined& joined = joined_[play.seq % joined_.size()];
+  joined = {std::move(play)};
 }
 
 bool Exchanges::finish(script::Player& player) {
@@ -52,7 +71,7 @@ bool Exchanges::finish(script::Player& player) {
 }
 
 bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carrier) {
-  const Joined& joined = joined_[head.seq % joined_.size()];
+  const script::Play& joined = joined_[head.seq % joined_.size()].play;
   if (joined.seq != head.seq || joined.operation != head.operation) return false;
   if (joined.script && joined.script->find_message(head.label)) return false;
   const protocol::Layout& layout = group_.layout();
@@ -72,10 +91,25 @@ bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carr
   return true;
 }
 
+// A commit shows that all parcels have arrived. An open exchange stays while the mutex is held.
+bool Exchanges::look_for_losses(script::Carrier& reliable) {
+  const Seq oldest = memory_.ledger().committed() + 1;
+  if (last_with_script_ < oldest) return false;
+  if (std::exchange(at_last_look_, oldest) != oldest) return true;
+  ShortParcelsOnly carrier(reliable);
+  for (Seq seq = oldest; seq <= last_with_script_; ++seq) {
+    auto& [play, is_sent_again] = joined_[seq % joined_.size()];
+    const bool has_sent =
+        play.seq == seq && play.script && play.board.is_done(incoming_row(*play.script, 0) - 1);
+    if (has_sent && !std::exchange(is_sent_again, true)) script::send_again(play, carrier);
+  }
+  return true;
+}
+
 // As with calls that differ, it waits until all local ranks agree.
 std::optional<protocol::Complaint> Exchanges::find_complaint() {
   const Seq seq = memory_.ledger().committed() + 1;
-  if (joined_[seq % joined_.size()].seq != seq) return std::nullopt;
+  if (joined_[seq % joined_.size()].play.seq != seq) return std::nullopt;
   if (mismatch_ && mismatch_->seq == seq) return mismatch_->complaint;
   if (!memory_.is_open(seq) || shm::Entries(memory_, seq).count() < memory_.local_ranks())
     return std::nullopt;

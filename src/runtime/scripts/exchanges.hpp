@@ -12,6 +12,11 @@
 
 namespace lc::runtime {
 
+// The process that a parcel is for.
+inline JobRank receiver_on(NodeId node, const Group& group, const script::Head& parcel) {
+  return group.members[group.layout().ranks_on(node)[script::receiver_of(parcel.label)]];
+}
+
 class Exchanges {
  public:
   // A rank that puts agreements off does so for this long in a wait, and as long after it.
@@ -50,14 +55,16 @@ class Exchanges {
   bool finish(script::Player& player);
   // For a parcel of the call that this rank is in. If that is from a stranger, it answers.
   bool answers_stranger(const script::Head& head, script::Carrier& carrier);
+  // If nothing has committed since the last look, it sends the open operations' short parcels once
+  // more. Returns whether there is any to look at.
+  bool look_for_losses(script::Carrier& reliable);
   // About the oldest operation that has not committed, so that those before it succeed.
   std::optional<protocol::Complaint> find_complaint();
 
  private:
   struct Joined {
-    Seq seq = 0;
-    protocol::Operation operation;
-    std::shared_ptr<const script::Script> script;  // May be null.
+    script::Play play;  // It may have no script.
+    bool is_sent_again = false;
   };
   struct Mismatch {
     Seq seq;
@@ -77,7 +84,9 @@ class Exchanges {
   std::atomic<std::thread::id> putter_;
   std::array<Joined, protocol::kWindow> joined_;  // By slot.
   std::vector<shm::Exchange*> open_;
-  size_t unfinished_ = 0;             // With those that have not been joined.
+  size_t unfinished_ = 0;  // With those that have not been joined.
+  Seq last_with_script_ = 0;
+  Seq at_last_look_ = 0;              // The oldest that was open.
   std::optional<Mismatch> mismatch_;  // The earliest.
 };
 

@@ -10,16 +10,13 @@ using protocol::Stamp;
 using script::Head;
 using Answer = script::Player::Admission::Answer;
 
-bool is_parcel(const Head& head) { return head.label.topic == script::Topic::kExchange; }
-
 bool has_own_body(const Head& head) {
-  return head.label.topic == script::Topic::kPieces || (is_parcel(head) && head.content.bytes > 0);
+  return head.label.topic == script::Topic::kPieces || (is_parcel(head) && !is_short_parcel(head));
 }
 
 // While only short calls are open, nobody listens for a node's other ranks.
 JobRank reader_on(NodeId node, const Group& group, const Head& head) {
-  if (is_parcel(head))
-    return group.members[group.layout().ranks_on(node)[script::receiver_of(head.label)]];
+  if (is_parcel(head)) return receiver_on(node, group, head);
   if (!has_own_body(head) && group.info.scripted.short_calls) return group.engine_of(node);
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
   return group.members[ranks[group.local_index() % ranks.size()]];

@@ -47,7 +47,7 @@ std::shared_ptr<CommPlayer> Players::attach(std::shared_ptr<const Group> group) 
     if (message.head.comm == id) player->receive(message.head, message.body);
     return message.head.comm == id;
   });
-  if (player->reads_datagrams()) looks_for_losses_ = true;
+  if (player->may_read_datagrams()) looks_for_losses_ = true;
   return all_[id] = player;
 }
 
