@@ -307,16 +307,20 @@ bool Communicator::post_next(Time now) {
 }
 
 Posted Communicator::post(Request& request, const Operation& operation, Time now) {
-  if (!group_->info.scripted.covers(operation) || exchange_.carries(operation))
-    return stager_.post(request, operation, 0, now);
-  CommPlayer::Call call = player_->prepare(stager_.last_posted() + 1, operation);
-  const size_t rows = call.pieces ? call.pieces->rows().size() : 0;
+  const Seq seq = stager_.last_posted() + 1;
+  const bool is_scripted = group_->info.scripted.covers(operation);
   shm::Exchange* parcels = nullptr;
-  if (operation.call.kind == Kind::kHalo) {
+  if (is_scripted && operation.call.kind == Kind::kHalo) {
     next_input(request, operation);
-    parcels = &player_->pack(call, request.lists());
+    parcels = &player_->exchanges().open(seq, request.lists());
   }
-  process_->engine().players().post(*player_, std::move(call));
+  size_t rows = 0;
+  if (is_scripted && !exchange_.carries(operation)) {
+    CommPlayer::Call call = player_->prepare(seq, operation);
+    if (parcels != nullptr && parcels->script()) call.exchange = parcels;
+    rows = call.pieces ? call.pieces->rows().size() : 0;
+    process_->engine().players().post(*player_, std::move(call));
+  }
   Posted posted = stager_.post(request, operation, rows, now);
   posted.parcels = parcels;
   return posted;

@@ -135,6 +135,7 @@ class Communicator {
   void await_locally(const Request& request);
   void leave_unconfirmed();
   bool may_put_off_agreements() const;  // Needs the mutex.
+  bool awaits_parcels() const;          // Likewise.
   void send_parcels();
 
   // Each of these needs the mutex, and returns whether it achieved anything.

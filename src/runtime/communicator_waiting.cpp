@@ -322,6 +322,9 @@ void Communicator::watch_only_operation() {
   if (!group_->info.single_node() || !process_->core_budget().own_core) return;
   std::unique_lock lock(mutex_);
   if (in_flight_.size() != 1 || has_backlog()) return;
+  if (in_flight_.front().parcels != nullptr &&
+      in_flight_.front().request->number <= awaited_locally_)
+    return;
   const Posted& posted = in_flight_.front();
   const Seq seq = posted.seq;
   if (posted.exchanged) {
@@ -345,14 +348,11 @@ bool Communicator::watch_agreement(Spinner& spinner) {
     return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation) &&
            (posted.parcels == nullptr || !posted.parcels->needs_frames());
   };
-  const auto has_blocks_to_copy = [](const Posted& posted) {
-    return posted.parcels != nullptr && !posted.parcels->is_copied();
-  };
   if (in_flight_.empty() || !std::ranges::all_of(in_flight_, is_short_script)) return false;
   const Seq seq = in_flight_.front().seq;
   // A request that has completed may be the very one that is awaited.
-  const bool may_stay = completed_ == 0 && !has_backlog() && process_->core_budget().own_core &&
-                        std::ranges::none_of(in_flight_, has_blocks_to_copy);
+  const bool may_stay =
+      completed_ == 0 && !has_backlog() && process_->core_budget().own_core && !awaits_parcels();
   lock.unlock();
   Players& players = process_->engine().players();
   Time now = monotonic_now();
@@ -363,6 +363,14 @@ bool Communicator::watch_agreement(Spinner& spinner) {
     limit = now + kLongestPassiveWait;
   }
   return !players.has_unsent();
+}
+
+// Whether the rank has more to do for a halo than to wait for its commit.
+bool Communicator::awaits_parcels() const {
+  return std::ranges::any_of(std::span(in_flight_).subspan(delivered_), [&](const Posted& posted) {
+    return posted.parcels != nullptr &&
+           (!posted.parcels->is_copied() || posted.request->number <= awaited_locally_);
+  });
 }
 
 template <typename Done>

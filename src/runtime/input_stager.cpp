@@ -151,7 +151,10 @@ Posted InputStager::exchange(Request& request, const Operation& operation, ByteV
   exchange_.post(seq, operation.call, input, now - excused, stride - excused);
   last_posted_ = seq;
   shm::WaitQueue& wait_queue = memory_.header().wait_queue;
-  if (wait_queue.has_sleepers() && exchange_.all_entered(seq)) wait_queue.wake();
+  if (wait_queue.has_sleepers() &&
+      (exchange_.all_entered(seq) ||
+       (operation.call.kind == Kind::kHalo && memory_.ledger().awaited_locally(seq))))
+    wait_queue.wake();
   return {.seq = seq, .operation = operation, .request = &request, .exchanged = true};
 }
 

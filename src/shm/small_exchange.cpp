@@ -4,6 +4,7 @@
 
 #include "base/cache.hpp"
 #include "base/check.hpp"
+#include "shm/exchange.hpp"
 #include "shm/mismatch.hpp"
 
 namespace lc::shm {
@@ -56,7 +57,8 @@ bool SmallExchange::all_agree(Seq seq) const {
 }
 
 std::optional<protocol::Complaint> SmallExchange::complaint(Seq seq) const {
-  if (!in_use_ || !all_entered(seq) || all_agree(seq)) return std::nullopt;
+  if (!in_use_ || !all_entered(seq)) return std::nullopt;
+  if (all_agree(seq)) return find_local_mismatch(memory_, info_, seq);
   std::vector<Operation> operations;
   for (const Post& post : memory_.posts(seq)) operations.push_back({post.call});
   return mismatch_among(info_.local_ranks(), operations);
@@ -64,6 +66,8 @@ std::optional<protocol::Complaint> SmallExchange::complaint(Seq seq) const {
 
 bool SmallExchange::decide(Seq seq) {
   if (!all_agree(seq)) return false;
+  const bool is_halo = memory_.posts(seq)[self_].call.kind == protocol::Kind::kHalo;
+  if (is_halo && !exchanges_are_done(memory_.slot(seq))) return false;
   if (memory_.ledger().decide_alone(self_, seq)) {
     last_decided_ = seq;
     return true;

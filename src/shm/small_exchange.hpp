@@ -8,6 +8,7 @@
 // commit to wait for: see Ledger::decide_alone for how a failure stays the same for everyone.
 //
 // Ranks post their other operations too, without the input, so that any two calls can be compared.
+// A halo's blocks lie in outboxes (exchange.hpp), so this is all the agreement that it needs.
 
 #include "protocol/core/failure.hpp"
 #include "shm/comm_info.hpp"
@@ -23,8 +24,9 @@ class SmallExchange {
   bool in_use() const { return in_use_; }
   bool carries(const protocol::Operation& operation) const {
     const protocol::Kind kind = operation.call.kind;
-    return in_use_ && kind != protocol::Kind::kHalo && kind != protocol::Kind::kAllgatherv &&
-           operation.first == 0 && operation.bytes() <= most_bytes_;
+    return in_use_ && (kind != protocol::Kind::kHalo || info_.scripted.halos) &&
+           kind != protocol::Kind::kAllgatherv && operation.first == 0 &&
+           operation.bytes() <= most_bytes_;
   }
 
   // Every rank must have completed the operation a window earlier.
@@ -32,7 +34,7 @@ class SmallExchange {
   // These two may be called from any thread.
   bool all_entered(Seq seq) const;
   bool all_agree(Seq seq) const;
-  // Why `seq` can never complete, if all have entered it and their calls differ.
+  // Why `seq` can never complete, if all have entered it and their calls or lists differ.
   std::optional<protocol::Complaint> complaint(Seq seq) const;
 
   // For the oldest operation that this rank has not completed: whether it may succeed without a

@@ -43,12 +43,6 @@ CommPlayer::Call CommPlayer::prepare(Seq seq, const protocol::Operation& operati
   return {seq, operation, piece_scripts_.get(operation, build)};
 }
 
-shm::Exchange& CommPlayer::pack(Call& call, const shm::BlockLists& lists) {
-  shm::Exchange& exchange = exchanges_.open(call.seq, lists);
-  if (exchange.script()) call.exchange = &exchange;
-  return exchange;
-}
-
 void CommPlayer::post(Call call) {
   if (call.exchange != nullptr) exchanges_.note_posted();
   last_posted_ = call.seq;

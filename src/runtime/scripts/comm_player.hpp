@@ -57,8 +57,6 @@ class CommPlayer final : script::Carrier {
   const std::shared_ptr<Arena>& arena() const { return arena_; }
   // For the thread that posts the rank's operations. It needs no mutex.
   Call prepare(Seq seq, const protocol::Operation& operation);
-  // Likewise, for a halo. The result is as that of Exchanges::open.
-  shm::Exchange& pack(Call& call, const shm::BlockLists& lists);
   Exchanges& exchanges() { return exchanges_; }
 
   // These two need no mutex. The second tells whether the agreement will soon need the transport.
