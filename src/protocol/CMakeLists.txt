@@ -30,6 +30,7 @@ lc_component(protocol
     plan/shape_rule.cpp
     plan/straggler_forecast.cpp
     schedule/break_even.cpp
+    schedule/butterfly.cpp
     schedule/butterfly_schedule.cpp
     schedule/fold_board.cpp
     schedule/grid.cpp

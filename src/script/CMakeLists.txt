@@ -1,6 +1,7 @@
 lc_component(script
   SOURCES
     agreement_script.cpp
+    butterfly_script.cpp
     exchange_script.cpp
     grid_script.cpp
     parcel.cpp

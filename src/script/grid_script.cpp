@@ -1,10 +1,10 @@
 #include "script/grid_script.hpp"
 
-#include <numeric>
 #include <ranges>
 
 #include "base/check.hpp"
 #include "protocol/schedule/grid.hpp"
+#include "script/piece_queues.hpp"
 #include "script/writer.hpp"
 
 namespace lc::script {
@@ -56,12 +56,8 @@ class GridBuilder {
   const protocol::Hierarchy& tree() const { return grid_.hierarchy(); }
   protocol::NodeRange row_of(NodeId node) const { return tree().nodes(grid_.row_of(node)); }
 
-  // The ranks take turns, and slip by one before an owner would get the same rank again.
   QueueId queue_of(uint32_t piece) const {
-    const uint32_t ranks = layout_.ranks_on(self_).size();
-    const uint32_t period = std::lcm<uint32_t>(plan_.row_nodes, ranks);
-    LC_CHECK(period > 0);
-    return queue_of_rank((piece + piece / period) % ranks);
+    return queue_of_piece(piece, plan_.row_nodes, layout_.ranks_on(self_).size());
   }
 
   // ---- Who may be out ----

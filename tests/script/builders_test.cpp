@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "script/agreement_script.hpp"
+#include "script/butterfly_script.hpp"
 #include "script/cache.hpp"
 #include "script/check.hpp"
 #include "script/grid_script.hpp"
@@ -114,6 +116,32 @@ TEST(GridScript, IsSoundWhoeverIsOut) {
     }
   }
   EXPECT_GT(out_count, 1000);
+}
+
+TEST(ButterflyScript, IsSoundForAnyNodesAndSlices) {
+  std::mt19937 random(3);
+  for (uint32_t nodes = 2; nodes <= 72; ++nodes) {
+    const Layout layout = ragged_layout(nodes, 5, random);
+    for (const uint8_t slices : {1, 2, 3, 4, 6, 8, 9, 12, 18, 32}) {
+      if (nodes % slices != 0) continue;
+      auto operation = sum_of(64 * (1 + random() % 40), 64);
+      operation.plan.butterfly = slices;
+      const auto build = [&](NodeId node) { return butterfly_script(layout, node, operation); };
+      EXPECT_EQ(fault_of(layout, build), "") << nodes << " nodes, " << +slices << " slices";
+    }
+  }
+}
+
+TEST(GridScript, GivesAnOwnerAPieceInEachRanksQueue) {
+  const Layout layout = layout_of(std::vector(4, 8U));
+  const Script script = grid_script(layout, 1, sum_of(64 * 32, 64, 4));
+  std::set<QueueId> queues;
+  for (const Row& row : script.rows()) {
+    if (row.action != Action::kRound) continue;
+    EXPECT_EQ(row.queue, script.rows()[row.needs.front()].queue);
+    queues.insert(row.queue);
+  }
+  EXPECT_EQ(queues.size(), 8);
 }
 
 TEST(GridScript, IsSoundForTheLabsMachine) {

@@ -62,6 +62,14 @@ uint64_t butterfly_pieces(const Operation& operation, const Layout& layout, cons
   return round_up(std::max(for_link, for_folds), operation.plan.butterfly);
 }
 
+// Each rank takes its own pieces through the stages, so long as those are worth a message.
+uint64_t scripted_butterfly_pieces(const Operation& operation, const Layout& layout) {
+  constexpr uint64_t kLeastBytes = 8 * kKiB;
+  const uint64_t slices = operation.plan.butterfly;
+  return slices *
+         std::clamp<uint64_t>(operation.bytes() / slices / kLeastBytes, 1, layout.fewest_ranks());
+}
+
 // A straggler and stripes are made for the grid.
 bool takes_butterfly(const Operation& operation, const Layout& layout, const Tuning& tuning,
                      Algorithm algorithm) {
@@ -187,12 +195,14 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   plan.piece_elements = operation.count;  // For now, so that it counts as bulk.
   const bool is_scripted = tuning.scripted.on(layout, algorithm).covers(operation);
   if (!is_scripted) plan.straggler = straggler_of(operation, layout, stragglers);
-  if (!is_scripted && takes_butterfly(operation, layout, tuning, algorithm))
+  if ((!is_scripted || tuning.over_sockets) &&
+      takes_butterfly(operation, layout, tuning, algorithm))
     plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
-  const uint64_t pieces = is_scripted && tuning.over_sockets && !tuning.piece_forced
+  const uint64_t pieces = operation.is_butterfly() && is_scripted
+                              ? scripted_butterfly_pieces(operation, layout)
+                          : operation.is_butterfly() ? butterfly_pieces(operation, layout, start)
+                          : is_scripted && tuning.over_sockets && !tuning.piece_forced
                               ? scripted_pieces(operation, layout)
-                          : operation.is_butterfly()
-                              ? butterfly_pieces(operation, layout, start)
                               : pieces_of(operation, layout, tuning, algorithm.routing_of(call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements =

@@ -12,58 +12,10 @@ constexpr uint64_t kMostHeldBytes = 128 * kKiB;
 
 ButterflySchedule::ButterflySchedule(OpContext& context)
     : context_(context),
-      slices_(context.operation().plan.butterfly),
+      butterfly_(context.layout(), context.self(), context.operation().plan.butterfly),
       pieces_(context.operation().piece_count()) {
-  add_scattering_stages();
-  add_stages(context.layout().all_nodes());
   slots_.resize(pieces_.size() * sources_.size());
   restart();
-}
-
-void ButterflySchedule::add_scattering_stages() {
-  const NodeId self = context_.self();
-  for (uint32_t size = 1; size < slices_;) {
-    const uint32_t joined = size * (slices_ / size % 2 == 0 ? 2 : 3);
-    Stage& stage = stages_.emplace_back();
-    stage.first_source = sources_.size();
-    for (NodeId first = self - self % joined; first / joined == self / joined; first += size) {
-      const NodeId keeper = first + self % size;
-      stage.keepers.insert(stage.keepers.end(), size, keeper);
-      if (keeper == self) continue;
-      stage.targets.push_back(keeper);
-      sources_.push_back({keeper, context_.layout().ranks_in({first, first + size})});
-    }
-    stage.end_source = sources_.size();
-    size = joined;
-  }
-}
-
-// The smallest groups have one node for each slice, and others differ by one of those at most. The
-// odd nodes of a larger one hear from the first of a smaller.
-void ButterflySchedule::add_stages(NodeRange nodes) {
-  const uint32_t smallest = nodes.size() / slices_;
-  if (smallest == 1) return;
-  // Three are done sooner in one stage than in two.
-  const uint32_t count = smallest == 3 ? 3 : 2;
-  const auto group = [&](uint32_t index) {
-    return NodeRange{nodes.first + index * smallest / count * slices_,
-                     nodes.first + (index + 1) * smallest / count * slices_};
-  };
-  uint32_t own_index = 0;
-  while (!group(own_index).contains(context_.self())) ++own_index;
-  const NodeRange own = group(own_index);
-  add_stages(own);
-
-  const uint32_t offset = context_.self() - own.first;
-  Stage& stage = stages_.emplace_back();
-  stage.first_source = sources_.size();
-  for (uint32_t step = 1; step < count; ++step) {
-    const NodeRange other = group((own_index + step) % count);
-    sources_.push_back({other.first + offset % other.size(), context_.layout().ranks_in(other)});
-    for (NodeId to = other.first + offset; to < other.end; to += own.size())
-      stage.targets.push_back(to);
-  }
-  stage.end_source = sources_.size();
 }
 
 void ButterflySchedule::restart() {
@@ -147,7 +99,7 @@ void ButterflySchedule::handle_task_done(const ReduceTask& task, Payload output)
 }
 
 void ButterflySchedule::finish(uint32_t piece, const Payload& result) {
-  for (const Stage& stage : std::views::reverse(std::span(stages_).first(pieces_[piece].stage))) {
+  for (const Stage& stage : std::views::reverse(stages_.first(pieces_[piece].stage))) {
     if (stage.keepers.empty()) continue;
     for (const NodeId to : stage.targets)
       context_.send(to, Urgency::kDownward, Result{piece}, result);

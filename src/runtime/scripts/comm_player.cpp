@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "script/butterfly_script.hpp"
 #include "script/grid_script.hpp"
 
 namespace lc::runtime {
@@ -38,7 +39,8 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
 CommPlayer::Call CommPlayer::prepare(Seq seq, const protocol::Operation& operation) {
   if (!operation.is_bulk()) return {seq, operation};
   const auto build = [&] {
-    return script::grid_script(group_->layout(), group_->info.node(), operation);
+    const auto builder = operation.is_butterfly() ? script::butterfly_script : script::grid_script;
+    return builder(group_->layout(), group_->info.node(), operation);
   };
   return {seq, operation, piece_scripts_.get(operation, build)};
 }
