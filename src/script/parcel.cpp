@@ -15,8 +15,8 @@ std::optional<Parcel> Parcel::read(ByteView bytes) {
   uint64_t end = offset_of_listed(uint64_t{parcel.counts_.sends} + parcel.counts_.wants);
   if (end > bytes.size()) return std::nullopt;
   for (uint32_t index = 0; index < parcel.counts_.sends; ++index) {
-    if (parcel.send(index).bytes > bytes.size() - end) return std::nullopt;
-    end += parcel.send(index).bytes;
+    if (parcel.send(index).bytes > bytes.size()) return std::nullopt;
+    end += padded_bytes(parcel.send(index).bytes);
   }
   return end == bytes.size() ? std::optional(parcel) : std::nullopt;
 }

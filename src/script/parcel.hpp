@@ -2,7 +2,7 @@
 
 // A *parcel* is all that one rank has for another in an exchange (exchange_script.hpp): its counts,
 // a list of the blocks that it sends there, a list of those that it wants from there, and then the
-// bytes of the former, without gaps. Both lists are in the order of their ordinals.
+// bytes of the former, each padded with zeros. Both lists are in the order of their ordinals.
 //
 // A rank that does not list another has a parcel of no bytes for it.
 
@@ -15,6 +15,7 @@ namespace lc::script {
 struct ParcelCounts {
   uint32_t sends = 0;
   uint32_t wants = 0;
+  uint64_t padding = 0;
 };
 
 struct ListedBlock {
@@ -22,6 +23,9 @@ struct ListedBlock {
   uint32_t at_most;  // Of a block that is wanted: 1 if a shorter one will do.
   uint64_t bytes;
 };
+
+// A copy is slower if its loads straddle cache lines.
+constexpr uint64_t padded_bytes(uint64_t block_bytes) { return round_up(block_bytes, 16); }
 
 // Where the lists have that entry. The blocks begin at the one past their end.
 constexpr uint64_t offset_of_listed(uint64_t index) {

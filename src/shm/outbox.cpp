@@ -11,6 +11,7 @@ namespace lc::shm {
 
 using script::ListedBlock;
 using script::offset_of_listed;
+using script::padded_bytes;
 
 namespace {
 
@@ -24,7 +25,7 @@ std::span<const Block> take_blocks_of(Rank peer, std::span<const Block>& blocks)
 template <typename Block>
 uint64_t bytes_in(std::span<const Block> blocks) {
   uint64_t bytes = 0;
-  for (const Block& block : blocks) bytes += block.bytes;
+  for (const Block& block : blocks) bytes += padded_bytes(block.bytes);
   return bytes;
 }
 
@@ -131,7 +132,7 @@ void pack_parcel(CommMemory& memory, const BlockLists& of_peer, Address place, C
       if (memory.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
       copy_lines(to + done, block.subspan(done, std::min(kPartBytes, block.size() - done)), path);
     }
-    to += block.size();
+    to = std::fill_n(to + block.size(), padded_bytes(block.size()) - block.size(), std::byte{0});
   }
 }
 
@@ -154,7 +155,7 @@ void unpack_parcel(CommMemory& memory, Address place, const BlockLists& of_peer)
     if (bytes == 0) continue;
     const sum::WorkTimer timer(sum::TimedWork::kHaloCopy, bytes);
     memory.read(from, {static_cast<std::byte*>(receive.data), bytes});
-    from = from + bytes;
+    from = from + padded_bytes(bytes);
   }
 }
 
