@@ -23,8 +23,11 @@ set_property(TARGET ${libraries} PROPERTY BUILD_WITH_INSTALL_RPATH ON)
 
 install(TARGETS ${libraries} EXPORT latecomer INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ../include/latecomer TYPE INCLUDE)
-install(FILES ../LICENSE ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
-install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
+set(manual_dir ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
+install(FILES ../CHANGELOG.md ../LICENSE ../README.md ../SECURITY.md DESTINATION ${manual_dir})
+install(DIRECTORY ../docs ../examples DESTINATION ${manual_dir} PATTERN __pycache__ EXCLUDE)
+install(CODE "set(manual_dir [[${manual_dir}]])")
+install(SCRIPT unlink-sources.cmake)
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/latecomer)
 install(EXPORT latecomer NAMESPACE latecomer:: FILE latecomer-targets.cmake DESTINATION ${package_dir})

@@ -1,4 +1,5 @@
 lc_program_tests(packaging packaging_test.py Info)
+lc_program_tests(packaging manual_test.py Manual)
 # A sanitized library cannot be linked into a program that is not.
 if(NOT LATECOMER_SANITIZE)
   lc_program_tests(packaging packaging_test.py Installed Pip NEEDS numpy)

@@ -11,6 +11,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from manual_test import dead_links
 from programs import BIN, LATECOMER, ProgramTest, run
 
 HERE = Path(__file__).parent
@@ -108,6 +109,13 @@ class Installed(PackageTest):
     def test_no_built_or_installed_file_loads_from_the_current_folder(self):
         self.assert_nothing_searches_the_current_folder(self.prefix, BIN, BIN.parent / "lib", BIN.parent / "python")
 
+    def test_the_manual_has_no_dead_link(self):
+        manual = self.prefix / "share/doc/latecomer"
+        self.assertEqual(dead_links(manual.rglob("*.md")), [])
+        page = (manual / "docs/fortran.md").read_text()
+        self.assertIn("](../examples/md_loop.f90)", page)
+        self.assertIn("(`include/latecomer/latecomer.f90` in the sources)", page)
+
     def test_the_prefix_is_small(self):
         files = [path for path in self.prefix.rglob("*") if not path.is_symlink()]
         self.assertLess(sum(path.stat().st_size for path in files), 60e6)
@@ -149,7 +157,8 @@ class LibraryAlone(PackageTest):
     def test_configures_without_the_tools_or_their_dependencies(self):
         source, build, known = (self.scratch / name for name in ("source", "build", "known"))
         source.mkdir()
-        for name in "CHANGELOG.md CMakeLists.txt LICENSE cmake docs include packaging python src".split():
+        for name in ("CHANGELOG.md CMakeLists.txt LICENSE README.md SECURITY.md "
+                     "cmake docs examples include packaging python src").split():
             (source / name).symlink_to(ROOT / name)
         known.mkdir()
         for name in "hwloc", "libhwy", "libsodium", "libxxhash":

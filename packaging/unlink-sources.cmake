@@ -1,0 +1,26 @@
+# Runs once the manual is installed in `manual_dir`. A link to a file that was not installed with it
+# becomes plain text, which gives that file's path in the sources.
+cmake_path(ABSOLUTE_PATH manual_dir BASE_DIRECTORY "${CMAKE_INSTALL_PREFIX}/" OUTPUT_VARIABLE manual)
+get_filename_component(manual "$ENV{DESTDIR}${manual}" ABSOLUTE)
+
+file(GLOB pages "${manual}/*.md" "${manual}/*/*.md")
+foreach(page IN LISTS pages)
+  cmake_path(GET page PARENT_PATH folder)
+  file(READ "${page}" rest)
+  set(text "")
+  # A link's text, its file and its anchor. An address has a colon, and is left alone.
+  while(rest MATCHES "\\[([^][]*)\\]\\(([^):#]+)(#[^)]*)?\\)")
+    set(link "${CMAKE_MATCH_0}")
+    string(FIND "${rest}" "${link}" start)
+    string(LENGTH "${link}" length)
+    math(EXPR end "${start} + ${length}")
+    string(SUBSTRING "${rest}" 0 ${start} before)
+    string(SUBSTRING "${rest}" ${end} -1 rest)
+    if(NOT EXISTS "${folder}/${CMAKE_MATCH_2}")
+      file(RELATIVE_PATH source "${manual}" "${folder}/${CMAKE_MATCH_2}")
+      set(link "${CMAKE_MATCH_1} (`${source}` in the sources)")
+    endif()
+    string(APPEND text "${before}${link}")
+  endwhile()
+  file(WRITE "${page}" "${text}${rest}")
+endforeach()
