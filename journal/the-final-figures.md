@@ -104,7 +104,7 @@ Most keep a call safe from signals, threads and the exit, so we left them.
 
 ## PyTorch
 
-Each run of `ddp.py --steps 10`, in ms. The ranges in [the manual](../docs/pytorch.md#speed) are every run of the single sums.
+Each run of `ddp.py --steps 10`, in ms.
 
 | nodes, cores | Gloo | tuned | Latecomer | 4 MB buckets | none |
 |---|---|---|---|---|---|
@@ -114,6 +114,15 @@ Each run of `ddp.py --steps 10`, in ms. The ranges in [the manual](../docs/pytor
 | 8, 16 | 137; 130; 141 | 132; 126; 139 | 122; 115; 128 | 99; 119; 127 | 42; 59; 50 |
 
 For the third row we tried direct reads, pieces of 256 KiB and no pacing, with two nodes on two cores of a busy machine. None was ahead of Gloo in all of three jobs.
+
+The three runs of `torch_sums.py --rounds 3` on 16 cores, in us, as median and range:
+
+| | one node: Gloo | Latecomer | 8 emulated nodes: Gloo | Latecomer |
+|---|--:|--:|--:|--:|
+| 4 bytes | 893 (891-895) | 49 (44-70) | 937 (933-961) | 172 (162-183) |
+| the same, with `async_op` | 893 (889-899) | 83 (67-93) | 907 (883-909) | 214 (187-214) |
+| 64 KiB | 15,111 (14,695-15,839) | 67 (59-76) | 15,808 (15,297-16,037) | 574 (570-606) |
+| 25 MiB | 61,873 (59,166-70,170) | 13,437 (11,752-16,436) | 59,601 (57,406-69,007) | 50,190 (49,616-55,714) |
 
 ## Single sums and programs
 
