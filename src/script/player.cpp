@@ -15,6 +15,17 @@ Body body_of(const Play& play, const Row& row, const Outcome& outcome) {
   return {has_body ? play.buffers->bytes_of(outcome) : ByteView(), outcome.place};
 }
 
+// From a position in a queue whose row is claimed. A queue's first folds are claimed in order and
+// are never dormant, so a few probes spare a player the lines of all that others have played.
+uint32_t last_of_claimed_folds(const Play& play, QueueId queue, uint32_t position) {
+  const std::span<const RowId> folds = play.script->first_folds(queue);
+  for (const uint32_t stride : {32, 8, 2}) {
+    while (position + stride < folds.size() && !play.board.is_free(folds[position + stride]))
+      position += stride;
+  }
+  return position;
+}
+
 // Of all rows that are done. With `notice`, only what that row has brought into force.
 void send_from_board(const Play& play, Outs& outs, Carrier& carrier, std::optional<RowId> notice) {
   const std::span<const Row> rows = play.script->rows();
@@ -136,7 +147,11 @@ std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue) cons
     const RowId id = rows[passed];
     const Verdict verdict =
         progress.outs.judge(progress.play, progress.play.script->rows()[id].guard);
-    if (verdict == Verdict::kDormant || verdict == Verdict::kVoid || !board.is_free(id)) continue;
+    if (verdict == Verdict::kDormant || verdict == Verdict::kVoid) continue;
+    if (!board.is_free(id)) {
+      if (queue != queue_) passed = last_of_claimed_folds(progress.play, queue, passed);
+      continue;
+    }
     if (!is_ready(progress, id)) return std::nullopt;
     if (board.claim(id)) return id;
   }

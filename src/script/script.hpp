@@ -140,6 +140,8 @@ class Script {
   // There may be fewer than the node has ranks.
   size_t queue_count() const { return queues_.size(); }
   std::span<const RowId> queue(QueueId id) const { return queues_[id]; }
+  // Those at its start that fold, and need no row.
+  std::span<const RowId> first_folds(QueueId id) const { return queue(id).first(fold_counts_[id]); }
 
   // The first so many rows are notices, and the node's decision. None unless nodes may step out.
   size_t notice_count() const { return notice_count_; }
@@ -165,6 +167,7 @@ class Script {
   std::vector<Send> sends_;
   std::vector<Guard> send_guards_;
   std::vector<std::vector<RowId>> queues_;
+  std::vector<uint32_t> fold_counts_;  // By queue.
   std::vector<RowId> messages_;
   std::vector<Label> labels_;  // Theirs, so that a search reads few cache lines.
   bool votes_ = false;

@@ -159,6 +159,11 @@ Script Writer::finish() && {
     if (row.queue >= script.queues_.size()) script.queues_.resize(row.queue + 1);
     (row.is_message() ? script.messages_ : script.queues_[row.queue]).push_back(id);
   }
+  const auto is_plain_fold = [&](RowId id) {
+    return script.rows_[id].action == Action::kFold && script.rows_[id].needs.empty();
+  };
+  for (const std::vector<RowId>& queue : script.queues_)
+    script.fold_counts_.push_back(std::ranges::find_if_not(queue, is_plain_fold) - queue.begin());
   const auto label_of_row = [&](RowId id) { return script.rows_[id].label; };
   std::ranges::sort(script.messages_, {}, label_of_row);
   std::ranges::transform(script.messages_, std::back_inserter(script.labels_), label_of_row);
