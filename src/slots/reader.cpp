@@ -11,8 +11,7 @@ using Answer = script::Player::Admission::Answer;
 
 // So a body that stays damaged is hashed once in about a thousand looks.
 constexpr uint32_t kMostDoublings = 10;
-// Of a busy player's looks, one in so many takes in the spare streams, and the others' addends.
-constexpr uint64_t kLooksPerSpareLook = 4;
+// Of a busy player's looks, one in so many takes in the others' addends and spare streams.
 constexpr uint64_t kLooksPerWideLook = 16;
 
 // The slot must not be read before this, nor be taken from an earlier read.
@@ -50,7 +49,8 @@ Reader::List Reader::list_for(Need need, uint32_t stream) const {
   const bool is_own = stream % options_.turns == options_.turn;
   if (need == Need::kOfSums) return is_own ? List::kOwnAddends : List::kAddends;
   if (need == Need::kOfRanks) return is_own ? List::kOwnResults : List::kResults;
-  return need == Need::kSpare ? List::kSpare : List::kOnward;
+  if (need == Need::kSpare) return is_own ? List::kOwnSpare : List::kSpare;
+  return List::kOnward;
 }
 
 // A node acknowledges only when it has all of its pieces.
@@ -81,11 +81,14 @@ std::optional<Reader::Landed> Reader::find(Haste haste) {
   const Seq acked = ledger_.promises().acked;
   Seq with_pieces = 0;
   for (Watched& watched : std::span(plays_).first(count_)) {
-    // The reports for a long operation are of no use before its last pieces.
-    if (watched.call.set.follows > acked || (haste == Haste::kUrgent && watched.seq == with_pieces))
-      continue;
+    if (watched.call.set.follows > acked) continue;
+    // The reports for a long operation are not urgent before its last pieces.
+    const bool can_wait = watched.seq == with_pieces;
     if (watched.call.set.is_long()) with_pieces = watched.seq;
-    if (std::optional<Landed> landed = find_in(watched, haste)) return landed;
+    std::optional<Landed> landed;
+    if ((haste == Haste::kUrgent) != can_wait) landed = find_in(watched, Haste::kUrgent);
+    if (!landed && haste == Haste::kIdle) landed = find_in(watched, Haste::kIdle);
+    if (landed) return landed;
   }
   return std::nullopt;
 }
@@ -98,12 +101,12 @@ std::optional<Reader::Landed> Reader::find_in(Watched& watched, Haste haste) {
   };
   if (haste == Haste::kUrgent) {
     look(List::kOnward);
-    look(List::kSpare, kLooksPerSpareLook);
+    look(List::kOwnSpare);
     look(List::kOwnAddends);
     look(List::kAddends, kLooksPerWideLook);
+    look(List::kSpare, kLooksPerWideLook);
   } else {
-    for (const List list : {List::kOnward, List::kOwnAddends, List::kOwnResults, List::kSpare,
-                            List::kAddends, List::kResults})
+    for (const List list : {List::kOwnResults, List::kAddends, List::kResults, List::kSpare})
       look(list);
   }
   return landed;

@@ -59,7 +59,15 @@ class Reader {
     uint16_t stream;
     uint16_t slot;
   };
-  enum class List : uint8_t { kOnward, kOwnAddends, kAddends, kOwnResults, kResults, kSpare };
+  enum class List : uint8_t {
+    kOnward,
+    kOwnAddends,
+    kAddends,
+    kOwnResults,
+    kResults,
+    kOwnSpare,
+    kSpare
+  };
   struct Watched {
     Seq seq = 0;
     Call call;
