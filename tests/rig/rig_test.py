@@ -133,6 +133,15 @@ class Rig(ProgramTest):
         self.assertEqual(summary["wrong"], 0)
         self.assertGreater(summary["mean_step_us"], 8 * vector_bytes / gbit / 1e3)
 
+    def test_scripts_run_over_slots(self):
+        folder = self.workload("calm", "--ranks", 4, "--ranks-per-node", 2, "--steps", 6, "--vector-bytes", 2**19)
+        ranks = [job.Rank(rank // 2, self.CORES) for rank in range(4)]
+        paths = self.scratch / "paths"
+        variables = {"LATECOMER_SCRIPTS": "long", "LATECOMER_PATHS": paths, "LATECOMER_TIMEOUT": 120}
+        summary = job.last_json(job.run(BUILD, ranks, [LATECOMER, "bench", folder, "--json"], variables))
+        self.assertEqual(summary["wrong"], 0)
+        self.assertIn(",slot,", (paths / "paths-0.csv").read_text())
+
     def test_a_wait_until_a_time_lasts_in_slow_motion(self):
         waited = run("env", f"LD_PRELOAD={BUILD}/rig/libfabric.so.1", "RIG_SLOWDOWN=200",
                      sys.executable, "-c", TIMED_WAIT)
