@@ -64,4 +64,11 @@ uint32_t count_ranks(const Play& play, const Row& row) {
   return ranks;
 }
 
+bool packs_result(const Play& play, const Row& row) {
+  return std::ranges::any_of(row.needs, [&](RowId need) {
+    return play.script->rows()[need].senders > 1 && play.board.is_done(need) &&
+ play.board.outcome(need).ranks > 0;
+  });
+}
+
 }  // namespace lc::script

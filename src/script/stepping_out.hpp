@@ -58,4 +58,8 @@ std::optional<Outcome> decide(const Play& play, const Row& row);
 // Rule 5. Those of the row's needs that are done.
 uint32_t count_ranks(const Play& play, const Row& row);
 
+// Of a kRound that is claimed. A root that has waited for a late node packs its result
+// (sum/packing.hpp), since the cores then have time and only the links are left to wait for.
+bool packs_result(const Play& play, const Row& row);
+
 }  // namespace lc::script

@@ -12,12 +12,15 @@ namespace {
 constexpr uint64_t kPartialBytesPerElement = 12;
 
 Need need_for(const script::Row& row) {
-  if (!row.sends.empty()) return Need::kOfOtherNodes;
+  if (row.is_spare()) return Need::kSpare;
+  const auto is_usual = [](const script::Guard& guard) { return !guard.own.is_out; };
+  if (row.send_guards.empty() ? !row.sends.empty() : std::ranges::any_of(row.send_guards, is_usual)) return Need::kOfOtherNodes;
   return row.yields_result() ? Need::kOfRanks : Need::kOfSums;
 }
 
 uint32_t slot_bytes_for(const script::Row& row, const protocol::Operation& operation) {
   if (row.label.topic == script::Topic::kAgreement) return kShortSlotBytes;
+  if (row.action == script::Action::kNotice) return round_up(sizeof(Trailer), kCacheLineBytes);
   const uint64_t count = operation.piece(row.label.piece).count;
   uint64_t bytes = count * operation.element_bytes();
   if (!row.yields_result()) {
@@ -34,12 +37,17 @@ std::vector<Stream> streams_of(const script::Script& script, const protocol::Ope
   std::map<std::pair<NodeId, uint8_t>, Stream> wanted;
   for (const script::RowId id : script.messages()) {
     const script::Row& row = script.rows()[id];
-    Stream& stream = wanted[{row.from, row.label.stage}];
-    stream.from = row.from;
-    stream.stage = row.label.stage;
-    stream.need = std::min(stream.need, need_for(row));
-    stream.slot_bytes = std::max(stream.slot_bytes, slot_bytes_for(row, operation));
-    ++stream.slots;
+    const auto add_slot = [&](NodeId from, Need need) {
+      Stream& stream = wanted[{from, row.label.stage}];
+      stream.from = from;
+      stream.senders = row.senders;
+      stream.stage = row.label.stage;
+      stream.need = std::min(stream.need, need);
+      stream.slot_bytes = std::max(stream.slot_bytes, slot_bytes_for(row, operation));
+      ++stream.slots;
+    };
+    add_slot(row.from, need_for(row));
+    for (const NodeId from : row.or_from) add_slot(from, Need::kSpare);
   }
 
   std::vector<Stream> streams;

@@ -70,6 +70,7 @@ void run(SimOptions& options) {
   workload::check_output_files({options.record});
   sim::Outcome outcome = simulate_with_progress(options.scenario);
   const workload::Summary summary = sim::summarise(options.scenario, outcome);
+  if (options.scenario.times_phases) std::cout << sim::text_of(outcome.phases) << '\n';
   workload::print_summary(std::cout, summary, options.scenario.play.json);
   if (outcome.record) {
     outcome.record->summary = summary;
@@ -105,6 +106,8 @@ void add_sim_command(CLI::App& app) {
   add_time(command, "--timeout-us", scenario.timeout, "As LATECOMER_TIMEOUT [2000000]")
       ->check(CLI::Range(1e3, 1e9).description(""));
   add_model_options(command, scenario);
+  command.add_flag("--phases", scenario.times_phases, "Begin with a table of where the time goes")
+      ->needs("--scripts");
   add_piece_bytes(command, scenario.choices.tuning.piece_bytes)->each([&](const std::string&) {
     scenario.choices.tuning.piece_forced = true;
   });

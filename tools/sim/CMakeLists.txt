@@ -34,10 +34,12 @@ lc_component(sim
     node/victim.cpp
     node/watchdogs.cpp
     results/floor.cpp
+    results/phases.cpp
     results/recorder.cpp
     results/summary.cpp
     scripts/row_costs.cpp
     scripts/sample_buffers.cpp
+    scripts/sample_folds.cpp
     scripts/sim_players.cpp
     scripts/sim_slots.cpp
     simulation.cpp

@@ -45,6 +45,7 @@ struct Scenario {
   bool plain_sums = false;
   std::vector<Fault> faults;
   Duration timeout = std::chrono::seconds(2);  // As LATECOMER_TIMEOUT.
+  bool times_phases = false;                   // Only with scripts.
   std::optional<uint32_t> recorded_step;       // No record is kept without one.
   uint32_t threads = 1;                        // They change nothing but how long the run takes.
 

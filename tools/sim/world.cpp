@@ -73,6 +73,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
     if (layout.ranks_on(node).size() < engines)
       throw Error(LC_ERR_ARGUMENT, "the model needs a rank for each engine, on every node");
   }
+  if (run.times_phases) phases.emplace(layout);
   if (run.recorded_step) recorder.emplace(run, layout, program, *run.recorded_step);
 }
 
@@ -158,6 +159,12 @@ bool World::close_step() {
   }
   step.floor = floor_of(scenario, scenario.step_played(outcome.steps.size() - 1));
   step.burst_floor = std::max(step.floor, floor_in_bursts(scenario, fabric, step.last_arrival));
+  if (phases) {
+    const uint32_t number = outcome.steps.size() - 1;
+    const Time began = number == 0 ? Time(0) : outcome.steps[number - 1].end;
+    if (number == scenario.warmup_steps) outcome.phases = {};
+    phases->close({number, began, step.last_arrival, step.last_rank}, fabric, outcome.phases);
+  }
   open_steps_.pop_front();
   // The next step's path starts at its last arrival, which comes after the end of this one.
   events.forget_causes();

@@ -72,6 +72,7 @@ class World {
   Fabric fabric;
   Outcome outcome;  // Node 0 alone writes to it.
   std::optional<Recorder> recorder;
+  std::optional<Phases> phases;
   Time common_memory_free_at{0};            // Nodes that have one run on one thread.
   std::atomic<uint32_t> ranks_stopped = 0;  // By the end of the workload, an error or a kill.
 

@@ -31,6 +31,8 @@ enum class Mechanism : uint8_t {
   kIoThreads,
   kStripes,
   kRankTakes,
+  kSteppingOut,
+  kLatePacking,
 };
 
 // In the same order.
@@ -53,6 +55,8 @@ inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
     "io-threads",
     "stripes",
     "rank-takes",
+    "stepping-out",
+    "late-packing",
 });
 
 // A bit for each Mechanism.

@@ -98,6 +98,11 @@ uint16_t straggler_of(const Operation& operation, const Layout& layout,
   return hierarchy.child_count(hierarchy.parent({0, *node})) > 1 ? *node : Plan::kNoStraggler;
 }
 
+bool may_step_out(const Layout& layout, const Tuning& tuning) {
+  return layout.node_count() > 1 && !tuning.over_sockets &&
+         !includes(tuning.disabled, Mechanism::kSteppingOut);
+}
+
 Tuning shaped(Tuning tuning, Shape shape) {
   if (shape.piece_kib != 0 && !tuning.piece_forced) tuning.piece_bytes = shape.piece_kib * kKiB;
   if (shape.row_nodes != 0 && !tuning.row_forced) {
@@ -198,6 +203,8 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   if ((!is_scripted || tuning.over_sockets) &&
       takes_butterfly(operation, layout, tuning, algorithm))
     plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
+  if (is_scripted && !operation.is_butterfly() && may_step_out(layout, tuning))
+    plan.straggler = Plan::kAnyStraggler;
   const uint64_t pieces = operation.is_butterfly() && is_scripted
                               ? scripted_butterfly_pieces(operation, layout)
                           : operation.is_butterfly() ? butterfly_pieces(operation, layout, start)

@@ -37,6 +37,7 @@ constexpr double kPassesWhenLate = 0.75;
 constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
 // Smaller ones are more than engines can keep up with, and the sum of a larger one fits no slot.
 constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
+constexpr uint16_t kScriptedPieceKibOnCard = 16;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
 // Less than this is not worth a message in a tunnel, even to spread the load.
 constexpr double kLeastShareBytes = 4 * kKiB;
@@ -153,6 +154,8 @@ bool suits_butterfly(uint64_t call_bytes, const Conditions& conditions, uint32_t
 
 Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape current,
                    uint32_t node_count, const Tuning& tuning) {
+  if (tuning.scripted.long_sums && !tuning.over_sockets)
+    return {.piece_kib = kScriptedPieceKibOnCard, .row_nodes = kLongRowNodes, .upper_radix = UINT8_MAX};
   const bool tunnelled = tuning.over_sockets && in_tunnel(conditions.round_trip);
   double ideal_bytes = ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets, node_count);
   if (tunnelled) ideal_bytes = bounded_in_tunnel(ideal_bytes, call_bytes, conditions, node_count);

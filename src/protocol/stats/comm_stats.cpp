@@ -51,7 +51,7 @@ void CommStats::note_choice(const Operation& operation, const Selector& selector
   if (operation.call.kind != Kind::kAllreduce || !operation.is_bulk()) return;
   const uint64_t bytes = operation.call.count * operation.element_bytes();
   Choice& choice = choices[size_class(bytes)];
-  choice.straggler_in_use = operation.plan.straggler != Plan::kNoStraggler;
+  choice.straggler_in_use = operation.plan.straggler < Plan::kAnyStraggler;
   if (choice.straggler_in_use) {
     choice.straggler = operation.plan.straggler;
     ++choice.with_straggler;

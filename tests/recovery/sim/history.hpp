@@ -63,6 +63,7 @@ struct History {
   bool refetched = false;   // Some node, a piece whose rounding was in doubt.
   bool played = false;      // Some node, a script up to its commit.
   bool sent_again = false;  // Some player, the messages of an agreement.
+  bool stepped_out = false;
   bool stopped_inside_a_step = false;
 };
 

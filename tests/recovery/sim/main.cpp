@@ -54,6 +54,7 @@ struct Options {
   bool long_results = false;
   bool doubles = false;
   bool scripts = false;
+  bool steps_out = false;
   bool path_setup = false;
   bool scarce_memory = false;
   bool shrink = false;
@@ -73,7 +74,8 @@ class CommStats {
                 .packed = history.packed,
                 .refetched = history.refetched,
                 .played = history.played,
-                .sent_again = history.sent_again};
+                .sent_again = history.sent_again,
+                .stepped_out = history.stepped_out};
     Seq last_success = 0;
     Seq first_doubt = ~Seq{0};
     Time last_error_at{0};
@@ -110,8 +112,9 @@ class CommStats {
         total_.doubts, total_.mixed, total_.ready_in_vain, total_.declines, total_.claims,
         total_.paced, total_.packed, total_.refetched);
     if (total_.played > 0) {
-      fmt::print("{} committed a script, and {} sent one's messages again\n", total_.played,
-                 total_.sent_again);
+      fmt::print(
+          "{} committed a script, {} sent one's messages again, and in {} a node stepped out\n",
+          total_.played, total_.sent_again, total_.stepped_out);
     }
     fmt::print("largest datagram {} bytes; at most {} datagrams to one node in a run\n",
                largest_datagram_bytes_, most_datagrams_);
@@ -129,14 +132,14 @@ class CommStats {
  private:
   struct Counts {
     uint64_t runs, stopped_inside, overflows, declines, claims, paced, packed, refetched, played,
-        sent_again, errors, verdicts, doubts, mixed, ready_in_vain;
+        sent_again, stepped_out, errors, verdicts, doubts, mixed, ready_in_vain;
 
     void operator+=(const Counts& other) {
       for (const auto count :
            {&Counts::runs, &Counts::stopped_inside, &Counts::overflows, &Counts::declines,
             &Counts::claims, &Counts::paced, &Counts::packed, &Counts::refetched, &Counts::played,
-            &Counts::sent_again, &Counts::errors, &Counts::verdicts, &Counts::doubts,
-            &Counts::mixed, &Counts::ready_in_vain}) {
+            &Counts::sent_again, &Counts::stepped_out, &Counts::errors, &Counts::verdicts,
+            &Counts::doubts, &Counts::mixed, &Counts::ready_in_vain}) {
         this->*count += other.*count;
       }
     }
@@ -188,6 +191,7 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   scenario.shrinks = options.shrink;
   scenario.uneven_queues = options.uneven;
   if (options.scripts) add_scripts(scenario);
+  scenario.steps_out = options.steps_out;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   stats.add(scenario, history);
@@ -251,6 +255,7 @@ int main(int argc, char** argv) {
   app.add_flag("--long", options.long_results, "Let results of up to 4 KiB ride on the commit");
   app.add_flag("--doubles", options.doubles, "Add up hostile doubles, in place of integers");
   app.add_flag("--scripts", options.scripts, "Play sums from scripts, and exchange halos too");
+  app.add_flag("--step-out", options.steps_out, "Let nodes that lack a rank step out of those");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
   app.add_flag("--trace", options.trace, "Print every event");

@@ -37,6 +37,8 @@ class NodePlayers::Buffers final : public script::Buffers {
            open_.ready_in_all() > open_.order().position_of(row.label.piece);
   }
 
+  bool lags() override { return open_.entries().size() < open_.local_ranks(); }
+
   std::optional<Outcome> reduce(RowId id, const Row& row,
                                 std::span<const Outcome> addends) override {
     point();
@@ -181,6 +183,7 @@ class NodePlayers::Seat final : script::Carrier {
     const Action action = claim.row().action;
     const Seq seq = claim.play().seq;
     player_.finish(claim, outcome);
+    world_.history.stepped_out |= action == Action::kNotice;
     if (action == Action::kCommit && ledger_.committed() >= seq) {
       world_.history.played = true;
       node_.ranks_.note_commit(seq);

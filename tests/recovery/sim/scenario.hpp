@@ -64,6 +64,7 @@ struct Scenario {
   uint64_t seed;
   std::vector<uint32_t> ranks_by_node;
   uint32_t max_seats;
+  bool steps_out = false;  // In long sums that are played from scripts.
   protocol::Tuning tuning;
   std::vector<Call> calls;  // The last one frees the communicator.
   std::vector<Habits> habits;

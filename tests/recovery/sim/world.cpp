@@ -53,6 +53,8 @@ World::World(const Scenario& plan, bool tracing)
     if (plan.calls[seq - 1].is_halo) call = {.kind = protocol::Kind::kHalo};
     operations_.push_back(plan_operation(call, 0, *layout, plan.tuning,
                                          protocol::Algorithm::kLatecomer, {}, stragglers));
+    if (plan.steps_out && is_scripted(seq) && operations_.back().is_bulk())
+      operations_.back().plan.straggler = protocol::Plan::kAnyStraggler;
     Values values = values_of(plan, seq);
     inputs_.push_back(std::move(values.inputs));
     history.right_results.push_back(std::move(values.sum));

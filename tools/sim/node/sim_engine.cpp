@@ -21,7 +21,8 @@ protocol::Participant::Options options_of(World& world, NodeId node, uint32_t nu
           .late_threshold = world.scenario.choices.late_threshold,
           .tuning = world.tuning,
           .role = {number, world.engines},
-          .stats = world.recorder && node == 0 ? &world.recorder->stats() : nullptr};
+          .stats = world.recorder && node == 0 ? &world.recorder->stats() : nullptr,
+.beside_scripts = world.scenario.has_scripts()};
 }
 
 protocol::Pacing pacing_of(const Scenario& scenario) {

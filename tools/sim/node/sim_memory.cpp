@@ -62,7 +62,6 @@ uint32_t SimMemory::enter(Seq seq, Rank rank, Duration stride) {
 void SimMemory::set_ready(Seq seq, uint32_t ticket, uint32_t ready, uint32_t passed) {
   SimOp& open = op_state(seq);
   open.set_ready(ticket, ready, passed);
-  if (open.scripted) node_.players->note_new_inputs();
   may_have_finals_ = true;
   early_due_ = {};
   node_.wake_engines();
@@ -73,6 +72,8 @@ void SimMemory::finish(Seq seq, Rank rank) {
   SimOp& open = op_state(seq);
   world_.note_result(seq, open.exactness(rank));
   // After a failure the engine may still be at work on operations that never commit here.
+  if (node_.players && rank == world_.layout.ranks_on(node_.id).front())
+    node_.players->learn(seq, open.operation());
   if (++open.finished_ranks < open.local_ranks() || seq > committed_) return;
   op_states_.erase(op_states_.begin());
   if (opened_ == completed_++ + protocol::kWindow) node_.ranks.wake(SimRanks::kAll);

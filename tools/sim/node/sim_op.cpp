@@ -31,11 +31,6 @@ SimOp::SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
   entries_.reserve(local_ranks());
 }
 
-bool SimOp::has_inputs(uint32_t index) const {
-  return entered.size() == local_ranks() &&
-         (!copies_in || order().position_of(index) < ready_in_all());
-}
-
 uint32_t SimOp::enter(Rank rank, uint32_t domain, Duration stride) {
   if (domain > 0 && !domains_ && engine::domain_sum_bytes(operation(), local_ranks()) > 0) {
     domains_ = std::make_unique<Domains>();

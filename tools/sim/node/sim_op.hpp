@@ -15,10 +15,7 @@ struct FoldCells {
 // An operation that is open on one node. All the node's threads share this one view of it.
 class SimOp final : FoldCells, public engine::OpView, public OpenCall {
  public:
-  struct HaloSample {
-    uint64_t place;
-    uint64_t checksum;
-  };
+  using HaloSample = OpenCall::HaloSample;
 
   SimOp(World& world, NodeId node, const protocol::Ledger& ledger, Seq seq,
         const protocol::Operation& operation);
@@ -37,7 +34,7 @@ class SimOp final : FoldCells, public engine::OpView, public OpenCall {
     entries_[ticket].ready_pieces = ready;
     entries_[ticket].passed_pieces = passed;
   }
-  protocol::Arrivals arrivals() const {
+  protocol::Arrivals arrivals() const override {
     protocol::Arrivals arrivals = engine::arrivals_of(std::span(entries_));
     arrivals.rank = entered[arrivals.rank];
     return arrivals;
@@ -47,10 +44,12 @@ class SimOp final : FoldCells, public engine::OpView, public OpenCall {
     return domains_->sums[engine::DomainBoard::place_of(fold)][domain];
   }
 
-  bool has_inputs(uint32_t index) const override;
+  bool all_have_entered() const override { return entered.size() == local_ranks(); }
+  Time last_entered() const override { return entries_.back().entered; }
   void store_piece(uint32_t index, const protocol::Payload& payload) override;
   void store_small(ByteView result);
-  void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload, uint64_t offset);
+  void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload,
+                  uint64_t offset) override;
   bool is_stored(uint32_t index) const { return stored_[index]; }
   uint32_t pieces_stored() const { return pieces_stored_; }
   // Whether the rank could return without the commit.

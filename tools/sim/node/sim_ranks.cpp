@@ -57,7 +57,8 @@ bool SimRanks::offer(void (SimRanks::*starter)(Member&)) {
 
 void SimRanks::set_alarm() {
   if (idle_ == 0) return;
-  const Time due = node_.memory.early_due();
+  Time due = node_.memory.early_due();
+  if (node_.players && (due <= world_.now() || node_.players->next_due() < due)) due = node_.players->next_due();
   if (due <= world_.now() || due >= alarm_) return;
   alarm_ = due;
   world_.events.schedule<&SimRanks::on_alarm>(node_.id, this, 0, Leg{due, Stage::kTimer, node_.id});
@@ -66,7 +67,7 @@ void SimRanks::set_alarm() {
 void SimRanks::on_alarm(uint32_t /*unused*/) {
   if (alarm_ != world_.now()) return;
   alarm_ = kNever;
-  wake(1);
+  wake(node_.players ? kAll : 1);
   node_.settle();
 }
 
@@ -104,6 +105,7 @@ bool SimRanks::may_post(const Member& member) const {
 }
 
 void SimRanks::start_own(Member& member) {
+  if (stages_for_script(member) && start_script_staging(member)) return;
   if (!member.staging.done()) {
     start_staging(member);
   } else if (has_part_work(member)) {
@@ -142,7 +144,9 @@ Effort SimRanks::halo_copy() const {
 }
 
 Effort SimRanks::halo_sealing() const {
-  if (!world_.engine_costs.leaves_to_ranks(engine::Event::kSendHalo)) return {};
+  if (world_.tuning.scripted.halos ||
+      !world_.engine_costs.leaves_to_ranks(engine::Event::kSendHalo))
+    return {};
   return node_.memory.sealing(workload::NeighbourGrid::kDirections *
                               world_.scenario.workload.halo_bytes);
 }
@@ -229,7 +233,7 @@ void SimRanks::start_staging(Member& member) {
   const auto [position, fold] = member.staging.next(&op_state);
   member.copying_in = op_state.order().piece_at(position);
   if (!fold) {
-    const bool is_sent = !op_state.scripted && member.ticket + 1 == members_.size() &&
+    const bool is_sent = member.ticket + 1 == members_.size() &&
                          (op_state.passes_through() || op_state.board().went_ahead(position));
     const uint64_t sent_bytes = is_sent ? op_state.operation().bytes() / op_state.piece_count() : 0;
     Effort effort = copy_of(op_state, 1) + node_.memory.sealing(sent_bytes);
@@ -257,6 +261,7 @@ void SimRanks::on_done(uint32_t index) {
   }
   member.until = world_.now();
   if (world_.recorder) record(member);
+  if (world_.phases) time_phases(member);
   leave_core(member);
   ++idle_;
   end_activity(member, std::exchange(member.activity, Activity::kNone));
@@ -301,15 +306,15 @@ void SimRanks::post(Member& member) {
   member.ticket = node_.memory.enter(++member.posted, member.rank, stride);
   SimOp& op_state = node_.memory.op_state(member.posted);
   if (op_state.scripted)
-    node_.players->enter(&member - members_.data(), member.posted, op_state.operation(), op_state);
+    node_.players->enter(&member - members_.data(), member.posted, op_state.operation(), op_state, op_state.copies_in);
   if (completes_locally()) node_.ledger.await_locally(member.posted);
   const uint32_t ready = op_state.copies_in ? 0 : op_state.piece_count();
   node_.memory.set_ready(member.posted, member.ticket, ready, ready);
-  if (!op_state.copies_in) return;
+  if (!op_state.copies_in || op_state.scripted) return;
   if (member.may_drive && engine::hands_back_to_stage(op_state.operation().bytes()))
     engine_of(member)->hand_back();
   member.staging = {world_.layout, member.rank, member.ticket, op_state.operation(),
-                    !op_state.scripted && member.posted >= member.direct_folds_resume &&
+                    member.posted >= member.direct_folds_resume &&
                         op_state.mechanisms().allows(protocol::Mechanism::kDirectFolds)};
 }
 

@@ -98,6 +98,7 @@ class SimRanks {
     Seq direct_folds_resume = 0;
     uint32_t copied_out = 0;  // Pieces of the first operation not delivered.
     std::optional<Work> work;
+    Use use = Use::kCalls;  // Of its job.
   };
 
   bool completes_locally() const;
@@ -143,6 +144,8 @@ class SimRanks {
   void set_alarm();
 
   const Member* poster() const;
+  bool stages_for_script(const Member& member) const;
+  bool start_script_staging(Member& member);
   void offer_writes();
   void offer_rows();
   void start_job(Member& member, const SimPlayers::Job& job);
@@ -151,6 +154,7 @@ class SimRanks {
   void leave_core(Member& member);
   void stop(Member& member);
   void record(const Member& member);
+  void time_phases(const Member& member);
   void start_staging(Member& member);
   void publish_staging(const Member& member);
   void on_done(uint32_t index);

@@ -60,6 +60,7 @@ void SimRanks::compute_for(Member& member, Duration time) {
   --idle_;
   set_waiting(member, false);
   member.activity = Activity::kCompute;
+  member.since = world_.now();
   member.holds_core = !node_.cores.shared();
   if (member.holds_core) node_.cores.take();
   const uint32_t index = &member - members_.data();

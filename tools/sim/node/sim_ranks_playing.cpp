@@ -13,6 +13,17 @@ const SimRanks::Member* SimRanks::poster() const {
   return found == members_.end() ? nullptr : &*found;
 }
 
+bool SimRanks::stages_for_script(const Member& member) const {
+  return node_.players && node_.players->is_staging(&member - members_.data());
+}
+
+// Returns false if the rank has given all of its input.
+bool SimRanks::start_script_staging(Member& member) {
+  const auto job = node_.players->start_staging(&member - members_.data());
+  job ? start_job(member, *job) : wait_unless_calling(member);
+  return job.has_value();
+}
+
 void SimRanks::offer_writes() {
   const Member* posting = poster();
   if (!posting || posting->activity != Activity::kNone || posting->asleep || is_held(*posting) ||
@@ -35,7 +46,18 @@ void SimRanks::offer_rows() {
 
 void SimRanks::start_job(Member& member, const SimPlayers::Job& job) {
   member.delay += job.overhead;
+  member.use = job.use;
   start(member, Activity::kPlay, job.stage, job.effort, 0);
+}
+
+void SimRanks::time_phases(const Member& member) {
+  const bool computes = member.activity == Activity::kCompute;
+  const Use use = computes                             ? Use::kProgram
+                  : member.activity == Activity::kPlay ? member.use
+                                                       : Use::kCalls;
+  world_.phases->note_work(node_.id, use, member.since, world_.now());
+  const uint32_t step = world_.program.step_of(member.posted + 1);
+  if (computes) world_.phases->mark(node_.id, step, Phase::kCompute, world_.now());
 }
 
 void SimRanks::finish_job(const Member& member) {

@@ -90,7 +90,7 @@ void SimRanks::stop_waiting(Member& member) {
 
 // A call posts what it can before it returns or waits. To confirm what is committed is no wait.
 void SimRanks::wait_unless_calling(Member& member) {
-  if (!member.staging.done()) return;
+  if (!member.staging.done() || stages_for_script(member)) return;
   if (has_part_work(member)) return set_waiting(member, false);
   const bool confirms = member.finished < member.delivered && member.delivered == member.posted;
   if (confirms && member.posted <= node_.memory.committed()) return;

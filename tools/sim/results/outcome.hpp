@@ -5,6 +5,7 @@
 #include "record/record.hpp"
 #include "sim/clock/events.hpp"
 #include "sim/clock/histogram.hpp"
+#include "sim/results/phases.hpp"
 
 namespace lc::sim {
 
@@ -65,6 +66,7 @@ struct Outcome {
   uint64_t digest = 0;  // Of the bits of the sampled results on node 0.
 
   Load load;
+  PhaseTable phases;               // If the scenario asks for it.
   protocol::Plan plan{0, 0};       // The last one used for the vector.
   protocol::MechanismUses uses{};  // On all nodes, the warm-up included.
   uint64_t events = 0;

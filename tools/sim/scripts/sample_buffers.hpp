@@ -5,19 +5,33 @@
 
 #include "base/pool.hpp"
 #include "script/play.hpp"
-#include "sim/world.hpp"
+#include "script/timings.hpp"
+#include "sim/scripts/sample_folds.hpp"
 
 namespace lc::sim {
 
-// A node's bodies, by the place in their Outcome.
-using Places = Pool<protocol::Payload>;
+// What lies at the place of an Outcome.
+struct Placed {
+  protocol::Payload body;  // Null if it is empty.
+  script::Timing timing;   // In an agreement.
+};
+using Places = Pool<Placed>;
 
 // One operation, as the node's ranks see it.
 class OpenCall {
  public:
-  // Whether every rank's input of the piece is where the others can read it.
-  virtual bool has_inputs(uint32_t piece) const = 0;
+  // A payload of halo blocks has one for each.
+  struct HaloSample {
+    uint64_t place;
+    uint64_t checksum;
+  };
+
+  virtual bool all_have_entered() const = 0;
+  virtual Time last_entered() const = 0;
+  virtual protocol::Arrivals arrivals() const = 0;
   virtual void store_piece(uint32_t piece, const protocol::Payload& result) = 0;
+  virtual void store_halo(Rank rank, uint32_t direction, const protocol::Payload& payload,
+                          uint64_t offset) = 0;
 
  protected:
   ~OpenCall() = default;
@@ -25,13 +39,22 @@ class OpenCall {
 
 class SampleBuffers final : public script::Buffers {
  public:
-  // `pieces` is the other play of the operation, if this is the agreement on a long one.
-  SampleBuffers(World& world, NodeId node, Places& places, OpenCall& call, const script::Play& play,
-                const script::Play* pieces);
+  struct Context {
+    World& world;
+    NodeId node;
+    Places& places;
+    OpenCall& call;
+    SampleFolds* folds;  // Of a long sum.
+    // The operation's other plays, which its report waits for.
+    const std::vector<const script::Play*>& parts;
+  };
+
+  SampleBuffers(const Context& context, const script::Play& play);
   SampleBuffers(const SampleBuffers&) = delete;
   ~SampleBuffers() override;
 
   bool has_inputs(const script::Row& row) override;
+  bool lags() override { return !context_.call.all_have_entered(); }
   std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
                                         std::span<const script::Outcome> addends) override;
   std::optional<uint64_t> place_for(script::RowId id, const script::Row& row,
@@ -41,20 +64,28 @@ class SampleBuffers final : public script::Buffers {
   void keep(const script::Row& row, const script::Outcome& outcome) override;
   std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
 
-  // Of the reductions since the last call.
-  Effort take_effort() { return std::exchange(effort_, {}); }
+  // Its receiver has taken it.
+  void store_parcel(const script::Row& row, const protocol::Payload& parcel) const;
+
+  // These two are of the latest reduction. A fold may only take a presum for its outcome.
+  Effort effort() const { return effort_; }
+  bool only_forwards() const { return only_forwards_; }
 
  private:
-  uint64_t put(protocol::Payload body) { return owned_.emplace_back(places_.put(std::move(body))); }
+  uint64_t put(Placed placed) { return owned_.emplace_back(places_.put(std::move(placed))); }
+  Made sum(const script::Row& row, std::span<const script::Outcome> addends);
+  Made parcel_for(const script::Row& row) const;
+  script::Timing time(const script::Row& row, std::span<const script::Outcome> addends);
+  void pack_if_late(const script::Row& row, Made& result);
 
+  Context context_;
   World& world_;
-  NodeId node_;
   Places& places_;
-  OpenCall& call_;
+  protocol::Ledger& ledger_;
   const script::Play& play_;
-  const script::Play* pieces_;
   std::vector<uint32_t> owned_;  // Places.
   Effort effort_;
+  bool only_forwards_ = false;
 };
 
 }  // namespace lc::sim

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "protocol/plan/learner.hpp"
 #include "script/cache.hpp"
 #include "script/player.hpp"
 #include "sim/scripts/sim_slots.hpp"
@@ -21,18 +22,26 @@ class SimPlayers {
     Stage stage;
     Duration overhead;  // Before the effort.
     Effort effort;
+    Use use;
   };
 
   SimPlayers(World& world, NodeId node, Cores& cores);
   SimPlayers(const SimPlayers&) = delete;
 
   // Ranks are named by their local index. `call` must last until the operation has committed.
-  void enter(uint32_t rank, Seq seq, const protocol::Operation& operation, OpenCall& call);
-  void note_new_inputs() { ++changes_; }
+  void enter(uint32_t rank, Seq seq, const protocol::Operation& operation, OpenCall& call, bool stages);
+  // The first rank has completed the operation, with or without a script.
+  void learn(Seq seq, const protocol::Operation& operation) { learner_.follow(seq, operation, *stats_); }
+  // When an idle rank will find work, even if nothing happens.
+  Time next_due() const;
+
+  // Of a rank that gives its private input. Nothing once it has done so.
+  std::optional<Job> start_staging(uint32_t rank);
+  bool is_staging(uint32_t rank) const;
 
   std::optional<Job> start_write(uint32_t rank);
   std::optional<Job> start_row(uint32_t rank);
-  // Returns what the job's row has done, or nothing after a write.
+  // Returns what the job's row has done, or nothing if it was no row.
   std::optional<script::Action> finish(uint32_t rank);
 
   SimSlots& slots() { return slots_; }
@@ -40,11 +49,18 @@ class SimPlayers {
  private:
   // A play, with the memory that it points to.
   struct OwnedPlay {
-    OwnedPlay(SimPlayers& node, OpenCall& call, script::Play its_play, const script::Play* pieces);
+    OwnedPlay(const SampleBuffers::Context& context, script::Play its_play);
 
     script::Play play;
     std::vector<script::Board::Line> lines;
     SampleBuffers buffers;
+  };
+  struct OpenOperation {
+    Seq seq = 0;
+    std::optional<SampleFolds> folds;
+    std::deque<OwnedPlay> plays;  // Those of all ranks come first.
+    size_t common_plays = 0;
+    std::vector<const script::Play*> parts;  // All but the agreement.
   };
   struct Row {
     script::Player::Claim claim;
@@ -53,10 +69,18 @@ class SimPlayers {
   struct Seat {
     script::Player player;
     Seq entered = 0;
-    std::variant<std::monostate, Row, Transfer> in_hand;
+    std::shared_ptr<const script::Script> exchange;  // Null until its first halo.
+    bool exchanges = false;                          // Its own play has rows left.
+    std::variant<std::monostate, Row, Transfer, SampleFolds*> in_hand;
   };
 
-  void open(Seq seq, const protocol::Operation& operation, OpenCall& call);
+  void open(Seq seq, const protocol::Operation& operation, OpenCall& call, bool stages);
+  std::optional<Job> start_presum(uint32_t rank);
+  Job job_of_fold(uint32_t rank, SampleFolds& folds, Effort effort);
+  const script::Play& add_play(OpenOperation& open, OpenCall& call, script::Play play);
+  void join_exchange(uint32_t rank, OpenOperation& open, OpenCall& call,
+                     const protocol::Operation& operation);
+  void mark_phase(const script::Player::Claim& claim);
   void close_committed();
   std::optional<Job> claim(Seat& seat, script::Player::Reach reach);
   std::optional<Job> take(Seat& seat, SimSlots::Inbox inbox);
@@ -70,7 +94,9 @@ class SimPlayers {
   SimSlots slots_;
   script::Cache<uint32_t> agreements_;  // By radix.
   script::Cache<protocol::Operation> grids_;
-  std::deque<OwnedPlay> plays_;
+  std::deque<OpenOperation> open_;
+  protocol::Learner learner_;
+  std::unique_ptr<protocol::CommStats> stats_ = std::make_unique<protocol::CommStats>();
   std::deque<Seat> seats_;
   Seq opened_ = 0;
   // These two only spare the simulator the looks of idle ranks that would find nothing.

@@ -1,5 +1,6 @@
 #include "sim/scripts/sim_slots.hpp"
 
+#include "script/exchange_script.hpp"
 #include "script/grid_script.hpp"
 
 namespace lc::sim {
@@ -8,7 +9,7 @@ using protocol::Urgency;
 
 namespace {
 
-constexpr uint64_t kSetBytes = 4 * protocol::kOperationBytes;
+constexpr uint64_t kSetBytes = 16 * protocol::kOperationBytes;
 const uint64_t kAreaBytes = slots::Area::bytes_for(1, kSetBytes);
 // No write is ever lost here.
 constexpr Duration kPatience = std::chrono::hours(24);
@@ -19,7 +20,8 @@ const slots::Keys& public_keys() {
 }
 
 SimSlots::Inbox inbox_of(const SlotMessage& message) {
-  if (!message.is_piece()) return SimSlots::Inbox::kControl;
+  if (message.is_parcel()) return SimSlots::parcels_of(script::receiver_of(message.head.label));
+  if (!message.is_piece() || message.urgency == Urgency::kControl) return SimSlots::Inbox::kControl;
   if (message.urgency == Urgency::kContribution) return SimSlots::Inbox::kAddends;
   return message.urgency == Urgency::kFanOut ? SimSlots::Inbox::kStaying : SimSlots::Inbox::kOnward;
 }
@@ -54,13 +56,16 @@ Transfer SimSlots::transfer_of(const slots::Parcel& parcel) {
   const uint32_t bytes = parcel.head.content.bytes;
   // A copy, since the receiver may be on another thread, and a payload's count is not made for
   // that.
-  SlotMessage message{parcel.head, parcel.send.urgency,
-                      bytes > 0 ? resized(places_[parcel.place], bytes) : nullptr};
+  SlotMessage message{parcel.head, parcel.send.urgency};
+  if (bytes > 0) {
+    const auto& [body, timing] = places_[parcel.place];
+    message.placed = {body ? resized(body, body->bytes) : nullptr, timing};
+  }
   return {.from = node_,
           .to = parcel.send.to,
           .bytes = bytes + sizeof(slots::Trailer),
-          .bulk = message.is_piece(),
-          .acknowledged = true,
+          .bulk = message.is_piece() || message.is_parcel(),
+          .acknowledged = !message.is_parcel(),
           .to_slot = true,
           .content = make_recycled(std::move(message))};
 }
@@ -110,6 +115,7 @@ void SimSlots::note_acknowledged(uint32_t receipt) {
 void SimSlots::land(const Transfer& write) {
   cores_.use_memory(write.bytes);
   auto message = std::static_pointer_cast<SlotMessage>(write.content);
+  message->placed.timing.at = world_.now();
   landed_[{inbox_of(*message), message->head.seq}].push(std::move(message));
 }
 

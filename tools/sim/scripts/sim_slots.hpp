@@ -23,20 +23,25 @@ inline constexpr uint32_t kSlotReceipt = 1U << 31;
 struct SlotMessage {
   script::Head head;
   protocol::Urgency urgency;
-  protocol::Payload body;  // Null if it is empty.
+  Placed placed;
 
+  bool is_parcel() const { return head.label.topic == script::Topic::kExchange; }
   bool is_piece() const { return head.label.topic == script::Topic::kPieces; }
 };
 
 class SimSlots final : public script::Carrier, slots::Wire {
  public:
   // What a rank looks at, in this order.
-  enum class Inbox : uint8_t {
+  enum class Inbox : uint16_t {
     kControl,
     kOnward,  // Other nodes wait for what comes of it.
     kAddends,
     kStaying,
+    kParcels,  // Each rank has its own, from this number on.
   };
+  static Inbox parcels_of(uint32_t rank) {
+    return Inbox(static_cast<uint32_t>(Inbox::kParcels) + rank);
+  }
 
   SimSlots(World& world, NodeId node, Cores& cores, Places& places);
 
@@ -56,6 +61,7 @@ class SimSlots final : public script::Carrier, slots::Wire {
   bool has_landed() const { return !landed_.empty(); }
 
  private:
+  // The script's own sends, as a Carrier gets them.
   struct Order {
     script::Head head;
     slots::Set set;
