@@ -72,9 +72,10 @@ TEST(Scripts, EachMessageIsOneWrite) {
 TEST(Scripts, EveryCostOfARowIsCharged) {
   const Scenario usual = scripted(small_job("calm", 64));
   const double step_us = figure(usual, "mean_step_us");
-  for (const auto cost : {&RowCosts::reduce, &RowCosts::forward, &RowCosts::take_control,
-                          &RowCosts::take_addend, &RowCosts::take_result, &RowCosts::post_control,
-                          &RowCosts::post_addend, &RowCosts::post_result}) {
+  for (const auto cost :
+       {&RowCosts::reduce, &RowCosts::reduce_control, &RowCosts::forward, &RowCosts::take_control,
+        &RowCosts::take_addend, &RowCosts::take_result, &RowCosts::post_control,
+        &RowCosts::post_addend, &RowCosts::post_result}) {
     Scenario dearer = usual;
     dearer.row_costs.*cost = 1ms;
     EXPECT_GT(figure(dearer, "mean_step_us"), step_us + 900);

@@ -210,7 +210,8 @@ class Simulation final : Fabric::Listener {
   void on_healed(std::unique_ptr<Transfer> transfer) { deliver(*transfer); }
 
   bool is_hung() const {
-    if (!watchdogs_) return false;
+    // An engine looks after a slow script for ever.
+    if (!watchdogs_ && !world_.scenario.has_scripts()) return false;
     const Time quiet_since = std::max(faults_over_, world_.last_activity());
     return world_.now() > quiet_since + kTimeoutsOfAHang * world_.scenario.timeout;
   }

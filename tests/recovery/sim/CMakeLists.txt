@@ -69,8 +69,9 @@ scripts_test(scripts_with_long_results ${script_seeds} --long)
 # Its bursts of vectors fill the window.
 scripts_test(scripts_with_shares ${doubles_seeds} --shares)
 scripts_test(scripts_with_doubles ${doubles_seeds} --doubles)
-scripts_test(stepping_out ${script_seeds} --step-out)
-scripts_test(stepping_out_with_doubles ${doubles_seeds} --step-out --doubles)
+# Only the jobs of --shares have a piece for each node of a row.
+scripts_test(stepping_out ${doubles_seeds} --step-out --shares)
+scripts_test(stepping_out_with_doubles ${doubles_seeds} --step-out --shares --doubles --local)
 # A seed that once failed, and its job in further interleavings, since those move with the code.
 # ../plant_bugs.py checks that the last two still reach their cases.
 function(pinned_seed name seed)

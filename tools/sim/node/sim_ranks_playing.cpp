@@ -37,10 +37,11 @@ void SimRanks::offer_rows() {
   const Member* spared = engine::spares_driver(awake()) ? poster() : nullptr;
   for (Member& member : members_ | std::views::reverse) {
     if (!node_.cores.any_free()) return;
-    if (member.activity != Activity::kNone || member.asleep || is_held(member) || &member == spared)
-      continue;
-    if (const auto job = node_.players->start_row(&member - members_.data()))
-      start_job(member, *job);
+    if (member.activity != Activity::kNone || member.asleep || is_held(member)) continue;
+    const uint32_t index = &member - members_.data();
+    std::optional<SimPlayers::Job> job = node_.players->start_exchange_row(index);
+    if (!job && &member != spared) job = node_.players->start_row(index);
+    if (job) start_job(member, *job);
   }
 }
 

@@ -8,6 +8,7 @@ namespace lc::sim {
 RowCosts read_row_costs(const std::filesystem::path& path, double scale) {
   constexpr auto kCosts = std::to_array<std::pair<std::string_view, Duration RowCosts::*>>({
       {"reduce_us", &RowCosts::reduce},
+      {"reduce_control_us", &RowCosts::reduce_control},
       {"forward_us", &RowCosts::forward},
       {"take_control_us", &RowCosts::take_control},
       {"take_addend_us", &RowCosts::take_addend},

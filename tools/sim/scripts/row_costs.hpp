@@ -12,6 +12,7 @@ namespace lc::sim {
 struct RowCosts {
   // To find, claim and finish a row that is no message: one that reduces, and any other.
   Duration reduce{0};
+  Duration reduce_control{0};  // In an agreement, whose rows are seldom played and so are cold.
   Duration forward{0};
   // To find a message in its slot, verify its trailer, and finish its row.
   Duration take_control{0};

@@ -47,7 +47,7 @@ SimPlayers::SimPlayers(World& world, NodeId node, Cores& cores)
       slots_(world, node, cores, places_),
       learner_(world.layout, ledger_, world.tuning, world.algorithm) {
   for (uint32_t rank = 0; rank < world.layout.ranks_on(node).size(); ++rank)
-    seats_.push_back({{ledger_, script::queue_of_rank(rank)}});
+    seats_.push_back({{ledger_, script::queue_of_rank(rank)}, {ledger_, script::kCommonQueue}});
 }
 
 // ---- Operations ----
@@ -98,13 +98,12 @@ void SimPlayers::join_exchange(uint32_t rank, OpenOperation& open, OpenCall& cal
     seat.exchange = std::make_shared<const script::Script>(
         script::exchange_script(world_.layout, self, std::vector(peers.begin(), peers.end())));
   }
-  seat.player.join(add_play(open, call, {kComm, open.seq, operation, seat.exchange}));
-  seat.exchanges = true;
+  seat.exchanger.join(add_play(open, call, {kComm, open.seq, operation, seat.exchange}));
 }
 
 // No message is ever lost here, so none is sent again from an old board.
 void SimPlayers::close_committed() {
-  for (Seat& seat : seats_) seat.player.is_busy();  // It drops them.
+  for (Seat& seat : seats_) seat.player.is_busy(), seat.exchanger.is_busy();  // It drops them.
   while (!open_.empty() && open_.front().seq <= ledger_.committed()) open_.pop_front();
 }
 
@@ -163,25 +162,31 @@ uint64_t SimPlayers::version() const {
   return changes_ + promises.acked + promises.voted + ledger_.committed();
 }
 
+std::optional<SimPlayers::Job> SimPlayers::start_exchange_row(uint32_t rank) {
+  Seat& seat = seats_[rank];
+  if (!seat.exchanger.is_busy()) return std::nullopt;
+  const std::optional<Job> job = claim(seat, seat.exchanger, Reach::kOwnQueues);
+  return job ? job : take(seat, seat.exchanger, SimSlots::parcels_of(rank));
+}
+
 std::optional<SimPlayers::Job> SimPlayers::start_row(uint32_t rank) {
   Seat& seat = seats_[rank];
-  const bool may_have_rows = seat.exchanges || version_without_rows_ != version();
+  const bool may_have_rows = version_without_rows_ != version();
   if (!may_have_rows && !slots_.has_landed()) return start_presum(rank);
-  std::optional<Job> job = claim(seat, Reach::kFollowers);
-  for (const Inbox inbox :
-       {Inbox::kControl, Inbox::kOnward, SimSlots::parcels_of(rank), Inbox::kAddends}) {
-    if (!job) job = take(seat, inbox);
+  std::optional<Job> job = claim(seat, seat.player, Reach::kFollowers);
+  for (const Inbox inbox : {Inbox::kControl, Inbox::kOnward, Inbox::kAddends}) {
+    if (!job) job = take(seat, seat.player, inbox);
   }
-  if (!job && may_have_rows) job = claim(seat, Reach::kAllQueues);
+  if (!job && may_have_rows) job = claim(seat, seat.player, Reach::kAllQueues);
   if (!job && seat.entered == opened_) version_without_rows_ = version();
-  if (!job) job = take(seat, Inbox::kStaying);
+  if (!job) job = take(seat, seat.player, Inbox::kStaying);
   return job ? job : start_presum(rank);
 }
 
-std::optional<SimPlayers::Job> SimPlayers::claim(Seat& seat, Reach reach) {
-  const std::optional<script::Player::Claim> claim = seat.player.claim(reach);
+std::optional<SimPlayers::Job> SimPlayers::claim(Seat& seat, script::Player& player, Reach reach) {
+  const std::optional<script::Player::Claim> claim = player.claim(reach);
   if (!claim) return std::nullopt;
-  const std::optional<script::Outcome> outcome = seat.player.make(*claim);
+  const std::optional<script::Outcome> outcome = player.make(*claim);
   LC_CHECK(outcome);
   seat.in_hand = Row{*claim, *outcome};
   const script::Row& row = claim->row();
@@ -189,7 +194,9 @@ std::optional<SimPlayers::Job> SimPlayers::claim(Seat& seat, Reach reach) {
                       : row.reads_inputs()                         ? Stage::kFold
                                                                    : Stage::kSum;
   const auto& buffers = *static_cast<SampleBuffers*>(claim->play().buffers);
-  const Duration own = row.reduces() && !buffers.only_forwards() ? costs_.reduce : costs_.forward;
+  const Duration own = !row.reduces() || buffers.only_forwards() ? costs_.forward
+                       : stage == Stage::kControl                ? costs_.reduce_control
+                                                                 : costs_.reduce;
   if (row.action == Action::kDecide && outcome->ranks > 0)
     ledger_.mechanisms().count(protocol::Mechanism::kSteppingOut);
   return Job{stage, std::max(own, 2 * world_.host.shared_memory_latency),
@@ -197,11 +204,11 @@ std::optional<SimPlayers::Job> SimPlayers::claim(Seat& seat, Reach reach) {
              row.label.topic == script::Topic::kPieces ? Use::kSums : Use::kCalls};
 }
 
-std::optional<SimPlayers::Job> SimPlayers::take(Seat& seat, Inbox inbox) {
+std::optional<SimPlayers::Job> SimPlayers::take(Seat& seat, script::Player& player, Inbox inbox) {
   using Answer = script::Player::Admission::Answer;
   const std::shared_ptr<SlotMessage> message = slots_.take(inbox, seat.entered);
   if (!message) return std::nullopt;
-  const script::Player::Admission admission = seat.player.admit(message->head);
+  const script::Player::Admission admission = player.admit(message->head);
   LC_CHECK(admission.answer <= Answer::kUnwanted);
   // No copy is damaged here, so a second is of no use even while the first is being taken.
   if (admission.answer != Answer::kWanted)
@@ -256,9 +263,8 @@ std::optional<Action> SimPlayers::finish(uint32_t rank) {
   const auto& [claim, outcome] = std::get<Row>(in_hand);
   const Action action = claim.row().action;
   if (world_.phases) mark_phase(claim);
-  if (action == Action::kSignal && claim.row().label.topic == script::Topic::kExchange)
-    seat.exchanges = false;
-  seat.player.finish(claim, outcome);
+  (claim.row().label.topic == script::Topic::kExchange ? seat.exchanger : seat.player)
+      .finish(claim, outcome);
   ++changes_;
   if (action == Action::kCommit) close_committed();
   return action;

@@ -40,6 +40,7 @@ class SimPlayers {
   bool is_staging(uint32_t rank) const;
 
   std::optional<Job> start_write(uint32_t rank);
+  std::optional<Job> start_exchange_row(uint32_t rank);
   std::optional<Job> start_row(uint32_t rank);
   // Returns what the job's row has done, or nothing if it was no row.
   std::optional<script::Action> finish(uint32_t rank);
@@ -68,9 +69,9 @@ class SimPlayers {
   };
   struct Seat {
     script::Player player;
+    script::Player exchanger;  // So that the poster can play its own exchange, and nothing else.
     Seq entered = 0;
     std::shared_ptr<const script::Script> exchange;  // Null until its first halo.
-    bool exchanges = false;                          // Its own play has rows left.
     std::variant<std::monostate, Row, Transfer, SampleFolds*> in_hand;
   };
 
@@ -82,8 +83,8 @@ class SimPlayers {
                      const protocol::Operation& operation);
   void mark_phase(const script::Player::Claim& claim);
   void close_committed();
-  std::optional<Job> claim(Seat& seat, script::Player::Reach reach);
-  std::optional<Job> take(Seat& seat, SimSlots::Inbox inbox);
+  std::optional<Job> claim(Seat& seat, script::Player& player, script::Player::Reach reach);
+  std::optional<Job> take(Seat& seat, script::Player& player, SimSlots::Inbox inbox);
   uint64_t version() const;
 
   World& world_;

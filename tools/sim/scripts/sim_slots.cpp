@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kSetBytes = 16 * protocol::kOperationBytes;
 const uint64_t kAreaBytes = slots::Area::bytes_for(1, kSetBytes);
+constexpr uint32_t kOutsideWindow = UINT32_MAX;  // A receipt.
 // No write is ever lost here.
 constexpr Duration kPatience = std::chrono::hours(24);
 
@@ -48,8 +49,10 @@ void SimSlots::send(const script::Head& head, const script::Body& body,
                     std::span<const script::Send> sends) {
   if (head.label.topic == script::Topic::kPieces)
     return orders_.push({head, rota_.set_of(head.seq, head.label.topic), body.place, sends});
-  for (const script::Send& each : sends)
+  for (const script::Send& each : sends) {
     control_writes_.push(transfer_of({head, body.place, each}));
+    control_writes_.back().receipt = kOutsideWindow;
+  }
 }
 
 Transfer SimSlots::transfer_of(const slots::Parcel& parcel) {
@@ -65,7 +68,7 @@ Transfer SimSlots::transfer_of(const slots::Parcel& parcel) {
           .to = parcel.send.to,
           .bytes = bytes + sizeof(slots::Trailer),
           .bulk = message.is_piece() || message.is_parcel(),
-          .acknowledged = !message.is_parcel(),
+          .acknowledged = true,
           .to_slot = true,
           .content = make_recycled(std::move(message))};
 }
@@ -106,6 +109,7 @@ void SimSlots::post(Transfer write) {
 }
 
 void SimSlots::note_acknowledged(uint32_t receipt) {
+  if (receipt == kOutsideWindow) return;
   const auto [to, body_bytes] = under_way_.take(receipt & ~kSlotReceipt);
   poster_.on_written(to, body_bytes);
 }
