@@ -164,7 +164,8 @@ std::optional<Reader::Landed> Reader::find_finished() {
   if (due == unfinished_.end()) return std::nullopt;
   const Landed landed = due->landed;
   unfinished_.erase(due);
-  if (!is_piece(landed.head) || digest_of(keys_.bodies, landed.body) == landed.head.content.digest)
+  if (!is_piece(landed.head) || landed.body.empty() ||
+      digest_of(keys_.bodies, landed.body) == landed.head.content.digest)
     return landed;
   look_later(landed);
   return std::nullopt;
@@ -191,7 +192,7 @@ bool Reader::take_piece(const Landed& landed, script::Player& player) {
     const sum::WorkTimer timer(sum::TimedWork::kTake, landed.body.size());
     return copy_and_digest(keys_.bodies, landed.body, admission.room.data(), path);
   };
-  if (copy() != landed.head.content.digest) {
+  if (!landed.body.empty() && copy() != landed.head.content.digest) {
     player.release(admission.claim);
     look_later(landed);
     return false;

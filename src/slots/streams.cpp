@@ -1,6 +1,7 @@
 #include "slots/streams.hpp"
 
 #include <map>
+#include <ranges>
 
 #include "slots/trailer.hpp"
 
@@ -35,20 +36,30 @@ uint32_t slot_bytes_for(const script::Row& row, const protocol::Operation& opera
 std::vector<Stream> streams_of(const script::Script& script, const protocol::Operation& operation,
                                uint64_t set_bytes) {
   std::map<std::pair<NodeId, uint8_t>, Stream> wanted;
+  // One node of this node's row is out at most, so the messages of such cases share their slots.
+  std::map<std::pair<NodeId, uint8_t>, std::map<NodeId, uint32_t>> slots_by_case;
   for (const script::RowId id : script.messages()) {
     const script::Row& row = script.rows()[id];
-    const auto add_slot = [&](NodeId from, Need need) {
+    const auto add_slot = [&](NodeId from, Need need, std::optional<NodeId> if_out) {
       Stream& stream = wanted[{from, row.label.stage}];
       stream.from = from;
       stream.senders = row.senders;
       stream.stage = row.label.stage;
       stream.need = std::min(stream.need, need);
       stream.slot_bytes = std::max(stream.slot_bytes, slot_bytes_for(row, operation));
-      ++stream.slots;
+      ++(if_out ? slots_by_case[{from, row.label.stage}][*if_out] : stream.slots);
     };
-    add_slot(row.from, need_for(row));
-    for (const NodeId from : row.or_from) add_slot(from, Need::kSpare);
+    const Need need = need_for(row);
+    const auto [notice, member, is_out] = row.guard.own;
+    add_slot(
+        row.from, need,
+        is_out ? std::optional(script.rows()[notice].label.origin + member - 1) : std::nullopt);
+    // A result that stays usually comes from its owner in this row.
+    for (const NodeId from : row.or_from)
+      add_slot(from, Need::kSpare, need == Need::kOfRanks ? std::optional(row.from) : std::nullopt);
   }
+  for (const auto& [key, cases] : slots_by_case)
+    wanted[key].slots += std::ranges::max(cases | std::views::values);
 
   std::vector<Stream> streams;
   uint64_t used_bytes = 0;

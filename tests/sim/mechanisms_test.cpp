@@ -66,6 +66,10 @@ Scenario job_for(Mechanism mechanism) {
       scenario = small_job("calm", 4, 1);
       scenario.workload.data = workload::DataKind::kOwned;
       break;
+    case Mechanism::kSteppingOut:
+    case Mechanism::kLatePacking:
+      scenario.choices.tuning.scripted = protocol::Scripted::parse("short,long,halo");
+      break;
     default:
       break;
   }

@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using workload::DataKind;
 
-Scenario scripted(Scenario scenario, std::string_view which = "short,long") {
+Scenario scripted(Scenario scenario, std::string_view which = "short,long,halo") {
   scenario.choices.tuning.scripted = protocol::Scripted::parse(which);
   scenario.engine_costs = read_engine_costs(MACHINES "/costs/engine.toml");
   scenario.row_costs = read_row_costs(MACHINES "/costs/scripts.toml");
@@ -51,7 +51,7 @@ TEST(Scripts, AnyJobGetsTheSameBitsAsWithout) {
     std::mt19937_64 random(seed);
     const Scenario job = random_job(random);
     const Outcome outcome =
-        simulate(scripted(job, std::array{"short,long", "short", "long"}[seed % 3]));
+        simulate(scripted(job, std::array{"short,long,halo", "short", "long"}[seed % 3]));
     ASSERT_EQ(outcome.wrong, 0);
     ASSERT_EQ(outcome.steps.size(), 3);
     ASSERT_EQ(outcome.digest, simulate(job).digest);
@@ -80,6 +80,34 @@ TEST(Scripts, EveryCostOfARowIsCharged) {
     dearer.row_costs.*cost = 1ms;
     EXPECT_GT(figure(dearer, "mean_step_us"), step_us + 900);
   }
+}
+
+TEST(Scripts, ALateNodeStepsOutAndThatPays) {
+  Scenario scenario = scripted(small_job("one-late", 256));
+  scenario.workload.vector_bytes = 4 * kMiB;
+  const workload::Summary with = summary_of(scenario);
+  EXPECT_EQ(with["uses_stepping-out"], scenario.turns());
+  scenario.choices.tuning.disabled = protocol::parse_mechanisms("stepping-out");
+  const workload::Summary without = summary_of(scenario);
+  EXPECT_EQ(with["digest"], without["digest"]);
+  EXPECT_LT(with["mean_step_us"].get<double>() + 50, without["mean_step_us"].get<double>());
+}
+
+TEST(Scripts, ThePhasesAccountForEveryCoreUntilMostNodesHaveCommitted) {
+  Scenario scenario = scripted(small_job("one-late", 128));
+  scenario.times_phases = true;
+  const Outcome outcome = simulate(scenario);
+  Duration all{0};
+  for (const PhaseTotals& phase : outcome.phases) {
+    EXPECT_EQ(phase.steps, outcome.steps.size());
+    EXPECT_TRUE(std::ranges::is_sorted(phase.finished));
+    for (const Duration time : phase.core_time) {
+      EXPECT_GE(time, 0us);
+      all += time;
+    }
+  }
+  EXPECT_EQ(all, 128 * outcome.phases.back().finished[1]);
+  EXPECT_EQ(outcome.phases.front().last_with_late_rank, outcome.steps.size());
 }
 
 TEST(Scripts, ThreadsChangeNothing) {
