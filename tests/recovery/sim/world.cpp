@@ -49,7 +49,7 @@ World::World(const Scenario& plan, bool tracing)
   for (size_t size = 0; size < protocol::kSizeClasses; ++size) stragglers.set(size, plan.straggler);
   for (Seq seq = 1; seq <= plan.calls.size(); ++seq) {
     protocol::Call call{plan.calls[seq - 1].elements, 0, protocol::Kind::kAllreduce,
-                        plan.doubles ? LC_FLOAT64 : LC_INT64, LC_SUM};
+                        plan.doubles ? uint8_t{LC_FLOAT64} : uint8_t{LC_INT64}, LC_SUM};
     if (plan.calls[seq - 1].is_halo) call = {.kind = protocol::Kind::kHalo};
     operations_.push_back(plan_operation(call, 0, *layout, plan.tuning,
                                          protocol::Algorithm::kLatecomer, {}, stragglers));
