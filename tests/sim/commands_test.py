@@ -57,7 +57,7 @@ class Sim(ProgramTest):
         table = self.scratch / "rows.toml"
         table.write_text((ROOT / "machines/costs/scripts.toml").read_text().replace("reduce_us", "# ", 1))
         self.assert_refused(self.sim(*scripts, "--script-costs", table), "'reduce_us' is missing")
-        self.assert_refused(self.sim("--scripts", "all"), "short, long or short,long")
+        self.assert_refused(self.sim("--scripts", "all"), "must list short, long")
         self.assert_refused(self.sim(*scripts, machine="tcp-10g"), "cannot play a machine whose cores")
 
     def test_only_tables_without_costs_of_bytes_pay_the_machines_checksum(self):
