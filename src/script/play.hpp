@@ -27,8 +27,8 @@ class Buffers {
   // often, and perhaps after the play has ended, when any answer will do.
   virtual bool has_inputs(const Row& row) = 0;
 
-  // Whether the node had better step out (stepping_out.hpp). It may stay so only for a while once
-  // all local ranks have entered. As above, it is asked often and perhaps too late.
+  // Whether the node should wait for its chance to step out (stepping_out.hpp). That must end soon
+  // after all local ranks have entered. As above, it is asked often and perhaps too late.
   virtual bool lags() { return false; }
 
   // Reduces `addends`, and the inputs if the row reads them, into a place that is the row's own. No

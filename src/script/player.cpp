@@ -168,7 +168,7 @@ bool Player::is_ready(Progress& progress, RowId id) const {
       return false;
   }
   if (play.script->notice_count() > 0) {
-    if (row.action == Action::kDecide) return decide(play, row).has_value();
+    if (row.action == Action::kDecide) return !play.buffers->lags() || may_step_out(play);
     if (row.action == Action::kRound && count_ranks(play, row) != row.ranks) return false;
   }
   return (!row.reads_inputs() || play.buffers->has_inputs(row)) && ledger_allows(play, row.action);
@@ -215,7 +215,7 @@ std::optional<Outcome> Player::make(const Claim& claim) {
   const Row& row = claim.row();
   LC_CHECK(!row.is_message());
   if (row.forwards()) return play.board.outcome(row.needs.front());
-  if (row.action == Action::kDecide) return decide(play, row).value_or(Outcome{});
+  if (row.action == Action::kDecide) return Outcome{.ranks = may_step_out(play) ? row.ranks : 0};
   if (!row.reduces()) return Outcome{};
   if (ledger_.frozen()) return std::nullopt;
   addends_.clear();
@@ -238,6 +238,8 @@ std::optional<Outcome> Player::make(const Claim& claim) {
 bool Player::record(const Play& play, const Row& row, const Outcome& outcome) {
   if (row.reduces() && ledger_.frozen()) return false;
   if (row.yields_result()) play.buffers->keep(row, outcome);
+  if (row.action == Action::kDecide && outcome.ranks > 0)
+    ledger_.mechanisms().count(protocol::Mechanism::kSteppingOut);
   if (row.action == Action::kReport) return ledger_.acknowledge(play.seq);
   if (row.action != Action::kVote && row.action != Action::kCommit) return true;
 
@@ -270,6 +272,10 @@ void Player::finish(const Claim& claim, const Outcome& outcome) {
         is_ready(*claim.progress, id))
       claim.progress->followers.push_back(id);
   }
+  // On a late node many addends wait, and it would take them all before it looked at a queue.
+  const std::optional<RowId> decision = play.script->decision();
+  if (decision && play.board.is_free(*decision) && may_step_out(play))
+    claim.progress->followers.push_back(*decision);
 }
 
 // ---- Messages ----

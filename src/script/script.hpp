@@ -147,6 +147,9 @@ class Script {
   size_t notice_count() const { return notice_count_; }
   // The notice from the node's own row, which may call on it to stand in.
   std::optional<RowId> summons() const { return summons_; }
+  std::optional<RowId> decision() const {
+    return summons_ ? std::optional<RowId>(notice_count_ - 1) : std::nullopt;
+  }
   // The addends that show that the others of its row are in, by sender.
   std::span<const RowId> signs() const { return signs_; }
 

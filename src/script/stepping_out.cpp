@@ -2,9 +2,7 @@
 
 namespace lc::script {
 
-namespace {
-
-bool has_heard_whole_row(const Play& play) {
+bool may_step_out(const Play& play) {
   const std::span<const RowId> signs = play.script->signs();
   const auto sender = [&](size_t index) { return play.script->rows()[signs[index]].from; };
   for (size_t index = 0; index < signs.size();) {
@@ -14,14 +12,6 @@ bool has_heard_whole_row(const Play& play) {
     if (!has_heard) return false;
   }
   return true;
-}
-
-}  // namespace
-
-std::optional<Outcome> decide(const Play& play, const Row& row) {
-  if (!play.buffers->lags()) return Outcome{};
-  if (!has_heard_whole_row(play)) return std::nullopt;
-  return Outcome{.ranks = row.ranks};
 }
 
 Outs::Verdict Outs::look_up(const Play& play, Premise premise) {

@@ -2,9 +2,9 @@
 
 // *Stepping out* is the one rule for a node that lags, because it lacks a rank or its link is slow.
 //
-// 1. Each node decides once, alone, and before it folds. It stays *in* as soon as it does not lag.
-//    It steps *out* if it still lags when an addend has come from every other node of its row.
-//    Those are in, so a row has at most one node that is out.
+// 1. Each node decides once, alone, and before it folds. It steps *out* if by then it has taken
+//    an addend from every other node of its row. Those are *in*, so a row has at most one node that
+//    is out. Otherwise it stays in as soon as it does not lag.
 // 2. A node that is out sends a *notice* to its row, and each member tells a share of all others.
 // 3. Its folds go straight to the pieces' roots. So its row's sums need not wait for it.
 // 4. For each piece that it owns, another node of its row *stands in*: that sums, rounds and passes
@@ -52,8 +52,8 @@ class Outs {
   std::vector<uint32_t> known_;  // By notice: which member is out, or zero.
 };
 
-// Rule 1. The outcome of the kDecide row, or nothing while the node must wait.
-std::optional<Outcome> decide(const Play& play, const Row& row);
+// Rule 1.
+bool may_step_out(const Play& play);
 
 // Rule 5. Those of the row's needs that are done.
 uint32_t count_ranks(const Play& play, const Row& row);

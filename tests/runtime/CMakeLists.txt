@@ -46,6 +46,7 @@ job_test(ragged_nodes 11 4 ${api})
 target_sources(runtime_test PRIVATE scripts_test.cpp)
 job_test(scripts 5 3 "Scripts.*")
 job_test(scripted_api 7 3 ${api} LATECOMER_SCRIPTS=short,long)
+job_test(stepping_out 12 6 "SteppingOut.*" LATECOMER_SCRIPTS=late LATECOMER_ROW_NODES=3 LATECOMER_PIECE_BYTES=32768)
 job_test(scripted_halos 7 3 ${halos} LATECOMER_SCRIPTS=halo)
 job_test(scripted_halos_on_one_node 3 1 ${halos} LATECOMER_SCRIPTS=halo)
 job_test(scripts_on_one_node 4 1 "Scripts.SumLong*")
@@ -57,6 +58,8 @@ job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LAT
 job_test(scattered_nodes 11 7 ${api} LATECOMER_ROW_NODES=2 LATECOMER_SWITCH=0=p.a,1=q.c,2=p.b,3=q.c,4=p.a,6=p.b)
 get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
+  job_test(stepping_out_over_slots 12 6 "SteppingOut.*" LATECOMER_SCRIPTS=long LATECOMER_ROW_NODES=3
+           LATECOMER_PIECE_BYTES=32768 LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
   job_test(libfabric 7 3 ${api} LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
 
   # Nodes with fewer ranks than engines run several in one process.

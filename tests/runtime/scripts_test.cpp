@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "runtime/job.hpp"
+#include "runtime/mechanism_uses.hpp"
 #include "support/scoped_environment.hpp"
 
 namespace lc::test {
@@ -98,6 +99,25 @@ TEST_F(Scripts, SumLongVectorsWhicheverRankIsLate) {
   };
   // One node plays no barriers.
   EXPECT_EQ(count_played("long", 2 * (size + 1), sums), (size + 1) * (nodes == 1 ? 1 : 2 * nodes));
+}
+
+using SteppingOut = Job;
+
+// One rank is late, or one in each half of the job, or the two of a node.
+TEST_F(SteppingOut, SumsStayExactWhoeverIsLate) {
+  constexpr size_t kCount = 60'001;
+  const std::vector<double> total = total_of(size, kCount);
+  for (const int other : {0, size / 2 + 1, 1}) {
+    for (int late = 0; late < size; ++late) {
+      std::vector<double> vector = input_of(rank, kCount);
+      comm.barrier();
+      if (rank == late || rank == (late + other) % size)
+        std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      comm.allreduce(vector, vector);
+      EXPECT_TRUE(vector == total) << "with rank " << late << " late";
+    }
+  }
+  EXPECT_GE(uses_of(protocol::Mechanism::kSteppingOut, comm), 1);
 }
 
 TEST_F(Scripts, RefuseAnUnknownWord) {

@@ -113,7 +113,7 @@ struct Job::Node final : Carrier {
 
   void send(const Head& head, const Body& body, std::span<const Send> sends) override {
     const Script& script = *std::ranges::find(plays, head.seq, &Play::seq)->script;
-    if (script.summons() && sends.data() == script.rows()[script.notice_count() - 1].sends.data()) {
+    if (script.decision() && sends.data() == script.rows()[*script.decision()].sends.data()) {
       const std::lock_guard lock(job.outs_mutex_);
       job.outs_[head.seq].insert(node);
     }

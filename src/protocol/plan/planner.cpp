@@ -99,7 +99,7 @@ uint16_t straggler_of(const Operation& operation, const Layout& layout,
 }
 
 bool may_step_out(const Layout& layout, const Tuning& tuning) {
-  return layout.node_count() > 1 && !tuning.over_sockets &&
+  return layout.node_count() > 1 && (!tuning.over_sockets || tuning.scripted.late_nodes) &&
          !includes(tuning.disabled, Mechanism::kSteppingOut);
 }
 

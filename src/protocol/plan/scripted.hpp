@@ -13,17 +13,20 @@ struct Scripted {
   bool short_calls = false;  // Whose result travels with the agreement.
   bool long_sums = false;
   bool halos = false;
+  // Nodes step out over sockets too, as they do over a card. It is off until it has been shown to
+  // gain on a real network. Try it where single ranks are late: see journal/stepping-out.md.
+  bool late_nodes = false;
 
   bool operator==(const Scripted&) const = default;
 
-  // From "short", "long" and "halo", between commas. Throws on any other word.
+  // From "short", "long", "halo" and "late", between commas. Throws on any other word.
   static Scripted parse(std::string_view names);
 
   bool any() const { return short_calls || long_sums || halos; }
   // What is left of it for one communicator.
   Scripted on(const Layout& layout, Algorithm algorithm) const {
     if (!follows_arrivals(algorithm)) return {};
-    return {short_calls && layout.node_count() > 1, long_sums, halos};
+    return {short_calls && layout.node_count() > 1, long_sums, halos, late_nodes};
   }
   bool covers(const Operation& operation) const {
     // Only the engine can send a straggler the others' sum ahead.

@@ -11,13 +11,15 @@ using script::Head;
 using Answer = script::Player::Admission::Answer;
 
 bool has_own_body(const Head& head) {
-  return head.label.topic == script::Topic::kPieces || (is_parcel(head) && !is_short_parcel(head));
+  if (is_parcel(head)) return !is_short_parcel(head);
+  return head.label.topic == script::Topic::kPieces && head.content.bytes > 0;
 }
 
 // While only short calls are open, nobody listens for a node's other ranks.
 JobRank reader_on(NodeId node, const Group& group, const Head& head) {
   if (is_parcel(head)) return receiver_on(node, group, head);
-  if (!has_own_body(head) && group.info.scripted.short_calls) return group.engine_of(node);
+  if (head.label.topic == script::Topic::kAgreement && group.info.scripted.short_calls)
+    return group.engine_of(node);
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
   return group.members[ranks[group.local_index() % ranks.size()]];
 }

@@ -197,8 +197,6 @@ std::optional<SimPlayers::Job> SimPlayers::claim(Seat& seat, script::Player& pla
   const Duration own = !row.reduces() || buffers.only_forwards() ? costs_.forward
                        : stage == Stage::kControl                ? costs_.reduce_control
                                                                  : costs_.reduce;
-  if (row.action == Action::kDecide && outcome->ranks > 0)
-    ledger_.mechanisms().count(protocol::Mechanism::kSteppingOut);
   return Job{stage, std::max(own, 2 * world_.host.shared_memory_latency),
              row.reduces() ? buffers.effort() : Effort{},
              row.label.topic == script::Topic::kPieces ? Use::kSums : Use::kCalls};
