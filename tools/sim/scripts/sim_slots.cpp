@@ -9,7 +9,8 @@ using protocol::Urgency;
 
 namespace {
 
-constexpr uint64_t kSetBytes = 4 * protocol::kOperationBytes;
+// The library has a quarter of this. In rows of under eight nodes, that lacks some spare slots.
+constexpr uint64_t kSetBytes = 16 * protocol::kOperationBytes;
 const uint64_t kAreaBytes = slots::Area::bytes_for(1, kSetBytes);
 constexpr uint32_t kOutsideWindow = UINT32_MAX;  // A receipt.
 // No write is ever lost here.
