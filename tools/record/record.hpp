@@ -1,8 +1,8 @@
 #pragma once
 
-// What happened in a run, real or simulated, in enough detail to draw it. docs/reports.md
-// describes the file. Times are microseconds from the start of step 0. A writer leaves a table
-// empty if it cannot know what belongs there.
+// What happened in a run, real or simulated, in enough detail to draw it. README.md describes the
+// file. Times are microseconds from the start of step 0. A writer leaves a table empty if it cannot
+// know what belongs there.
 
 #include <filesystem>
 #include <span>
