@@ -17,7 +17,9 @@ class Rooms {
  public:
   static constexpr uint64_t kPieceBlockBytes = scaled(kMiB);
 
-  Rooms(CommMemory& memory, uint64_t block_bytes) : memory_(memory), block_bytes_(block_bytes) {}
+  // A pool has only so many blocks. So each holds `least_rooms` of the size that it is lent for.
+  Rooms(CommMemory& memory, uint64_t block_bytes, uint32_t least_rooms = 1)
+      : memory_(memory), block_bytes_(block_bytes), least_rooms_(least_rooms) {}
 
   // The room lasts until the node has committed `until`, and starts on a cache line.
   Address take(uint64_t bytes, Seq until) {
@@ -25,7 +27,7 @@ class Rooms {
     bytes = round_up(bytes, kCacheLineBytes);
     if (rest.until != until || rest.bytes < bytes) {
       if (!pool_) pool_ = std::make_unique<BlockPool>();
-      const uint64_t size = std::max(bytes, block_bytes_);
+      const uint64_t size = std::max(least_rooms_ * bytes, block_bytes_);
       const Seq over = memory_.ledger().committed();
       rest = {until, pool_->lend(memory_.file(), size, until, over).address, size};
     }
@@ -43,6 +45,7 @@ class Rooms {
 
   CommMemory& memory_;
   uint64_t block_bytes_;
+  uint32_t least_rooms_;
   std::unique_ptr<BlockPool> pool_;
   std::array<Rest, protocol::kWindow> rests_{};
 };

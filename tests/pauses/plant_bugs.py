@@ -43,6 +43,10 @@ BUGS = {
     "a piece is marked as stored before it is": (
         WRONG_VECTOR, "shm/op_state.cpp", "std::optional<uint32_t> bytes;",
         "if (makes_result(fold)) memory_.slot(seq()).stored.set(piece); std::optional<uint32_t> bytes;"),
+    "an agreement's message counts before its body is in place": (
+        WRONG_VALUE, "runtime/scripts/comm_player.cpp",
+        "copy_bytes(body, admission.room.data()); player_.finish(admission.claim, admission.outcome);",
+        "player_.finish(admission.claim, admission.outcome); copy_bytes(body, admission.room.data());"),
 }
 # These break rules of models/slot.pml, and are hunted with --slots.
 SLOT_BUGS = {

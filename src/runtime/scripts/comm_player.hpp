@@ -92,7 +92,7 @@ class CommPlayer final : script::Carrier {
   // For a body that has been verified elsewhere. It is copied, at once or when it is wanted.
   void receive(const script::Head& head, ByteView body, Way way = Way::kFrame) noexcept;
 
-  // These two are as in Losses. The first returns whether it had anything to look at.
+  // These two are as in Losses. The first returns whether anything has moved.
   bool look_for_losses() noexcept;
   void send_again() noexcept;
   // Once it has ceased to be busy.
@@ -121,7 +121,7 @@ class CommPlayer final : script::Carrier {
   template <typename Work>
   void or_complain(Work work) noexcept;
 
-  void record(const script::Head& head, std::span<const script::Send> sends);
+  void record(std::string what, const script::Head& head, NodeId peer, NodeId receiver);
   bool takes_datagram(const script::Head& head) const;
   void send_new_frames();
   void try_connections();
