@@ -306,6 +306,40 @@ LC_API lc_status lc_allgatherv(lc_comm* comm, const void* in, void* out, const u
 LC_API lc_status lc_iallgatherv(lc_comm* comm, const void* in, void* out, const uint64_t* counts,
                                 lc_type type, lc_request** request);
 
+/* This and the next five move one block between each pair of ranks, or between the root and each
+ * rank. A buffer holds its blocks in rank order and without gaps. `count` is that of one block. A
+ * list has a count for each rank, and is read only during the call. Sender and receiver must give
+ * a block the same count. The buffers may overlap in any way. */
+LC_API lc_status lc_alltoall(lc_comm* comm, const void* in, void* out, uint64_t count,
+                             lc_type type);
+LC_API lc_status lc_ialltoall(lc_comm* comm, const void* in, void* out, uint64_t count,
+                              lc_type type, lc_request** request);
+LC_API lc_status lc_alltoallv(lc_comm* comm, const void* in, const uint64_t* in_counts, void* out,
+                              const uint64_t* out_counts, lc_type type);
+LC_API lc_status lc_ialltoallv(lc_comm* comm, const void* in, const uint64_t* in_counts, void* out,
+                               const uint64_t* out_counts, lc_type type, lc_request** request);
+
+/* `out` and `out_counts` are used at the root only. */
+LC_API lc_status lc_gather(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                           int root);
+LC_API lc_status lc_igather(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                            int root, lc_request** request);
+LC_API lc_status lc_gatherv(lc_comm* comm, const void* in, uint64_t in_count, void* out,
+                            const uint64_t* out_counts, lc_type type, int root);
+LC_API lc_status lc_igatherv(lc_comm* comm, const void* in, uint64_t in_count, void* out,
+                             const uint64_t* out_counts, lc_type type, int root,
+                             lc_request** request);
+
+/* `in` and `in_counts` are used at the root only. */
+LC_API lc_status lc_scatter(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                            int root);
+LC_API lc_status lc_iscatter(lc_comm* comm, const void* in, void* out, uint64_t count, lc_type type,
+                             int root, lc_request** request);
+LC_API lc_status lc_scatterv(lc_comm* comm, const void* in, const uint64_t* in_counts, void* out,
+                             uint64_t out_count, lc_type type, int root);
+LC_API lc_status lc_iscatterv(lc_comm* comm, const void* in, const uint64_t* in_counts, void* out,
+                              uint64_t out_count, lc_type type, int root, lc_request** request);
+
 LC_API lc_status lc_barrier(lc_comm* comm);
 LC_API lc_status lc_ibarrier(lc_comm* comm, lc_request** request);
 

@@ -329,6 +329,9 @@ std::span<const T> elements_of(const lc_part& part) {
   return {static_cast<const T*>(part.data), part.bytes / sizeof(T)};
 }
 
+// Of elements, by rank.
+using Counts = std::span<const uint64_t>;
+
 // Each collective is the C function of the same name. For a reduction in place, pass one range
 // twice. Ranges whose sizes do not fit are refused as a null buffer would be.
 class Communicator {
@@ -422,7 +425,7 @@ class Communicator {
                  kType<Out>, op);
   }
 
-  // This and the allgather move elements of any trivially copyable type. Those that have no
+  // This and all below move elements of any trivially copyable type. Those that have no
   // lc_type go as LC_BYTE.
   template <detail::Array Data>
   Request ibroadcast(Data&& data, int root) {
@@ -438,13 +441,55 @@ class Communicator {
   }
 
   template <detail::Array Out>
-  Request iallgatherv(detail::LastingLike<Out> in, Out&& out, std::span<const uint64_t> counts) {
-    const bool fits = std::cmp_equal(counts.size(), size()) && counts[rank()] == in.size() &&
-                      std::reduce(counts.begin(), counts.end()) == std::ranges::size(out);
-    std::vector<uint64_t> moved(counts.size());
-    std::ranges::transform(counts, moved.begin(), count_to_move<Out>);
-    return start(lc_iallgatherv, in.data(), std::ranges::data(out), fits ? moved.data() : nullptr,
+  Request iallgatherv(detail::LastingLike<Out> in, Out&& out, Counts counts) {
+    const auto list = to_move<Out>(counts, std::ranges::size(out));
+    const bool fits = !list.empty() && counts[rank()] == in.size();
+    return start(lc_iallgatherv, in.data(), std::ranges::data(out), fits ? list.data() : nullptr,
                  kTypeToMove<Out>);
+  }
+
+  template <detail::Array Out>
+  Request ialltoall(detail::LastingLike<Out> in, Out&& out) {
+    const size_t count = std::max(share_of(in), share_of(out));
+    return start(lc_ialltoall, if_sized(in, count * size()), if_sized(out, count * size()),
+                 count_to_move<Out>(count), kTypeToMove<Out>);
+  }
+
+  template <detail::Array Out>
+  Request ialltoallv(detail::LastingLike<Out> in, Counts in_counts, Out&& out, Counts out_counts) {
+    const auto sent = to_move<Out>(in_counts, in.size());
+    const auto received = to_move<Out>(out_counts, std::ranges::size(out));
+    return start(lc_ialltoallv, in.data(), if_sized(sent, size()), std::ranges::data(out),
+                 if_sized(received, size()), kTypeToMove<Out>);
+  }
+
+  // In these four, what is used at the root only may be empty elsewhere.
+  template <detail::Array Out>
+  Request igather(detail::LastingLike<Out> in, Out&& out, int root) {
+    const size_t count = std::max(in.size(), rank() == root ? share_of(out) : 0);
+    return start(lc_igather, if_sized(in, count), if_sized(out, count * size()),
+                 count_to_move<Out>(count), kTypeToMove<Out>, root);
+  }
+
+  template <detail::Array Out>
+  Request igatherv(detail::LastingLike<Out> in, Out&& out, Counts out_counts, int root) {
+    const auto list = to_move<Out>(out_counts, std::ranges::size(out));
+    return start(lc_igatherv, in.data(), count_to_move<Out>(in.size()), std::ranges::data(out),
+                 if_sized(list, size()), kTypeToMove<Out>, root);
+  }
+
+  template <detail::Array Out>
+  Request iscatter(detail::LastingLike<Out> in, Out&& out, int root) {
+    const size_t count = std::max(rank() == root ? share_of(in) : 0, std::ranges::size(out));
+    return start(lc_iscatter, if_sized(in, count * size()), if_sized(out, count),
+                 count_to_move<Out>(count), kTypeToMove<Out>, root);
+  }
+
+  template <detail::Array Out>
+  Request iscatterv(detail::LastingLike<Out> in, Counts in_counts, Out&& out, int root) {
+    const auto list = to_move<Out>(in_counts, in.size());
+    return start(lc_iscatterv, in.data(), if_sized(list, size()), std::ranges::data(out),
+                 count_to_move<Out>(std::ranges::size(out)), kTypeToMove<Out>, root);
   }
 
   Request ibarrier() { return start(lc_ibarrier); }
@@ -509,8 +554,32 @@ class Communicator {
     iallgather(in, out).wait();
   }
   template <detail::Array Out>
-  void allgatherv(detail::InputLike<Out> in, Out&& out, std::span<const uint64_t> counts) {
+  void allgatherv(detail::InputLike<Out> in, Out&& out, Counts counts) {
     iallgatherv(in, out, counts).wait();
+  }
+  template <detail::Array Out>
+  void alltoall(detail::InputLike<Out> in, Out&& out) {
+    ialltoall(in, out).wait();
+  }
+  template <detail::Array Out>
+  void alltoallv(detail::InputLike<Out> in, Counts in_counts, Out&& out, Counts out_counts) {
+    ialltoallv(in, in_counts, out, out_counts).wait();
+  }
+  template <detail::Array Out>
+  void gather(detail::InputLike<Out> in, Out&& out, int root) {
+    igather(in, out, root).wait();
+  }
+  template <detail::Array Out>
+  void gatherv(detail::InputLike<Out> in, Out&& out, Counts out_counts, int root) {
+    igatherv(in, out, out_counts, root).wait();
+  }
+  template <detail::Array Out>
+  void scatter(detail::InputLike<Out> in, Out&& out, int root) {
+    iscatter(in, out, root).wait();
+  }
+  template <detail::Array Out>
+  void scatterv(detail::InputLike<Out> in, Counts in_counts, Out&& out, int root) {
+    iscatterv(in, in_counts, out, root).wait();
   }
   void barrier() { check(lc_barrier(get())); }
   void halo(std::span<const lc_halo_send> sends, std::span<const lc_halo_receive> receives) {
@@ -544,6 +613,18 @@ class Communicator {
   template <typename Range>
   static size_t count_to_move(size_t elements) {
     return kTypeToMove<Range> == LC_BYTE ? elements * sizeof(detail::Element<Range>) : elements;
+  }
+
+  // Empty unless there is a count for each rank, and they add up to `elements`.
+  template <typename Range>
+  std::vector<uint64_t> to_move(Counts counts, size_t elements) const {
+    const auto fits = [&](uint64_t count) { return count <= elements; };
+    if (std::cmp_not_equal(counts.size(), size()) || !std::ranges::all_of(counts, fits) ||
+        std::reduce(counts.begin(), counts.end()) != elements)
+      return {};
+    std::vector<uint64_t> moved(counts.size());
+    std::ranges::transform(counts, moved.begin(), count_to_move<Range>);
+    return moved;
   }
 
   // Throwing here would let this rank skip a collective that the others enter. Handing the library

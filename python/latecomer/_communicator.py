@@ -207,6 +207,33 @@ class Communicator:
         """Joins the ranks' arrays along the first axis, whose length on rank r is `counts[r]`."""
         return self.iallgatherv(array, counts, out=out).wait()
 
+    def alltoall(self, array: ArrayLike, *, out: np.ndarray | None = None) -> np.ndarray:
+        """Cuts the first axis into a block for each rank, and joins the blocks from all ranks."""
+        return self.ialltoall(array, out=out).wait()
+
+    def alltoallv(self, array: ArrayLike, counts: Sequence[int], out_counts: Sequence[int], *,
+                  out: np.ndarray | None = None) -> np.ndarray:
+        """The same, with `counts[r]` rows for rank r, and `out_counts[r]` from it."""
+        return self.ialltoallv(array, counts, out_counts, out=out).wait()
+
+    def gather(self, array: ArrayLike, root: int = 0, *, out: np.ndarray | None = None) -> Any:
+        """As allgather, but returns None, and ignores `out`, except at the root."""
+        return self.igather(array, root, out=out).wait()
+
+    def gatherv(self, array: ArrayLike, counts: Sequence[int] | None, root: int = 0, *,
+                out: np.ndarray | None = None) -> Any:
+        """Likewise for allgatherv. Only the root needs the counts."""
+        return self.igatherv(array, counts, root, out=out).wait()
+
+    def scatter(self, array: ArrayLike | None, root: int = 0, *, out: np.ndarray) -> np.ndarray:
+        """Cuts the first axis of the root's array into a block for each rank, which fills its `out`."""
+        return self.iscatter(array, root, out=out).wait()
+
+    def scatterv(self, array: ArrayLike | None, counts: Sequence[int] | None, root: int = 0, *,
+                 out: np.ndarray) -> np.ndarray:
+        """The same, with `counts[r]` rows for rank r. Only the root needs the counts."""
+        return self.iscatterv(array, counts, root, out=out).wait()
+
     def barrier(self) -> None:
         self.ibarrier().wait()
 
@@ -281,9 +308,7 @@ class Communicator:
     def ireduce_scatter(self, array: ArrayLike, op: Op = "sum", *,
                         out: np.ndarray | None = None) -> Request[np.ndarray]:
         given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
-        if given.ndim == 0 or len(given) % self.size != 0:
-            raise ArgumentError(f"cannot cut shape {given.shape} into {self.size} equal blocks")
-        result = output(out, (len(given) // self.size, *given.shape[1:]), given.dtype)
+        result = output(out, (self._shares(given)[0], *given.shape[1:]), given.dtype)
         arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_reduction(result, op))
         return self._start(lib.lc_ireduce_scatter, arguments, given, lambda: result, outputs)
 
@@ -308,16 +333,40 @@ class Communicator:
     def iallgatherv(self, array: ArrayLike, counts: Sequence[int], *,
                     out: np.ndarray | None = None) -> Request[np.ndarray]:
         given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
-        rows = [operator.index(count) for count in counts]
-        if len(rows) != self.size or min(rows) < 0:
-            raise ArgumentError("counts must have one number for each rank, and no negative one")
-        if given.shape[:1] != (rows[self.rank],):
-            raise ArgumentError(f"the input has shape {given.shape}, but its count is {rows[self.rank]}")
-        result, row = output(out, (sum(rows), *given.shape[1:]), given.dtype), math.prod(given.shape[1:])
-        unit, type_code = movement(name_of(given.dtype), row, row * given.itemsize)
-        arguments = (given.ctypes.data, outputs.add(result).ctypes.data,
-                     (c_uint64 * self.size)(*(count * unit for count in rows)), type_code)
+        result, listed = self._joined(given, counts, out)
+        if len(given) != counts[self.rank]:
+            raise ArgumentError(f"the input has shape {given.shape}, but its count is {counts[self.rank]}")
+        arguments = (given.ctypes.data, outputs.add(result).ctypes.data, listed, _movement(given)[1])
         return self._start(lib.lc_iallgatherv, arguments, given, lambda: result, outputs)
+
+    @_collective
+    def ialltoall(self, array: ArrayLike, *, out: np.ndarray | None = None) -> Request[np.ndarray]:
+        given = readable(array)
+        return self._alltoall(given, self._shares(given), self._shares(given), out)
+
+    @_collective
+    def ialltoallv(self, array: ArrayLike, counts: Sequence[int], out_counts: Sequence[int], *,
+                   out: np.ndarray | None = None) -> Request[np.ndarray]:
+        return self._alltoall(readable(array), counts, out_counts, out)
+
+    @_collective
+    def igather(self, array: ArrayLike, root: int = 0, *, out: np.ndarray | None = None) -> Request[Any]:
+        return self._gather(readable(array)[np.newaxis], [1] * self.size, root, out)
+
+    @_collective
+    def igatherv(self, array: ArrayLike, counts: Sequence[int] | None, root: int = 0, *,
+                 out: np.ndarray | None = None) -> Request[Any]:
+        return self._gather(readable(array), counts, root, out)
+
+    @_collective
+    def iscatter(self, array: ArrayLike | None, root: int = 0, *, out: np.ndarray) -> Request[np.ndarray]:
+        given = readable(array) if root == self.rank else None
+        return self._scatter(given, None if given is None else self._shares(given), root, out)
+
+    @_collective
+    def iscatterv(self, array: ArrayLike | None, counts: Sequence[int] | None, root: int = 0, *,
+                  out: np.ndarray) -> Request[np.ndarray]:
+        return self._scatter(readable(array) if root == self.rank else None, counts, root, out)
 
     @_collective
     def ibarrier(self) -> Request[None]:
@@ -347,6 +396,60 @@ class Communicator:
                finish: Callable[[], Result], outputs: Outputs | None = None) -> Request[Result]:
         self._handle.compare(label_of(name_of(given.dtype)))
         return (outputs or Outputs(self._handle)).start(function, arguments, given, finish)
+
+    def _alltoall(self, given: np.ndarray, counts: Sequence[int], out_counts: Sequence[int],
+                  out: np.ndarray | None) -> Request[np.ndarray]:
+        given, outputs = steady(self._handle, given), Outputs(self._handle)
+        result, received = self._joined(given, out_counts, out)
+        arguments = (given.ctypes.data, self._listed(given, counts), outputs.add(result).ctypes.data, received,
+                     _movement(given)[1])
+        return self._start(lib.lc_ialltoallv, arguments, given, lambda: result, outputs)
+
+    def _gather(self, given: np.ndarray, counts: Sequence[int] | None, root: int,
+                out: np.ndarray | None) -> Request[Any]:
+        given, outputs = steady(self._handle, given), Outputs(self._handle)
+        result, listed = self._joined(given, counts, out) if root == self.rank else (None, None)
+        count, type_code = _movement(given)
+        arguments = (given.ctypes.data, count, None if result is None else outputs.add(result).ctypes.data,
+                     listed, type_code, c_integer(root, "root"))
+        return self._start(lib.lc_igatherv, arguments, given, lambda: result, outputs)
+
+    def _scatter(self, given: np.ndarray | None, counts: Sequence[int] | None, root: int,
+                 out: np.ndarray) -> Request[np.ndarray]:
+        outputs, source = Outputs(self._handle), writable(out, "out")
+        if given is not None:
+            source = steady(self._handle, given)
+            output(out, out.shape, given.dtype)
+        arguments = (source.ctypes.data, None if given is None else self._listed(given, counts),
+                     outputs.add(out).ctypes.data, *_movement(out), c_integer(root, "root"))
+        return self._start(lib.lc_iscatterv, arguments, source, lambda: out, outputs)
+
+    def _shares(self, array: np.ndarray) -> list[int]:
+        if array.ndim == 0 or len(array) % self.size != 0:
+            raise ArgumentError(f"cannot cut shape {array.shape} into {self.size} equal blocks")
+        return [len(array) // self.size] * self.size
+
+    def _rows(self, counts: Sequence[int] | None) -> list[int]:
+        rows = [] if counts is None else [operator.index(count) for count in counts]
+        if len(rows) != self.size or min(rows) < 0:
+            raise ArgumentError("counts must have one number for each rank, and no negative one")
+        return rows
+
+    def _listed(self, array: np.ndarray, counts: Sequence[int] | None) -> Any:
+        """For the library, the counts of the blocks that make up the first axis."""
+        rows, row = self._rows(counts), math.prod(array.shape[1:])
+        if array.shape[:1] != (sum(rows),):
+            raise ArgumentError(f"the counts add up to {sum(rows)}, but their array has shape {array.shape}")
+        unit, _ = movement(name_of(array.dtype), row, row * array.itemsize)
+        return (c_uint64 * self.size)(*(count * unit for count in rows))
+
+    def _joined(self, like: np.ndarray, counts: Sequence[int] | None, out: np.ndarray | None) -> tuple[np.ndarray, Any]:
+        """An output with so many rows from each rank, and its counts for the library."""
+        if like.ndim == 0:
+            raise ArgumentError("the input needs an axis along which to count")
+        shape = (sum(self._rows(counts)), *like.shape[1:])
+        result = output(out, shape, like.dtype)
+        return result, self._listed(result.reshape(shape), counts)
 
     def _existing(self, rank: int) -> int:
         if not 0 <= rank < self.size:

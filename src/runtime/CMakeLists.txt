@@ -6,6 +6,7 @@ lc_component(watchdog SOURCES interface_counter.cpp kernel_probes.cpp process_st
                       LINKS lc_bootstrap lc_recovery lc_net)
 
 add_library(latecomer SHARED
+  api_blocks.cpp
   api_checkpoints.cpp
   api_collectives.cpp
   api_communicators.cpp
@@ -14,6 +15,7 @@ add_library(latecomer SHARED
   api_local.cpp
   arena.cpp
   arguments.cpp
+  block_calls.cpp
   buffer_table.cpp
   checkpoints/calls.cpp
   checkpoints/plan.cpp

@@ -17,8 +17,6 @@ namespace {
 using protocol::Call;
 using protocol::Kind;
 
-// No machine has more, and sizes below it cannot overflow.
-constexpr uint64_t kMostBytes = uint64_t{1} << 56;
 // Enough for every face, edge and corner of a box.
 constexpr size_t kUsualHaloBlocks = 32;
 
@@ -35,12 +33,6 @@ struct Extent {
     return bytes > 0 && first / shm::kPageBytes == other.first / shm::kPageBytes;
   }
 };
-
-void require_rank(int rank, const Group& group, const char* role) {
-  if (rank >= 0 && std::cmp_less(rank, group.members.size())) return;
-  throw Error(LC_ERR_ARGUMENT, fmt::format("the {} is {}, but the ranks are 0 to {}", role, rank,
-                                           group.members.size() - 1));
-}
 
 Call checked_call(const Group& group, const VectorArguments& arguments) {
   const size_t size = sum::element_bytes(arguments.type);
@@ -103,6 +95,12 @@ void fill_list(std::vector<Tagged>& list, const Spec* specs, size_t count, const
 }
 
 }  // namespace
+
+void require_rank(int rank, const Group& group, const char* role) {
+  if (rank >= 0 && std::cmp_less(rank, group.members.size())) return;
+  throw Error(LC_ERR_ARGUMENT, fmt::format("the {} is {}, but the ranks are 0 to {}", role, rank,
+                                           group.members.size() - 1));
+}
 
 void require_buffer(const void* data, uint64_t bytes, const char* what) {
   if (bytes == 0) return;

@@ -8,6 +8,9 @@
 
 namespace lc::runtime {
 
+// No machine has more, and sizes below it cannot overflow.
+inline constexpr uint64_t kMostBytes = uint64_t{1} << 56;
+
 struct VectorArguments {
   protocol::Kind kind;
   const void* in = nullptr;
@@ -35,6 +38,7 @@ void set_allgatherv_call(Request& request, const Group& group, VectorArguments a
                          const uint64_t* counts);
 void set_buffers(Request& request, const Group& group, const VectorArguments& arguments);
 
+void require_rank(int rank, const Group& group, const char* role);
 void require_buffer(const void* data, uint64_t bytes, const char* what);
 
 inline void require(bool condition, const char* otherwise) {

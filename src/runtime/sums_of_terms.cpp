@@ -17,12 +17,12 @@ class SumsOfTerms : public Stages {
         sums_(arguments.sum_count) {}
 
   protocol::Call call() const {
-    using enum protocol::Purpose;
-    return protocol::call_for(type_ == LC_FLOAT64 ? kSumDoubleTerms : kSumFloatTerms,
+    return protocol::call_for(protocol::Purpose::kSumTerms,
                               {.count = sums_.size() * sum::TermSum::kWords,
                                .kind = protocol::Kind::kAllreduce,
                                .type = LC_INT64,
-                               .op = LC_SUM});
+                               .op = LC_SUM},
+                              type_);
   }
 
   void take_input(ByteView terms) override {

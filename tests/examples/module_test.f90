@@ -49,6 +49,7 @@ program module_test
   call expect(lc_allgatherv(comm, [rank, rank, rank], numbers, int([1, 2, 3], c_int64_t), LC_INT32) &
       == LC_OK, "allgatherv")
   call expect(all(numbers == [0, 1, 1, 2, 2, 2]), "its unequal blocks")
+  call move_blocks()
   call ok(lc_save(comm, many))
   call ok(lc_save(comm, failure, c_sizeof(failure)))
   call refused(lc_save(comm, x, 9.0), "no integer")
@@ -84,4 +85,44 @@ program module_test
   call expect(failure%cause == LC_CAUSE_ABORTED .and. all(blamed == [2]), "its fields")
   call expect(lc_comm_free(comm) == LC_OK, "free")
   call expect(lc_comm_free(world) == LC_OK, "free")
+
+contains
+
+  ! Complex numbers travel as two of C's elements.
+  subroutine move_blocks()
+    integer(c_int64_t), parameter :: counts(3) = [0, 1, 2]
+    complex(c_double_complex) :: in(3), out(6), none(0)
+    integer :: form
+    in = cmplx(rank, [0, 1, 2], c_double_complex)
+    do form = 1, 2
+      if (form == 1) call ok(lc_alltoall(comm, in, out(::2)))
+      if (form == 2) call ok(lc_ialltoall(comm, in, request))
+      if (form == 2) call ok(lc_wait(request, out(::2)))
+      call expect(all(out(::2) == cmplx([0, 1, 2], rank)), "alltoall")
+      if (form == 1) call ok(lc_alltoallv(comm, in, counts, out(:3 * rank), 0 * counts + rank))
+      if (form == 2) call ok(lc_ialltoallv(comm, in, counts, 0 * counts + rank, request))
+      if (form == 2) call ok(lc_wait(request, out(:3 * rank)))
+      call expect(rank /= 2 .or. all(out == cmplx([0, 0, 1, 1, 2, 2], [1, 2, 1, 2, 1, 2])), "alltoallv")
+      if (form == 1) call ok(lc_gather(comm, in(2:), out, 1))
+      if (form == 2) call ok(lc_igather(comm, in(:2), 1, request))
+      if (form == 2) call ok(lc_wait(request, out))
+      call expect(rank /= 1 .or. all(out(::2) == cmplx([0, 1, 2], 2 - form)), "gather")
+      if (form == 1) call ok(lc_gatherv(comm, in(:rank), out(:3), counts, 0))
+      if (form == 2) call ok(lc_igatherv(comm, in(:rank), counts, 0, request))
+      if (form == 2) call ok(lc_wait(request, out(:3)))
+      call expect(rank /= 0 .or. all(out(:3) == cmplx([1, 2, 2], [0, 0, 1])), "gatherv")
+      if (form == 1) call ok(lc_scatter(comm, in, out(1), 2))
+      if (form == 2) call ok(lc_iscatter(comm, in, 1, 2, request))
+      if (form == 2) call ok(lc_wait(request, out(1)))
+      call expect(out(1) == cmplx(2, rank), "scatter")
+      if (form == 1) call ok(lc_scatterv(comm, in, counts, out(:rank), 1))
+      if (form == 2) call ok(lc_iscatterv(comm, in, counts, rank, 1, request))
+      if (form == 2) call ok(lc_wait(request, out(:rank)))
+      call expect(rank /= 2 .or. all(out(:2) == cmplx(1, [1, 2])), "scatterv")
+      out = 0
+    end do
+    call refused(lc_alltoall(comm, in(:2), none), "the input must have")
+    call refused(lc_alltoallv(comm, in, counts(:2), out, counts), "one count for each rank")
+  end subroutine
+
 end program

@@ -64,6 +64,24 @@ class Collectives(unittest.TestCase):
                 self.assertEqual(caught.exception.status, "checkpoint_lost")
             alone.barrier()
 
+    def test_alltoalls_gathers_and_scatters(self):
+        me, root = comm.rank, comm.size - 1
+        for dtype in "f8", "c8":
+            for rows in (lambda a, b: 2), (lambda a, b: (a + 2 * b) % 3):
+                blocks = [[np.full((rows(a, b), 3), 10 * a + b, dtype) for b in RANKS] for a in RANKS]
+                sent, received = np.concatenate(blocks[me]), np.concatenate([row[me] for row in blocks])
+                counts, out_counts = [rows(me, b) for b in RANKS], [rows(a, me) for a in RANKS]
+                out = np.empty_like(blocks[root][me])
+                if rows(0, 0):
+                    assert_array_equal(comm.alltoall(sent), received, strict=True)
+                    assert_array_equal(comm.gather(blocks[me][root], root), received.reshape(-1, 2, 3) if me == root else None)
+                    assert_array_equal(comm.scatter(sent if me == root else None, root, out=out), blocks[root][me])
+                assert_array_equal(comm.alltoallv(sent, counts, out_counts), received, strict=True)
+                assert_array_equal(comm.gatherv(blocks[me][root], out_counts, root), received if me == root else None)
+                assert_array_equal(comm.scatterv(sent, counts, root, out=out * 0), blocks[root][me])
+        assert_array_equal(comm.gather(me), RANKS if me == 0 else None)
+        self.assertRaisesRegex(latecomer.ArgumentError, "add up to", comm.alltoallv, [1], [2] * comm.size, RANKS)
+
     def test_allgatherv_joins_unequal_blocks(self):
         for dtype in "f8", "c8":
             blocks = [np.full((rank, 3), rank, dtype) for rank in RANKS]

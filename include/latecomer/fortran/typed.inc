@@ -5,7 +5,9 @@
         lc_ireduce, lc_reduce_scatter, lc_ireduce_scatter, lc_broadcast, lc_ibroadcast, &
         lc_allgather, lc_iallgather, lc_allgatherv, lc_iallgatherv, lc_halo, lc_ihalo, lc_wait, &
         lc_test, lc_wait_for, lc_wait_local, lc_test_local, lc_wait_local_for, lc_wait_all, &
-        lc_sum_terms, lc_isum_terms, lc_save, lc_isave
+        lc_sum_terms, lc_isum_terms, lc_save, lc_isave, lc_alltoall, lc_ialltoall, &
+        lc_alltoallv, lc_ialltoallv, lc_gather, lc_igather, lc_gatherv, lc_igatherv, &
+        lc_scatter, lc_iscatter, lc_scatterv, lc_iscatterv
 
   interface lc_allreduce
     module procedure allreduce
@@ -54,6 +56,42 @@
   end interface
   interface lc_iallgatherv
     module procedure iallgatherv
+  end interface
+  interface lc_alltoall
+    module procedure alltoall
+  end interface
+  interface lc_ialltoall
+    module procedure ialltoall
+  end interface
+  interface lc_alltoallv
+    module procedure alltoallv
+  end interface
+  interface lc_ialltoallv
+    module procedure ialltoallv
+  end interface
+  interface lc_gather
+    module procedure gather
+  end interface
+  interface lc_igather
+    module procedure igather
+  end interface
+  interface lc_gatherv
+    module procedure gatherv
+  end interface
+  interface lc_igatherv
+    module procedure igatherv
+  end interface
+  interface lc_scatter
+    module procedure scatter
+  end interface
+  interface lc_iscatter
+    module procedure iscatter
+  end interface
+  interface lc_scatterv
+    module procedure scatterv
+  end interface
+  interface lc_iscatterv
+    module procedure iscatterv
   end interface
   interface lc_halo
     module procedure halo
@@ -219,6 +257,108 @@ contains
     integer(c_int64_t), intent(in) :: counts(:)
     type(lc_request), intent(out) :: request
     iallgatherv = start(arguments(CALL_ALLGATHERV, element, comm), request, in, counts)
+  end function
+
+  integer(c_int) function alltoall(comm, in, out)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    alltoall = run(arguments(CALL_ALLTOALL, element, comm), in, out)
+  end function
+
+  integer(c_int) function ialltoall(comm, in, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    type(lc_request), intent(out) :: request
+    ialltoall = start(arguments(CALL_ALLTOALL, element, comm), request, in)
+  end function
+
+  integer(c_int) function alltoallv(comm, in, in_counts, out, out_counts)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    integer(c_int64_t), intent(in) :: in_counts(:), out_counts(:)
+    alltoallv = run(arguments(CALL_ALLTOALLV, element, comm), &
+        in, out, list=in_counts, receives=out_counts)
+  end function
+
+  integer(c_int) function ialltoallv(comm, in, in_counts, out_counts, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    integer(c_int64_t), intent(in) :: in_counts(:), out_counts(:)
+    type(lc_request), intent(out) :: request
+    ialltoallv = start(arguments(CALL_ALLTOALLV, element, comm), &
+        request, in, list=in_counts, receives=out_counts)
+  end function
+
+  integer(c_int) function gather(comm, in, out, root)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    integer(c_int), intent(in) :: root
+    gather = run(arguments(CALL_GATHER, element, comm, root=root), in, out)
+  end function
+
+  integer(c_int) function igather(comm, in, root, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    integer(c_int), intent(in) :: root
+    type(lc_request), intent(out) :: request
+    igather = start(arguments(CALL_GATHER, element, comm, root=root), request, in)
+  end function
+
+  integer(c_int) function gatherv(comm, in, out, out_counts, root)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    integer(c_int64_t), intent(in) :: out_counts(:)
+    integer(c_int), intent(in) :: root
+    gatherv = run(arguments(CALL_GATHERV, element, comm, root=root), in, out, receives=out_counts)
+  end function
+
+  integer(c_int) function igatherv(comm, in, out_counts, root, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    integer(c_int64_t), intent(in) :: out_counts(:)
+    integer(c_int), intent(in) :: root
+    type(lc_request), intent(out) :: request
+    igatherv = start(arguments(CALL_GATHERV, element, comm, root=root), &
+        request, in, receives=out_counts)
+  end function
+
+  integer(c_int) function scatter(comm, in, out, root)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    integer(c_int), intent(in) :: root
+    scatter = run(arguments(CALL_SCATTER, element, comm, root=root), in, out)
+  end function
+
+  integer(c_int) function iscatter(comm, in, count, root, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    integer(c_int), intent(in) :: count, root
+    type(lc_request), intent(out) :: request
+    iscatter = start(arguments(CALL_SCATTER, element, comm, root=root, count=count), request, in)
+  end function
+
+  integer(c_int) function scatterv(comm, in, in_counts, out, root)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    integer(c_int64_t), intent(in) :: in_counts(:)
+    integer(c_int), intent(in) :: root
+    scatterv = run(arguments(CALL_SCATTERV, element, comm, root=root), in, out, list=in_counts)
+  end function
+
+  integer(c_int) function iscatterv(comm, in, in_counts, count, root, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    integer(c_int64_t), intent(in) :: in_counts(:)
+    integer(c_int), intent(in) :: count, root
+    type(lc_request), intent(out) :: request
+    iscatterv = start(arguments(CALL_SCATTERV, element, comm, root=root, count=count), &
+        request, in, list=in_counts)
   end function
 
   integer(c_int) function halo(comm, in, out, sends, receives)

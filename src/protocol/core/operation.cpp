@@ -15,12 +15,16 @@ NodeRange block_nodes(const Call& call, ElementRange range, const Layout& layout
 }
 
 std::string describe_purpose(const Call& call) {
-  const uint64_t sums = call.count / sum::TermSum::kWords;
-  switch (static_cast<Purpose>(call.root)) {
-    case Purpose::kSumDoubleTerms:
-      return fmt::format("sum_terms({} x float64)", sums);
-    case Purpose::kSumFloatTerms:
-      return fmt::format("sum_terms({} x float32)", sums);
+  const std::string_view type = sum::name_of(static_cast<lc_type>(call.root >> 6 & 31));
+  switch (static_cast<Purpose>(call.root & 63)) {
+    case Purpose::kSumTerms:
+      return fmt::format("sum_terms({} x {})", call.count / sum::TermSum::kWords, type);
+    case Purpose::kAlltoall:
+      return fmt::format("alltoall({})", type);
+    case Purpose::kGather:
+      return fmt::format("gather({}, root {})", type, call.root >> 12);
+    case Purpose::kScatter:
+      return fmt::format("scatter({}, root {})", type, call.root >> 12);
     case Purpose::kSave:
       return "save";
     case Purpose::kRestore:

@@ -76,11 +76,11 @@ struct Call {
 };
 
 // The call of the user's that a collective stands for, if it is not that call itself. Such a one
-// has no root, and holds this in its place, so that it matches no other.
-enum class Purpose : Rank { kSumDoubleTerms = 1, kSumFloatTerms, kSave, kRestore };
+// has no root, and holds this in its place, with the user's type and root. So it matches no other.
+enum class Purpose : uint8_t { kSumTerms = 1, kSave, kRestore, kAlltoall, kGather, kScatter };
 
-inline Call call_for(Purpose purpose, Call call) {
-  call.root = static_cast<Rank>(purpose);
+inline Call call_for(Purpose purpose, Call call, lc_type type = LC_BYTE, Rank root = 0) {
+  call.root = root << 12 | static_cast<Rank>(type) << 6 | static_cast<Rank>(purpose);
   return call;
 }
 

@@ -261,7 +261,7 @@ void prepare_call(Purpose purpose, Request& request, const Communicator& comm, B
 }  // namespace
 
 void prepare_save(Request& request, const Communicator& comm, const void* data, uint64_t bytes) {
-  require(bytes < uint64_t{1} << 56, "the part is too large");
+  require(bytes < kMostBytes, "the part is too large");
   require_buffer(data, bytes, "the part to save");
   prepare_call(Purpose::kSave, request, comm, {static_cast<const std::byte*>(data), bytes});
 }

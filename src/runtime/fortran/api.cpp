@@ -34,7 +34,13 @@ constexpr std::array<const char*, 2> kNames[] = {{"lc_allreduce", "lc_iallreduce
                                                  {"lc_wait_local_for"},
                                                  {"lc_sum_terms", "lc_isum_terms"},
                                                  {"lc_save", "lc_isave"},
-                                                 {"lc_restore", "lc_irestore"}};
+                                                 {"lc_restore", "lc_irestore"},
+                                                 {"lc_alltoall", "lc_ialltoall"},
+                                                 {"lc_alltoallv", "lc_ialltoallv"},
+                                                 {"lc_gather", "lc_igather"},
+                                                 {"lc_gatherv", "lc_igatherv"},
+                                                 {"lc_scatter", "lc_iscatter"},
+                                                 {"lc_scatterv", "lc_iscatterv"}};
 
 const char* name_of(const Arguments& arguments, bool starts = false) {
   return kNames[static_cast<size_t>(arguments.function)][starts ? 1 : 0];

@@ -31,6 +31,12 @@ enum class Function : int {
   kSumTerms,
   kSave,
   kRestore,
+  kAlltoall,
+  kAlltoallv,
+  kGather,
+  kGatherv,
+  kScatter,
+  kScatterv,
 };
 
 constexpr bool is_wait(Function function) {
@@ -68,8 +74,8 @@ struct View {
 
 struct Views {
   View in;
-  View list;  // The counts of an allgatherv, or the blocks to send.
-  View receives;
+  View list;      // The counts of an allgatherv or of the input, or the blocks to send.
+  View receives;  // The counts of the output, or the blocks to receive.
   std::array<View, 8> outs;
 };
 
@@ -94,7 +100,7 @@ struct Arguments {
   int root;
   int type;
   // For Category::kAny. In kWaitAll, a bit for each output that may be a copy. In the request of
-  // kSumTerms, the number of sums.
+  // kSumTerms or kScatterv or kScatter, the size of the output.
   int64_t count;
   double timeout_s;
   int done;

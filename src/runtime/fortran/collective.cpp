@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "runtime/arguments.hpp"
+#include "runtime/block_calls.hpp"
 #include "runtime/checkpoints/calls.hpp"
 #include "runtime/sums_of_terms.hpp"
 
@@ -160,6 +161,19 @@ struct Preparation {
                             std::lcm(unit_bytes, size) / size, views.in.count));
   }
 
+  // Some elements travel as two of C's.
+  uint64_t parts_in(uint64_t count, lc_type type) const {
+    require(count < kMostElements, "a count is too large");
+    return counted ? count : count * (arguments.element.bytes / sum::element_bytes(type));
+  }
+
+  std::vector<uint64_t> counts_in(const View& list, lc_type type) const {
+    auto counts = items_of<uint64_t>(list);
+    require(counts.size() == group.members.size(), "there must be one count for each rank");
+    for (uint64_t& count : counts) count = parts_in(count, type);
+    return counts;
+  }
+
   // All but the buffers.
   VectorArguments set_vector_call() {
     VectorArguments vector{.kind = kKinds.at(static_cast<size_t>(arguments.function)),
@@ -167,16 +181,7 @@ struct Preparation {
                            .op = arguments.op,
                            .root = arguments.root};
     if (vector.kind == Kind::kAllgatherv) {
-      auto counts = items_of<uint64_t>(views.list);
-      require(counts.size() == group.members.size(), "there must be one count for each rank");
-      // Some elements travel as two of C's.
-      const uint64_t parts =
-          counted ? 1 : arguments.element.bytes / sum::element_bytes(vector.type);
-      for (uint64_t& count : counts) {
-        require(count < kMostElements, "a count is too large");
-        count *= parts;
-      }
-      set_allgatherv_call(request, group, vector, counts.data());
+      set_allgatherv_call(request, group, vector, counts_in(views.list, vector.type).data());
     } else {
       vector.count = count_of(vector.type);
       set_call(request, group, vector);
@@ -229,6 +234,37 @@ struct Preparation {
     checkpoints::prepare_save(request, comm, input(start_of_array(bytes)), bytes);
   }
 
+  void prepare_exchange() {
+    using enum Function;
+    using protocol::Purpose;
+    const Function function = arguments.function;
+    const Purpose purpose = function >= kScatter  ? Purpose::kScatter
+                            : function >= kGather ? Purpose::kGather
+                                                  : Purpose::kAlltoall;
+    BlockCall call{.purpose = purpose, .type = type_of(arguments), .root = arguments.root};
+    // An array that is too long or too short for that count is refused below.
+    if (purpose == Purpose::kScatter) {
+      call.sent.each = parts_in(blocking ? views.outs[0].count : arguments.count, call.type);
+    } else if (function != kAlltoallv) {
+      const uint64_t blocks = function == kAlltoall ? group.members.size() : 1;
+      call.sent.each = parts_in(in.known_bytes() / arguments.element.bytes / blocks, call.type);
+    }
+    call.received = call.sent;
+    const bool is_root = std::cmp_equal(arguments.root, group.info.rank);
+    std::vector<uint64_t> sent;
+    std::vector<uint64_t> received;
+    if (function == kAlltoallv || (function == kScatterv && is_root))
+      call.sent = Counts::of((sent = counts_in(views.list, call.type)).data());
+    if (function == kAlltoallv || (function == kGatherv && is_root))
+      call.received = Counts::of((received = counts_in(views.receives, call.type)).data());
+
+    const std::optional<uint64_t> given = input_bytes(group, call);
+    const std::optional<uint64_t> wanted = output_bytes(group, call);
+    if (!wanted) buffers.output.ignore();
+    prepare_block_call(request, group, call, given ? input(start_of_array(*given)) : nullptr,
+                       wanted ? output(arguments.element, start_of_array(*wanted)) : nullptr);
+  }
+
   void prepare_blocks() {
     const HaloSide sent(views.list, arguments.element.bytes);
     const HaloSide received(views.receives, arguments.element.bytes);
@@ -249,6 +285,7 @@ void prepare_collective(Request& request, Communicator& comm, const Arguments& a
   Preparation preparation{request, comm, arguments, views, buffers};
   if (arguments.function == Function::kSumTerms) return preparation.prepare_terms();
   if (arguments.function == Function::kSave) return preparation.prepare_part();
+  if (arguments.function >= Function::kAlltoall) return preparation.prepare_exchange();
   arguments.function == Function::kHalo ? preparation.prepare_blocks()
                                         : preparation.prepare_vector();
 }
