@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "simulation.hpp"
+#include "frame.hpp"
 
 namespace md {
 namespace {
@@ -17,6 +17,7 @@ struct Options {
   Model model;
   uint64_t steps = 200;
   uint64_t report_every = 50;
+  std::string frames;
   std::string checkpoint_file;
   uint64_t checkpoint_every = 50;
   // Gets lost ranks back. Measured on 5 namespaces, a kill cost 1.35 s in the median. Off because
@@ -30,37 +31,54 @@ struct Options {
   std::vector<std::string> crashes;  // Each as RANK@STEP, by the rank at the start. Once only.
 };
 
-// What a rank keeps from one communicator to the next. A restarted one begins with the crystal.
-struct Progress {
-  Snapshot latest;
-  bool finished = false;
-};
-
 bool leads_node(const Communicator& comm) {
   return comm.rank() == 0 || comm.node(comm.rank() - 1) != comm.node(comm.rank());
 }
 
-// Ranks need not agree on whether the last snapshot succeeded. If it did anywhere, it is right, so
-// all go on from the newest that any of them has, in memory or on its node's disk.
-void share_newest_snapshot(Communicator& comm, const Options& options, Snapshot& own) {
-  if (leads_node(comm) && !options.checkpoint_file.empty()) {
+// A rank's part is its atoms, and then one more whose id is the step. Every node also has the whole
+// state on its disk, if there is a file, since both copies of a part may be lost.
+void checkpoint(Communicator& comm, Simulation& simulation, const Options& options) {
+  std::vector<Atom> part = simulation.own_atoms();
+  part.push_back({.id = simulation.step()});
+  comm.save(part);
+  if (options.checkpoint_file.empty()) return;
+  const Snapshot all = simulation.snapshot();
+  if (leads_node(comm)) save(all, options.model, options.checkpoint_file);
+}
+
+// The cells may be dealt out anew, so every rank gets all atoms. Without a part it has the crystal.
+Snapshot restore(Communicator& comm, const Model& model) {
+  Snapshot all{0, std::vector<Atom>(model.atoms())};
+  try {
+    for (const lc_part& part : comm.restore().parts) {
+      const std::span atoms = latecomer::elements_of<Atom>(part);
+      for (const Atom& atom : atoms.first(atoms.size() - 1)) all.atoms[atom.id] = atom;
+      all.step = atoms.back().id;
+    }
+  } catch (const latecomer::Error& error) {
+    if (error.status() != LC_ERR_CHECKPOINT_LOST) throw;
+    if (comm.rank() == 0) std::fprintf(stderr, "%s\n", error.what());
+  }
+  const auto bytes = std::as_writable_bytes(std::span(all.atoms));
+  comm.allreduce(bytes, bytes, LC_BIT_OR);
+  all.step = comm.allreduce(all.step, LC_MAX);
+  return all.step > 0 ? all : crystal(model);
+}
+
+// From memory, or from any node's disk.
+Snapshot newest_snapshot(Communicator& comm, const Options& options) {
+  Snapshot own = restore(comm, options.model);
+  if (options.checkpoint_file.empty()) return own;
+  if (leads_node(comm)) {
     remove_drafts(options.checkpoint_file);
     std::optional<Snapshot> saved = load(options.model, options.checkpoint_file);
     if (saved && saved->step > own.step) own = std::move(*saved);
   }
   const auto [step, holder] = comm.allreduce(
       latecomer::Indexed<int64_t>{static_cast<int64_t>(own.step), comm.rank()}, LC_MAXLOC);
-  std::vector<Atom> atoms = own.atoms;  // After an error it would be undefined.
-  comm.broadcast(atoms, holder);
-  own = {static_cast<uint64_t>(step), std::move(atoms)};
-}
-
-// Every node keeps a copy, since any of them may be lost with its disk.
-void checkpoint(Communicator& comm, Simulation& simulation, const Options& options, Snapshot& own) {
-  own = simulation.snapshot();
-  if (!options.checkpoint_file.empty() && leads_node(comm)) {
-    save(own, options.model, options.checkpoint_file);
-  }
+  comm.broadcast(own.atoms, holder);
+  own.step = step;
+  return own;
 }
 
 bool was_restarted() {
@@ -83,12 +101,9 @@ void report(const Simulation& simulation) {
               fingerprint(std::as_bytes(simulation.density_map())));
 }
 
-void run_to_the_end(Communicator& comm, const Options& options, int first_rank,
-                    Progress& progress) {
+void run_to_the_end(Communicator& comm, const Options& options, int first_rank, bool& finished) {
   const bool speaks = comm.rank() == 0;
-  const bool checkpoints = !options.checkpoint_file.empty() || options.rejoin_s > 0;
-  share_newest_snapshot(comm, options, progress.latest);
-  Simulation simulation(comm, options.model, progress.latest);
+  Simulation simulation(comm, options.model, newest_snapshot(comm, options));
   if (speaks) {
     std::printf("%" PRIu64 " atoms on %d ranks, from step %" PRIu64 "\n", options.model.atoms(),
                 comm.size(), simulation.step());
@@ -98,19 +113,16 @@ void run_to_the_end(Communicator& comm, const Options& options, int first_rank,
     simulation.compute();
     misbehave(options, first_rank, simulation.step());
     simulation.exchange();
-    const bool reports = speaks && simulation.step() % options.report_every == 0;
-    if (reports || !options.local_completion) simulation.confirm();
-    if (reports) report(simulation);
-    if (checkpoints && simulation.step() % options.checkpoint_every == 0) {
-      checkpoint(comm, simulation, options, progress.latest);
-    }
+    const bool reports = simulation.step() % options.report_every == 0;
+    if ((reports && speaks) || !options.local_completion) simulation.confirm();
+    if (reports && speaks) report(simulation);
+    if (reports && !options.frames.empty()) write_frame(comm, simulation, options.frames);
+    if (simulation.step() % options.checkpoint_every == 0) checkpoint(comm, simulation, options);
   }
-  progress.latest = simulation.snapshot();
-  if (speaks) {
-    std::printf("final state %016" PRIx64 "\n",
-                fingerprint(std::as_bytes(std::span(progress.latest.atoms))));
-  }
-  progress.finished = true;
+  const Snapshot last = simulation.snapshot();
+  if (speaks)
+    std::printf("final state %016" PRIx64 "\n", fingerprint(std::as_bytes(std::span(last.atoms))));
+  finished = true;
   comm.barrier();  // Nobody leaves while another may still need it.
 }
 
@@ -138,15 +150,15 @@ void leave(Communicator& comm) {
 void run_through_failures(const Options& options) {
   Communicator comm = Communicator::init();
   const int first_rank = comm.rank();
-  Progress progress{crystal(options.model)};
+  bool finished = false;
   for (;;) {
     try {
-      run_to_the_end(comm, options, first_rank, progress);
+      run_to_the_end(comm, options, first_rank, finished);
       return leave(comm);
     } catch (const latecomer::Failed& failed) {
       if (failed.failure().cause != LC_CAUSE_LOST) throw;
       std::optional<Communicator> world = try_to_rejoin(comm, options);
-      if (!world && progress.finished && !failed.failure().agreed) return;  // The rest have left.
+      if (!world && finished && !failed.failure().agreed) return;  // The rest have left.
       // The verdict may come after the error. A rank that the others have given up throws here.
       if (!world) comm.await_verdict();
       comm = world ? std::move(*world) : comm.shrink();
@@ -170,6 +182,7 @@ void add_options(CLI::App& app, Options& options) {
       ->check(CLI::Range(0.01, 1e6) | CLI::Range(0, 0));
   app.add_option("--steps", options.steps);
   app.add_option("--report-every", options.report_every)->check(CLI::PositiveNumber);
+  app.add_option("--frames", options.frames, "At each report, write all atoms to FRAMES-STEP.xyz");
   app.add_option("--checkpoint", options.checkpoint_file, "A file to save to and to resume from");
   app.add_option("--checkpoint-every", options.checkpoint_every)->check(CLI::PositiveNumber);
   app.add_option("--rejoin", options.rejoin_s,

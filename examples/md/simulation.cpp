@@ -13,9 +13,6 @@ constexpr double pair_potential(double inverse_r6) { return 4 * inverse_r6 * (in
 constexpr double kPotentialAtCutoff =
     pair_potential(1 / (kCutoff * kCutoff * kCutoff * kCutoff * kCutoff * kCutoff));
 
-// Multiples of 2^-24 add without rounding while their sum stays below 2^29.
-double quantised(double energy) { return std::round(energy * 0x1p24) * 0x1p-24; }
-
 }  // namespace
 
 Simulation::Simulation(latecomer::Communicator& comm, const Model& model, const Snapshot& start)
@@ -38,7 +35,7 @@ Simulation::Simulation(latecomer::Communicator& comm, const Model& model, const 
 }
 
 void Simulation::compute() {
-  energies_ = {};
+  for (std::vector<double>& terms : terms_) terms.clear();
   std::ranges::fill(own_map_, 0);
   for (auto& [rank, peer] : peers_) peer.outgoing.clear();
   for (const int cell : own_cells_) {
@@ -83,8 +80,8 @@ void Simulation::advance(Atom& atom, const Pull& pull) {
     atom.position[axis] += atom.velocity[axis] * kTimeStep;
     atom.position[axis] -= std::floor(atom.position[axis] / box_edge_) * box_edge_;
   }
-  energies_[kKinetic] += quantised(kinetic);
-  energies_[kPotential] += quantised(pull.potential);
+  terms_[kKinetic].push_back(kinetic);
+  terms_[kPotential].push_back(pull.potential);
 }
 
 // Cloud in cell: an atom is shared among the four nearest columns.
@@ -104,7 +101,9 @@ void Simulation::exchange() {
   map_ = {};
   exchange_counts();
   unconfirmed_.push_back(start_atom_exchange());
-  unconfirmed_.push_back(comm_.iallreduce(energies_, energies_));
+  std::vector<double>& terms = terms_[kKinetic];  // Both sums go in one call.
+  terms.insert(terms.end(), terms_[kPotential].begin(), terms_[kPotential].end());
+  unconfirmed_.push_back(comm_.isum_terms(terms, energies_));
   unconfirmed_map_ = comm_.iallreduce_shared(own_map_);
   map_ = unconfirmed_map_->wait_local();  // The earlier two are then ready as well.
 
@@ -159,13 +158,17 @@ void Simulation::apply_thermostat() {
   }
 }
 
+std::vector<Atom> Simulation::own_atoms() {
+  confirm();
+  std::vector<Atom> atoms;
+  for (const int cell : own_cells_) std::ranges::copy(cells_[cell], std::back_inserter(atoms));
+  return atoms;
+}
+
 // Each atom has one owner, and is all zero bits on every other rank.
 Snapshot Simulation::snapshot() {
-  confirm();
   Snapshot all{step_, std::vector<Atom>(model_.atoms())};
-  for (const int cell : own_cells_) {
-    for (const Atom& atom : cells_[cell]) all.atoms[atom.id] = atom;
-  }
+  for (const Atom& atom : own_atoms()) all.atoms[atom.id] = atom;
   const auto bytes = std::as_writable_bytes(std::span(all.atoms));
   comm_.allreduce(bytes, bytes, LC_BIT_OR);
   return all;

@@ -9,8 +9,8 @@
 //
 // Latecomer's sums do not depend on who arrives when, so nothing here does. The trajectory does not
 // depend on the number of ranks either, which takes two things from this program: an atom's forces
-// are added in an order that the decomposition cannot change, and energies are rounded atom by atom
-// so that a rank's own subtotal is exact.
+// are added in an order that the decomposition cannot change, and the library is given the energy
+// of each atom, not a rank's subtotal.
 
 #include <latecomer/latecomer.hpp>
 #include <map>
@@ -31,6 +31,8 @@ class Simulation {
   void exchange();
   // Throws if the latest step has failed. This simulation is then of no more use.
   void confirm();
+  // As of a confirmed step.
+  std::vector<Atom> own_atoms();
   // Collective. Gives every rank all atoms, as of a confirmed step.
   Snapshot snapshot();
 
@@ -78,6 +80,7 @@ class Simulation {
   std::vector<std::vector<Atom>> cells_;         // Each by id. Far ones are empty.
   std::map<int, Peer> peers_;                    // By rank, this one included.
 
+  std::array<std::vector<double>, 2> terms_;  // Of each energy, one for each own atom.
   std::array<double, 2> energies_{};
   latecomer::Buffer<double> own_map_;
   latecomer::SharedResult<double> map_;

@@ -78,6 +78,20 @@ class MolecularDynamics(ProgramTest):
         self.assertEqual(self.output_of(finished).splitlines()[-2:],
                          self.output_of(run_job(6, 3, *MD)).splitlines()[-2:])
 
+    def test_goes_on_from_memory_after_losing_a_whole_node(self):
+        finished = run_job(6, 3, *MD, "--checkpoint-every", 20, "--crash", "2@25", "--crash", "3@25")
+        self.assertIn("on 4 ranks, from step 20", finished.stdout)
+        self.assertEqual(final_state(finished.stdout), final_state(self.output_of(run(*MD))))
+
+    def test_frames_are_the_same_on_any_number_of_ranks_and_show_the_crystal(self):
+        for ranks in (1, 7):
+            self.output_of(run_job(ranks, min(ranks, 3), BIN / "example-md", "--lattice", 4, "--steps", 2,
+                                   "--report-every", 1, "--frames", self.scratch / str(ranks)))
+        frames = [(self.scratch / f"{ranks}-1.xyz").read_text().splitlines() for ranks in (1, 7)]
+        self.assertEqual(frames[0], frames[1])
+        self.assertEqual(len(frames[0]), 2 + 4 * 4**3)
+        self.assertAlmostEqual(float(frames[0][1].split()[-1]), 1, delta=0.1)
+
     def test_local_completion_changes_no_bit_even_when_it_rolls_back(self):
         agreed = self.output_of(run_job(6, 3, *MD))
         local = (*MD, "--local-completion", "--late-us", 2000)
