@@ -102,7 +102,8 @@ contains
       if (form == 1) call ok(lc_alltoallv(comm, in, counts, out(:3 * rank), 0 * counts + rank))
       if (form == 2) call ok(lc_ialltoallv(comm, in, counts, 0 * counts + rank, request))
       if (form == 2) call ok(lc_wait(request, out(:3 * rank)))
-      call expect(rank /= 2 .or. all(out == cmplx([0, 0, 1, 1, 2, 2], [1, 2, 1, 2, 1, 2])), "alltoallv")
+      call expect(rank /= 2 .or. all(out == cmplx([0, 0, 1, 1, 2, 2], [1, 2, 1, 2, 1, 2])), &
+          "alltoallv")
       if (form == 1) call ok(lc_gather(comm, in(2:), out, 1))
       if (form == 2) call ok(lc_igather(comm, in(:2), 1, request))
       if (form == 2) call ok(lc_wait(request, out))
