@@ -2,16 +2,19 @@
 //
 //     checkpoint_client FOLDER rejoin|shrink blocking|request [RANK:CALL:POINT:ACTION ...]
 //
-// CALL is the step that is saved, or `r` for a restore after a failure. The fault strikes at that
-// POINT of the call: its n-th allocation or release of memory in this process, of which every stage
-// has some, or its return if it has fewer. ACTION is `kill`, `kill-node` or `stop`.
+// CALL is the step that is saved, `r` for a restore after a failure, or `w` for the work of a step,
+// which is done only then. The fault strikes at that POINT of the call: its n-th allocation or
+// release of memory in this process, of which every stage has some, or its return if it has fewer.
+// ACTION is `kill`, `kill-node` or `stop`.
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <cmath>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
@@ -77,6 +80,7 @@ class Client {
   }
 
   void save(uint64_t step) {
+    if (step > 1 && faults_.front().find(":w:") != std::string::npos) work();
     const std::vector<uint64_t> part = part_of(step, comm_.id(), comm_.rank());
     log(fmt::format("saving {} {}", step, comm_.rank()));
     arm(std::to_string(step));
@@ -84,6 +88,30 @@ class Client {
     const bool strikes = points_left.exchange(-1) >= 0;
     log(fmt::format("saved {}", step));
     if (strikes) strike_after_return();
+  }
+
+  // A sum of the same terms on any number of ranks, an all-to-all, a gather and a scatter.
+  void work() {
+    const int rank = comm_.rank();
+    std::vector<double> terms;
+    for (int i = rank; i < 3000; i += comm_.size())
+      terms.push_back(std::ldexp(i % 7 - 2.9, i % 90));
+    std::vector<int> blocks(comm_.size());
+    for (int to = 0; to < comm_.size(); ++to) blocks[to] = 100 * rank + to;
+    std::array own{rank};
+    const auto report = [&](const std::string& event) {
+      const int64_t left = points_left.exchange(-1);
+      log(event);
+      points_left = left;
+    };
+    arm("w");
+    report(fmt::format("summed {:a}", comm_.sum_terms(terms)));
+    comm_.alltoall(blocks, blocks);
+    report(fmt::format("exchanged {} {}", rank, fmt::join(blocks, " ")));
+    comm_.gather(own, blocks, 0);
+    comm_.scatter(blocks, own, 0);
+    report(fmt::format("scattered {} {}", rank, own[0]));
+    if (points_left.exchange(-1) >= 0) strike_after_return();
   }
 
   // Returns the step.

@@ -6,6 +6,7 @@ CI strikes every few points. LC_TEST_EVERY_POINT=1 strikes all.
 from __future__ import annotations
 
 import itertools
+import math
 import os
 import signal
 import subprocess
@@ -153,6 +154,25 @@ class InARestore(Faults):
         self.at_each_point(trial, 2)
         self.assertEqual(sum(line[3] == "lost" for line in trial(0)), 4)
         self.assertFalse(any(line[3] == "lost" for line in trial(AT_RETURN)), "it made no second copies")
+
+
+class InOtherCalls(Faults):
+    def test_every_success_is_right_before_and_after_a_shrink(self) -> None:
+        total = math.fsum(math.ldexp(i % 7 - 2.9, i % 90) for i in range(3000))
+
+        def trial(point: int) -> list[list[str]]:
+            log = self.play(5, 3, "shrink", "blocking", f"2:w:{point}:kill-node")
+            for _, size, _, event, *rest in log:
+                if event == "summed":
+                    self.assertEqual(float.fromhex(rest[0]), total)
+                elif event == "exchanged":
+                    self.assertEqual(rest[1:], [str(100 * sender + int(rest[0])) for sender in range(int(size))])
+                elif event == "scattered":
+                    self.assertEqual(rest[0], rest[1])
+            self.assertTrue(any(line[3] == "scattered" and line[1] != "5" for line in log))
+            return log
+
+        self.at_each_point(trial)
 
 
 if __name__ == "__main__":
