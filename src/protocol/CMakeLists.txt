@@ -60,6 +60,7 @@ lc_component(recovery
     detection/proxy_heartbeats.cpp
     detection/quiet_peers.cpp
     detection/stopped_peers.cpp
+    detection/time_limits.cpp
     recovery/accusations.cpp
     recovery/archive.cpp
     recovery/blame.cpp
@@ -76,6 +77,7 @@ lc_component(recovery
     recovery/quarantine.cpp
     recovery/rank_set.cpp
     recovery/recovery.cpp
+    recovery/recovery_alibis.cpp
     recovery/recovery_board.cpp
     recovery/recovery_sending.cpp
     recovery/recovery_state.cpp

@@ -9,8 +9,6 @@ namespace lc::protocol::recovery {
 
 namespace {
 
-constexpr size_t kEarlyGossipKept = 64;
-
 Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) {
   Archive::Recipients recipients{member.members[first]};
   for (const Rank rank : member.layout->ranks_on(member.layout->node_of(first))) {
@@ -154,7 +152,10 @@ void Supervisor::handle_lost(JobRank peer, const std::string& reason, Time real_
       const auto ranks = culprit == Culprit::kPeer ? std::span(&*rank, 1) : layout.ranks_on(node);
       recover(watched).complain({LC_CAUSE_LOST, {ranks.begin(), ranks.end()}, detail}, false);
       if (has_waited) watched.recovery->note_trouble(resumed_at_ - timing_.heartbeat);
-      if (culprit == Culprit::kPeer) continue;
+      if (culprit == Culprit::kPeer) {
+        watched.recovery->note_gone(*rank);
+        continue;
+      }
       watched.recovery->note_trouble(stalled_since(peer));
       if (watched.member.is_local(*rank)) continue;
       const NodeId other_end =
@@ -204,9 +205,8 @@ Time Supervisor::set_time(Time real_now) {
 Recovery& Supervisor::recover(Watched& watched) {
   std::unique_ptr<Recovery> fresh;
   if (!watched.recovery) {
-    const Deadline deadline(watched.member.board(), timing_, clock_, watched.joined_at);
-    fresh = std::make_unique<Recovery>(watched.member, timing_, courier_, is_running_, deadline,
-                                       was_paused(), clock_.now());
+    fresh = std::make_unique<Recovery>(watched.member, timing_, courier_, is_running_, clock_,
+                                       watched.joined_at, was_paused());
     // This alarm may be of a second fault, and the first still unreported.
     fresh->note_trouble(std::min(watched.silent_since, clock_.now()));
   }
@@ -256,8 +256,10 @@ void Supervisor::handle(JobRank from, const UnknownComm& unknown) {
 
 void Supervisor::handle(JobRank from, const Withdrawal& withdrawal) {
   archive_.declined(from, withdrawal.comm);
-  with_sender(withdrawal.comm, from,
-              [&](Watched& watched, Rank rank) { recover(watched).handle_withdrawal(rank); });
+  with_sender(withdrawal.comm, from, [&](Watched& watched, Rank rank) {
+    recover(watched).handle_withdrawal(rank);
+    if (withdrawal.is_tacit) watched.recovery->note_trouble(clock_.now() - timing_.time_to_shrink);
+  });
 }
 
 // A process relays or answers an indirect probe only while the communicator is healthy here, or not
@@ -305,36 +307,6 @@ void Supervisor::handle(JobRank from, const Step& step) {
   });
 }
 
-bool Supervisor::tell_if_over(JobRank to, CommId comm) {
-  if (archive_.tell(to, comm)) return true;
-  if (watched_.contains(comm)) return false;
-  const bool withdrawn = withdrawals_.covers(comm);
-  if (!withdrawn) {
-    unknown_.insert(comm);
-  } else if (withdrawals_.tell(comm, clock_.now())) {
-    courier_.send(to, comm, encode(Withdrawal{comm}));
-  }
-  return withdrawn;
-}
-
-void Supervisor::keep_early(JobRank from, const StateGossip& gossip) {
-  for (auto& [sender, kept] : early_gossip_) {
-    if (kept.comm != gossip.comm) continue;
-    kept.state.merge(gossip.state);
-    return;
-  }
-  if (early_gossip_.size() == kEarlyGossipKept) early_gossip_.pop_front();
-  early_gossip_.emplace_back(from, gossip);
-}
-
-void Supervisor::replay_early_gossip() {
-  for (auto at = early_gossip_.begin(); at != early_gossip_.end();) {
-    const bool joined = watched_.contains(at->second.comm);
-    if (joined) handle(at->first, at->second);
-    at = joined ? early_gossip_.erase(at) : std::next(at);
-  }
-}
-
 Time Supervisor::advance_quarantine(Time now) {
   if (now >= quarantine_.round_due_at()) {
     quarantine_.begin_round();
@@ -364,6 +336,11 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   for (const BrokenLink& link :
        quiet_.links(watched.member, timing_, is_behind_queue(now), is_largest, now))
     watched.recovery->report(link);
+  for (const Rank partner : watched.member.partners()) {
+    const JobRank process = watched.member.members[partner];
+    watched.recovery->judge_partner(partner, detector_.heard_at(process).value_or(now),
+                                    detector_.node_was_whole_at(process), now);
+  }
   const Time due_at = watched.recovery->advance(now);
   const RecoveryState& known = watched.recovery->known();
   const bool first_report =
@@ -371,7 +348,7 @@ Time Supervisor::advance_recovery(CommId comm, Time now) {
   if (first_report || known.conclusive()) archive_recovery(watched);
   if (first_report) {
     Outcome outcome = watched.recovery->outcome();
-    if (!outcome.agreed && !known.ended) withdrawals_.add(comm, now + timing_.time_to_shrink);
+    if (!outcome.agreed && !known.ended) withdrawals_.add_tacit(comm, now + timing_.time_to_shrink);
     if (!known.ended) error_due_at_ = watched.recovery->give_up_at();
     outcomes_.emplace_back(comm, std::move(outcome));
   }

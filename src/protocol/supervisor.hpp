@@ -28,6 +28,7 @@
 #include "protocol/detection/proxy_heartbeats.hpp"
 #include "protocol/detection/quiet_peers.hpp"
 #include "protocol/detection/stopped_peers.hpp"
+#include "protocol/detection/time_limits.hpp"
 #include "protocol/recovery/archive.hpp"
 #include "protocol/recovery/lockstep.hpp"
 #include "protocol/recovery/quarantine.hpp"
@@ -128,7 +129,7 @@ class Supervisor {
     Time joined_at{};
     Time lagged_at = kLongAgo;   // When that node was last still to come.
     Time silent_since = kNever;  // The peer that has been overdue for longest.
-    Duration patience{0};        // With a silent peer on another node.
+    Duration patience{0};        // With a silent peer.
     std::vector<Time> pulses;    // Of the ranks that follow this one on its node.
     IndirectProbes indirect_probes;
     std::array<NodeProbe, 2> node_probes;  // By Side, if this is the node's first rank.
@@ -146,6 +147,11 @@ class Supervisor {
       if (reported) return Phase::kReported;
       return recovery->known().urgent ? Phase::kUrgent : Phase::kFrozen;
     }
+  };
+
+  // Of the data to one peer.
+  struct Stall : Spell {          // Of the transport's reports.
+    Time relayed_since = kNever;  // The peer answers through other nodes.
   };
 
   Time set_time(Time real_now);
@@ -171,7 +177,8 @@ class Supervisor {
   void replay_early_gossip();
 
   void run_round(Time now);
-  bool node_is_well(Time now) const;
+  Detector::OwnNode look_at_own_node(Time now) const;
+
   void check_peers(Watched& watched, Time now);
   void check_local_ranks(Watched& watched, Time now);
   void check_partners(Watched& watched, Time now);
@@ -188,6 +195,7 @@ class Supervisor {
   void note_silence(Watched& watched, Rank peer, Duration left, Time now);
   void advance_node_probes(Watched& watched, Time now);
   void check_stalled(Watched& watched, Rank peer, Time now);
+  Duration unseen_age_of_link(Watched& watched, Rank peer, Duration unanswered, Time now);
   Duration silence_limit(const Membership& member, Rank peer) const;
   bool may_be_starting(const Membership& member, Rank peer) const;
   Time last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const;
@@ -220,7 +228,8 @@ class Supervisor {
   // Final states on communicators that this process has not joined yet; their senders may soon be
   // gone.
   std::deque<std::pair<JobRank, StateGossip>> early_gossip_;
-  std::map<JobRank, Spell> stalls_;  // Of the transport's reports.
+  std::map<JobRank, Stall> stalls_;
+  std::optional<Duration> for_verdict_;  // As last found in any communicator.
   std::vector<std::pair<CommId, Outcome>> outcomes_;
   std::set<CommId> unknown_;
   Time round_due_at_{0};

@@ -23,7 +23,7 @@ void Supervisor::run_round(Time now) {
   ingress_.judge();
   for (auto& [comm, watched] : watched_) {
     const Membership& member = watched.member;
-    member.board().beat(member.layout->local_index(member.self), clock_.to_real(now));
+    member.board().beat_for_self(clock_.to_real(now));
     if (const Seq last = member.ledger->committed(); std::exchange(watched.committed, last) != last)
       watched.committed_at = now;
     if (watched.phase() == Phase::kHealthy && member.ledger->frozen()) recover(watched);
@@ -36,7 +36,7 @@ void Supervisor::run_round(Time now) {
   }
   if (proxies_.finish_round(sink_, clock_.to_real(now)))
     round_due_at_ = std::min(round_due_at_, now + timing_.probe);
-  detector_.finish_round(now, node_is_well(now));
+  detector_.finish_round(now, round_due_at_, look_at_own_node(now));
   if (now >= warming_due_at_ && !watched_.empty()) {
     keep_paths_warm();
     warming_due_at_ = now + timing_.keep_warm;
@@ -51,16 +51,21 @@ bool Supervisor::needs(JobRank process) const {
 }
 
 // Only the few ranks that have partners go to the trouble of finding out.
-bool Supervisor::node_is_well(Time now) const {
+Detector::OwnNode Supervisor::look_at_own_node(Time now) const {
+  Detector::OwnNode node{
+      .whole_at = clock_.to_real(now), .pulses_at = clock_.to_real(now), .knows_no_failure = true};
   for (const auto& [comm, watched] : watched_) {
     if (watched.reported || watched.member.layout->node_count() == 1) continue;
-    if (watched.recovery || watched.member.partners().empty()) return false;
+    const bool has_partners = !watched.member.partners().empty();
+    node.knows_no_failure &= has_partners && !watched.recovery;
     const RecoveryBoard board = watched.member.board();
-    for (uint32_t index = 0; index < watched.member.local_ranks().size(); ++index) {
-      if (clock_.to_real(now) - board.pulse(index) >= timing_.proxy) return false;
+    for (uint32_t index = 0; has_partners && index < watched.member.local_ranks().size(); ++index) {
+      node.pulses_at = std::min(node.pulses_at, board.pulse(index));
+      node.whole_at =
+          std::min(node.whole_at, board.takes_part(index) ? board.pulse(index) : kLongAgo);
     }
   }
-  return true;
+  return node;
 }
 
 void Supervisor::check_peers(Watched& watched, Time now) {
@@ -79,28 +84,34 @@ void Supervisor::check_peers(Watched& watched, Time now) {
   if (is_behind_queue(now)) announce_queue(watched);
 }
 
-// A verdict takes about four round trips. A queue is crossed only once, since the node behind it
-// need not answer. After a long pause the limit is short, so that the quarantine can be too.
+// A new communicator begins with what this process has found in the others.
 void Supervisor::note_paths(Watched& watched) {
   const Membership& member = watched.member;
+  RecoveryBoard::Link& link = member.board().link();
   Duration least_lag = kNever;
-  Duration needed{0};
+  RoundTrips slowest;
   for (const Rank partner : member.partners()) {
     const PathDelay& path = detector_.path_to(member.members[partner]);
     if (!path.is_known()) continue;
     least_lag = std::min(least_lag, path.lag());
-    needed = std::max({needed, 4 * path.usual_round_trip(), path.round_trip()});
+    slowest = {std::max(slowest.usual, path.usual_round_trip()),
+               std::max(slowest.standing, path.standing_round_trip()),
+               std::max(slowest.quickest, path.quickest_round_trip())};
   }
-  needed += timing_.time_for_work(watched_.size());
-  const bool measured = least_lag != kNever;
-  if (measured) member.board().link().lag = least_lag;
-  const Duration patience =
-      measured && !quarantine_.lasts()
-          ? std::max(timing_.longest_silence - needed, timing_.shortest_silence)
-          : timing_.silence;
+  if (least_lag != kNever) {
+    link.lag = least_lag;
+    for_verdict_ =
+        std::max(time_for_verdict(timing_, slowest, member.layout->node_count()), Duration(1));
+    link.for_verdict = *for_verdict_;
+  } else if (const Duration found = link.for_verdict; found > Duration(0)) {
+    for_verdict_ = found;
+  }
+  const auto for_verdict = member.layout->node_count() == 1 ? Duration(0) : for_verdict_;
+  const Duration allowed =
+      patience(timing_, quarantine_.lasts() ? std::nullopt : for_verdict, watched_.size());
   // The first heartbeat to come through a new queue must not cut short the wait for the others.
   const bool waiting = watched.silent_since != kNever && !quarantine_.lasts();
-  watched.patience = waiting ? std::max(watched.patience, patience) : patience;
+  watched.patience = waiting ? std::max(watched.patience, allowed) : allowed;
 }
 
 // A stopped rank that is waited for watches nobody, so the one after it is watched from here.
@@ -114,7 +125,8 @@ void Supervisor::check_local_ranks(Watched& watched, Time now) {
     const uint32_t index = member.watched_index(i);
     const Time pulse = board.pulse(index);
     if (std::exchange(watched.pulses[i], pulse) != pulse) {
-      detector_.heard(member.members[local[index]], now);
+      const Duration age = std::clamp(clock_.to_real(now) - pulse, Duration(0), timing_.heartbeat);
+      detector_.heard(member.members[local[index]], now - age);
     }
     // A process that is alive only in other communicators may have withdrawn from this one, and
     // says so only when asked.
@@ -261,30 +273,24 @@ Detector::Silence Supervisor::measure_silence(const Membership& member, Rank pee
 Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Silence& silence,
                                Time now) {
   const Membership& member = watched.member;
-  const Duration limit = silence_limit(member, peer);
   const Duration unvouched = watched.indirect_probes.unvouched(peer, now);
-  const Duration since_heard = std::min(silence.total, unvouched);
-  if (member.is_local(peer)) return limit - since_heard;
+  SilentPeer silent{.patience = watched.patience,
+                    .grace = silence_limit(member, peer) - timing_.silence,
+                    .unheard = std::min(silence.total, unvouched),
+                    .since_sent = std::min(silence.since_sent(), unvouched),
+                    .last_lag = last_lag(member, peer, silence.total)};
+  const Time heard_at = now - silent.unheard;
+  silent.own_pause = clock_.to_real(heard_at) - clock_.real_time_of(heard_at);
+  if (member.is_local(peer)) {
+    silent.patience = std::max(silent.patience, timing_.silence);
+    return recovery::time_left(timing_, silent);
+  }
   ingress_.note_heartbeat(clock_.to_real(now - silence.since_sent()), clock_.to_real(now));
   // A lagging node's first heartbeat may come only after the commit that it has made possible.
   if (watched.some_node_lags && member.ledger->committed() == 0) watched.lagged_at = now;
-  const Duration allowance = limit - timing_.silence;
-  const Time heard_at = now - since_heard;
-  // A queue drains while this process is paused, so only the time for a peer to resume is kept.
-  const Duration paused = clock_.to_real(heard_at) - clock_.real_time_of(heard_at);
-  const Duration patience =
-      std::max(watched.patience - paused, std::min(watched.patience, timing_.silence));
-  const Duration left = patience - since_heard;
-  if (watched.lagged_at < heard_at && !ingress_.saw_queue_since(clock_.to_real(heard_at)))
-    return allowance + left;
-  const Duration longest =
-      is_behind_queue(now) ? timing_.silence_on_busy_link : timing_.longest_silence;
-  const Duration while_queued = longest - std::min(silence.since_sent(), unvouched);
-  // The patience may date from before the queue, and so outlast the deadline.
-  const Duration until_deadline = std::max(timing_.give_up - last_lag(member, peer, silence.total),
-                                           std::min(patience, timing_.silence)) -
-                                  since_heard;
-  return allowance + std::min(std::max(left, while_queued), until_deadline);
+  if (watched.lagged_at >= heard_at || ingress_.saw_queue_since(clock_.to_real(heard_at)))
+    silent.queue = is_behind_queue(now) ? SilentPeer::Queue::kStill : SilentPeer::Queue::kMeanwhile;
+  return recovery::time_left(timing_, silent);
 }
 
 // The first heartbeat ring links neighbouring nodes, through each node's first rank.
@@ -303,7 +309,12 @@ void Supervisor::advance_node_probes(Watched& watched, Time now) {
     NodeProbe& node_probe = watched.node_probes[static_cast<size_t>(side)];
     round_due_at_ =
         std::min(round_due_at_, node_probe.advance(member, member.neighbour(side), detector_, now));
-    if (node_probe.found_nobody() && watched.recovery) recover(watched).accuse(side);
+    if (!watched.recovery) continue;
+    // The node may only have stalled, unless there is more against it.
+    const Duration longer = watched.recovery->is_struck(member.neighbour(side))
+                                ? Duration(0)
+                                : watched.patience - timing_.silence;
+    if (node_probe.found_nobody(longer, now)) recover(watched).accuse(side);
   }
 }
 
@@ -324,8 +335,8 @@ bool Supervisor::may_be_starting(const Membership& member, Rank peer) const {
 Time Supervisor::last_sign_of_life(Watched& watched, Rank peer, Duration silence, Time now) const {
   const Membership& member = watched.member;
   const Duration allowance = silence_limit(member, peer) - timing_.silence;
-  // Pulses are read once a round, and a watch begins with one.
-  const bool seen_late = member.is_local(peer) || !detector_.in_contact(member.members[peer]);
+  // A watch begins with a round.
+  const bool seen_late = !detector_.in_contact(member.members[peer]);
   return now + allowance - std::min(silence, watched.indirect_probes.unvouched(peer, now)) -
          (seen_late ? timing_.heartbeat : Duration(0));
 }

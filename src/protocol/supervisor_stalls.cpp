@@ -31,28 +31,40 @@ Duration Supervisor::time_in_long_queues(const Membership& member, Rank peer) {
   return was_quick ? Duration(0) : 2 * detector_.long_queues().round_trip(clock_.real_now());
 }
 
+// A link may have died while this process was paused, and only this process can find that out. But
+// if the peer answers no relay either, others have watched it meanwhile, and it may just have
+// stalled.
+Duration Supervisor::unseen_age_of_link(Watched& watched, Rank peer, Duration unanswered,
+                                        Time now) {
+  if (now - resumed_at_ >= timing_.stalled_link || unanswered < timing_.indirect)
+    return Duration(0);
+  if (!watched.recovery)
+    watched.indirect_probes.probe(watched.member, peer, timing_, courier_, now);
+  Time& relayed_since = stalls_.at(watched.member.members[peer]).relayed_since;
+  if (relayed_since < now - unanswered) relayed_since = kNever;
+  if (watched.indirect_probes.unvouched(peer, now) < unanswered - timing_.heartbeat)
+    relayed_since = std::min(relayed_since, now);
+  // A peer that has just resumed answers both ways.
+  return relayed_since <= now - timing_.heartbeat ? paused_for_ : Duration(0);
+}
+
 // Only the path is in question, so any rank at its far end may answer.
 void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Membership& member = watched.member;
   const JobRank process = member.members[peer];
   const Duration unanswered =
       measure_silence(member, peer, Detector::Contact::kProbes, now).unanswered;
-  // A stall may be older than it seems, by as long as this process was paused.
-  const Duration unseen = now - resumed_at_ < timing_.stalled_link ? paused_for_ : Duration(0);
-  const Duration longest = timing_.stalled_link - timing_.time_for_work(watched_.size());
-  const Duration limit = may_be_starting(member, peer)
-                             ? timing_.startup_silence
-                             : std::max(timing_.silence, longest - unseen);
-  // While the answers may be behind a queue, partners' silence sets the limit.
+  const Duration limit =
+      may_be_starting(member, peer)
+          ? timing_.startup_silence
+          : link_limit(timing_, unseen_age_of_link(watched, peer, unanswered, now),
+                       watched_.size());
   const Duration in_queues = time_in_long_queues(member, peer);
-  const bool queued =
+  const bool is_queued =
       is_behind_queue(now) || (in_queues > Duration(0) && unanswered < limit + in_queues);
   const Time since = stalled_since(process);
-  // If the answers stop only later, that is a second fault, and the stall's time runs on.
-  const Duration left_of_stall =
-      std::max(limit + timing_.probe - (now - since), timing_.shortest_silence - unanswered);
   const Duration left =
-      std::max(std::min(limit - unanswered, left_of_stall), queued ? timing_.probe : Duration(0));
+      recovery::time_left(timing_, StalledLink{limit, now - since, unanswered, is_queued});
   const Time answered_at = now - std::min(unanswered, timing_.stalled_link);
   if (left <= Duration(0)) {
     suspect(watched, peer, unanswered, answered_at);

@@ -90,7 +90,7 @@ void StartWatch::advance(protocol::recovery::Supervisor& supervisor, Time now) {
   if (now - advanced_at_ < timing_.probe) return;
   const Duration elapsed = std::min(now - std::exchange(advanced_at_, now), timing_.longest_gap);
   starting_for_ += elapsed;
-  const Duration usual = std::max(timing_.longest_silence - timing_.heartbeat, kLeastPatience);
+  const Duration usual = std::max(timing_.absence_at_start, kLeastPatience);
   // The trial has taken several round trips, and has waited for the busiest machine.
   const Duration at_first = std::max(usual, 2 * roster_.time_of_trial) + timing_.path_setup;
   for (const JobRank peer : supervisor.unheard_neighbours()) {

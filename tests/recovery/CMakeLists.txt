@@ -4,7 +4,7 @@ if(NOT LATECOMER_SANITIZE MATCHES thread)
   target_sources(recovery_test PRIVATE
     crowded_test.cpp recent_use_test.cpp recovery_state_test.cpp overlay_test.cpp roll_call_test.cpp
     blame_test.cpp courier_test.cpp narrow_link_test.cpp stop_and_go_test.cpp stopped_peers_test.cpp supervisor_test.cpp
-    roll_test.cpp many_nodes_test.cpp roll_closing_test.cpp standing_queue_test.cpp)
+    roll_test.cpp many_nodes_test.cpp roll_closing_test.cpp standing_queue_test.cpp time_limits_test.cpp)
 endif()
 lc_test(watchdog SOURCES process_state_test.cpp watchdog_test.cpp LINKS lc_watchdog)
 add_subdirectory(sim)

@@ -10,7 +10,7 @@ namespace {
 void expect_verdicts_everywhere(NarrowJob& job, JobRank nodes, size_t comms) {
   const JobRank paused = nodes - 1;
   job.stopped = {paused};
-  job.run(1500ms);
+  job.run(1570ms);
   for (JobRank rank = 0; rank < paused; ++rank) {
     ASSERT_EQ(job.verdicts_at(rank, paused), comms) << "on rank " << rank;
     job.stopped.insert(rank);

@@ -116,7 +116,7 @@ class CrowdedJob {
 
 TEST(Crowded, AKilledRankIsKnownToAllInTime) { EXPECT_LT(CrowdedJob().lose(1000, true), 300ms); }
 
-TEST(Crowded, APausedRankIsKnownToAllInTime) { EXPECT_LT(CrowdedJob().lose(1000, false), 1100ms); }
+TEST(Crowded, APausedRankIsKnownToAllInTime) { EXPECT_LT(CrowdedJob().lose(1000, false), 1500ms); }
 
 // All of a node's ranks read each post.
 TEST(Crowded, FewRanksOfANodePostOnItsBoard) {

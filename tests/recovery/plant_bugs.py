@@ -59,6 +59,12 @@ BUGS = {
     "a node is accused although a rank of it answers": (
         "detection/node_probe.cpp", "any_of(ranks, answered)", "all_of(ranks, answered)"),
     "a rank that was paused returns accusations": ("recovery/recovery.cpp", "!was_paused_ &&", ""),
+    "a node that has stalled gets no alibi": (
+        "recovery/recovery_alibis.cpp", "&& !is_struck(node)", "&& false", "--stalling"),
+    "a roll call ends before an early stall does": (
+        "recovery/coordinator.cpp", "now >= stalls_end ||", "true ||", "--stalling"),
+    "a fault's own victims get an alibi": (
+        "recovery/recovery_alibis.cpp", "whole_at > deadline_.began_at() + timing_.alibi", "whole_at > kLongAgo"),
     "a rank that is late in joining is blamed": (
         "recovery/recovery.cpp", "excused_.insert(from);", ""),
     "a paused rank counts its own absence": (
@@ -68,7 +74,7 @@ BUGS = {
     "any heartbeat clears a stalled link": (
         "detection/detector.cpp", "if (heartbeat.is_reply) peer.answered_at", "peer.answered_at"),
     "a stalled link is waited for without end": (
-        "supervisor_stalls.cpp", "std::min(limit - unanswered, left_of_stall)", "limit"),
+        "detection/time_limits.cpp", "std::min(link.limit - link.unanswered, left_of_stall)", "link.limit"),
     "a stopped rank is stood in for": ("detection/proxy_heartbeats.cpp", "is_running_(process)", "true"),
     "a stopped rank is excused from the roll call": (
         "recovery/recovery.cpp", "is_running_(member_.members[rank])", "true"),

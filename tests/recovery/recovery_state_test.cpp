@@ -39,6 +39,7 @@ RecoveryState some_state(Dice& dice) {
     k.links.insert({sign, static_cast<uint8_t>(dice.below(3)), node, other,
                     static_cast<BrokenLink::Standing>(dice.below(3))});
   }
+  k.note_gone(RankSet(some_ranks(dice, 200, dice.one_of({0, 2, 50}))));
   k.beset = dice.below(8);
   k.some_node_is_beset = k.beset != 0;
   k.complain({dice.one_of({LC_CAUSE_LOST, LC_CAUSE_ABORTED}), some_ranks(dice, 3, 50), "why"});

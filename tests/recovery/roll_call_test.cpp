@@ -193,7 +193,7 @@ TEST(RollCall, ANodeThatWasPausedDoesNotReturnAccusations) {
   QueuedJob job(20ms);
   job.stop(ranks_on(1));
   job.stop(ranks_on(3));
-  job.run(1150ms);
+  job.run(1300ms);
   job.stopped = {};
   job.run(1s);
   EXPECT_THAT(job.gossip.accusations.singled_out(), ElementsAre(1, 3));

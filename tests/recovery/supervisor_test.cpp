@@ -249,7 +249,7 @@ TEST(Supervisor, ASurvivorWithoutAVerdictDoesNotKeepTheShrinkWaiting) {
 }
 
 TEST(Supervisor, ItsOwnShrinkMayBeginAMomentAfterTheOthersHaveAskedForIt) {
-  for (const Duration delay : {300ms, 700ms}) {
+  for (const Duration delay : {300ms, 1200ms, 1500ms}) {
     Job job(5);
     job.watch(1, {0, 1, 2, 3, 4});
     job.stopped = {4};
@@ -261,7 +261,7 @@ TEST(Supervisor, ItsOwnShrinkMayBeginAMomentAfterTheOthersHaveAskedForIt) {
     job.staying_out = {3};
     job.watch(id_after_shrink(1), {0, 1, 2, 3});
     job.run(delay);
-    const bool is_in_time = delay < 400ms;
+    const bool is_in_time = delay < 1300ms;
     EXPECT_EQ(job.frozen(id_after_shrink(1), 0), !is_in_time);
     EXPECT_EQ(job.at(3).begin_overtime(1, job.now), is_in_time);
     job.run(200ms);

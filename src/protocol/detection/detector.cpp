@@ -44,6 +44,7 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask),
                 std::max(clock_.to_real(now) - asked_at, Duration(0)), now);
   peer.heard_at = now;
+  peer.whole_at = now - peer.path.lag() - heartbeat.impaired_units * timing_.unit;
   peer.asked_at = std::max(peer.asked_at, asked_at);
   if (!heartbeat.comms.empty()) peer.watched_back_at = now;
   if (heartbeat.is_reply) peer.answered_at = now;
@@ -55,7 +56,16 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
 }
 
 void Detector::send_reply(JobRank to) {
-  sink_.send(to, encode(Heartbeat{false, next_serial(), {}, true, false, echo_for(to)}));
+  sink_.send(
+      to, encode(Heartbeat{
+              false, next_serial(), {}, true, false, echo_for(to), {}, impaired_units(peek(to))}));
+}
+
+uint16_t Detector::impaired_units(const Peer& peer) const {
+  const Time heard_at = clock_.real_time_of(peer.heard_at.value_or(kLongAgo));
+  const Time now = clock_.real_now();
+  if (now - heard_at < timing_.indirect && now - whole_at_ < timing_.indirect) return 0;
+  return std::min<int64_t>((now - std::min(heard_at, whole_at_)) / timing_.unit, UINT16_MAX);
 }
 
 void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {
@@ -112,14 +122,18 @@ Detector::Silence Detector::expect(JobRank peer, CommId comm, Contact contact, T
   return state.silence(now, probed);
 }
 
-void Detector::finish_round(Time now, bool node_is_well) {
+void Detector::finish_round(Time now, Time next_round_at, OwnNode node) {
+  whole_at_ = node.whole_at;
+  const bool node_is_well =
+      node.knows_no_failure && clock_.to_real(now) - node.pulses_at < timing_.proxy;
   for (const JobRank peer : expected_) {
     Peer& state = peers_[peer];
     const bool probed = state.contact == Contact::kProbes;
     const bool overdue = state.silence(now, probed).since_sent() >= timing_.overdue;
     // A round comes early when any peer is overdue, but the other peers keep their usual pace.
     const bool due =
-        now - state.sent_at >= (overdue ? timing_.quick_probe : timing_.early_heartbeat);
+        now - state.sent_at >= (overdue ? timing_.quick_probe : timing_.early_heartbeat) ||
+        next_round_at - state.sent_at > timing_.heartbeat + timing_.poll;
     std::vector<CommId> comms = std::exchange(state.comms, {});
     if (due && (overdue || state.contact != Contact::kSharedMemory)) {
       const bool one_sided = probed || now - state.watched_back_at >= timing_.overdue;
@@ -145,7 +159,8 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
     peer.comms_named += most;
   }
   sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well,
-                                  echo_for(to), long_queues_.news(clock_.real_now())}));
+                                  echo_for(to), long_queues_.news(clock_.real_now()),
+                                  impaired_units(peer)}));
 }
 
 }  // namespace lc::protocol::recovery

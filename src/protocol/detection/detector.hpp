@@ -35,10 +35,20 @@ class Detector {
     Duration since_sent() const { return total + queued; }
   };
 
+  // What heartbeats say of this process's node.
+  struct OwnNode {
+    Time whole_at = kLongAgo;   // All its ranks take part, and have run since this real time.
+    Time pulses_at = kLongAgo;  // The same, with any that have not joined.
+    bool knows_no_failure = false;
+  };
+
   Detector(const Timing& timing, const RunningClock& clock, DatagramSink& sink)
       : timing_(timing), clock_(clock), sink_(sink) {}
 
-  void heard(JobRank peer, Time now) { peers_[peer].heard_at = now; }
+  void heard(JobRank peer, Time at) {
+    std::optional<Time>& heard_at = peers_[peer].heard_at;
+    heard_at = std::max(at, heard_at.value_or(at));
+  }
   // Returns whether it is news, and has not been overtaken.
   bool handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
   void handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now);
@@ -52,6 +62,12 @@ class Detector {
   // Whether `peer` has been heard since it was last taken under watch.
   bool in_contact(JobRank peer) const { return heard_since(peer, peek(peer).expected_since); }
   bool heard_since(JobRank peer, Time since) const { return peek(peer).heard_at >= since; }
+  // Only if it is `in_contact`.
+  std::optional<Time> heard_at(JobRank peer) const {
+    return in_contact(peer) ? peek(peer).heard_at : std::nullopt;
+  }
+  // When, by its last heartbeat, it heard this process and all ranks of its node ran.
+  Time node_was_whole_at(JobRank peer) const { return peek(peer).whole_at; }
   // Whether a whole round trip to `peer` has begun and ended since then.
   bool echoed_since(JobRank peer, Time since) const {
     return peek(peer).asked_at >= clock_.real_time_of(since);
@@ -65,13 +81,14 @@ class Detector {
   void probe_beside(JobRank peer, JobRank neighbour);
 
   Silence expect(JobRank peer, CommId comm, Contact contact, Time now);
-  // Sends the round's heartbeats. See Heartbeat::all_is_well.
-  void finish_round(Time now, bool node_is_well);
+  // Sends the round's heartbeats.
+  void finish_round(Time now, Time next_round_at, OwnNode node);
   const std::vector<JobRank>& last_expected() const { return last_expected_; }
 
  private:
   struct Peer {
     std::optional<Time> heard_at;
+    Time whole_at = kLongAgo;
     uint64_t serial = 0;
     // A heartbeat's *lag* is its time on the way, plus an unknown offset between the clocks.
     std::optional<Duration> least_lag;
@@ -102,6 +119,7 @@ class Detector {
 
   const Peer& peek(JobRank peer) const;
   uint64_t next_serial();
+  uint16_t impaired_units(const Peer& peer) const;
   uint64_t echo_for(JobRank peer) { return path_to(peer).echo(clock_.real_now()); }
 
   const Timing& timing_;
@@ -111,6 +129,8 @@ class Detector {
   std::unordered_map<JobRank, Peer> peers_;
   const Peer stranger_{};  // Stands for any other.
   uint64_t serial_ = 0;
+  Time whole_at_ = kLongAgo;  // As of the last round.
+
   std::vector<JobRank> expected_;  // In this round.
   std::vector<JobRank> last_expected_;
   uint64_t round_ = 2;  // A new Peer was expected neither in this round nor in the last.

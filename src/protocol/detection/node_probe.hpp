@@ -18,7 +18,10 @@ class NodeProbe {
   void note_silence(Duration left, const Timing& timing, Time now);
   // Sends the probes that are due, and returns when to call it again.
   Time advance(const Membership& member, NodeId node, Detector& detector, Time now);
-  bool found_nobody() const { return state_ == State::kFoundNobody; }
+  // Whether no rank has answered, in the probe's time and for `longer` after it.
+  bool found_nobody(Duration longer, Time now) const {
+    return state_ == State::kFoundNobody && now >= ends_at_ + longer;
+  }
 
  private:
   enum class State : uint8_t { kIdle, kProbing, kAnswered, kFoundNobody };

@@ -20,7 +20,9 @@ void PathDelay::note(const Heartbeat& heartbeat, Time now) {
   arrived_at_ = now;
   if (heartbeat.echo == 0) return;
   round_trip_ = std::max(now - Time(heartbeat.echo & kTimeMask), Duration(0));
-  if (!measured_at_) usual_ = quickest_ = round_trip_;
+  if (!measured_at_) latest_.fill(usual_ = quickest_ = round_trip_);
+  std::shift_right(latest_.begin(), latest_.end(), 1);
+  latest_.front() = round_trip_;
   const Duration elapsed = now - measured_at_.value_or(now);
   measured_at_ = now;
   usual_ = std::min(round_trip_, usual_ + elapsed / kUsualDivisor);

@@ -86,6 +86,13 @@ bool links_contradict_complaint(const RecoveryState& known, const Membership& me
   return nodes && *nodes != std::vector{member.layout->node_of(known.complaint.blamed.front())};
 }
 
+std::set<NodeId> struck_nodes(const RecoveryState& known, const Layout& layout) {
+  std::set<NodeId> nodes;
+  for (const Rank rank : known.complaint.blamed) nodes.insert(layout.node_of(rank));
+  for (const Rank rank : known.gone.ascending()) nodes.insert(layout.node_of(rank));
+  return nodes;
+}
+
 std::optional<Seq> retried_after(const RecoveryState& known) {
   if (!known.decided || !known.proposal.complaint.blamed.empty()) return std::nullopt;
   return known.proposal.last_success;

@@ -5,6 +5,8 @@
 // split that has no majority. If that would leave no majority, the fault is the network's, and it
 // is nobody.
 
+#include <set>
+
 #include "protocol/recovery/membership.hpp"
 
 namespace lc::protocol::recovery {
@@ -15,6 +17,9 @@ Complaint assign_blame(const RecoveryState& known, const Membership& member);
 // Whether the links point to others than the complaint does. Its suspects may then be healthy, and
 // their answers are worth waiting for.
 bool links_contradict_complaint(const RecoveryState& known, const Membership& member);
+
+// Those with a rank that is suspected or gone.
+std::set<NodeId> struck_nodes(const RecoveryState& known, const Layout& layout);
 
 // The number of a communicator's last success, if its verdict lets all of its ranks try again.
 std::optional<Seq> retried_after(const RecoveryState& known);

@@ -24,18 +24,32 @@ bool only_suspects_absent(const RecoveryState& known, const Membership& member) 
          (absent_suspects == 0 || !links_contradict_complaint(known, member));
 }
 
-// The same for whole nodes. An accuser that is absent may itself be the one that is cut off.
+// The same for whole nodes, and for ranks that are gone. An accuser that is absent may itself be
+// the one that is cut off. A connection's end counts only after its peer has had time to answer.
 bool only_singled_out_absent(const RecoveryState& known, const Layout& layout) {
   const auto is_absent = [&](NodeId node) { return lacks_node(known.present, node, layout); };
-  uint32_t absent_ranks = 0;
+  RankSet accounted = known.present;
   for (const NodeId node : known.accusations.singled_out()) {
     if (node >= layout.node_count() || !is_absent(node)) continue;
     for (const Side side : kSides) {
       if (is_absent(beside(node, side, layout.node_count()))) return false;
     }
-    absent_ranks += layout.ranks_on(node).size();
+    for (const Rank rank : layout.ranks_on(node)) accounted.insert(place_of(rank, layout));
   }
-  return absent_ranks > 0 && known.present.size() + absent_ranks == layout.rank_count();
+  if (known.urgent) {
+    for (const Rank rank : known.gone.ascending()) accounted.insert(place_of(rank, layout));
+  }
+  return known.present.size() < layout.rank_count() && accounted.size() == layout.rank_count();
+}
+
+// Whether all that are absent share a node with a rank that is suspected or gone, and so are no
+// bystanders.
+bool only_struck_nodes_absent(const RecoveryState& known, const Layout& layout) {
+  RankSet accounted = known.present;
+  for (const NodeId node : struck_nodes(known, layout)) {
+    for (const Rank rank : layout.ranks_on(node)) accounted.insert(place_of(rank, layout));
+  }
+  return accounted.size() == layout.rank_count();
 }
 
 bool in_first_round(const RecoveryState& known) {
@@ -51,7 +65,7 @@ bool open_ballot(RecoveryState& known, Rank owner) {
 }  // namespace
 
 bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline,
-                       bool shares_doubt) {
+                       bool shares_doubt, Time stalls_end) {
   const Overlay overlay = member_.overlay();
   if (!roll_call_timed_from_ && known.urgent && overlay.is_majority(known.awake))
     roll_call_timed_from_ = now;
@@ -61,12 +75,12 @@ bool Coordinator::step(RecoveryState& known, bool may_start_ballot, Time now, Ti
   }
   if (answers_ > 0) longest_lull_ = std::max(longest_lull_, now - answered_at_);
   if (may_start_ballot && may_open_early(known)) return open_ballot(known, member_.self);
-  if (!ready(known, now, deadline)) return false;
-
   const bool own_ballot = known.ballot != 0 && owner_of(known.ballot) == member_.self;
-  if (own_ballot && in_first_round(known) && !roll_is_complete(known)) {
+  const bool is_ready = ready(known, now, deadline, stalls_end);
+  if (own_ballot && in_first_round(known) && (is_ready || is_about_to_close(now, deadline)) &&
+      !roll_is_complete(known))
     return open_ballot(known, member_.self);
-  }
+  if (!is_ready) return false;
   if (own_ballot && known.proposed < known.ballot && overlay.is_majority(known.promised)) {
     if (!shares_doubt && would_strand_survivors(known, deadline - now)) return false;
     known.propose(known.ballot,
@@ -108,19 +122,27 @@ bool Coordinator::roll_is_complete(const RecoveryState& known) const {
          only_singled_out_absent(known, *member_.layout);
 }
 
-bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline) const {
+// The new promises then come in during the roll call's last moments.
+bool Coordinator::is_about_to_close(Time now, Time deadline) const {
+  return deadline - now <= timing_.time_for_ballot + timing_.heartbeat &&
+         now - roll_call_timed_from_.value_or(now) >= timing_.heartbeat;
+}
+
+bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline,
+                        Time stalls_end) const {
   if (known.proposed != 0) return true;
   if (!member_.overlay().is_majority(known.awake) || !known.safe_last_success()) return false;
   if (needs_roll_call(known) && may_be_cut(known.present, *member_.layout)) return false;
   // Once errors have been returned there is no hurry, and the network may be why.
   const Duration slow =
       known.abandoned() ? std::min(2 * first_round_trip_, timing_.longest_queue) : Duration(0);
-  const bool time_is_short = deadline - now <= timing_.shortest_roll_call;
+  const bool time_is_short = deadline - now <= timing_.time_for_ballot;
   const Duration lasts =
       time_is_short ? timing_.shortest_roll_call : std::max(timing_.roll_call, slow);
   const Duration lull = known.abandoned() && !time_is_short ? timing_.silence : timing_.heartbeat;
   return roll_is_complete(known) ||
-         (now - roll_call_timed_from_.value_or(now) >= lasts && longest_lull_ >= lull);
+         (now - roll_call_timed_from_.value_or(now) >= lasts && longest_lull_ >= lull &&
+          (now >= stalls_end || only_struck_nodes_absent(known, *member_.layout)));
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last

@@ -24,9 +24,10 @@ class Coordinator {
   Coordinator(const Membership& member, const Timing& timing) : member_(member), timing_(timing) {}
 
   // Takes the next step that is due, if any, and returns whether that changed `known`. This rank
-  // `shares_doubt` as in RecoveryState::outcome.
+  // `shares_doubt` as in RecoveryState::outcome. Nodes against which there is nothing else are not
+  // blamed before the `stalls_end`.
   bool step(RecoveryState& known, bool may_start_ballot, Time now, Time deadline = kNever,
-            bool shares_doubt = false);
+            bool shares_doubt = false, Time stalls_end = kLongAgo);
   // The round trip of this node's first gossip to `node`. Only the first call for each node counts.
   void note_round_trip(NodeId node, Duration round_trip);
   // What this rank has timed so far means nothing, because it was paused.
@@ -36,7 +37,8 @@ class Coordinator {
   bool goes_first() const;
   bool may_open_early(const RecoveryState& known) const;
   bool roll_is_complete(const RecoveryState& known) const;
-  bool ready(const RecoveryState& known, Time now, Time deadline) const;
+  bool is_about_to_close(Time now, Time deadline) const;
+  bool ready(const RecoveryState& known, Time now, Time deadline, Time stalls_end) const;
   bool ballot_due(const RecoveryState& known, Time now);
   Duration ballot_timeout(const RecoveryState& known) const;
   bool would_strand_survivors(const RecoveryState& known, Duration time_left) const;

@@ -36,9 +36,13 @@ struct Heartbeat {
   bool all_is_well = false;
   uint64_t echo = 0;  // See PathDelay.
   LongQueueNews long_queue;
+  // Zero if the sender hears the receiver and all ranks of its node run. Else since when they may
+  // not.
+  uint16_t impaired_units = 0;
 
   auto fields() {
-    return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo, long_queue);
+    return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo, long_queue,
+                    impaired_units);
   }
   bool operator==(const Heartbeat&) const = default;
 };
@@ -159,8 +163,9 @@ struct UnknownComm {
 // "This process will never join that communicator." See withdrawals.hpp.
 struct Withdrawal {
   CommId comm = 0;
+  bool is_tacit = false;  // Its program has let the time to shrink go by.
 
-  auto fields() { return std::tie(comm); }
+  auto fields() { return std::tie(comm, is_tacit); }
   bool operator==(const Withdrawal&) const = default;
 };
 

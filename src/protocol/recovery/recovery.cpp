@@ -32,24 +32,26 @@ RecoveryState read_commits(const Ledger& ledger) {
 }
 
 Recovery::Recovery(const Membership& member, const Timing& timing, Courier& courier,
-                   const IsRunning& is_running, Deadline deadline, bool was_paused, Time now)
+                   const IsRunning& is_running, const RunningClock& clock, Time joined_at,
+                   bool was_paused)
     : member_(member),
       timing_(timing),
       courier_(courier),
       is_running_(is_running),
+      clock_(clock),
       board_(member.board()),
       gossip_(member, timing),
       excerpt_(member.self, *member.layout, gossip_.gap()),
       coordinator_(member, timing),
-      deadline_(deadline),
+      deadline_(board_, timing, clock, joined_at),
       versions_read_(member.local_ranks().size()),
-      started_at_(now),
-      commit_gossiped_since_(now),
-      lease_seen_at_(now),
-      local_call_at_(now),
-      excuses_due_at_(now + timing.probe),
+      started_at_(clock.now()),
+      commit_gossiped_since_(started_at_),
+      lease_seen_at_(started_at_),
+      local_call_at_(started_at_),
+      excuses_due_at_(started_at_ + timing.probe),
       was_paused_(was_paused) {
-  deadline_.note_trouble(now);
+  deadline_.note_trouble(started_at_);
   member.ledger->freeze();
   const Ledger::Promises promises = member.ledger->promises();
   known_ = read_commits(*member.ledger);
@@ -142,6 +144,7 @@ void Recovery::handle_all_is_well(Rank from, Time now) {
 void Recovery::handle_withdrawal(Rank from) {
   gossip_.declined(from);
   withdrawn_.insert(from);
+  note_gone(from);
   complain({LC_CAUSE_LOST, {from}, "it takes no part in the shrink"}, false);
 }
 
@@ -171,7 +174,10 @@ Time Recovery::take_steps(Time now) {
     coordinator_.note_round_trip(node, now - started_at_);
   }
   if (is_active()) hold_or_watch_lease(now);
-  if (is_representative_ && is_active()) excuse_starved_ranks(now);
+  if (is_representative_ && is_active()) {
+    excuse_starved_ranks(now);
+    judge_local_pulses(now);
+  }
   do {
     pool_with_node();
     if (known_.conclusive()) break;
@@ -205,7 +211,7 @@ void Recovery::take_back_set_aside() {
 
 bool Recovery::advance_ballot(Time now) {
   const bool stepped = coordinator_.step(known_, is_representative_ && is_active(), now,
-                                         give_up_at(), shares_doubt());
+                                         give_up_at(), shares_doubt(), roll_call_lasts_until());
   if (stepped) board_.note_news();
   return stepped;
 }
@@ -318,7 +324,10 @@ bool Recovery::sign() {
       note_away(rank);
       changed |= known_.answer(place(rank), place(member_.self));
     }
+    for (const Rank rank : std::exchange(stalled_, {}).ascending())
+      changed |= known_.answer(place(rank), place(member_.self));
     changed |= known_.answer(place(member_.self), place(member_.self));
+    answered_at_ = std::min(answered_at_, clock_.now());
   }
   if (known_.ballot != 0) {
     changed |=

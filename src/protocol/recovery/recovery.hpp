@@ -30,7 +30,7 @@ class Recovery {
  public:
   // Freezes the ledger. `was_paused` says whether others may lately have found this rank silent.
   Recovery(const Membership& member, const Timing& timing, Courier& courier,
-           const IsRunning& is_running, Deadline deadline, bool was_paused, Time now);
+           const IsRunning& is_running, const RunningClock& clock, Time joined_at, bool was_paused);
 
   // These only take note, so that a burst of them is answered by one `advance`.
   void complain(Complaint complaint, bool urgent);
@@ -41,6 +41,9 @@ class Recovery {
   void handle_unknown_comm(Rank from);
   void handle_all_is_well(Rank from, Time now);
   void handle_withdrawal(Rank from);
+  void note_gone(Rank rank) { learn(known_.note_gone(RankSet(std::span(&rank, 1)))); }
+  // By its heartbeats: when it was last heard, and when all ranks of its node ran.
+  void judge_partner(Rank partner, Time heard_at, Time whole_at, Time now);
   // That commit is so old that all should have its results, which are then sent only on demand.
   void note_settled(Seq committed) { settled_ = committed; }
   bool results_are_settled() const { return known_.results_end <= settled_; }
@@ -54,6 +57,7 @@ class Recovery {
   void begin_overtime(Time now);
 
   const RecoveryState& known() const { return known_; }
+  bool is_struck(NodeId node) const;
   // When this rank stops waiting for the verdict, as the others do at about the same time.
   Time give_up_at() const;
   // Until when a rank that leaves after its last commit should go on announcing that commit. The
@@ -78,6 +82,10 @@ class Recovery {
   bool take_in(const RecoveryState& state);
   void take_back_set_aside();
   Time take_steps(Time now);
+  Duration patience() const;
+  Time roll_call_lasts_until() const;
+  bool takes_alibis(Time now) const;
+  void judge_local_pulses(Time now);
   bool advance_ballot(Time now);
   void learn(bool learned);
   void pool_with_node();
@@ -99,6 +107,7 @@ class Recovery {
   const Timing& timing_;
   Courier& courier_;
   const IsRunning& is_running_;
+  const RunningClock& clock_;
   RecoveryBoard board_;
   Gossip gossip_;
   Excerpt excerpt_;
@@ -115,6 +124,7 @@ class Recovery {
   RankSet awaiting_reply_;
   // From answering the roll call: they have not joined yet, have no core, or are behind a queue.
   RankSet excused_;
+  RankSet stalled_;             // Excused by an alibi.
   RankSet withdrawn_;           // Never excused, though answering makes them look starved.
   std::vector<NodeId> echoes_;  // Nodes that have just shown that they heard of this one's seat.
   std::map<Rank, Seq> results_held_;  // The `results_end` that each has last told of.
@@ -123,8 +133,9 @@ class Recovery {
   std::set<NodeId> informed_;  // Nodes that know how it ended.
 
   Time started_at_;
-  Time news_at_{};          // When the board's count of news last rose,
-  uint64_t news_seen_ = 0;  // and to what.
+  Time answered_at_ = kNever;  // The roll call.
+  Time news_at_{};             // When the board's count of news last rose,
+  uint64_t news_seen_ = 0;     // and to what.
   Seq gossiped_commit_ = 0;
   Time commit_gossiped_since_;
   uint64_t lease_seen_ = 0;

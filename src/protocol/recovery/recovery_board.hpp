@@ -28,11 +28,18 @@ class RecoveryBoard {
   void beat(uint32_t index, Time real_now) {
     slot(index).pulse.store(real_now, std::memory_order_relaxed);
   }
+  void beat_for_self(Time real_now) {
+    beat(self_, real_now);
+    slot(self_).joined.store(true, std::memory_order_relaxed);
+  }
   Time pulse(uint32_t index) const { return slot(index).pulse.load(std::memory_order_relaxed); }
 
   // The rank takes no part in any shrink from here on. See withdrawals.hpp.
   void mark_withdrawn(uint32_t index, bool withdrawn = true) { slot(index).withdrawn = withdrawn; }
   bool has_withdrawn(uint32_t index) const { return slot(index).withdrawn; }
+
+  // A proxy gives a pulse to any rank that is runnable, also if it does not.
+  bool takes_part(uint32_t index) const { return slot(index).joined && !has_withdrawn(index); }
 
   // What every rank has to say, and so says without a post: that it takes part in the recovery, and
   // that it has answered the roll call.
@@ -63,6 +70,7 @@ class RecoveryBoard {
     std::atomic<Time> data_at;
     std::atomic<Time> sent_at;  // Of the newest heartbeat from any partner.
     std::atomic<Duration> lag;  // The least that a rank's partners' heartbeats were on their way.
+    std::atomic<Duration> for_verdict;    // As a rank with partners has found it. Zero until then.
     std::atomic<Time> partners_heard_at;  // The first rank has heard each of its own since then.
     std::atomic<Time> long_queue_until;   // See LongQueues.
     std::atomic<Duration> long_round_trip;
@@ -119,6 +127,7 @@ class RecoveryBoard {
   struct alignas(kCacheLineBytes) Slot {
     std::atomic<Time> pulse;
     std::atomic<uint64_t> version;
+    std::atomic<bool> joined;
     std::atomic<bool> withdrawn;
     std::atomic<bool> awake;
     std::atomic<bool> answered;

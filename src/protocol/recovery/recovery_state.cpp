@@ -75,6 +75,7 @@ bool RecoveryState::merge(const RecoveryState& other, uint32_t own_place) {
   learned |= next.proposed == 0 && next.links.insert(other.links);
   learned |= next.proposed == 0 && assign(next.beset, beset | other.beset);
   learned |= next.proposed == 0 && lift(next.some_node_is_beset, other.some_node_is_beset);
+  learned |= next.note_gone(other.gone);
   learned |= next.complain(other.complaint);
   *this = std::move(next);
   return learned;
@@ -95,6 +96,13 @@ bool RecoveryState::complain(const Complaint& other) {
   return true;
 }
 
+bool RecoveryState::note_gone(const RankSet& ranks) {
+  RankSet next = gone;
+  if (proposed != 0 || !next.insert(ranks)) return false;
+  const std::vector<Rank> all = next.ascending();
+  return assign(gone, RankSet(std::span(all).first(std::min(all.size(), kMostGone))));
+}
+
 bool RecoveryState::report(const BrokenLink& link, Seats reporters_seat) {
   if (proposed != 0) return false;
   bool learned = links.report(link);
@@ -108,6 +116,7 @@ void RecoveryState::propose(Ballot in_ballot, Verdict verdict) {
   proposal = std::move(verdict);
   accepted = 0;
   present = {};
+  gone = {};
   accusations = {};
   links = {};
   beset = 0;
@@ -144,7 +153,8 @@ bool RecoveryState::fits(uint32_t rank_count) const {
   };
   // No run comes near that many rounds, and the next must not wrap round.
   return round_of(ballot) < INT32_MAX && owner_of(ballot) < rank_count &&
-         present.bound() <= rank_count && within(complaint) && within(proposal.complaint);
+         present.bound() <= rank_count && gone.bound() <= rank_count && within(complaint) &&
+         within(proposal.complaint);
 }
 
 }  // namespace lc::protocol::recovery

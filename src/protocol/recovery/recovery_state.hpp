@@ -51,6 +51,7 @@ struct Verdict {
 
 struct RecoveryState {
   static constexpr Seq kUnbounded = std::numeric_limits<Seq>::max();
+  static constexpr size_t kMostGone = 64;
 
   Seq committed = 0;         // Operations up to here succeed everywhere.
   Seq ceiling = kUnbounded;  // Some node will never acknowledge more, so all later ones fail.
@@ -66,8 +67,11 @@ struct RecoveryState {
   Seq abandoned_after = kUnbounded;
 
   Seats awake = 0;  // Frozen, and so taking part.
-  // These six are dropped once there is a proposal, as no new one will be made up.
+  // These seven are dropped once there is a proposal, as no new one will be made up.
   RankSet present;  // The roll (roll.hpp): ranks that have heard from a majority of the seats.
+  // Ranks that have ended or withdrawn, or that have been found silent for too long. Only
+  // the lowest few are kept: they save time, and nothing else depends on them.
+  RankSet gone;
   Accusations accusations;
   BrokenLinks links;
   Seats beset = 0;                  // They miss a majority of the seats.
@@ -86,6 +90,7 @@ struct RecoveryState {
   bool merge(const RecoveryState& other, uint32_t own_place = 0);
   bool answer(uint32_t place, uint32_t own_place);
   bool complain(const Complaint& other);
+  bool note_gone(const RankSet& ranks);
   bool report(const BrokenLink& link, Seats reporters_seat);
 
   void propose(Ballot in_ballot, Verdict verdict);
@@ -107,11 +112,11 @@ struct RecoveryState {
   bool operator==(const RecoveryState&) const = default;
 };
 
-// No encoded RecoveryState that `fits` is longer: numbers, lengths and accusations, links,
-// results, a detail and two sets.
+// No encoded RecoveryState that `fits` is longer: numbers, lengths and accusations, the gone,
+// links, results, a detail and two sets.
 constexpr size_t max_state_bytes(uint32_t rank_count) {
-  return 256 + BrokenLinks::kMostBytes + most_carried_bytes(kLongestSmallBytes) +
-         Complaint::kMaxDetailBytes +
+  return 260 + 4 * RecoveryState::kMostGone + BrokenLinks::kMostBytes +
+         most_carried_bytes(kLongestSmallBytes) + Complaint::kMaxDetailBytes +
          2 * std::min<size_t>(round_up(rank_count, 64) / 8, RankSet::kMostBytes);
 }
 

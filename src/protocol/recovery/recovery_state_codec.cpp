@@ -73,6 +73,7 @@ void RecoveryState::encode(WireWriter& out, bool with_results) const {
     put_complaint(out, proposal.complaint);
   } else {
     present.encode(out);
+    gone.encode(out);
     accusations.encode(out);
     links.encode(out);
     out.put(beset);
@@ -99,6 +100,9 @@ std::optional<RecoveryState> RecoveryState::decode(WireReader& in) {
     if (!get_complaint(in, k.proposal.complaint)) return std::nullopt;
   } else {
     std::optional<RankSet> roll = RankSet::decode(in);
+    std::optional<RankSet> gone = RankSet::decode(in);
+    if (!gone || gone->size() > kMostGone) return std::nullopt;
+    k.gone = std::move(*gone);
     std::optional<Accusations> accused = Accusations::decode(in);
     std::optional<BrokenLinks> links = BrokenLinks::decode(in);
     in.get_into(k.beset);

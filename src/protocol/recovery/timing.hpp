@@ -29,23 +29,27 @@ struct Timing {
   Duration path_setup;  // How long the network may take to open or restore a path.
 
   Duration heartbeat = 100 * unit;
-  Duration overdue = 150 * unit;         // A peer that is silent for longer is probed...
-  Duration probe = 50 * unit;            // ...this often...
-  Duration silence = 750 * unit;         // ...and suspected after this long.
-  Duration startup_silence;              // The same, for a process that may not have started yet.
-  Duration early_heartbeat = 75 * unit;  // The least gap, if a round comes early.
-  Duration quick_probe = probe / 2;      // The same for probes, and their pace when time is short.
-  // Between nodes a queue may appear at once, so once the round trip is known, a peer gets all the
-  // time that the verdict does not need...
-  Duration longest_silence = 1350 * unit;
-  // ...and at least enough to outlast a harmless pause or cut, and a few lost heartbeats.
+  Duration overdue = 150 * unit;  // A peer that is silent for longer is probed...
+  Duration probe = 50 * unit;     // ...this often...
+  Duration silence = 750 * unit;  // ...and suspected after this long.
+  Duration startup_silence;       // The same, for a process that may not have started yet.
+  Duration absence_at_start = 1250 * unit;  // Unless there are other signs. See StartWatch.
+  Duration early_heartbeat = 75 * unit;     // The least gap, if a round comes early.
+  Duration quick_probe = probe / 2;  // The same for probes, and their pace when time is short.
+  // Once the round trip is known, a peer may be silent for a stall of 1.3 s and the gap between two
+  // heartbeats...
+  Duration longest_silence = 1420 * unit;
+  // ...if that leaves the network its time for the verdict...
+  Duration silence_and_verdict = 1500 * unit;
+  // ...and always for enough to outlast a harmless pause or cut, and a few lost heartbeats.
   Duration shortest_silence = 650 * unit;
   // What a verdict takes of a core for each of a process's communicators, and how much of that
   // the longest silence leaves room for.
   Duration verdict_work = std::chrono::microseconds(200);
   Duration spare_for_work = 200 * unit;
-  Duration indirect = 250 * unit;  // By then, it is probed through other nodes as well.
-  Duration proxy = 200 * unit;     // A pulse this old may be given by another rank of the node.
+  Duration silence_and_work = 1350 * unit;  // Where there is more.
+  Duration indirect = 250 * unit;           // By then, it is probed through other nodes as well.
+  Duration proxy = 200 * unit;  // A pulse this old may be given by another rank of the node.
   Duration proxy_heartbeat = probe * 3 / 4;  // Its partners then hear of it this often.
   // The least time for a NodeProbe, which starts with the indirect probes.
   Duration shortest_node_probe = 450 * unit;
@@ -101,8 +105,11 @@ struct Timing {
   Duration lagging = 250 * unit;
   // A recovery is *urgent* once the trouble is `silence` old. The roll call counts from there.
   Duration roll_call = 350 * unit;
-  // It is cut short, down to this, to leave as long again for the ballot before the deadline.
+  // It is cut short, down to this, to leave that for the ballot before the deadline.
   Duration shortest_roll_call = 150 * unit;
+  Duration time_for_ballot = 180 * unit;
+  // One fault's victims are last seen within this time of each other, though heartbeats get lost.
+  Duration alibi = 250 * unit;
   // From the start of the trouble (see Deadline). The rest is for the call to return.
   Duration give_up = 1850 * unit;
   // So much of that rest may go to news that was longer on its way than it says.
@@ -112,7 +119,7 @@ struct Timing {
   // How long a program waits for a verdict that has not come in time, from the latest news.
   Duration overtime = 1700 * unit;
   // How long a program has to begin that wait, before its peers are told that it has withdrawn.
-  Duration time_to_shrink = 400 * unit;
+  Duration time_to_shrink = 1300 * unit;
   // News that has waited in a queue for longer may be late by the difference.
   Duration longest_queue = 1200 * unit;
   // Of a longer one: enough for heartbeats to tell a thousand nodes.

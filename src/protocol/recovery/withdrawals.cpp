@@ -11,14 +11,23 @@ constexpr CommId kMostShrinks = 1 << 16;
 
 }  // namespace
 
-void Withdrawals::add(CommId failed, Time due_at) {
+Withdrawals::Entry& Withdrawals::entry_of(CommId failed) {
   const auto [entry, is_new] = failed_.try_emplace(failed);
-  entry->second.due_at = std::min(entry->second.due_at, due_at);
-  if (!is_new) return;
-  oldest_first_.push_back(failed);
-  if (oldest_first_.size() <= kKept) return;
-  failed_.erase(oldest_first_.front());
-  oldest_first_.pop_front();
+  if (is_new) oldest_first_.push_back(failed);
+  if (oldest_first_.size() > kKept && is_new) {
+    failed_.erase(oldest_first_.front());
+    oldest_first_.pop_front();
+  }
+  return entry->second;
+}
+
+void Withdrawals::add_tacit(CommId failed, Time due_at) {
+  Entry& entry = entry_of(failed);
+  entry.due_at = std::min(entry.due_at, due_at);
+}
+
+bool Withdrawals::is_tacit(CommId comm) const {
+  return std::prev(failed_.lower_bound(comm))->second.due_at != Time::min();
 }
 
 bool Withdrawals::revoke(CommId failed) {

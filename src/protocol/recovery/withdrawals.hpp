@@ -22,20 +22,25 @@ constexpr CommId id_before_shrink(CommId child) { return child - 1; }
 
 class Withdrawals {
  public:
-  // No peer is told before `due_at`. Only the latest few thousand are kept.
-  void add(CommId failed, Time due_at);
+  // Only the latest few thousand are kept.
+  void add(CommId failed) { entry_of(failed).due_at = Time::min(); }
+  // For a program that has said nothing. No peer is told before `due_at`.
+  void add_tacit(CommId failed, Time due_at);
   // Takes back an `add`, unless some peer has been told. Returns whether none stands now.
   bool revoke(CommId failed);
   // Whether `comm` came of one of them, by any number of shrinks.
   bool covers(CommId comm) const;
   // For a `comm` that is covered. Returns whether the peer is to be told, which cannot be undone.
   bool tell(CommId comm, Time now);
+  bool is_tacit(CommId comm) const;
 
  private:
   struct Entry {
     Time due_at = kNever;
     bool is_told = false;
   };
+
+  Entry& entry_of(CommId failed);
 
   std::map<CommId, Entry> failed_;
   std::deque<CommId> oldest_first_;

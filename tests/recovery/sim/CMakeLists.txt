@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 add_executable(fault_sim checker.cpp draws.cpp main.cpp network.cpp node.cpp node_players.cpp node_ranks.cpp
                          open_operation.cpp process.cpp scarce_memory.cpp scenario.cpp scenario_text.cpp
-                         scheduler.cpp shrink_checker.cpp values.cpp world.cpp)
+                         scheduler.cpp shrink_checker.cpp stalling.cpp values.cpp world.cpp)
 set_target_properties(fault_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(fault_sim PRIVATE lc_engine lc_recovery lc_script lc_test_data lc_test_support CLI11::CLI11)
 
@@ -72,6 +72,12 @@ scripts_test(scripts_with_doubles ${doubles_seeds} --doubles)
 # Only the jobs of --shares have a piece for each node of a row.
 scripts_test(stepping_out ${doubles_seeds} --step-out --shares)
 scripts_test(stepping_out_with_doubles ${doubles_seeds} --step-out --shares --doubles --local)
+function(stalling_test name seeds)
+  add_test(NAME recovery.${name} COMMAND fault_sim --stalling --seeds ${seeds} --threads 4 ${ARGN})
+  set_tests_properties(recovery.${name} PROPERTIES LABELS recovery PROCESSORS 4)
+endfunction()
+stalling_test(stalling_machines ${doubles_seeds})
+stalling_test(recorded_stalls 8 --nodes ${nodes} --ranks-per-node 4)
 # A seed that once failed, and its job in further interleavings, since those move with the code.
 # ../plant_bugs.py checks that the last two still reach their cases.
 function(pinned_seed name seed)

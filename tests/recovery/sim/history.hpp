@@ -74,5 +74,7 @@ History simulate(const Scenario& scenario, bool trace);
 std::optional<std::string> check(const Scenario& scenario, const History& history);
 // The same for what docs/failures.md says of shrinking, on a network of any speed.
 std::optional<std::string> check_shrinks(const Scenario& scenario, const History& history);
+// Both, for a `stalling_scenario`, in which one shrink must leave out just the lost node.
+std::optional<std::string> check_stalling(const Scenario& scenario, const History& history);
 
 }  // namespace lc::faultsim

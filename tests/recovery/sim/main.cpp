@@ -15,6 +15,7 @@
 //   fault_sim --scripts --seeds 20000    any of those, with sums from scripts beside halos
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
+//   fault_sim --stalling --seeds 2000    machines that stall for up to 1.3 s; takes --nodes too
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -43,6 +44,7 @@ struct Options {
   bool pair = false;
   bool uneven = false;
   bool stalls = false;
+  bool stalling = false;
   bool starved = false;
   bool paused_again = false;
   bool local = false;
@@ -165,6 +167,7 @@ thread_local char seed_note[48];
 void print_seed_note(int /*signal*/) { (void)!write(STDERR_FILENO, seed_note, strlen(seed_note)); }
 
 Scenario scenario_of(const Options& options, uint64_t seed) {
+  if (options.stalling) return stalling_scenario(seed, options.nodes, options.ranks_per_node);
   if (options.nodes != 0) return large_scenario(seed, options.nodes, options.ranks_per_node);
   if (options.cut) return queued_cut_scenario(seed, options.queued_ms * 1ms);
   if (options.pair) return queued_pair_scenario(seed, options.queued_ms * 1ms);
@@ -188,15 +191,15 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   if (options.path_setup) scenario.path_setup = 15s;
   scenario.scarce_memory = options.scarce_memory;
   scenario.doubles = options.doubles;
-  scenario.shrinks = options.shrink;
+  scenario.shrinks |= options.shrink;
   scenario.uneven_queues = options.uneven;
   if (options.scripts) add_scripts(scenario);
   scenario.steps_out = options.steps_out;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   stats.add(scenario, history);
-  const std::optional<std::string> violation =
-      (options.shrink ? check_shrinks : check)(scenario, history);
+  const auto judge = options.stalling ? check_stalling : options.shrink ? check_shrinks : check;
+  const std::optional<std::string> violation = judge(scenario, history);
   if (violation) fmt::print("FAILED seed {}: {}\n", seed, *violation);
   return !violation;
 }
@@ -244,6 +247,7 @@ int main(int argc, char** argv) {
       ->needs(queued);
   app.add_flag("--shrink", options.shrink, "Shrink after the error, and check only that");
   app.add_flag("--stalls", options.stalls, "Stall one path, in place of the seed's faults");
+  app.add_flag("--stalling", options.stalling, "Stall machines, and perhaps lose one");
   app.add_flag("--paused-again", options.paused_again, "Pause the job, and soon a quorum again");
   app.add_flag("--starved", options.starved, "Starve control threads, in place of those faults");
   app.add_flag("--local", options.local, "Use results as soon as they are ready");

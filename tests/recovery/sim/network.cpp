@@ -1,5 +1,7 @@
 #include "recovery/sim/network.hpp"
 
+#include <climits>
+
 #include "base/hash.hpp"
 
 namespace lc::faultsim {
@@ -19,6 +21,7 @@ Network::Network(const Scenario& scenario, const protocol::Layout& layout, Sched
       nodes_(layout.node_count()),
       cut_by_(size_t{nodes_} * nodes_),
       ends_(nodes_),
+      stopped_until_(nodes_),
       busy_until_(nodes_),
       received_(nodes_) {}
 
@@ -64,7 +67,7 @@ void Network::send_frame(NodeId from, NodeId to, Time arrival, Action arrive) {
     return scheduler_.at(arrival, std::move(arrive));
   }
   const uint8_t strikes = cut_by_[from * nodes_ + to] | cut_by_[to * nodes_ + from];
-  for (size_t i = 0; i < history_.strikes.size(); ++i) {
+  for (size_t i = 0; i < std::min<size_t>(history_.strikes.size(), CHAR_BIT); ++i) {
     Time& felt_at = history_.strikes[i].felt_at;
     if ((strikes >> i & 1) != 0) felt_at = std::min(felt_at, scheduler_.now());
   }
@@ -76,7 +79,8 @@ void Network::send_frame(NodeId from, NodeId to, Time arrival, Action arrive) {
 }
 
 bool Network::unanswered(NodeId from, NodeId to) const {
-  return is_cut(from, to) || is_cut(to, from) || ends_[to] == End::kSilent;
+  return is_cut(from, to) || is_cut(to, from) || ends_[to] == End::kSilent ||
+         scheduler_.now() < stopped_until_[to];
 }
 
 void Network::watch_stall(Link link) {

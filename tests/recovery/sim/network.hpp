@@ -34,6 +34,7 @@ class Network {
 
   void cut(size_t strike);
   void reset(NodeId a, NodeId b);
+  void stop_machine(NodeId node, Time until) { stopped_until_[node] = until; }
   // The process that holds the node's connections has gone; `silently` if its machine has too.
   void close(NodeId node, bool silently);
 
@@ -56,6 +57,7 @@ class Network {
   uint32_t nodes_;
   std::vector<uint8_t> cut_by_;  // A bit for each strike.
   std::vector<End> ends_;
+  std::vector<Time> stopped_until_;
   std::vector<Time> busy_until_;
   std::vector<uint64_t> received_;
   std::set<Link> connected_;                  // In both directions.

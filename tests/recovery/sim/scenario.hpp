@@ -43,6 +43,7 @@ struct Fault {
   // If not zero, the fault waits for the first of `ranks` to reach this many more points inside a
   // step of the protocol, and stops it there.
   uint32_t steps = 0;
+  bool stops_machine = false;  // A pause of a whole node, in which no data is acknowledged either.
 };
 
 struct Scenario {
@@ -144,6 +145,9 @@ Scenario queued_cut_scenario(uint64_t seed, Duration delay);
 Scenario queued_pair_scenario(uint64_t seed, Duration delay);
 // A job of the given size on one-core nodes, with one lasting fault.
 Scenario large_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
+// A job that shrinks, whose machines stall for up to 1.3 s. Most also lose a node. With `nodes`,
+// the stalls are those of real machines. Without, the job is small and they are drawn.
+Scenario stalling_scenario(uint64_t seed, uint32_t nodes, uint32_t ranks_per_node);
 
 // Has any of those jobs play its short sums from scripts, or its long ones, or both. Some of its
 // calls become halo exchanges, which have no script.

@@ -188,6 +188,8 @@ void World::strike(size_t index) {
   if (tracing_) fmt::print("{:10.3f} ms  FAULT: {}\n", now() / 1.0ms, describe(fault));
   history.strikes.push_back({&fault, now()});
   if (fault.kind == Kind::kCut) network.cut(history.strikes.size() - 1);
+  if (fault.stops_machine)
+    network.stop_machine(layout->node_of(fault.ranks.front()), now() + fault.lasts);
   for (const auto& [a, b] : fault.links) {
     if (fault.kind == Kind::kReset) network.reset(a, b);
   }

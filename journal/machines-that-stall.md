@@ -1,0 +1,59 @@
+# Machines that stall
+
+**The problem.** On 256 virtual machines of one core and 32 ranks, 90f3ae10 could not keep a job together. Beats that did not use the library showed 87 stalls in one run, most of 0.35 to 1.3 s, and one of 7.7 s.
+One silent rank cost 387 others in seven shrinks. `tests/recovery/sim/stalling.cpp` has those stalls.
+
+## What the traces showed
+
+`fault_sim --stalling` stops whole machines for up to 1.3 s, with their kernels, beside one real loss. A datagram costs 40 us at each end. It fails a seed if anybody but the lost node is left out, or if that takes two shrinks.
+
+| Rule of 90f3ae10 | What it did to a machine that stalled |
+|---|---|
+| The roll call closed 0.35 s after the alarm, and blamed whoever was absent | Any stall that covered those 0.35 s |
+| Two neighbours *accused* a node after 0.75 s, and that closed the roll call at once | Any stall of 0.75 s during another's recovery |
+| A rank of the same node was suspected after 0.75 s, and so was a new partner after a shrink | A stall of one process, or one just after a shrink |
+| The patience was 1.35 s, from the last heartbeat, which may be 0.1 s older than the stall. An early round could make that 0.17 s | Stalls from 1.18 s |
+| It fell by the latest round trip to any partner | One late heartbeat cost all other partners their patience |
+| A process that had itself stalled gave stalled data only 0.75 s | Two stalls that overlap, of nodes that exchange data |
+| A survivor had 0.4 s to ask for a late verdict | "It takes no part in the shrink" |
+
+## The design
+
+The error is due in 2 s, and on a quick network it must carry its verdict. The alarm comes at 1.42 s. So a roll call cannot wait 1.3 s for anybody: waiting was the first idea, and it breaks guarantee 7.
+
+It need not wait, since the heartbeats have been watching all along. A fault's victims were all silent when the trouble began. **A rank that was seen over 0.25 s later has an alibi,** and those who saw it answer the roll call for it.
+If it was lost after all, the next communicator finds that. A stall that began too early for an alibi is over 1.67 s after the trouble began, and the roll call lasts until then, unless there is evidence against all who are absent.
+`models/alibi.pml` checks that arithmetic.
+
+- A heartbeat says since when its sender has not heard the receiver, or has missed a rank of its node. Otherwise a deaf node, or one with a stopped rank, would get an alibi.
+- Evidence is kept in the set `gone`: a closed connection, a withdrawal, or 1.42 s of silence as seen by a rank that has answered. That keeps several kills as quick as they were.
+- The roll call's second ballot collects its promises during the last 0.1 s.
+- A process that has stalled shortens a link's time only if the far end answers through a relay. Otherwise others have watched that node.
+- A survivor has 1.3 s to ask for a late verdict. Its withdrawal says that it was tacit, so the next error is still due in 2 s.
+
+## Numbers
+
+All are simulated.
+
+| | 90f3ae10 | Now |
+|---|--:|--:|
+| Failed seeds of 2,000, 5 to 20 nodes | 864 | 0 |
+| of 24, 256 nodes with the recorded stalls | 5 | 0 |
+| From a kill or pause to the last error in the usual seeds, median | 1.13 s | 1.42 s |
+| 99th percentile | 1.72 s | 1.73 s |
+
+| Step | Failed seeds of 2,000 | Usual seeds that miss their verdict, of 50,000 |
+|---|--:|--:|
+| 90f3ae10 | 864 | 0 |
+| Alibis, and the new limits | 6 | not run; 1 of 20,000 |
+| Alibis for a node that stalls halfway through its answer, no long gaps between heartbeats, and `gone` | 0 | 3 |
+| Promises during the roll call | 0 | 0 |
+
+## What it costs, and what is left
+
+- A rank that stops alone is reported after 1.42 s, not 0.75 s. A second loss during a recovery usually takes a shrink of its own.
+- **The patience still falls on a slow network:** below 1.4 s at round trips of 20 ms, and to 0.65 s at 170 ms. Guarantee 7 needs a verdict in time at 90 ms one way, which takes about four round trips, and the two cannot both fit into 2 s.
+  But only a delay that has lasted for four heartbeats counts now. And above 64 nodes, where a verdict in time was never shown at such delays, queues count only for the alarm's hops.
+  A second run on 256 machines prompted that: it found no long pauses, but saturated machines with round trips of up to 0.5 s. That rule has only its table of cases.
+- Data that has been held up for 0.8 s while its receiver answered probes leaves that receiver only 0.65 s of silence. It cannot be told from a cut of TCP with a second fault behind it, which guarantee 6 covers.
+- Seed 139228 of the usual ones is 0.33 s late. A node is paused for 1.35 s, with all who send to it, and turns deaf meanwhile. The pause alone used to raise the alarm.
