@@ -10,3 +10,44 @@ makes turns stale ([stale-turns.md](stale-turns.md)). [`benchmarks/rig/replay`](
 3. A series is five tables of one commit. **The table whose own time for a step is the median goes into `machines/costs/scripts.toml`, whole.** No key is taken from another.
 4. The last series that was run on the code that ships counts, whether or not it is the best. Every series is listed below.
 5. The costs of bytes stay as they are in `engine.toml`.
+
+## The series
+
+All ran on a virtual AMD EPYC (family 25, model 1), and every write and result was right. Figures are in us. The median table of each series is bold.
+
+| | own time a step | reduce | of control | forward | take: control | addend | result | post: control | addend | result |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| the prototype, on family 26 | | 0.98 | | | 0.6 | 0.93 | 1.25 | 0.27 | 0.67 | 0.27 |
+| series 1: a fixed grid, and 9 messages in an agreement | **3,189** | **5.66** | **5.57** | **1.75** | **5.57** | **1.83** | **2.26** | **1.49** | **1.04** | **0.51** |
+| | 3,190 | 5.89 | 6.45 | 1.82 | 5.97 | 1.91 | 2.28 | 1.29 | 0.79 | 0.39 |
+| | 3,253 | 5.80 | 6.56 | 1.83 | 6.21 | 1.97 | 2.33 | 1.33 | 0.95 | 0.44 |
+| | 3,084 | 5.32 | 5.77 | 1.81 | 5.65 | 1.92 | 2.41 | 1.17 | 0.85 | 0.42 |
+| | 3,172 | 5.66 | 6.03 | 1.92 | 5.65 | 1.96 | 2.41 | 1.18 | 0.80 | 0.40 |
+| series 2: nodes may step out, and 34 messages | **2,691** | **2.84** | **9.67** | **2.26** | **4.21** | **2.26** | **2.20** | **0.79** | **0.87** | **0.41** |
+| | 2,773 | 3.07 | 9.48 | 2.33 | 4.43 | 2.38 | 2.18 | 0.66 | 0.84 | 0.39 |
+| | 2,649 | 2.72 | 8.82 | 2.16 | 4.13 | 2.17 | 2.34 | 0.78 | 0.86 | 0.39 |
+| | 2,512 | 2.52 | 8.02 | 2.05 | 3.76 | 2.08 | 2.24 | 0.81 | 0.84 | 0.38 |
+| | 2,723 | 2.63 | 9.08 | 2.29 | 4.13 | 2.17 | 2.39 | 0.94 | 1.03 | 0.49 |
+| its code on a fixed grid, one run | 2,443 | 2.71 | 6.30 | 1.42 | 2.93 | 1.86 | 2.31 | 0.74 | 0.84 | 0.39 |
+
+After series 1, the default became the script that lets nodes step out, since that is what the model plays, and the library had widened the agreement's tree. An earlier series gave no table:
+its peers committed before the node had passed its last results on, so the replay waited for ever.
+
+## What it found, and what each change gained
+
+| Finding | Change | Gain |
+|---|---|---|
+| Each fold took two claims, a presum's and a row's, with a vain look through all queues before the first. | A whole node that has nothing to stage makes no presums. | Reducing fell from 5.7 to 2.7 us, on the fixed grid. |
+| All readers raced for every addend. | Each stream has one usual reader. | None that shows: 1.83 to 1.86. It came together with the row above. |
+| The card would have registered memory 170 times a step. | Whole stretches are registered. | None is left. A card's time for them was never in the table. |
+| A label was looked up twice, among the rows themselves. The seal was a whole digest. An order took four cache lines. | One search of a compact list, one SipHash, one line. | Not measured apart: these came before the first series. |
+
+**A wrong guess:** that the count of instructions was the thing to cut. The seals were 28% of that count, and are 3% of the time. The profile is of cache lines that another core holds:
+the queues' rows, the streams' trailers and cursors, and the board. The agreement's few rows are dearer still, as their code and data have left the caches since the step before.
+
+## What the table leaves out
+
+- The loop in which a rank waits: locks, clocks and a turn of the engine. A rank passes through it once in 16 rows, and after every vain look. So the real delay before an idle rank finds a message is longer.
+- Entering a call, which the simulator charges from `engine.toml`. The provider and the card, for which it charges the machine's 0.25 us.
+- Halos, a node that steps out or stands in, and [building the peers' scripts](slot-carrier.md#still-to-do) for a new plan.
+- The passes over bytes. Here a fold of eight took 13.7 us, a take 2.6 and a seal 1.9, each of 16 KiB.
