@@ -16,7 +16,8 @@ Need need_for(const script::Row& row) {
   if (row.is_spare()) return Need::kSpare;
   if (row.votes != 0) return Need::kOfOtherNodes;
   const auto is_usual = [](const script::Guard& guard) { return !guard.own.is_out; };
-  if (row.send_guards.empty() ? !row.sends.empty() : std::ranges::any_of(row.send_guards, is_usual)) return Need::kOfOtherNodes;
+  if (row.send_guards.empty() ? !row.sends.empty() : std::ranges::any_of(row.send_guards, is_usual))
+    return Need::kOfOtherNodes;
   return row.yields_result() ? Need::kOfRanks : Need::kOfSums;
 }
 

@@ -71,7 +71,7 @@ void Link::let_peers_answer() {
 
 void Link::write(const Card::Write& write) {
   const auto& [first, second] = write.sources;
-  slots::Trailer trailer;
+  slots::Trailer trailer{};
   copy_bytes((second.bytes.empty() ? first : second).bytes.last(sizeof trailer),
              reinterpret_cast<std::byte*>(&trailer));
   const slots::Gist& gist = trailer.gist;
