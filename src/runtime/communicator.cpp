@@ -71,7 +71,8 @@ void Communicator::start(Request& request) {
   request.blocks = false;
   request.keeper = keeper_;
   std::unique_lock lock(mutex_);
-  const bool puts_off = request.call.kind == Kind::kHalo && may_put_off_agreements();
+  const bool puts_off =
+      request.call.kind == Kind::kHalo && !request.stages && may_put_off_agreements();
   const Exchanges::PutOff put_off(puts_off ? &player_->exchanges() : nullptr);
   enqueue(request);
   leave_to_others();

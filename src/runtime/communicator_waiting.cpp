@@ -394,7 +394,13 @@ void Communicator::set_awake(bool awake) {
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
 // land before any rank has entered its operation.
 void Communicator::leave_work_to_engine() {
-  if (player_) process_->engine().leave_plays();
+  if (player_) {
+    std::unique_lock lock(mutex_, std::defer_lock);
+    if (group_->info.scripted.halos) lock.lock();
+    const bool puts_off = lock && !in_flight_.empty() && may_put_off_agreements();
+    const Exchanges::PutOff put_off(puts_off ? &player_->exchanges() : nullptr);
+    process_->engine().leave_plays();
+  }
   for (uint32_t number = 0; number < group_->info.engines; ++number) {
     if (memory_.header().takes[number].has_unclaimed()) memory_.engine_host(number).wake_engine();
   }

@@ -69,6 +69,11 @@ SCRIPT_BUGS = {
         WRONG_VECTOR, "script/player.cpp", "const Outcome outcome{head.content, *place};",
         "const Outcome outcome{head.content, *place}; if (row.yields_result()) play.buffers->keep(row, outcome);"),
 }
+HALO_BUGS = {
+    "an outbox is lent again before its peers have read it": (
+        WRONG_HALO, "runtime/scripts/exchanges.cpp", "memory_.completed_by_all(latest_[takes_turns ? 1 : 0])",
+        "takes_turns ? 0 : memory_.rank_state(group_.local_index()).completed.load()"),
+}
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {
     "an output is ready on a frozen node": (
@@ -81,7 +86,7 @@ RARE_BUGS = {
 
 def hunt(name, options):
     """A race may also crash a job, but so may a broken set-up: only the failure that is named for it is a catch."""
-    symptom, *change = (BUGS | SLOT_BUGS | SCRIPT_BUGS | RARE_BUGS)[name]
+    symptom, *change = (BUGS | SLOT_BUGS | SCRIPT_BUGS | HALO_BUGS | RARE_BUGS)[name]
     command = [options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6", "--most-failures", "100"]
     if name in SLOT_BUGS:
         command.append("--slots")
@@ -91,6 +96,8 @@ def hunt(name, options):
         environment = {**os.environ, "LD_PRELOAD": link_planted(options.build, f"lib/{library.name}", change, folder)}
         if name in SCRIPT_BUGS:
             environment["LATECOMER_SCRIPTS"] = "short,long"
+        if name in HALO_BUGS:
+            environment["LATECOMER_SCRIPTS"] = "halo"
         start = time.monotonic()
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
             for line in run.stderr:
@@ -109,7 +116,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000, help="how long to look")
     parser.add_argument("--rare", action="store_true", help="plant the bugs that take long to find")
     options = parser.parse_args()
-    names = RARE_BUGS if options.rare else SLOT_BUGS | SCRIPT_BUGS | BUGS
+    names = RARE_BUGS if options.rare else SLOT_BUGS | SCRIPT_BUGS | HALO_BUGS | BUGS
     with ThreadPoolExecutor(4) as pool:
         sys.exit(not all(list(pool.map(lambda name: hunt(name, options), names))))
 

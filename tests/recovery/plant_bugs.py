@@ -134,6 +134,9 @@ BUGS = {
     "scripts fill the window with more than a verdict carries": (
         PLAYER, "return unconfirmed_bytes <= protocol::kWindowResultBytes;", "return true;", "--scripts", "--long"),
     "a script's commit overtakes a halo's": (PLAYER, "return ledger_.committed() + 1 == play.seq;", "return true;", "--scripts"),
+    "an exchange ends before its parcels have come": (
+        PLAYER, "if (!play.board.is_done(row.needs[done]) &&",
+        "if (row.label.topic != Topic::kExchange && !play.board.is_done(row.needs[done]) &&", "--scripts", "--parcels"),
     "a lost message is not sent again": (PLAYER, "send_from_board(play, outs, carrier, std::nullopt);", "", "--scripts"),
     "the engine misses what players do to the ledger": (ENGINE, "progressed |= poll_ledger(now);", "", "--scripts"),
 }

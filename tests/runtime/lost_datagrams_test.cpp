@@ -88,6 +88,27 @@ TEST_F(LostDatagrams, AreSeldomTriedBehindAFilter) {
   EXPECT_GT(sent_since(datagrams - after_the_rest), 0);
 }
 
+using LostParcels = LostDatagrams;
+
+// A rank's first datagrams on a communicator are the parcels of its first halo.
+TEST_F(LostParcels, AreSentAgainByAnyRank) {
+  for (int loser = 0; loser < size; ++loser) {
+    latecomer::Communicator fresh = comm.dup();
+    const int before = datagrams;
+    lose(0, rank == loser ? 2 : 0);
+    for (int call = 0; call < 3; ++call) {
+      const std::array own{rank + call};
+      std::array ghost{-1};
+      const int from = (rank + size - 2) % size;
+      const std::array send{latecomer::send_to((rank + 2) % size, own)};
+      const std::array receive{latecomer::receive_from(from, ghost)};
+      fresh.halo(send, receive);
+      EXPECT_EQ(ghost[0], from + call);
+    }
+    EXPECT_GE(datagrams - before, 2);
+  }
+}
+
 using LostVote = LostDatagrams;
 
 // Node 0's report passes, and its vote does not. It makes no further call until node 1 has

@@ -3,6 +3,7 @@ lc_test(script
     builders_test.cpp
     check.cpp
     job.cpp
+    parcel_test.cpp
     player_test.cpp
     presums_test.cpp
   LINKS lc_script lc_test_support fmt::fmt-header-only)

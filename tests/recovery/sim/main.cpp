@@ -13,6 +13,7 @@
 //   fault_sim --long --seeds 20000       the same jobs, with long results that ride on the commit
 //   fault_sim --doubles --seeds 20000    any of those, with doubles in place of integers
 //   fault_sim --scripts --seeds 20000    any of those, with sums from scripts beside halos
+//   fault_sim --scripts --parcels ...    the halos from scripts too
 //   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 //   fault_sim --stalling --seeds 2000    machines that stall for up to 1.3 s; takes --nodes too
@@ -57,6 +58,7 @@ struct Options {
   bool doubles = false;
   bool scripts = false;
   bool steps_out = false;
+  bool parcels = false;
   bool path_setup = false;
   bool scarce_memory = false;
   bool shrink = false;
@@ -195,6 +197,7 @@ bool run_seed(const Options& options, uint64_t seed, CommStats& stats) {
   scenario.uneven_queues = options.uneven;
   if (options.scripts) add_scripts(scenario);
   scenario.steps_out = options.steps_out;
+  if (options.parcels) scenario.tuning.scripted.halos = scenario.ranks_by_node.size() > 1;
   if (options.trace) fmt::print("{}\n", describe(scenario));
   const History history = simulate(scenario, options.trace);
   stats.add(scenario, history);
@@ -260,6 +263,7 @@ int main(int argc, char** argv) {
   app.add_flag("--doubles", options.doubles, "Add up hostile doubles, in place of integers");
   app.add_flag("--scripts", options.scripts, "Play sums from scripts, and exchange halos too");
   app.add_flag("--step-out", options.steps_out, "Let nodes that lack a rank step out of those");
+  app.add_flag("--parcels", options.parcels, "Play those halos from scripts");
   app.add_flag("--path-setup", options.path_setup, "Give unheard partners time, as in a large job");
   app.add_flag("--scarce-memory", options.scarce_memory, "Fail allocations in control threads");
   app.add_flag("--trace", options.trace, "Print every event");

@@ -3,6 +3,7 @@
 #include "base/check.hpp"
 #include "recovery/sim/world.hpp"
 #include "script/agreement_script.hpp"
+#include "script/exchange_script.hpp"
 #include "script/grid_script.hpp"
 
 namespace lc::faultsim {
@@ -26,11 +27,15 @@ class NodePlayers::Buffers final : public script::Buffers {
         rank_(rank),
         open_(open),
         rooms_(node.stages_.at({open.seq(), topic}).rooms),
-        is_empty_(topic == Topic::kAgreement && open.operation().is_bulk()) {}
+        is_halo_(node.world_.is_halo(open.seq())),
+        is_empty_(topic == Topic::kAgreement && (is_halo_ || open.operation().is_bulk())) {}
 
   bool has_inputs(const Row& row) override {
+    if (row.label.topic == Topic::kExchange) return true;
+    if (is_halo_ && open_.entries().size() < open_.local_ranks()) return false;
     if (is_empty_) {
-      const Stage& pieces = node_.stages_.at({open_.seq(), Topic::kPieces});
+      const Stage& pieces =
+          node_.stages_.at({open_.seq(), is_halo_ ? Topic::kExchange : Topic::kPieces});
       return pieces.board.is_done(pieces.script->last_row());
     }
     return open_.entries().size() == open_.local_ranks() &&
@@ -43,6 +48,11 @@ class NodePlayers::Buffers final : public script::Buffers {
                                 std::span<const Outcome> addends) override {
     point();
     if (is_empty_) return Outcome{{}, id};
+    if (is_halo_) {
+      if (row.sends.front().to == node_.world_.layout->node_of(node_.last_rank(1)))
+        rooms_[id] = node_.world_.history.right_results[open_.seq() - 1];
+      return Outcome{{static_cast<uint32_t>(rooms_[id].size())}, id};
+    }
     std::vector<sum::Operand> operands;
     for (const Outcome& addend : addends)
       operands.push_back({addend.content.form, bytes_of(addend)});
@@ -82,6 +92,7 @@ class NodePlayers::Buffers final : public script::Buffers {
   Rank rank_;
   const OpenOperation& open_;
   std::vector<Bytes>& rooms_;
+  bool is_halo_;
   bool is_empty_;
 };
 
@@ -170,6 +181,10 @@ class NodePlayers::Seat final : script::Carrier {
     copy_bytes(body, admission.room.data());
     if (is_damaged) std::ranges::fill(admission.room, std::byte{0xee});
     world_.scheduler.point(rank_);
+    if (!is_damaged && admission.claim.row().label.topic == Topic::kExchange) {
+      for (size_t index = 0; index < admission.room.size(); ++index)
+        node_.ranks_.results().store_byte(admission.claim.play().seq, index, admission.room[index]);
+    }
     if (!is_damaged) return finish(admission.claim, admission.outcome);
     player_.release(admission.claim);
     node_.rouse();
@@ -201,7 +216,7 @@ class NodePlayers::Seat final : script::Carrier {
     node_.wake_engine_();
     for (const script::Send& each : sends) {
       world_.scheduler.point(rank_);
-      if (head.label.topic == Topic::kAgreement && dice_.percent(5)) {
+      if (head.label.topic != Topic::kPieces && dice_.percent(5)) {
         send_again_later(*finishing_);
         continue;
       }
@@ -253,6 +268,10 @@ NodePlayers::NodePlayers(World& world, NodeId self, NodeRanks& ranks, Scheduler:
 
 NodePlayers::~NodePlayers() = default;
 
+Rank NodePlayers::last_rank(uint32_t offset) const {
+  return world_.layout->ranks_on((self_ + offset) % world_.layout->node_count()).back();
+}
+
 void NodePlayers::prepare_stages() {
   std::map<Topic, size_t> most_rows;
   const auto add = [&](Seq seq, script::Script built) {
@@ -266,11 +285,16 @@ void NodePlayers::prepare_stages() {
     if (!world_.is_scripted(seq)) continue;
     const protocol::Operation& operation = world_.operation(seq);
     if (operation.is_bulk()) add(seq, script::grid_script(*world_.layout, self_, operation));
+    if (world_.is_halo(seq)) {
+      std::vector<Rank> peers{last_rank(1), last_rank(world_.layout->node_count() - 1)};
+      if (peers.front() == peers.back()) peers.pop_back();
+      add(seq, script::exchange_script(*world_.layout, last_rank(), peers));
+    }
     add(seq, script::agreement_script(*world_.layout, self_, operation.plan.tree_radix));
   }
   for (auto& [key, stage] : stages_) {
     const auto [seq, topic] = key;
-    const size_t kept = topic == Topic::kPieces ? protocol::kWindow : script::kAgreementsKept;
+    const size_t kept = topic == Topic::kAgreement ? script::kAgreementsKept : protocol::kWindow;
     stage.board = {boards_.try_emplace({topic, seq % kept}, most_rows[topic]).first->second, seq};
   }
 }
@@ -279,6 +303,7 @@ void NodePlayers::join(Rank rank, const OpenOperation& open) {
   LC_CHECK(open.seq() <= world_.memories[self_].ledger().committed() + protocol::kWindow);
   Seat& seat = *seats_[world_.layout->local_index(rank)];
   if (open.operation().is_bulk()) seat.join(open, Topic::kPieces);
+  if (world_.is_halo(open.seq()) && rank == last_rank()) seat.join(open, Topic::kExchange);
   seat.join(open, Topic::kAgreement);
 }
 
@@ -293,7 +318,9 @@ void NodePlayers::notice_ledger() {
 }
 
 void NodePlayers::deliver(const Message& message) {
-  seats_[dice_.below(seats_.size())]->take(message);
+  const script::Head& head = message.head;
+  seats_[is_parcel(head) ? script::receiver_of(head.label) : dice_.below(seats_.size())]->take(
+      message);
 }
 
 }  // namespace lc::faultsim

@@ -7,6 +7,9 @@
 //
 // A message goes to any one rank of its node. It may come twice, to two ranks, and its body may be
 // damaged. One of the agreement may be lost, and its sender then sends the play's messages again.
+//
+// In a halo the nodes' last ranks form a ring, and each sends the next the call's right result. A
+// parcel goes only to its own rank, and may be lost too.
 
 #include <deque>
 
@@ -47,6 +50,8 @@ class NodePlayers {
     std::vector<Bytes> rooms;  // By row.
   };
 
+  // Of the ring: in the node so many places further on.
+  Rank last_rank(uint32_t offset = 0) const;
   void prepare_stages();
   void deliver(const Message& message);
 

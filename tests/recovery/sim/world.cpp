@@ -136,10 +136,16 @@ void World::on_stalled(NodeId node, NodeId peer) {
   });
 }
 
+// A rank that sends parcels has connections of its own, perhaps before the leader has joined.
 void World::on_lost(NodeId node, NodeId peer) {
-  processes[leader_of(node)].notify([=, this](recovery::Supervisor& supervisor, Time time) {
-    supervisor.handle_lost(leader_of(peer), "reset", time);
-  });
+  const auto tell = [&](Rank own, Rank other) {
+    processes[own].notify([=](recovery::Supervisor& supervisor, Time time) {
+      supervisor.handle_lost(other, "reset", time);
+    });
+  };
+  tell(leader_of(node), leader_of(peer));
+  if (scenario.tuning.scripted.halos)
+    tell(layout->ranks_on(node).back(), layout->ranks_on(peer).back());
 }
 
 void World::on_exit(Rank rank, bool silently) {

@@ -1,0 +1,165 @@
+// Random halos under LATECOMER_SCRIPTS=halo. Every rank draws the whole job's blocks from one seed,
+// and so knows what it must get.
+
+#include <deque>
+
+#include "base/hash.hpp"
+#include "runtime/job.hpp"
+
+namespace lc::test {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr uint8_t kUntouched = 0xa5;
+
+struct Block {
+  int from;
+  int to;
+  int tag;
+  uint64_t bytes;
+  uint64_t salt;
+
+  std::vector<uint8_t> data() const {
+    std::vector<uint8_t> values(bytes);
+    for (size_t i = 0; i < bytes; ++i) values[i] = mix(salt + i / 8) >> i % 8 * 8;
+    return values;
+  }
+};
+
+// With repeats, blocks for oneself, and lengths on both sides of a datagram's.
+std::vector<Block> draw_blocks(std::mt19937& random, int size) {
+  std::vector<Block> blocks(random() % (4 * size));
+  for (Block& block : blocks) {
+    const uint64_t most = std::array<uint64_t, 5>{1, 20, 1500, 6000, 150'000}[random() % 5];
+    block.from = random() % size;
+    block.to = random() % size;
+    block.tag = random() % 3;
+    block.bytes = random() % most;
+    block.salt = random();
+  }
+  return blocks;
+}
+
+// One rank's side of a halo.
+class Halo {
+ public:
+  Halo(int rank, const std::vector<Block>& sent, const std::vector<Block>& wanted) {
+    for (const Block& block : sent) {
+      if (block.from != rank) continue;
+      sends_.push_back(
+          {block.to, block.tag, inputs_.emplace_back(block.data()).data(), block.bytes});
+    }
+    for (const Block& block : wanted) {
+      if (block.to != rank) continue;
+      Output& out = outputs_.emplace_back(Output{block, {}});
+      out.room.assign(block.bytes + 1, kUntouched);
+      receives_.push_back({block.from, block.tag, out.room.data(), block.bytes});
+    }
+  }
+
+  void start(lc_comm* comm) {
+    EXPECT_EQ(lc_ihalo_tagged(comm, sends_.data(), sends_.size(), receives_.data(),
+                              receives_.size(), &request),
+              LC_OK);
+  }
+
+  void check() const {
+    for (const auto& [block, room] : outputs_) {
+      std::vector<uint8_t> expected = block.data();
+      expected.resize(room.size(), kUntouched);
+      EXPECT_TRUE(room == expected) << block.bytes << " bytes from rank " << block.from;
+    }
+  }
+  bool has_kept_within_capacities() const {
+    return std::ranges::all_of(outputs_, [](auto& out) { return out.room.back() == kUntouched; });
+  }
+
+  lc_request* request = nullptr;
+
+ private:
+  struct Output {
+    Block block;
+    std::vector<uint8_t> room;
+  };
+
+  std::deque<std::vector<uint8_t>> inputs_;
+  std::deque<Output> outputs_;
+  std::vector<lc_tagged_send> sends_;
+  std::vector<lc_tagged_receive> receives_;
+};
+
+using Parcels = Job;
+
+TEST_F(Parcels, BringAnyBlocksHoweverTheyAreAwaited) {
+  std::mt19937 shared(1);
+  std::mt19937 own(rank);
+  for (int round = 0; round < 30; ++round) {
+    std::deque<Halo> halos;
+    for (size_t left = 1 + shared() % (round % 5 == 0 ? 24 : 4); left > 0; --left) {
+      const std::vector<Block> blocks = draw_blocks(shared, size);
+      Halo& halo = halos.emplace_back(rank, blocks, blocks);
+      if (round % 2 == 0) dawdle();
+      halo.start(comm.get());
+      if (own() % 3 == 0) continue;
+      ASSERT_EQ(lc_wait_local(halo.request), LC_READY) << lc_last_error();
+      halo.check();
+    }
+    for (Halo& halo : halos) {
+      ASSERT_EQ(lc_wait(&halo.request), LC_OK) << lc_last_error();
+      halo.check();
+    }
+  }
+}
+
+TEST_F(Parcels, ThatDoNotMatchFailEverywhereAndNameBothRanks) {
+  enum Flaw { kTooLong, kNotWanted, kNotSent, kFlaws };
+  std::mt19937 shared(2);
+  for (int round = 0; round < 4 * kFlaws; ++round) {
+    const std::vector<Block> sound = draw_blocks(shared, size);
+    std::vector<Block> sent = round % 2 == 0 ? sound : std::vector<Block>();
+    std::vector<Block> wanted = sent;
+    const int from = shared() % size;
+    const int to = shared() % size;
+    const uint64_t bytes = round % 4 < 2 ? 100 : 100'000;
+    const int flaw = round % kFlaws;
+    if (flaw != kNotSent) sent.push_back({from, to, 9, bytes});
+    if (flaw != kNotWanted) wanted.push_back({from, to, 9, 99});
+
+    latecomer::Communicator doomed = comm.dup();
+    Halo before(rank, sound, sound);
+    Halo flawed(rank, sent, wanted);
+    dawdle();
+    before.start(doomed.get());
+    flawed.start(doomed.get());
+    EXPECT_EQ(lc_wait(&before.request), LC_OK) << lc_last_error();
+    before.check();
+    EXPECT_EQ(lc_wait(&flawed.request), LC_ERR_FAILED);
+    const std::string sizes =
+        (flaw == kNotSent ? "no such block" : std::to_string(bytes) + " bytes") +
+        " and the receiver " + (flaw == kNotWanted ? "no such block" : "99 bytes");
+    EXPECT_THAT(lc_last_error(), HasSubstr("from rank " + std::to_string(from) + " to rank " +
+                                           std::to_string(to) + ", the sender gave " + sizes));
+    EXPECT_TRUE(flawed.has_kept_within_capacities());
+  }
+}
+
+// Only a rank that waits for the commit shows that the others' threads take up what was put off.
+TEST_F(Parcels, AreAgreedOnWhileRanksThatCompletedLocallyAreAway) {
+  latecomer::Communicator other = comm.dup();
+  const std::vector<Block> ring = [&] {
+    std::vector<Block> blocks;
+    for (int from = 0; from < size; ++from) blocks.push_back({from, (from + 1) % size, 0, 64});
+    return blocks;
+  }();
+  Halo halo(rank, ring, ring);
+  halo.start(comm.get());
+  EXPECT_EQ(rank == 0 ? lc_wait(&halo.request) : lc_wait_local(halo.request),
+            rank == 0 ? LC_OK : LC_READY);
+  other.barrier();
+  EXPECT_EQ(lc_wait(&halo.request), LC_OK);
+  halo.check();
+}
+
+}  // namespace
+}  // namespace lc::test
