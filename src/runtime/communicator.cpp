@@ -374,10 +374,9 @@ void Communicator::check_health(Time now) {
 
 void Communicator::check_entries() {
   const Seq seq = memory_.ledger().committed() + 1;
-  if (seq > stager_.last_posted() || !memory_.is_open(seq) || !memory_.is_scripted(seq)) return;
-  shm::Entries entries(memory_, seq);
-  entries.count();
-  if (const auto complaint = entries.mismatch(group_->info)) raise([&] { return *complaint; });
+  if (seq > stager_.last_posted()) return;
+  if (const auto complaint = shm::mismatch_in_script(memory_, group_->info, seq))
+    raise([&] { return *complaint; });
 }
 
 void Communicator::restart_deadline(Time now) {

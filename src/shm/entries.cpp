@@ -57,4 +57,12 @@ void Entries::gather(ElementRange range, std::span<std::byte> out) const {
   }
 }
 
+std::optional<protocol::Complaint> mismatch_in_script(CommMemory& memory, const CommInfo& info,
+                                                      Seq seq) {
+  if (!memory.is_open(seq) || !memory.is_scripted(seq)) return std::nullopt;
+  Entries entries(memory, seq);
+  entries.count();
+  return entries.mismatch(info);
+}
+
 }  // namespace lc::shm

@@ -46,4 +46,8 @@ class Entries {
   uint32_t ready_pieces_ = 0;  // In every input.
 };
 
+// If that operation is open, plays a script, and the node's ranks have made different calls.
+std::optional<protocol::Complaint> mismatch_in_script(CommMemory& memory, const CommInfo& info,
+                                                      Seq seq);
+
 }  // namespace lc::shm

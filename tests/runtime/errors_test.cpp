@@ -64,6 +64,25 @@ TEST_F(Errors, RanksDisagreeOnTheOperationOrType) {
   expect_mismatch(allreduce(0), [](auto& doomed) { doomed.barrier(); });
 }
 
+// The other nodes come to the barrier only once they have their error.
+TEST_F(Errors, ANodesRanksDisagreeAndThenWaitForAnotherCommunicator) {
+  const auto sum_then_barrier = [this](size_t count) {
+    return [this, count](latecomer::Communicator& doomed) {
+      std::vector<double> data(count);
+      const bool is_on_last_node = comm.node(rank) == comm.node(size - 1);
+      const latecomer::Failed failed = failure_of([&] {
+        latecomer::Request sum = doomed.iallreduce(data, data);
+        if (is_on_last_node) comm.barrier();
+        sum.wait();
+      });
+      if (!is_on_last_node) comm.barrier();
+      throw latecomer::Failed(failed);
+    };
+  };
+  expect_mismatch(sum_then_barrier(1), sum_then_barrier(2));
+  expect_mismatch(sum_then_barrier(1), sum_then_barrier(100'000));
+}
+
 TEST_F(Errors, RanksDivideTheSameTotalDifferently) {
   const auto all_from = [&](int source) {
     return [=, this](latecomer::Communicator& doomed) {

@@ -228,6 +228,15 @@ void CommPlayer::send_new_frames() {
   losses_.offer_new(remainder);
 }
 
+void CommPlayer::look_for_mismatch() noexcept {
+  if (!is_first_ || complained_ || has_given_up_) return;
+  or_complain([&] {
+    const Seq seq = memory_.ledger().committed() + 1;
+    if (auto complaint = shm::mismatch_in_script(memory_, group_->info, seq))
+      complain(std::move(*complaint));
+  });
+}
+
 // Once the ledger is frozen, the verdict tells every node what it needs.
 bool CommPlayer::look_for_losses() noexcept {
   if (!services_.datagrams || memory_.ledger().frozen()) return false;

@@ -92,6 +92,9 @@ class CommPlayer final : script::Carrier {
   // For a body that has been verified elsewhere. It is copied, at once or when it is wanted.
   void receive(const script::Head& head, ByteView body, Way way = Way::kFrame) noexcept;
 
+  // Among the node's own ranks. Those look only while they wait for this communicator.
+  void look_for_mismatch() noexcept;
+
   // These two are as in Losses. The first returns whether anything has moved.
   bool look_for_losses() noexcept;
   void send_again() noexcept;

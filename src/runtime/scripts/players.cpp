@@ -147,11 +147,12 @@ void Players::prepare_to_sleep() {
 }
 
 void Players::handle_timeout(Time now) {
-  if (!looks_for_losses() || now < next_look_) return;
+  if (now < next_look_) return;
   next_look_ = now + Losses::kLookPeriod;
   has_just_looked_ = is_busy();
   const std::lock_guard lock(mutex_);
   for (const auto& [id, player] : all_) {
+    player->look_for_mismatch();
     if (player->look_for_losses()) looks_end_ = now + kLooksGoOnFor;
   }
 }
