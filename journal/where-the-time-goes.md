@@ -69,3 +69,9 @@ From each thread's processor time over 15 s, and from `ss` every 2 s on all mach
 - **That pacing throttled the slow machines.** The end of each step showed a trickle of 37 KB every half second to a few of them. But it was the same unpaced. Those were 19 connections of a job that we had killed 18 minutes before, whose kernels still sent the same segments again each second.
 - **That slow machines can be left out beforehand.** Their hosts' load wanders within minutes.
 - **That 20 steps would fit into two minutes.** Nine of eleven runs reached their time limit, and `--phases` writes only at the end. The machines were held for 31 minutes, or 131 core-hours.
+
+## The second question, written before the run
+
+Short calls now run from scripts by default, the lifter sleeps, and late nodes step out. On the same kind of machines, and beside a46cf568 on the very same ones:
+is the default no slower? Does a receive buffer of 4 MiB end the back-off? Are the long scripts still slower? And does the job hold together at the default timeout, now that a stall of 1.3 s should evict nobody?
+We expect a fifth off for the default, a third off with the buffer, and an eviction at the default timeout, since threads there wait longer than that.
