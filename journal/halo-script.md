@@ -1,4 +1,107 @@
 # The halo as a script
 
-**Decision.** Under `LATECOMER_SCRIPTS=halo`, each rank sends one *parcel* to each of its peers, on its own connections, and the usual empty agreement follows.
-The code is in [`exchange_script.hpp`](../src/script/exchange_script.hpp) and [`shm/exchange.hpp`](../src/shm/exchange.hpp). It has not been timed yet.
+**Decision.** Under `LATECOMER_SCRIPTS=halo`, each rank sends one *parcel* to each of its peers, on its own sockets, and the usual empty agreement follows. The code is in
+[`exchange_script.hpp`](../src/script/exchange_script.hpp) and [`shm/exchange.hpp`](../src/shm/exchange.hpp). **Between nodes an agreed halo takes 0.4 to 0.95 of the engine's time, and it still misses
+both targets:** 1.5 times MPI's time when agreed, and MPI's time with local completion. It is off, for [these reasons](#before-it-can-be-the-default).
+
+## The problem
+
+A halo took two to five times MPI's time. One engine read every local rank's lists and made all system calls for the node. It was also the last part of the step without a script.
+But a node's table cannot be worked out beforehand here: only a rank knows its lists, and it must send without waiting for the node's others.
+
+## Options
+
+These were weighed by reasoning, and only the chosen ones were built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Whose script? | One rank's, on a private board, played by its process's usual player. Early, double, damaged and foreign messages then need no new code. | The node's. Its rows depend on ranks that have not come. |
+| What is a message? | All blocks for one rank, after the sender's two lists. Lengths travel, so a receiver may give a capacity. | A block each, or a bundle for each node. The first doubles the messages of a small periodic box, and the second waits for other ranks. |
+| How does a mismatch between nodes show? | Peers exchange parcels both ways, even empty ones, and a stranger gets an answer. So the rank that lists too much finds out itself, before its node acknowledges. | The engine's three rules: a check at the receiver, a question after a stall, and a balance in the agreement. They spare a one-way shift its empty message, but need a clock and a vote that can refuse. |
+| And within a node? | The later of two peers compares, and a balance in the slot covers one that does not list the other. | Each rank for itself. One that has gone back to computing would hold up a single node, which has no engine's thread. |
+| A single node's agreement? | The posts of small calls. | The agreement's script. It took about 8 us for 1 KiB on three ranks, where the engine took 5.7 and the posts are level with that (rough). |
+
+A parcel of up to 4 KiB travels as the agreement's messages do, in a datagram that its sender repeats as a frame after a standstill. A longer one is a frame's body.
+
+**Putting off the agreement.** It costs more than a short halo. Without a spare core, that comes out of the ranks' time even under local completion. So a rank that only starts halos and waits
+locally does not finish them, and keeps its engine's thread away for 1 ms. Their reports leave together once somebody waits for a commit, or the thread wakes, within about 3 ms.
+
+## Results
+
+[`halos.c`](../benchmarks/interfaces/halos.c) on an idle virtual EPYC of 32 cores, over loopback, a rank on each core in use. The figure is the us that a call adds to a step with 200 us of compute:
+the median of three runs in turn, and their range. Lone ranks form a ring, and the others a box with six blocks. Every block was checked, and none was wrong.
+MPI is Open MPI 4.1 with its defaults, in the same job as the scripts. Local completion confirms each call four steps later.
+
+| nodes x ranks | KiB | MPI | 90f3ae10, agreed | scripts, agreed | / MPI | 90f3ae10, local | scripts, local | / MPI |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 4x1 | 1 | 33 (28-38) | 191 (183-213) | 77 (67-80) | 2.3 | 147 (122-158) | 46 (43-62) | 1.4 |
+| | 16 | 40 (37-52) | 173 (165-254) | 142 (128-156) | 3.5 | 126 (125-205) | 91 (77-95) | 2.2 |
+| | 256 | 305 (291-330) | 556 (521-649) | 526 (502-590) | 1.7 | 478 (403-566) | 520 (501-559) | 1.7 |
+| 4x8 | 1 | 59 (48-104) | 202 (190-359) | 107 (104-146) | 1.8 | 198 (195-281) | 147 (130-212) | 2.5 |
+| | 16 | 108 (107-128) | 446 (428-539) | 251 (236-266) | 2.3 | 377 (370-518) | 231 (220-270) | 2.1 |
+| | 256 | 1,076 (1,046-1,080) | 4,287 (4,233-5,119) | 2,325 (2,322-2,633) | 2.2 | 3,525 (3,428-4,148) | 2,563 (2,540-2,571) | 2.4 |
+| 8x4 | 1 | 76 (70-101) | 283 (271-342) | 155 (127-165) | 2.0 | 274 (274-299) | 184 (169-220) | 2.4 |
+| | 16 | 124 (118-150) | 575 (550-621) | 316 (292-347) | 2.5 | 445 (444-506) | 292 (269-294) | 2.4 |
+| 1x8 | 1 | 9 (8-16) | 14 (10-17) | 11 (11-23) | 1.2 | 14 (11-16) | 11 (11-12) | 1.2 |
+| | 16 | 42 (40-54) | 32 (32-38) | 42 (36-46) | 1.0 | 31 (30-36) | 38 (32-38) | 0.9 |
+| | 256 | 255 (251-284) | 376 (366-383) | 491 (470-667) | 1.9 | 354 (337-357) | 456 (448-602) | 1.8 |
+
+Back to back on 4x1, one of three runs took 2,570 us for 256 KiB, where the others took 520. Its cause is not known.
+
+| 1 KiB, one change at a time | 4x1, agreed | 4x1, local | 4x8, agreed | 4x8, local |
+|---|--:|--:|--:|--:|
+| none | 77 | 46 | 107 | 147 |
+| frames for the parcels, which also turns the agreement to frames | 152 (130-171) | 74 (70-86) | 246 (217-270) | 194 (184-229) |
+| nothing is put off | 90 (71-97) | 96 (85-110) | 125 (115-145) | 118 (116-153) |
+| the engine's halo, in the same build | | | 264 (252-288) | 208 (201-233) |
+
+Putting off cannot change the agreed figures, so those show the noise. It halves the local time of lone ranks, and **loses** on nodes of eight.
+
+**The floor.** An agreed halo is the exchange and then an agreement, whose reports cannot leave before the blocks have come. On 4x1 the first costs MPI 33 us, and the second costs us about 30 more.
+So 1.5 times MPI's time is out of reach for short blocks, unless the agreement is shared. The 50 us that 16 KiB loses to MPI under local completion have a flat profile.
+
+**Two later changes were not timed on an idle machine.** Blocks are now padded to 16 bytes, since we suspect that loads across cache lines made long blocks slower on one node. And a rank that has waited for an earlier commit no longer wakes its thread for the later ones, which may be the loss on nodes of eight.
+
+## The butterfly
+
+It is a builder too now ([`butterfly_script.cpp`](../src/script/butterfly_script.cpp)), under `LATECOMER_SCRIPTS=long`, wherever the selector chose the old one. Each rank takes a piece of 8 KiB or more; no other size was tried.
+These are blocking sums, timed likewise. The two last columns have `LATECOMER_PACING=off`, so that all ranks send. The selector keeps the grid for 256 KiB on over two nodes, so those rows differ only by noise.
+
+| nodes x ranks | KiB | MPI | 90f3ae10 | grid | butterfly | grid, all send | butterfly, all send |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 4x8 | 32 | 241 | 323 (270-338) | 483 (373-605) | 299 (274-305) | 440 (405-451) | 236 (212-249) |
+| | 256 | 669 | 766 (639-793) | 1,008 (842-1,077) | 969 (957-996) | 743 (705-755) | 748 (681-804) |
+| 8x4 | 32 | 233 | 383 (376-439) | 732 (640-808) | 377 (365-386) | 575 (540-580) | 329 (328-335) |
+| | 256 | 611 | 976 (934-1,079) | 1,167 (1,143-1,189) | 1,043 (1,030-1,187) | 991 (931-1,007) | 998 (928-1,055) |
+| 2x4 | 32 | 98 | 99 (94-125) | 224 (195-259) | 120 (112-165) | 220 (189-224) | 99 (87-130) |
+| | 256 | 328 | 306 (291-332) | 451 (433-520) | 308 (301-321) | 372 (344-407) | 245 (220-254) |
+| 8x1 | 32 | 122 | 312 (241-319) | 590 (493-729) | 269 (249-324) | 618 (487-623) | 292 (230-337) |
+| | 256 | 633 | 937 (795-948) | 813 (808-945) | 962 (813-1,138) | 868 (765-931) | 913 (737-966) |
+
+- At 32 KiB the butterfly takes 38 to 54% off the scripted grid. That is about level with 90f3ae10, and a fifth slower on two nodes.
+- Letting all ranks send takes a further 13 to 21% off on nodes of several. We suspect that short vectors never teach the link's rate, so that their pieces are always handed to the first rank.
+- **Every required ratio is missed,** even against this untuned MPI. They are 0.9 and 0.85 on 32 ranks, 0.8 and 0.7 on two nodes, and 1.7 and 1.35 with lone ranks.
+
+## Faults
+
+No run gave a wrong answer or a late error.
+
+| Test | Outcome |
+|---|---|
+| Random lists and mismatches against an exact reference, `Parcels.*` | Passed on one node, on lone ranks, and on ragged nodes. |
+| Seeded faults, `fault_sim --scripts --parcels` | 8,000 seeds, and 1,000 with local completion, passed. A planted bug that ends an exchange early is caught. They play the script and the player, but not the outboxes. |
+| The pause test with the setting | 24 seeds passed, and 12 with `long` too. An outbox that is lent again too soon is caught. |
+| `tests/faults/drive.py`: 18 scenarios with kills, pauses, cuts, resets, damage and libfabric | 23 faults, no violation. Those with congestion, slow paths or jammed links were not played, nor the sanitizers. |
+
+Seed 301 first hung. The simulation told only a node's leader of a reset, and that had not joined yet, while another rank had sent a parcel. The library tells the process that has the connection, and now the simulation does.
+
+## Before it can be the default
+
+1. **One limit for a node.** Each process paces its own parcels, where the engine had one pacer. No capped link was tried.
+2. **Connections.** A process has one for each peer on another node. That suits a halo, but an all-to-all on 8,192 ranks must first be gathered by node.
+3. **Queues.** `Membership::senders_on` takes rank *i* to hear only from rank *i*, so a node behind a long queue does not tell every sender of parcels. That may be a false alarm. It was found by reading.
+4. **libfabric.** Parcels go as frames of each process's own transport, and have no slots. That passes the tests, and was not timed.
+5. **A parcel for another node must be under 4 GiB,** or the communicator fails with a text that says so. The engine takes any length.
+6. **Speed.** Long parcels pay a copy and a digest at each end, one after another. Cutting them into parts would overlap those with the sockets, and lift the limit above.
+
+The call for a receiver that gives capacities is in a8789b9d, in C only, with its tests. It stays out of the header until it can work without a setting.

@@ -147,11 +147,8 @@ TEST_F(Parcels, ThatDoNotMatchFailEverywhereAndNameBothRanks) {
 // Only a rank that waits for the commit shows that the others' threads take up what was put off.
 TEST_F(Parcels, AreAgreedOnWhileRanksThatCompletedLocallyAreAway) {
   latecomer::Communicator other = comm.dup();
-  const std::vector<Block> ring = [&] {
-    std::vector<Block> blocks;
-    for (int from = 0; from < size; ++from) blocks.push_back({from, (from + 1) % size, 0, 64});
-    return blocks;
-  }();
+  std::vector<Block> ring(size);
+  for (int from = 0; from < size; ++from) ring[from] = {from, (from + 1) % size, 0, 64};
   Halo halo(rank, ring, ring);
   halo.start(comm.get());
   EXPECT_EQ(rank == 0 ? lc_wait(&halo.request) : lc_wait_local(halo.request),
