@@ -40,6 +40,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does TCP carry a script?](scripts-over-tcp.md) | Rank i writes to rank i, and on slow links the first rank sends for all. Level with the old path so far. |
 | [Do the promises hold under scripts?](scripts-under-faults.md) | In every fault test that was played. Reading found a hang, and the page lists what the default still needs. |
 | [How does a script exchange halos?](halo-script.md) | One parcel each way for every pair of peers, so that a mismatch needs no clock and no balance between nodes. |
+| [All-to-alls, gathers and scatters?](all-to-alls.md) | They are lists for a halo exchange. Without gathering by node they are slower than MPI's. |
 
 ## Schedules
 
