@@ -174,6 +174,13 @@ Fd accept_tcp(int listener) {
   return socket;
 }
 
+// The kernel makes room for a low-water mark, and leaves that room. SO_RCVBUF would end its tuning,
+// and is usually capped at 208 KiB.
+void grow_receive_buffer(int socket, int bytes) {
+  try_socket_option(socket, SOL_SOCKET, SO_RCVLOWAT, bytes);
+  try_socket_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
 // Of a listener, the kernel gives the queue's length and its limit under these names.
 int callers_beyond_half(int listener) {
   const tcp_info info = info_of(listener);

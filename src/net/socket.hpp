@@ -89,6 +89,8 @@ Endpoint from_sockaddr(const sockaddr_in& address);
 
 // For options that only tune: a kernel that lacks one still works.
 void try_socket_option(int socket, int level, int name, int value);
+// To hold so many bytes, as far as net.ipv4.tcp_rmem allows. The kernel may still grow it further.
+void grow_receive_buffer(int socket, int bytes);
 
 // False if this user may not use that algorithm. A listener passes its choice on to what it
 // accepts.

@@ -35,6 +35,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   void request_acknowledgements() override;
   bool drained() override;
   void defer_io(bool on) override { deferring_ = on; }
+  void expect_bursts(uint32_t bytes) override { burst_bytes_ = bytes; }
   DeferredIo* claim_io() override;
 
  private:
@@ -101,6 +102,7 @@ class TcpTransport final : public Transport, TcpDialer::Client, ExpressLane::Pro
   std::vector<Channel*> departing_;  // Bulk channels that may have such bytes.
   std::vector<Channel*> ended_;
   bool deferring_ = false;
+  uint32_t burst_bytes_ = 0;
   std::vector<Channel*> unread_;  // With a long body to read, as of the latest poll.
   std::vector<Channel*> busy_;
   bool needs_ticks_ = false;

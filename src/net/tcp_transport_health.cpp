@@ -32,6 +32,7 @@ constexpr uint32_t kRecurringFailures = 4;
 void TcpTransport::on_connected(Route route, Fd socket) {
   Channel& connected = channel(route.channel);
   if (rails_) rails_->handle_connected(route, socket.get());
+  if (burst_bytes_ > 0 && route.channel.is_bulk()) grow_receive_buffer(socket.get(), burst_bytes_);
   connected.attach(poller_, std::move(socket), route.relayed(), monotonic_now());
   connected.ended = {};
   needs_ticks_ = true;

@@ -160,6 +160,9 @@ class Transport {
   // Whether all that was sent has reached its peer, so that closing would lose nothing.
   virtual bool drained() = 0;
 
+  // A peer may send so many bytes of bodies before this process gets to read any.
+  virtual void expect_bursts(uint32_t /*bytes*/) {}
+
   // These four are for a transport whose peers write into its memory.
   virtual uint32_t slots_granted() const { return 0; }
   // So many processes of this node have such a transport, and share its limits on locked memory.

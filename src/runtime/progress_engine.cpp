@@ -61,6 +61,8 @@ ProgressEngine::ProgressEngine(Dependencies dependencies, std::unique_ptr<net::T
       return net::Slab{{slab->data(), bytes}, slab};
     });
   }
+  // A reader that stages, or shares its core, is away for long. A full buffer drops segments.
+  if (deps_.tuning.scripted.long_sums) transport_->expect_bursts(protocol::kOperationBytes);
   const bootstrap::Roster& roster = deps_.roster;
   transport_->start(
       roster.self, [&roster](JobRank rank) { return roster.cards.at(rank).transport; }, roster.key,

@@ -76,6 +76,10 @@ bool ProgressEngine::on_row(JobRank from, ByteView head, const net::Body& body) 
       pacer_.handle_read_by_others(link.bytes_read.exchange(0));
       const bool all = link_needs_all_ranks(*group);
       if (link.all_ranks_send != all) link.all_ranks_send = all;
+      std::atomic<engine::LinkPolicy>& told = group->memory->header().link_policy;
+      if (const engine::LinkPolicy policy = engine::link_policy(pacer_.link());
+          told.load() != policy)
+        told = policy;
     }
   }
   pacer_.handle_arrival(now, from, frame->stamp, bytes);

@@ -10,5 +10,6 @@ lc_component(script
     staging.cpp
     stepping_out.cpp
     timings.cpp
+    tree_script.cpp
     writer.cpp
   LINKS lc_protocol)

@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "protocol/schedule/grid.hpp"
 #include "script/piece_queues.hpp"
+#include "script/tree_script.hpp"
 #include "script/writer.hpp"
 
 namespace lc::script {
@@ -190,7 +191,6 @@ class GridBuilder {
     return writer_.expect(Action::kKeep, {kResult, piece}, result, guard);
   }
 
-  // Those that have further to pass the result on get it first.
   void descend(uint16_t piece) {
     if (layout_.node_count() == 1) return;
     const NodeId owner = grid_.owner(grid_.row_of(self_), piece);
@@ -206,10 +206,11 @@ class GridBuilder {
     } else if (decision_) {
       keep(piece, {owner, stand_in(owner, piece)}, {premise(owner, !duty.is_out)});
     }
+    order_for_sending(branches, self_, layout_.node_count());
     for (const auto& [child, group] : branches) {
       if (group.level > 0) send_to_stand_in(result, child, Urgency::kDownward, duty);
     }
-    for (const auto& [child, group] : std::views::reverse(branches)) {
+    for (const auto& [child, group] : branches) {
       if (group.level > 0) {
         writer_.send(result, child, Urgency::kDownward, {duty, in(child)});
       } else {
@@ -249,9 +250,19 @@ class GridBuilder {
 
 }  // namespace
 
+// If all began with the same node, all would write to one at once, and the last would get every
+// result at the very end.
+void order_for_sending(std::span<protocol::Grid::Branch> branches, NodeId self, uint32_t nodes) {
+  std::ranges::sort(branches, {}, [&](const protocol::Grid::Branch& branch) {
+    return std::pair(-int64_t{branch.group.level}, (branch.node + nodes - self) % nodes);
+  });
+}
+
 Script grid_script(const protocol::Layout& layout, NodeId self,
                    const protocol::Operation& operation) {
-  LC_CHECK(operation.is_bulk() && operation.call.kind == protocol::Kind::kAllreduce);
+  LC_CHECK(operation.is_bulk());
+  if (operation.call.kind != protocol::Kind::kAllreduce)
+    return tree_script(layout, self, operation);
   return GridBuilder(layout, self, operation).build();
 }
 

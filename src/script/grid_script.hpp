@@ -7,10 +7,15 @@
 // All rows of a piece stand in one rank's queue, which is the same on nodes of one size.
 
 #include "protocol/core/operation.hpp"
+#include "protocol/schedule/grid.hpp"
 #include "script/script.hpp"
 
 namespace lc::script {
 
+// Of a result: first to those that have further to pass it on, and each time from the next node on.
+void order_for_sending(std::span<protocol::Grid::Branch> branches, NodeId self, uint32_t nodes);
+
+// For any other long call, this is its tree_script.
 Script grid_script(const protocol::Layout& layout, NodeId self,
                    const protocol::Operation& operation);
 

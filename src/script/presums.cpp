@@ -33,7 +33,7 @@ size_t Presums::board_lines(uint32_t ranks, uint32_t pieces) {
 // ---- The groups ----
 
 bool Presums::find_groups(Time now) {
-  if (has_cut_) return true;
+  if (has_cut_ || !setup_.has_groups) return true;
   const std::optional<uint32_t> early = find_cut(now);
   if (!early) return false;
   form_groups(label_by_cache(*early));
@@ -109,7 +109,7 @@ void Presums::form_groups(const Labels& labels) {
       own_group_ = group_count();
       own_position_ = own - tickets.begin();
     }
-    groups_.push_back({first, sizes[label]});
+    groups_.push_back({first, sizes[label], std::ranges::min(tickets)});
   }
 }
 

@@ -66,6 +66,7 @@ class Presums {
     Duration patience;           // With each rank that is missing, after the latest has entered.
     Board board;                 // Of `board_lines`.
     std::atomic<uint64_t>* cut;  // Zero at first, or left from an earlier operation.
+    bool has_groups = true;      // Not if the inputs are gathered, each into its own place.
   };
   struct Presum {
     uint32_t group;
@@ -108,6 +109,11 @@ class Presums {
   // Where in its ring a member has the piece, if it is there and not at its place in the vector.
   std::optional<uint32_t> ring_slot(Presum presum, uint32_t ticket) const;
 
+  // Whether the group's first to enter has passed all its pieces, and so is free for presums.
+  bool has_free_member(uint32_t group) const {
+    return givers_.at(groups_[group].earliest).passed.load() == setup_.pieces;
+  }
+
   // The first that is free of those whose folder this rank is.
   std::optional<Presum> next_own();
   // With `has_own_input`, the caller can read the pieces that its rank has not staged.
@@ -127,6 +133,7 @@ class Presums {
   struct Group {
     uint16_t first;  // In `members_`.
     uint16_t size;
+    uint16_t earliest;     // Of its tickets.
     uint32_t claimed = 0;  // So many of its first presums.
   };
   using Labels = InplaceVector<uint16_t, kMostEarlyRanks>;  // By ticket.

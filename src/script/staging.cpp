@@ -5,19 +5,31 @@ namespace lc::script {
 using Kind = Staging::Step::Kind;
 
 Staging::Step Staging::next(Presums* presums, Time now) {
-  if (presums != nullptr && presums->find_groups(now)) {
+  if (keeping_ != Keeping::kNoMore && presums != nullptr && presums->find_groups(now)) {
     if (const std::optional<uint32_t> group = presums->own_group())
       return next_as_member(*presums, *group, now);
   }
+  return next_alone();
+}
+
+Staging::Step Staging::next_alone() const {
   const uint32_t position = own_.passed.load();
   return {position < pieces_ ? Kind::kStage : Kind::kEnd, position};
 }
 
 Staging::Step Staging::next_as_member(Presums& presums, uint32_t group, Time now) {
-  if (own_.kept_from.load() == Giver::kNone) {
+  if (keeping_ == Keeping::kNotYet) {
+    keeping_ = Keeping::kYes;
     own_.kept_from = own_.passed.load();
     has_ring_ = has_ring_ && presums.ring_depth(group) > 0;
     if (has_ring_) own_.ring_from = own_.passed.load();
+  }
+  if (!has_ring_ && presums.has_free_member(group)) {
+    if (const Step kept = next_kept(presums, group); kept.position < own_.passed.load())
+      return kept;
+    own_.kept_from = Giver::kNone;
+    keeping_ = Keeping::kNoMore;
+    return next_alone();
   }
   if (waiting_since_ != kNever) patience_ -= now - std::exchange(waiting_since_, kNever);
 

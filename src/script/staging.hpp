@@ -6,7 +6,8 @@
 // Until the cut (presums.hpp), or if it is in no group, a rank *stages* each piece: it copies that
 // to its place in a vector in the node's memory. A member of a group *keeps* the pieces whose
 // folder it is, and makes their presums as soon as the others have passed them. What it still keeps
-// at the end, it stages after all.
+// at the end, it stages after all. Everything waits for the slowest member, so without a ring a
+// member keeps nothing more once another is free to make the presums.
 //
 // Members that share a cache stage into short *rings*, which stay in that cache. A slot serves
 // again once its presum is done. A rank waits for that only so long in all, and then goes on
@@ -44,6 +45,7 @@ class Staging {
   void publish(const Step& step);
 
  private:
+  Step next_alone() const;
   Step next_as_member(Presums& presums, uint32_t group, Time now);
   Step next_to_pass(const Presums& presums, uint32_t group, Time now);
   Step next_kept(Presums& presums, uint32_t group);
@@ -51,6 +53,7 @@ class Staging {
   Giver& own_;
   uint32_t pieces_;
   bool has_ring_;
+  enum class Keeping : uint8_t { kNotYet, kYes, kNoMore } keeping_ = Keeping::kNotYet;
   Duration patience_;
   Time waiting_since_ = kNever;
 };

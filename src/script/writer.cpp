@@ -67,6 +67,15 @@ RowId Writer::add(Action action, Step step, std::vector<RowId> needs, QueueId qu
   return id;
 }
 
+RowId Writer::give(Action action, Step step, QueueId queue, uint32_t ranks) {
+  const RowId id = add(Action::kFold, step, {}, queue);
+  Row& row = drafts_[id].row;
+  LC_CHECK(ranks >= row.ranks && (action == Action::kRound) == (ranks == layout_.rank_count()));
+  row.action = action;
+  row.ranks = ranks;
+  return id;
+}
+
 uint32_t Writer::count_ranks(const Row& row) const {
   if (row.forwards()) return drafts_[row.needs.front()].row.ranks;
   if (!row.reduces()) return 0;

@@ -40,6 +40,8 @@ class Writer {
   // Any other row.
   RowId add(Action action, Step step, std::vector<RowId> needs, QueueId queue = kCommonQueue,
             Guard guard = {});
+  // A row that reads the inputs, and speaks for further ranks, which give nothing to its piece.
+  RowId give(Action action, Step step, QueueId queue, uint32_t ranks);
   // It follows the notices, and `summons` is one of those. The node is `member` of its row.
   RowId add_decision(Step step, uint16_t member, RowId summons);
   void count_as_sign(RowId take) { signs_.push_back(take); }

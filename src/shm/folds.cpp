@@ -1,5 +1,7 @@
 #include "shm/folds.hpp"
 
+#include "sum/packing.hpp"
+
 namespace lc::shm {
 
 using protocol::ElementRange;
@@ -8,9 +10,9 @@ using sum::Form;
 
 Folds::Folds(CommMemory& memory, const CommInfo& info, Seq seq, RowSums& sums, Rooms& rooms)
     : memory_(memory),
+      info_(info),
       sums_(sums),
       rooms_(rooms),
-      single_node_(info.single_node()),
       entries_(memory, seq),
       order_(entries_.operation(), info.layout->node_count(), info.node()),
       presums_(*this, setup_for(info)) {}
@@ -25,7 +27,8 @@ script::Presums::Setup Folds::setup_for(const CommInfo& info) const {
           .own_index = info.layout->local_index(info.rank),
           .patience = script::Presums::patience(info.ranks_to_a_core),
           .board = memory_.board_of_presums(seq, script::Presums::board_lines(ranks, pieces)),
-          .cut = &memory_.slot(seq).cut};
+          .cut = &memory_.slot(seq).cut,
+          .has_groups = !entries_.operation().call.gathers()};
 }
 
 bool Folds::make_any_presum(Time now) {
@@ -52,10 +55,10 @@ void Folds::make_presum(Presum presum, const std::byte* own_input) {
       add_shared(operands, Form::kRaw, entries_.at(ticket).ring + offset_of_piece(operation, *slot),
                  bytes);
     } else {
-      add_shared(operands, Form::kRaw, entries_.input(ticket, range), bytes);
+      add_input(operands, ticket, range);
     }
   }
-  const Form form = presums_.covers_node() && single_node_ ? Form::kRaw : Form::kPartial;
+  const Form form = presums_.covers_node() && info_.single_node() ? Form::kRaw : Form::kPartial;
   const ByteView made = sums_.combine(operation, piece, members.size(), form, true);
   if (presums_.covers_node()) return presums_.publish(presum, put(piece, made, form));
   const Address room = room_for(piece, false, made.size());
@@ -65,6 +68,11 @@ void Folds::make_presum(Presum presum, const std::byte* own_input) {
 
 Outcome Folds::fold(const script::Row& row, std::span<const Outcome> addends) {
   const uint32_t piece = row.label.piece;
+  if (entries_.operation().call.gathers())
+    return put(piece, sums_.reduce(entries_, row, addends), RowSums::form_of(row));
+  if (memory_.local_ranks() == 1 && !row.yields_result() && addends.empty() &&
+      entries_.at(0).input.area == Address::kBlocks)
+    return lone_input(piece);
   const uint32_t position = order_.position_of(piece);
   if (presums_.covers_node() && addends.empty()) {
     const Outcome& presum = presums_.outcome({0, position});
@@ -83,13 +91,47 @@ Outcome Folds::fold(const script::Row& row, std::span<const Outcome> addends) {
   }
   for (uint32_t ticket = 0; ticket < memory_.local_ranks(); ++ticket) {
     if (presums_.is_in_group(ticket)) continue;
-    add_shared(operands, Form::kRaw, entries_.input(ticket, range),
-               range.count * operation.element_bytes());
+    add_input(operands, ticket, range);
     ++counted;
   }
   LC_CHECK(counted == memory_.local_ranks());
   const Form form = RowSums::form_of(row);
   return put(piece, sums_.combine(operation, piece, row.ranks, form, true), form);
+}
+
+// It leaves from where it has been staged.
+Outcome Folds::lone_input(uint32_t piece) {
+  const ElementRange range = entries_.operation().piece(piece);
+  const Address input = entries_.input(0, range);
+  const ByteView raw = memory_.at(input, range.count * entries_.operation().element_bytes());
+  if (const std::optional<Outcome> packed = put_packed(raw)) return *packed;
+  return {{static_cast<uint32_t>(raw.size()), Form::kRaw, memory_.seal(raw).digest},
+          place_of(input)};
+}
+
+// Doubles travel packed (sum/packing.hpp) on a slow link, and if they seem to be mostly zeros.
+std::optional<Outcome> Folds::put_packed(ByteView raw) {
+  using protocol::Mechanism;
+  if (info_.single_node() || entries_.operation().call.reduction().type != LC_FLOAT64)
+    return std::nullopt;
+  auto& mechanisms = memory_.ledger().mechanisms();
+  if (!(memory_.header().link_policy.load().packs_everything &&
+        mechanisms.try_use(Mechanism::kSlowLinkPacking)) &&
+      !(sum::seem_mostly_zeros(raw) && mechanisms.try_use(Mechanism::kZeroPacking)))
+    return std::nullopt;
+  const Address room = rooms_.take(raw.size(), entries_.seq());
+  const std::span<std::byte> place = memory_.at(room, raw.size());
+  const std::optional<size_t> bytes = sum::pack(raw, place);
+  if (!bytes) return std::nullopt;
+  const Checksum digest = memory_.seal(place.first(*bytes)).digest;
+  return Outcome{{static_cast<uint32_t>(*bytes), Form::kRaw, digest}, place_of(room)};
+}
+
+void Folds::add_input(OperandList& operands, uint32_t ticket, ElementRange range) {
+  const Address input = entries_.input(ticket, range);
+  if (input_stays_unmapped(entries_.at(ticket), info_.ranks_to_a_core))
+    return operands.add_unmapped(input);
+  add_shared(operands, Form::kRaw, input, range.count * entries_.operation().element_bytes());
 }
 
 // Blocks are lent again and again, but a vast library buffer may be summed only once.
@@ -111,10 +153,12 @@ Address Folds::room_for(uint32_t piece, bool is_result, uint64_t bytes) {
 }
 
 Outcome Folds::put(uint32_t piece, ByteView made, Form form) {
+  if (const std::optional<Outcome> packed = form == Form::kRaw ? put_packed(made) : std::nullopt)
+    return *packed;
   const Address room = room_for(piece, form == Form::kRaw, made.size());
   std::byte* const place = memory_.at(room, made.size()).data();
   Outcome outcome{{static_cast<uint32_t>(made.size()), form}, place_of(room)};
-  if (single_node_) {
+  if (info_.single_node()) {
     sums_.writer().put(made, place);
   } else {
     outcome.content.digest = sums_.writer().put_sealed(made, place).digest;

@@ -120,18 +120,8 @@ Seal* OpState::seal_of(const Fold& fold) {
   return &memory_.slot(seq()).fold_seals[fold.position][fold.output_side()];
 }
 
-// Every rank folds, and so would map every input. A core unmaps some 20 GiB in a second, which its
-// ranks must wait for when they free the communicator. Beyond their share, they read copies.
 bool OpState::stays_unmapped(uint32_t ticket) const {
-  constexpr int kLeastRanksToACore = 8;
-  constexpr uint64_t kMostMappedBytesOfACore = scaled(8192 * kMiB);
-  if (info_.ranks_to_a_core < kLeastRanksToACore || !scheduled() || piece_count() == 1 ||
-      operation().call.kind != Kind::kAllreduce)
-    return false;
-  const uint64_t bytes_before = memory_.entry(seq(), ticket).local_index * operation().bytes();
-  const Address::Area area = input(ticket, 0).area;
-  return bytes_before >= kMostMappedBytesOfACore / info_.ranks_to_a_core &&
-         (area == Address::kBlocks || area == Address::kHeap);
+  return scheduled() && input_stays_unmapped(memory_.entry(seq(), ticket), info_.ranks_to_a_core);
 }
 
 // Blocks are lent again and again, but a vast library buffer may be summed only once.

@@ -13,6 +13,9 @@
 
 namespace lc::shm {
 
+// Whether folds had better have the kernel copy that rank's input.
+bool input_stays_unmapped(const Entry& entry, int ranks_to_a_core);
+
 class OperandList {
  public:
   explicit OperandList(CommMemory& memory) : memory_(memory) {}

@@ -1,5 +1,8 @@
 #include "shm/piece_buffers.hpp"
 
+#include "base/error.hpp"
+#include "sum/packing.hpp"
+
 namespace lc::shm {
 
 using script::Outcome;
@@ -7,7 +10,11 @@ using script::Row;
 
 PieceBuffers::PieceBuffers(CommMemory& memory, const CommInfo& info, Seq seq, RowSums& sums,
                            Rooms& rooms)
-    : memory_(memory), sums_(sums), folds_(memory, info, seq, sums, rooms) {}
+    : memory_(memory),
+      sums_(sums),
+      folds_(memory, info, seq, sums, rooms),
+      wakes_to_copy_(
+          engine::wakes_to_copy(folds_.entries().operation(), info.ranks_to_a_core == 1)) {}
 
 std::optional<Outcome> PieceBuffers::reduce(script::RowId /*id*/, const Row& row,
                                             std::span<const Outcome> addends) {
@@ -18,13 +25,30 @@ std::optional<Outcome> PieceBuffers::reduce(script::RowId /*id*/, const Row& row
 
 std::optional<uint64_t> PieceBuffers::place_for(script::RowId /*id*/, const Row& row,
                                                 const script::Content& content) {
-  if (!sums_.fits(folds_.entries().operation(), row, content)) return std::nullopt;
-  return place_of(folds_.room_for(row.label.piece, row.yields_result(), content.bytes));
+  const bool packed = is_packed(row, content);
+  if (!packed && !sums_.fits(folds_.entries().operation(), row, content)) return std::nullopt;
+  return place_of(folds_.room_for(row.label.piece, row.yields_result() && !packed, content.bytes));
 }
 
-void PieceBuffers::keep(const Row& row, const Outcome& /*outcome*/) {
+uint64_t PieceBuffers::raw_bytes(const Row& row) const {
+  const protocol::Operation& operation = folds_.entries().operation();
+  return operation.piece(row.label.piece).count * operation.element_bytes();
+}
+
+bool PieceBuffers::is_packed(const Row& row, const script::Content& content) const {
+  return content.form == sum::Form::kRaw && content.bytes > 0 && content.bytes < raw_bytes(row) &&
+         folds_.entries().operation().call.reduction().type == LC_FLOAT64;
+}
+
+// A packed result stays where it is, and goes on as it came.
+void PieceBuffers::keep(const Row& row, const Outcome& outcome) {
+  if (is_packed(row, outcome.content)) {
+    const Address result = folds_.room_for(row.label.piece, true, raw_bytes(row));
+    if (!sum::unpack(bytes_of(outcome), memory_.at(result, raw_bytes(row))))
+      throw Error(LC_ERR_FAILED, "a malformed packed piece was received");
+  }
   memory_.slot(seq()).stored.set(row.label.piece);
-  if (memory_.ledger().awaited_locally(seq())) memory_.header().wait_queue.wake();
+  if (wakes_to_copy_ || memory_.ledger().awaited_locally(seq())) memory_.header().wait_queue.wake();
 }
 
 std::optional<ByteView> PieceBuffers::decide(const Row& /*row*/, const Outcome& /*outcome*/) {

@@ -28,9 +28,13 @@ class PieceBuffers final : public script::Buffers {
   std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
 
  private:
+  uint64_t raw_bytes(const script::Row& row) const;
+  bool is_packed(const script::Row& row, const script::Content& content) const;
+
   CommMemory& memory_;
   RowSums& sums_;
   Folds folds_;
+  bool wakes_to_copy_;
 };
 
 }  // namespace lc::shm

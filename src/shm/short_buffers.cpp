@@ -41,9 +41,10 @@ ShortBuffers::ShortBuffers(CommMemory& memory, const CommInfo& info, Seq seq,
   last_of_pieces_ = pieces->script->last_row();
 }
 
-// The pieces cannot end unless all local ranks agree.
+// The pieces may end before all local ranks have entered, if the node gives nothing.
 bool ShortBuffers::has_inputs(const Row& /*row*/) {
-  if (last_of_pieces_) return pieces_board_.is_done(*last_of_pieces_);
+  if (last_of_pieces_)
+    return pieces_board_.is_done(*last_of_pieces_) && entries_.count() == memory_.local_ranks();
   return entries_.have_inputs(0) && (operation_.call.kind != protocol::Kind::kHalo ||
                                      exchanges_are_done(memory_.slot(entries_.seq())));
 }

@@ -1,6 +1,8 @@
 #include "net/socket.hpp"
 
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include "base/error.hpp"
 #include "net/rig.hpp"
@@ -30,6 +32,24 @@ TEST(Socket, NamesAPortInUse) {
     EXPECT_THAT(take_again, ThrowsMessage<Error>(
                                 AllOf(HasSubstr(to_string(taken)), HasSubstr("port is in use"))));
   }
+}
+
+TEST(Socket, GrowsAReceiveBufferAndStillReportsOneByte) {
+  const Fd listener = listen_tcp(kLoopback, {});
+  const Connecting caller = connect_tcp(local_endpoint(listener.get()));
+  const auto is_readable = [](int socket) {
+    pollfd watched{socket, POLLIN};
+    return ::poll(&watched, 1, 10'000) == 1;
+  };
+  ASSERT_TRUE(is_readable(listener.get()));
+  const Fd reader = accept_tcp(listener.get());
+  grow_receive_buffer(reader.get(), kMiB);
+  int room_bytes = 0;
+  socklen_t length = sizeof room_bytes;
+  ::getsockopt(reader.get(), SOL_SOCKET, SO_RCVBUF, &room_bytes, &length);
+  EXPECT_GE(room_bytes, kMiB);
+  ASSERT_EQ(::send(caller.socket.get(), "x", 1, 0), 1);
+  EXPECT_TRUE(is_readable(reader.get()));
 }
 
 TEST(Socket, TakesEveryPortOfARangeAndNoOther) {

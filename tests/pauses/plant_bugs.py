@@ -66,8 +66,8 @@ SCRIPT_BUGS = {
         WRONG_VECTOR, "script/player.cpp", "addends_.clear();",
         "if (row.yields_result()) play.buffers->keep(row, {}); addends_.clear();"),
     "a row's piece may be copied out before it has arrived": (
-        WRONG_VECTOR, "script/player.cpp", "const Outcome outcome{head.content, *place};",
-        "const Outcome outcome{head.content, *place}; if (row.yields_result()) play.buffers->keep(row, outcome);"),
+        WRONG_VECTOR, "script/player.cpp", "const Outcome outcome{head.content, *place, head.ranks};",
+        "const Outcome outcome{head.content, *place, head.ranks}; if (row.yields_result()) play.buffers->keep(row, outcome);"),
 }
 HALO_BUGS = {
     "an outbox is lent again before its peers have read it": (

@@ -134,6 +134,8 @@ job_test(owner_lost_in_a_create 2 1 "LostOwner.ACreate*")
 job_test(owners_descriptor_reused 2 1 "LostOwner.AFile*")
 job_test(packing_by_ranks 12 3 "Packing.*")
 job_test(packing_by_engines 3 3 "Packing.*")
+job_test(scripted_packing 3 3 "Packing.ALateInput*:ScriptedPacking.*" LATECOMER_SCRIPTS=long
+         LATECOMER_DISABLE=slow-link-packing)
 job_test(direct_folds 6 3 "DirectFolds.*" LATECOMER_PIECE_BYTES=8192)
 foreach(nodes 1 2)
   math(EXPR ranks "33 * ${nodes}")

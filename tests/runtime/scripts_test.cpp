@@ -120,6 +120,36 @@ TEST_F(SteppingOut, SumsStayExactWhoeverIsLate) {
   EXPECT_GE(uses_of(protocol::Mechanism::kSteppingOut, comm), 1);
 }
 
+TEST_F(Scripts, PlayLongCallsOfEveryKind) {
+  constexpr size_t kBlock = 20'001;
+  const auto calls = [&](latecomer::Communicator& job) {
+    const std::vector<double> block = input_of(rank, kBlock);
+    const std::vector<double> whole = input_of(rank, size * kBlock);
+    std::vector<double> out = input_of(rank, size * kBlock);
+    job.broadcast(std::span(out), size - 1);
+    EXPECT_TRUE(out == input_of(size - 1, size * kBlock));
+    job.allgather(block, out);
+    EXPECT_TRUE(std::ranges::equal(std::span(out).last(kBlock), input_of(size - 1, kBlock)));
+    job.reduce(whole, out, LC_SUM, 1);
+    EXPECT_TRUE(rank != 1 || out == total_of(size, size * kBlock));
+    job.reduce_scatter(whole, std::span(out).first(kBlock));
+    EXPECT_EQ(out[0], total_of(size, size * kBlock)[rank * kBlock]);
+  };
+  EXPECT_EQ(count_played("long", 4, calls), 4 * (comm.node(size - 1) + 1));
+}
+
+using ScriptedPacking = Job;
+
+TEST_F(ScriptedPacking, LeavesOutZeros) {
+  std::vector<double> data(100'001);
+  std::vector<double> total(data.size());
+  for (size_t i = 3; i < data.size(); i += 97)
+    data[i] = rank + 1, total[i] = size * (size + 1) / 2.0;
+  comm.allreduce(data, data);
+  EXPECT_TRUE(data == total);
+  EXPECT_GT(uses_of(protocol::Mechanism::kZeroPacking, comm), 0);
+}
+
 TEST_F(Scripts, RefuseAnUnknownWord) {
   const testing::ScopedEnvironment environment{{"LATECOMER_SCRIPTS", "all"}};
   EXPECT_THAT(

@@ -144,6 +144,18 @@ TEST(GridScript, GivesAnOwnerAPieceInEachRanksQueue) {
   EXPECT_EQ(queues.size(), 8);
 }
 
+TEST(GridScript, HasNoTwoOwnersWriteToOneNodeAtOnce) {
+  const Layout layout = layout_of(std::vector(8, 2U));
+  std::set<std::pair<size_t, NodeId>> turns;
+  for (NodeId node = 0; node < 8; ++node) {
+    const Script script = grid_script(layout, node, sum_of(64 * 8, 64, 8));
+    const Row& round = *std::ranges::find(script.rows(), Action::kRound, &Row::action);
+    for (size_t turn = 0; turn < round.sends.size(); ++turn)
+      turns.emplace(turn, round.sends[turn].to);
+  }
+  EXPECT_EQ(turns.size(), 8 * 7);
+}
+
 TEST(GridScript, IsSoundForTheLabsMachine) {
   const Layout layout = layout_of(std::vector(1024, 8U));
   const auto operation = sum_of(512 * 1024, 2048, 16, 8);

@@ -29,8 +29,8 @@ struct Known {
 class Checker {
  public:
   Checker(const protocol::Layout& layout, std::span<const Script> scripts,
-          std::span<const NodeId> outs)
-      : layout_(layout), scripts_(scripts), outs_(outs) {
+          std::span<const NodeId> outs, const protocol::Operation* operation)
+      : layout_(layout), scripts_(scripts), outs_(outs), operation_(operation) {
     for (const Script& script : scripts) {
       known_.emplace_back(script.rows().size());
       passed_.emplace_back(script.queue_count());
@@ -43,8 +43,11 @@ class Checker {
     for (NodeId node = 0; node < scripts_.size(); ++node) {
       for (RowId id = 0; id < known_[node].size(); ++id)
         require(known_[node][id].done || !is_in_force(node, id), node, id, "is never done");
-      if (scripts_[node].topic() == Topic::kPieces && results_of(node) != results_of(0))
+      if (operation_ != nullptr) {
+        check_results_of_sink(node);
+      } else if (scripts_[node].topic() == Topic::kPieces && results_of(node) != results_of(0)) {
         throw Fault(fmt::format("node {} has other pieces than node 0", node));
+      }
     }
   }
 
@@ -82,6 +85,20 @@ class Checker {
         require(pieces.insert(row.label.piece).second, node, id, "writes a result again");
     }
     return pieces;
+  }
+
+  void check_results_of_sink(NodeId node) const {
+    const std::set<uint16_t> results = results_of(node);
+    for (uint32_t piece = 0; piece < operation_->piece_count(); ++piece) {
+      if (operation_->sinks(piece, layout_).contains(node) && !results.contains(piece))
+        throw Fault(fmt::format("node {} lacks piece {}", node, piece));
+    }
+  }
+
+  Nodes sources_of(uint16_t piece) const {
+    const auto [first, end] =
+        operation_ != nullptr ? operation_->sources(piece, layout_) : layout_.all_nodes();
+    return ~Nodes() >> (kMostNodes - (end - first)) << first;
   }
 
   bool play_what_is_ready() {
@@ -125,7 +142,7 @@ class Checker {
   void finish(NodeId node, RowId id, const Known& made) {
     const Row& row = scripts_[node].rows()[id];
     if (row.yields_result() || row.action == Action::kVote || row.action == Action::kCommit) {
-      require(made.is_rounded && made.inputs.count() == layout_.node_count(), node, id,
+      require(made.is_rounded && made.inputs == sources_of(row.label.piece), node, id,
               "lacks the result");
     }
     require(made.votes == row.votes, node, id, "is wrong about its votes");
@@ -154,20 +171,30 @@ class Checker {
   const protocol::Layout& layout_;
   std::span<const Script> scripts_;
   std::span<const NodeId> outs_;
+  const protocol::Operation* operation_;
   std::vector<std::vector<Known>> known_;    // By node and row.
   std::vector<std::vector<size_t>> passed_;  // By node and queue.
 };
+
+std::string fault_of(Checker checker) {
+  try {
+    checker.check();
+  } catch (const Fault& fault) {
+    return fault.what();
+  }
+  return "";
+}
 
 }  // namespace
 
 std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts,
                        std::span<const NodeId> outs) {
-  try {
-    Checker(layout, scripts, outs).check();
-  } catch (const Fault& fault) {
-    return fault.what();
-  }
-  return "";
+  return fault_of({layout, scripts, outs, nullptr});
+}
+
+std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts,
+                       const protocol::Operation& operation) {
+  return fault_of({layout, scripts, {}, &operation});
 }
 
 }  // namespace lc::script

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "protocol/core/operation.hpp"
 #include "script/script.hpp"
 
 namespace lc::script {
@@ -15,5 +16,8 @@ namespace lc::script {
 // `outs` step out.
 std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts,
                        std::span<const NodeId> outs = {});
+// Likewise, but a piece's result counts its sources, and only its sinks must have it.
+std::string find_fault(const protocol::Layout& layout, std::span<const Script> scripts,
+                       const protocol::Operation& operation);
 
 }  // namespace lc::script

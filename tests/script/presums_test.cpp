@@ -184,6 +184,13 @@ TEST(Presums, SpareFoldersTheStagingOfTheirOwnPieces) {
   EXPECT_EQ(node.steps[Kind::kStageInRing], 0U);
 }
 
+TEST(Presums, LeaveTheLastToComeNothingButItsStaging) {
+  Node node({.ranks = 2, .pieces = 100, .late_ranks = 1}, 1);
+  node.play();
+  EXPECT_EQ(node.steps[Kind::kPresum], 0U);
+  EXPECT_EQ(node.steps[Kind::kStage], 200U);
+}
+
 TEST(Presums, LetOneSumLeaveEachCache) {
   Node node({.ranks = 16, .pieces = 1000, .cache_ranks = 4}, 1);
   node.play();

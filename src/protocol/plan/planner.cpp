@@ -203,7 +203,8 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   if ((!is_scripted || tuning.over_sockets) &&
       takes_butterfly(operation, layout, tuning, algorithm))
     plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
-  if (is_scripted && !operation.is_butterfly() && may_step_out(layout, tuning))
+  if (is_scripted && call.kind == Kind::kAllreduce && !operation.is_butterfly() &&
+      may_step_out(layout, tuning))
     plan.straggler = Plan::kAnyStraggler;
   const uint64_t pieces = operation.is_butterfly() && is_scripted
                               ? scripted_butterfly_pieces(operation, layout)

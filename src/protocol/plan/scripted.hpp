@@ -32,7 +32,7 @@ struct Scripted {
     // Only the engine can send a straggler the others' sum ahead.
     if (operation.plan.straggler < Plan::kAnyStraggler) return false;
     if (operation.call.kind == Kind::kHalo) return halos;
-    return operation.is_bulk() ? long_sums && operation.call.kind == Kind::kAllreduce : short_calls;
+    return operation.is_bulk() ? long_sums : short_calls;
   }
 };
 

@@ -23,7 +23,7 @@ script::Neighbours PieceStager::neighbours_for(const protocol::Operation& operat
   const uint32_t own = group_.local_index();
   script::Neighbours near;
   if (operation.bytes() < scaled(kMiB) || group_.info.ranks_to_a_core > 1 ||
-      cache_of(own) == kUnknownCache)
+      cache_of(own) == kUnknownCache || operation.call.gathers())
     return near;
   for (uint32_t index = 0; index < std::min(memory_.local_ranks(), script::kMostEarlyRanks);
        ++index)
@@ -69,10 +69,11 @@ void PieceStager::stage(Seq seq, uint32_t ticket, const std::byte* input, CacheP
       folds->make_presum({*folds->presums().own_group(), step.position}, input);
       play_(now);  // Its row may be ready, and other nodes wait for that.
     } else {
-      const uint32_t piece = order.piece_at(step.position);
-      const uint64_t offset = shm::offset_of_piece(operation, piece);
-      const ByteView bytes(input + offset,
-                           operation.piece(piece).count * operation.element_bytes());
+      const protocol::ElementRange part =
+          operation.piece(order.piece_at(step.position)) & entry.given;
+      const uint64_t offset =
+          part.count == 0 ? 0 : (part.first - entry.given.first) * operation.element_bytes();
+      const ByteView bytes(input + offset, part.count * operation.element_bytes());
       const bool in_ring = step.kind == Kind::kStageInRing;
       const shm::Address place =
           in_ring ? ring_ + shm::offset_of_piece(operation, step.ring_slot) : entry.input + offset;
