@@ -37,6 +37,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What do scripts gain in the model?](scripts-in-the-simulator.md) | A sixth of a calm step, and nothing yet on `karsvik`, with a prototype's costs. Two sets of slots are too few. |
 | [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 | [What do scripts cost over slots?](replay.md) | About twice what the prototype did, by a replay of one real node. Most of it is cache lines that other cores hold. |
+| [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. Sparing it the presums takes a tenth off 4 nodes. One node and 16 still miss their goals. |
 | [How does TCP carry a script?](scripts-over-tcp.md) | Rank i writes to rank i, and on slow links the first rank sends for all. Level with the old path so far. |
 | [Do the promises hold under scripts?](scripts-under-faults.md) | In every fault test that was played. Reading found a hang, and the page lists what the default still needs. |
 | [How does a script exchange halos?](halo-script.md) | One parcel each way for every pair of peers, so that a mismatch needs no clock and no balance between nodes. |

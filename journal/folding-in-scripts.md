@@ -58,6 +58,8 @@ In case S1, 40 freed communicators of four ranks keep 831 MiB with scripts and 9
 
 ## Still to do
 
+[A later page](long-sums-slowest-rank.md) tells why timed groups and direct folds lost, and what has been mended.
+
 - Find out why timed groups lost. First print a histogram of the probes' times, and the groups' sizes.
 - Time direct folds apart from playing in the post, and drop whichever costs.
 - Memory (S1) is not mended. A communicator keeps, for each rank, the touched part of a staged vector, of a ring and of two pools of rooms, and for the node a result and two boards.

@@ -96,6 +96,8 @@ Its scenarios on request, such as rails and jammed links, were not played. `Scri
 
 ## Still to do
 
+[A later page](long-sums-slowest-rank.md) has the breakdown, and the list as it now stands.
+
 - Find that quarter. Land addends in a few warm blocks, and keep the engine's thread off a core whose rank is staging.
 - A rank's turn at its transport is still the whole engine's turn, with one `epoll_wait` and the players' mutex.
 - Let the selector size the pieces again. Payloads are not packed on slow links, and damage is not counted for the status.
