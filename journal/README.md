@@ -163,7 +163,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Do sealing and takes hold?](breaking-the-data-path.md) | Yes, through damaged slots and paused or dead ranks. The sums that verified their addends overran a small stack. |
 | [And the final code, under random use?](breaking-the-final-code.md) | No wrong answer in 809 random jobs, of which 153 had faults of rails. Three bugs were fixed. |
 | [Are errors still in time among 8,192 ranks?](the-largest-run.md) | On 32 machines they are, after a fix. On 16 they are not. |
-| [Where does the real step's time go?](where-the-time-goes.md) | On 256 small machines, into waiting for a slow tenth of them, whose one reader starves. The step takes six times its limit. |
+| [Where does the real step's time go?](where-the-time-goes.md) | On 256 small machines, into waiting for a slow tenth of them, whose one reader starves. The step takes six or seven times its limit. |
 
 ## Other languages and libraries
 

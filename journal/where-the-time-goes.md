@@ -75,3 +75,31 @@ From each thread's processor time over 15 s, and from `ss` every 2 s on all mach
 Short calls now run from scripts by default, the lifter sleeps, and late nodes step out. On the same kind of machines, and beside a46cf568 on the very same ones:
 is the default no slower? Does a receive buffer of 4 MiB end the back-off? Are the long scripts still slower? And does the job hold together at the default timeout, now that a stall of 1.3 s should evict nobody?
 We expect a fifth off for the default, a third off with the buffer, and an eviction at the default timeout, since threads there wait longer than that.
+
+## The second answer
+
+**The job held together at the default timeout, and the step is still seven times its limit.** These were 256 other machines, whose slowest could swap in 477 ms, so the limit is 537 ms.
+"Now" is 015b1cc4 with one fix, which the records call d9e62f1c. One run each of 6 steps after 2 of warm-up, in this order, with no wrong result. Steps within a run differ by a factor of two, so **only large differences mean anything.**
+
+| ms | Mean step | Slowest | Computed: half, 90%, last | Halo | Vector | Idle | The ranks' processor time, median machine |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| now | 3,801 | 7,300 | 67, 148, 709 | 1,641, 1,656, 1,921 | 3,895, 3,923, 4,347 | 77% | 170 |
+| a46cf568 | 3,858 | 6,096 | 67, 125, 1,119 | 1,821, 1,846, 2,327 | 3,987, 4,011, 4,634 | 76% | 245 |
+| now, default timeout | 4,500 | 7,186 | 67, 115, 1,228 | 2,049, 2,078, 3,188 | 4,611, 4,633, 5,538 | 75% | 262 |
+| now, `tcp_rmem` of 4 MiB | 2,891 | 3,701 | 67, 128, 861 | 2,053, 2,067, 2,368 | 3,025, 3,064, 3,562 | 75% | 154 |
+| that, with long scripts | 4,540 | 6,419 | 73, 143, 899 | 1,732, 1,746, 2,048 | 4,489, 4,528, 5,186 | 72% | 313 |
+
+- The lifter no longer shows among the threads, and the ranks use a third less time. **The step gained nothing from that,** so the guess of a fifth was wrong. So was the guess of an eviction. No fault was dealt.
+- The larger receive buffer took a quarter off, and half off the slowest step. The library does not ask for it yet.
+- The long scripts take half as long again as the engine, and twice its processor time. Over TCP they step out only under `LATECOMER_SCRIPTS=late`, which was not run.
+- The last were again machines that were busy or robbed of their core for most of the step. These were held for 10 minutes, or 45 core-hours.
+
+## What stands in the way
+
+Three quarters of the time is waiting, so the machines must coordinate differently. In the order of what the measurements promise:
+
+1. **A slow machine is waited for at every hop,** and sends 6.5 to 9 MiB where its own input is 4. A node that was last in the step before should step out from the start, on TCP too.
+2. **Its reader has no more claim to the core than a rank that copies.** The halo's agreement ends a second after the last rank has posted.
+3. **Receive buffers** should hold what the script expects from that peer.
+4. **Sleeping ranks wake every 100 ms** to look for a failure, 470 times a second in all. A waiting machine should do nothing.
+5. Starting takes 12 to 19 s, in which the first machine sends 45 MB and the median one is four fifths idle.
