@@ -44,7 +44,7 @@ A set was 16 MiB, of which 4 MiB on the plain grid use 10. The spare streams of 
 
 `rdma.slots.Faults` deals a changed bit, a lost write, a reset, pauses, a kill and a shrink to real jobs on `net`. `tests/faults/drive.py` played its usual round with
 `LATECOMER_SCRIPTS=long LATECOMER_TRANSPORT=libfabric:net`: 36 jobs with only pieces in slots, 36 of other seeds with the agreements too, and 36 with plans that let nodes step out.
-None broke a promise, and every error came within 1.82 s. Four jobs on Soft-RoCE kept them too, through a cut, a cut of RDMA alone, a kill and passing faults.
+Twelve more had damaged bytes, resets and brief cuts, with scripted halos. None broke a promise, and every error came within 1.82 s. Four jobs on Soft-RoCE kept them too, through a cut, a cut of RDMA alone, a kill and passing faults.
 
 ## Still to do
 
