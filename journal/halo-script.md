@@ -60,7 +60,10 @@ Putting off cannot change the agreed figures, so those show the noise. It halves
 **The floor.** An agreed halo is the exchange and then an agreement, whose reports cannot leave before the blocks have come. On 4x1 the first costs MPI 33 us, and the second costs us about 30 more.
 So 1.5 times MPI's time is out of reach for short blocks, unless the agreement is shared. The 50 us that 16 KiB loses to MPI under local completion have a flat profile.
 
-**Two later changes were not timed on an idle machine.** Blocks are now padded to 16 bytes, since we suspect that loads across cache lines made long blocks slower on one node. And a rank that has waited for an earlier commit no longer wakes its thread for the later ones, which may be the loss on nodes of eight.
+**Two later changes.** Blocks are now padded to 16 bytes, since we suspected loads across cache lines on one node. And a rank that has waited for an earlier commit no longer wakes its thread for the later ones.
+Their three runs (3ac5834b) met a busy host, on which MPI's own figures on 32 ranks varied fiftyfold, so **whether putting off still loses on nodes of eight is open.** On 1x8, 256 KiB took 436, 755 and 510 us,
+and the engine in the same runs 492, 620 and 643. On 4x1, local completion of 16 KiB took 98 to 126 us, and 384 to 437 with nothing put off.
+Back to back, 256 KiB was again slow in one run of three, with 6,350 us. That lasts for the whole job, so we suspect the pacer.
 
 ## The butterfly
 
@@ -102,6 +105,6 @@ Seed 301 first hung. The simulation told only a node's leader of a reset, and th
 3. **Queues.** `Membership::senders_on` takes rank *i* to hear only from rank *i*, so a node behind a long queue does not tell every sender of parcels. That may be a false alarm. It was found by reading.
 4. **libfabric.** Parcels go as frames of each process's own transport, and have no slots. That passes the tests, and was not timed.
 5. **A parcel for another node must be under 4 GiB,** or the communicator fails with a text that says so. The engine takes any length.
-6. **Speed.** Long parcels pay a copy and a digest at each end, one after another. Cutting them into parts would overlap those with the sockets, and lift the limit above.
+6. **Speed.** Find the slow runs of 256 KiB. Long parcels pay a copy and a digest at each end, one after another. Cutting them into parts would overlap those with the sockets, and lift the limit above.
 
 The call for a receiver that gives capacities is in a8789b9d, in C only, with its tests. It stays out of the header until it can work without a setting.
