@@ -29,7 +29,7 @@ All ran on a virtual AMD EPYC (family 25, model 1), and every write and result w
 | | 2,512 | 2.52 | 8.02 | 2.05 | 3.76 | 2.08 | 2.24 | 0.81 | 0.84 | 0.38 |
 | | 2,723 | 2.63 | 9.08 | 2.29 | 4.13 | 2.17 | 2.39 | 0.94 | 1.03 | 0.49 |
 | its code on a fixed grid, one run | 2,443 | 2.71 | 6.30 | 1.42 | 2.93 | 1.86 | 2.31 | 0.74 | 0.84 | 0.39 |
-| series 3, which ships | 2,804 | 2.91 | 8.50 | 2.32 | 4.89 | 2.19 | 2.49 | 0.75 | 0.84 | 0.39 |
+| series 3, of 56cd1f03: the table in use | 2,804 | 2.91 | 8.50 | 2.32 | 4.89 | 2.19 | 2.49 | 0.75 | 0.84 | 0.39 |
 | | 2,496 | 2.47 | 7.45 | 1.98 | 3.92 | 1.88 | 2.41 | 0.72 | 0.82 | 0.39 |
 | | 2,487 | 2.47 | 7.44 | 2.00 | 3.83 | 1.86 | 2.52 | 0.63 | 0.77 | 0.37 |
 | | 2,568 | 2.59 | 7.62 | 2.14 | 4.05 | 1.97 | 2.49 | 0.70 | 0.77 | 0.37 |
@@ -60,7 +60,7 @@ the queues' rows, the streams' trailers and cursors, and the board. The agreemen
 
 - The loop in which a rank waits: locks, clocks and a turn of the engine. A rank passes through it once in 16 rows, and after every vain look. So the real delay before an idle rank finds a message is longer.
 - Entering a call, which the simulator charges from `engine.toml`. The provider and the card, for which it charges the machine's 0.25 us.
-- Halos, a node that steps out or stands in, and [building the peers' scripts](slot-carrier.md#still-to-do) for a new plan.
+- Packed results, which came after series 3. Halos, a node that steps out or stands in, and [building the peers' scripts](slot-carrier.md#still-to-do) for a new plan.
 - The passes over bytes. Here a fold of eight took 11.9 us, a take 2.4 and a seal 1.8, each of 16 KiB.
 
 ## Ideas that are left
