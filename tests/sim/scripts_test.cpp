@@ -85,7 +85,7 @@ TEST(Scripts, EveryCostOfARowIsCharged) {
 TEST(Scripts, ALateNodeStepsOutAndThatPays) {
   Scenario scenario = scripted(small_job("one-late", 256));
   scenario.workload.vector_bytes = 4 * kMiB;
-  scenario.choices.tuning.piece_bytes = 16 * kKiB;  // The plan that a longer warm-up would choose.
+  scenario.choices.tuning.piece_bytes = 16 * kKiB;
   scenario.choices.tuning.row_nodes = 16;
   const workload::Summary with = summary_of(scenario);
   EXPECT_EQ(with["uses_stepping-out"], scenario.turns());
