@@ -35,6 +35,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does a node fold under scripts?](folding-in-scripts.md) | Through presums of its early ranks, which take a third off a late step. Timed groups with rings lost a tenth. |
 | [How does the agreement travel?](agreement-over-datagrams.md) | As datagrams that the waiting ranks send and read themselves. What is lost goes again from the boards. |
 | [What do scripts gain in the model?](scripts-in-the-simulator.md) | A sixth of a calm step, and nothing yet on `karsvik`, with a prototype's costs. Two sets of slots are too few. |
+| [How do scripts get round a late node?](stepping-out.md) | It steps out: its sum goes straight to the roots, and its row takes its duties. |
+| [Where does the modelled step's time go?](where-the-modelled-time-goes.md) | 1,648 us for a floor of 1,396. Half of the rest is the agreement. |
 | [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 | [What do scripts cost over slots?](replay.md) | About twice what the prototype did, by a replay of one real node. Most of it is cache lines that other cores hold. |
 | [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. Sparing it the presums takes a tenth off 4 nodes. One node and 16 still miss their goals. |

@@ -3,6 +3,8 @@
 **Decision.** `latecomer sim --scripts short,long` plays the library's own `Player`, builders and `slots::Poster`. The simulator adds only time, samples and costs
 ([`tools/sim/scripts`](../tools/sim/scripts/sim_players.hpp)). **Every figure here is modelled, and the costs of rows are a prototype's.** None belongs in the manual yet.
 
+This page tells of the first runs. [Where the modelled step's time goes](where-the-modelled-time-goes.md) has the whole step, with measured costs.
+
 ## The problem
 
 A small throwaway model put the exact, agreed grid on a table-driven transport at 1,650, 1,601 and 1,309 us for `karsvik`, `one-late` and `calm`. It had no values, no ledger and none

@@ -66,8 +66,6 @@ Sockets belong to a process, and its rank and its engine's thread share one play
 
 4424557f, 3bae3880 and ed81d4a9 are in the history, but none of their changes is in the tree.
 
-## Not built: arrivals that shape the tree
+## Arrivals that shape the tree
 
-A row waits for all that it needs, and its count of ranks is fixed and checked. A late node is to *step out*: it sends its input straight to the roots, and others take its duties.
-The table can bear that with two additions. A notice settles a row with an empty outcome, so that counts travel with the outcomes and only a root insists on all ranks.
-And stand-ins have rows that are settled empty unless they are called on. The last row then still needs every other. None of this has been model-checked.
+A late node [steps out](stepping-out.md). [The modelled step](where-the-modelled-time-goes.md) then takes 1,648 us, with measured costs of rows.

@@ -11,16 +11,17 @@ The old engine has seven mechanisms against that, and scripts had none: modelled
 
 ## What each part gains
 
-Modelled mean step in us, on 8,192 ranks, with [the measured costs of rows](replay.md) and no wrong result. Each row adds to the one above. All have early folds and the same transport.
+Modelled mean step in us, on 8,192 ranks, with [the measured costs of rows](replay.md) of the second series and no wrong result. Each row adds to the one above. All have early folds and the same transport.
 
     latecomer workload karsvik w --steps 200 --seed 7101
     latecomer sim w --machine karsvik --scripts short,long,halo --row-nodes 16 --piece-bytes 32K -w 1 --steps 4 [--disable stepping-out]
 
 There is one seed, with four steps of `karsvik` and two of the others. Allow 20 us for `karsvik`, whose bursts differ from step to step. Choices were made on seed 9301.
+[The whole step](where-the-modelled-time-goes.md) has later costs and more steps.
 
 | | `karsvik` | `one-late` | `node-late` | `calm` | `slow-link` |
 |---|--:|--:|--:|--:|--:|
-| the exact, agreed grid | 1,793 | 1,767 | 1,931 | @CGRID@ | |
+| the exact, agreed grid | 1,793 | 1,767 | 1,931 | 1,601 | 1,796 |
 | + the late sum goes straight to the roots (a patch) | 1,776 | 1,715 | | | |
 | + its row sums and passes results on for it | 1,681 | 1,611 | | | |
 | + packed results: **the code** | **1,672** | **1,613** | **1,801** | **1,590** | **1,819** |
@@ -73,4 +74,5 @@ since all of that node's sums are void. Each outcome carries its count, a root w
 
 ## Over TCP
 
-@TCP@
+It gives right sums there, but **has not been timed on an idle machine,** and so is off. Compare `LATECOMER_SCRIPTS=long` with `late` on `one-late` and `calm`.
+Nobody reads a late rank's connections, so an addend or a notice that is sent to that rank waits for it.

@@ -53,7 +53,7 @@ void add_cost_options(CLI::App& command, sim::Scenario& scenario) {
       [&scenario](const std::string& names) {
         scenario.choices.tuning.scripted = protocol::Scripted::parse(names);
       },
-      "As LATECOMER_SCRIPTS, with a prototype's costs [none]");
+      "As LATECOMER_SCRIPTS [none]");
   const CLI::Option* rows =
       command.add_option("--script-costs", "A table of what their rows cost, or none")
           ->type_name("FILE")
