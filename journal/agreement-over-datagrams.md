@@ -1,5 +1,7 @@
 # How does the agreement travel?
 
+[A later page](short-scripts-by-default.md) has what changed when this became the default, and newer times.
+
 ## The problem
 
 A short sum took two to three times MPI's time. Its messages passed through the engine's turn, `epoll`, the pacer and ChaCha20, all on one core of a node.

@@ -57,7 +57,9 @@ That is ordered, but the sanitizer sees only its own process. Three such chains 
 and a sum loads the entries first. A fourth remains, in one run of three: a presum that another process's row hands back for sending. So the jobs that play scripts are left out of that preset for now, and **no race in them is ruled out.**
 `script_test`'s threads pass under it, but CI does not run them so.
 
-## Before `short` can be the default
+## Before `short` could be the default
+
+[It now is.](short-scripts-by-default.md) This was the list.
 
 1. **Statistics.** Scripts have them now. `status.Lateness` and `status.Summary` must pass under the switch.
 2. **Play everything again** on the library as it then is, and on idle cores. Not played at all: the other scenarios of `tests/faults`, `tests/faults/detection`, `tests/shortage`, `tests/rdma`,
