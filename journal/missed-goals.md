@@ -118,7 +118,7 @@ We set ourselves goals before we measured. These are the ones that we missed.
 
 ## With the first scripts (be92b63f)
 
-Scripts are off by default, and every goal of speed is missed. [Their page](scripts.md) says where each part stands, and [the short sums](agreement-over-datagrams.md#on-an-idle-machine) have their own table.
+Scripts are the default for [short calls](short-scripts-by-default.md#times), and every goal of speed is missed. [Their page](scripts.md) says where each part stands, and [the short sums](agreement-over-datagrams.md#on-an-idle-machine) have their own table.
 
 The real step, in exposed ms: 32 ranks, private buffers, nodes as network namespaces on a virtual EPYC of 32 cores. 90f3ae10 and 411de57b ran in turn, three times 60 steps, with every answer checked. Each cell has the median and the range.
 

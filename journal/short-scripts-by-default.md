@@ -28,10 +28,14 @@ None was a wrong answer.
 | `a_slow_dead_link_that_holds_up_only_an_acknowledgement…` | Connections were dialled after the first barrier, so a link that died just then evicted a node. | A communicator's first operation takes frames. |
 | `runtime.straggler` | A straggler that completes locally no longer got the others' small sum ahead. | Such an operation stays on the engine. |
 | `report.Records`, `runtime.paths` | Short calls left no messages in a recording. | They do. |
+| ThreadSanitizer | The engine read the entries of a slow operation while they could be reused, and checked only afterwards. | It holds the players' mutex, which its rank needs to complete that. |
 | Reading | Lone ranks had a binary tree, however many they were. | A tree has radix 6. That was not timed. |
 | Reading | A witness that waited for slow nodes sent its report again whenever another came, and looked every 20 ms for ever. | A row goes again once. After 0.2 s of standstill, the looks are 100 ms apart. |
 
 A datagram that may have waited is timed by the kernel (`SIOCGSTAMPNS`), and a communicator's plays are dropped at its verdict. Frames are still timed when they are read.
+
+ThreadSanitizer now plays the scripted jobs too. For the presum that another process hands back, its build loads the presums' board. That report did not come in four runs without the loads, so they are unproven.
+The pause test catches a bug in the agreement, a message that counts before its body is in place, in 16 s.
 
 ## Times
 

@@ -6,6 +6,7 @@
 #include "base/cache.hpp"
 #include "base/error.hpp"
 #include "engine/rules.hpp"
+#include "runtime/scripts/players.hpp"
 #include "sum/packing.hpp"
 
 namespace lc::runtime {
@@ -136,17 +137,18 @@ void CommDriver::set_bell(std::optional<uint32_t> bell) {
 // ---- Memory ----
 
 std::optional<engine::NodeMemory::ScriptedEntry> CommDriver::look_at_scripted(Seq seq) {
-  if (!memory_.is_open(seq)) return std::nullopt;
+  const auto held = services_.players.hold();
+  if (memory_.ledger().committed() >= seq || !memory_.is_open(seq)) return std::nullopt;
   shm::Entries entries(memory_, seq);
   const ScriptedEntry entry{entries.operation(), entries.count() == memory_.local_ranks()};
   return memory_.ledger().committed() < seq ? std::optional(entry) : std::nullopt;
 }
 
-// Players may commit it meanwhile, and its entries then make way for others.
+// Players may have committed it, and its entries then make way for others.
 std::vector<Rank> CommDriver::absent_ranks(Seq seq) {
-  std::vector<Rank> ranks = group_->absent_ranks(seq);
-  if (memory_.is_scripted(seq) && memory_.ledger().committed() >= seq) ranks.clear();
-  return ranks;
+  const auto held = services_.players.hold();
+  if (memory_.is_scripted(seq) && memory_.ledger().committed() >= seq) return {};
+  return group_->absent_ranks(seq);
 }
 
 engine::OpView* CommDriver::find(Seq seq) {

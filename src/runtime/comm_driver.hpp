@@ -13,6 +13,8 @@
 
 namespace lc::runtime {
 
+class Players;
+
 // Gives one NodeEngine of a communicator the real node: shared memory, waiting ranks and peers'
 // addresses. The simulator has its own versions of these three interfaces.
 class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink {
@@ -26,6 +28,7 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     const CoreBudget& core_budget;
     net::Transport& transport;
     bool over_tcp;
+    Players& players;
   };
 
   CommDriver(std::shared_ptr<const Group> group, Services services,

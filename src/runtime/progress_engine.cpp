@@ -390,7 +390,8 @@ void ProgressEngine::add_driver(const std::shared_ptr<const Group>& group, uint3
                                       deps_.paths,
                                       deps_.core_budget,
                                       *transport_,
-                                      deps_.settings.over_tcp()};
+                                      deps_.settings.over_tcp(),
+                                      players_};
   CommDriver& driver = drivers_.add(std::make_unique<CommDriver>(group, services, options));
   const CommId id = driver.id();
   std::erase_if(unexpected_, [&](Unexpected& unexpected) {

@@ -32,6 +32,19 @@ bool goes_by_first_rank(const Head& head, const Group& group) {
   return head.label.topic == script::Topic::kPieces && group.local_index() >= senders;
 }
 
+// This process's rank may have made the body, and another process have handed it back. Only these
+// loads show that order to ThreadSanitizer.
+void show_order_of_presums([[maybe_unused]] shm::CommMemory& memory,
+                           [[maybe_unused]] const Head& head) {
+#ifdef __SANITIZE_THREAD__
+  if (head.seq <= memory.ledger().committed() || !memory.is_open(head.seq)) return;
+  const size_t lines =
+      script::Presums::board_lines(memory.local_ranks(), head.operation.piece_count());
+  const script::Board board = memory.board_of_presums(head.seq, lines);
+  for (script::RowId line = 0; line < lines; ++line) board.is_done(line);
+#endif
+}
+
 }  // namespace
 
 std::optional<FrameCarrier::Frame> FrameCarrier::decode(ByteView bytes) {
@@ -77,6 +90,7 @@ bool FrameCarrier::take_turn(std::span<CommPlayer* const> busy, protocol::Pacer&
     const Group& group = player->group();
     if (group.local_index() > 0) continue;
     Handover(*group.memory, 0).collect([&](const Letter& letter) {
+      show_order_of_presums(*group.memory, letter.head);
       pace(letter, reader_on(letter.send.to, group, letter.head), *player->arena(), pacer);
       progressed = true;
     });

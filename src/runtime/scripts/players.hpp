@@ -35,6 +35,8 @@ class Players {
   void post(CommPlayer& player, CommPlayer::Call call);
   // Afterwards, no thread of this process reads an operation that had committed before.
   void let_go();
+  // Meanwhile this process's rank completes nothing, so no uncommitted operation's slot is reused.
+  [[nodiscard]] std::unique_lock<std::mutex> hold() { return std::unique_lock(mutex_); }
   // After the verdict. No thread of this process reads one of the communicator's inputs any more.
   void give_up(CommPlayer& player);
   bool is_busy() const { return is_busy_.load(); }
