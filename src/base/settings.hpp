@@ -65,9 +65,9 @@ struct Settings {
   // to gain time. Empty because each was kept for a gain, mostly modelled (docs/algorithms.md). Set
   // it to measure one, or to rule one out as the cause of a fault. See journal/what-pays.md.
   std::string disable;
-  // LATECOMER_SCRIPTS: `short`, `long` or both have the waiting ranks play those calls between
-  // nodes from scripts, in place of the engine. Prototypes of that took a fifth of the engine's
-  // time for 8 bytes, and up to a quarter off for 4 MiB. Off because the path is unfinished. Set it
+  // LATECOMER_SCRIPTS: `long` has the waiting ranks play long calls from scripts, in place of the
+  // engine, as they always do short calls between nodes. A prototype of that took up to a quarter
+  // off the engine's time for 4 MiB. Off because the path is unfinished, and gains less. Set it
   // only to work on that. See journal/scripts.md. `halo` sends halos from rank to rank, which
   // lacks a node's one pacer and the card's slots: see journal/halo-script.md.
   std::string scripts;
