@@ -9,6 +9,8 @@ namespace lc::engine {
 
 namespace {
 constexpr Duration kSlowScript = std::chrono::milliseconds(20);
+// A wait for a late machine should not keep waking this one.
+constexpr Duration kLongScript = std::chrono::milliseconds(100);
 }  // namespace
 
 OpView* NodeEngine::find_next() {
@@ -35,7 +37,7 @@ void NodeEngine::watch_script(Time now) {
     script_ = has_script ? ScriptWatch{seq, now, now + kSlowScript} : ScriptWatch{};
   }
   if (now < script_.next_look) return;
-  script_.next_look = now + kSlowScript;
+  script_.next_look = now + (now - script_.since < 2 * kLongScript ? kSlowScript : kLongScript);
   const std::optional<NodeMemory::ScriptedEntry> entry = node_.memory.look_at_scripted(seq);
   if (!entry) return;
   if (!std::exchange(script_.is_told, true))

@@ -125,7 +125,7 @@ class Communicator {
   shm::CoreLoan* loan_of_core();
   WorkScope scope_of_driver(bool idle);
   void watch_only_operation();
-  bool watch_agreement(Spinner& spinner);
+  bool watch_agreement(Spinner& spinner, Duration time);
   template <typename Done>
   void poll_briefly(Done done);
   std::optional<ByteView> small_result_of(const Posted& posted);

@@ -22,6 +22,9 @@ constexpr int kTasksPerStep = 3;
 // A rank that leaves an operation to the last arriver still checks this often for failures and
 // early folds.
 constexpr Duration kLongestPassiveWait = 20us;
+// Longer than a short call on a quick network. Those checks take microseconds with cold caches, and
+// a message may be waiting for this rank to send it.
+constexpr Duration kFirstWatch = 80us;
 constexpr int kPollsPerClockRead = 32;
 constexpr Duration kLongestIdleHookDelay = 300us;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
@@ -172,6 +175,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   WorkScope scope = WorkScope::kWholeNode;
   const Duration look_period = engine::look_period(group_->local_index(), memory_.local_ranks());
   Time next_look{};
+  Duration watch_time = kFirstWatch;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
     const bool looks = now >= next_look;
@@ -190,7 +194,9 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
-    const bool has_turns = !(may_spin && watch_agreement(spinner)) && drives;
+    const bool has_turns =
+        !(may_spin && watch_agreement(spinner, std::exchange(watch_time, kLongestPassiveWait))) &&
+        drives;
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
     engine_idle = !has_turns ||
@@ -313,7 +319,7 @@ void Communicator::watch_only_operation() {
 // While only short scripts are in flight, nothing matters until the next commit but their rows and
 // datagrams. This plays them until then, or for a short while. Returns false if the engine's turns
 // are needed too.
-bool Communicator::watch_agreement(Spinner& spinner) {
+bool Communicator::watch_agreement(Spinner& spinner, Duration time) {
   if (!player_ || group_->info.single_node() || player_->expects_frames()) return false;
   std::unique_lock lock(mutex_);
   const auto is_short_script = [&](const Posted& posted) {
@@ -327,11 +333,11 @@ bool Communicator::watch_agreement(Spinner& spinner) {
   lock.unlock();
   Players& players = process_->engine().players();
   Time now = monotonic_now();
-  for (Time limit = now + kLongestPassiveWait; may_stay && now < limit; now = monotonic_now()) {
+  for (Time limit = now + time; may_stay && now < limit; now = monotonic_now()) {
     if (memory_.ledger().committed() >= seq || players.has_unsent()) break;
     if (!players.take_turn(now, Players::Caller::kPatientRank)) continue;
     spinner.note_progress();
-    limit = now + kLongestPassiveWait;
+    limit = now + time;
   }
   return !players.has_unsent();
 }

@@ -149,15 +149,18 @@ class AgreementBuilder {
     return children;
   }
 
-  // The row's own player sends to the first node, and the node's ranks take turns for the others.
+  // The node's ranks take turns, and its first, which reads, comes last. Any of them may have made
+  // the row, so its player sends only if there is nothing to share.
   void tell(RowId row, std::span<const NodeId> nodes) {
     const size_t ranks = layout_.ranks_on(self_).size();
-    std::vector<RowId> senders{row};
+    std::vector<RowId> senders;
+    if (ranks == 1 || std::ssize(nodes) - std::ranges::count(nodes, self_) == 1) senders = {row};
     size_t told = 0;
     for (const NodeId node : nodes) {
       if (node == self_) continue;
       const size_t turn = told++ % ranks;
-      if (turn == senders.size()) senders.push_back(writer_.pass(row, queue_of_rank(turn)));
+      if (turn == senders.size())
+        senders.push_back(writer_.pass(row, queue_of_rank((turn + 1) % ranks)));
       writer_.send(senders[turn], node, Urgency::kControl);
     }
   }

@@ -103,7 +103,8 @@ std::optional<RowId> Player::claim_in_queues(Progress& progress, Reach reach) co
     progress.is_summoned = true;
     std::ranges::fill(progress.passed, 0);
   }
-  std::optional<RowId> id = claim_first(progress, kCommonQueue);
+  std::optional<RowId> id;
+  if (reach != Reach::kOwnQueueAlone) id = claim_first(progress, kCommonQueue);
   if (!id && reach == Reach::kAllQueues) id = claim_neglected(progress);
   if (!id && queue_ < count) id = claim_first(progress, queue_);
   for (size_t step = 1; !id && reach == Reach::kAllQueues && step <= count; ++step)

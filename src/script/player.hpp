@@ -24,9 +24,10 @@ class Player {
  public:
   // How far to look for a row. Each includes those before it.
   enum class Reach : uint8_t {
-    kFollowers,  // Sums, and others only if they are in the queues that the next names.
-    kOwnQueues,  // The common one, and this player's.
-    kAllQueues,  // Not before their own ranks have had a chance, if those are waiting too.
+    kFollowers,      // Sums, and others only if they are in the queues that the next names.
+    kOwnQueues,      // The common one, and this player's.
+    kAllQueues,      // Not before their own ranks have had a chance, if those are waiting too.
+    kOwnQueueAlone,  // An exception: another player sees to the common one.
   };
 
   // It must be finished or released, unless the communicator fails.

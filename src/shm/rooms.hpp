@@ -3,6 +3,7 @@
 #include <bit>
 #include <memory>
 
+#include "base/cache.hpp"
 #include "shm/comm_memory.hpp"
 
 namespace lc::shm {
@@ -17,20 +18,20 @@ class Rooms {
  public:
   static constexpr uint64_t kPieceBlockBytes = scaled(kMiB);
 
-  Rooms(CommMemory& memory, uint64_t block_bytes) : memory_(memory), block_bytes_(block_bytes) {}
+  // A pool has only so many blocks. So each holds `least_rooms` of the size that it is lent for.
+  Rooms(CommMemory& memory, uint64_t block_bytes, uint32_t least_rooms = 1)
+      : memory_(memory), block_bytes_(block_bytes), least_rooms_(least_rooms) {}
 
   // The room lasts until the node has committed `until`, and starts on a cache line.
   Address take(uint64_t bytes, Seq until) {
-    Rest& rest = rests_[until % rests_.size()];
     bytes = round_up(bytes, kCacheLineBytes);
-    if (rest.until != until || rest.bytes < bytes) {
-      if (!pool_) pool_ = std::make_unique<BlockPool>();
-      const uint64_t size = std::max(bytes, block_bytes_);
-      const Seq over = memory_.ledger().committed();
-      rest = {until, pool_->lend(memory_.file(), size, until, over).address, size};
-    }
+    Rest& rest = rest_with(bytes, until);
     rest.bytes -= bytes;
     return std::exchange(rest.address, rest.address + bytes);
+  }
+  // Fetches the lines of the next rooms, for a thread that has nothing else to do.
+  void prefetch(uint64_t bytes, Seq until) {
+    prefetch_for_writing(memory_.at(rest_with(bytes, until).address, bytes).data(), bytes);
   }
 
  private:
@@ -41,8 +42,20 @@ class Rooms {
     uint64_t bytes;
   };
 
+  Rest& rest_with(uint64_t bytes, Seq until) {
+    Rest& rest = rests_[until % rests_.size()];
+    if (rest.until != until || rest.bytes < bytes) {
+      if (!pool_) pool_ = std::make_unique<BlockPool>();
+      const uint64_t size = std::max(least_rooms_ * bytes, block_bytes_);
+      const Seq over = memory_.ledger().committed();
+      rest = {until, pool_->lend(memory_.file(), size, until, over).address, size};
+    }
+    return rest;
+  }
+
   CommMemory& memory_;
   uint64_t block_bytes_;
+  uint32_t least_rooms_;
   std::unique_ptr<BlockPool> pool_;
   std::array<Rest, protocol::kWindow> rests_{};
 };

@@ -87,6 +87,12 @@ std::optional<uint64_t> ShortBuffers::place_for(script::RowId /*id*/, const Row&
   return outcome.place;
 }
 
+void ShortBuffers::prefetch(uint32_t outcomes) {
+  const uint64_t bytes =
+      round_up(operation_.small_result_bytes() + sizeof(Timing), kCacheLineBytes);
+  rooms_.prefetch(std::min(outcomes * bytes, kPageBytes), entries_.seq() + protocol::kWindow);
+}
+
 // See script::kAgreementsKept.
 Outcome ShortBuffers::take_room(const script::Content& content) {
   const Seq until = entries_.seq() + protocol::kWindow;

@@ -25,6 +25,9 @@ class ShortBuffers final : public script::Buffers {
   void keep(const script::Row& /*row*/, const script::Outcome& /*outcome*/) override {}
   std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
 
+  // For a player that waits: fetches the lines that it will write if it makes the next outcomes.
+  void prefetch(uint32_t outcomes);
+
  private:
   script::Timing time_own_report(Time now);
   script::Outcome take_room(const script::Content& content);

@@ -14,6 +14,7 @@ using script::Action;
 using Answer = script::Player::Admission::Answer;
 
 constexpr uint64_t kShortBlockBytes = shm::kPageBytes;
+constexpr size_t kMostShortBlocks = 16;  // Of one operation, if its outcomes are alike.
 // For so many operations after an agreement has needed frames, its ranks drive the engine.
 constexpr Seq kFramesExpectedFor = 32;
 // After a loss, the agreement takes frames up to the next multiple of this.
@@ -44,7 +45,8 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
       is_first_(!group_->info.single_node() && group_->local_index() == 0),
       arena_(std::make_shared<Arena>(group_->memory)),
       sums_(memory_, group_->info),
-      short_rooms_(memory_, kShortBlockBytes),
+      short_rooms_(memory_, kShortBlockBytes,
+                   ceil_div(group_->agreement->rows().size(), kMostShortBlocks)),
       piece_rooms_(memory_, shm::Rooms::kPieceBlockBytes),
       player_(memory_.ledger(), script::queue_of_rank(group_->local_index())),
       losses_(memory_.ledger()) {
@@ -91,6 +93,7 @@ bool CommPlayer::is_busy() noexcept {
 bool CommPlayer::take_turn(Reach reach) noexcept {
   if (complained_) return false;
   if (slots_ && has_pieces() && slots_->only_posts()) reach = Reach::kFollowers;
+  if (reach == Reach::kOwnQueues && awaits_first_rank()) reach = Reach::kOwnQueueAlone;
   bool advanced = false;
   or_complain([&] {
     advanced = join_posted();
@@ -108,8 +111,24 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
       complain(std::move(*complaint));
     if (other_call_) complain_of_other_call();
     advanced = advanced || (reach == Reach::kAllQueues && make_presum());
+    if (!advanced && last_prefetched_ < last_posted_) prefetch();
   });
   return advanced;
+}
+
+// All that follows the report begins with a message. To watch for it would only take the lines of
+// the board from its reader.
+bool CommPlayer::awaits_first_rank() const {
+  return !is_first_ && services_.datagrams && !needs_own_process() &&
+         memory_.ledger().promises().acked >= last_posted_;
+}
+
+// The program has had the caches since the last call.
+void CommPlayer::prefetch() {
+  if (!posted_.empty() || last_posted_ <= memory_.ledger().committed()) return;
+  last_prefetched_ = last_posted_;
+  const size_t outcomes = is_first_ ? group_->agreement->rows().size() / 2 : 1;
+  short_buffers_[last_posted_ % short_buffers_.size()]->prefetch(outcomes);
 }
 
 // ---- Plays ----
@@ -182,7 +201,8 @@ void CommPlayer::send(const script::Head& head, const script::Body& body,
   if (head.label.topic != script::Topic::kAgreement) {
     return services_.carrier.send(*this, head, body, sends);
   }
-  if (services_.paths.enabled()) record(head, sends);
+  for (size_t i = 0; services_.paths.enabled() && i < sends.size(); ++i)
+    record("sent_", head, sends[i].to, sends[i].to);
   if (takes_datagram(head)) {
     for (const script::Send& send : sends)
       services_.datagrams->send(group_->engine_of(send.to), head, body.bytes);
@@ -191,13 +211,11 @@ void CommPlayer::send(const script::Head& head, const script::Body& body,
   }
 }
 
-void CommPlayer::record(const script::Head& head, std::span<const script::Send> sends) {
-  for (const script::Send& send : sends) {
-    const std::string_view what = head.votes != 0                        ? "sent_vote"
-                                  : group_->layout().is_witness(send.to) ? "sent_report_to_witness"
-                                                                         : "sent_report";
-    services_.paths.record({head.comm, head.seq, what, 0, send.to, head.ranks, head.content.bytes});
-  }
+void CommPlayer::record(std::string what, const script::Head& head, NodeId peer, NodeId receiver) {
+  what += head.votes != 0                         ? "vote"
+          : group_->layout().is_witness(receiver) ? "report_to_witness"
+                                                  : "report";
+  services_.paths.record({head.comm, head.seq, what, 0, peer, head.ranks, head.content.bytes});
 }
 
 bool CommPlayer::takes_datagram(const script::Head& head) const {
@@ -241,14 +259,15 @@ void CommPlayer::send_new_frames() {
 bool CommPlayer::look_for_losses() noexcept {
   if (!reads_datagrams() || (losses_.is_settled() && posted_.empty()) || memory_.ledger().frozen())
     return false;
+  bool has_moved = false;
   or_complain([&] {
     join_posted();
-    losses_.look(reliably_);
+    has_moved = losses_.look(reliably_);
     const Seq committed = memory_.ledger().committed();
     const bool goes_on = std::exchange(committed_at_look_, committed) < committed;
     if (goes_on && ++looks_ % kLooksBetweenTries == 0) try_connections();
   });
-  return true;
+  return has_moved;
 }
 
 void CommPlayer::send_again() noexcept {
@@ -309,7 +328,8 @@ bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way
   const script::Player::Admission admission = admit(head);
   if (admission.answer != Answer::kWanted) return admission.answer != Answer::kLater;
   if (way == Way::kFrame && head.label.topic == script::Topic::kAgreement) note_frame(head);
-  if (way == Way::kDatagram) services_.paths.record({group_->id(), head.seq, "datagram"});
+  if (services_.paths.enabled() && head.label.topic == script::Topic::kAgreement)
+    record("received_", head, admission.claim.row().from, group_->info.node());
   copy_bytes(body, admission.room.data());
   player_.finish(admission.claim, admission.outcome);
   return true;

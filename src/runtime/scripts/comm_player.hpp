@@ -90,7 +90,7 @@ class CommPlayer final : script::Carrier {
   // For a body that has been verified elsewhere. It is copied, at once or when it is wanted.
   void receive(const script::Head& head, ByteView body, Way way = Way::kFrame) noexcept;
 
-  // These two are as in Losses. The first returns whether it had anything to look at.
+  // These two are as in Losses. The first returns whether anything has moved.
   bool look_for_losses() noexcept;
   void send_again() noexcept;
   // Once it has ceased to be busy.
@@ -119,7 +119,9 @@ class CommPlayer final : script::Carrier {
   template <typename Work>
   void or_complain(Work work) noexcept;
 
-  void record(const script::Head& head, std::span<const script::Send> sends);
+  bool awaits_first_rank() const;
+  void prefetch();
+  void record(std::string what, const script::Head& head, NodeId peer, NodeId receiver);
   bool takes_datagram(const script::Head& head) const;
   void send_new_frames();
   void try_connections();
@@ -154,6 +156,7 @@ class CommPlayer final : script::Carrier {
   bool is_half_joined_ = false;  // It stays so if memory runs out, which fails the communicator.
   Seq last_posted_ = 0;
   Seq last_with_pieces_ = 0;
+  Seq last_prefetched_ = 0;
   std::vector<Message> early_;  // Those past `early_count_` only keep their memory.
   size_t early_count_ = 0;
   Losses losses_;

@@ -5,8 +5,10 @@
 // boards show what any of its players has made. So the other ranks need no connections.
 //
 // A node that lacks a message soon holds up all others. So when nothing has moved between two
-// looks, all that may be missing goes again, reliably. That is every agreement that is open, and
-// the last window of those that have committed: their votes may still be needed.
+// looks, all that may be missing goes again, reliably, and so only once. That is every agreement
+// that is open, and the last window of those that have committed: their votes may still be needed.
+
+#include <bitset>
 
 #include "script/player.hpp"
 
@@ -29,7 +31,8 @@ class Losses {
 
   // Offers `carrier` each row once, soon after it is done. All are before the commit.
   void offer_new(script::Carrier& carrier);
-  void look(script::Carrier& reliable);
+  // Returns whether anything has moved since the last look.
+  bool look(script::Carrier& reliable);
   // Without waiting for a standstill.
   void send_again(script::Carrier& reliable);
 
@@ -42,17 +45,22 @@ class Losses {
     bool operator==(const Mark&) const = default;
   };
 
+  using Rows = std::bitset<256>;
+  struct Watched {
+    Rows offered;
+    Rows sent_again;
+    script::Play play;
+  };
+
   Mark mark() const;
-  const script::Play* find(Seq seq) const;
+  void send_once(Seq after, Rows Watched::*sent, script::Carrier& carrier);
 
   const protocol::Ledger& ledger_;
-  std::array<script::Play, script::kAgreementsKept> plays_;
-  std::array<std::vector<bool>, script::kAgreementsKept> is_offered_;  // By row.
+  std::array<Watched, script::kAgreementsKept> watched_;
   Seq all_offered_ = 0;
   Seq latest_ = 0;
   Seq settled_ = kOpening;
   Mark at_last_look_;
-  Mark at_last_sending_;
 };
 
 }  // namespace lc::runtime

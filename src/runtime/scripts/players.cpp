@@ -9,8 +9,9 @@ namespace {
 
 // Far more than the barrier that opens a communicator can bring one node.
 constexpr size_t kMostUnexpected = 4096;
-// No call wakes the thread. So it goes on looking for losses for this long after it last had to.
-constexpr Duration kLooksGoOnFor = std::chrono::seconds(1);
+// No call wakes the thread. So it goes on looking for losses for this long after anything has
+// moved, and then only when it wakes anyway.
+constexpr Duration kLooksGoOnFor = std::chrono::milliseconds(200);
 
 // While some rank of the node waits, the engine's thread leaves it the long rows.
 CommPlayer::Reach reach_of(Players::Caller caller, const CommPlayer& player) {
