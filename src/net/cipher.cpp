@@ -4,6 +4,13 @@
 
 #include "base/check.hpp"
 
+#define crypto_aead_aegis256_ABYTES 32
+#define crypto_aead_aegis256_KEYBYTES 32
+#define crypto_aead_aegis256_NPUBBYTES 32
+extern "C" {
+[[gnu::weak, gnu::visibility("default")]] decltype(crypto_aead_chacha20poly1305_ietf_encrypt_detached) crypto_aead_aegis256_encrypt_detached;
+[[gnu::weak, gnu::visibility("default")]] decltype(crypto_aead_chacha20poly1305_ietf_decrypt_detached) crypto_aead_aegis256_decrypt_detached;
+}
 namespace lc::net {
 namespace {
 
@@ -31,7 +38,7 @@ const unsigned char* raw(const std::byte* bytes) {
 
 Cipher quickest_cipher() {
   const bool has_aes = sodium_init() >= 0 && crypto_aead_aes256gcm_is_available() != 0;
-  return has_aes ? kLatestCipher : Cipher::kChaCha20Poly1305;
+  return has_aes ? (crypto_aead_aegis256_encrypt_detached ? kLatestCipher : Cipher::kAes256Gcm) : Cipher::kChaCha20Poly1305;
 }
 
 struct CipherKey::Expanded {

@@ -12,6 +12,7 @@
 #include "net/poller.hpp"
 #include "net/socket.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::net {
 namespace {
 
@@ -122,6 +123,7 @@ void DatagramSocket::send(JobRank to, ByteView bytes, std::optional<Rail> only_o
   const ByteView packet = state_->seal->seal(to, bytes);
   // An error here is one more way of losing a datagram.
   const std::span<const Fd> connected = only_on ? std::span<const Fd>() : state_->connected_to(to);
+  if (!connected.empty()) probe(14);
   for (const Fd& socket : connected) ::send(socket.get(), packet.data(), packet.size(), 0);
   if (!connected.empty()) return;
   state_->for_each_way(to, only_on, [&](int socket, const sockaddr_in& address) {
@@ -143,6 +145,7 @@ std::optional<DatagramSocket::Datagram> DatagramSocket::receive() {
   for (int refusals = 0; refusals < kMaxRefusalsPerReceive; ++refusals) {
     const ssize_t count = state_->receive();
     if (count < 0) break;
+    if (state_->peers_to_connect) probe(15);
     if (auto datagram = state_->seal->open(ByteView(state_->packet).first(count))) return datagram;
   }
   return std::nullopt;

@@ -11,6 +11,7 @@
 #include "shm/memory_budget.hpp"
 #include "sum/work_timer.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -203,9 +204,11 @@ bool Communicator::complete_next(Time now) {
   } else {
     deliver(posted, *small_result);
   }
+  probe(5);
   // No local rank can enter the operation a window later before this one has completed.
-  if (learner_ && posted.seq <= memory_.ledger().committed())
+  if (!(X&16) && learner_ && posted.seq <= memory_.ledger().committed())
     learner_->follow(posted.seq, posted.operation, memory_.header().stats);
+  probe(6);
   copier_.complete(posted);
 
   Request& request = *posted.request;
@@ -311,8 +314,10 @@ Posted Communicator::post(Request& request, const Operation& operation, Time now
     next_input(request, operation);
     parcels = &player_->pack(call, request.lists());
   }
+  probe(1);
   process_->engine().players().post(*player_, std::move(call));
   Posted posted = stager_.post(request, operation, rows, now);
+  probe(2);
   posted.parcels = parcels;
   return posted;
 }

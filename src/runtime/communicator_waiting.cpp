@@ -10,6 +10,7 @@
 #include "runtime/communicator.hpp"
 #include "runtime/staging_breaks.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -175,7 +176,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   WorkScope scope = WorkScope::kWholeNode;
   const Duration look_period = engine::look_period(group_->local_index(), memory_.local_ranks());
   Time next_look{};
-  Duration watch_time = kFirstWatch;
+  Duration watch_time = (X&8) ? kLongestPassiveWait : kFirstWatch;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
     const bool looks = now >= next_look;
@@ -192,6 +193,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     return advanced || finished;
   };
   set_awake(true);
+  probe(3);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
     const bool has_turns =
@@ -215,6 +217,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     next_look = {};
     sleep_unless(step, drives, std::min(time_to_sleep(now), limit - now));
   }
+  probe(7);
   set_awake(false);
   if (loan) loan->end();
   if (drives && engine::hands_back_to_return(bytes_left)) process_->engine().hand_back();
@@ -339,6 +342,7 @@ bool Communicator::watch_agreement(Spinner& spinner, Duration time) {
     spinner.note_progress();
     limit = now + time;
   }
+  if (memory_.ledger().committed() >= seq) probe(4);
   return !players.has_unsent();
 }
 

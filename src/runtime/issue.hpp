@@ -5,11 +5,14 @@
 #include "runtime/api_support.hpp"
 #include "runtime/lifecycle.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::runtime {
 
 // `prepare` fills in a request from the user's arguments.
 template <typename Prepare>
 lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
+  probe(0);
+  struct End { ~End() { probe(9); } } end;
   return guarded_collective(function, handle, [&](Communicator& comm) {
     const OwnedRequest owned = new_request();
     Request& request = *owned;

@@ -3,6 +3,7 @@
 #include "protocol/core/hierarchy.hpp"
 #include "script/writer.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::script {
 
 namespace {
@@ -154,13 +155,13 @@ class AgreementBuilder {
   void tell(RowId row, std::span<const NodeId> nodes) {
     const size_t ranks = layout_.ranks_on(self_).size();
     std::vector<RowId> senders;
-    if (ranks == 1 || std::ssize(nodes) - std::ranges::count(nodes, self_) == 1) senders = {row};
+    if ((X&1) || ranks == 1 || std::ssize(nodes) - std::ranges::count(nodes, self_) == 1) senders = {row};
     size_t told = 0;
     for (const NodeId node : nodes) {
       if (node == self_) continue;
       const size_t turn = told++ % ranks;
       if (turn == senders.size())
-        senders.push_back(writer_.pass(row, queue_of_rank((turn + 1) % ranks)));
+        senders.push_back(writer_.pass(row, queue_of_rank((turn + !(X&1)) % ranks)));
       writer_.send(senders[turn], node, Urgency::kControl);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::script {
 
 namespace {
@@ -70,6 +71,8 @@ std::optional<Action> Player::play(Reach reach) {
   const std::optional<Claim> claimed = claim(reach);
   if (!claimed) return std::nullopt;
   const Action action = claimed->row().action;
+  probe(32+int(action));
+  struct End { int id; ~End() { probe(id); } } end{64+int(action)};
   if (const std::optional<Outcome> outcome = make(*claimed)) finish(*claimed, *outcome);
   return action;
 }

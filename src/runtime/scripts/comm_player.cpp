@@ -6,6 +6,7 @@
 #include "script/agreement_script.hpp"
 #include "script/grid_script.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::runtime {
 
 namespace {
@@ -93,7 +94,7 @@ bool CommPlayer::is_busy() noexcept {
 bool CommPlayer::take_turn(Reach reach) noexcept {
   if (complained_) return false;
   if (slots_ && has_pieces() && slots_->only_posts()) reach = Reach::kFollowers;
-  if (reach == Reach::kOwnQueues && awaits_first_rank()) reach = Reach::kOwnQueueAlone;
+  if (!(X&2) && reach == Reach::kOwnQueues && awaits_first_rank()) reach = Reach::kOwnQueueAlone;
   bool advanced = false;
   or_complain([&] {
     advanced = join_posted();
@@ -127,6 +128,19 @@ bool CommPlayer::awaits_first_rank() const {
 void CommPlayer::prefetch() {
   if (!posted_.empty() || last_posted_ <= memory_.ledger().committed()) return;
   last_prefetched_ = last_posted_;
+  if (X&4) return;
+  if (X&32) {
+    static net::CipherKey key(net::quickest_cipher(), net::JobKey{});
+    static std::array<std::byte, 1024> a, b, c;
+    key.encrypt(&a[0], ByteView(a).first(250), &b[0], &b[512]);
+    if (is_first_) key.decrypt(&a[0], ByteView(b).first(250), &b[512], &c[0]);
+    static const double v[2] = {1.2345678912345, 0.000123456789123};
+    const sum::Reduction r = group_->info.reduction(protocol::Call{.kind=protocol::Kind::kAllreduce,.type=LC_FLOAT64,.op=LC_SUM});
+    const sum::Operand in[2] = {{sum::Form::kRaw, std::as_bytes(std::span(v,1))}, {sum::Form::kRaw, std::as_bytes(std::span(v+1,1))}};
+    const auto n = sum::combine(r, 1, in, sum::Form::kPartial, b);
+    const sum::Operand parts[2] = {{sum::Form::kPartial, ByteView(b).first(*n)}, {sum::Form::kPartial, ByteView(b).first(*n)}};
+    if (is_first_) (void)sum::combine(r, 1, parts, sum::Form::kRaw, c);
+  }
   const size_t outcomes = is_first_ ? group_->agreement->rows().size() / 2 : 1;
   short_buffers_[last_posted_ % short_buffers_.size()]->prefetch(outcomes);
 }
@@ -146,6 +160,7 @@ bool CommPlayer::join_posted() {
     is_half_joined_ = true;
     join(call);
     is_half_joined_ = false;
+    probe(8);
     posted_.drop_front();
   }
   return any;

@@ -70,7 +70,7 @@ DatagramCarrier::Packet& DatagramCarrier::packet_for(JobRank to, size_t bytes) {
 // A lack of memory is one more way of losing a datagram.
 void DatagramCarrier::flush() noexcept {
   for (const Packet& packet : std::span(packets_).first(std::exchange(packets_used_, 0)))
-    if_memory_allows([&] { socket_->send(packet.to, packet.bytes); });
+    if_memory_allows([&] { probe(12); socket_->send(packet.to, packet.bytes); probe(13); });
 }
 
 }  // namespace lc::runtime

@@ -10,6 +10,7 @@
 #include "net/datagram_socket.hpp"
 #include "runtime/scripts/wire_head.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::runtime {
 
 class DatagramCarrier {
@@ -41,6 +42,7 @@ class DatagramCarrier {
   bool receive(Time now, Deliver deliver) {
     const std::optional<net::DatagramSocket::Datagram> datagram = socket_->receive();
     if (!datagram) return last_empty_ = now, false;
+    probe(10);
     const Time came = now - last_empty_ < kBriefWait ? now : now - socket_->age_of_latest();
     for (WireReader reader(datagram->bytes); !reader.rest().empty();) {
       script::Head head = get_head(reader);
@@ -49,6 +51,7 @@ class DatagramCarrier {
       if (!reader.ok() || !fits(head)) break;
       deliver(head, body);
     }
+    probe(11);
     return true;
   }
 

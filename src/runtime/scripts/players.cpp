@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "base/out_of_memory.hpp"
 
+#include "runtime/probe.hpp"
 namespace lc::runtime {
 
 namespace {
