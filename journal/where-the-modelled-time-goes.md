@@ -84,7 +84,6 @@ With private buffers `karsvik` took 2,047 us by the second series, for a goal of
 ## What the figures leave out
 
 - A node's first stepping out, [which is slow](stepping-out.md#what-it-costs).
-- The library does not yet pack a late result, which is worth 8 us.
 - Halos are writes outside the window here. The library has no slots for them yet.
 - Idle looks are free, a landing write wakes sleepers, and any waiting rank posts for a late first rank, where the library's engine thread does.
 - Not played: a newer processor's costs of bytes, which cost the small model 58 us; 200 steps; nodes of 64; 65,536 ranks; and the plain grid, which agrees on nothing and so may well be quicker.

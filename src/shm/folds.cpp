@@ -109,13 +109,15 @@ Outcome Folds::lone_input(uint32_t piece) {
           place_of(input)};
 }
 
-// Doubles travel packed (sum/packing.hpp) on a slow link, and if they seem to be mostly zeros.
-std::optional<Outcome> Folds::put_packed(ByteView raw) {
+// Doubles travel packed (sum/packing.hpp) on a slow link, after a late node, and if they seem to be
+// mostly zeros.
+std::optional<Outcome> Folds::put_packed(ByteView raw, bool was_late) {
   using protocol::Mechanism;
   if (info_.single_node() || entries_.operation().call.reduction().type != LC_FLOAT64)
     return std::nullopt;
   auto& mechanisms = memory_.ledger().mechanisms();
-  if (!(memory_.header().link_policy.load().packs_everything &&
+  if (!(was_late && mechanisms.try_use(Mechanism::kLatePacking)) &&
+      !(memory_.header().link_policy.load().packs_everything &&
         mechanisms.try_use(Mechanism::kSlowLinkPacking)) &&
       !(sum::seem_mostly_zeros(raw) && mechanisms.try_use(Mechanism::kZeroPacking)))
     return std::nullopt;
@@ -152,8 +154,9 @@ Address Folds::room_for(uint32_t piece, bool is_result, uint64_t bytes) {
   return room;
 }
 
-Outcome Folds::put(uint32_t piece, ByteView made, Form form) {
-  if (const std::optional<Outcome> packed = form == Form::kRaw ? put_packed(made) : std::nullopt)
+Outcome Folds::put(uint32_t piece, ByteView made, Form form, bool was_late) {
+  if (const std::optional<Outcome> packed =
+          form == Form::kRaw ? put_packed(made, was_late) : std::nullopt)
     return *packed;
   const Address room = room_for(piece, form == Form::kRaw, made.size());
   std::byte* const place = memory_.at(room, made.size()).data();

@@ -38,13 +38,13 @@ class Folds final : script::Givers {
   // Where a piece's result belongs, or else a new room.
   Address room_for(uint32_t piece, bool is_result, uint64_t bytes);
   // For an outcome that may be sent. It is the piece's result if it is raw, and may then be packed.
-  script::Outcome put(uint32_t piece, ByteView made, sum::Form form);
+  script::Outcome put(uint32_t piece, ByteView made, sum::Form form, bool was_late = false);
 
  private:
   const script::Giver& at(uint32_t ticket) const override { return entries_.at(ticket).giver; }
   script::Presums::Setup setup_for(const CommInfo& info) const;
   script::Outcome lone_input(uint32_t piece);
-  std::optional<script::Outcome> put_packed(ByteView raw);
+  std::optional<script::Outcome> put_packed(ByteView raw, bool was_late = false);
   void add_input(OperandList& operands, uint32_t ticket, protocol::ElementRange range);
   void add_shared(OperandList& operands, sum::Form form, Address address, uint64_t bytes);
 

@@ -1,6 +1,7 @@
 #include "shm/piece_buffers.hpp"
 
 #include "base/error.hpp"
+#include "script/stepping_out.hpp"
 #include "sum/packing.hpp"
 
 namespace lc::shm {
@@ -8,11 +9,12 @@ namespace lc::shm {
 using script::Outcome;
 using script::Row;
 
-PieceBuffers::PieceBuffers(CommMemory& memory, const CommInfo& info, Seq seq, RowSums& sums,
-                           Rooms& rooms)
+PieceBuffers::PieceBuffers(CommMemory& memory, const CommInfo& info, const script::Play& play,
+                           RowSums& sums, Rooms& rooms)
     : memory_(memory),
+      play_(play),
       sums_(sums),
-      folds_(memory, info, seq, sums, rooms),
+      folds_(memory, info, play.seq, sums, rooms),
       wakes_to_copy_(
           engine::wakes_to_copy(folds_.entries().operation(), info.ranks_to_a_core == 1)) {}
 
@@ -20,7 +22,7 @@ std::optional<Outcome> PieceBuffers::reduce(script::RowId /*id*/, const Row& row
                                             std::span<const Outcome> addends) {
   if (row.reads_inputs()) return folds_.fold(row, addends);
   return folds_.put(row.label.piece, sums_.reduce(folds_.entries(), row, addends),
-                    RowSums::form_of(row));
+                    RowSums::form_of(row), row.yields_result() && script::packs_result(play_, row));
 }
 
 std::optional<uint64_t> PieceBuffers::place_for(script::RowId /*id*/, const Row& row,

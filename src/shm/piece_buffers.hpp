@@ -8,8 +8,9 @@ namespace lc::shm {
 // the operation's result, where the ranks copy it out, and every other outcome in a room.
 class PieceBuffers final : public script::Buffers {
  public:
-  // The operation must be open.
-  PieceBuffers(CommMemory& memory, const CommInfo& info, Seq seq, RowSums& sums, Rooms& rooms);
+  // The operation must be open, and the play have its script and its board.
+  PieceBuffers(CommMemory& memory, const CommInfo& info, const script::Play& play, RowSums& sums,
+               Rooms& rooms);
 
   Seq seq() const { return folds_.entries().seq(); }
   // For a player that has found no row. Returns whether one was ready.
@@ -32,6 +33,7 @@ class PieceBuffers final : public script::Buffers {
   bool is_packed(const script::Row& row, const script::Content& content) const;
 
   CommMemory& memory_;
+  script::Play play_;
   RowSums& sums_;
   Folds folds_;
   bool wakes_to_copy_;

@@ -118,6 +118,7 @@ TEST_F(SteppingOut, SumsStayExactWhoeverIsLate) {
     }
   }
   EXPECT_GE(uses_of(protocol::Mechanism::kSteppingOut, comm), 1);
+  EXPECT_GE(uses_of(protocol::Mechanism::kLatePacking, comm), 1);
 }
 
 TEST_F(Scripts, PlayLongCallsOfEveryKind) {

@@ -128,7 +128,7 @@ void CommPlayer::join(const Call& call) {
   if (pieces) {
     play.script = pieces;
     play.board = memory_.board_of_pieces(seq, pieces->rows().size());
-    play.buffers = &piece_buffers_[seq % piece_buffers_.size()].emplace(memory_, group_->info, seq,
+    play.buffers = &piece_buffers_[seq % piece_buffers_.size()].emplace(memory_, group_->info, play,
                                                                         sums_, piece_rooms_);
     if (slots_) slots_->join(play);
     player_.join(play);
