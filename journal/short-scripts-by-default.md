@@ -96,3 +96,5 @@ With these system calls, two hops alone take 13 us. **The largest part that can 
 3. **Sums of 1 KiB in flight** still go one by one. One verdict must carry a window's results, so this needs a change to recovery.
 4. **A job's first vectors, and ranks that secretly share cores,** are as they were. Both cases use 30 kB, which the engine sums.
 5. **Nothing of the old short path could go.** The agreements of halos and long sums use its datagrams and naps. The baselines, a straggler's small sums and the simulator use its values.
+6. **The radix ignores the network,** though the plan knows it. By the script, four to nine lone ranks take three hops where the engine took two, so a long link loses. Four of them, 10 ms apart, took 37 ms for each sum of 1 KiB
+   in one run on a busy machine, against 20 for two hops. Build the script for the plan's radix. `most_agreement_rows` already sizes the boards for that.
