@@ -62,9 +62,8 @@ struct Scenario {
   uint32_t step_played(uint32_t turn) const {
     return workload.steps - 1 - (turns() - 1 - turn) % workload.steps;
   }
-  // Sums then go over writes into slots. Off because it is off in the library, and the shipped
-  // `row_costs` are a prototype's. Turn it on to judge a change to scripts. For what it gains, see
-  // journal/scripts-in-the-simulator.md.
+  // Sums then go over writes into slots. Off because it is off in the library. Turn it on to
+  // judge a change to scripts. For what it gains, see journal/where-the-modelled-time-goes.md.
   bool has_scripts() const { return choices.tuning.scripted.any(); }
   bool exact() const { return !plain_sums && is_agreed(algorithm()); }
 };
