@@ -57,7 +57,7 @@ uint32_t count_ranks(const Play& play, const Row& row) {
 bool packs_result(const Play& play, const Row& row) {
   return std::ranges::any_of(row.needs, [&](RowId need) {
     return play.script->rows()[need].senders > 1 && play.board.is_done(need) &&
- play.board.outcome(need).ranks > 0;
+           play.board.outcome(need).ranks > 0;
   });
 }
 

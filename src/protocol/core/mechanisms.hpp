@@ -37,26 +37,10 @@ enum class Mechanism : uint8_t {
 
 // In the same order.
 inline constexpr auto kMechanismNames = std::to_array<std::string_view>({
-    "early-folds",
-    "direct-folds",
-    "late-relief",
-    "slow-relief",
-    "sums-ahead",
-    "joining-at-root",
-    "butterfly",
-    "straggler-as-root",
-    "straggler-claims",
-    "truncation",
-    "slow-link-packing",
-    "zero-packing",
-    "straight-reports",
-    "merged-messages",
-    "domain-folds",
-    "io-threads",
-    "stripes",
-    "rank-takes",
-    "stepping-out",
-    "late-packing",
+    "early-folds",       "direct-folds", "late-relief",       "slow-relief",      "sums-ahead",
+    "joining-at-root",   "butterfly",    "straggler-as-root", "straggler-claims", "truncation",
+    "slow-link-packing", "zero-packing", "straight-reports",  "merged-messages",  "domain-folds",
+    "io-threads",        "stripes",      "rank-takes",        "stepping-out",     "late-packing",
 });
 
 // A bit for each Mechanism.

@@ -156,7 +156,8 @@ bool suits_butterfly(uint64_t call_bytes, const Conditions& conditions, uint32_t
 Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape current,
                    uint32_t node_count, const Tuning& tuning) {
   if (tuning.scripted.long_sums && !tuning.over_sockets)
-    return {.piece_kib = kScriptedPieceKibOnCard, .row_nodes = kLongRowNodes, .upper_radix = UINT8_MAX};
+    return {
+        .piece_kib = kScriptedPieceKibOnCard, .row_nodes = kLongRowNodes, .upper_radix = UINT8_MAX};
   const bool tunnelled = tuning.over_sockets && in_tunnel(conditions.round_trip);
   double ideal_bytes = ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets, node_count);
   if (tunnelled) ideal_bytes = bounded_in_tunnel(ideal_bytes, call_bytes, conditions, node_count);

@@ -22,7 +22,7 @@ protocol::Participant::Options options_of(World& world, NodeId node, uint32_t nu
           .tuning = world.tuning,
           .role = {number, world.engines},
           .stats = world.recorder && node == 0 ? &world.recorder->stats() : nullptr,
-.beside_scripts = world.scenario.has_scripts()};
+          .beside_scripts = world.scenario.has_scripts()};
 }
 
 protocol::Pacing pacing_of(const Scenario& scenario) {

@@ -58,7 +58,8 @@ bool SimRanks::offer(void (SimRanks::*starter)(Member&)) {
 void SimRanks::set_alarm() {
   if (idle_ == 0) return;
   Time due = node_.memory.early_due();
-  if (node_.players && (due <= world_.now() || node_.players->next_due() < due)) due = node_.players->next_due();
+  if (node_.players && (due <= world_.now() || node_.players->next_due() < due))
+    due = node_.players->next_due();
   if (due <= world_.now() || due >= alarm_) return;
   alarm_ = due;
   world_.events.schedule<&SimRanks::on_alarm>(node_.id, this, 0, Leg{due, Stage::kTimer, node_.id});
@@ -306,7 +307,8 @@ void SimRanks::post(Member& member) {
   member.ticket = node_.memory.enter(++member.posted, member.rank, stride);
   SimOp& op_state = node_.memory.op_state(member.posted);
   if (op_state.scripted)
-    node_.players->enter(&member - members_.data(), member.posted, op_state.operation(), op_state, op_state.copies_in);
+    node_.players->enter(&member - members_.data(), member.posted, op_state.operation(), op_state,
+                         op_state.copies_in);
   if (completes_locally()) node_.ledger.await_locally(member.posted);
   const uint32_t ready = op_state.copies_in ? 0 : op_state.piece_count();
   node_.memory.set_ready(member.posted, member.ticket, ready, ready);

@@ -33,7 +33,7 @@ bool SampleBuffers::has_inputs(const Row& row) {
 }
 
 std::optional<script::Outcome> SampleBuffers::reduce(script::RowId /*id*/, const Row& row,
-                                             std::span<const script::Outcome> addends) {
+                                                     std::span<const script::Outcome> addends) {
   const Form form = row.action == Action::kRound ? Form::kRaw : Form::kPartial;
   const bool is_piece = row.label.topic == Topic::kPieces;
   Made made;
@@ -125,7 +125,8 @@ std::optional<ByteView> SampleBuffers::decide(const Row& row, const script::Outc
   const auto& [result, timing] = places_[outcome.place];
   if (row.action == Action::kCommit) {
     const script::Outcome& report = play_.board.outcome(script::kReportRow);
-    script::time_commit(world_.now(), play_.seq, row, places_[report.place].timing, timing, ledger_);
+    script::time_commit(world_.now(), play_.seq, row, places_[report.place].timing, timing,
+                        ledger_);
     if (result) context_.call.store_piece(0, result);
   }
   return result ? ByteView(sample_of(result).values) : ByteView();

@@ -52,8 +52,8 @@ SimPlayers::SimPlayers(World& world, NodeId node, Cores& cores)
 
 // ---- Operations ----
 
-void SimPlayers::enter(uint32_t rank, Seq seq, const protocol::Operation& operation,
-                       OpenCall& call, bool stages) {
+void SimPlayers::enter(uint32_t rank, Seq seq, const protocol::Operation& operation, OpenCall& call,
+                       bool stages) {
   if (seq > opened_) open(seq, operation, call, stages);
   OpenOperation& entered = *std::ranges::find(open_, seq, &OpenOperation::seq);
   if (entered.folds) entered.folds->enter(rank);
@@ -219,11 +219,12 @@ std::optional<SimPlayers::Job> SimPlayers::take(Seat& seat, script::Player& play
   if (bytes > 0) places_[admission.outcome.place] = std::move(message->placed);
   seat.in_hand = Row{admission.claim, admission.outcome};
   const bool is_control = message->head.label.topic == script::Topic::kAgreement || bytes == 0;
-  const Duration own = is_control                            ? costs_.take_control
+  const Duration own = is_control                                      ? costs_.take_control
                        : admission.claim.row().action == Action::kKeep ? costs_.take_result
                                                                        : costs_.take_addend;
   Effort copy = world_.costs.copy(bytes, world_.engine_costs.ranks.take_copies);
-  const uint64_t raw_bytes = message->head.operation.piece(message->head.label.piece).count * sizeof(double);
+  const uint64_t raw_bytes =
+      message->head.operation.piece(message->head.label.piece).count * sizeof(double);
   if (admission.claim.row().action == Action::kKeep && bytes < raw_bytes)
     copy = copy + world_.costs.unpack(raw_bytes, bytes);
   return Job{is_control ? Stage::kControl : Stage::kMessageCpu,

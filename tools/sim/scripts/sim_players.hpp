@@ -29,9 +29,12 @@ class SimPlayers {
   SimPlayers(const SimPlayers&) = delete;
 
   // Ranks are named by their local index. `call` must last until the operation has committed.
-  void enter(uint32_t rank, Seq seq, const protocol::Operation& operation, OpenCall& call, bool stages);
+  void enter(uint32_t rank, Seq seq, const protocol::Operation& operation, OpenCall& call,
+             bool stages);
   // The first rank has completed the operation, with or without a script.
-  void learn(Seq seq, const protocol::Operation& operation) { learner_.follow(seq, operation, *stats_); }
+  void learn(Seq seq, const protocol::Operation& operation) {
+    learner_.follow(seq, operation, *stats_);
+  }
   // When an idle rank will find work, even if nothing happens.
   Time next_due() const;
 
