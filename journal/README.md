@@ -39,7 +39,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Where does the modelled step's time go?](where-the-modelled-time-goes.md) | 1,648 us for a floor of 1,396. Half of the rest is the agreement. |
 | [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 | [What do scripts cost over slots?](replay.md) | About twice what the prototype did, by a replay of one real node. Most of it is cache lines that other cores hold. |
-| [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. Sparing it the presums takes a tenth off 4 nodes. One node and 16 still miss their goals. |
+| [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. The scripts are still slower than the engine over TCP, and miss their goals. |
 | [How does TCP carry a script?](scripts-over-tcp.md) | Rank i writes to rank i, and on slow links the first rank sends for all. Level with the old path so far. |
 | [What did short scripts need to be the default?](short-scripts-by-default.md) | Frames from the first rank only, and ten repairs. A scalar takes about MPI's time on 32 ranks, and one reader is the largest cost left. |
 | [Do the promises hold under scripts?](scripts-under-faults.md) | In every fault test that was played. Reading found a hang. |

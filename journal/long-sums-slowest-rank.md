@@ -1,14 +1,37 @@
 # Where a scripted long sum's time goes
 
 **Decision.** The slowest rank does only what no other can do for it. Once a member of its group has finished staging, it makes no more presums.
-That took about a tenth off 4 nodes of 8. **The goals on 1 and on 16 nodes are still missed,** and `LATECOMER_SCRIPTS=long` stays off.
+With four other changes that took about a tenth off 4 nodes of 8, but the tree as it stands does not show that gain.
+**The scripts are slower than 90f3ae10 in every case that was timed, and miss all six goals.** So `LATECOMER_SCRIPTS=long` stays off.
+
+## Where it stands at 876dce57
+
+Mean exposed ms, on a quiet host: the median and range of three runs in turn. MPICH 5 was the only peer, and was not tuned again.
+The scripts kept a time sheet in the first five rows, whose cost was not measured. The capped job has 8 nodes of 2, and links of 400 Mb/s behind hidden queues.
+
+| | 90f3ae10 | scripts | MPICH 5 | MPICH over scripts | goal |
+|---|--:|--:|--:|--:|--:|
+| 1 x 32, calm | 5.4 (5.3 to 5.7) | 5.6 (5.1 to 5.8) | 9.3 (9.3 to 9.5) | 1.66 | 2.0 |
+| 1 x 32, late | 2.2 (2.0 to 2.4) | 2.7 (2.1 to 3.0) | 7.0 (6.8 to 9.4) | 2.56 | 3.0 |
+| 4 x 8, calm | 7.3 (7.3 to 7.4) | 8.1 (7.8 to 8.4) | 10.3 (10.2 to 10.6) | 1.27 | 1.4 |
+| 4 x 8, late | 3.7 (3.7 to 5.2) | 4.1 (4.0 to 4.4) | 7.5 (7.0 to 7.7) | 1.84 | 2.0 |
+| 16 x 2, calm | 13.8 (13.7 to 15.2) | 15.4 (14.7 to 15.6) | 14.4 (14.1 to 16.4) | 0.94 | 1.3 |
+| 16 x 2, late | 9.8 (9.5 to 10.3) | 11.9 (11.0 to 12.3) | 10.2 (10.1 to 10.7) | 0.85 | 1.3 |
+| capped | 149 (147 to 160) | 183 (179 to 199) | | | |
+| 4 x 8 on four cores | 20.9 (18.3 to 23.5) | 22.8 (18.9 to 25.5) | | | |
+
+With stepping out, the late rows of 4 and 16 nodes take 4.4 (4.1 to 4.5) and 11.8 (11.5 to 11.8).
+
+- **Capped links now lose 23%, where they lost 8%.** The cause is not known. The larger receive buffers and the new order of the fan-out are the suspects: time each alone first.
+- **On 16 nodes the engines' threads do a third of the socket work again,** 1.9 ms a rank, against 0.3 where ranks send while they stage and the thread stays away. Those two changes were left out because neither gained alone.
+  That was probably a mistake: with both, the scripts were level with the engine or 9% ahead on 16 late nodes, and here they are a fifth behind. Take them from the commit named below.
 
 ## The problem
 
 The scripts were [level with the engine](scripts-over-tcp.md), where a throwaway prototype was a quarter quicker on 1 and on 16 nodes. Nobody knew why.
 So the benchmark got a [time sheet](../docs/benchmarking.md#where-the-time-goes).
 
-All figures are for the real step: 32 ranks, 4 MiB, private buffers, and nodes as network namespaces on a virtual AMD EPYC (Zen 3) of 32 cores. Every answer was checked, and none was wrong.
+All figures from here on are for the real step: 32 ranks, 4 MiB, private buffers, and nodes as network namespaces on a virtual AMD EPYC (Zen 3) of 32 cores. Every answer was checked, and none was wrong.
 **Its host was often busy.** In the worst sets the cores waited for it for a quarter of the time, and runs of one program differed fivefold. So a figure here is the *median step's* exposed ms in a run of 30 steps,
 and a cell has the median and range of three shuffled runs. Sets that were too noisy are marked. The variants were switches in one build, decd57f6, which is not merged.
 
@@ -58,7 +81,7 @@ On one calm node, staging takes 2.0 ms, folds 1.2 and copying out 1.3, against a
 | but with pieces of 43 KiB | 7.4 (7.0 to 14) | 3.8 (3.4 to 3.8) | |
 | but no result wakes a sleeping rank | | | 8.2 (8.1 to 8.5) |
 
-The rule for presums was not timed quite alone: it is what is left when each of the others is taken away without a loss. A later set, on another host, was in small pages and had the fan-out below:
+The rule for presums was not timed alone. We took it for the gain, since no other change was missed when it was taken away. A later set, on another host, was in small pages and had the fan-out below:
 
 | | 4 x 8, calm | 4 x 8, late | 16 x 2, late |
 |---|--:|--:|--:|
@@ -97,14 +120,14 @@ Probes also find no neighbour at all unless their pages' translations are warm. 
 | Change | Reason | Measured |
 |---|---|---|
 | Each owner sends its results to the next node first. | All began with the last node, so the first got every result at the very end. | Only in a noisy set. |
-| Results are packed on slow links and when sparse. A lone rank's input leaves as it lies, or packed. | The engine does that, and an eighth of the results' bytes would explain most of the 8% on capped links. | No. |
+| Results are packed on slow links and when sparse. A lone rank's input leaves as it lies, or packed. | The engine does that, and an eighth of the results' bytes would explain most of the 8% on capped links. | Not alone. Capped links got slower. |
 | From eight ranks to a core, the kernel copies inputs beyond a share. | It bounds the page tables, by the engine's rule. | No. |
 | Sockets have room for 4 MiB. | On 256 crowded machines, segments were dropped while the reader waited for its core. | No gain on idle cores. |
 | Broadcasts, gathers and reduces have [a builder](../src/script/tree_script.hpp). | So that the engine's schedule can go. | No. |
 
 ## Wrong guesses
 
-- **That the engine's thread was in the ranks' way.** It takes up to 4 ms of a core on 16 nodes, but that is the sending and reading itself. Giving it to the rank gained nothing.
+- **That the engine's thread was in the ranks' way.** It takes up to 4 ms of a core on 16 nodes, but that is the sending and reading itself. Giving it to the rank gained nothing alone, but see the first table.
 - **That copying out at once, from a warm cache, would pay.** The copy fell from 1.4 to 1.0 ms, but addends waited longer, and the step grew by a quarter.
 - **That sleeping ranks made the scripts suffer from a busy host.** Spinning for 50 ms in place of 3 changed nothing that shows.
 
@@ -123,7 +146,7 @@ Probes also find no neighbour at all unless their pages' translations are warm. 
 | `LATECOMER_PATHS`, the status of damage, `LATECOMER_DISABLE` for folds | Rows and presums do not take part. |
 | The transport's turn | Dialling, resending, rails and the pacer run in the engine's turn. They will stay. |
 
-Not timed against 90f3ae10 since these changes: capped links, two rails, 32 ranks to a core, library buffers, blocking calls, in place, other data and sizes, DDP, and the 99th percentile.
+Not timed against 90f3ae10: two rails, 32 ranks to a core, library buffers, blocking calls, in place, other data and sizes, DDP, and the 99th percentile.
 
 **Memory is not mended.** Each communicator still keeps a staged vector for every rank. Staging blocks and rooms have one writer, so they could come from the process's heap, which all its communicators share.
 The result has many, and needs a pool for the node.
