@@ -715,8 +715,8 @@ class Definitions(unittest.TestCase):
         self.assertTrue(is_quorum({0}, 2))
         self.assertFalse(is_quorum({1}, 2))
         self.assertFalse(is_quorum({1, 2, 4, 5, 7, 8}, 9))  # No witness.
-        self.assertTrue(is_quorum({seat * 1000 // 27 for seat in range(13, 27)}, 1000))
-        self.assertFalse(is_quorum(set(range(1000)) - {s * 1000 // 27 for s in range(14)}, 1000))
+        self.assertTrue(is_quorum({445, 446, 555, 556, 557, 666, 667, 668, 777, 778, 779, 888, 889, 890}, 1000))
+        self.assertFalse(is_quorum(set(range(1000)) - {0, 1, 2, 111, 112, 113, 222, 223, 224, 333, 334, 335, 444, 445}, 1000))
 
     def test_the_inputs_expose_plain_addition_and_any_dropped_rank(self):
         reference = Reference(1, "w", 8192, {"prologue": 0, "calls": [], "rounds": 1}, set())

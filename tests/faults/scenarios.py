@@ -14,7 +14,7 @@ from path_scenarios import PathScenarios
 from process_scenarios import ProcessScenarios
 from rail_scenarios import RailScenarios
 from rejoin_scenarios import RejoinScenarios
-from situation import COMMITTEE_LIMIT, Limits
+from situation import COMMITTEE_LIMIT, Limits, witnesses
 from soft_roce import SoftRoceScenarios
 from stopped_scenarios import StoppedScenarios
 from switch_scenarios import SwitchScenarios
@@ -75,7 +75,7 @@ class Planner(ProcessScenarios, LocalScenarios, NetworkScenarios, MixedScenarios
             arguments.append("--shrink")
         self.plan = Plan(name, seed, sizes, in_lab, arguments)
         self._nodes = list(range(node_count))
-        self._witnesses = sorted({third * node_count // 3 for third in range(3)})
+        self._witnesses = witnesses(node_count)
 
 
 SCENARIOS = [name for group in Planner.__bases__ for name in vars(group) if not name.startswith("_")]

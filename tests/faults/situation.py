@@ -40,15 +40,26 @@ class Limits:
         return fault.end - fault.in_effect > self.timeout_s
 
 
+def committee(node_count: int) -> list[int]:
+    if node_count <= COMMITTEE_LIMIT:
+        return list(range(node_count))
+    return [bench * node_count // 9 + place for bench in range(9) for place in range(3)]
+
+
+def witnesses(node_count: int) -> list[int]:
+    last = 2 * node_count // 3 if node_count <= COMMITTEE_LIMIT else 2 * (node_count // 3) + 1
+    return sorted({0, node_count // 3, last})
+
+
 def is_majority(nodes, node_count):
     seats = min(node_count, COMMITTEE_LIMIT)
-    present = sum(seat * node_count // seats in nodes for seat in range(seats))
+    present = sum(node in nodes for node in committee(node_count))
     return 2 * present > seats or 2 * present == seats and 0 in nodes
 
 
 def is_quorum(nodes, node_count):
     """As docs/guarantees.md defines it."""
-    return is_majority(nodes, node_count) and any(third * node_count // 3 in nodes for third in range(3))
+    return is_majority(nodes, node_count) and any(node in nodes for node in witnesses(node_count))
 
 
 def due_time(process, since, wait_s, faults):

@@ -28,6 +28,21 @@ TEST_P(AnySize, EveryWitnessHasASeatAndEverySeatOneNode) {
   EXPECT_EQ(seats, (uint64_t{1} << overlay.seat_count()) - 1);
 }
 
+TEST(Overlay, NoRackHasMostSeatsOrAllWitnessesIfNodesAreNumberedAcrossThemInTurn) {
+  for (uint32_t nodes = kCommitteeSeats + 1; nodes <= 1100; ++nodes) {
+    const Overlay overlay(nodes, kCommitteeSeats);
+    const auto layout = ragged(nodes);
+    for (const NodeId witness : layout->witnesses()) ASSERT_NE(overlay.seat_of(witness), 0);
+    for (uint32_t racks = 3; racks <= 40; ++racks) {
+      std::vector<Seats> seats(racks);
+      for (NodeId node = 0; node < nodes; ++node) seats[node % racks] |= overlay.seat_of(node);
+      for (const Seats of_rack : seats) ASSERT_LE(std::popcount(of_rack), 9) << nodes;
+      const auto is_beside_node_0 = [&](NodeId node) { return node % racks == 0; };
+      ASSERT_FALSE(std::ranges::all_of(layout->witnesses(), is_beside_node_0)) << nodes;
+    }
+  }
+}
+
 TEST_P(AnySize, LinksAndPartnersAreMutualAndFew) {
   const Overlay overlay(GetParam(), kCommitteeSeats);
   for (NodeId node = 0; node < GetParam(); ++node) {

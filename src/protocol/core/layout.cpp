@@ -55,6 +55,9 @@ Layout::Layout(std::span<const uint32_t> label_of_rank, std::span<const Switches
   const uint32_t witness_count = std::min(kMostWitnesses, node_count());
   for (uint32_t i = 0; i < witness_count; ++i)
     witnesses_.push_back(i * node_count() / witness_count);
+  // With no common divisor, no rack has all three if the nodes are numbered across the racks in
+  // turn.
+  if (node_count() > kMostSeats) witnesses_[2] = 2 * witnesses_[1] + 1;
 }
 
 uint32_t Layout::local_index(Rank rank) const {

@@ -28,6 +28,8 @@ struct NodeRange {
 class Layout {
  public:
   static constexpr uint32_t kMostWitnesses = 3;
+  // Up to this many nodes, all have a seat in a recovery's committee.
+  static constexpr uint32_t kMostSeats = 27;
 
   // Ranks with equal labels share a node. `switches` are by label, if there are any.
   explicit Layout(std::span<const uint32_t> label_of_rank, std::span<const Switches> switches = {});

@@ -13,9 +13,16 @@ std::vector<NodeId> tidy(std::vector<NodeId> links, NodeId self) {
 
 }  // namespace
 
+NodeId Overlay::node_at(uint32_t seat) const {
+  const uint32_t place = seat % bench_seats();
+  return uint64_t{seat - place} * node_count_ / seat_count_ + place;
+}
+
 Seats Overlay::seat_of(NodeId node) const {
-  const uint32_t seat = ceil_div(uint64_t{node} * seat_count_, node_count_);
-  return seat < seat_count_ && node_at(seat) == node ? Seats{1} << seat : 0;
+  const uint32_t bench = ((uint64_t{node} + 1) * (seat_count_ / bench_seats()) - 1) / node_count_;
+  const uint32_t first = bench * bench_seats();
+  const uint32_t place = node - node_at(first);
+  return place < bench_seats() ? Seats{1} << (first + place) : 0;
 }
 
 bool Overlay::is_majority(Seats seats) const {

@@ -3,7 +3,9 @@
 // The overlay network for heartbeats and gossip. Nodes form a ring, and as in Chord each is linked
 // to those at distances 1, 2, 4, ... in both directions: 18 links at 1,000 nodes. The *committee*
 // is the set of Paxos acceptors, each of which has a *seat*: a few nodes spread evenly over the
-// ring, all linked to each other.
+// ring, all linked to each other. In a large job they sit in *benches* of three neighbours. If
+// nodes are numbered across three racks or more in turn, each rack then has a third of the seats at
+// most.
 //
 // Heartbeats run on three *heartbeat rings*, each at one of those distances. The first is at
 // distance 1, so every surviving stretch of nodes borders on a silent one and detects the fault by
@@ -20,7 +22,7 @@
 namespace lc::protocol::recovery {
 
 // Odd, and a multiple of three, so that even spacing gives each witness a seat.
-inline constexpr uint32_t kCommitteeSeats = 27;
+inline constexpr uint32_t kCommitteeSeats = Layout::kMostSeats;
 
 inline constexpr uint32_t kHeartbeatRings = 3;
 
@@ -30,7 +32,7 @@ class Overlay {
       : node_count_(node_count), seat_count_(std::min(node_count, max_seats)) {}
 
   uint32_t seat_count() const { return seat_count_; }
-  NodeId node_at(uint32_t seat) const { return uint64_t{seat} * node_count_ / seat_count_; }
+  NodeId node_at(uint32_t seat) const;
   // Zero if the node has no seat.
   Seats seat_of(NodeId node) const;
   // Node 0 breaks a tie.
@@ -47,6 +49,9 @@ class Overlay {
   bool on_line(NodeId a, NodeId b, NodeId seam) const;
 
  private:
+  uint32_t bench_seats() const {
+    return node_count_ > kCommitteeSeats && seat_count_ == kCommitteeSeats ? 3 : 1;
+  }
   int longest_exponent() const;
   void add_both_ways(NodeId node, int exponent, std::vector<NodeId>& links) const;
 

@@ -283,8 +283,10 @@ class Checker {
     const uint32_t nodes = layout_.node_count();
     const uint32_t seats = std::min(nodes, scenario_.max_seats);
     uint32_t half_votes = in_reach(0) ? 1 : 0;
-    for (uint32_t seat = 0; seat < seats; ++seat)
-      half_votes += in_reach(seat * nodes / seats) ? 2 : 0;
+    for (uint32_t seat = 0; seat < seats; ++seat) {
+      const NodeId node = nodes > 27 ? seat / 3 * nodes / 9 + seat % 3 : seat * nodes / seats;
+      half_votes += in_reach(node) ? 2 : 0;
+    }
     return half_votes > seats && std::ranges::any_of(layout_.witnesses(), in_reach);
   }
 
