@@ -203,8 +203,12 @@ struct Attendance {
   uint8_t from_host = 0;      // Otherwise it is a launcher's guess, and more may be missing.
   uint8_t holds_a_place = 0;  // For a machine that may come back, though a replacement is there.
   Grants grants{};
+  RankBits blamed{};       // By the verdict of any rank that waits.
+  uint8_t in_a_hurry = 0;  // One of those will soon give up.
 
-  auto fields() { return std::tie(missing, obstacle, from_host, holds_a_place, grants); }
+  auto fields() {
+    return std::tie(missing, obstacle, from_host, holds_a_place, grants, blamed, in_a_hurry);
+  }
 };
 
 // From a rank to its launcher, with a request to rejoin.

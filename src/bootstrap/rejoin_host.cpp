@@ -38,6 +38,15 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
 
 }  // namespace
 
+namespace {
+
+// How long the job's state is worth waiting for is not for a newcomer to say.
+bool hurries(const Presence* launcher) {
+  return launcher != nullptr && launcher->in_a_hurry != 0 && launcher->generation > 0;
+}
+
+}  // namespace
+
 uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
 
 RejoinHost::RejoinHost(KeptPort& port, Vacancies& vacancies, const net::JobKey& key,
@@ -268,10 +277,6 @@ bool RejoinHost::stands_for_a_loss(const Presence* launcher) const {
 }
 
 bool RejoinHost::holds_a_place(const Selection& selection) const {
-  // How long the job's state is worth waiting for is not for a newcomer to say.
-  const auto hurries = [](const Presence* each) {
-    return each != nullptr && each->in_a_hurry != 0 && each->generation > 0;
-  };
   if (std::ranges::any_of(selection.chosen, hurries)) return false;
   // Programs survive any one loss. But when a cut heals, the last machine to call is not that one.
   const bool lacks_only_one = noted_at_ - lacked_several_at_ >= shortest_vacancy(own_.join.members);
@@ -299,9 +304,13 @@ Attendance RejoinHost::attendance_at(const Selection& selection) const {
     ++member;
   }
   attendance.missing = RankBits(job_ranks, true);
+  attendance.blamed = RankBits(job_ranks, false);
+  attendance.in_a_hurry = std::ranges::any_of(selection.chosen, hurries);
   for (const Presence* launcher : selection.chosen) {
     if (launcher == nullptr) continue;
     for (const JobRank rank : launcher->waiting) attendance.missing.set(rank, false);
+    if (launcher->generation < own_.generation) continue;
+    for (const JobRank rank : launcher->blamed) attendance.blamed.set(rank, true);
   }
   if (!absent.empty()) {
     attendance.obstacle = name_all("node", absent) + " did not come to the rendezvous";

@@ -11,6 +11,13 @@ class Limits(ProgramTest):
             self.output_of(run("sh", "-c", 'ulimit -s 16000000 && ulimit -v 8000000 && exec "$@"', "sh",
                                LATECOMER, "run", *where, "--", BIN / "example-allreduce"))
 
+    def test_too_few_descriptors_for_the_hosts_are_named_at_once(self) -> None:
+        hosts = ("--hosts", "n[1-20]", "--remote-shell", "env HOST={}", "--", "true")
+        refused = run("prlimit", "--nofile=251", LATECOMER, "run", *hosts)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("`ulimit -n` to be at least 252", refused.stderr)
+        self.output_of(run("prlimit", "--nofile=252", LATECOMER, "run", *hosts))
+
     def test_restarts_do_not_use_up_its_descriptors(self):
         self.output_of(run("prlimit", "--nofile=60", LATECOMER, "run", "-n", 1, "--max-restarts", 1000, "--",
                            "sh", "-c", "test $LATECOMER_RESTART_COUNT = 60"))

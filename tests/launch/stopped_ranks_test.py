@@ -1,5 +1,6 @@
 """Ranks that stay stopped are killed after a loss, but not after another rank's orderly end."""
 
+import time
 import unittest
 
 from programs import BIN, LATECOMER
@@ -53,6 +54,20 @@ class StoppedRanks(Scene):
             STOPPED=1 "$0" run -n 2 --max-restarts 1 --grace 0.5 -- sh -c "$1" "$2"'''
         rank = SUSPENDED.replace('"$0/stages" 1', '"$0/rejoins_once"')
         self.assertEqual(self.play("sh", "-c", script, LATECOMER, rank, BIN.parent / "tests"), 0, self.output())
+
+    def test_one_that_keeps_a_rejoin_waiting_is_restarted_shortly_before_the_others_give_up(self) -> None:
+        rank = """[ $RANK$LATECOMER_RESTART_COUNT = 10 ] && { until [ -s up ]; do sleep 0.05; done; kill -STOP $$; } &
+                  exec "$0/rejoiner" 6 >>up"""
+        script = f"""
+            run="$0 run --max-restarts 1 --grace 0.5" rank=$1 tests=$2
+            {BY_HOSTS} & job=$!
+            until [ "$(cat up 2>/dev/null | grep -c spares)" = 2 ] || ! kill -0 $job; do sleep 0.05; done
+            kill $job; wait $job; cat up"""
+        began = time.monotonic()
+        self.play("sh", "-c", script, LATECOMER, rank, BIN.parent / "tests")
+        self.assertEqual(self.output().count("spares"), 2, self.output())
+        self.assertIn("killing rank 1, which stays stopped", self.output())
+        self.assertGreater(time.monotonic() - began, 4.5)
 
     def test_so_may_one_that_does_not_use_the_library(self):
         code = self.play("sh", "-c", """

@@ -24,12 +24,25 @@ constexpr Duration kSlowStart = 6s;  // Before the head says what it is waiting 
 // For a host that was cut off from all others while they finished.
 constexpr Duration kOutageAtTheEnd = 30s;
 
+// For each host: four pipes to the relay, an end of two more, and an epoll set.
+void require_descriptors(size_t hosts) {
+  const rlim_t needed = 11 * hosts + 32;
+  rlimit open_files{};
+  ::getrlimit(RLIMIT_NOFILE, &open_files);
+  if (open_files.rlim_cur >= needed) return;
+  throw Error(
+      LC_ERR_RESOURCE,
+      fmt::format("{} hosts need `ulimit -n` to be at least {} here, but the hard limit is {}",
+                  hosts, needed, open_files.rlim_max));
+}
+
 class Head {
  public:
   Head(const Job& job, const Settings& settings) : job_(job), settings_(settings) {
     rlimit open_files{};  // The remote shells get the limit that we were given.
     ::getrlimit(RLIMIT_NOFILE, &open_files);
     net::raise_open_file_limit();
+    require_descriptors(job.hosts.size());
     for (const Host& host : job.hosts) {
       RemoteHost& remote = remotes_.emplace_back(host.name, job.shell, relay_, open_files);
       const auto send = [this, &remote](const Message& message) {

@@ -222,6 +222,17 @@ class Launcher {
     survey_.handle_timers(now);
     shutdown_.handle_timers(now);
     advance_restarts(now);
+    if (const std::optional<MissedRanks> missed = rejoin_.take_missed()) kill_frozen(*missed, now);
+  }
+
+  void kill_frozen(const MissedRanks& missed, Time now) {
+    for (const pid_t pid : frozen_.handle(missed, now)) {
+      const JobRank rank = running_.at(pid);
+      if (slot_of(rank).restarts == options_.max_restarts || shutdown_.begun()) continue;
+      say(fmt::format("killing rank {}, which stays stopped while the others wait to rejoin",
+                      rank));
+      ::kill(pid, SIGKILL);
+    }
   }
 
   // Ranks that use the library hear of a silent machine by themselves, and may go on without it.
@@ -396,6 +407,7 @@ class Launcher {
   bool has_met_a_loss_ = false;  // A rank has failed for good, or has ended after others' loss.
   LostOutput lost_output_;
   Shutdown shutdown_;
+  FrozenRanks frozen_{running_, options_.grace};
   Survey survey_{running_, std::bind_front(&Launcher::observe, this)};
 };
 

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <csignal>
 #include <functional>
 
 #include "base/clock.hpp"
@@ -20,15 +21,17 @@ constexpr Duration kPauseAfterError = 50ms;
 // Stands for ranks that are busy.
 class NobodyWhile : public WaitingRanks {
  public:
-  explicit NobodyWhile(std::function<bool()> holds) : holds_(std::move(holds)) {}
+  NobodyWhile(std::function<bool()> holds, std::function<void(const Attendance&)> inform)
+      : holds_(std::move(holds)), inform_(std::move(inform)) {}
 
   std::optional<std::vector<JobRank>> poll() override {
     return holds_() ? std::optional(std::vector<JobRank>()) : std::nullopt;
   }
-  void inform(const Attendance&) override {}
+  void inform(const Attendance& attendance) override { inform_(attendance); }
 
  private:
   std::function<bool()> holds_;
+  std::function<void(const Attendance&)> inform_;
 };
 
 // A try takes about twenty round trips. Delayed acknowledgements can make a quick one look longer.
@@ -109,7 +112,8 @@ void RejoinServer::await_request() {
   if (has_left) rendezvous_.leave_place();
   if (await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, rendezvous_.next_look_in()))
     return;
-  NobodyWhile busy([this] { return !stopping_ && !has_left_ && !poll(); });
+  NobodyWhile busy([this] { return !stopping_ && !has_left_ && !poll(); },
+                   std::bind_front(&RejoinServer::note_missed, this));
   if (busy.poll()) rendezvous_.keep_place(busy);
 }
 
@@ -126,6 +130,27 @@ std::optional<std::vector<JobRank>> RejoinServer::poll() {
 
 void RejoinServer::inform(const Attendance& attendance) {
   for (auto& [rank, link] : waiting_) link.send(attendance);
+  note_missed(attendance);
+}
+
+void RejoinServer::note_missed(const Attendance& attendance) {
+  MissedRanks missed{.in_a_hurry = attendance.in_a_hurry != 0};
+  for (uint32_t index = 0; index < rendezvous_.own_ranks(); ++index) {
+    const JobRank rank = rendezvous_.first_welcome().first_rank + index;
+    if (attendance.missing.contains(rank) && attendance.blamed.contains(rank))
+      missed.ranks.push_back(rank);
+  }
+  // Programs survive the loss of one machine, or of one rank if there is no other machine.
+  const size_t most = rendezvous_.members() > 1 ? missed.ranks.size() : 1;
+  if (missed.ranks.empty() || attendance.missing.list().size() > most) return;
+  const std::lock_guard lock(missed_mutex_);
+  missed_ = std::move(missed);
+  ::kill(::getpid(), SIGCHLD);  // Wakes the launcher's own thread.
+}
+
+std::optional<MissedRanks> RejoinServer::take_missed() {
+  const std::lock_guard lock(missed_mutex_);
+  return std::exchange(missed_, {});
 }
 
 void RejoinServer::note(Reach host, const std::vector<uint32_t>& vacant) {

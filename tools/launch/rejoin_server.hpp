@@ -12,6 +12,7 @@
 #include "bootstrap/rejoin_rendezvous.hpp"
 #include "bootstrap/rejoin_request.hpp"
 #include "launch/child_process.hpp"
+#include "launch/frozen_ranks.hpp"
 #include "launch/overseer.hpp"
 
 namespace lc::launch {
@@ -29,6 +30,8 @@ class RejoinServer : bootstrap::WaitingRanks {
 
   // Whether the rank's latest request came to nothing: then so would that of a new process.
   bool waited_in_vain(JobRank rank) const;
+  // The latest report, once, if it names any and nobody else is missing. They keep coming.
+  std::optional<MissedRanks> take_missed();
   // The rank has ended for good, so all requests fail from now on.
   void close(JobRank rank, const std::string& reason);
   bool closed() const;
@@ -49,6 +52,7 @@ class RejoinServer : bootstrap::WaitingRanks {
   bool in_a_hurry() const override;
   std::vector<JobRank> blamed() const override { return {blamed_.begin(), blamed_.end()}; }
 
+  void note_missed(const bootstrap::Attendance& attendance);
   void run();
   void await_request();
   void listen_to(bootstrap::Link& link);
@@ -75,6 +79,9 @@ class RejoinServer : bootstrap::WaitingRanks {
   std::set<JobRank> blamed_;               // By the verdicts since the latest try that succeeded.
   Rejoining told_;                         // To the overseer.
   Time told_at_{0};
+
+  std::mutex missed_mutex_;
+  std::optional<MissedRanks> missed_;
 
   mutable std::mutex mutex_;
   std::set<JobRank> unanswered_;
