@@ -51,9 +51,23 @@ All are simulated.
 
 ## What it costs, and what is left
 
+- Many nodes that die at once, of which some had no connection to a survivor, are blamed after 1.45 to 1.7 s, not 1.1 s. On overloaded cores that verdict now misses the error more often.
 - A rank that stops alone is reported after 1.42 s, not 0.75 s. A second loss during a recovery usually takes a shrink of its own.
 - **The patience still falls on a slow network:** below 1.4 s at round trips of 20 ms, and to 0.65 s at 170 ms. Guarantee 7 needs a verdict in time at 90 ms one way, which takes about four round trips, and the two cannot both fit into 2 s.
   But only a delay that has lasted for four heartbeats counts now. And above 64 nodes, where a verdict in time was never shown at such delays, queues count only for the alarm's hops.
   A second run on 256 machines prompted that: it found no long pauses, but saturated machines with round trips of up to 0.5 s. That rule has only its table of cases.
 - Data that has been held up for 0.8 s while its receiver answered probes leaves that receiver only 0.65 s of silence. It cannot be told from a cut of TCP with a second fault behind it, which guarantee 6 covers.
 - Seed 139228 of the usual ones is 0.33 s late. A node is paused for 1.35 s, with all who send to it, and turns deaf meanwhile. The pause alone used to raise the alarm.
+- The start's work on a machine still grows with the square of its ranks, and a machine that is blamed again and again is not named.
+
+## Seats that no rack holds
+
+162 nodes, numbered across six racks in turn, had all 27 seats and all three witnesses in one rack. Counted over 28 to 2,099 nodes and 3 to 129 racks, the even stride gave one rack a majority in 1,399 cases.
+Offsets by a formula within each stride left 326 at best. Nine benches of three neighbours leave none, since a bench has one seat at most in any rack. The price is that an unbroken stretch of 44% of the nodes can hold a majority, and no longer only one of 48%.
+The witnesses 0, *m* and 2*m* + 1 have no common divisor. Jobs of up to 27 nodes keep theirs, so there one rack can still hold all three.
+
+## A rank that stays frozen, and two silent hosts
+
+Its launcher kills and restarts it, but only when the others are about to give up, and if no other machine's rank is missing. Beside two spares, with a rejoin's limit of 20 s, the job went on after 16.6 s. It used to end.
+
+Two silent hosts still wait for three quarters of that limit. The manual tells programs to keep their state on two machines, and the launcher cannot know which two. Replacing both at once could lose confirmed state to a short cut.
