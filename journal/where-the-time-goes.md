@@ -102,4 +102,4 @@ Three quarters of the time is waiting, so the machines must coordinate different
 2. **Its reader has no more claim to the core than a rank that copies.** The halo's agreement ends a second after the last rank has posted.
 3. **Receive buffers** should hold what the script expects from that peer.
 4. **Sleeping ranks wake every 100 ms** to look for a failure, 470 times a second in all. A waiting machine should do nothing.
-5. Starting takes 12 to 19 s, in which the first machine sends 45 MB and the median one is four fifths idle.
+5. Starting takes 12 to 19 s, in which the first machines each send 41 MB, and the median one is three quarters idle.
