@@ -76,7 +76,7 @@ class RankPlay {
     if (pieces != nullptr) {
       play.script = pieces->script;
       play.board = memory_.board_of_pieces(seq, play.script->rows().size());
-      play.buffers = &pieces_.emplace(memory_, group_.info, seq, sums_, piece_rooms_);
+      play.buffers = &pieces_.emplace(memory_, group_.info, play, sums_, piece_rooms_);
       join(play);
     }
     play.buffers = &shorts_[seq % shorts_.size()].emplace(
