@@ -26,6 +26,7 @@ install(DIRECTORY ../include/latecomer TYPE INCLUDE)
 set(manual_dir ${CMAKE_INSTALL_DATADIR}/doc/latecomer)
 install(FILES ../CHANGELOG.md ../LICENSE ../README.md ../SECURITY.md DESTINATION ${manual_dir})
 install(DIRECTORY ../docs ../examples DESTINATION ${manual_dir} PATTERN __pycache__ EXCLUDE)
+install(FILES ../tests/open-bugs.md DESTINATION ${manual_dir}/tests)
 install(CODE "set(manual_dir [[${manual_dir}]])")
 install(SCRIPT unlink-sources.cmake)
 

@@ -1,4 +1,4 @@
-"""Bugs of the transports that are still open: see docs/known-issues.md."""
+"""Bugs of the transports that are still open: see tests/open-bugs.md."""
 
 import os
 import subprocess

@@ -1,4 +1,4 @@
-"""Marks the test of a bug that is still open, which docs/known-issues.md lists.
+"""Marks the test of a bug that is still open, which tests/open-bugs.md lists.
 
     @expected_to_fail
     def test_a_kill_is_reported_in_time(self):
