@@ -29,7 +29,7 @@ With stepping out, the late rows of 4 and 16 nodes take 4.4 (4.1 to 4.5) and 11.
 ## The problem
 
 The scripts were [level with the engine](scripts-over-tcp.md), where a throwaway prototype was a quarter quicker on 1 and on 16 nodes. Nobody knew why.
-So the benchmark got a [time sheet](../docs/benchmarking.md#where-the-time-goes).
+So the benchmark got a [time sheet](../tools/bench/README.md#where-the-time-goes).
 
 All figures from here on are for the real step: 32 ranks, 4 MiB, private buffers, and nodes as network namespaces on a virtual AMD EPYC (Zen 3) of 32 cores. Every answer was checked, and none was wrong.
 **Its host was often busy.** In the worst sets the cores waited for it for a quarter of the time, and runs of one program differed fivefold. So a figure here is the *median step's* exposed ms in a run of 30 steps,
