@@ -67,17 +67,17 @@ int CipherKey::with_functions(const std::byte* nonce, Use use) const {
 
 void CipherKey::encrypt(const std::byte* nonce, ByteView plain, std::byte* sealed,
                         std::byte* tag) const {
-  with_functions(nonce, [&](auto encrypt, auto /*decrypt*/, auto* full_nonce, auto* key) {
-    return encrypt(raw(sealed), raw(tag), nullptr, raw(plain.data()), plain.size(), nullptr, 0,
-                   nullptr, full_nonce, key);
+  with_functions(nonce, [&](auto seal, auto /*unseal*/, auto* full_nonce, auto* key) {
+    return seal(raw(sealed), raw(tag), nullptr, raw(plain.data()), plain.size(), nullptr, 0,
+                nullptr, full_nonce, key);
   });
 }
 
 bool CipherKey::decrypt(const std::byte* nonce, ByteView sealed, const std::byte* tag,
                         std::byte* plain) const {
-  return with_functions(nonce, [&](auto /*encrypt*/, auto decrypt, auto* full_nonce, auto* key) {
-           return decrypt(raw(plain), nullptr, raw(sealed.data()), sealed.size(), raw(tag), nullptr,
-                          0, full_nonce, key);
+  return with_functions(nonce, [&](auto /*seal*/, auto unseal, auto* full_nonce, auto* key) {
+           return unseal(raw(plain), nullptr, raw(sealed.data()), sealed.size(), raw(tag), nullptr,
+                         0, full_nonce, key);
          }) == 0;
 }
 

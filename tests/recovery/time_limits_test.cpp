@@ -28,6 +28,7 @@ TEST(TimeLimits, Patience) {
       {"nothing measured", std::nullopt, 1, 750ms},
       {"a thousand communicators", RoundTrips{}, 1000, 1420ms},
       {"thousands", RoundTrips{}, 3000, 950ms},
+      {"a verdict is still promised", RoundTrips{100ms, 100ms, 1ms}, 1, 1000ms, 256},
       {"an overloaded machine of many", RoundTrips{200ms, 400ms, 1ms}, 1, 1420ms, 256},
       {"the alarm needs the time", RoundTrips{400ms, 500ms, 1ms}, 1, 1050ms, 256},
       {"and more of it", RoundTrips{400ms, 500ms, 1ms}, 1, 850ms, 1000},

@@ -12,7 +12,8 @@ constexpr uint32_t kMostNodesOfASmallJob = 64;
 
 Duration time_for_verdict(const Timing& timing, RoundTrips round_trips, uint32_t nodes) {
   const Duration for_all = std::max(5 * round_trips.usual, round_trips.standing * 5 / 4);
-  if (nodes <= kMostNodesOfASmallJob) return for_all;
+  const Duration longest_with_a_verdict = 180 * timing.unit;
+  if (nodes <= kMostNodesOfASmallJob || round_trips.usual <= longest_with_a_verdict) return for_all;
   const auto hops = static_cast<int>(std::bit_width(nodes - 1) / 2);
   const Duration for_alarm = std::max(hops * round_trips.usual / 2, round_trips.standing);
   const Duration after_the_verdict = timing.give_up - timing.silence_and_verdict;

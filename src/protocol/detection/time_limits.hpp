@@ -17,9 +17,9 @@ struct RoundTrips {
 };
 
 // What the network takes of a verdict's time: a few usual round trips. A queue is crossed only
-// once, since the node behind it need not answer. But a large job always has overloaded machines,
-// and there a late verdict is better than a false alarm. So it allows for queues only as far as the
-// alarm needs, to reach every node in time.
+// once, since the node behind it need not answer. But a large job always has overloaded machines.
+// Where their round trips are too long for a verdict in time, it allows for queues only as far as
+// the alarm needs, to reach every node.
 Duration time_for_verdict(const Timing& timing, RoundTrips round_trips, uint32_t nodes);
 
 // The silence that is allowed. It outlasts a stall of 1.3 s unless the verdict needs that time.
