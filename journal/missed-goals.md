@@ -118,7 +118,7 @@ We set ourselves goals before we measured. These are the ones that we missed.
 
 ## With the first scripts (be92b63f)
 
-Scripts are the default for [short calls](short-scripts-by-default.md#times), and every goal of speed is missed. [Their page](scripts.md) says where each part stands, and [the short sums](agreement-over-datagrams.md#on-an-idle-machine) have their own table.
+Scripts are off by default, and every goal of speed is missed. [Their page](scripts.md) says where each part stands, and [the short sums](agreement-over-datagrams.md#on-an-idle-machine) have their own table.
 
 The real step, in exposed ms: 32 ranks, private buffers, nodes as network namespaces on a virtual EPYC of 32 cores. 90f3ae10 and 411de57b ran in turn, three times 60 steps, with every answer checked. Each cell has the median and the range.
 
@@ -134,3 +134,21 @@ The real step, in exposed ms: 32 ranks, private buffers, nodes as network namesp
 The host disturbed the first runs, so this shows no gain over 90f3ae10. Four nodes then had two witnesses, which was undone afterwards.
 
 Also missed: the modelled `karsvik` takes 1,865 us from scripts, for a goal of 1,500. `src/` has 74,490 lines for 68,000, `docs/` 45,191 words for 30,000, and the README 982 for 900. CI takes over 25 minutes.
+
+## With short scripts by default (b9ca3f3d)
+
+Each page has the method and the ranges. Real figures are of three runs in turn beside 90f3ae10 on an idle machine of 32 cores, unless they are called rough.
+
+| We wanted | We got | Page |
+|---|---|---|
+| Modelled `karsvik` in 1,500 us | 1,648, of one seed. The halo's slots are assumed, and a first stepping out is not charged. | [modelled time](where-the-modelled-time-goes.md) |
+| `one-late`, `calm`, `slow-link` and private buffers in 1,450, 1,350, 1,450 and 1,900 | 1,574, 1,560, 1,792 and 2,005, of a few steps with a forced plan | [stepping out](stepping-out.md) |
+| 8 bytes in 0.75 of the best MPI's time on 4 x 8 and 8 x 4, and 4 KiB in 0.9 | 0.98 and 0.87; 0.95 and 1.18. The timed build had three changes that were dropped. | [short calls](short-scripts-by-default.md#times) |
+| MPI's time on 2 x 4 and 4 x 2 | 1.3 to 1.7 | the same |
+| The long step 2.0, 1.4 and 1.3 times as quick as MPI on 1, 4 and 16 nodes | 1.66, 1.27 and 0.94 from scripts, beside an MPICH that was not tuned again | [slowest rank](long-sums-slowest-rank.md) |
+| With a rank late, 3.0, 2.0 and 1.3 | 2.56, 1.84 and 0.85 | the same |
+| A halo in 1.5 times MPI's time | 1.8 to 3.6 from scripts | [halos](halo-script.md) |
+| All-to-alls in MPI's time, or half | 2.4 to 4.2, rough | [all-to-alls](all-to-alls.md) |
+| A sum of terms in twice a plain loop's time | Met from 1,000 terms, but not below 300 or for very wide data, rough | [sums of terms](sums-of-terms.md) |
+| 8,192 real ranks within twice their limit, and started in 5 s | Six to seven times, and 12 to 19 s, of single runs on 256 machines | [real time](where-the-time-goes.md) |
+| `src/` in 68,000 lines, and `docs/` in 30,000 words | 79,600 and 37,800 | |

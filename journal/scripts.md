@@ -69,3 +69,20 @@ Sockets belong to a process, and its rank and its engine's thread share one play
 ## Arrivals that shape the tree
 
 A late node [steps out](stepping-out.md). [The modelled step](where-the-modelled-time-goes.md) then takes 1,648 us, with measured costs of rows.
+
+## Where it stood at b9ca3f3d
+
+Short calls between nodes and their agreement run from scripts by default. `LATECOMER_SCRIPTS` adds `long`, `halo` and `late`, which are off because each is slower than the engine somewhere. **Nothing of the old path can go yet.**
+
+| Part | State | Next | Page |
+|---|---|---|---|
+| Short calls | Default. Half of 90f3ae10's time, and 0.87 to 1.66 of the best MPI's. Four to nine lone ranks take a third hop, which is a loss on long links. | The plan's radix; several readers; AEGIS; first calls; sums in flight; cores that are shared unknowingly | [default](short-scripts-by-default.md) |
+| Long calls over TCP, and within a node | Every long collective has a builder. 4 to 23% slower than 90f3ae10. | Sending while staging, from decd57f6; why capped links lose; buffers that communicators share | [slowest rank](long-sums-slowest-rank.md) |
+| libfabric | Pieces and agreements go through slots. Taking a message costs two to four times its goal. | A node's first stepping out costs 0.3 s; slots for halos; the fall-back over plain TCP | [slots](slot-carrier.md), [costs](replay.md) |
+| Stepping out | On with `long` over libfabric, and with `late` over TCP, where it has not been timed. Model-checked. | Nothing detects a slow link or a slow machine | [stepping out](stepping-out.md) |
+| Halos | About half of the engine's time for short blocks, and still twice MPI's | Parcels by node; long parcels in parts; capacities, from a8789b9d | [halos](halo-script.md) |
+| All-to-alls, gathers and scatters | Lists of a halo, so on the engine by default. Two to four times MPI's time. | Parcels by node | [all-to-alls](all-to-alls.md) |
+| Simulator | Modelled `karsvik` takes 1,648 us, and 1,508 if rows cost nothing | The agreement's 121 us; the way up | [modelled time](where-the-modelled-time-goes.md) |
+| 256 small machines | Seven times their limit, and the long scripts slower than the engine | Spare the slow machines | [real time](where-the-time-goes.md#what-stands-in-the-way) |
+
+a8789b9d and decd57f6 are in the history, but none of their changes is in the tree.
