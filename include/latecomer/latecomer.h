@@ -423,6 +423,24 @@ typedef struct lc_checkpoint {
  * another save or restore, or frees its last communicator. */
 LC_API lc_status lc_restored(lc_comm* comm, lc_checkpoint* checkpoint);
 
+/* The same for a receiver that does not know the sizes. It gives each block a capacity, and gets
+ * its length in `*bytes` together with its data: 0 for a block that is skipped. A block that is too
+ * long is a mismatch on all ranks, and none of it is written. So far this needs
+ * LATECOMER_SCRIPTS=halo, and is refused with LC_ERR_ARGUMENT otherwise. */
+typedef struct lc_bounded_receive {
+  int rank;
+  int tag;
+  void* data;
+  uint64_t capacity;
+  uint64_t* bytes;
+} lc_bounded_receive;
+
+LC_API lc_status lc_halo_bounded(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                                 const lc_bounded_receive* receives, size_t receive_count);
+LC_API lc_status lc_ihalo_bounded(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                                  const lc_bounded_receive* receives, size_t receive_count,
+                                  lc_request** request);
+
 /* ---- Library buffers ---- */
 
 /* These are off unless a program calls them, because it must give up its own buffers, and a shared
