@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "net/tcp_channel.hpp"
 
 #include <linux/sock_diag.h>
@@ -52,6 +53,11 @@ void TcpChannel::attach(Poller& poller, Fd socket, bool relayed, Time now) {
   disconnect(now);
   try_socket_option(socket.get(), IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMs);
   try_socket_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kKernelTimeoutMs);
+  if (XP(rcv, 0) && id_.is_bulk()) {
+    try_socket_option(socket.get(), SOL_SOCKET, SO_RCVLOWAT, XP(rcv, 0) << 10);
+    try_socket_option(socket.get(), SOL_SOCKET, SO_RCVLOWAT, 1);
+  }
+  if (XP(snd, 0) && id_.is_bulk()) try_socket_option(socket.get(), SOL_SOCKET, SO_SNDBUF, XP(snd, 0) << 10);
   // A new socket has room for this. If it fails, so does the next read.
   const FramePrefix opening =
       resume_frame(parser_.received(), {parser_.kept_bytes(), limit_.is_short()});

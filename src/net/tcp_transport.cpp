@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "net/tcp_transport.hpp"
 
 #include <algorithm>
@@ -103,9 +104,11 @@ Transport::Activity TcpTransport::poll(Receiver& receiver, Duration timeout) {
   timeout = std::min({timeout, needs_ticks_ ? next_tick_ - now : timeout,
                       dialer_.poll_timeout() - now, express_.copies().poll_timeout() - now});
   const std::span<const epoll_event> events = poller_.wait(timeout);
+  int bulk_events = 0;
   for (const bool bulk : {false, true}) {
     for (const epoll_event& event : events) {
       if (is_bulk(event.data.u64) != bulk) continue;
+      if (bulk && XP(maxev, 0) && ++bulk_events > XP(maxev, 0)) { left_unread_ = activity.progressed = true; continue; }
       activity.woken |= event.data.u64 == kWakeTag;
       activity.progressed |= handle(event, receiver);
     }
@@ -183,7 +186,7 @@ bool TcpTransport::handle(const epoll_event& event, Receiver& receiver) {
   if ((event.events & ~EPOLLOUT) != 0) {
     const bool defers = deferring_ && is_bulk(tag);
     const auto scratch =
-        std::span(scratch_).first(defers ? DeferredIo::kScratchBytes : kScratchBytes);
+        std::span(scratch_).first(defers || (XP(scratch, 0) && is_bulk(tag)) ? DeferredIo::kScratchBytes : kScratchBytes);
     progressed |= note_reading(ready, [&] { return ready.read(receiver, scratch, defers); });
     if (defers && ready.has_long_read()) unread_.push_back(&ready);
     try_longer_packets(ready);

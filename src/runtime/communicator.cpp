@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "runtime/communicator.hpp"
 
 #include <fmt/format.h>
@@ -31,7 +32,18 @@ Communicator::Communicator(std::shared_ptr<Process> process,
           shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       exchange_(memory_, group_->info),
       reducer_(memory_, group_->info, process_->paths()),
-      stager_(*process_, *group_, exchange_, reducer_, [this](Time now) { return play(now); }),
+      stager_(*process_, *group_, exchange_, reducer_, [this](Time now) {
+        Players& players = process_->engine().players();
+        bool played = players.take_turn(now, XP(ownq, 0) ? Players::Caller::kStagingRank : Players::Caller::kRank);
+        if (group_->info.single_node()) {
+        } else if (XP(drive, 0) == 0) {
+          if (players.has_unsent()) process_->engine().wake();
+        } else {
+          played |= XP(drive, 0) == 1 ? process_->engine().send_only(now) : process_->engine().take_turns(now, false);
+        }
+        for (int i = 0; i < XP(mix, 0) && copy_ahead(); ++i) played = true;
+        return played;
+      }),
       copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
@@ -144,7 +156,12 @@ bool Communicator::progress(Time now, WorkScope scope) {
     sum::WorkTimer timer(sum::TimedWork::kLook);
     if (timer.note(sum::TimedWork::kCall, complete_next(now) || deliver_next() || post_next(now)))
       return true;
-    if (player_ && scope >= WorkScope::kOwnResults && play(now)) return true;
+    if (XP(cf, 0) && player_ && scope >= WorkScope::kOwnResults && copy_ahead()) return true;
+    if (player_ && scope >= WorkScope::kOwnResults && play(now)) return played_ = true;
+    if (XP(cpt, 0) && player_ && scope >= WorkScope::kOwnResults && copy_ahead()) {
+      for (int i = 1; i < XP(cpt, 0) && copy_ahead(); ++i) continue;
+      return true;
+    }
     if (scope == WorkScope::kOwnResults && copy_ahead()) return true;
     if (scope >= WorkScope::kIdleDriver && timer.note(sum::TimedWork::kHelp, help(now, scope)))
       return true;
@@ -267,13 +284,16 @@ bool Communicator::post_next(Time now) {
   // Once it is posted the others may succeed, so there must be room to remember it.
   Posted& posted = in_flight_.emplace_back();
   try {
-    posted = stager_.post(request, operation, post_to_player(operation), now);
+    posted = {stager_.last_posted() + 1, operation, &request};
+    Posted made = stager_.post(request, operation, post_to_player(operation), now);
+    made.copied_pieces = posted.copied_pieces;
+    posted = made;
   } catch (const std::exception&) {
     in_flight_.pop_back();
     throw;
   }
   bytes_in_flight_ += operation.bytes();
-  if (!request.blocks && group_->runs_engine() && group_->info.scripted.covers(operation)) {
+  if (!(XP(drive, 0) > 0 && operation.is_bulk()) && !request.blocks && group_->runs_engine() && group_->info.scripted.covers(operation)) {
     process_->engine().leave_plays();
     memory_.wake_engine(0);
   }

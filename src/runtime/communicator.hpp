@@ -201,6 +201,7 @@ class Communicator {
   BackgroundThread streamer_;
   std::condition_variable_any backlog_or_stop_;
   bool stopping_ = false;
+  bool played_ = false;
 };
 
 }  // namespace lc::runtime

@@ -1,5 +1,6 @@
 // How a thread waits on a communicator: what it waits for, and when it spins, drives or sleeps.
 
+#include "base/xp.hpp"
 #include <ranges>
 
 #include "base/cache.hpp"
@@ -193,6 +194,10 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     const bool has_turns = drives && !watch_agreement(spinner);
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
+    const bool had_played = std::exchange(played_, false);
+    if (has_turns && player_ && bytes_left > 100000 && (XP(rl, 0) == 1 ? work_may_be_left : XP(rl, 0) == 2 && (had_played))) {
+      engine_idle = !process_->engine().send_only(now);
+    } else
     engine_idle = !has_turns ||
                   !(process_->engine().take_turns(now, is_spared) || process_->engine().run_io());
     if (!engine_idle) spinner.note_progress();
@@ -203,6 +208,10 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (lent == Lent::kUsed) spinner.note_progress();
     if (now >= limit) break;
     if (work_may_be_left) continue;
+    if (XP(pause, 0) && bytes_left > 100000 && engine_idle && spinner.goes_on(now)) {
+      for (const Time end = monotonic_now() + Duration(XP(pause, 0) * 1000); monotonic_now() < end;) for (int i = 0; i < 16; ++i) relax();
+      if (XP(noyield, 0)) continue;
+    }
     if (may_spin) call_idle_hook_if_due(now, spinner, hook_due, limit);
     if (may_spin && (lent == Lent::kNo ? spinner.spin(now) : spinner.goes_on(now))) continue;
     if (loan) loan->end();
@@ -224,6 +233,7 @@ Spinner Communicator::make_spinner() const {
   const bool own_core = engine::rank_has_own_core(budget.own_core, budget.spare_cores,
                                                   memory_.header().link_policy.load().needs_cores);
   const std::lock_guard lock(mutex_);
+  if (own_core && XP(spin, 0) && bytes_in_flight_ > 100000) return {true, Duration(XP(spin, 0) * 1000000), Duration(XP(least, 0) * 1000000)};
   if (own_core || !group_->info.single_node())
     return {own_core, engine::spin_time(own_core), engine::least_spin_time(bytes_in_flight_)};
   return {false, engine::spin_time(engine::takes_turns(budget.ranks_to_a_core, bytes_in_flight_))};

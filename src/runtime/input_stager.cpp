@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "runtime/input_stager.hpp"
 
 #include <cstring>
@@ -289,10 +290,13 @@ std::pair<Address, uint64_t> InputStager::stage_halo(Seq seq, const Request& req
 
 void InputStager::stage_for_script(uint32_t ticket, const std::byte* source) {
   const Operation& operation = memory_.entry(last_posted_, ticket).operation;
-  if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
+  if (!XP(drive, 0) && group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
     process_.engine().hand_back();
+  struct Waits { Players& p; bool on; ~Waits() { if (on) p.note_waiting(false); } } waits{process_.engine().players(), XP(drive, 0) > 0};
+  if (waits.on) waits.p.note_waiting(true);
+  if (waits.on && !group_.info.single_node()) process_.engine().send_only(monotonic_now());
   piece_stager_.stage(last_posted_, ticket, source, staging_route(operation, memory_.local_ranks()),
-                      [&] { announce(operation); });
+                      [&] { announce(operation); if (waits.on && !group_.info.single_node()) process_.engine().send_only(monotonic_now()); });
 }
 
 // Piece by piece, so that the others can fold the first while this rank copies the rest.

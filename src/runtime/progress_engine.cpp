@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "runtime/progress_engine.hpp"
 
 #include <sys/prctl.h>
@@ -127,7 +128,7 @@ void ProgressEngine::run() {
                                      engine::DriverLease::kNap);
     } else if (leased) {
       lease_given_back_.sleep_unless([&] { return !is_leased(now); },
-                                     lease_.time_to_next_look(now));
+                                     XP(lease, 0) && players_.is_attended() ? kLongestWork : lease_.time_to_next_look(now));
     }
   }
   try {
@@ -182,6 +183,25 @@ bool ProgressEngine::take_turns(Time now, bool is_spared) {
   }
 }
 
+bool ProgressEngine::send_only(Time now) {
+  if (deps_.watchdog.is_in_quarantine(now)) return false;
+  lease_.renew(now);
+  const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+  if (!lock) {
+    deps_.self.wake_engine();
+    return false;
+  }
+  try {
+    if (failure_) return false;
+    now_ = now;
+    const bool had_rows = players_.has_unsent() && players_.hand_over(pacer_);
+    return send_envelopes() || had_rows;
+  } catch (const std::exception& error) {
+    abort_all(error);
+    return false;
+  }
+}
+
 // No more than the cores will soon take, since each keeps its connection from any other use.
 bool ProgressEngine::post_io() {
   const uint32_t most = std::min(io_threads_at_work_ + 1, net::IoBoard::kPlaces);
@@ -200,7 +220,7 @@ bool ProgressEngine::is_unattended(Time now) const {
 
 // With all cores at long sums or writes, the thread would only get in their way.
 bool ProgressEngine::is_leased(Time now) const {
-  return lease_.is_held(io_threads_at_work_ > 0 ? now - kLongestWork : now);
+  return lease_.is_held(io_threads_at_work_ > 0 || (XP(lease, 0) && players_.is_attended()) ? now - kLongestWork : now);
 }
 
 bool ProgressEngine::start_io_threads(const Group& group) {

@@ -65,6 +65,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool take_turn(Time now) override { return take_turns(now, /*is_spared=*/false); }
   // The same. A rank that is spared other work stays for more turns while a card keeps it busy.
   bool take_turns(Time now, bool is_spared);
+  bool send_only(Time now);
   // One of the reads and writes that turns have left to whichever core is free, if any.
   bool run_io() override { return io_board_.run_next(); }
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.

@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "script/grid_script.hpp"
 
 #include <numeric>
@@ -92,8 +93,14 @@ class GridBuilder {
                               {branches.front().node, root, layout_.rank_count()});
       branches.erase(branches.begin());
     }
-    for (const auto& [child, group] : std::views::reverse(branches))
-      writer_.send(result, child, group.level == 0 ? Urgency::kFanOut : Urgency::kDownward);
+    if (XP(rot, 0) && layout_.node_count() <= row_nodes_) std::ranges::sort(branches, {}, [&](auto& b) { return (self_ + layout_.node_count() - b.node) % layout_.node_count(); });
+    int sent = 0;
+    RowId by = result;
+    for (const auto& [child, group] : std::views::reverse(branches)) {
+      if (XP(fan, 0) && sent > 0 && sent % XP(fan, 0) == 0) by = writer_.pass(result, XP(fanq, 0) ? queue_of_rank((queue_of(piece) + sent / XP(fan, 0)) % layout_.ranks_on(self_).size()) : kCommonQueue);
+      ++sent;
+      writer_.send(by, child, group.level == 0 ? Urgency::kFanOut : Urgency::kDownward);
+    }
   }
 
   const protocol::Layout& layout_;

@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "script/presums.hpp"
 
 #include <algorithm>
@@ -53,7 +54,7 @@ std::optional<uint32_t> Presums::find_cut(Time now) {
   if (cut < stamp) {
     const uint32_t missing = setup_.ranks - count;
     if (missing > 0 &&
-        (count < kLeastMembers || now - givers_.at(count - 1).entered < missing * setup_.patience))
+        (count < kLeastMembers || now - givers_.at(count - 1).entered < missing * setup_.patience * XP(cut, 1)))
       return std::nullopt;
     const uint64_t made = stamp + std::min(count, kMostEarlyRanks);
     if (setup_.cut->compare_exchange_strong(cut, made)) cut = made;
@@ -115,7 +116,7 @@ void Presums::form_groups(const Labels& labels) {
 // Whole rounds, so that all pieces of a slot have one folder.
 uint32_t Presums::ring_depth(uint32_t group) const {
   const uint32_t size = groups_[group].size;
-  const uint32_t rounds = std::min(kRingRounds, most_ring_depth(setup_.pieces) / size);
+  const uint32_t rounds = std::min(uint32_t(XP(rounds, kRingRounds)), most_ring_depth(setup_.pieces) / size);
   return share_caches_ && rounds >= kLeastRingRounds ? rounds * size : 0;
 }
 

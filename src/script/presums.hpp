@@ -107,6 +107,10 @@ class Presums {
   // Where in its ring a member has the piece, if it is there and not at its place in the vector.
   std::optional<uint32_t> ring_slot(Presum presum, uint32_t ticket) const;
 
+  bool one_is_through(uint32_t group) const {
+    for (const uint16_t ticket : members(group)) if (givers_.at(ticket).passed.load() >= setup_.pieces) return true;
+    return false;
+  }
   // The first that is free of those whose folder this rank is.
   std::optional<Presum> next_own();
   // With `has_own_input`, the caller can read the pieces that its rank has not staged.

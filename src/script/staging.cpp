@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "script/staging.hpp"
 
 namespace lc::script {
@@ -9,11 +10,22 @@ Staging::Step Staging::next(Presums* presums, Time now) {
     if (const std::optional<uint32_t> group = presums->own_group())
       return next_as_member(*presums, *group, now);
   }
+  if (XP(hold, 0) && has_ring_ && !(presums != nullptr && presums->find_groups(now)) && now - own_.entered < Duration(XP(hold, 0) * 1000)) return {Kind::kWait};
   const uint32_t position = own_.passed.load();
   return {position < pieces_ ? Kind::kStage : Kind::kEnd, position};
 }
 
 Staging::Step Staging::next_as_member(Presums& presums, uint32_t group, Time now) {
+  if (XP(keep, 1) != 1 && !(has_ring_ && presums.ring_depth(group) > 0) && own_.ring_from.load() == Giver::kNone) {
+    if (XP(keep, 1) == 0 || presums.one_is_through(group)) {
+      if (own_.kept_from.load() < own_.passed.load()) {
+        if (const Step step = next_kept(presums, group); step.kind != Kind::kEnd && step.position < own_.passed.load()) return step;
+      }
+      own_.kept_from = Giver::kNone;
+      const uint32_t position = own_.passed.load();
+      return {position < pieces_ ? Kind::kStage : Kind::kEnd, position};
+    }
+  }
   if (own_.kept_from.load() == Giver::kNone) {
     own_.kept_from = own_.passed.load();
     has_ring_ = has_ring_ && presums.ring_depth(group) > 0;

@@ -38,6 +38,7 @@ class CommFile {
   CommFile(const CommFile&) = delete;
   ~CommFile();
 
+  uint64_t taken() { return index().taken_bytes.load(); }
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   // Zeros that nobody else has been given. Starts on a page.
   Address take(uint64_t bytes);

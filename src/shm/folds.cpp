@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "shm/folds.hpp"
 
 namespace lc::shm {

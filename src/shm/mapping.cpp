@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "shm/mapping.hpp"
 
 #include <fmt/format.h>
@@ -39,6 +40,10 @@ std::byte* map_shared(void* place, int fd, uint64_t offset, uint64_t bytes,
                       Mapping::Access access) {
   const int protection = (access == Mapping::Access::kNone ? 0 : PROT_READ) |
                          (access == Mapping::Access::kReadWrite ? PROT_WRITE : 0);
+  if (XP(huge, 0) && place == nullptr && bytes >= 1024 * kMiB) {
+    place = ::mmap(nullptr, bytes + 2 * kMiB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    place = (void*)round_up((uintptr_t)place, 2 * kMiB);
+  }
   void* base = map_unlocked(place, fd, offset, bytes, protection);
   if (base == MAP_FAILED) {
     throw_errno(LC_ERR_RESOURCE, fmt::format("map {} MiB more of shared memory{}",

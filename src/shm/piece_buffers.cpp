@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "shm/piece_buffers.hpp"
 
 namespace lc::shm {
@@ -24,7 +25,7 @@ std::optional<uint64_t> PieceBuffers::place_for(script::RowId /*id*/, const Row&
 
 void PieceBuffers::keep(const Row& row, const Outcome& /*outcome*/) {
   memory_.slot(seq()).stored.set(row.label.piece);
-  if (memory_.ledger().awaited_locally(seq())) memory_.header().wait_queue.wake();
+  if (XP(wake, 0) || memory_.ledger().awaited_locally(seq())) memory_.header().wait_queue.wake();
 }
 
 std::optional<ByteView> PieceBuffers::decide(const Row& /*row*/, const Outcome& /*outcome*/) {

@@ -1,3 +1,4 @@
+#include "base/xp.hpp"
 #include "protocol/plan/planner.hpp"
 
 #include "protocol/core/hierarchy.hpp"
@@ -27,7 +28,7 @@ uint32_t row_nodes(uint32_t nodes, uint32_t limit) {
 
 uint64_t local_pieces(uint64_t bytes, uint32_t ranks) {
   return ceil_div(bytes,
-                  std::clamp(bytes / ranks, kSmallestLocalPieceBytes, kLargestLocalPieceBytes));
+                  std::clamp(bytes / ranks, kSmallestLocalPieceBytes, uint64_t(XP(lp, kLargestLocalPieceBytes))));
 }
 
 // Whole rounds, once there is enough for half of one, so that all owners have the same load.
@@ -41,7 +42,7 @@ uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
 uint64_t scripted_pieces(const Operation& operation, const Layout& layout) {
   constexpr uint64_t kLeastBytesOfNode = 2 * kKiB;
   constexpr uint64_t kLeastBytesOfRank = 32 * kKiB;
-  constexpr uint64_t kMostBytes = 128 * kKiB;
+  constexpr uint64_t kMostBytes0 = 128 * kKiB; const uint64_t kMostBytes = XP(piece, kMostBytes0);
   const uint64_t bytes = operation.bytes();
   const uint64_t row = operation.plan.row_nodes;
   const uint64_t all = row * layout.fewest_ranks();
@@ -189,7 +190,7 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   if (!is_scripted) plan.straggler = straggler_of(operation, layout, stragglers);
   if (!is_scripted && takes_butterfly(operation, layout, tuning, algorithm))
     plan.butterfly = butterfly_slices(operation.bytes(), layout.node_count(), tuning);
-  const uint64_t pieces = is_scripted && tuning.over_sockets && !tuning.piece_forced
+  const uint64_t pieces = is_scripted && !(XP(lp, 0) && layout.node_count() == 1) && tuning.over_sockets && !tuning.piece_forced
                               ? scripted_pieces(operation, layout)
                           : operation.is_butterfly()
                               ? butterfly_pieces(operation, layout, start)

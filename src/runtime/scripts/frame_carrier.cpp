@@ -1,5 +1,7 @@
+#include "base/xp.hpp"
 #include "runtime/scripts/frame_carrier.hpp"
 
+#include <numeric>
 #include "runtime/scripts/wire_head.hpp"
 
 namespace lc::runtime {
@@ -16,6 +18,10 @@ bool has_own_body(const Head& head) { return head.label.topic == script::Topic::
 JobRank reader_on(NodeId node, const Group& group, const Head& head) {
   if (!has_own_body(head) && group.info.scripted.short_calls) return group.engine_of(node);
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
+  if (XP(reader, 0) && has_own_body(head) && group.memory->header().link.all_ranks_send.load()) {
+    const uint32_t piece = head.label.piece, period = std::lcm<uint32_t>(head.operation.plan.row_nodes, ranks.size());
+    return group.members[ranks[(piece + piece / period) % ranks.size()]];
+  }
   return group.members[ranks[group.local_index() % ranks.size()]];
 }
 

@@ -17,6 +17,7 @@ CommPlayer::Reach reach_of(Players::Caller caller, const CommPlayer& player) {
   const shm::CommMemory& memory = *player.group().memory;
   if (caller == Players::Caller::kPatientRank && memory.awake_ranks() >= memory.local_ranks())
     return kOwnQueues;
+  if (caller == Players::Caller::kStagingRank) return kOwnQueues;
   if (caller == Players::Caller::kEngine && player.has_pieces() && memory.awake_ranks() > 0)
     return kFollowers;
   return kAllQueues;

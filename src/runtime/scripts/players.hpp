@@ -21,6 +21,7 @@ class Players {
  public:
   enum class Caller : uint8_t {
     kPatientRank,  // It leaves their own rows to the other ranks, if all of those wait.
+    kStagingRank,
     kRank,
     kEngine,
   };
@@ -43,6 +44,7 @@ class Players {
   bool has_unsent() const { return frames_.has_unsent(); }
   // For a thread of the rank, when it begins and ceases to take turns.
   void note_waiting(bool waits) { waiting_ += waits ? 1 : -1; }
+  bool is_attended() const { return has_pieces_.load() && waiting_.load() > 0; }
   // Whether something would stand still without the engine's thread.
   bool needs_thread() const { return has_unsent() || (is_needed_.load() && waiting_.load() == 0); }
   // Whether this process is the first of its node in some communicator that uses datagrams, or was.
