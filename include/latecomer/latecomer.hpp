@@ -120,15 +120,15 @@ using InputLike = std::span<const Element<Range>>;
 // A temporary container is refused: it would be gone before a request completes.
 template <typename Range>
 concept Array = std::ranges::contiguous_range<Range> && std::ranges::borrowed_range<Range> &&
-    std::is_trivially_copyable_v<Element<Range>>;
+                std::is_trivially_copyable_v<Element<Range>>;
 
 // The same for the input of a request: a span, but not of a temporary container.
 template <typename T>
 struct Lasting : std::span<const T> {
   Lasting() = default;
   template <std::convertible_to<std::span<const T>> From>
-  requires(std::ranges::borrowed_range<From> || !std::ranges::range<From>) Lasting(From&& from)
-      : std::span<const T>(std::forward<From>(from)) {}
+    requires(std::ranges::borrowed_range<From> || !std::ranges::range<From>)
+  Lasting(From&& from) : std::span<const T>(std::forward<From>(from)) {}
   template <std::contiguous_iterator First, typename Last>
   Lasting(First first, Last end_or_count) : std::span<const T>(first, end_or_count) {}
 };
@@ -518,7 +518,8 @@ class Communicator {
     iallreduce(in, out, op).wait();
   }
   template <typename T>
-  requires(!std::ranges::range<T>) [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
+    requires(!std::ranges::range<T>)
+  [[nodiscard]] T allreduce(T value, lc_op op = LC_SUM) {
     check(lc_allreduce(get(), &value, &value, 1, detail::type_of<T>(), op));
     return value;
   }

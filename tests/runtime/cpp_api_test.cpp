@@ -49,19 +49,11 @@ template <typename In>
 constexpr int requests_taking() {
   using Comm = latecomer::Communicator;
   using Out = std::span<double>;
-  return requires(Comm comm) { comm.iallreduce(std::declval<In>(), Out()); }
-  +requires(Comm comm) {
-    comm.ireduce(std::declval<In>(), Out(), LC_SUM, 0);
-  }
-  +requires(Comm comm) {
-    comm.ireduce_scatter(std::declval<In>(), Out());
-  }
-  +requires(Comm comm) {
-    comm.iallgather(std::declval<In>(), Out());
-  }
-  +requires(Comm comm) {
-    comm.iallreduce_shared(std::declval<In>());
-  };
+  return requires(Comm comm) { comm.iallreduce(std::declval<In>(), Out()); } +
+         requires(Comm comm) { comm.ireduce(std::declval<In>(), Out(), LC_SUM, 0); } +
+         requires(Comm comm) { comm.ireduce_scatter(std::declval<In>(), Out()); } +
+         requires(Comm comm) { comm.iallgather(std::declval<In>(), Out()); } +
+         requires(Comm comm) { comm.iallreduce_shared(std::declval<In>()); };
 }
 
 template <typename Comm>
