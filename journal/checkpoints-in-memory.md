@@ -36,3 +36,12 @@ Four bugs were planted by hand, and played at every 13th:
 | An unsealed attempt refutes nothing | **only by the unit test.** It takes one survivor that has sealed beside another that lacks its copy, which no trial hit. |
 
 Cuts of the network were not played.
+
+## What an independent reader (a model) found
+
+- **Two halves of a split shared their parent's line.** If one saved once and the other twice, a restore on the parent took the second for the newest, and erased the first. Only equal counts were refused.
+  An attempt now names the *branch* of the communicator that saved it, and different branches are rivals (`Checkpoints.ThoseOfTwoHalvesAreNotComparedByTheirCounts`).
+  The price: if the first save on another branch is interrupted, ranks hold both, and a restore is refused.
+- **An older checkpoint can come back.** Of two nodes, one was paused. The other shrank, saved and was killed, and the rejoin restored the paused one's checkpoint. Nobody alive knew of the newer one.
+  A save on one node of several is now refused, so this takes the loss of all of two nodes or more. That much is open.
+  A rank that was left out of a shrink could refuse its own copies, but those are right whenever the survivors have not saved since.

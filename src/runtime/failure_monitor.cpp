@@ -171,8 +171,9 @@ void FailureMonitor::make_successor() {
   if (successor_) return;
   const shm::CommMemory::Place& place = group_->memory->place();
   successor_ = std::make_shared<FailureMonitor>(
-      process_, make_group(process_, protocol::recovery::id_after_shrink(group_->id()), survivors(),
-                           {place.file, place.generation + 1}, group_->info.algorithm));
+      process_,
+      make_group(process_, protocol::recovery::id_after_shrink(group_->id()), survivors(),
+                 {place.file, place.generation + 1}, group_->info.algorithm, group_->branch));
   // A quicker rank may have copied the mark that this one had until it awaited the verdict.
   board_of(*successor_->group_).mark_withdrawn(successor_->group_->local_index(), false);
   copy_withdrawals(*group_, *successor_->group_);

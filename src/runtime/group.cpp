@@ -8,7 +8,7 @@ namespace lc::runtime {
 
 std::shared_ptr<const Group> make_group(const Process& process, CommId id,
                                         std::vector<JobRank> members, shm::CommMemory::Place place,
-                                        protocol::Algorithm algorithm) {
+                                        protocol::Algorithm algorithm, uint64_t branch) {
   const bootstrap::Roster& roster = process.roster();
   std::vector<uint32_t> nodes;
   nodes.reserve(members.size());
@@ -38,7 +38,7 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
                                                   agreement ? agreement->rows().size() : 0);
   memory->ledger().mechanisms().disable(process.tuning().disabled);
   return std::make_shared<Group>(
-      Group{info, std::move(members), std::move(memory), std::move(agreement), radix});
+      Group{info, std::move(members), std::move(memory), std::move(agreement), radix, branch});
 }
 
 }  // namespace lc::runtime

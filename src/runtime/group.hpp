@@ -15,6 +15,9 @@ struct Group {
   std::shared_ptr<shm::CommMemory> memory;
   std::shared_ptr<const script::Script> agreement;  // The node's. Null if nothing has a script.
   uint32_t agreement_radix = 0;
+  // Names the ranks that it was last split off with, or is 0. Unlike a split, a shrink keeps it,
+  // since those who are left out do not go on.
+  uint64_t branch = 0;
 
   CommId id() const { return info.id; }
   enum class Child : uint64_t { kStripe, kSplit, kCreate };
@@ -44,6 +47,6 @@ struct Group {
 // Maps the node's memory, at `place`. `members` include this process.
 std::shared_ptr<const Group> make_group(const Process& process, CommId id,
                                         std::vector<JobRank> members, shm::CommMemory::Place place,
-                                        protocol::Algorithm algorithm);
+                                        protocol::Algorithm algorithm, uint64_t branch);
 
 }  // namespace lc::runtime

@@ -48,8 +48,8 @@ std::unique_ptr<Communicator> open(const std::shared_ptr<Process>& process,
 
 std::unique_ptr<Communicator> make(const std::shared_ptr<Process>& process, CommId id,
                                    std::vector<JobRank> members, shm::CommMemory::Place place,
-                                   Algorithm algorithm) {
-  auto group = make_group(*process, id, std::move(members), std::move(place), algorithm);
+                                   Algorithm algorithm, uint64_t branch) {
+  auto group = make_group(*process, id, std::move(members), std::move(place), algorithm, branch);
   return open(process, std::make_shared<FailureMonitor>(*process, std::move(group)));
 }
 
@@ -118,7 +118,10 @@ std::unique_ptr<Communicator> make_of(Communicator& parent, std::span<const Rank
   const auto file = ranks[lowest] == group.info.rank
                         ? own_file
                         : std::make_shared<Fd>(open_file_of(parent, ranks[lowest], fd_of(lowest)));
-  return make(parent.process(), id, std::move(members), {file}, algorithm);
+  const uint64_t branch = members.size() == group.members.size()
+                              ? group.branch
+                              : fingerprint_of_bytes(std::as_bytes(std::span(members)));
+  return make(parent.process(), id, std::move(members), {file}, algorithm, branch);
 }
 
 std::unique_ptr<Communicator> make_part(Communicator& parent, uint64_t call_number,
@@ -197,7 +200,7 @@ std::unique_ptr<Communicator> open_world(const std::shared_ptr<Process>& process
   std::vector<JobRank> everyone(process->roster().cards.size());
   std::iota(everyone.begin(), everyone.end(), 0);
   auto world = make(process, kWorldId, std::move(everyone), {process->take_world_file()},
-                    Algorithm::kLatecomer);
+                    Algorithm::kLatecomer, /*branch=*/0);
   // From the first commit on, a neighbour's silence is a loss.
   process->watchdog().await_line(kWorldId);
   return world;

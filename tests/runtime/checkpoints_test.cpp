@@ -79,8 +79,21 @@ TEST_F(Checkpoints, AMissingPartIsAnErrorThatLosesNothing) {
   EXPECT_EQ(lc_restore(alone.get()), LC_ERR_CHECKPOINT_LOST);
   EXPECT_THAT(lc_last_error(), HasSubstr("no rank here has a copy"));
   EXPECT_THROW(std::ignore = alone.restored(), latecomer::Error);
+  if (comm.node(0) != comm.node(size - 1)) {
+    EXPECT_EQ(lc_save(alone.get(), &rank, sizeof rank), LC_ERR_ARGUMENT);
+    EXPECT_THAT(lc_last_error(), HasSubstr("only one of the job's nodes"));
+  }
   alone.barrier();
   expect_own(comm, input_of(rank, 10));
+}
+
+TEST_F(Checkpoints, ThoseOfTwoHalvesAreNotComparedByTheirCounts) {
+  comm.save(input_of(rank, 10));
+  latecomer::Communicator half = *comm.split(rank % 2, 0);
+  for (int times = 0; times <= rank % 2; ++times) half.save(input_of(rank, 20));
+  EXPECT_EQ(lc_restore(comm.get()), LC_ERR_CHECKPOINT_LOST);
+  EXPECT_THAT(lc_last_error(), HasSubstr("saved apart"));
+  expect_own(half, input_of(rank, 20));
 }
 
 TEST_F(Checkpoints, BadCallsLoseNothing) {

@@ -161,6 +161,7 @@ class CheckpointCall : public Stages {
     Attempt attempt{latest.number + 1, name, latest.number > 0 ? latest.line : name};
     if (purpose_ == Purpose::kSave) {
       attempt.part_count = heads_.size();
+      attempt.branch = group_.branch;
       choice_.attempt = attempt;
       for (Rank rank = 0; rank < heads_.size(); ++rank)
         choice_.routes.push_back({{rank, group_.members[rank], heads_[rank].size}, rank, {rank}});
@@ -230,6 +231,7 @@ class CheckpointCall : public Stages {
     Record& record = store_->records.back();
     record.attempt.checkpoint = choice_.attempt->checkpoint;
     record.attempt.part_count = choice_.attempt->part_count;
+    record.attempt.branch = choice_.attempt->branch;
     record.attempt.sealed = 1;
     record.copies = std::move(kept_);
   }
@@ -263,6 +265,11 @@ void prepare_call(Purpose purpose, Request& request, const Communicator& comm, B
 void prepare_save(Request& request, const Communicator& comm, const void* data, uint64_t bytes) {
   require(bytes < kMostBytes, "the part is too large");
   require_buffer(data, bytes, "the part to save");
+  // Its loss would leave other nodes with an older checkpoint, and no sign of this one.
+  const auto& node_of = comm.process()->roster().node_of;
+  require(
+      !comm.group().info.single_node() || std::ranges::max(node_of) == std::ranges::min(node_of),
+      "the communicator has only one of the job's nodes, so no other can keep a copy");
   prepare_call(Purpose::kSave, request, comm, {static_cast<const std::byte*>(data), bytes});
 }
 

@@ -91,7 +91,7 @@ Choice choose(std::span<const Holding> census, std::span<const JobRank> members)
   if (attempts.empty()) return {};
   const Attempt newest = std::ranges::max(attempts, {}, &Attempt::number);
   const auto is_rival = [&](const Attempt& other) {
-    return other.line != newest.line ||
+    return other.line != newest.line || other.branch != newest.branch ||
            (other.number == newest.number && other.checkpoint != newest.checkpoint);
   };
   if (std::ranges::any_of(attempts, is_rival)) {

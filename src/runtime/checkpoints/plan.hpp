@@ -21,6 +21,7 @@ struct Attempt {
   uint64_t line = 0;        // The same in all attempts whose numbers can be compared.
   uint32_t part_count = 0;
   uint32_t sealed = 0;
+  uint64_t branch = 0;  // Of the communicator that saved it. Each branch counts on by itself.
 };
 
 struct Label {
