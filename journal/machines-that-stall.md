@@ -74,3 +74,6 @@ The witnesses 0, *m* and 2*m* + 1 have no common divisor. Jobs of up to 27 nodes
 Its launcher kills and restarts it, but only when the others are about to give up, and if no other machine's rank is missing. Beside two spares, with a rejoin's limit of 20 s, the job went on after 16.6 s. It used to end.
 
 Two silent hosts still wait for three quarters of that limit. The manual tells programs to keep their state on two machines, and the launcher cannot know which two. Replacing both at once could lose confirmed state to a short cut.
+
+The longer patience had left a spare for node 0 only 40 to 80 ms of its 3.5 s, and `launch.SparesInTime` failed once beside a build. A busy launcher now looks in 0.1 s more often, so a place is vacant that much sooner, with the same allowance for a lost packet.
+In that run, `two_narrow_gaps` and `half_of_a_large_job_goes_on` also lacked their verdicts. On idle cores they passed three times of three. Their margin is smaller than it was.

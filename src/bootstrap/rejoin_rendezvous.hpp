@@ -66,7 +66,7 @@ constexpr Duration longest_silence(uint32_t members, const Settings& settings) {
 
 // Between two calls of a launcher whose ranks are not waiting.
 constexpr Duration look_in_period(uint32_t members) {
-  return std::chrono::milliseconds(400) + presence_period(members);
+  return std::chrono::milliseconds(300) + presence_period(members);
 }
 
 // Allows for a lost packet, which TCP sends again after a second.
