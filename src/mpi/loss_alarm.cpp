@@ -158,13 +158,17 @@ int LossAlarm::raise_if_untold(MPI_Comm comm) const {
 
 void LossAlarm::end_job_when_stuck() {
   // Counted in looks, so that a pause of this process is not held against a call.
-  for (Duration since{0}; !finalized_; since += kLookPeriod) {
-    const auto [with_anyone, with_the_lost] = GroupCall::count_stuck_time(kLookPeriod);
+  Duration slept = kLookPeriod;
+  for (Duration since{0}; !finalized_; since += slept) {
+    const auto [with_anyone, with_the_lost] = GroupCall::count_stuck_time(slept);
     const bool is_news = untold_since_.load() != kNever && !finalizing_;
     if ((!program_handles_errors() && since >= kPatienceAtFirst) || with_anyone >= patience() ||
         with_the_lost >= (is_news ? kPatienceAtFirst : patience()))
       end_job(text_);
+    const Time before = monotonic_now();
     std::this_thread::sleep_for(kLookPeriod);
+    // A busy machine makes every sleep longer, which adds up in the long patience to finalize.
+    slept = finalizing_ ? std::min(monotonic_now() - before, 2 * kLookPeriod) : kLookPeriod;
   }
 }
 

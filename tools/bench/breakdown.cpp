@@ -1,6 +1,7 @@
 #include "bench/breakdown.hpp"
 
 #include <fmt/ostream.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

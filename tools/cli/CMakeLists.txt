@@ -33,3 +33,5 @@ target_link_libraries(latecomer_cli PRIVATE
   lc_status_tools
   lc_workload
 )
+# Its line tables are a third of an installation.
+target_link_options(latecomer_cli PRIVATE -gz)

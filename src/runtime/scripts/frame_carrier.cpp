@@ -1,5 +1,6 @@
 #include "runtime/scripts/frame_carrier.hpp"
 
+#include "runtime/scripts/order_of_presums.hpp"
 #include "runtime/scripts/wire_head.hpp"
 
 namespace lc::runtime {
@@ -30,19 +31,6 @@ bool goes_by_first_rank(const Head& head, const Group& group) {
                                ? FrameCarrier::kMostSendersToARank * group.layout().fewest_ranks()
                                : 1;
   return head.label.topic == script::Topic::kPieces && group.local_index() >= senders;
-}
-
-// This process's rank may have made the body, and another process have handed it back. Only these
-// loads show that order to ThreadSanitizer.
-void show_order_of_presums([[maybe_unused]] shm::CommMemory& memory,
-                           [[maybe_unused]] const Head& head) {
-#ifdef __SANITIZE_THREAD__
-  if (head.seq <= memory.ledger().committed() || !memory.is_open(head.seq)) return;
-  const size_t lines =
-      script::Presums::board_lines(memory.local_ranks(), head.operation.piece_count());
-  const script::Board board = memory.board_of_presums(head.seq, lines);
-  for (script::RowId line = 0; line < lines; ++line) board.is_done(line);
-#endif
 }
 
 }  // namespace
