@@ -132,6 +132,29 @@ class Stuck(StatusTest):
         self.assertRegex(self.output_of(run(LATECOMER, "status", job.pid)),
                          rf"waiting for 2 ranks\n +rank 1 on \S+, pid {job.pids[1]}\n")
 
+    def test_every_node_learns_of_absent_ranks_on_other_machines(self):
+        job = self.hold(19, 19, [5, 18], "--steps", 1)
+        for rank in (0, 17, 18):  # The tree's root, a leaf two levels down, and an absent one.
+            waiting = self.when_waiting_for(job, [5, 18], 19, seen_by=job.pids[rank])["waiting"]
+            self.assertTrue(waiting["complete"])
+            self.assertIsNone(waiting["absent"][0]["pid"])
+
+    def test_a_job_that_computes_waits_for_nobody(self):
+        (report,) = self.communicators(self.hold(2, 1, [0, 1], "--steps", 4).pid)
+        self.assertIsNone(report["waiting"])
+        self.assertEqual(report["operations"], 1 + 3 * 4)
+
+    def test_a_shrunk_communicator_replaces_the_failed_one(self):
+        job = self.hold(4, 1, [2], "--lose-last", working=3)
+        self.assertFalse(self.when_waiting_for(job, [2], 3)["failed"])
+        self.assertEqual(sorted(some["ranks"] for some in self.communicators(job.pid)), [3, 4])
+
+    def test_and_is_found_after_that_one_has_been_freed(self):
+        job = self.hold(4, 1, [2], "--lose-last", "--free-failed", working=3)
+        self.assertEqual(sorted(some["ranks"] for some in self.communicators(job.pid)), [3, 4])
+
+
+class StuckInMpi(StatusTest):
     @unittest.skipUnless(SHIM.exists() and shutil.which("mpicc.openmpi"), "needs Open MPI")
     def test_a_rank_that_others_await_in_mpi_is_named(self):
         program = self.scratch / "stuck_ring"
@@ -153,27 +176,6 @@ class Stuck(StatusTest):
                 finally:
                     release.touch()
             self.assertEqual((job.returncode, seen), (0, wanted))
-
-    def test_every_node_learns_of_absent_ranks_on_other_machines(self):
-        job = self.hold(19, 19, [5, 18], "--steps", 1)
-        for rank in (0, 17, 18):  # The tree's root, a leaf two levels down, and an absent one.
-            waiting = self.when_waiting_for(job, [5, 18], 19, seen_by=job.pids[rank])["waiting"]
-            self.assertTrue(waiting["complete"])
-            self.assertIsNone(waiting["absent"][0]["pid"])
-
-    def test_a_job_that_computes_waits_for_nobody(self):
-        (report,) = self.communicators(self.hold(2, 1, [0, 1], "--steps", 4).pid)
-        self.assertIsNone(report["waiting"])
-        self.assertEqual(report["operations"], 1 + 3 * 4)
-
-    def test_a_shrunk_communicator_replaces_the_failed_one(self):
-        job = self.hold(4, 1, [2], "--lose-last", working=3)
-        self.assertFalse(self.when_waiting_for(job, [2], 3)["failed"])
-        self.assertEqual(sorted(some["ranks"] for some in self.communicators(job.pid)), [3, 4])
-
-    def test_and_is_found_after_that_one_has_been_freed(self):
-        job = self.hold(4, 1, [2], "--lose-last", "--free-failed", working=3)
-        self.assertEqual(sorted(some["ranks"] for some in self.communicators(job.pid)), [3, 4])
 
 
 class Finding(StatusTest):

@@ -33,5 +33,7 @@ target_link_libraries(latecomer_cli PRIVATE
   lc_status_tools
   lc_workload
 )
-# Its line tables are a third of an installation.
-target_link_options(latecomer_cli PRIVATE -gz)
+# Its line tables would be a third of an installation. The libraries keep theirs.
+if(NOT LATECOMER_SANITIZE)
+  target_link_options(latecomer_cli PRIVATE $<$<CONFIG:RelWithDebInfo>:LINKER:--strip-debug>)
+endif()
