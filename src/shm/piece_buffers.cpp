@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "script/stepping_out.hpp"
+#include "shm/order_of_presums.hpp"
 #include "sum/packing.hpp"
 
 namespace lc::shm {
@@ -20,6 +21,7 @@ PieceBuffers::PieceBuffers(CommMemory& memory, const CommInfo& info, const scrip
 
 std::optional<Outcome> PieceBuffers::reduce(script::RowId /*id*/, const Row& row,
                                             std::span<const Outcome> addends) {
+  show_order_of_presums(memory_, seq(), folds_.entries().operation());
   if (row.reads_inputs()) return folds_.fold(row, addends);
   return folds_.put(row.label.piece, sums_.reduce(folds_.entries(), row, addends),
                     RowSums::form_of(row), row.yields_result() && script::packs_result(play_, row));

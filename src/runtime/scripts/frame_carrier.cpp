@@ -1,7 +1,7 @@
 #include "runtime/scripts/frame_carrier.hpp"
 
-#include "runtime/scripts/order_of_presums.hpp"
 #include "runtime/scripts/wire_head.hpp"
+#include "shm/order_of_presums.hpp"
 
 namespace lc::runtime {
 
@@ -78,7 +78,7 @@ bool FrameCarrier::take_turn(std::span<CommPlayer* const> busy, protocol::Pacer&
     const Group& group = player->group();
     if (group.local_index() > 0) continue;
     Handover(*group.memory, 0).collect([&](const Letter& letter) {
-      show_order_of_presums(*group.memory, letter.head);
+      shm::show_order_of_presums(*group.memory, letter.head.seq, letter.head.operation);
       pace(letter, reader_on(letter.send.to, group, letter.head), *player->arena(), pacer);
       progressed = true;
     });

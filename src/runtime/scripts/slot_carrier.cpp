@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
-#include "runtime/scripts/order_of_presums.hpp"
 #include "script/agreement_script.hpp"
 #include "script/grid_script.hpp"
+#include "shm/order_of_presums.hpp"
 #include "shm/payload_writer.hpp"
 #include "shm/rooms.hpp"
 
@@ -205,7 +205,7 @@ bool SlotCarrier::write_piece(const slots::Parcel& parcel, const slots::Trailer&
   const uint32_t bytes = trailer.gist.bytes;
   SlotEndpoint::Write write{.to = parcel.send.to, .trailer = net::bytes_of(trailer), .end = end};
   if (bytes > 0) {
-    show_order_of_presums(memory_, parcel.head);
+    shm::show_order_of_presums(memory_, parcel.head.seq, parcel.head.operation);
     shm::Address start = shm::address_of(parcel.place);
     LC_CHECK(start.area == shm::Address::kBlocks);
     const uint64_t lead = start.offset % kStretchBytes;
