@@ -49,6 +49,9 @@ All are simulated.
 | Alibis for a node that stalls halfway through its answer, no long gaps between heartbeats, and `gone` | 0 | 3 |
 | Promises during the roll call | 0 | 0 |
 
+On real processes, 1,024 ranks on 32 nodes were stopped and resumed by the recorded stalls. 90f3ae10 and 02445980 ran in turn, three times, on an idle machine of 32 cores.
+Of the nodes that never stalled for over 1.3 s, 90f3ae10 lost 94, 160 and 160 ranks, and 02445980 none. No sum was wrong.
+
 ## What it costs, and what is left
 
 - Many nodes that die at once, of which some had no connection to a survivor, are blamed after 1.45 to 1.7 s, not 1.1 s. On overloaded cores that verdict now misses the error more often.

@@ -72,6 +72,18 @@ Each row here changes one thing, for 8 bytes. All three runs are shown.
 
 A try of AEGIS by preloading conda-forge's libsodium took 300 us. Probably that copy was never initialised, and ran without AES instructions. So AEGIS is still untimed in a job.
 
+### As it landed, in a sweep
+
+90f3ae10 and 02445980 ran in turn, three times, on a like machine whose host disturbed some runs. `bench --sweep -b 8 -e 4096 -f 512 -n 3000 --buffers private --order blocking` gave these median times after the last arrival, in us, and no wrong result.
+
+| nodes x ranks | 8 B: 90f3ae10 | scripts | 4 KiB: 90f3ae10 | scripts |
+|---|--:|--:|--:|--:|
+| 4x8 | 85 (69-104) | 67 (60-86) | 120 (113-123) | 99 (92-116) |
+| 2x4 | 26 (26-27) | **35 (30-39)** | 46 (44-63) | 51 (49-63) |
+| 8x1 | 89 (86-104) | **126 (123-171)** | 107 (104-109) | **234 (206-261)** |
+
+**So the default is not quicker everywhere,** as it was meant to be. The loss is not traced. Unlike the table above, this loop has no 200 us of compute between calls, and that table has no 8x1.
+
 ## Where the time goes
 
 The time stamp counter was read along the path, for 8 bytes on 4x8. These are the first witness's microseconds after the last rank's call, in the median call of the first run. The other two ended at 39.1 and 35.7.
