@@ -76,7 +76,7 @@ Short calls between nodes and their agreement run from scripts by default. `LATE
 
 | Part | State | Next | Page |
 |---|---|---|---|
-| Short calls | Default. Half of 90f3ae10's time, and 0.87 to 1.66 of the best MPI's. Four to nine lone ranks take a third hop, which is a loss on long links. | The plan's radix; several readers; AEGIS; first calls; sums in flight; cores that are shared unknowingly | [default](short-scripts-by-default.md) |
+| Short calls | Default. Half of 90f3ae10's time, and 0.87 to 1.66 of the best MPI's. But in a sweep, 2 x 4 and 8 x 1 are up to twice as slow as they were, and four to nine lone ranks take a third hop. | **Mend those losses first;** the plan's radix; several readers; AEGIS; first calls; sums in flight; cores that are shared unknowingly | [default](short-scripts-by-default.md) |
 | Long calls over TCP, and within a node | Every long collective has a builder. 4 to 23% slower than 90f3ae10. | Sending while staging, from decd57f6; why capped links lose; buffers that communicators share | [slowest rank](long-sums-slowest-rank.md) |
 | libfabric | Pieces and agreements go through slots. Taking a message costs two to four times its goal. | A node's first stepping out costs 0.3 s; slots for halos; the fall-back over plain TCP | [slots](slot-carrier.md), [costs](replay.md) |
 | Stepping out | On with `long` over libfabric, and with `late` over TCP, where it has not been timed. Model-checked. | Nothing detects a slow link or a slow machine | [stepping out](stepping-out.md) |
