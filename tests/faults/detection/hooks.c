@@ -63,8 +63,8 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
 }
 
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
-  __typeof__(connect)* real = NULL;
-  *(void**)&real = dlsym(RTLD_NEXT, "connect");
+  static __typeof__(connect)* real;  // A look-up in each call would wait for any library's load.
+  if (!real) *(void**)&real = dlsym(RTLD_NEXT, "connect");
   const struct sockaddr_in* to = address.__sockaddr_in__;
   if (hook_stop_at_port_other_than && to->sin_family == AF_INET &&
       ntohs(to->sin_port) != hook_stop_at_port_other_than) {
