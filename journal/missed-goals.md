@@ -152,4 +152,20 @@ Each page has the method and the ranges. Real figures are of three runs in turn 
 | All-to-alls in MPI's time, or half | 2.4 to 4.2, rough | [all-to-alls](all-to-alls.md) |
 | A sum of terms in twice a plain loop's time | Met from 1,000 terms, but not below 300 or for very wide data, rough | [sums of terms](sums-of-terms.md) |
 | 8,192 real ranks within twice their limit, and started in 5 s | Six to seven times, and 12 to 19 s, of single runs on 256 machines | [real time](where-the-time-goes.md) |
-| `src/` in 68,000 lines, and `docs/` in 30,000 words | 79,600 and 37,800 | |
+| `src/` in 68,000 lines, and `docs/` in 30,000 words | 79,700 and 38,200 | |
+
+### The checks, at 87b9c39f
+
+**No whole CI has passed since a46cf568.** These fail, and are neither traced nor marked. The suspects are d59d6287 and 2278d089, which were not bisected.
+
+| Test in `faults` | What shows |
+|---|---|
+| `a_rank_whose_exit_waits_for_the_disk_is_reported_in_time` | No error after 3 s, in about half of its runs, also without a lifter. The exiting rank's watchdog sleeps, as it should. |
+| `thousands_of_communicators_get_a_verdict_in_time` | 2.04 s, in one run of two |
+| `many_ranks_on_a_core_free_a_failed_communicator_in_time` | 2.2 s, in both runs |
+
+- **Failed only under load, and not traced:** `two_narrow_gaps`, `two_wide_gaps`, `half_of_a_large_job_goes_on`, and `runtime.straggler` under ThreadSanitizer.
+- **Less strict than they were:** `crowded_test` and `courier_test` ([why](machines-that-stall.md#what-it-costs-and-what-is-left)), and `paths_test`, which lost a check. The test of a commit that is cut off has no replacement.
+- **No second reader:** the `connect` hook in `hooks.c`, the test added to `busy_cores_test.py`, and the deleted tests of `tests/open` and `tests/launch`.
+- **Nobody else has tried to break** the stalls' rules, the scripted halo, slots, stepping out, the all-to-alls, or the fixes of the checkpoints and of the mismatch. The independent tester had a46cf568.
+- **No gain by itself is established** for the changes to long sums over TCP, or for the lifter. The figures of many machines are single runs, and none is beside 90f3ae10.

@@ -65,11 +65,11 @@ struct Settings {
   // to gain time. Empty because each was kept for a gain, mostly modelled (docs/algorithms.md). Set
   // it to measure one, or to rule one out as the cause of a fault. See journal/what-pays.md.
   std::string disable;
-  // LATECOMER_SCRIPTS: `long` has the waiting ranks play long calls from scripts, in place of the
-  // engine, as they always do short calls between nodes. A prototype of that took up to a quarter
-  // off the engine's time for 4 MiB. Off because the path is unfinished, and gains less. Set it
-  // only to work on that. See journal/scripts.md. `halo` sends halos from rank to rank, which
-  // lacks a node's one pacer and the card's slots: see journal/halo-script.md.
+  // LATECOMER_SCRIPTS: what else is played from scripts, as short calls between nodes always are.
+  // Set it only to work on these. `long` takes a tenth off the modelled step, but is off because it
+  // is 4 to 23% slower over TCP (journal/long-sums-slowest-rank.md). `late` lets a late node step
+  // out over TCP too, which has not been timed (journal/stepping-out.md). `halo` about halves the
+  // time of short halos, but lacks a node's one pacer and the slots (journal/halo-script.md).
   std::string scripts;
   // LATECOMER_PATHS: where to record the path of every piece, which a report then shows. Off
   // because it writes a line for every message. Neither gain nor cost was measured, and it has no

@@ -1,6 +1,6 @@
 #pragma once
 
-// A workload on disk: workload.toml, late.csv and bursts.csv. workloads/README.md has the format.
+// A workload on disk: workload.toml, late.csv and bursts.csv. docs/benchmarking.md has the format.
 
 #include <filesystem>
 
