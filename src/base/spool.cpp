@@ -70,6 +70,8 @@ void Spool::flush_all_for_exit() {
   exit_waits.notify_all();
 }
 
+bool Spool::is_exit_waiting() { return exit_waits; }
+
 void Spool::sleep_while_exit_waits() { exit_waits.wait(true); }
 
 bool Spool::write(std::string_view text) {

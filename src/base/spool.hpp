@@ -32,6 +32,7 @@ class Spool {
   // comes later in `exit` gets the mark again.
   static Spool& open(Sink sink, std::string end_mark = "");
   static void flush_all_for_exit();
+  static bool is_exit_waiting();
   static void sleep_while_exit_waits();
 
   bool is_inherited() const { return pid_ != ::getpid(); }

@@ -9,6 +9,7 @@
 #include <charconv>
 #include <csignal>
 #include <memory>
+#include <optional>
 
 namespace lc::runtime {
 
@@ -69,9 +70,12 @@ Activity parse_activity(std::string_view status) {
   return state.starts_with('S') || state.starts_with('D') ? Activity::kAsleep : Activity::kDead;
 }
 
-Activity read_activity(const Fd& file) {
+// Nothing, if the thread has ended or has another name.
+std::optional<Activity> read_activity(const Fd& thread, std::string_view name) {
   Page page;
-  return parse_activity(read_file(file, page));
+  const std::string_view status = read_file(thread, page);
+  if (field(status, "Name:\t") != name) return std::nullopt;
+  return parse_activity(status);
 }
 
 // Calls `visit` with each thread's open `file`, until that returns true.
@@ -123,11 +127,10 @@ ProcessState::ProcessState(ProcessName name, std::string_view thread_name)
 ProcessState::Activity ProcessState::find_thread() const {
   Activity found = Activity::kDead;
   visit_threads(folder_, "status", [&](Fd thread) {
-    Page page;
-    const std::string_view status = read_file(thread, page);
-    if (field(status, "Name:\t") != thread_name_) return false;
+    const std::optional<Activity> activity = read_activity(thread, thread_name_);
+    if (!activity) return false;
     thread_ = std::move(thread);
-    found = parse_activity(status);
+    found = *activity;
     return found != Activity::kDead;
   });
   return found;
@@ -137,7 +140,7 @@ ProcessState::Activity ProcessState::activity() const {
   Page page;
   const std::string_view status = read_file(process_, page);
   const Activity main = parse_activity(status);
-  Activity named = read_activity(thread_);
+  Activity named = read_activity(thread_, thread_name_).value_or(Activity::kDead);
   // After a rejoin two threads have the name, until the first ends with the old communicator.
   if (named == Activity::kDead && main != Activity::kDead) named = find_thread();
   if (std::min(main, named) <= Activity::kStopped) return std::min(main, named);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -34,6 +35,14 @@ constexpr size_t kMostLocalProcessesOpen = 8;
 constexpr size_t kGossipHeaderBytes = 24;
 static_assert(kGossipHeaderBytes + recovery::max_state_bytes(recovery::kMaxRanks) <=
               net::DatagramSocket::kMaxBytes);
+
+// But for its output, this process would be gone, and so it must seem to its peers. Its other
+// threads may be found runnable, but a process without a thread of that name gets no proxy.
+void seem_gone_while_exit_waits() {
+  ::prctl(PR_SET_NAME, "lc-exiting");
+  Spool::sleep_while_exit_waits();
+  ::prctl(PR_SET_NAME, kThreadName);
+}
 
 std::vector<uint32_t> job_nodes_of(const Watchdog::Registration& registration,
                                    const bootstrap::Roster& roster) {
@@ -240,9 +249,7 @@ void Watchdog::run() {
   started_ = true;
   started_.notify_one();
   for (;;) {
-    // But for its output, this process would be gone, and so it must seem to its peers. A thread
-    // that polled would be found runnable, and be given a proxy.
-    Spool::sleep_while_exit_waits();
+    if (Spool::is_exit_waiting()) seem_gone_while_exit_waits();
     try {
       const std::optional<Time> due_at = work();
       if (!due_at) return;
