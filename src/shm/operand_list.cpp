@@ -23,11 +23,11 @@ std::optional<size_t> timed_combine(sum::TimedWork::Kind work, sum::Reduction re
 
 }  // namespace
 
-// Every rank folds, and so would map every input. A core unmaps some 20 GiB in a second, which its
+// Every rank folds, and so would map every input. A core unmaps 8 to 20 GiB in a second, which its
 // ranks must wait for when they free the communicator. Beyond their share, they read copies.
 bool input_stays_unmapped(const Entry& entry, int ranks_to_a_core) {
   constexpr int kLeastRanksToACore = 8;
-  constexpr uint64_t kMostMappedBytesOfACore = scaled(8192 * kMiB);
+  constexpr uint64_t kMostMappedBytesOfACore = scaled(4096 * kMiB);
   const protocol::Operation& operation = entry.operation;
   if (ranks_to_a_core < kLeastRanksToACore || operation.piece_count() == 1 ||
       operation.call.kind != protocol::Kind::kAllreduce)
