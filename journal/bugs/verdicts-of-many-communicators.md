@@ -26,6 +26,17 @@ With [the longer silence](sudden-queue-evicts.md), the test of 3,000 then failed
 (`Courier.ThousandsOfCommunicatorsBeginTheirVerdictsSooner`). At first it counted all of them, and an independent tester showed that 700 then no longer outlasted a sudden queue of 1.18 s. Thousands still do not
 (`faults.a_sudden_queue_evicts_nobody_among_thousands_of_communicators`, expected to fail).
 
+## The communicator in use goes first
+
+**Showed.** Once the rules for stalls had landed, the test of 3,000 took 2.0 to 2.4 s in most runs.
+
+**Cause.** The alarm came after 0.75 s, as before. But a pass over 3,000 recoveries took 100 ms, and once 300, for the first touch of their boards. Each of a verdict's dozen exchanges waited for such a pass.
+That is longer than a ballot may stall, so ballots also displaced each other. Our first guess, that the longer roll call was to blame, was wrong.
+
+**Fix.** The 63 communicators that began a call last take their step in every pass. The others take turns, 256 in a pass. The errors now come after 1.02 to 1.24 s, in three runs on eight cores.
+
+**What failed.** Ranking them by `RecentUse::includes`. Where thousands have never been used, they tie for the 64th place, and all count as recent.
+
 ## Hundreds of fresh results
 
 **Showed.** With 400 communicators that summed 1 KiB in turn, a rank that resumed after the others had exited had no verdict on about 300. Their results had filled its socket.

@@ -9,6 +9,8 @@ namespace lc::protocol::recovery {
 
 namespace {
 
+constexpr size_t kIdleRecoveriesAtOnce = 256;
+
 Archive::Recipients recipients_on_node_of(const Membership& member, Rank first) {
   Archive::Recipients recipients{member.members[first]};
   for (const Rank rank : member.layout->ranks_on(member.layout->node_of(first))) {
@@ -170,15 +172,30 @@ Time Supervisor::advance(Time real_now) {
   replay_early_gossip();
   if (now >= round_due_at_ || round_unfinished_) run_round(now);
   Time next = std::min(round_due_at_, advance_quarantine(now));
-  for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
-    auto& [comm, due_at] = *at;
-    if (due_at <= now) due_at = advance_recovery(comm, now);
-    next = std::min(next, due_at);
-    at = due_at == kNever ? recoveries_due_at_.erase(at) : std::next(at);
-  }
+  next = std::min(next, advance_recoveries(now));
   archive_due_at_ = archive_.advance(now);
   courier_.flush();
   return clock_.to_real(std::min(next, archive_due_at_));
+}
+
+// A verdict takes a dozen exchanges. If each waited for a pass over thousands of communicators, the
+// errors of those in use would be late. So the idle ones take turns, a few in each pass.
+Time Supervisor::advance_recoveries(Time now) {
+  const CommId first_idle = std::exchange(next_idle_, 0);
+  size_t idle = 0;
+  Time next = kNever;
+  for (auto at = recoveries_due_at_.begin(); at != recoveries_due_at_.end();) {
+    auto& [comm, due_at] = *at;
+    if (due_at <= now) {
+      const bool has_turn = recent_use_.is_among_last(watched_.at(comm).member) ||
+                            (comm >= first_idle && idle++ < kIdleRecoveriesAtOnce);
+      if (has_turn) due_at = advance_recovery(comm, now);
+      if (!has_turn && comm >= first_idle && next_idle_ == 0) next_idle_ = comm;
+    }
+    next = std::min(next, std::max(due_at, now));
+    at = due_at == kNever ? recoveries_due_at_.erase(at) : std::next(at);
+  }
+  return next;
 }
 
 void Supervisor::begin_exit(Time real_now) {

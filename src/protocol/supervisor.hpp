@@ -207,6 +207,7 @@ class Supervisor {
   void announce_queue(Watched& watched);
   void keep_paths_warm();
   Time advance_quarantine(Time now);
+  Time advance_recoveries(Time now);
   Time advance_recovery(CommId comm, Time now);
   void archive_recovery(const Watched& watched);
 
@@ -225,6 +226,7 @@ class Supervisor {
   Withdrawals withdrawals_;
   std::map<CommId, Watched> watched_;
   std::map<CommId, Time> recoveries_due_at_;
+  CommId next_idle_ = 0;  // The first of those whose turn has yet to come.
   // Final states on communicators that this process has not joined yet; their senders may soon be
   // gone.
   std::deque<std::pair<JobRank, StateGossip>> early_gossip_;

@@ -28,6 +28,11 @@ class RecentUse {
     return last_use(member).ended_at.load() >= since_;
   }
 
+  // Never more than those few, even if thousands have not been used at all.
+  bool is_among_last(const Membership& member) const {
+    return last_use(member).began_at.load() > since_;
+  }
+
  private:
   // Two copies of as many results of 1 KiB take over half of Linux's usual buffer.
   static constexpr size_t kMostRecent = 64;
