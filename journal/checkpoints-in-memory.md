@@ -35,7 +35,8 @@ Four bugs were planted by hand, and played at every 13th:
 | A restore keeps no second copies | yes: lost though a copy lived |
 | An unsealed attempt refutes nothing | **only by the unit test.** It takes one survivor that has sealed beside another that lacks its copy, which no trial hit. |
 
-Cuts of the network were not played.
+Later, five more scenes were played: a pause in a save before a shrink and in a restore, and in network namespaces a cut in a save, one of a single direction, and one of the only keeper in a restore.
+The rank stops itself at its point, is cut off, and is resumed. They found nothing.
 
 ## What an independent reader (a model) found
 
@@ -43,5 +44,27 @@ Cuts of the network were not played.
   An attempt now names the *branch* of the communicator that saved it, and different branches are rivals (`Checkpoints.ThoseOfTwoHalvesAreNotComparedByTheirCounts`).
   The price: if the first save on another branch is interrupted, ranks hold both, and a restore is refused.
 - **An older checkpoint can come back.** Of two nodes, one was paused. The other shrank, saved and was killed, and the rejoin restored the paused one's checkpoint. Nobody alive knew of the newer one.
-  A save on one node of several is now refused, so this takes the loss of all of two nodes or more. That much is open.
-  A rank that was left out of a shrink could refuse its own copies, but those are right whenever the survivors have not saved since.
+  A save on one node of several is now refused, which left the loss of two nodes or more: see below.
+
+## A checkpoint that may be outdated
+
+`checkpoints.LeftOut` showed it on real processes. Ranks 1 and 3 of four nodes are paused, 0 and 2 shrink, save twice and are killed, and the rejoin restored step 1 with `LC_OK`.
+
+**Nobody can know that there was a newer one.** To ranks 1 and 3, that run is the same as one in which 0 and 2 were killed at once. But they can know that there *may* have been.
+
+| Rule | Why not, or what it costs |
+|---|---|
+| A rank that was left out refuses its copies. | They are right whenever the others have not saved since, or are still there to say so. |
+| A shrunken communicator may not save while the others hold a whole checkpoint. | After the loss of a switch, the survivors would never save again. |
+| An error if the ranks without memory are most of the job, since a shrink needs that many. | Built first. The guess was wrong: only jobs on several machines have that rule for shrinks. On one, any two dead nodes gave the error. |
+| **The same, but a verdict's blamed ranks do not count,** since they cannot have gone on. | Chosen. A job that loses half of its ranks at once, with rank 0, gets the error even if it never shrinks. |
+
+So that this loses no data, the restore is still made, and `lc_restored` gives its parts. The doubt is sealed with them, or a second restore would succeed.
+One false alarm is left. On one machine, three nodes that die one after another, with no restore between them, count as if they could have saved.
+
+What a part of a split has saved is unknown to the rest, and goes with that part.
+
+## A split after a shrink
+
+A branch is named by its ranks, so the same split made after a shrink was a rival of the one that it had restored from. A rank that came back with the old one then caused an error.
+Naming a branch by its colour would have compared the counts of two unrelated splits. So a save notes the branches that it takes over from, and up to which number: those that it has restored, or any if no split has left a rank out.

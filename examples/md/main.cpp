@@ -40,24 +40,37 @@ bool leads_node(const Communicator& comm) {
 void checkpoint(Communicator& comm, Simulation& simulation, const Options& options) {
   std::vector<Atom> part = simulation.own_atoms();
   part.push_back({.id = simulation.step()});
-  comm.save(part);
+  try {
+    comm.save(part);
+  } catch (const latecomer::Error& error) {
+    // A shrink may have left no place for a second copy.
+    if (error.status() != LC_ERR_ARGUMENT) throw;
+  }
   if (options.checkpoint_file.empty()) return;
   const Snapshot all = simulation.snapshot();
   if (leads_node(comm)) save(all, options.model, options.checkpoint_file);
 }
 
-// The cells may be dealt out anew, so every rank gets all atoms. Without a part it has the crystal.
-Snapshot restore(Communicator& comm, const Model& model) {
-  Snapshot all{0, std::vector<Atom>(model.atoms())};
+// An older checkpoint costs only time here, so after an error it takes whatever is left.
+std::span<const lc_part> parts_in_memory(Communicator& comm) {
   try {
-    for (const lc_part& part : comm.restore().parts) {
-      const std::span atoms = latecomer::elements_of<Atom>(part);
-      for (const Atom& atom : atoms.first(atoms.size() - 1)) all.atoms[atom.id] = atom;
-      all.step = atoms.back().id;
-    }
+    return comm.restore().parts;
   } catch (const latecomer::Error& error) {
     if (error.status() != LC_ERR_CHECKPOINT_LOST) throw;
     if (comm.rank() == 0) std::fprintf(stderr, "%s\n", error.what());
+    lc_checkpoint left{};
+    if (lc_restored(comm.get(), &left) != LC_OK) return {};
+    return {left.parts, left.part_count};
+  }
+}
+
+// The cells may be dealt out anew, so every rank gets all atoms. Without a part it has the crystal.
+Snapshot restore(Communicator& comm, const Model& model) {
+  Snapshot all{0, std::vector<Atom>(model.atoms())};
+  for (const lc_part& part : parts_in_memory(comm)) {
+    const std::span atoms = latecomer::elements_of<Atom>(part);
+    for (const Atom& atom : atoms.first(atoms.size() - 1)) all.atoms[atom.id] = atom;
+    all.step = atoms.back().id;
   }
   const auto bytes = std::as_writable_bytes(std::span(all.atoms));
   comm.allreduce(bytes, bytes, LC_BIT_OR);

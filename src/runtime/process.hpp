@@ -59,6 +59,8 @@ class Process {
     uint32_t own = latest_generation;
     // The latest of all worlds that came of the same lc_init.
     std::shared_ptr<std::atomic<uint32_t>> of_line = std::make_shared<std::atomic<uint32_t>>(own);
+    // For each rejoin that led here, the generation that it made, and who was blamed before it.
+    std::vector<std::pair<uint32_t, std::vector<JobRank>>> rejoins;
     // All those worlds share it.
     std::shared_ptr<checkpoints::Store> checkpoints = std::make_shared<checkpoints::Store>();
   };

@@ -99,6 +99,8 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   // Through whichever of its worlds a line rejoins, the new one supersedes them all.
   Process::Generation next = old.generation();
   next.own = std::max(*next.of_line + 1, Process::latest_generation.load());
+  const bool is_latest = old.generation().own == *next.of_line;
+  next.rejoins.emplace_back(next.own, is_latest ? blamed_in(failed) : std::vector<JobRank>());
   try {
     return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
                      old.stage(), next, blamed_in(failed));

@@ -1,7 +1,8 @@
 // Saves a few steps through faults, and logs what each call gave. faults_test.py judges the logs.
 //
-//     checkpoint_client FOLDER rejoin|shrink blocking|request [RANK:CALL:POINT:ACTION ...]
+//     checkpoint_client FOLDER rejoin|shrink|either blocking|request [RANK:CALL:POINT:ACTION ...]
 //
+// With `either`, a rank shrinks, and rejoins if it may not.
 // CALL is the step that is saved, `r` for a restore after a failure, or `w` for the work of a step,
 // which is done only then. The fault strikes at that POINT of the call: its n-th allocation or
 // release of memory in this process, of which every stage has some, or its return if it has fewer.
@@ -41,7 +42,7 @@ class Client {
  public:
   explicit Client(std::span<char*> arguments)
       : folder_(arguments[1]),
-        rejoins_(std::string_view(arguments[2]) == "rejoin"),
+        recovery_(arguments[2]),
         blocks_(std::string_view(arguments[3]) == "blocking"),
         faults_(arguments.begin() + 4, arguments.end()),
         log_(::open((folder_ + "/log").c_str(), O_WRONLY | O_APPEND | O_CREAT, 0600)) {
@@ -56,12 +57,19 @@ class Client {
         restore("");
         comm_.barrier();
         return log("done");
-      } catch (const latecomer::Failed&) {
-        log("failed");
-        if (!rejoins_) comm_.await_verdict();
-        comm_ = rejoins_ ? comm_.rejoin() : comm_.shrink();
+      } catch (const latecomer::Failed& error) {
+        log(fmt::format("failed {}", error.failure().agreed));
+        comm_ = recover();
       }
     }
+  }
+
+  // What is left after an error that only doubts it.
+  void log_what_is_left() {
+    lc_checkpoint left;
+    if (lc_restored(comm_.get(), &left) != LC_OK) return;
+    const lc_status again = lc_restore(comm_.get());
+    log(fmt::format("doubted {} {}", left.ranks, lc_status_name(again)));
   }
 
   void log(const std::string& event) const {
@@ -71,6 +79,17 @@ class Client {
   }
 
  private:
+  latecomer::Communicator recover() {
+    if (recovery_ == "rejoin") return comm_.rejoin();
+    try {
+      comm_.await_verdict();
+      return comm_.shrink();
+    } catch (const latecomer::Error&) {
+      if (recovery_ == "shrink") throw;
+      return comm_.rejoin();
+    }
+  }
+
   // Its first three words say what it is. Some parts take two rounds, and one is empty.
   static std::vector<uint64_t> part_of(uint64_t step, uint64_t comm_id, uint64_t rank) {
     std::vector<uint64_t> words{step, comm_id, rank};
@@ -173,7 +192,7 @@ class Client {
   }
 
   const std::string folder_;
-  const bool rejoins_;
+  const std::string recovery_;
   const bool blocks_;
   const std::vector<std::string> faults_;
   const int log_;
@@ -204,6 +223,7 @@ int main(int argc, char** argv) {
     points_left = -1;
     client.log(error.status() == LC_ERR_CHECKPOINT_LOST ? "lost" : "left");
     fmt::print(stderr, "{}\n", error.what());
+    if (error.status() == LC_ERR_CHECKPOINT_LOST) client.log_what_is_left();
   }
   // Nothing is freed: a rank that has been left out must not end the job.
   std::_Exit(0);

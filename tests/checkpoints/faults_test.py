@@ -8,8 +8,10 @@ from __future__ import annotations
 import itertools
 import math
 import os
+import secrets
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -19,6 +21,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from programs import BIN, LATECOMER, ProgramTest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
+
+import netlab
 
 CLIENT = BIN.parent / "tests" / "checkpoint_client"
 STRIDE = 1 if os.environ.get("LC_TEST_EVERY_POINT") else 13
@@ -41,7 +47,7 @@ class Faults(ProgramTest):
              may_lose: bool = False) -> list[list[str]]:
         """Returns the log, in which all ranks' lines are in the order of time."""
         folder = Path(tempfile.mkdtemp(dir=self.scratch))
-        options = ["--max-restarts", "4"] if recovery == "rejoin" else ["--grace", "60"]
+        options = ["--max-restarts", "4"] if recovery != "shrink" else ["--grace", "60"]
         command = [LATECOMER, "run", "-n", ranks, "--emulate-nodes", nodes, "--bind", "none", *options, "--",
                    CLIENT, folder, recovery, form, *faults]
         with (folder / "output").open("w") as output, subprocess.Popen(
@@ -55,6 +61,9 @@ class Faults(ProgramTest):
                         os.kill(int(pid_file.read_text()), signal.SIGCONT)
             hangs = job.poll() is None
             job.terminate()
+        return self.judged(folder, command, hangs, may_lose)
+
+    def judged(self, folder: Path, command: object, hangs: bool, may_lose: bool) -> list[list[str]]:
         log = (folder / "log").read_text()
         try:
             self.assertFalse(hangs, "the job hangs")
@@ -154,6 +163,72 @@ class InARestore(Faults):
         self.at_each_point(trial, 2)
         self.assertEqual(sum(line[3] == "lost" for line in trial(0)), 4)
         self.assertFalse(any(line[3] == "lost" for line in trial(AT_RETURN)), "it made no second copies")
+
+
+class Paused(Faults):
+    def test_in_a_save_and_the_rest_shrink(self) -> None:
+        self.at_each_point(lambda point: self.play(3, 3, "shrink", "request", f"1:2:{point}:stop"))
+
+    def test_in_a_restore_and_comes_back_with_what_it_had(self) -> None:
+        self.at_each_point(
+            lambda point: self.play(4, 4, "rejoin", "blocking", InARestore.FIRST, f"2:r:{point}:stop"), 2)
+
+
+class CutOff(Faults):
+    """A rank stops at its point only until its node has been cut off."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        if reason := netlab.why_unavailable():
+            self.skipTest(reason)
+
+    def play_cut(self, nodes: int, recovery: str, form: str, *faults: str, both_ways: bool = True) -> list[list[str]]:
+        folder = Path(tempfile.mkdtemp(dir=self.scratch))
+        options = ["--max-restarts", "4"] if recovery == "rejoin" else ["--grace", "60"]
+        environment = os.environ | {"LATECOMER_JOB": folder.name, "LATECOMER_SECRET": secrets.token_hex(16)}
+        with netlab.Lab(nodes) as lab, (folder / "output").open("a") as output:
+            launchers = [subprocess.Popen(node.command(
+                LATECOMER, "run", "-n", 1, "--node", number, "--nodes", nodes, "--rendezvous",
+                f"{lab.nodes[0].address}:29400", "--bind", "none", *options, "--", CLIENT, folder, recovery, form,
+                *faults), stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=environment)
+                for number, node in enumerate(lab.nodes)]
+            limit = time.monotonic() + 120
+            while (hangs := any(each.poll() is None for each in launchers)) and time.monotonic() < limit:
+                time.sleep(0.02)
+                for pid_file in filter(is_stopped, folder.glob("pid-*")):
+                    victim = int(pid_file.name.removeprefix("pid-"))
+                    cut = lab.cut(set(range(nodes)) - {victim}, [victim], both_ways)
+                    os.kill(int(pid_file.read_text()), signal.SIGCONT)
+                    time.sleep(LONG_PAUSE_S)
+                    lab.heal(cut)
+            for launcher in launchers:
+                launcher.terminate()
+                launcher.wait()
+        return self.judged(folder, (nodes, recovery, form, faults, both_ways), hangs, may_lose=False)
+
+    def test_in_a_save_and_comes_back(self) -> None:
+        self.at_each_point(lambda point: self.play_cut(3, "rejoin", "blocking", f"2:2:{point}:stop"))
+
+    def test_it_hears_nothing_in_a_save_and_the_rest_shrink(self) -> None:
+        self.at_each_point(lambda point: self.play_cut(3, "shrink", "request", f"1:2:{point}:stop", both_ways=False))
+
+    def test_the_only_keeper_in_a_restore(self) -> None:
+        self.at_each_point(
+            lambda point: self.play_cut(4, "rejoin", "request", InARestore.FIRST, f"2:r:{point}:stop"), 2)
+
+
+class LeftOut(Faults):
+    def test_they_cannot_vouch_for_their_checkpoint_once_the_rest_are_gone(self) -> None:
+        """Ranks 1 and 3 hold all parts of the first save between them."""
+        log = self.play(4, 4, "either", "blocking", "1:2:0:stop", "3:2:0:stop", f"0:3:{AT_RETURN}:kill",
+                        f"2:3:{AT_RETURN}:kill", may_lose=True)
+        self.assertEqual(sum(line[3] == "lost" for line in log), 4)
+        self.assertEqual([line[4:] for line in log if line[3] == "doubted"], [["4", "LC_ERR_CHECKPOINT_LOST"]] * 4)
+
+    def test_survivors_can_if_a_verdict_has_blamed_the_rest(self) -> None:
+        log = self.play(5, 5, "rejoin", "blocking", f"1:2:{AT_RETURN}:kill", f"3:2:{AT_RETURN}:kill", may_lose=True)
+        has_verdict = any(line[3:] == ["failed", "true"] for line in log)
+        self.assertEqual(sum(line[3] == "done" for line in log), 5 if has_verdict else 0)
 
 
 class InOtherCalls(Faults):

@@ -70,17 +70,40 @@ TEST(CheckpointChoice, PassesOverOnlyASaveThatIsRefuted) {
 }
 
 TEST(CheckpointChoice, KeepsToARestoreWhateverARankThatWasAwayKnows) {
-  for (const Holding stale : {unsealed(1, 10), sealed(2, 20, 0)}) {
+  for (const Holding& stale : {unsealed(1, 10), sealed(2, 20, 0)}) {
     const Choice choice = choose_on_two({sealed(3, 10, 0), sealed(3, 10, 1), stale, {}});
     EXPECT_EQ(choice.attempt.value_or(Attempt{}).checkpoint, 10);
   }
 }
 
 TEST(CheckpointChoice, IsRefusedBetweenCheckpointsThatWereSavedApart) {
-  for (const Holding rival : {sealed(1, 20, 0, 2), sealed(3, 20, 0)}) {
+  for (const Holding& rival : {sealed(1, 20, 0, 2), sealed(3, 20, 0)}) {
     EXPECT_THAT(choose_on_two({sealed(3, 10, 0), sealed(3, 10, 1), rival, {}}).problem,
                 HasSubstr("saved apart"));
   }
+}
+
+TEST(CheckpointChoice, IsInDoubtUnlessSomeRankVouchesForIt) {
+  std::vector census{sealed(1, 10, 0), Holding{}, sealed(2, 10, 0), sealed(2, 10, 1)};
+  census[2].attempt.may_be_outdated = 1;
+  EXPECT_EQ(choose_on_two(census).attempt.value_or(Attempt{}).in_doubt, 0);
+  census[3].attempt.may_be_outdated = 1;
+  EXPECT_EQ(choose_on_two(census).attempt.value_or(Attempt{}).in_doubt, 1);
+}
+
+TEST(CheckpointChoice, LostRanksCouldHaveSavedOnlyWithAPlaceForCopiesAndLeaveToShrink) {
+  using Numbers = std::vector<uint32_t>;
+  const auto could = [](const Numbers& node_of, const Numbers& lost, bool need_majority,
+                        const Numbers& blamed = {}) {
+    return could_have_saved(lost, blamed, node_of, need_majority);
+  };
+  EXPECT_TRUE(could({0, 1, 2, 3}, {0, 2}, true));
+  EXPECT_FALSE(could({0, 1, 2, 3}, {1, 3}, true));
+  EXPECT_TRUE(could({0, 1, 2, 3}, {1, 3}, false));
+  EXPECT_FALSE(could({0, 1, 2, 3}, {1, 3}, false, {3}));
+  EXPECT_FALSE(could({0, 0, 0, 1}, {0, 1, 2}, true));
+  EXPECT_TRUE(could({0, 0, 0}, {0, 1}, true));
+  EXPECT_FALSE(could({0, 0}, {0}, true));
 }
 
 }  // namespace

@@ -83,6 +83,13 @@ class MolecularDynamics(ProgramTest):
         self.assertIn("on 4 ranks, from step 20", finished.stdout)
         self.assertEqual(final_state(finished.stdout), final_state(self.output_of(run(*MD))))
 
+    def test_goes_on_where_no_place_is_left_for_a_second_copy(self):
+        expected = final_state(self.output_of(run(*MD)))
+        for nodes in 1, 2:
+            finished = run_job(2, nodes, *MD, "--checkpoint-every", 20, "--crash", "1@25")
+            self.assertIn("on 1 ranks, from step 20", finished.stdout)
+            self.assertEqual(final_state(finished.stdout), expected)
+
     def test_frames_are_the_same_on_any_number_of_ranks_and_show_the_crystal(self):
         for ranks in (1, 7):
             self.output_of(run_job(ranks, min(ranks, 3), BIN / "example-md", "--lattice", 4, "--steps", 2,

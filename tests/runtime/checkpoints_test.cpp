@@ -79,10 +79,8 @@ TEST_F(Checkpoints, AMissingPartIsAnErrorThatLosesNothing) {
   EXPECT_EQ(lc_restore(alone.get()), LC_ERR_CHECKPOINT_LOST);
   EXPECT_THAT(lc_last_error(), HasSubstr("no rank here has a copy"));
   EXPECT_THROW(std::ignore = alone.restored(), latecomer::Error);
-  if (comm.node(0) != comm.node(size - 1)) {
-    EXPECT_EQ(lc_save(alone.get(), &rank, sizeof rank), LC_ERR_ARGUMENT);
-    EXPECT_THAT(lc_last_error(), HasSubstr("only one of the job's nodes"));
-  }
+  EXPECT_EQ(lc_save(alone.get(), &rank, sizeof rank), LC_ERR_ARGUMENT);
+  EXPECT_THAT(lc_last_error(), HasSubstr("only one of the job's nodes"));
   alone.barrier();
   expect_own(comm, input_of(rank, 10));
 }
@@ -94,6 +92,24 @@ TEST_F(Checkpoints, ThoseOfTwoHalvesAreNotComparedByTheirCounts) {
   EXPECT_EQ(lc_restore(comm.get()), LC_ERR_CHECKPOINT_LOST);
   EXPECT_THAT(lc_last_error(), HasSubstr("saved apart"));
   expect_own(half, input_of(rank, 20));
+}
+
+// As the same split does after one shrink, and after another.
+TEST_F(Checkpoints, FewerRanksThatHaveRestoredOneTakeOverFromIt) {
+  if (size < 6) return;
+  comm.save(input_of(rank, 10));
+  std::ignore = comm.restore();
+  for (int left_out = 1; left_out <= 3; ++left_out) {
+    std::optional<latecomer::Communicator> rest = comm.split(rank < left_out ? -1 : 0, 0);
+    if (!rest) continue;
+    std::ignore = rest->restore();
+    rest->save(input_of(rank, 10 + left_out));
+  }
+  for (int times = 0; times < 2; ++times) {
+    const latecomer::Checkpoint checkpoint = comm.restore();
+    ASSERT_EQ(checkpoint.parts.size(), rank < 3 ? 0 : 1);
+    for (const lc_part& part : checkpoint.parts) EXPECT_EQ(values_of(part), input_of(rank, 13));
+  }
 }
 
 TEST_F(Checkpoints, BadCallsLoseNothing) {

@@ -4,7 +4,10 @@
 
 #include "runtime/checkpoints/calls.hpp"
 
+#include <set>
+
 #include "base/small_limits.hpp"
+#include "bootstrap/rejoin_request.hpp"
 #include "runtime/api_support.hpp"
 
 namespace lc::runtime::checkpoints {
@@ -92,10 +95,16 @@ class CheckpointCall : public Stages {
 
   void check() const override {
     if (!choice_.problem.empty()) throw Refusal(LC_ERR_CHECKPOINT_LOST, choice_.problem);
+    if (!choice_.attempt || choice_.attempt->in_doubt == 0) return;
+    throw Refusal(LC_ERR_CHECKPOINT_LOST,
+                  "so many ranks have been lost that they may have gone on without the rest, and "
+                  "saved a newer checkpoint. If the program never shrinks, or can bear an older "
+                  "one, lc_restored gives that which is left");
   }
 
  private:
   struct Head {
+    Attempt earliest;
     Attempt latest;
     uint64_t size;  // The bytes of the rank's part, or the lines of its inventory.
   };
@@ -132,16 +141,39 @@ class CheckpointCall : public Stages {
 
   void gather_heads(Request& request) {
     const std::vector<Record>& records = store_->records;
-    const Head own{records.empty() ? Attempt{} : records.back().attempt,
+    const Head own{records.empty() ? Attempt{} : records.front().attempt,
+                   records.empty() ? Attempt{} : records.back().attempt,
                    purpose_ == Purpose::kSave ? own_.label.bytes : inventory().size()};
     gather<Head>(request, {&own, 1}, heads_);
   }
 
+  bool vouches_for(const Record& record) const {
+    Process& process = *comm_.process();
+    const std::vector<uint32_t>& node_of = process.roster().node_of;
+    std::set<JobRank> unheard(record.members.begin(), record.members.end());
+    for (JobRank rank = 0; record.members.empty() && rank < node_of.size(); ++rank)
+      unheard.insert(rank);
+    for (Rank rank = 0; rank < heads_.size(); ++rank) {
+      const Attempt& earliest = heads_[rank].earliest;
+      if (earliest.line == record.attempt.line && earliest.number <= record.attempt.number)
+        unheard.erase(group_.members[rank]);
+    }
+    return std::ranges::none_of(process.generation().rejoins, [&](const auto& rejoin) {
+      return rejoin.first > record.generation &&
+             could_have_saved({unheard.begin(), unheard.end()}, rejoin.second, node_of,
+                              bootstrap::takes_replacements());
+    });
+  }
+
   std::vector<Holding> inventory() const {
     std::vector<Holding> lines;
-    for (const auto& [attempt, copies] : store_->records) {
-      if (copies.empty()) lines.push_back({attempt});
-      for (const Copy& copy : copies) lines.push_back({attempt, copy.label});
+    for (const Record& record : store_->records) {
+      Attempt attempt = record.attempt;
+      attempt.may_be_outdated = !heads_.empty() && !vouches_for(record);
+      if (record.copies.empty()) lines.push_back({attempt});
+      for (const Copy& copy : record.copies) lines.push_back({attempt, copy.label});
+      for (const auto& [branch, end] : record.forebears)
+        lines.push_back({attempt, {}, branch, end});
     }
     return lines;
   }
@@ -163,6 +195,7 @@ class CheckpointCall : public Stages {
       attempt.part_count = heads_.size();
       attempt.branch = group_.branch;
       choice_.attempt = attempt;
+      choice_.forebears = forebears_of(attempt);
       for (Rank rank = 0; rank < heads_.size(); ++rank)
         choice_.routes.push_back({{rank, group_.members[rank], heads_[rank].size}, rank, {rank}});
     } else {
@@ -170,7 +203,20 @@ class CheckpointCall : public Stages {
       if (choice_.attempt) attempt.line = choice_.attempt->line;
     }
     plan_transfers();
-    store_->records.push_back({attempt});
+    store_->records.push_back({attempt, comm_.process()->generation().own,
+                               group_.branch == 0 ? std::vector<JobRank>() : group_.members});
+  }
+
+  Forebears forebears_of(const Attempt& save) const {
+    Forebears forebears;
+    for (const Record& record : store_->records) {
+      const Attempt& before = record.attempt;
+      if (before.sealed == 0 || before.line != save.line) continue;
+      if (before.branch != save.branch && !record.is_restore && save.branch != 0) continue;
+      for (const auto& [branch, end] : record.forebears) add_forebear(forebears, branch, end);
+      if (before.branch != save.branch) add_forebear(forebears, before.branch, save.number);
+    }
+    return forebears;
   }
 
   void plan_transfers() {
@@ -197,9 +243,10 @@ class CheckpointCall : public Stages {
   Copy held_copy(Label label) const {
     if (purpose_ == Purpose::kSave) return own_;
     const Copy* found = nullptr;
-    for (const auto& [attempt, copies] : store_->records) {
-      for (const Copy& copy : copies) {
-        if (attempt.checkpoint == choice_.attempt->checkpoint && copy.label.part == label.part)
+    for (const Record& record : store_->records) {
+      for (const Copy& copy : record.copies) {
+        if (record.attempt.checkpoint == choice_.attempt->checkpoint &&
+            copy.label.part == label.part)
           found = &copy;
       }
     }
@@ -232,8 +279,11 @@ class CheckpointCall : public Stages {
     record.attempt.checkpoint = choice_.attempt->checkpoint;
     record.attempt.part_count = choice_.attempt->part_count;
     record.attempt.branch = choice_.attempt->branch;
+    record.attempt.in_doubt = choice_.attempt->in_doubt;
     record.attempt.sealed = 1;
     record.copies = std::move(kept_);
+    record.forebears = std::move(choice_.forebears);
+    record.is_restore = purpose_ == Purpose::kRestore;
   }
 
   const Purpose purpose_;
@@ -265,11 +315,10 @@ void prepare_call(Purpose purpose, Request& request, const Communicator& comm, B
 void prepare_save(Request& request, const Communicator& comm, const void* data, uint64_t bytes) {
   require(bytes < kMostBytes, "the part is too large");
   require_buffer(data, bytes, "the part to save");
-  // Its loss would leave other nodes with an older checkpoint, and no sign of this one.
-  const auto& node_of = comm.process()->roster().node_of;
-  require(
-      !comm.group().info.single_node() || std::ranges::max(node_of) == std::ranges::min(node_of),
-      "the communicator has only one of the job's nodes, so no other can keep a copy");
+  // Its loss would leave the others with an older checkpoint, and no sign of this one.
+  require(have_room_for_copies(comm.group().members, comm.process()->roster().node_of),
+          "the communicator has only one of the job's nodes, or of the ranks of its only node, so "
+          "no other can keep a copy");
   prepare_call(Purpose::kSave, request, comm, {static_cast<const std::byte*>(data), bytes});
 }
 

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <map>
 #include <set>
 
 #include "base/check.hpp"
+#include "bootstrap/lineup.hpp"
 
 namespace lc::runtime::checkpoints {
 
@@ -28,11 +28,13 @@ std::vector<uint32_t> sizes_of_groups(const protocol::Layout& layout,
 // Of those that nobody refutes.
 std::vector<Attempt> sealed_attempts(std::span<const Holding> census) {
   std::set<std::pair<uint64_t, uint64_t>> refuted;
-  for (const auto& [attempt, label] : census) {
+  for (const Holding& holding : census) {
+    const Attempt& attempt = holding.attempt;
     if (attempt.sealed == 0) refuted.emplace(attempt.number, attempt.checkpoint);
   }
   std::vector<Attempt> attempts;
-  for (const auto& [attempt, label] : census) {
+  for (const Holding& holding : census) {
+    const Attempt& attempt = holding.attempt;
     if (!refuted.contains({attempt.number, attempt.checkpoint})) attempts.push_back(attempt);
   }
   return attempts;
@@ -42,8 +44,9 @@ std::vector<Route> find_parts(std::span<const Holding> census, size_t ranks,
                               const Attempt& chosen) {
   std::vector<Route> routes(chosen.part_count);
   for (size_t line = 0; line < census.size(); ++line) {
-    const auto& [attempt, label] = census[line];
-    if (attempt.checkpoint != chosen.checkpoint || label.part == Label::kNoPart) continue;
+    const Label& label = census[line].label;
+    if (census[line].attempt.checkpoint != chosen.checkpoint || label.part == Label::kNoPart)
+      continue;
     LC_CHECK(label.part < routes.size());
     routes[label.part].label = label;
     routes[label.part].holders.push_back(line / (census.size() / ranks));
@@ -63,6 +66,22 @@ void name_heirs(std::span<Route> routes, std::span<const JobRank> members) {
 }
 
 }  // namespace
+
+bool have_room_for_copies(std::span<const JobRank> ranks, std::span<const uint32_t> node_of) {
+  if (std::ranges::min(node_of) == std::ranges::max(node_of))
+    return ranks.size() > 1 || node_of.size() == 1;
+  return std::ranges::any_of(ranks,
+                             [&](JobRank rank) { return node_of[rank] != node_of[ranks[0]]; });
+}
+
+bool could_have_saved(std::vector<JobRank> unheard, std::span<const JobRank> blamed,
+                      std::span<const uint32_t> node_of, bool shrinks_need_majority) {
+  const std::set out(blamed.begin(), blamed.end());
+  std::erase_if(unheard, [&](JobRank rank) { return out.contains(rank); });
+  return !unheard.empty() && have_room_for_copies(unheard, node_of) &&
+         (!shrinks_need_majority ||
+          bootstrap::is_majority(unheard.size(), node_of.size(), unheard.front() == 0));
+}
 
 std::vector<Rank> place_copies(const protocol::Layout& layout, std::span<const Switches> switches) {
   std::vector<Rank> order;
@@ -86,12 +105,23 @@ std::vector<Rank> place_copies(const protocol::Layout& layout, std::span<const S
   return keepers;
 }
 
+void add_forebear(Forebears& forebears, uint64_t branch, uint64_t end) {
+  if (end > 0) forebears[branch] = std::max(forebears[branch], end);
+}
+
 Choice choose(std::span<const Holding> census, std::span<const JobRank> members) {
   const std::vector<Attempt> attempts = sealed_attempts(census);
   if (attempts.empty()) return {};
-  const Attempt newest = std::ranges::max(attempts, {}, &Attempt::number);
+  Attempt newest = std::ranges::max(attempts, {}, &Attempt::number);
+  Forebears forebears;
+  for (const Holding& holding : census) {
+    if (holding.attempt.checkpoint == newest.checkpoint)
+      add_forebear(forebears, holding.forebear, holding.end_of_forebear);
+  }
   const auto is_rival = [&](const Attempt& other) {
-    return other.line != newest.line || other.branch != newest.branch ||
+    const bool is_forebear =
+        forebears.contains(other.branch) && other.number < forebears[other.branch];
+    return other.line != newest.line || (other.branch != newest.branch && !is_forebear) ||
            (other.number == newest.number && other.checkpoint != newest.checkpoint);
   };
   if (std::ranges::any_of(attempts, is_rival)) {
@@ -109,7 +139,11 @@ Choice choose(std::span<const Holding> census, std::span<const JobRank> members)
                                    lost - routes.begin())};
   }
   name_heirs(routes, members);
-  return {newest, std::move(routes)};
+  const auto vouches = [&](const Attempt& known) {
+    return known.number == newest.number && known.may_be_outdated == 0;
+  };
+  if (std::ranges::none_of(attempts, vouches)) newest.in_doubt = 1;
+  return {newest, std::move(routes), {}, std::move(forebears)};
 }
 
 }  // namespace lc::runtime::checkpoints

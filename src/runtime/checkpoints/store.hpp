@@ -19,7 +19,11 @@ struct Copy {
 
 struct Record {
   Attempt attempt;
-  std::vector<Copy> copies;  // None unless it is sealed.
+  uint32_t generation = 0;       // Of the world in which it was made.
+  std::vector<JobRank> members;  // Of its communicator if that was split off.
+  std::vector<Copy> copies;      // None unless it is sealed.
+  Forebears forebears;           // Likewise.
+  bool is_restore = false;
 };
 
 // What a restore has given to this rank.
