@@ -7,6 +7,7 @@
 // k - kWindow. Each rank that enters draws a ticket and fills in the entry of that number, so the
 // entries are in order of arrival. The first, the *opener*, also prepares the slot.
 
+#include <forward_list>
 #include <memory>
 #include <mutex>
 
@@ -54,8 +55,10 @@ struct SharedHeader {
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
   std::atomic<Seq> frames_through;  // Up to here, no script sends datagrams.
-  std::atomic<Address> halo_area;   // Of all teams' bundles. Zero until a rank needs it.
-  std::atomic<Address> slot_area;   // Likewise: see slots/area.hpp.
+  // Zero, or one more than the node whose message came damaged. The next script's report takes it.
+  std::atomic<NodeId> damaged_by;
+  std::atomic<Address> halo_area;  // Of all teams' bundles. Zero until a rank needs it.
+  std::atomic<Address> slot_area;  // Likewise: see slots/area.hpp.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
@@ -220,6 +223,11 @@ class CommMemory {
   // As BlockPool::lend. A program may hold any number of results, so their pools form a chain.
   BlockPool::Loan lend_result(uint64_t bytes, Seq seq, Seq over, uint32_t holders);
   BlockPool& result_pool(Address address);
+  // For this process alone, and never for boards. It lasts as long as this object.
+  BlockPool& add_pool();
+  // Gives the system the pages of the blocks that are free, if the whole node is done with `seq`.
+  // Returns whether it is. By any thread.
+  bool trim_after(Seq seq);
 
   Slot& slot(Seq seq) { return *reinterpret_cast<Slot*>(entries(seq) + local_ranks()); }
   Entry& entry(Seq seq, uint32_t ticket) { return entries(seq)[ticket]; }
@@ -327,6 +335,8 @@ class CommMemory {
   uint64_t long_input_bytes_;
   uint32_t agreement_rows_;
   std::mutex engines_sum_;
+  std::mutex own_pools_mutex_;
+  std::forward_list<BlockPool*> own_pools_;
 
   SharedHeader* header_;
   std::span<Team> teams_;
