@@ -17,8 +17,9 @@ Card::~Card() {
     std::ofstream(setup().late_path, std::ios::app) << 1.0 * late_payloads_ / payloads_ << '\n';
 }
 
+// Under scripts every rank polls an endpoint, and most never use it.
 void Card::poll() {
-  if (!threads_.empty()) return;
+  if (!threads_.empty() || !inbox_.holds(inbox_.taken.load())) return;
   const std::span<const int> all = setup().card_cores;
   const size_t each = setup().in_slow_motion() ? all.size() : 1;
   for (size_t first = 0; first < all.size(); first += each) {
@@ -68,8 +69,9 @@ void Card::run(std::span<const int> cores, const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "rig-card");
   while (!stop.stop_requested()) {
     if (carry_next()) continue;
-    // In slow motion a card shares its core, and has time to spare.
-    setup().in_slow_motion() ? std::this_thread::sleep_for(std::chrono::microseconds(50)) : relax();
+    // In slow motion a card has time to spare. Else it may share its core with that of the slots.
+    setup().in_slow_motion() ? std::this_thread::sleep_for(std::chrono::microseconds(50))
+                             : std::this_thread::yield();
   }
 }
 
