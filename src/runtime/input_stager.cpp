@@ -33,6 +33,11 @@ CachePath staging_route(const Operation& operation, uint32_t local_ranks) {
                                   local_ranks);
 }
 
+shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
+  if (!pool) pool = std::make_unique<shm::BlockPool>();
+  return *pool;
+}
+
 // Only an allreduce may read a library buffer in place: having a piece of its result proves that no
 // fold or refetch will read this piece of the input again.
 bool may_read_in_place(const shm::CommInfo& info, const Operation& operation) {
@@ -135,11 +140,6 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   return {seq, operation, &request, ticket};
 }
 
-shm::BlockPool& InputStager::made(shm::BlockPool*& pool) {
-  if (pool == nullptr) pool = &memory_.add_pool();
-  return *pool;
-}
-
 Address InputStager::place_input(Seq seq, Request& request, const Operation& operation,
                                  ByteView input) {
   if (!request.input_may_go && may_read_in_place(group_.info, operation)) {
@@ -148,7 +148,8 @@ Address InputStager::place_input(Seq seq, Request& request, const Operation& ope
       return {Address::kHeap, local_index_, *offset + (input.data() - request.in)};
     }
   }
-  return made(staging_).lend(memory_.file(), input.size(), seq, over_for_engine()).address;
+  if (staging_ == nullptr) staging_ = &memory_.add_pool();
+  return staging_->lend(memory_.file(), input.size(), seq, over_for_engine()).address;
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,

@@ -29,7 +29,6 @@ class InputStager {
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
   Seq over_for_engine() const;
   Seq over_for_all(Seq enough = UINT64_MAX) const;
-  shm::BlockPool& made(shm::BlockPool*& pool);
   // Where the others will find an input that does not fit its entry. It is yet to be staged if that
   // is a block.
   shm::Address place_input(Seq seq, Request& request, const protocol::Operation& operation,
@@ -71,8 +70,8 @@ class InputStager {
   Seq completed_by_all_ = 0;                                 // As last seen.
   std::bitset<protocol::kWindow> exchanged_;                 // By slot.
   shm::BlockPool* staging_ = nullptr;                        // All are made when first needed.
-  shm::BlockPool* halo_staging_ = nullptr;
-  shm::BlockPool* halo_tables_ = nullptr;
+  std::unique_ptr<shm::BlockPool> halo_staging_;
+  std::unique_ptr<shm::BlockPool> halo_tables_;
 };
 
 }  // namespace lc::runtime
