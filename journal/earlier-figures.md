@@ -432,3 +432,7 @@ We had seen rehearsals of those runs by then. The one slow link is modelled as o
 | 128, crowded | all at 400, one rank 240 ms late | 230 / 122 | -47% | 244 / 170 | -30% |
 
 The model holds while the links are the limit. On the crowded machines they were not, and it knows nothing of that. A rehearsal on 128 that were not crowded took 113, 195 and 153 ms.
+
+## The modelled step, by an earlier table
+
+With [an earlier table](the-final-figures.md#the-modelled-step), by which `karsvik` takes 1,808 us, its 99th percentile over 200 steps is 2,024, and its mean with 65,536 ranks 1,946.
