@@ -12,7 +12,8 @@ namespace lc {
 
 namespace {
 
-uint64_t id_of(const struct stat& facts) { return mix(facts.st_dev, facts.st_ino); }
+// Those of one device differ in few bytes, which keeps the tables of a start short.
+uint64_t id_of(const struct stat& facts) { return mix(facts.st_dev, 1) + facts.st_ino; }
 
 std::string path_of(pid_t owner, ExportedFd exported) {
   return fmt::format("{}/fd/{}", proc_folder(owner), exported.number);

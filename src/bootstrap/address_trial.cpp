@@ -36,11 +36,11 @@ ProbeResult unpack(std::byte packed) {
 
 std::vector<Site> share_offers(Discovery& discovery, std::span<const JobRank> leaders,
                                const std::optional<Prober>& prober) {
-  const std::vector<Bytes> records =
-      discovery.allgather(prober ? to_bytes(Offer{host_name(), prober->addresses()}) : Bytes());
+  const std::vector<Bytes> records = discovery.allgather_from(
+      leaders, prober ? to_bytes(Offer{host_name(), prober->addresses()}) : Bytes());
   std::vector<Site> sites;
   for (const JobRank leader : leaders) {
-    std::optional<Offer> offer = from_bytes<Offer>(records[leader]);
+    std::optional<Offer> offer = from_bytes<Offer>(records[sites.size()]);
     if (!offer || offer->addresses.empty())
       throw Error(LC_ERR_STARTUP, fmt::format("rank {} has offered no address", leader));
     sites.push_back({std::move(offer->host), std::move(offer->addresses)});
@@ -58,10 +58,10 @@ std::vector<Site> probe_sites(Discovery& discovery, std::span<const JobRank> lea
   std::vector<Site> sites = share_offers(discovery, leaders, prober);
   // Returns whether any site is still probing. Each tells its results once.
   const auto share_results = [&](ByteView own) {
-    const std::vector<Bytes> records = discovery.allgather(own);
+    const std::vector<Bytes> records = discovery.allgather_from(leaders, own);
     bool goes_on = false;
     for (size_t site = 0; site < sites.size(); ++site) {
-      const Bytes& record = records[leaders[site]];
+      const Bytes& record = records[site];
       if (std::ranges::equal(record, kStillProbing)) {
         goes_on = true;
       } else {

@@ -93,14 +93,20 @@ void AllgatherTree::add(Link link, Kind kind) {
 void AllgatherTree::service() {
   for (const int fd : watcher_.take_changed()) listen_to(fd);
   uint64_t ticks = 0;
-  if (ticker_ && ::read(ticker_.get(), &ticks, sizeof ticks) > 0) keep_vigil();
+  const bool has_ticked = ticker_ && ::read(ticker_.get(), &ticks, sizeof ticks) > 0;
+  if (has_ticked) keep_vigil();
+  const auto is_awaited = [](const auto& entry) {
+    return entry.second.kind != Kind::kParent && !entry.second.waiting;
+  };
+  if (has_ticked || !ticker_ || std::ranges::none_of(peers_, is_awaited)) pass_records_up();
 }
 
 void AllgatherTree::begin_vigil(const Record& record, pid_t leaf) {
-  if (!vigil_ || record.timeout_ms == 0 || failure_) return;
-  vigil_->set_timeout(std::chrono::milliseconds(record.timeout_ms));
-  if (leaf != 0 && record.may_stop == 0) vigil_->watch(record.rank, leaf);
-  if (ticker_) return;
+  if (record.timeout_ms == 0 || failure_) return;
+  if (vigil_) vigil_->set_timeout(std::chrono::milliseconds(record.timeout_ms));
+  if (vigil_ && leaf != 0 && record.may_stop == 0) vigil_->watch(record.rank, leaf);
+  const bool may_hold_records = !root_ && peers_.size() > 1;
+  if (ticker_ || !(vigil_ || may_hold_records)) return;
   ticker_ = Fd(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
   if (!ticker_) throw_errno(LC_ERR_RESOURCE, "create a timer");
   const itimerspec period{net::to_timespec(Vigil::kPeriod), net::to_timespec(Vigil::kPeriod)};
@@ -116,6 +122,7 @@ void AllgatherTree::end_vigil() {
 void AllgatherTree::keep_vigil() {
   if (failure_ || (!in_round_ && monotonic_now() - round_ended_at_ > kVigilBetweenRounds))
     return end_vigil();
+  if (!vigil_) return;
   look_for_cuts();
   if (const auto stop = vigil_->find_stopped(); stop && in_round_) handle_stop({*stop}, nullptr);
 }
@@ -271,6 +278,20 @@ void AllgatherTree::send_up(const Message& message) {
   }
 }
 
+void AllgatherTree::hold_for_parent(const Message& record) {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind != Kind::kParent) continue;
+    if (peer.mender) peer.mender->hurry(vigil_->patience());
+    peer.link.send_later(record);
+  }
+}
+
+void AllgatherTree::pass_records_up() {
+  for (auto& [fd, peer] : peers_) {
+    if (peer.kind == Kind::kParent) peer.link.write_some();
+  }
+}
+
 void AllgatherTree::send_to_neighbours(const Message& message) {
   for (auto& [fd, peer] : peers_) {
     if (peer.kind != Kind::kLeaf) send(peer, message);
@@ -281,13 +302,14 @@ void AllgatherTree::contribute(Record record) {
   waiting_ = true;
   begin_vigil(record, 0);
   collect(std::move(record));
+  pass_records_up();
 }
 
 void AllgatherTree::collect(Record record) {
   if (failure_) return;
   if (!std::exchange(in_round_, true)) hurry_menders();
   in_last_round_ = record.is_last != 0;
-  if (!root_) return send_up(std::move(record));
+  if (!root_) return hold_for_parent(std::move(record));
   if (record.rank >= ranks_) {
     return fail(fmt::format("there is no rank {} in a job of {}", record.rank, ranks_));
   }
@@ -296,14 +318,14 @@ void AllgatherTree::collect(Record record) {
   }
   if (records_.size() < ranks_) return;
   Table table;
-  for (auto& [rank, bytes] : std::exchange(records_, {})) table.records.push_back(std::move(bytes));
+  for (const auto& [rank, bytes] : std::exchange(records_, {})) table.add(bytes);
   end_round(std::move(table));
 }
 
 void AllgatherTree::end_round(Table table) {
-  if (table.records.size() != ranks_) {
-    return fail(fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_,
-                            table.records.size()));
+  if (table.size() != ranks_) {
+    return fail(
+        fmt::format("{} expects {} ranks, but the job has {}", self_, ranks_, table.size()));
   }
   in_round_ = false;
   finished_ = in_last_round_;

@@ -2,8 +2,9 @@
 
 // Rounds of allgather over a tree of processes, each of which has one AllgatherTree.
 //
-// In a *round*, every rank of the job contributes a Record. Processes pass records up as they come,
-// so the root always knows who is missing. When it has them all it sends the Table down. A Failure
+// In a *round*, every rank of the job contributes a Record. Processes pass records up, so the
+// root knows who is missing. They go together, when all leaves and children have spoken, with any
+// other message, or after Vigil::kPeriod. When the root has all it sends the Table down. A Failure
 // spreads both ways and is final. It cannot overtake a table, because tables start at the root and
 // each link keeps its order: so a process may hang up as soon as it has its last table.
 //
@@ -97,6 +98,8 @@ class AllgatherTree {
   void end_mending(int fd);
   void handle(Peer& from, Message message);
   void send_up(const Message& message);
+  void hold_for_parent(const Message& record);
+  void pass_records_up();
   void send_to_neighbours(const Message& message);
   void collect(Record record);
   void end_round(Table table);
@@ -112,7 +115,7 @@ class AllgatherTree {
   bool knows_of_a_loss_ = false;
   bool is_leaving_ = false;
   std::optional<Vigil> vigil_;
-  Fd ticker_;  // While the vigil is kept.
+  Fd ticker_;  // While ranks are in lc_init.
   Time round_ended_at_{0};
   Time told_of_stop_at_{0};
   ChangeWatcher watcher_;

@@ -39,8 +39,8 @@ class CallerExchange : public Exchange {
   }
 
   Place place() const override { return place_; }
-  std::vector<Bytes> allgather(ByteView mine) override { return exchange(mine, Stage::kGoesOn); }
-  std::vector<Bytes> last_allgather(ByteView mine) override { return exchange(mine, Stage::kLast); }
+  Table allgather(ByteView mine) override { return exchange(mine, Stage::kGoesOn); }
+  Table last_allgather(ByteView mine) override { return exchange(mine, Stage::kLast); }
 
  private:
   void play_round(const Slot& own) {
@@ -52,21 +52,20 @@ class CallerExchange : public Exchange {
                std::ranges::count(slots_, Stage::kGoesOn, &Slot::stage) != std::ssize(slots_);
   }
 
-  std::vector<Bytes> exchange(ByteView mine, Stage own_stage) {
+  Table exchange(ByteView mine, Stage own_stage) {
     LC_CHECK(mine.size() <= kMaxRecordBytes);
     if (is_over_) throw Error(LC_ERR_STARTUP, "another rank has ended the start-up early");
     Slot own{.bytes = static_cast<uint16_t>(mine.size()), .stage = own_stage};
     std::ranges::copy(mine, own.record.begin());
     play_round(own);
-    std::vector<Bytes> records;
-    records.reserve(slots_.size());
+    Table records;
     for (const auto& [bytes, record, stage] : slots_) {
       if (stage == Stage::kGivenUp) {
         throw Error(
             LC_ERR_STARTUP,
             fmt::format("the job cannot form: lc_init has failed on rank {}", records.size()));
       }
-      records.emplace_back(record.begin(), record.begin() + std::min<size_t>(bytes, record.size()));
+      records.add(ByteView(record).first(std::min<size_t>(bytes, record.size())));
     }
     return records;
   }

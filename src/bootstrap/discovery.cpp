@@ -20,21 +20,34 @@
 
 namespace lc::bootstrap {
 
+// What a rank says in the first round, after its number and its seed of the key.
 struct Introduction {
-  JobRank rank = 0;
   Identity identity;
-  uint64_t site = 0;  // See reachability.hpp.
-  Bytes key_seed;     // A whole key from rank 0. From the others, enough to tell a replay.
+  uint64_t site = 0;              // See reachability.hpp.
   uint8_t chooses_transport = 0;  // That takes further rounds, so it must be compared first.
   uint8_t rails = 0;              // Likewise.
   uint8_t rejoins = 0;
   std::vector<JobName> name;  // One if the exchange is public, and otherwise none.
   uint64_t command = 0;       // As in its Stage.
   uint8_t version = kVersion;
+  JobRank first_rank = 0;  // Of its run. It is not sent.
 
   auto fields() {
-    return std::tie(rank, identity, site, key_seed, chooses_transport, rails, rejoins, name,
-                    command, version);
+    return std::tie(identity, site, chooses_transport, rails, rejoins, name, command, version);
+  }
+};
+
+// A *run* is consecutive ranks that have said the same, as those of a node usually do.
+struct Introductions {
+  std::vector<Introduction> runs;
+  std::vector<uint32_t> run_of;  // By rank.
+
+  const Introduction& of(JobRank rank) const { return runs[run_of[rank]]; }
+  // Empty if none differs.
+  std::string name_those_unlike_first(uint8_t Introduction::*field) const {
+    if (std::ranges::count(runs, runs.front().*field, field) == std::ssize(runs)) return "";
+    return name_those("rank", run_of.size(),
+                      [&](JobRank rank) { return of(rank).*field != runs.front().*field; });
   }
 };
 
@@ -44,13 +57,33 @@ constexpr size_t kNonceBytes = 8;
 // Shorter than any other record. It needs no signature: whoever can forge it can break the round.
 constexpr std::array kWithdrawal{std::byte{0}};
 
-struct Signed {
-  uint32_t terms = 0;  // Equal on ranks whose settings let them talk to each other.
-  net::Mac signature{};
-  Bytes record;
+// Signs for all ranks that have nothing to say, so that their records are alike.
+constexpr JobRank kListener = UINT32_MAX;
 
-  auto fields() { return std::tie(terms, signature, record); }
+// A record after the first round. The signature covers all that follows it.
+struct Signed {
+  net::Mac signature{};
+  ByteView covered;
+  JobRank signer = 0;
+  uint32_t terms = 0;  // Equal on ranks whose settings let them talk to each other.
+  ByteView record;
+
+  static std::optional<Signed> parse(ByteView bytes) {
+    WireReader reader(bytes);
+    const Signed parsed{reader.get<net::Mac>(), reader.rest(), reader.get<JobRank>(),
+                        reader.get<uint32_t>(), reader.rest()};
+    return reader.ok() ? std::optional(parsed) : std::nullopt;
+  }
 };
+
+Bytes sign(const net::JobKey& key, JobRank signer, uint32_t terms, ByteView record) {
+  Bytes bytes(sizeof(net::Mac));
+  WireWriter(bytes).put(signer, terms);
+  WireWriter(bytes).put_raw(record);
+  const net::Mac signature = net::compute_quick_mac(key, ByteView(bytes).subspan(sizeof signature));
+  std::ranges::copy(net::bytes_of(signature), bytes.begin());
+  return bytes;
+}
 
 struct CardRecord {
   BusinessCard card;  // Its transport address travels apart, without the unused bytes.
@@ -64,22 +97,16 @@ struct CardRecord {
   }
 };
 
+bool are_equal(ByteView one, ByteView other) {
+  return one.size() == other.size() &&
+         (one.empty() || std::memcmp(one.data(), other.data(), one.size()) == 0);
+}
+
 [[noreturn]] void throw_malformed(JobRank rank) {
   throw Error(LC_ERR_STARTUP,
               fmt::format("rank {} sent something unexpected at start-up: it has another version "
                           "of Latecomer, or was not calling lc_init",
                           rank));
-}
-
-template <typename T>
-std::vector<T> decode(const std::vector<Bytes>& records) {
-  std::vector<T> all;
-  for (const Bytes& record : records) {
-    auto decoded = from_bytes<T>(record);
-    if (!decoded) throw_malformed(all.size());
-    all.push_back(std::move(*decoded));
-  }
-  return all;
 }
 
 [[noreturn]] void throw_altered(JobRank rank) {
@@ -104,61 +131,69 @@ void require_one_job(const std::vector<Introduction>& all) {
     if (other.name.empty() || all.front().name.empty()) continue;
     if (const auto mismatch = name_mismatch(other.name.front(), all.front().name.front())) {
       throw Error(LC_ERR_STARTUP, fmt::format("rank {} belongs to another job than rank 0: {}",
-                                              other.rank, *mismatch));
+                                              other.first_rank, *mismatch));
     }
   }
 }
 
-std::vector<Introduction> introduce(Exchange& exchange, const Settings& settings, bool rejoins,
-                                    uint64_t command) {
-  const JobRank self = exchange.place().rank;
+Bytes introduce(const Place& place, const Settings& settings, bool rejoins, uint64_t command) {
+  // A whole key from rank 0. From the others, enough to tell a replay.
   Bytes seed = to_bytes(net::random_key());
-  if (self != 0) seed.resize(kNonceBytes);
+  if (place.rank != 0) seed.resize(kNonceBytes);
   const Identity identity = own_identity(settings);
-  const uint64_t site = mix(identity.network, exchange.place().route_ip,
-                            std::hash<std::string>()(settings.interface));
-  const Bytes mine =
-      to_bytes(Introduction{self, identity, site, std::move(seed), settings.chooses_transport(),
-                            static_cast<uint8_t>(settings.rails), rejoins,
-                            name_to_show(exchange.place(), settings), command});
-  const std::vector<Bytes> records = exchange.allgather(mine);
-  std::vector<Introduction> all = decode<Introduction>(records);
-  for (JobRank rank = 0; rank < all.size(); ++rank) {
-    if (all[rank].version != kVersion) throw_malformed(rank);
-    if (all[rank].rank == rank) continue;
-    throw Error(LC_ERR_STARTUP,
-                fmt::format("the process in the place of rank {} claims to be rank {}", rank,
-                            all[rank].rank));
-  }
-  if (records.at(self) != mine) throw_altered(self);
-  return all;
+  const uint64_t site =
+      mix(identity.network, place.route_ip, std::hash<std::string>()(settings.interface));
+  Bytes record;
+  WireWriter writer(record);
+  writer.put(place.rank);
+  writer.put_sized(seed);
+  writer.put_raw(to_bytes(Introduction{identity, site, settings.chooses_transport(),
+                                       static_cast<uint8_t>(settings.rails), rejoins,
+                                       name_to_show(place, settings), command}));
+  return record;
 }
 
-void require_no_withdrawal(const std::vector<Bytes>& records) {
-  const auto withdrew = [](ByteView record) { return std::ranges::equal(record, kWithdrawal); };
-  if (std::ranges::none_of(records, withdrew)) return;
-  throw Interrupted(
-      "the job cannot form: lc_init has failed on " +
-      name_those("rank", records.size(), [&](JobRank rank) { return withdrew(records[rank]); }));
+Introductions read_introductions(const Table& table, JobRank self, ByteView mine) {
+  Introductions all;
+  all.run_of.reserve(table.size());
+  Bytes latest;
+  bool is_mine_intact = false;
+  table.for_each([&](JobRank rank, ByteView record) {
+    WireReader reader(record);
+    const auto claimed = reader.get<JobRank>();
+    reader.get_sized();
+    if (!reader.ok()) throw_malformed(rank);
+    if (rank == 0 || !are_equal(reader.rest(), latest)) {
+      latest.assign(reader.rest().begin(), reader.rest().end());
+      std::optional<Introduction> said = from_bytes<Introduction>(latest);
+      if (!said || said->version != kVersion) throw_malformed(rank);
+      all.runs.emplace_back(std::move(*said)).first_rank = rank;
+    }
+    all.run_of.push_back(all.runs.size() - 1);
+    if (rank == self) is_mine_intact = are_equal(record, mine);
+    if (claimed == rank) return;
+    throw Error(
+        LC_ERR_STARTUP,
+        fmt::format("the process in the place of rank {} claims to be rank {}", rank, claimed));
+  });
+  if (!is_mine_intact) throw_altered(self);
+  return all;
 }
 
 // Such ranks would take each other for strangers, and so for dead, or send to engines that the
 // others do not run.
-template <typename Record, typename Field>
-void require_same(const std::vector<Record>& all, Field Record::*terms,
-                  std::string_view advice = "") {
-  if (std::ranges::count(all, all.front().*terms, terms) == std::ssize(all)) return;
-  const auto differs = [&](JobRank rank) { return all[rank].*terms != all.front().*terms; };
+[[noreturn]] void throw_other_terms(const std::string& ranks, std::string_view advice = "") {
   throw Error(LC_ERR_STARTUP, fmt::format("LATECOMER_SECRET, LATECOMER_ENGINES, LATECOMER_DISABLE "
                                           "or LATECOMER_TRANSPORT differs between rank 0 and {}{}",
-                                          name_those("rank", all.size(), differs), advice));
+                                          ranks, advice));
 }
 
-void require_same_rails(const std::vector<Introduction>& all) {
-  const auto differs = [&](JobRank rank) { return all[rank].rails != all.front().rails; };
-  if (std::ranges::count(all, all.front().rails, &Introduction::rails) == std::ssize(all)) return;
-  throw Error(LC_ERR_STARTUP, "LATECOMER_RAILS differs between rank 0 and " +
-                                  name_those("rank", all.size(), differs));
+void require_same_rounds(const Introductions& all) {
+  std::string ranks = all.name_those_unlike_first(&Introduction::chooses_transport);
+  if (!ranks.empty()) throw_other_terms(ranks);
+  ranks = all.name_those_unlike_first(&Introduction::rails);
+  if (!ranks.empty())
+    throw Error(LC_ERR_STARTUP, "LATECOMER_RAILS differs between rank 0 and " + ranks);
 }
 
 }  // namespace
@@ -167,15 +202,16 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
                      uint64_t command)
     : exchange_(std::move(exchange)) {
   roster_.self = exchange_->place().rank;
-  const std::vector<Introduction> all = introduce(*exchange_, settings, rejoins, command);
-  for (const Introduction& each : all) commands_.push_back(each.command);
-  require_one_job(all);
-  require_same(all, &Introduction::chooses_transport);
-  require_same_rails(all);
+  const Bytes mine = introduce(exchange_->place(), settings, rejoins, command);
+  const Table table = exchange_->allgather(mine);
+  const Introductions all = read_introductions(table, roster_.self, mine);
+  for (const Introduction& each : all.runs) commands_.push_back(each.command);
+  require_one_job(all.runs);
+  require_same_rounds(all);
   form_nodes(all);
   const std::string secret =
       exchange_->place().is_public ? shared_secret(settings) : settings.secret;
-  roster_.key = net::derive_key(net::key_from_secret(secret), "job", {to_bytes(all)});
+  roster_.key = net::derive_key(net::key_from_secret(secret), "job", {table.packed()});
   const std::string shared = fmt::format("{} {} {} {}", settings.transport, settings.engines,
                                          settings.disable, settings.scripts);
   const net::Mac terms = net::compute_mac(roster_.key, "terms", {std::as_bytes(std::span(shared))});
@@ -191,46 +227,49 @@ Discovery::Discovery(std::unique_ptr<Exchange> exchange, const Settings& setting
   }
 }
 
-void Discovery::form_nodes(const std::vector<Introduction>& all) {
-  std::vector<Identity> identities;
-  std::ranges::transform(all, std::back_inserter(identities), &Introduction::identity);
-  Nodes nodes = find_nodes(identities);
-  roster_.node_of = std::move(nodes.node_of);
-  kept_apart_ = nodes.kept_apart;
-  for (JobRank rank = 0; rank < all.size(); ++rank) {
-    if (roster_.node_of[rank] == leaders_.size()) leaders_.push_back(rank);
-    any_node_spans_containers_ |=
-        identities[rank].container != identities[leaders_[roster_.node_of[rank]]].container;
-    node_spans_containers_ |= roster_.node_of[rank] == roster_.node_of[roster_.self] &&
-                              identities[rank].container != identities[roster_.self].container;
+void Discovery::form_nodes(const Introductions& all) {
+  std::vector<Identity> identities;  // These and the nodes are by run.
+  std::ranges::transform(all.runs, std::back_inserter(identities), &Introduction::identity);
+  const Nodes nodes = find_nodes(std::move(identities));
+  roster_.node_of.reserve(all.run_of.size());
+  for (const uint32_t run : all.run_of) roster_.node_of.push_back(nodes.node_of[run]);
+  if (const auto& apart = nodes.kept_apart)
+    kept_apart_.emplace(all.runs[apart->first].first_rank, all.runs[apart->second].first_rank);
+  const auto container_of = [&](JobRank rank) { return all.of(rank).identity.container; };
+  for (const Introduction& run : all.runs) {
+    const uint32_t node = roster_.node_of[run.first_rank];
+    if (node == leaders_.size()) leaders_.push_back(run.first_rank);
+    any_node_spans_containers_ |= run.identity.container != container_of(leaders_[node]);
+    node_spans_containers_ |= node == roster_.node_of[roster_.self] &&
+                              run.identity.container != container_of(roster_.self);
   }
-  for (const JobRank leader : leaders_) roster_.switches.push_back(identities[leader].switches);
+  for (const JobRank leader : leaders_)
+    roster_.switches.push_back(all.of(leader).identity.switches);
 }
 
-net::Rails Discovery::find_addresses(const std::vector<Introduction>& all,
-                                     const Settings& settings) {
+net::Rails Discovery::find_addresses(const Introductions& all, const Settings& settings) {
   if (settings.rails < 1 || settings.rails > net::kMaxRails) {
     throw Error(LC_ERR_ARGUMENT, fmt::format("LATECOMER_RAILS is {}, but must be from 1 to {}",
                                              settings.rails, net::kMaxRails));
   }
   const auto beside_first = [&](const Introduction& other) {
-    return share_loopback(other.identity, all.front().identity);
+    return share_loopback(other.identity, all.of(0).identity);
   };
-  const Routes routes{std::ranges::all_of(all, beside_first), exchange_->place().route_ip,
+  const Routes routes{std::ranges::all_of(all.runs, beside_first), exchange_->place().route_ip,
                       default_route_ip()};
   const std::vector<uint32_t> ips = rank_ips(settings.interface, list_interfaces(), routes);
   if (routes.all_local) return ips.front();
 
   std::unordered_map<uint64_t, size_t> sites;
   std::vector<JobRank> leaders;
-  for (const Introduction& process : all) {
-    if (sites.try_emplace(process.site, sites.size()).second) leaders.push_back(process.rank);
+  for (const Introduction& run : all.runs) {
+    if (sites.try_emplace(run.site, sites.size()).second) leaders.push_back(run.first_rank);
   }
-  const size_t own_site = sites[all[roster_.self].site];
+  const size_t own_site = sites[all.of(roster_.self).site];
   const auto [ip, obstacle] = try_addresses(*this, leaders, own_site, ips, settings);
   if (obstacle.empty()) return choose_rails(*this, leaders, own_site, ips, ip, settings);
   const std::string text = "the job cannot form: " + obstacle;
-  if (std::ranges::any_of(all, &Introduction::rejoins)) throw Interrupted(text);
+  if (std::ranges::any_of(all.runs, &Introduction::rejoins)) throw Interrupted(text);
   throw Error(LC_ERR_STARTUP, text);
 }
 
@@ -242,56 +281,83 @@ void Discovery::withdraw() noexcept {
   }
 }
 
-std::vector<Bytes> Discovery::signed_round(ByteView mine, bool is_last) {
-  const auto signature = [this, round = ++signed_rounds_](JobRank rank, uint32_t terms,
-                                                          ByteView record) {
-    return net::compute_mac(
-        roster_.key, "record",
-        {net::bytes_of(round), net::bytes_of(rank), net::bytes_of(terms), record});
-  };
-  const Bytes own =
-      to_bytes(Signed{terms_, signature(roster_.self, terms_, mine), {mine.begin(), mine.end()}});
+void Discovery::signed_round(ByteView mine, std::span<const JobRank> speakers, bool is_last,
+                             const Take& take) {
+  const net::JobKey key = net::derive_key(roster_.key, "round", {net::bytes_of(++signed_rounds_)});
+  const bool all_speak = speakers.empty();
+  const Bytes own = all_speak || std::ranges::binary_search(speakers, roster_.self)
+                        ? sign(key, roster_.self, terms_, mine)
+                        : sign(key, kListener, terms_, {});
   between_rounds_ = false;
-  const std::vector<Bytes> table =
-      is_last ? exchange_->last_allgather(own) : exchange_->allgather(own);
-  require_no_withdrawal(table);
-  std::vector<Signed> all = decode<Signed>(table);
-  const auto require_same_terms = [&] {
-    const bool is_public = exchange_->place().is_public;
-    require_same(all, &Signed::terms, is_public ? fmt::format(" ({})", kHowToShareASecret) : "");
-  };
-  if (is_last) require_same_terms();
-  std::vector<Bytes> records;
-  for (auto& [terms, given, record] : all) {
-    const JobRank rank = records.size();
-    if (!net::same_mac(given, signature(rank, terms, record))) {
-      require_same_terms();  // Another secret is the likelier cause.
-      throw_altered(rank);
-    }
-    records.push_back(std::move(record));
-  }
+  const Table table = is_last ? exchange_->last_allgather(own) : exchange_->allgather(own);
+  Bytes verified;  // The latest listener's record.
+  table.for_each([&](JobRank rank, ByteView bytes) {
+    const bool speaks = all_speak || (!speakers.empty() && speakers.front() == rank);
+    if (!speaks && !verified.empty() && are_equal(bytes, verified)) return;
+    const std::optional<Signed> said = Signed::parse(bytes);
+    if (!said || said->signer != (speaks ? rank : kListener) ||
+        (is_last && said->terms != terms_) ||
+        !net::same_mac(said->signature, net::compute_quick_mac(key, said->covered)))
+      throw_flaw(table, rank);
+    if (!speaks) return verified.assign(bytes.begin(), bytes.end());
+    if (!all_speak) speakers = speakers.subspan(1);
+    take(rank, said->record);
+  });
   between_rounds_ = !is_last;
+}
+
+// The likeliest cause first.
+void Discovery::throw_flaw(const Table& table, JobRank first_flawed) const {
+  std::vector<JobRank> withdrawn;
+  std::vector<std::optional<uint32_t>> terms;
+  table.for_each([&](JobRank rank, ByteView bytes) {
+    if (are_equal(bytes, kWithdrawal)) withdrawn.push_back(rank);
+    const std::optional<Signed> said = Signed::parse(bytes);
+    terms.push_back(said ? std::optional(said->terms) : std::nullopt);
+  });
+  if (!withdrawn.empty())
+    throw Interrupted("the job cannot form: lc_init has failed on " + name_all("rank", withdrawn));
+  if (const auto odd = std::ranges::find(terms, std::optional<uint32_t>()); odd != terms.end())
+    throw_malformed(odd - terms.begin());
+  if (std::ranges::count(terms, terms.front()) == std::ssize(terms)) throw_altered(first_flawed);
+  throw_other_terms(
+      name_those("rank", terms.size(), [&](JobRank rank) { return terms[rank] != terms.front(); }),
+      exchange_->place().is_public ? fmt::format(" ({})", kHowToShareASecret) : "");
+}
+
+std::vector<Bytes> Discovery::allgather_from(std::span<const JobRank> speakers, ByteView mine) {
+  std::vector<Bytes> records;
+  signed_round(mine, speakers, false, [&](JobRank, ByteView record) {
+    records.emplace_back(record.begin(), record.end());
+  });
   return records;
 }
 
 Roster Discovery::join(const BusinessCard& mine) {
+  const auto leads_node = [&](JobRank rank) { return leaders_[roster_.node_of[rank]] == rank; };
   const ByteView transport = ByteView(mine.transport.data).first(mine.transport.bytes);
-  const bool leads_node = leaders_[roster_.node_of[roster_.self]] == roster_.self;
-  const Bytes own = to_bytes(
-      CardRecord{mine, {transport.begin(), transport.end()}, leads_node ? host_name() : ""});
+  const Bytes own = to_bytes(CardRecord{
+      mine, {transport.begin(), transport.end()}, leads_node(roster_.self) ? host_name() : ""});
   // They do not fit into a record beside the rest of the card.
   std::vector<Bytes> cpus;
-  if (any_node_spans_containers_) cpus = signed_round(mine.cpus, false);
-  std::vector<CardRecord> all = decode<CardRecord>(signed_round(own, true));
-  exchange_.reset();
-  for (auto& [card, address, host] : all) {
-    if (address.size() > card.transport.data.size()) throw_malformed(roster_.cards.size());
-    card.transport.bytes = address.size();
-    std::ranges::copy(address, card.transport.data.begin());
-    if (!cpus.empty()) card.cpus = std::move(cpus.at(roster_.cards.size()));
-    roster_.cards.push_back(card);
+  if (any_node_spans_containers_) {
+    allgather(mine.cpus,
+              [&](JobRank, ByteView record) { cpus.emplace_back(record.begin(), record.end()); });
   }
-  for (const JobRank leader : leaders_) roster_.hosts.push_back(all[leader].host);
+  roster_.cards.reserve(roster_.node_of.size());
+  CardRecord said;
+  signed_round(own, {}, true, [&](JobRank rank, ByteView record) {
+    WireReader reader(record);
+    get_field(reader, said);
+    if (!reader.finished() || said.transport.size() > mine.transport.data.size())
+      throw_malformed(rank);
+    BusinessCard& card = roster_.cards.emplace_back(said.card);
+    card.transport.bytes = said.transport.size();
+    std::ranges::copy(said.transport, card.transport.data.begin());
+    if (!cpus.empty()) card.cpus = std::move(cpus.at(rank));
+    if (leads_node(rank)) roster_.hosts.push_back(said.host);
+  });
+  exchange_.reset();
   return std::move(roster_);
 }
 

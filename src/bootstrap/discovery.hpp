@@ -4,18 +4,20 @@
 // they run, which settles the nodes and whether loopback will do. If it will not, they try their
 // addresses (address_trial.hpp). In the last they exchange their business cards. Whatever is the
 // same for a node, or for the job, is said by one rank only, because every process receives every
-// record.
+// record. A process keeps of each only what it needs, since a machine has many processes.
 //
 // The exchange may pass through other people's hands. So the job's key is made from the secret and
 // from the whole first round, to which every rank adds something fresh, and each later record is
 // signed with it. Ranks that were shown different first rounds, or an old one, have different keys.
+
+#include <functional>
 
 #include "bootstrap/exchange.hpp"
 #include "bootstrap/roster.hpp"
 
 namespace lc::bootstrap {
 
-struct Introduction;
+struct Introductions;
 
 // Each round waits for every rank, and throws LC_ERR_STARTUP, naming those that did not come.
 class Discovery {
@@ -31,14 +33,18 @@ class Discovery {
   const net::Rails& rails() const { return roster_.rails; }
   uint32_t node_count() const { return leaders_.size(); }
   bool node_spans_containers() const { return node_spans_containers_; }
-  // Each rank's, as in its Stage.
+  // Those that the ranks have, as in their Stages.
   const std::vector<uint64_t>& commands() const { return commands_; }
   // As in Nodes.
   const std::optional<std::pair<JobRank, JobRank>>& kept_apart() const { return kept_apart_; }
   // It lacks the cards and the hosts.
   const Roster& roster_so_far() const { return roster_; }
-  // For whatever else the ranks must settle before they can write their cards.
-  std::vector<Bytes> allgather(ByteView mine) { return signed_round(mine, false); }
+  // For whatever else the ranks must settle before they can write their cards. `take` is shown each
+  // rank's record in turn.
+  using Take = std::function<void(JobRank, ByteView)>;
+  void allgather(ByteView mine, const Take& take) { signed_round(mine, {}, false, take); }
+  // The same, but only the `speakers`, which ascend, have something to say. Returns their records.
+  std::vector<Bytes> allgather_from(std::span<const JobRank> speakers, ByteView mine);
   // The last round.
   Roster join(const BusinessCard& mine);
   // For a rank that fails between two rounds: tells the others in the next, which they would
@@ -46,9 +52,12 @@ class Discovery {
   void withdraw() noexcept;
 
  private:
-  void form_nodes(const std::vector<Introduction>& all);
-  net::Rails find_addresses(const std::vector<Introduction>& all, const Settings& settings);
-  std::vector<Bytes> signed_round(ByteView mine, bool is_last);
+  void form_nodes(const Introductions& all);
+  net::Rails find_addresses(const Introductions& all, const Settings& settings);
+  // With no `speakers`, all speak.
+  void signed_round(ByteView mine, std::span<const JobRank> speakers, bool is_last,
+                    const Take& take);
+  [[noreturn]] void throw_flaw(const Table& table, JobRank first_flawed) const;
 
   std::unique_ptr<Exchange> exchange_;
   Roster roster_;

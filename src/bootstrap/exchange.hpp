@@ -29,10 +29,10 @@ class Exchange {
 
   virtual ~Exchange() = default;
   virtual Place place() const = 0;
-  // Every rank's record, by rank. Throws LC_ERR_STARTUP if they cannot be had.
-  virtual std::vector<Bytes> allgather(ByteView mine) = 0;
+  // Throws LC_ERR_STARTUP if some rank's record cannot be had.
+  virtual Table allgather(ByteView mine) = 0;
   // The same, for the round that ends a start-up.
-  virtual std::vector<Bytes> last_allgather(ByteView mine) { return allgather(mine); }
+  virtual Table last_allgather(ByteView mine) { return allgather(mine); }
 };
 
 // Through an AllgatherTree: under `latecomer run`, after a rendezvous, or alone.

@@ -72,10 +72,19 @@ void Link::send(const Message& message) {
 }
 
 void Link::send_encoded(const std::shared_ptr<const Bytes>& message) {
+  enqueue(message);
+  write_some();
+}
+
+void Link::send_later(const Message& message) {
+  enqueue(std::make_shared<const Bytes>(to_bytes(message)));
+}
+
+void Link::enqueue(const std::shared_ptr<const Bytes>& message) {
   if (is_lasting_) unconfirmed_.push_back(message);
   ++ends_.sent;
-  if (cipher_) return send_frame(cipher_->seal(*message));
-  send_frame(*message);
+  if (cipher_) return WireWriter(outgoing_).put_sized(cipher_->seal(*message));
+  WireWriter(outgoing_).put_sized(*message);
 }
 
 void Link::send_frame(ByteView frame) {

@@ -79,6 +79,9 @@ class Link {
   bool await_greeting(Time deadline);
   void send(const Message& message);
   void send_encoded(const std::shared_ptr<const Bytes>& message);
+  // It is written with the next message, or by one of the next two functions.
+  void send_later(const Message& message);
+  void write_some();
   // Also writes what `send` could not.
   std::optional<Message> receive();
   // The next `receive` returns it again.
@@ -93,7 +96,7 @@ class Link {
 
  private:
   void send_frame(ByteView frame);
-  void write_some();
+  void enqueue(const std::shared_ptr<const Bytes>& message);
   bool read_some();
   std::optional<ByteView> take_frame();
   std::optional<Message> handle_frame(ByteView frame);

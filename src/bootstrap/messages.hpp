@@ -11,13 +11,14 @@
 #include "base/codec.hpp"
 #include "bootstrap/job_name.hpp"
 #include "bootstrap/rank_bits.hpp"
+#include "bootstrap/table.hpp"
 #include "net/auth.hpp"
 #include "net/endpoint.hpp"
 
 namespace lc::bootstrap {
 
 // Of everything in this file.
-inline constexpr char kVersion = '8';
+inline constexpr char kVersion = '9';
 
 // Far beyond any job, and small enough that a table with an entry for each rank is harmless.
 inline constexpr uint32_t kMaxRanks = 1U << 22;
@@ -85,7 +86,7 @@ struct Attach {
   auto fields() { return std::tie(member); }
 };
 
-// Towards the root: one rank's part of the current round.
+// Towards the root: one rank's part of the current round. The root ends that with a Table.
 struct Record {
   JobRank rank = 0;
   Bytes bytes;
@@ -95,13 +96,6 @@ struct Record {
   uint8_t may_stop = 0;
 
   auto fields() { return std::tie(rank, bytes, is_last, timeout_ms, may_stop); }
-};
-
-// From the root: the end of a round.
-struct Table {
-  std::vector<Bytes> records;  // By rank.
-
-  auto fields() { return std::tie(records); }
 };
 
 // Towards the root: someone has timed out. The root alone knows who is missing.

@@ -67,7 +67,7 @@ class PmiExchange : public Exchange {
 
   Place place() const override { return {session_.client.rank(), session_.client.size()}; }
 
-  std::vector<Bytes> allgather(ByteView mine) override {
+  Table allgather(ByteView mine) override {
     PmiClient& client = session_.client;
     const auto key = [round = session_.rounds++](JobRank rank) {
       return fmt::format("latecomer-{}-{}", round, rank);
@@ -75,9 +75,9 @@ class PmiExchange : public Exchange {
     const Time deadline = monotonic_now() + timeout_;
     client.put(key(client.rank()), fmt::format("{:02x}", fmt::join(mine, "")), deadline);
     client.barrier(deadline);
-    std::vector<Bytes> records;
+    Table records;
     for (JobRank rank = 0; rank < client.size(); ++rank) {
-      records.push_back(from_hex(client.get(key(rank), monotonic_now() + timeout_).value_or("")));
+      records.add(from_hex(client.get(key(rank), monotonic_now() + timeout_).value_or("")));
     }
     return records;
   }

@@ -56,18 +56,17 @@ class Session {
 
   Place place() const { return place_; }
 
-  std::vector<Bytes> allgather(Bytes mine, Duration timeout) {
+  Table allgather(Bytes mine, Duration timeout) {
     const std::string key = fmt::format("latecomer-{}", rounds_++);
     pmix_value_t value{.type = PMIX_BYTE_OBJECT};
     value.data.bo = {reinterpret_cast<char*>(mine.data()), mine.size()};
     check(LC_PMIX(PMIx_Put)(PMIX_GLOBAL, key.c_str(), &value), "publish this rank's address");
     check(LC_PMIX(PMIx_Commit)(), "publish this rank's address");
     fence(timeout);
-    std::vector<Bytes> records;
+    Table records;
     for (JobRank rank = 0; rank < place_.size; ++rank) {
       const auto theirs = get(rank, key.c_str(), PMIX_BYTE_OBJECT);
-      const auto bytes = std::as_bytes(std::span(theirs->data.bo.bytes, theirs->data.bo.size));
-      records.emplace_back(bytes.begin(), bytes.end());
+      records.add(std::as_bytes(std::span(theirs->data.bo.bytes, theirs->data.bo.size)));
     }
     return records;
   }
@@ -120,7 +119,7 @@ class PmixExchange : public Exchange {
   PmixExchange(Session& session, Duration timeout) : session_(session), timeout_(timeout) {}
 
   Place place() const override { return session_.place(); }
-  std::vector<Bytes> allgather(ByteView mine) override {
+  Table allgather(ByteView mine) override {
     return session_.allgather({mine.begin(), mine.end()}, timeout_);
   }
 

@@ -38,8 +38,9 @@ net::Rails choose_rails(Discovery& discovery, std::span<const JobRank> leaders, 
     obstacles[rail] = std::move(outcome.obstacle);
   }
   std::vector<Ips> all;
-  for (const Bytes& record : discovery.allgather(net::bytes_of(own)))
+  discovery.allgather(net::bytes_of(own), [&](JobRank, ByteView record) {
     all.push_back(WireReader(record).get<Ips>());
+  });
   const JobRank self = discovery.roster_so_far().self;
   for (size_t rail = 1; rail < settings.rails && self == 0; ++rail)
     warn_if_flawed(rail, all, obstacles[rail]);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "base/codec.hpp"
 #include "base/out_of_memory.hpp"
 #include "bootstrap/exchange.hpp"
@@ -93,8 +95,8 @@ class Negotiation {
 
   Report try_with_neighbours() {
     if (!trial_transport_) return {name_};
-    const auto address_of = [reports = std::move(reports_)](JobRank rank) {
-      const Bytes& given = reports.at(rank).trial_address;
+    const auto address_of = [addresses = std::move(trial_addresses_)](JobRank rank) {
+      const Bytes& given = addresses.at(rank);
       net::TransportAddress address;
       address.bytes = std::min(given.size(), address.data.size());
       std::copy_n(given.begin(), address.bytes, address.data.begin());
@@ -114,18 +116,22 @@ class Negotiation {
 
   // Returns the first reason among all ranks not to use RDMA, if there is one.
   std::string share(const Report& own, std::string_view occasion = "") {
-    reports_.clear();
-    for (const Bytes& record : discovery_.allgather(to_bytes(own)))
-      reports_.push_back(from_bytes<Report>(record).value_or(failed("its report was malformed")));
-    for (JobRank rank = 0; rank < reports_.size(); ++rank) {
-      const Report& report = reports_[rank];
-      if (report.transport.empty())
-        return fmt::format("RDMA failed on rank {}{}: {}", rank, occasion, report.failure);
-      if (report.transport != reports_[0].transport)
-        return fmt::format("rank 0 has {}, but rank {} has {}", reports_[0].transport, rank,
-                           report.transport);
-    }
-    return "";
+    std::string first;
+    std::string obstacle;
+    discovery_.allgather(to_bytes(own), [&](JobRank rank, ByteView record) {
+      std::optional<Report> report = from_bytes<Report>(record);
+      if (!report) report = failed("its report was malformed");
+      if (rank == 0) first = report->transport;
+      if (!obstacle.empty()) return;
+      if (report->transport.empty()) {
+        obstacle = fmt::format("RDMA failed on rank {}{}: {}", rank, occasion, report->failure);
+      } else if (report->transport != first) {
+        obstacle = fmt::format("rank 0 has {}, but rank {} has {}", first, rank, report->transport);
+      } else if (!report->trial_address.empty()) {
+        trial_addresses_[rank] = std::move(report->trial_address);
+      }
+    });
+    return obstacle;
   }
 
   Discovery& discovery_;
@@ -135,7 +141,7 @@ class Negotiation {
   std::unique_ptr<net::Transport> transport_;
   std::unique_ptr<net::Transport> trial_transport_;
   std::optional<net::TransportTrial> trial_;
-  std::vector<Report> reports_;  // Of the latest round.
+  std::map<JobRank, Bytes> trial_addresses_;
 };
 
 // Between two endpoints of this process. Returns why it failed, if it did.

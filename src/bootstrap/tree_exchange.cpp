@@ -21,15 +21,15 @@ class TreeExchange : public Exchange {
 
   Place place() const override { return place_; }
 
-  std::vector<Bytes> allgather(ByteView mine) override { return round(mine, false); }
-  std::vector<Bytes> last_allgather(ByteView mine) override {
-    std::vector<Bytes> records = round(mine, true);
+  Table allgather(ByteView mine) override { return round(mine, false); }
+  Table last_allgather(ByteView mine) override {
+    Table records = round(mine, true);
     allgather_.await_delivery();
     return records;
   }
 
  private:
-  std::vector<Bytes> round(ByteView mine, bool is_last) {
+  Table round(ByteView mine, bool is_last) {
     allgather_.contribute(
         {place_.rank, Bytes(mine.begin(), mine.end()), is_last, loss_timeout_ms_, may_stop_});
     auto table = await_table(timeout_);
@@ -37,7 +37,7 @@ class TreeExchange : public Exchange {
       allgather_.give_up();
       table = await_table(kAnswerTimeout);
     }
-    if (table) return std::move(table->records);
+    if (table) return std::move(*table);
     throw Interrupted(
         "the job did not form within the start-up timeout: rank 0's machine, or one on "
         "the way there, has stopped answering");

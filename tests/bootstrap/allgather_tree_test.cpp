@@ -1,6 +1,7 @@
 #include "bootstrap/allgather_tree.hpp"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <memory>
@@ -62,7 +63,10 @@ TEST_F(AllgatherTrees, GatherRoundAfterRoundWhateverTheSize) {
     std::vector<Bytes> expected(kCount);
     for (JobRank rank = 0; rank < kCount; ++rank) expected[rank] = record(rank, bytes);
     for (const auto& allgather : trees_) {
-      EXPECT_TRUE(allgather->take_table().value_or(Table{}).records == expected);
+      std::vector<Bytes> got;
+      allgather->take_table().value_or(Table{}).for_each(
+          [&](JobRank, ByteView each) { got.emplace_back(each.begin(), each.end()); });
+      EXPECT_TRUE(got == expected);
     }
   }
 }
@@ -86,7 +90,7 @@ TEST(LastTable, IsNotHeldUpByALeafThatDoesNotRead) {
     int fds[2];
     ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, fds), 0);
     tree->add_leaf(Link(Fd(fds[0])));
-    leaves.emplace_back(Fd(fds[1])).send(Record{rank, Bytes(8 * kMiB), true});
+    leaves.emplace_back(Fd(fds[1])).send(Record{rank, Bytes(8 * kMiB, std::byte(rank + 1)), true});
   }
   for (; !tree->finished(); tree->service()) {
     for (Link& leaf : leaves) leaf.receive();
@@ -94,6 +98,54 @@ TEST(LastTable, IsNotHeldUpByALeafThatDoesNotRead) {
   const std::jthread hub([&] { tree.reset(); });
   EXPECT_TRUE(leaves.back().await_message(monotonic_now() + std::chrono::seconds(15)));
   leaves.clear();
+}
+
+// A hub between a parent and three leaves, all of which the test plays.
+class HeldRecords : public ::testing::Test {
+ protected:
+  HeldRecords() {
+    hub_.emplace(Tree{.parent = connect()}, 100, "hub");
+    for (int leaf = 0; leaf < 3; ++leaf) hub_->add_leaf(connect());
+  }
+
+  Link connect() {
+    int fds[2];
+    ::socketpair(AF_UNIX, SOCK_STREAM, 0, fds);
+    ends_.emplace_back(Fd(fds[0]));
+    return Link(Fd(fds[1]));
+  }
+
+  void speak(JobRank rank) {
+    ends_[rank].send(Record{.rank = rank, .timeout_ms = 2000});
+    hub_->service();
+  }
+
+  int records_at_parent() {
+    int count = 0;
+    while (ends_[0].receive()) ++count;
+    return count;
+  }
+
+  std::vector<Link> ends_;  // The parent's first.
+  std::optional<AllgatherTree> hub_;
+};
+
+TEST_F(HeldRecords, GoUpTogetherWithTheLast) {
+  const Time began = monotonic_now();
+  speak(1);
+  speak(2);
+  const int early = records_at_parent();
+  EXPECT_TRUE(early == 0 || monotonic_now() - began >= Vigil::kPeriod);
+  speak(3);
+  EXPECT_EQ(early + records_at_parent(), 3);
+}
+
+TEST_F(HeldRecords, DoNotWaitLongForARankThatIsMissing) {
+  speak(1);
+  ASSERT_TRUE(await_events({hub_->fd()}, POLLIN, monotonic_now() + std::chrono::seconds(15)));
+  std::this_thread::sleep_for(Vigil::kPeriod);
+  hub_->service();
+  EXPECT_EQ(records_at_parent(), 1);
 }
 
 TEST_F(AllgatherTrees, NameTheMissingToAllWhenOneGivesUp) {

@@ -27,13 +27,15 @@ class MeddledExchange : public Exchange {
 
   Place place() const override { return {rank_, 2}; }
 
-  Records allgather(ByteView mine) override {
+  Table allgather(ByteView mine) override {
     board_.posted[rank_].assign(mine.begin(), mine.end());
     board_.barrier.arrive_and_wait();
     Records records = board_.posted;
     board_.barrier.arrive_and_wait();
     if (rank_ == 0) meddle_(round_++, records);
-    return records;
+    Table table;
+    for (const Bytes& record : records) table.add(record);
+    return table;
   }
 
  private:
@@ -43,7 +45,7 @@ class MeddledExchange : public Exchange {
   size_t round_ = 0;
 };
 
-constexpr size_t kRounds = 3;
+constexpr size_t kRounds = 5;
 
 // Empty if it starts.
 std::string error_of_rank_0(const Meddler& meddle) {
@@ -53,7 +55,9 @@ std::string error_of_rank_0(const Meddler& meddle) {
     settings.secret = "ours";
     try {
       Discovery discovery(std::make_unique<MeddledExchange>(board, rank, meddle), settings);
-      discovery.allgather(Bytes(4));
+      discovery.allgather(Bytes(4), [](JobRank, ByteView) {});
+      discovery.allgather_from(std::array{JobRank{0}}, Bytes(4));
+      discovery.allgather_from(std::array{JobRank{1}}, Bytes(4));
       discovery.join({});
       return std::string();
     } catch (const Error& error) {

@@ -21,8 +21,10 @@ TEST(RejoinRequests, ThatComeOneByOneNeedOnlyOneTry) {
     std::this_thread::sleep_for(rank * 50ms);
     const RejoinTry attempt = await_all_ranks(/*slow_tries=*/5, monotonic_now() + 60s, {}, blamed);
     const Bytes record{std::byte{1}};
-    EXPECT_EQ(attempt.exchange->last_allgather(record),
-              std::vector(attempt.exchange->place().size, record));
+    std::vector<Bytes> records;
+    attempt.exchange->last_allgather(record).for_each(
+        [&](JobRank, ByteView each) { records.emplace_back(each.begin(), each.end()); });
+    EXPECT_EQ(records, std::vector(attempt.exchange->place().size, record));
   }
 }
 

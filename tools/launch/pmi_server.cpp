@@ -101,11 +101,14 @@ std::string PmiServer::look_up(const std::string& key) const {
 }
 
 void PmiServer::end_barrier(const Table& table) {
-  for (JobRank rank = 0; rank < table.records.size(); ++rank) {
-    auto entries = from_bytes<std::vector<Entry>>(table.records[rank]);
+  bool is_whole = true;
+  table.for_each([&](JobRank rank, ByteView record) {
+    auto entries = from_bytes<std::vector<Entry>>(record);
+    is_whole &= entries.has_value();
     if (!entries) return allgather_.fail(fmt::format("rank {} has called lc_init instead", rank));
     for (Entry& entry : *entries) store_[std::move(entry.key)] = std::move(entry.value);
-  }
+  });
+  if (!is_whole) return;
   barrier_begun_ = false;
   for (auto& [fd, client] : clients_) {
     if (std::exchange(client.in_barrier, false)) client.socket.send("cmd=barrier_out");
