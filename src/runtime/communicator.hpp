@@ -160,7 +160,7 @@ class Communicator {
   template <typename MakeComplaint>
   void raise(MakeComplaint make) noexcept;
   std::string dump_locked(Time now);
-  Duration time_to_sleep(Time now);
+  Duration time_to_sleep(Time now, Duration waited);
   Duration fold_delay() const;
 
   std::shared_ptr<Keeper> own_keeper_ = std::make_shared<Keeper>();

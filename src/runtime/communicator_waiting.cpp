@@ -25,6 +25,7 @@ constexpr Duration kLongestPassiveWait = 20us;
 constexpr int kPollsPerClockRead = 32;
 constexpr Duration kLongestIdleHookDelay = 300us;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
+constexpr Duration kLongestSleepInALongWait = 1s;
 
 }  // namespace
 
@@ -197,6 +198,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   WorkScope scope = WorkScope::kWholeNode;
   const Duration look_period = engine::look_period(group_->local_index(), memory_.local_ranks());
   Time next_look{};
+  Time first_sleep = kNever;
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
     const bool looks = now >= next_look;
@@ -232,7 +234,8 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (may_spin && (lent == Lent::kNo ? spinner.spin(now) : spinner.goes_on(now))) continue;
     if (loan) loan->end();
     next_look = {};
-    sleep_unless(step, drives, std::min(time_to_sleep(now), limit - now));
+    first_sleep = std::min(first_sleep, now);
+    sleep_unless(step, drives, std::min(time_to_sleep(now, now - first_sleep), limit - now));
   }
   set_awake(false);
   if (loan) loan->end();
@@ -411,10 +414,15 @@ void Communicator::leave_work_to_engine() {
   }
 }
 
-Duration Communicator::time_to_sleep(Time now) {
+// Commits and failures wake a sleeper. Nothing does for a deadline, or when a quarantine ends. And
+// one rank of a node keeps looking for calls that do not match.
+Duration Communicator::time_to_sleep(Time now, Duration waited) {
   const std::lock_guard lock(mutex_);
-  Time wake_at =
-      now + (process_->idle_hook().is_wanted() ? kLongestSleepWithIdleHook : kLongestSleep);
+  const bool must_look =
+      group_->local_index() == 0 || completed_ > 0 || process_->settings().deadline > 0s;
+  const Duration longest =
+      must_look ? kLongestSleep : std::clamp(4 * waited, kLongestSleep, kLongestSleepInALongWait);
+  Time wake_at = now + (process_->idle_hook().is_wanted() ? kLongestSleepWithIdleHook : longest);
   // One timer for the early folds is enough, so the latest rank to arrive keeps it.
   if_memory_allows([&] {
     for (const Posted& posted : in_flight_) {
