@@ -11,6 +11,7 @@
 #include "base/codec.hpp"
 #include "bootstrap/job_name.hpp"
 #include "bootstrap/rank_bits.hpp"
+#include "bootstrap/stock.hpp"
 #include "bootstrap/table.hpp"
 #include "net/auth.hpp"
 #include "net/endpoint.hpp"
@@ -171,11 +172,12 @@ struct Presence {
   std::vector<JobRank> blamed;   // By the verdicts that they have brought, ascending.
   uint8_t in_a_hurry = 0;        // One of them will soon give up.
   Grants grants;                 // Those that it has heard of.
+  Stock stock;
 
   auto fields() {
     return std::tie(join, launcher, replaceable, only_replaces, lost_an_answer, command, job,
                     first_rank, job_ranks, job_commands, generation, lineups, waiting, blamed,
-                    in_a_hurry, grants);
+                    in_a_hurry, grants, stock);
   }
 };
 
@@ -199,17 +201,21 @@ struct Attendance {
   Grants grants{};
   RankBits blamed{};       // By the verdict of any rank that waits.
   uint8_t in_a_hurry = 0;  // One of those will soon give up.
+  // No state is lost if those that are missing are killed.
+  uint8_t can_do_without = 0;
 
   auto fields() {
-    return std::tie(missing, obstacle, from_host, holds_a_place, grants, blamed, in_a_hurry);
+    return std::tie(missing, obstacle, from_host, holds_a_place, grants, blamed, in_a_hurry,
+                    can_do_without);
   }
 };
 
 // From a rank to its launcher, with a request to rejoin.
-struct Blame {
-  std::vector<JobRank> ranks;
+struct RankReport {
+  std::vector<JobRank> blamed;  // By the verdict on its failed communicator.
+  Stock stock{.ranks_without_state = 1};
 
-  auto fields() { return std::tie(ranks); }
+  auto fields() { return std::tie(blamed, stock); }
 };
 
 // From the host of a rejoin, just before the Welcome.
@@ -221,9 +227,11 @@ struct Admission {
   JobName name;               // ...with a launcher's numbers.
   uint64_t predecessors = 0;  // At least as many as have had its place.
   uint8_t keeps_tethers = 0;
+  uint8_t has_had_a_checkpoint = 0;
 
   auto fields() {
-    return std::tie(job, generation, lineup, job_commands, name, predecessors, keeps_tethers);
+    return std::tie(job, generation, lineup, job_commands, name, predecessors, keeps_tethers,
+                    has_had_a_checkpoint);
   }
 };
 
@@ -263,6 +271,6 @@ struct Loss {
 
 using Message =
     std::variant<Join, Welcome, Attach, Record, Table, GiveUp, Failure, Abort, Presence, Attendance,
-                 Admission, Proceed, Goodbye, Resume, Tether, Blame, Neighbour, Stopped, Loss>;
+                 Admission, Proceed, Goodbye, Resume, Tether, RankReport, Neighbour, Stopped, Loss>;
 
 }  // namespace lc::bootstrap

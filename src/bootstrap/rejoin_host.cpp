@@ -8,6 +8,7 @@
 
 #include "base/clock.hpp"
 #include "base/wire.hpp"
+#include "bootstrap/attendance.hpp"
 #include "bootstrap/rank_list.hpp"
 #include "bootstrap/rendezvous_host.hpp"
 #include "net/auth.hpp"
@@ -38,15 +39,6 @@ std::string objection_to(const Presence& visitor, const Presence& host) {
 
 }  // namespace
 
-namespace {
-
-// How long the job's state is worth waiting for is not for a newcomer to say.
-bool hurries(const Presence* launcher) {
-  return launcher != nullptr && launcher->in_a_hurry != 0 && launcher->generation > 0;
-}
-
-}  // namespace
-
 uint64_t random_id() { return WireReader(net::random_nonce()).get<uint64_t>() | 1; }
 
 RejoinHost::RejoinHost(KeptPort& port, Vacancies& vacancies, const net::JobKey& key,
@@ -71,6 +63,7 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     own_.waiting = std::move(*waiting);
     own_.blamed = ranks.blamed();
     own_.in_a_hurry = ranks.in_a_hurry();
+    own_.stock = ranks.stock();
     if (!has_come(&own_) && monotonic_now() >= vacancies_.claimed_until) return std::nullopt;
     Selection selection = select();
     ranks.note(Reach::kMet, note_vacancies(selection));
@@ -277,11 +270,12 @@ bool RejoinHost::stands_for_a_loss(const Presence* launcher) const {
 }
 
 bool RejoinHost::holds_a_place(const Selection& selection) const {
-  if (std::ranges::any_of(selection.chosen, hurries)) return false;
+  if (is_in_a_hurry(selection)) return false;
   // Programs survive any one loss. But when a cut heals, the last machine to call is not that one.
   const bool lacks_only_one = noted_at_ - lacked_several_at_ >= shortest_vacancy(own_.join.members);
   return std::ranges::any_of(claims_, [&](const Claim& claim) {
-    const bool is_the_one_loss = claim.fate == Fate::kSilent && claim.is_blamed && lacks_only_one;
+    const bool is_the_one_loss = claim.fate == Fate::kSilent && claim.is_blamed && lacks_only_one &&
+                                 is_one_bearable_loss(selection.chosen);
     return claim.fate != Fate::kEnded && !is_the_one_loss;
   });
 }
@@ -293,24 +287,11 @@ bool RejoinHost::is_too_soon(const Selection& selection) const {
 }
 
 Attendance RejoinHost::attendance_at(const Selection& selection) const {
-  Attendance attendance{.from_host = 1,
-                        .holds_a_place = claims_have_lasted() && holds_a_place(selection),
-                        .grants = selection.grants};
-  uint32_t job_ranks = 0;
+  Attendance attendance = take_attendance(selection, own_.generation);
+  attendance.holds_a_place = claims_have_lasted() && holds_a_place(selection);
   std::vector<uint32_t> absent;
-  for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
-    if (!has_come(launcher)) absent.push_back(member);
-    if (launcher != nullptr) job_ranks = std::max(job_ranks, launcher->job_ranks);
-    ++member;
-  }
-  attendance.missing = RankBits(job_ranks, true);
-  attendance.blamed = RankBits(job_ranks, false);
-  attendance.in_a_hurry = std::ranges::any_of(selection.chosen, hurries);
-  for (const Presence* launcher : selection.chosen) {
-    if (launcher == nullptr) continue;
-    for (const JobRank rank : launcher->waiting) attendance.missing.set(rank, false);
-    if (launcher->generation < own_.generation) continue;
-    for (const JobRank rank : launcher->blamed) attendance.blamed.set(rank, true);
+  for (uint32_t member = 0; member < selection.chosen.size(); ++member) {
+    if (!has_come(selection.chosen[member])) absent.push_back(member);
   }
   if (!absent.empty()) {
     attendance.obstacle = name_all("node", absent) + " did not come to the rendezvous";
@@ -361,6 +342,7 @@ std::optional<JoinResult> RejoinHost::number_newcomers(const Selection& selectio
 
 JoinResult RejoinHost::admit_all(const Selection& selection) {
   admission_ = {selection.job, generation_of_try(selection.chosen), lineup_of(selection.chosen)};
+  admission_.has_had_a_checkpoint = losses_in(selection.chosen).left.knows_of_a_checkpoint;
   std::ranges::fill(vacancies_.lasted, Duration::zero());
   vacancies_.claimed_until = Time(0);
   if (!listener_) return {};

@@ -54,7 +54,9 @@ uint64_t hash_of(std::span<const std::string> command) {
 }
 
 // The host is told at once if this changes.
-auto urgent_news(const Presence& own) { return std::pair(is_ready(own), own.in_a_hurry); }
+auto urgent_news(const Presence& own) {
+  return std::tuple(is_ready(own), own.in_a_hurry, own.stock.ranks_without_state == 0);
+}
 
 }  // namespace
 
@@ -114,6 +116,7 @@ std::optional<JoinResult> RejoinRendezvous::meet(WaitingRanks& ranks, Duration t
   std::optional<Answer> answer = attend(ranks, time_limit);
   if (!answer) return std::nullopt;
   remember_try(own_, answer->admission);
+  has_had_a_checkpoint_ |= answer->admission.has_had_a_checkpoint != 0;
   generation_tried_ = answer->admission.generation;
   return std::move(answer->joined);
 }
@@ -261,6 +264,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
     own_.waiting = std::move(*waiting);
     own_.blamed = ranks.blamed();
     own_.in_a_hurry = ranks.in_a_hurry();
+    own_.stock = ranks.stock();
     ranks.note(Reach::kMet, {});
     if (monotonic_now() >= due_at || urgent_news(own_) != told) {
       host.send(own_);

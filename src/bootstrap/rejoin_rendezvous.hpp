@@ -17,8 +17,9 @@
 // replacements, their launcher looks in by itself, and a place is given away only once it has been
 // vacant for a while. Its machine may then still be alive, with the only copy of some state, so the
 // place is *held* until a rank of the job is about to give up. There are two exceptions: a launcher
-// that has ended (tethers.hpp), and a silent machine that a verdict has blamed, if no other is
-// being replaced. All this only picks among lineups that keep the job in one piece: see lineup.hpp.
+// that has ended (tethers.hpp), and a silent machine that a verdict has blamed, if all other ranks
+// have their state (stock.hpp). All this only picks among lineups that keep the job in one piece:
+// see lineup.hpp.
 
 #include <set>
 
@@ -44,6 +45,7 @@ class WaitingRanks {
   virtual bool in_a_hurry() const { return false; }
   // The ranks that their verdicts have blamed, ascending.
   virtual std::vector<JobRank> blamed() const { return {}; }
+  virtual Stock stock() const { return {}; }
 };
 
 // The job will never admit this launcher.
@@ -109,6 +111,8 @@ class RejoinRendezvous {
   // Random, and the same for all its launchers.
   uint64_t job() const { return own_.job; }
   uint64_t predecessors() const { return predecessors_; }
+  // Known even if our own ranks have come since, and have restored nothing yet.
+  bool has_had_a_checkpoint() const { return has_had_a_checkpoint_; }
   uint32_t members() const { return rendezvous_.members; }
   uint32_t own_ranks() const { return rendezvous_.ranks; }
 
@@ -162,6 +166,7 @@ class RejoinRendezvous {
   uint64_t predecessors_ = 0;
   uint64_t tethers_made_ = 0;
   bool host_keeps_tethers_ = false;
+  bool has_had_a_checkpoint_ = false;
   JobEnd shared_end_ = JobEnd::kNone;
   uint64_t generation_tried_ = 0;
 };

@@ -17,14 +17,14 @@ namespace {
 
 using Envelope = FdEnvelope<RejoinRequest>;
 
-Link send_request(const RejoinRequest& request, Blame blame) {
+Link send_request(const RejoinRequest& request, RankReport report) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
     throw_errno(LC_ERR_RESOURCE, "open a socket pair");
   }
   Link ours{Fd(ends[0])};
   const Fd theirs(ends[1]);
-  ours.send(std::move(blame));
+  ours.send(std::move(report));
   Envelope envelope;
   envelope.payload = request;
   envelope.enclose(theirs.get());
@@ -81,12 +81,12 @@ bool was_restarted() { return environment_value(kAfterAWorldVariable).value_or("
 bool takes_replacements() { return environment_value(kRestartableVariable).value_or("1") != "1"; }
 
 RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings,
-                          std::vector<JobRank> blamed) {
+                          RankReport report) {
   Place place{.size = number_variable("WORLD_SIZE", 1, kMaxRanks)};
   place.rank = number_variable("RANK", 0, place.size - 1);
   if (place.size == 1) require_alone(kRejoinFdVariable);
   Link launcher =
-      send_request({place.rank, slow_tries, patience_until(deadline)}, {std::move(blamed)});
+      send_request({place.rank, slow_tries, patience_until(deadline)}, std::move(report));
   MissingRanks missing;
   while (std::optional<Message> message = launcher.await_message(deadline)) {
     if (auto* attendance = std::get_if<Attendance>(&*message)) missing.note(std::move(*attendance));

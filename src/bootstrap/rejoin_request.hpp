@@ -43,9 +43,8 @@ struct RejoinTry {
 
 // Waits until every rank of the job has made a request. Throws RanksMissing at the deadline, or if
 // the launcher knows that they never will.
-// `blamed` are the ranks that the verdict on the failed communicator names.
 RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings,
-                          std::vector<JobRank> blamed = {});
+                          RankReport report = {});
 
 // ---- The launcher's side ----
 

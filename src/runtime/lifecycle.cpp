@@ -183,6 +183,7 @@ void check(const Request& request) {
 std::unique_ptr<Communicator> join_job(const lc_config& config) {
   // Before anything can fail, since only this tells the ranks that wait in the caller's allgather.
   auto exchange = config.allgather ? bootstrap::open_caller_exchange(config) : nullptr;
+  if (exchange) Process::knows_of_subgroups = true;
   reserve_standard_streams();
   if (!exchange && bootstrap::is_restartable()) return join_restartable_job(config);
   const Settings settings = load_settings(config);
@@ -232,6 +233,9 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 
   std::unique_ptr<Communicator> part;
   parent.run_and_hold(exchange, barrier);
+  if (exchange.state == Request::State::kSucceeded &&
+      std::ranges::count(requests, color, &SplitRequest::color) != std::ssize(requests))
+    Process::knows_of_subgroups = true;
   if (color >= 0 && exchange.state == Request::State::kSucceeded)
     or_abort([&] { part = make_part(parent, exchange.number, requests, file, algorithm); });
   parent.run_held(barrier);
@@ -244,6 +248,7 @@ std::unique_ptr<Communicator> split(Communicator& parent, int color, int key, Al
 std::unique_ptr<Communicator> create(Communicator& parent, std::span<const Rank> ranks,
                                      const Gather& gather) {
   CreateExchange exchange(parent, ranks, gather);
+  if (ranks.size() < parent.group().members.size()) Process::knows_of_subgroups = true;
   const bool had_parent_failed = parent.group().memory->ledger().frozen();
   ExportedFd own_file;
   // A member that cannot do its part still tells the others, so that it ends alike for everyone.

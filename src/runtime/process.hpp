@@ -57,6 +57,8 @@ class Process {
   static inline std::atomic<uint32_t> latest_generation = 0;
   // Nor may any communicator that had failed when such a rejoin was made.
   static inline std::atomic<Time> latest_rejoin_at{};
+  // Whether it knows of a communicator that some of the job's ranks were never in.
+  static inline std::atomic<bool> knows_of_subgroups = false;
   struct Generation {
     uint32_t own = latest_generation;
     // The latest of all worlds that came of the same lc_init.

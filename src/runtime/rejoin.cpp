@@ -41,13 +41,14 @@ std::unique_ptr<Communicator> try_once(const lc_config& config, const Settings& 
 std::unique_ptr<Communicator> try_until(const lc_config& config, const Settings& settings,
                                         const Time deadline, bool rejoins, bootstrap::Stage stage,
                                         const Process::Generation& generation,
-                                        std::vector<JobRank> blamed = {}) {
+                                        bootstrap::RankReport report = {}) {
   uint32_t slow_tries = 0;
   for (Time wait_until = deadline;;) {
     const bool is_last = monotonic_now() >= deadline;
-    // Told once, since the launcher knows better for how many tries the verdict holds.
     bootstrap::RejoinTry attempt =
-        bootstrap::await_all_ranks(slow_tries, wait_until, settings, std::exchange(blamed, {}));
+        bootstrap::await_all_ranks(slow_tries, wait_until, settings, report);
+    // Told once, since the launcher knows better for how many tries the verdict holds.
+    report.blamed.clear();
     const Time slow_from = monotonic_now() + attempt.time_limit / 2;
     std::unique_ptr<Communicator> world;
     try {
@@ -71,6 +72,25 @@ std::vector<JobRank> blamed_in(Communicator& failed) {
     for (const Rank rank : outcome.complaint.blamed) ranks.push_back(failed.group().members[rank]);
   }
   return ranks;
+}
+
+bootstrap::Stock stock_of(checkpoints::Store& store) {
+  bootstrap::Stock stock{.knows_of_subgroups = Process::knows_of_subgroups};
+  const std::lock_guard lock(store.mutex);
+  if (store.user != nullptr && store.user->pending()) {
+    stock.knows_of_a_checkpoint = true;
+    return stock;
+  }
+  for (const checkpoints::Record& record : store.records) {
+    const checkpoints::Attempt& attempt = record.attempt;
+    stock.knows_of_a_checkpoint |= attempt.sealed != 0;
+    if (attempt.sealed == 0) stock.parts.push_back({attempt.number, attempt.checkpoint});
+    for (const checkpoints::Copy& copy : record.copies) {
+      stock.parts.push_back(
+          {attempt.number, attempt.checkpoint, attempt.part_count, copy.label.part});
+    }
+  }
+  return stock;
 }
 
 }  // namespace
@@ -103,7 +123,7 @@ std::unique_ptr<Communicator> rejoin(Communicator& failed, Duration time_limit) 
   next.rejoins.emplace_back(next.own, is_latest ? blamed_in(failed) : std::vector<JobRank>());
   try {
     return try_until(old.config(), settings, monotonic_now() + time_limit, /*rejoins=*/true,
-                     old.stage(), next, blamed_in(failed));
+                     old.stage(), next, {blamed_in(failed), stock_of(*next.checkpoints)});
   } catch (const bootstrap::RanksMissing& missing) {
     failed.missing_ranks().assign(missing.ranks().begin(), missing.ranks().end());
     throw;

@@ -19,7 +19,8 @@ TEST(RejoinRequests, ThatComeOneByOneNeedOnlyOneTry) {
   const JobRank rank = number_variable("RANK", 0, kMaxRanks);
   for (const std::vector<JobRank>& blamed : {std::vector<JobRank>{}, {0}, {1, 2}}) {
     std::this_thread::sleep_for(rank * 50ms);
-    const RejoinTry attempt = await_all_ranks(/*slow_tries=*/5, monotonic_now() + 60s, {}, blamed);
+    const RejoinTry attempt =
+        await_all_ranks(/*slow_tries=*/5, monotonic_now() + 60s, {}, {blamed});
     const Bytes record{std::byte{1}};
     std::vector<Bytes> records;
     attempt.exchange->last_allgather(record).for_each(

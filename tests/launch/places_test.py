@@ -177,6 +177,19 @@ class KeptPlaces(JobWithSpares):
         self.heal_in_the_rejoin(cut)
         self.assert_next_world_has_spares(1)
 
+    def test_of_a_silent_machine_beside_a_restarted_rank(self) -> None:
+        self.start()
+        cut = self.cut_off(2)
+        self.await_line("failed")
+        launcher = self.launchers[1].pid
+        for pid in Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split():
+            if Path(f"/proc/{pid}/comm").read_text() == "rejoiner\n":
+                os.kill(int(pid), signal.SIGKILL)
+        self.launch_spares(2)
+        time.sleep(AWAY_S)
+        self.lab.heal(cut)
+        self.assert_next_world_has_spares()
+
     def test_of_a_frozen_machine_whose_kernel_has_not_been_asked_since_a_cut_of_two_healed(self):
         self.start()
         self.launch_spares(1)

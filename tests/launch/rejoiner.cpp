@@ -1,5 +1,6 @@
 // `rejoiner LIMIT_S` sums until it is killed, and rejoins after each failure. Rank 0 prints
-// "failed" for each, and in each world "spares" and the ranks that have SPARE set.
+// "failed" for each, and in each world "spares" and the ranks that have SPARE set. With
+// SAVES set, each world first restores a checkpoint and saves one.
 
 #include <unistd.h>
 
@@ -18,6 +19,10 @@ void say(const latecomer::Communicator& world, const std::string& line) {
 }
 
 void play(latecomer::Communicator& world) {
+  if (std::getenv("SAVES") != nullptr) {  // NOLINT(concurrency-mt-unsafe)
+    say(world, "restored " + std::to_string(world.restore().ranks));
+    world.save(std::string("state"));
+  }
   const bool is_spare = std::getenv("SPARE") != nullptr;  // NOLINT(concurrency-mt-unsafe)
   const int spares = world.allreduce(is_spare ? 1 << world.rank() : 0);
   std::string line = "spares";

@@ -64,6 +64,17 @@ TEST_F(SpareRuleTest, ASilentNode0IsLostOnlyIfItIsBlamedAndHasBeenTheOnlyOneAway
   EXPECT_THAT(play(400ms, {1, 2, 3}, blaming), ElementsAre(0));
 }
 
+TEST_F(SpareRuleTest, ASilentNode0IsNotLostWhileItMayHoldTheLastCopy) {
+  signs_[0] = kUnheard;
+  launch::Rejoining report{.host = Reach::kSilent, .blamed = {0, 1}};
+  report.stock = {.ranks_without_state = 1};
+  EXPECT_THAT(play(60s, {1, 2, 3}, report), IsEmpty());
+  report.stock = {.parts = {{1, 7, 2, 0}}};
+  EXPECT_THAT(play(60s, {1, 2, 3}, report), IsEmpty());
+  report.stock.parts.push_back({1, 7, 2, 1});
+  EXPECT_THAT(play(100ms, {1, 2, 3}, report), ElementsAre(0));
+}
+
 TEST_F(SpareRuleTest, ANode0WhoseKernelAnswersIsLostOnlyInAHurryAndNeverIfItsLauncherRuns) {
   launch::Rejoining report{.host = Reach::kKernelAnswers, .blamed = {0, 1}, .in_a_hurry = true};
   EXPECT_THAT(play(60s, {1, 2, 3}, report), IsEmpty());

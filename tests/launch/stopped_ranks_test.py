@@ -69,6 +69,31 @@ class StoppedRanks(Scene):
         self.assertIn("killing rank 1, which stays stopped", self.output())
         self.assertGreater(time.monotonic() - began, 4.5)
 
+    def assert_none_is_killed(self, launch: str, faults: str) -> None:
+        """The others give up their rejoin after 3 s."""
+        rank = 'echo $$ >pid$RANK; SAVES=1 exec "$0/rejoiner" 3 >>up 2>&1'
+        script = f"""
+            export LATECOMER_JOB=ours LATECOMER_SECRET=ours
+            run="$0 run --max-restarts 2 --grace 0.5" rank=$1 tests=$2
+            {launch}
+            until grep -qs spares up; do sleep 0.05; done
+            {faults}
+            until grep -q "did not join" up || [ $(grep -c restored up) = 2 ] || grep -q "a copy" up; do sleep 0.05; done
+            cat up"""
+        self.play("sh", "-c", script, LATECOMER, rank, BIN.parent / "tests")
+        self.assertIn("did not join in time", self.output())
+        self.assertNotIn("killing rank", self.output())
+
+    def test_but_not_if_another_rank_has_been_restarted(self) -> None:
+        self.assert_none_is_killed('$run -n 4 -- sh -c "$rank" "$tests" &', """
+            kill -STOP $(cat pid2); until grep -q failed up; do sleep 0.05; done; kill -KILL $(cat pid1)""")
+
+    def test_nor_those_of_one_launcher_that_hold_both_copies_of_a_part(self) -> None:
+        self.assert_none_is_killed("""
+            for node in 0 1 2; do
+                $run -n 2 --emulate-nodes 2 --node $node --nodes 3 --rendezvous 127.0.0.1:29500 -- sh -c "$rank" "$tests" &
+            done""", "kill -STOP $(cat pid2 pid3)")
+
     def test_so_may_one_that_does_not_use_the_library(self):
         code = self.play("sh", "-c", """
             "$0" run -n 2 --grace 0.5 -- sh -c '[ $RANK = 0 ] || { sleep 1; echo $$ >rank; kill -STOP $$; }' &

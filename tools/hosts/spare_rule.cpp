@@ -96,12 +96,15 @@ bool SpareRule::node_0_is_lost(Sign sign, Time now) {
   bool in_a_hurry = false;
   size_t find_it_silent = 0;
   bool its_kernel_answers = false;
+  bootstrap::Stock left;
   for (const Node& node : std::span(nodes_).subspan(1)) {
     if (now - node.reported_at >= longest_ || node.report.host == Reach::kMet) continue;
     ranks_without_it += node.ranks;
     in_a_hurry |= node.report.in_a_hurry;
     its_kernel_answers |= node.report.host == Reach::kKernelAnswers;
-    if (is_fresh(node, now) && node.report.host == Reach::kSilent) ++find_it_silent;
+    if (!is_fresh(node, now) || node.report.host != Reach::kSilent) continue;
+    ++find_it_silent;
+    left.add(node.report.stock);
   }
   // Without a majority, the others could not go on with a new node 0 either.
   const bool is_away = bootstrap::is_majority(ranks_without_it, job_ranks_, false);
@@ -110,7 +113,9 @@ bool SpareRule::node_0_is_lost(Sign sign, Time now) {
   if (!is_away || sign == Sign::kFinished) return false;
   if (sign == Sign::kRuns && its_kernel_answers) return false;
   if (sign == Sign::kFailed) return true;
-  return (alone >= vacancy_ && is_blamed(nodes_[0], now)) || (away >= vacancy_ && in_a_hurry);
+  if (away >= vacancy_ && in_a_hurry) return true;
+  return alone >= vacancy_ && is_blamed(nodes_[0], now) && left.ranks_without_state == 0 &&
+         bootstrap::keeps_checkpoints(left, 1);
 }
 
 }  // namespace lc::hosts

@@ -52,9 +52,10 @@ struct Rejoining {
   std::vector<uint32_t> vacant;  // From node 0: the nodes whose own machines have not come.
   std::vector<JobRank> blamed;
   bool in_a_hurry = false;
+  bootstrap::Stock stock;
 
   bool operator==(const Rejoining&) const = default;
-  auto fields() { return std::tie(host, vacant, blamed, in_a_hurry); }
+  auto fields() { return std::tie(host, vacant, blamed, in_a_hurry, stock); }
 };
 
 using Report = std::variant<Calling, Started, Failed, Formed, Rejoining, Finished>;

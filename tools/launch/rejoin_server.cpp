@@ -21,17 +21,20 @@ constexpr Duration kPauseAfterError = 50ms;
 // Stands for ranks that are busy.
 class NobodyWhile : public WaitingRanks {
  public:
-  NobodyWhile(std::function<bool()> holds, std::function<void(const Attendance&)> inform)
-      : holds_(std::move(holds)), inform_(std::move(inform)) {}
+  NobodyWhile(std::function<bool()> holds, std::function<void(const Attendance&)> inform,
+              Stock stock)
+      : holds_(std::move(holds)), inform_(std::move(inform)), stock_(std::move(stock)) {}
 
   std::optional<std::vector<JobRank>> poll() override {
     return holds_() ? std::optional(std::vector<JobRank>()) : std::nullopt;
   }
   void inform(const Attendance& attendance) override { inform_(attendance); }
+  Stock stock() const override { return stock_; }
 
  private:
   std::function<bool()> holds_;
   std::function<void(const Attendance&)> inform_;
+  Stock stock_;
 };
 
 // A try takes about twenty round trips. Delayed acknowledgements can make a quick one look longer.
@@ -113,7 +116,7 @@ void RejoinServer::await_request() {
   if (await_events({requests_.ours.get(), stop_.ours.get()}, POLLIN, rendezvous_.next_look_in()))
     return;
   NobodyWhile busy([this] { return !stopping_ && !has_left_ && !poll(); },
-                   std::bind_front(&RejoinServer::note_missed, this));
+                   std::bind_front(&RejoinServer::note_missed, this), stock());
   if (busy.poll()) rendezvous_.keep_place(busy);
 }
 
@@ -140,9 +143,9 @@ void RejoinServer::note_missed(const Attendance& attendance) {
     if (attendance.missing.contains(rank) && attendance.blamed.contains(rank))
       missed.ranks.push_back(rank);
   }
-  // Programs survive the loss of one machine, or of one rank if there is no other machine.
-  const size_t most = rendezvous_.members() > 1 ? missed.ranks.size() : 1;
-  if (missed.ranks.empty() || attendance.missing.list().size() > most) return;
+  if (missed.ranks.empty() || attendance.can_do_without == 0 ||
+      attendance.missing.list().size() > missed.ranks.size())
+    return;
   const std::lock_guard lock(missed_mutex_);
   missed_ = std::move(missed);
   ::kill(::getpid(), SIGCHLD);  // Wakes the launcher's own thread.
@@ -154,7 +157,7 @@ std::optional<MissedRanks> RejoinServer::take_missed() {
 }
 
 void RejoinServer::note(Reach host, const std::vector<uint32_t>& vacant) {
-  Rejoining report{host, vacant, blamed(), in_a_hurry()};
+  Rejoining report{host, vacant, blamed(), in_a_hurry(), stock()};
   if (report == told_ && monotonic_now() - told_at_ < presence_period(rendezvous_.members()))
     return;
   told_ = std::move(report);
@@ -167,22 +170,35 @@ bool RejoinServer::in_a_hurry() const {
       waiting_, [&](const auto& each) { return monotonic_now() >= patient_until_.at(each.first); });
 }
 
-void RejoinServer::listen_to(Link& link) {
-  while (const auto message = link.receive()) {  // Which also notices a hang-up.
-    if (const auto* blame = std::get_if<Blame>(&*message)) {
-      blamed_.insert(blame->ranks.begin(), blame->ranks.end());
+Stock RejoinServer::stock() const {
+  Stock all{.ranks_without_state = rendezvous_.own_ranks(),
+            .knows_of_a_checkpoint = rendezvous_.has_had_a_checkpoint()};
+  for (const auto& [rank, link] : waiting_) {
+    all.add(stocks_.at(rank));
+    --all.ranks_without_state;
+  }
+  return all;
+}
+
+void RejoinServer::listen_to(JobRank rank, Link& link) {
+  while (auto message = link.receive()) {  // Which also notices a hang-up.
+    if (auto* report = std::get_if<RankReport>(&*message)) {
+      blamed_.insert(report->blamed.begin(), report->blamed.end());
+      stocks_[rank] = std::move(report->stock);
     }
   }
 }
 
 void RejoinServer::take_requests() {
-  for (auto& [rank, link] : waiting_) listen_to(link);
+  for (auto& [rank, link] : waiting_) listen_to(rank, link);
   std::erase_if(waiting_,
                 [](const auto& entry) { return entry.second.state() != Link::State::kOpen; });
   if (waiting_.empty()) slow_tries_ = 0;
   while (auto received = receive_rejoin_request(requests_.ours.get())) {
     auto& [request, link] = *received;
-    listen_to(link);  // This request may start a try, which an unread Blame would fail.
+    stocks_[request.rank] = RankReport().stock;
+    listen_to(request.rank,
+              link);  // This request may start a try, which an unread report would fail.
     waiting_.insert_or_assign(request.rank, std::move(link));
     patient_until_[request.rank] = monotonic_now() + request.patience;
     unanswered_.insert(request.rank);

@@ -51,11 +51,12 @@ class RejoinServer : bootstrap::WaitingRanks {
   void note(bootstrap::Reach host, const std::vector<uint32_t>& vacant) override;
   bool in_a_hurry() const override;
   std::vector<JobRank> blamed() const override { return {blamed_.begin(), blamed_.end()}; }
+  bootstrap::Stock stock() const override;
 
   void note_missed(const bootstrap::Attendance& attendance);
   void run();
   void await_request();
-  void listen_to(bootstrap::Link& link);
+  void listen_to(JobRank rank, bootstrap::Link& link);
   void take_requests();
   void refuse_requests(const Closure& closure);
   Duration time_limit() const;
@@ -74,10 +75,11 @@ class RejoinServer : bootstrap::WaitingRanks {
   std::atomic<bootstrap::JobEnd> shared_end_ = bootstrap::JobEnd::kNone;
 
   std::map<JobRank, bootstrap::Link> waiting_;
-  std::map<JobRank, Time> patient_until_;  // By each rank's latest request.
-  uint32_t slow_tries_ = 0;                // The most that any of them has had.
-  std::set<JobRank> blamed_;               // By the verdicts since the latest try that succeeded.
-  Rejoining told_;                         // To the overseer.
+  std::map<JobRank, Time> patient_until_;       // By each rank's latest request.
+  std::map<JobRank, bootstrap::Stock> stocks_;  // Likewise.
+  uint32_t slow_tries_ = 0;                     // The most that any of them has had.
+  std::set<JobRank> blamed_;  // By the verdicts since the latest try that succeeded.
+  Rejoining told_;            // To the overseer.
   Time told_at_{0};
 
   std::mutex missed_mutex_;
