@@ -31,6 +31,19 @@ RankBits blamed_ranks(const Selection& selection, uint64_t generation) {
   return blamed;
 }
 
+bool blames_all_of(const Selection& selection, const Join& member, uint64_t generation) {
+  JobRank first = 0;
+  for (const Presence* before : std::span(selection.chosen).first(member.member)) {
+    if (before == nullptr) return false;  // Then nothing is decided yet.
+    first += before->join.ranks;
+  }
+  return std::ranges::any_of(selection.chosen, [&](const Presence* each) {
+    if (each == nullptr || each->generation < generation) return false;
+    const auto from = [&](JobRank rank) { return std::ranges::lower_bound(each->blamed, rank); };
+    return from(first + member.ranks) - from(first) == member.ranks;
+  });
+}
+
 Losses losses_in(std::span<const Presence* const> chosen) {
   Losses losses;
   for (const Presence* launcher : chosen) {
@@ -44,9 +57,9 @@ Losses losses_in(std::span<const Presence* const> chosen) {
   return losses;
 }
 
-bool is_one_bearable_loss(std::span<const Presence* const> chosen) {
+bool can_do_without(std::span<const Presence* const> chosen, uint32_t machines) {
   const Losses losses = losses_in(chosen);
-  return (chosen.size() > 1 ? losses.machines : losses.left.ranks_without_state) == 1 &&
+  return (chosen.size() > 1 ? losses.machines : losses.left.ranks_without_state) <= machines &&
          keeps_checkpoints(losses.left, losses.nodes);
 }
 
@@ -56,7 +69,7 @@ Attendance take_attendance(const Selection& selection, uint64_t generation) {
                         .grants = selection.grants,
                         .blamed = blamed_ranks(selection, generation),
                         .in_a_hurry = is_in_a_hurry(selection),
-                        .can_do_without = is_one_bearable_loss(selection.chosen)};
+                        .can_do_without = can_do_without(selection.chosen, 1)};
   for (const Presence* launcher : selection.chosen) {
     if (launcher == nullptr) continue;
     for (const JobRank rank : launcher->waiting) attendance.missing.set(rank, false);

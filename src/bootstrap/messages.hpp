@@ -173,11 +173,13 @@ struct Presence {
   uint8_t in_a_hurry = 0;        // One of them will soon give up.
   Grants grants;                 // Those that it has heard of.
   Stock stock;
+  uint8_t has_spares = 0;  // The job has, under --hosts.
+  std::string host;
 
   auto fields() {
     return std::tie(join, launcher, replaceable, only_replaces, lost_an_answer, command, job,
                     first_rank, job_ranks, job_commands, generation, lineups, waiting, blamed,
-                    in_a_hurry, grants, stock);
+                    in_a_hurry, grants, stock, has_spares, host);
   }
 };
 

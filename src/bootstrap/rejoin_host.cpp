@@ -66,8 +66,11 @@ std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
     own_.stock = ranks.stock();
     if (!has_come(&own_) && monotonic_now() >= vacancies_.claimed_until) return std::nullopt;
     Selection selection = select();
-    ranks.note(Reach::kMet, note_vacancies(selection));
-    if (is_too_soon(selection)) selection.step = Selection::Step::kWait;
+    const std::vector<uint32_t> vacant = note_vacancies(selection);
+    const uint32_t sick = find_sick(selection);
+    ranks.note(Reach::kMet, sick != 0 ? std::vector{sick} : vacant);
+    if (sick != 0) grant_place_of_sick(*selection.chosen[sick]);
+    if (sick != 0 || is_too_soon(selection)) selection.step = Selection::Step::kWait;
     if (selection.step == Selection::Step::kTry) return admit_all(selection);
     if (selection.step == Selection::Step::kNumber && grant_places(selection)) {
       if (auto joined = number_newcomers(selection)) return joined;
@@ -151,10 +154,17 @@ Link RejoinHost::dismiss(Listener::ClientId client, std::initializer_list<Messag
   return link;
 }
 
-Selection RejoinHost::select() {
+std::vector<const Presence*> RejoinHost::candidates() const {
   std::vector<const Presence*> launchers{&own_};
-  for (const auto& [client, visitor] : visitors_) launchers.push_back(&visitor.presence);
-  Selection selection = select_launchers(launchers);
+  for (const auto& [client, visitor] : visitors_) {
+    const Presence& each = visitor.presence;
+    if (relieved_ != std::pair(each.join.member, each.launcher)) launchers.push_back(&each);
+  }
+  return launchers;
+}
+
+Selection RejoinHost::select() {
+  Selection selection = select_launchers(candidates());
   if (is_numbered(own_)) own_.grants = selection.grants;
   if (selection.refused.empty()) return selection;
   const auto& [launcher, reason] = selection.refused.front();
@@ -184,14 +194,16 @@ std::vector<uint32_t> RejoinHost::note_vacancies(const Selection& selection) {
   // If we have been paused, we have not listened.
   const Duration listened = std::min(now - std::exchange(noted_at_, now), presence_period(1));
   std::vector<uint32_t> vacant;
+  std::vector<uint32_t> lost;
   for (uint32_t member = 0; const Presence* launcher : selection.chosen) {
     const bool is_vacant = selection.job != 0 && (launcher == nullptr || !is_numbered(*launcher));
     if (is_vacant) vacant.push_back(member);
+    if (stands_for_a_loss(launcher)) lost.push_back(member);
     if (!is_vacant) vacancies_.lasted[member] = Duration::zero();
     ++member;
   }
-  const auto is_lost = [&](const Presence* each) { return stands_for_a_loss(each); };
-  if (std::ranges::count_if(selection.chosen, is_lost) > 1) lacked_several_at_ = now;
+  if (lost != lost_ && std::max(lost.size(), lost_.size()) > 1) settled_at_ = now;
+  lost_ = std::move(lost);
   claims_.clear();
   for (const auto& [client, visitor] : visitors_) {
     const uint32_t member = visitor.presence.join.member;
@@ -228,9 +240,9 @@ Fate RejoinHost::fate_of_old_launcher(const Presence& newcomer, Duration listene
   for (const uint64_t launcher : launchers) {
     // Before the first world, a founder may never have got as far as to leave a tether.
     if (own_.generation == 1 && !vacancies_.tethers.has(member, launcher)) continue;
-    fate = std::max(fate,
-                    vacancies_.tethers.probe(member, launcher, presence_period(members), listened,
-                                             shortest_vacancy(members), lacked_several_at_));
+    fate =
+        std::max(fate, vacancies_.tethers.probe(member, launcher, presence_period(members),
+                                                listened, shortest_vacancy(members), settled_at_));
   }
   return fate;
 }
@@ -241,17 +253,7 @@ bool RejoinHost::is_blamed(const Selection& selection, const Presence& newcomer)
   if (is_ousted(own_.grants, member,
                 own_.generation > 0 ? launcher_in(own_.lineups.front(), member) : 0))
     return false;
-  JobRank first = 0;
-  for (const Presence* before : std::span(selection.chosen).first(member)) {
-    if (before == nullptr) return false;  // Then nothing is decided yet.
-    first += before->join.ranks;
-  }
-  return std::ranges::any_of(selection.chosen, [&](const Presence* each) {
-    // One that has missed the success of a try may bring the verdict from before that.
-    if (each == nullptr || each->generation < own_.generation) return false;
-    const auto from = [&](JobRank rank) { return std::ranges::lower_bound(each->blamed, rank); };
-    return from(first + newcomer.join.ranks) - from(first) == newcomer.join.ranks;
-  });
+  return blames_all_of(selection, newcomer.join, own_.generation);
 }
 
 // The network can end a tether too. So unless a verdict bears that out, the machine may yet call.
@@ -271,13 +273,38 @@ bool RejoinHost::stands_for_a_loss(const Presence* launcher) const {
 
 bool RejoinHost::holds_a_place(const Selection& selection) const {
   if (is_in_a_hurry(selection)) return false;
-  // Programs survive any one loss. But when a cut heals, the last machine to call is not that one.
-  const bool lacks_only_one = noted_at_ - lacked_several_at_ >= shortest_vacancy(own_.join.members);
-  return std::ranges::any_of(claims_, [&](const Claim& claim) {
-    const bool is_the_one_loss = claim.fate == Fate::kSilent && claim.is_blamed && lacks_only_one &&
-                                 is_one_bearable_loss(selection.chosen);
-    return claim.fate != Fate::kEnded && !is_the_one_loss;
-  });
+  if (std::ranges::all_of(claims_, [](const Claim& claim) { return claim.fate == Fate::kEnded; }))
+    return false;
+  // When a cut heals, the last machines to call are not lost.
+  const bool is_settled = noted_at_ - settled_at_ >= shortest_vacancy(own_.join.members);
+  const auto seems_lost = [](const Claim& claim) {
+    return claim.fate == Fate::kSilent && claim.is_blamed;
+  };
+  if (!is_settled || lost_.size() != claims_.size() || !std::ranges::all_of(claims_, seems_lost))
+    return true;
+  return !can_do_without(selection.chosen, own_.has_spares != 0 ? claims_.size() : 1);
+}
+
+// Its spare has time to be sent for, and to come.
+uint32_t RejoinHost::find_sick(const Selection& selection) {
+  if (selection.step != Selection::Step::kTry || own_.join.members == 1) return 0;
+  vacancies_.strikes.add_all(selection, lost_, own_.generation, noted_at_);
+  const uint32_t sick = vacancies_.strikes.sick_member(
+      own_.generation, noted_at_ - 2 * shortest_vacancy(own_.join.members));
+  if (sick == 0 || own_.has_spares == 0 || !lost_.empty() || is_in_a_hurry(selection)) return 0;
+  std::vector<const Presence*> others = selection.chosen;
+  Presence emptied{.join = others[sick]->join};
+  others[sick] = &emptied;
+  return can_do_without(others, 1) ? sick : 0;
+}
+
+void RejoinHost::grant_place_of_sick(const Presence& sick) {
+  std::vector<const Presence*> others = candidates();
+  std::erase(others, &sick);
+  Selection selection = select_launchers(others);
+  if (selection.step != Selection::Step::kNumber || !selection.refused.empty()) return;
+  relieved_.emplace(sick.join.member, sick.launcher);
+  grant_places(selection);
 }
 
 // Whether a newcomer would take the place of a machine that may be healthy, and hold the only copy

@@ -42,7 +42,11 @@ class RejoinHost {
   void note(Listener::ClientId client, Presence presence);
   void note(Listener::ClientId client, const Tether& tether);
   Link dismiss(Listener::ClientId client, std::initializer_list<Message> last_words);
+  std::vector<const Presence*> candidates() const;
   Selection select();
+  // If a sick machine should make way, returns its member. Otherwise zero.
+  uint32_t find_sick(const Selection& selection);
+  void grant_place_of_sick(const Presence& sick);
   // To the newcomers. Returns whether they may have their numbers now.
   bool grant_places(Selection& selection);
   // Returns the members whose own machines have not come.
@@ -63,7 +67,10 @@ class RejoinHost {
   KeptPort& port_;
   Vacancies& vacancies_;
   Time noted_at_ = monotonic_now();
-  Time lacked_several_at_ = noted_at_;  // When more than one machine was last away.
+  std::vector<uint32_t> lost_;   // The members that stand for a loss.
+  Time settled_at_ = noted_at_;  // When those last changed, from or to more than one.
+  // A sick launcher whose place has been granted. It is told once its successor has started ranks.
+  std::optional<std::pair<uint32_t, uint64_t>> relieved_;
   Duration longest_silence_;
   Presence own_;
   std::optional<Listener> listener_;

@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "base/wire.hpp"
+#include "bootstrap/identity.hpp"
 #include "bootstrap/lineup.hpp"
 #include "bootstrap/rejoin_host.hpp"
 #include "bootstrap/secret.hpp"
@@ -73,7 +74,9 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Rol
            .replaceable = 1,
            .only_replaces = role == Role::kReplacement,
            .lost_an_answer = role == Role::kStandIn,
-           .command = hash_of(command)} {
+           .command = hash_of(command),
+           .has_spares = rendezvous_.has_spares,
+           .host = host_name()} {
   NoRanksYet nobody(settings_.startup_timeout, std::move(note));
   std::optional<Answer> answer = attend(nobody, settings_.startup_timeout);
   if (!answer) {
@@ -99,7 +102,10 @@ RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Wel
       first_address_(address_of(rendezvous_, settings_)),
       port_(std::move(port)),
       key_(net::derive_key(first.tree_key, "rejoin")),
-      own_{.join = join_of(rendezvous_), .generation = 1, .lineups = {Lineup()}} {
+      own_{.join = join_of(rendezvous_),
+           .generation = 1,
+           .lineups = {Lineup()},
+           .host = host_name()} {
   const uint64_t job =
       WireReader(net::compute_mac(first.tree_key, "job id", {})).get<uint64_t>() | 1;
   set_numbers(job, std::move(first));

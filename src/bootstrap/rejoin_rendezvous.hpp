@@ -16,15 +16,16 @@
 // Ranks may hear of a failure late, or compute for long before they ask. So in a job that takes
 // replacements, their launcher looks in by itself, and a place is given away only once it has been
 // vacant for a while. Its machine may then still be alive, with the only copy of some state, so the
-// place is *held* until a rank of the job is about to give up. There are two exceptions: a launcher
-// that has ended (tethers.hpp), and a silent machine that a verdict has blamed, if all other ranks
-// have their state (stock.hpp). All this only picks among lineups that keep the job in one piece:
-// see lineup.hpp.
+// place is *held* until a rank of the job is about to give up. The exceptions are a launcher that
+// has ended (tethers.hpp), and a silent machine that a verdict has blamed, if all other ranks have
+// their state (stock.hpp). With spares, several such machines may go at once, and so may a sick one
+// (strikes.hpp). All this only picks among lineups that keep the job in one piece: see lineup.hpp.
 
 #include <set>
 
 #include "base/error.hpp"
 #include "bootstrap/rendezvous.hpp"
+#include "bootstrap/strikes.hpp"
 #include "bootstrap/tethers.hpp"
 
 namespace lc::bootstrap {
@@ -84,6 +85,7 @@ struct Vacancies {
   std::set<uint32_t> granted;  // The members for which we have numbered a newcomer.
   Time claimed_until{0};       // Until then some newcomer may still be waiting for one.
   Tethers tethers;
+  Strikes strikes;
   // What the founders were told, by their names of then, since they may have missed it.
   Admission founding;
   std::map<uint64_t, Welcome> founders;

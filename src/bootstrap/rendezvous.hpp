@@ -30,6 +30,7 @@ struct Rendezvous {
   JobName name;
   // If set, where a rejoin looks for the host: a new one need not have the old address.
   std::function<net::Endpoint()> moved_to;
+  bool has_spares = false;
 };
 
 // Whether some members have connections to make besides that to the host.

@@ -58,10 +58,10 @@ if(NOT LATECOMER_SANITIZE)
   lc_program_tests(launch scripts_test.py Stages StageOpenBugs RestartsAndFilters)
   lc_program_tests(launch places_test.py KeptPlaces KeptSpares LostPlaces)
   lc_program_tests(launch hosts_test.py HostsOnOneMachine HostsBySsh HostsThatFail HostsOfSlurm)
-  lc_program_tests(launch spares_test.py SparesInTime SparesTakePlaces SparesLeavePlaces SparesAndFiles
+  lc_program_tests(launch spares_test.py SparesInTime SparesAndState SparesTakePlaces SparesLeavePlaces SparesAndFiles
                    SparesAtTheStart SparesAtAHurriedStart Shutdowns SparesAndTheCommandsLink)
   set_tests_properties(launch.KeptPlaces launch.KeptSpares launch.LostPlaces launch.HostsThatFail
-                       launch.SparesTakePlaces PROPERTIES PROCESSORS 1)  # They mostly wait.
+                       launch.SparesTakePlaces launch.SparesAndState PROPERTIES PROCESSORS 1)  # They mostly wait.
   lc_program_tests(launch outages_test.py Outages OutagesAmongMany OutagesBesideAnotherJob LossesBesideAnotherJob
                    ResetsOfSsh LateResetsOfSsh)
   set_tests_properties(launch.OutagesBesideAnotherJob launch.LossesBesideAnotherJob

@@ -61,6 +61,37 @@ class SparesInTime(JobWithSpares):
             self.assertLess(time.monotonic() - lost_at, POWER_LOSS_S)
 
 
+class SparesAndState(JobWithSpares):
+    """Each part of the checkpoint has its second copy on the next host."""
+
+    def begin_saving(self, hosts: str) -> None:
+        self.begin(hosts, before="export SAVES=1;")
+
+    def test_two_silent_hosts_are_replaced_if_their_parts_have_other_copies(self) -> None:
+        self.begin_saving("a,b,c,d,e,spare1,spare2")
+        for name in "bd":
+            self.lose_power(name)
+        self.assertEqual(self.await_line("restored"), ["5"])
+        self.assert_next_world_has_spares(1, 3)
+
+    def test_but_keep_their_places_if_they_have_both(self) -> None:
+        self.begin_saving("a,b,c,d,e,spare1,spare2")
+        cut = self.cut_off("b", "c")
+        time.sleep(3 + AWAY_S)
+        self.lab.heal(cut)
+        self.assertEqual(self.await_line("restored"), ["5"])
+        self.assert_next_world_has_spares()
+
+    def test_a_host_that_is_blamed_a_third_time_loses_its_place(self) -> None:
+        self.begin_saving("a,b,c,d,e,spare1")
+        for ranks in (), (), (2,):
+            self.signal_ranks_on("c", signal.SIGSTOP)
+            self.await_line("failed")
+            self.signal_ranks_on("c", signal.SIGCONT)
+            self.assertEqual(self.await_line("restored"), ["5"])
+            self.assert_next_world_has_spares(*ranks)
+
+
 class SparesTakePlaces(JobWithSpares):
     def test_of_a_host_that_cannot_be_started(self):
         self.lab.filter(self.names.index("a"), "tcp dport 22 reject with tcp reset")

@@ -85,8 +85,8 @@ struct Start {
   auto fields() {
     auto& o = options;
     return std::tie(o.command, o.ranks, o.emulated_nodes, o.launcher, o.launchers, o.max_restarts,
-                    o.replacement, o.ticket, o.stands_in, o.earlier_starts, o.founder_may_run,
-                    o.binding, o.labels, o.grace);
+                    o.replacement, o.ticket, o.has_spares, o.stands_in, o.earlier_starts,
+                    o.founder_may_run, o.binding, o.labels, o.grace);
   }
 };
 

@@ -270,6 +270,7 @@ void Places::start(Machine& machine, uint32_t node, bootstrap::Role role, Time n
   options.launcher = node;
   options.launchers = places_.size();
   options.replacement = role == kReplacement;
+  options.has_spares = job_.spares > 0;
   options.stands_in = role == kStandIn;
   options.founder_may_run = role == kStandIn && places_[node].may_yet_run;
   options.earlier_starts = std::max<uint32_t>(places_[node].starts, places_[node].may_have_run);

@@ -23,6 +23,7 @@ bootstrap::Rendezvous rendezvous_of(const Options& options, const Settings& sett
 MetLaunchers meet_launchers(bootstrap::Rendezvous rendezvous, const Options& options,
                             const Settings& settings, const Overseer& overseer, Ticket& ticket) {
   rendezvous.moved_to = overseer.rendezvous;
+  rendezvous.has_spares = options.has_spares;
   if (options.max_restarts == 0) {
     bootstrap::JoinResult joined = bootstrap::form_tree(rendezvous, settings);
     return {{rendezvous, settings, std::move(joined.welcome), std::move(joined.port)},

@@ -36,8 +36,9 @@ struct Options {
   // no gain in time to measure. Off because such a launcher can never start a job. Pass it on every
   // spare or replacement. See journal/bugs/replacements-start-a-second-job.md.
   bool replacement = false;
-  // These four are for --hosts. By hand, a replacement counts as the first restart.
+  // These five are for --hosts. By hand, a replacement counts as the first restart.
   uint64_t ticket = 0;          // See ticket.hpp.
+  bool has_spares = false;      // The job has.
   bool stands_in = false;       // For a founder that may yet come.
   uint32_t earlier_starts = 0;  // The most that a rank of this place has had, on other machines.
   // The founder for which it stands in may get the place first, and start ranks.
