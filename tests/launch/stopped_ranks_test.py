@@ -94,6 +94,9 @@ class StoppedRanks(Scene):
                 $run -n 2 --emulate-nodes 2 --node $node --nodes 3 --rendezvous 127.0.0.1:29500 -- sh -c "$rank" "$tests" &
             done""", "kill -STOP $(cat pid2 pid3)")
 
+    def test_nor_one_that_could_not_be_restarted(self) -> None:
+        self.assert_none_is_killed('mkfifo pipe; INPUT=$PWD/pipe $run -n 2 -- sh -c "$rank" "$tests" &', "kill -STOP $(cat pid1)")
+
     def test_so_may_one_that_does_not_use_the_library(self):
         code = self.play("sh", "-c", """
             "$0" run -n 2 --grace 0.5 -- sh -c '[ $RANK = 0 ] || { sleep 1; echo $$ >rank; kill -STOP $$; }' &

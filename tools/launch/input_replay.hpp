@@ -7,6 +7,7 @@
 // belongs to the next command, as in `while read line; do latecomer run ...; done`. The pipe holds
 // one page, so it has room exactly when the reader has had all.
 
+#include <atomic>
 #include <deque>
 #include <future>
 #include <optional>
@@ -25,6 +26,7 @@ class InputReplay {
 
   // Makes our standard input a new pipe, which begins with the first byte. False if that is gone.
   bool start();
+  bool is_whole() const { return is_whole_; }
   // Returns why the reader was given an end of input that was none, if so.
   std::optional<std::string> finish();
 
@@ -43,7 +45,7 @@ class InputReplay {
   std::deque<char> kept_;
   size_t consumed_bytes_ = 0;  // How many of those have left the source.
   size_t sent_bytes_ = 0;      // And how many have gone into the latest pipe.
-  bool is_whole_ = true;
+  std::atomic<bool> is_whole_ = true;
   bool has_ended_ = false;
   std::optional<std::string> error_;
   Ends stop_;

@@ -228,7 +228,7 @@ class Launcher {
   void kill_frozen(const MissedRanks& missed, Time now) {
     for (const pid_t pid : frozen_.handle(missed, now)) {
       const JobRank rank = running_.at(pid);
-      if (slot_of(rank).restarts == options_.max_restarts || shutdown_.begun()) continue;
+      if (!may_restart({rank, SIGKILL}) || input_.obstacle_to_restart(rank)) continue;
       say(fmt::format("killing rank {}, which stays stopped while the others wait to rejoin",
                       rank));
       ::kill(pid, SIGKILL);

@@ -27,6 +27,10 @@ std::filesystem::file_time_type time_of_last_write(int fd) {
   return std::filesystem::last_write_time(fmt::format("/proc/self/fd/{}", fd), ignored);
 }
 
+std::string describe_long_input() {
+  return fmt::format("it has read over {} MiB of piped input", InputReplay::kMaxKeptBytes / kMiB);
+}
+
 }  // namespace
 
 RankInput::RankInput(bool may_restart, std::span<const std::string> command) {
@@ -74,6 +78,20 @@ void RankInput::note_other_files() {
   }
 }
 
+std::optional<std::string> RankInput::obstacle_to_restart(JobRank rank) {
+  if (const auto pipe = named_pipes_ ? named_pipes_->find() : std::nullopt)
+    return fmt::format("the pipe {} cannot be read again", *pipe);
+  pollfd reads{reads_.get(), POLLIN, 0};
+  if (!sees_all_reads_ || ::poll(&reads, 1, 0) != 0)
+    return fmt::format("the pipe {} cannot be read again", fmt::join(other_pipes_, " or "));
+  for (const auto& [fd, time] : written_at_) {  // To go back could overwrite results.
+    if (time_of_last_write(fd) != time)
+      return fmt::format("/dev/fd/{} is open for reading, and has been written to", fd);
+  }
+  if (rank == 0 && replay_ && !replay_->is_whole()) return describe_long_input();
+  return std::nullopt;
+}
+
 void RankInput::prepare(JobRank rank, bool is_restart) {
   const auto refuse = [&](const std::string& reason) {
     throw Error(LC_ERR_STARTUP,
@@ -81,25 +99,15 @@ void RankInput::prepare(JobRank rank, bool is_restart) {
                             "give the job the file instead",
                             rank, reason));
   };
-  if (const auto pipe = is_restart && named_pipes_ ? named_pipes_->find() : std::nullopt)
-    refuse(fmt::format("the pipe {} cannot be read again", *pipe));
-  pollfd reads{reads_.get(), POLLIN, 0};
-  if (is_restart && (!sees_all_reads_ || ::poll(&reads, 1, 0) != 0))
-    refuse(fmt::format("the pipe {} cannot be read again", fmt::join(other_pipes_, " or ")));
-  for (const auto& [fd, time] : written_at_) {  // To go back could overwrite results.
-    if (is_restart && time_of_last_write(fd) != time)
-      refuse(fmt::format("/dev/fd/{} is open for reading, and has been written to", fd));
-  }
+  if (const auto obstacle = is_restart ? obstacle_to_restart(rank) : std::nullopt)
+    refuse(*obstacle);
   for (const auto& [fd, offset] : other_files_) {
     if (is_restart && !go_back(fd, offset))
       refuse(fmt::format("/dev/fd/{} cannot be opened again", fd));
   }
   if (rank != 0) return;
   if (is_restart && offset_ >= 0) ::lseek(STDIN_FILENO, offset_, SEEK_SET);
-  if (replay_ && !replay_->start()) {
-    refuse(
-        fmt::format("it has read over {} MiB of piped input", InputReplay::kMaxKeptBytes / kMiB));
-  }
+  if (replay_ && !replay_->start()) refuse(describe_long_input());
 }
 
 std::optional<std::string> RankInput::finish() {

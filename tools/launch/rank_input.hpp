@@ -21,6 +21,8 @@ class RankInput {
   void observe(const std::vector<pid_t>& processes) {
     if (named_pipes_) named_pipes_->observe(processes);
   }
+  // Why the rank could not have its input again, as far as is known before it ends.
+  std::optional<std::string> obstacle_to_restart(JobRank rank);
   // May start a thread. Throws if this is a restart, and the rank cannot have its input again.
   void prepare(JobRank rank, bool is_restart);
   // Returns why rank 0 has not had all of its input, if so.
