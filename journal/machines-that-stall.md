@@ -64,7 +64,7 @@ Of the nodes that never stalled for over 1.3 s, 90f3ae10 lost 94, 160 and 160 ra
 - Data that has been held up for 0.8 s while its receiver answered probes leaves that receiver only 0.65 s of silence. It cannot be told from a cut of TCP with a second fault behind it, which guarantee 6 covers.
 - Seed 139228 of the usual ones is 0.33 s late. A node is paused for 1.35 s, with all who send to it, and turns deaf meanwhile. The pause alone used to raise the alarm. It is a marked test now.
 - Two tests had pinned the earlier, quicker blame, and **are less strict now:** `crowded_test` allows 1,500 ms for 1,100, and `courier_test` 1,570 for 1,500. Two others pause for 1,300 ms, not 1,150 and 400.
-- The start's work on a machine still grows with the square of its ranks, and a machine that is blamed again and again is not named.
+- The start's work on a machine still grows with the square of its ranks, [though much less](starting-a-large-job.md).
 
 ## Seats that no rack holds
 
@@ -76,7 +76,18 @@ The witnesses 0, *m* and 2*m* + 1 have no common divisor. Jobs of up to 27 nodes
 
 Its launcher kills and restarts it, but only when the others are about to give up, and if no other machine's rank is missing. Beside two spares, with a rejoin's limit of 20 s, the job went on after 16.6 s. It used to end.
 
-Two silent hosts still wait for three quarters of that limit. The manual tells programs to keep their state on two machines, and the launcher cannot know which two. Replacing both at once could lose confirmed state to a short cut.
+Two silent hosts at first still waited for three quarters of that limit, since the launcher could not know which two machines held the program's state. Now [the waiting ranks say what they hold](bugs/last-copy-killed-or-ousted.md).
+Under `--spares`, several silent and blamed hosts are replaced once the set of those away has stood for 1.6 s, if every part of the checkpoint is among the waiting ranks. Two hosts of six then cost 3.3 s, not 16.9.
+
+| Rule | Why not |
+|---|---|
+| Each rank works out from the verdict whether the blamed hold both copies | It misses a rank that was restarted after the verdict |
+| Be quick only if the program uses `lc_save` | The safest, but a program whose ranks all hold the same state would still wait 90 s |
+| The same for replacements that are started by hand | Programs of 0.2.0 that keep their own copies would have no way left to hold two places |
+
+**The price:** such a program under `--spares` can now lose its own copies to a cut of two machines for 3 s. The changelog says so. A job with a split stays slow, since a part of it may have saved alone.
+
+A machine that is blamed a third time in an hour gives way to a spare. The command could have killed it, but that order might arrive after another loss. So node 0 grants the place, at a moment when all other ranks wait with their state.
 
 The longer patience had left a spare for node 0 only 40 to 80 ms of its 3.5 s, and `launch.SparesInTime` failed once beside a build. A busy launcher now looks in 0.1 s more often, so a place is vacant that much sooner, with the same allowance for a lost packet.
 In that run, `two_narrow_gaps` and `half_of_a_large_job_goes_on` also lacked their verdicts. On idle cores they passed three times of three. Their margin is smaller than it was.
