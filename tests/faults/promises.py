@@ -1,6 +1,7 @@
 """What the documents promise beyond the eight invariants. ../promises.md says where each is made."""
 
 import re
+from bisect import bisect_left, bisect_right
 from dataclasses import replace
 from math import nextafter
 
@@ -107,14 +108,16 @@ def survivors_are_alike(situation):
 def refusals_are_prompt(situation):
     """Within the timeout of the last news. A peer in reach that takes the ballot up is news too."""
     shrinking = [member for member in situation.comm.members if member.shrink]
+    askers = sorted((peer for peer in shrinking if not peer.agreed), key=lambda peer: peer.shrink.started)
+    asked_at = [peer.shrink.started for peer in askers]
     for member in shrinking:
         if not member.shrink.failed:
             continue
         call = _timed_shrink(situation, member)
-        news = [peer.shrink.started + situation.limits.allowance_s for peer in shrinking
-                if not (member.agreed or peer.agreed) and call.started < peer.shrink.started < call.returned
-                and peer.process.rank in situation.in_reach(member, situation.silencing_at(peer.shrink.started))]
-        since = max([call.started, *news])
+        during = range(bisect_right(asked_at, call.started), 0 if member.agreed else bisect_left(asked_at, call.returned))
+        news = (asked_at[index] + situation.limits.allowance_s for index in reversed(during)
+                if askers[index].process.rank in situation.in_reach(member, situation.silencing_at(asked_at[index])))
+        since = next(news, call.started)
         if call.returned > due_time(member.process, since, situation.limits.timeout_s, situation.logged_faults):
             yield f"{member} was refused only {call.returned - since:.3f} s after the last news"
 

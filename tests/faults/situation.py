@@ -94,6 +94,7 @@ class Situation:
                           if call.succeeded}
         self._node_numbers = self._number_nodes()
         self._down_nodes = cache(self._down_nodes)
+        self._in_reach = cache(self._in_reach)
         self._quitters = [member for member in comm.members
                           if member.failure and member.first_error and not member.agreed]
         self._gave_up = frozenset(member.process.rank for member in self._quitters)
@@ -258,9 +259,12 @@ class Situation:
 
     def in_reach(self, member, faults):
         """The ranks with which the faults leave it in two-way contact."""
+        return self._in_reach(member.process.node, frozenset(faults))
+
+    def _in_reach(self, node: int, faults: frozenset[Fault]) -> frozenset[int]:
         stopped = set().union(*(fault.ranks for fault in faults if fault.stops_ranks))
-        return {rank for rank in self.ranks - stopped if not any(
-            fault.separates(member.process.node, self.history.node_of[rank]) for fault in faults)}
+        apart = {other for other in self.nodes if any(fault.separates(node, other) for fault in faults)}
+        return frozenset(rank for rank in self.ranks - stopped if self.history.node_of[rank] not in apart)
 
     def hold_a_quorum(self, ranks):
         return self.are_a_quorum({self.history.node_of[rank] for rank in ranks})
