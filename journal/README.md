@@ -125,6 +125,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Why was a node's restart slow?](restarting-a-node.md) | The launcher read all of `/proc` three times for each rank. What is left is the wait for the verdict, and start-up itself. |
 | [What if the verdict is too late for the error?](overtime.md) | A call of its own takes the ballot up again. Survivors go on if their successes are the same. |
 | [Why did 8,192 ranks take so long to start?](starting-a-large-job.md) | Each rank unpacked and hashed every record. Tables now hold only what neighbours do not share. |
+| [Do 8,192 ranks keep the promises through faults on small machines?](faults-on-machines-that-stall.md) | One loss costs one shrink, and no value is wrong. Up to 4% of the errors are late. |
 | [What if healthy machines stall for a second?](machines-that-stall.md) | Those who saw a rank after the loss answer the roll call for it. No stall of 1.3 s evicts anybody on a quick network. |
 | [How is a loss noticed?](failure-detector.md) | By heartbeats between processes. Any running rank answers for starved ones on its node. |
 | [Why does a queue of 1 s evict a node?](an-eviction-traced.md) | In the job that was traced, TCP filled the queue a second time just as it had drained, with packets too far apart to be taken for one. With that mended, 1 job in 2,100 still fails. |

@@ -28,6 +28,7 @@ We expected the copies to slow the sums, and saw no such cost. `latecomer bench 
 A compiler shared the cores during some of the later runs. A run had only eleven steps, in which the old code may still have been mapping, so we claim no gain.
 
 On another machine, whose other cores were busy, the same 9.6 GiB took 1.6 to 2.2 s to free. The bound is now 4 GiB, which took 0.9 s there. So copies begin above 1,024, and 32 ranks on one core still make none.
+Copies [do cost](../faults-on-machines-that-stall.md#what-stands-in-the-way): reading three quarters of the inputs so made a sum 35% slower or more. Jobs between the two bounds, which copy up to half, were not timed.
 
 **Not built.** Mapping only the pieces that a rank meets comes to the same in a long job. If only a few ranks of each core folded, a waiting rank would depend on others that may be computing.
 
