@@ -40,7 +40,7 @@ The runs had 729 other silences of over 0.35 s between two machines. Those of th
 
 ### What stands in the way
 
-The first error comes 1.60 to 1.68 s after the fault: 1.42 s of silence, and the verdict's hops. That leaves a machine 0.3 to 0.4 s to bring the error to its 32 ranks. The median machine needs 0.1 s at most, and a slow one 0.6.
+The first error comes 1.60 to 1.68 s after the fault: 1.42 s of silence, and the verdict's hops. That leaves a machine 0.3 to 0.4 s to bring the error to its 32 ranks. Nine ranks in ten had it within 0.25 s of the first, and the last took 0.6 to 1.7 s.
 We infer that ranks which have their error already take the core from the rest, by shrinking or unmapping. We did not trace that. Giving up sooner would not help, since the verdict is there in time. A shorter silence would, but evicts machines that stall.
 
 **Tried:** mapping fewer inputs, so that a free has less to undo. With a bound of 1 GiB for 4, a sum of 4 MiB among 32 ranks on one core took 84 to 107 ms in place of 62 to 63 (three runs each, side by side on a busy machine). So the bound stays.
