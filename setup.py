@@ -12,7 +12,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from setuptools import Distribution, setup
+from setuptools import Extension, setup
 from setuptools.command.build_py import build_py
 
 ROOT = Path(__file__).parent.resolve()
@@ -40,14 +40,12 @@ class BuildWithLibrary(build_py):
         subprocess.run([sys.executable, "-E", "-B", "-m", "latecomer.build_torch"], cwd=self.build_lib)
 
 
-class WithMachineCode(Distribution):
-    def has_ext_modules(self):
-        return True
-
-
 # By default setuptools would build in build/, which is CMake's.
 with tempfile.TemporaryDirectory() as scratch:
     setup(version=re.search(r"Latecomer VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1],
-          distclass=WithMachineCode,
+          # Optional, since the package does without it where Python's headers are missing.
+          ext_modules=[Extension("latecomer._quick", ["python/quick.cpp"], include_dirs=["include"],
+                                 libraries=["latecomer"], library_dirs=[f"{scratch}/lib/latecomer"],
+                                 extra_compile_args=["-std=c++20", "-fno-exceptions"], optional=True)],
           cmdclass={"build_py": BuildWithLibrary},
-          options={"build": {"build_base": scratch}})
+          options={"build": {"build_base": scratch, "build_lib": f"{scratch}/lib"}})

@@ -16,6 +16,26 @@ foreach(header ${headers})
 endforeach()
 file(CREATE_LINK ../../lib/liblatecomer.so ${package}/liblatecomer.so SYMBOLIC)
 
+# A compiler from conda-forge cannot use Debian's headers, though pkg-config knows them.
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(PYTHON_HEADERS QUIET python3>=3.11)
+if(PYTHON_HEADERS_FOUND)
+  include(CheckIncludeFileCXX)
+  set(CMAKE_REQUIRED_INCLUDES ${PYTHON_HEADERS_INCLUDE_DIRS})
+  check_include_file_cxx(Python.h LC_HAS_PYTHON_H)
+endif()
+# The module finds the library by its name, since the package has loaded that by then.
+if(LC_HAS_PYTHON_H)
+  add_library(python_quick MODULE quick.cpp)
+  target_link_libraries(python_quick PRIVATE latecomer)
+  target_include_directories(python_quick SYSTEM PRIVATE ${PYTHON_HEADERS_INCLUDE_DIRS})
+  target_compile_options(python_quick PRIVATE -fno-exceptions)
+  set_target_properties(python_quick PROPERTIES PREFIX "" OUTPUT_NAME _quick.abi3 SKIP_BUILD_RPATH ON
+                        LIBRARY_OUTPUT_DIRECTORY ${package})
+else()
+  lc_left_out("Python's quick calls" "pkg-config knows no usable headers of python3, from 3.11 on")
+endif()
+
 # The PyTorch back end, for the tests. Elsewhere its first import compiles it.
 lc_find_prefix(pytorch pytorch)
 if(pytorch AND BUILD_TESTING AND NOT (LATECOMER_SANITIZE OR LATECOMER_PAUSES))
@@ -28,6 +48,9 @@ if(pytorch AND BUILD_TESTING AND NOT (LATECOMER_SANITIZE OR LATECOMER_PAUSES))
                      VERBATIM)
   add_custom_target(torch_backend ALL DEPENDS ${package}/torch/_backend.so)
   add_dependencies(torch_backend latecomer)
+  if(TARGET python_quick)
+    add_dependencies(torch_backend python_quick)  # Its build imports the package.
+  endif()
 endif()
 
 # The package suits any version of Python, so by default it is installed for none in particular.
@@ -40,6 +63,9 @@ set(installed_link ${PROJECT_BINARY_DIR}/packaging/liblatecomer.so)
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/packaging)
 file(CREATE_LINK ${library} ${installed_link} SYMBOLIC)
 install(FILES ${sources} ${installed_link} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer)
+if(TARGET python_quick)
+  install(TARGETS python_quick DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer)
+endif()
 install(FILES ${torch_sources} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer/torch)
 install(FILES ${native_sources} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer/torch/native)
 install(FILES ${headers} DESTINATION ${LATECOMER_PYTHON_DIR}/latecomer/torch/native/latecomer)

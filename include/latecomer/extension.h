@@ -32,6 +32,11 @@ LC_API lc_status lc_comm_free_in_background(lc_comm* comm);
  * fails, between nodes within a second. Say it again for as long as the request is pending. */
 LC_API lc_status lc_declare_overdue(lc_request* request);
 
+/* Makes this thread's next lc_i... call wait as its blocking form does, but for at most
+ * `timeout_s`. Unlike after a start and a wait, the engine's thread can then nap between short
+ * calls. */
+LC_API void lc_block_in_next_start(double timeout_s);
+
 /* Reduces `rows` vectors of `count` elements, which follow each other at `in`, as an allreduce of
  * as many ranks would. `out` may overlap them. */
 LC_API lc_status lc_reduce_rows(const void* in, uint32_t rows, void* out, uint64_t count,

@@ -9,6 +9,7 @@ from typing import Any, Callable, Iterable, Optional, Sequence, Tuple, TypeVar, 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
+from . import _usual
 from ._arrays import Op, c_integer, label_of, movement, name_of, output, readable, reduction, writable
 from ._errors import ArgumentError, Error
 from ._fields import Outputs, steady
@@ -173,7 +174,8 @@ class Communicator:
 
     def allreduce(self, array: ArrayLike, op: Op = "sum", *, out: np.ndarray | None = None) -> Any:
         """Floating-point sums and averages are exact, and rounded once. A number gives a number."""
-        return self.iallreduce(array, op, out=out).wait()
+        result = _usual.allreduce(self._handle, array, op, out)
+        return self.iallreduce(array, op, out=out).wait() if result is NotImplemented else result
 
     def allreduce_shared(self, array: ArrayLike, op: Op = "sum") -> np.ndarray:
         """The result is read-only and shared by the node, so nothing is copied out. Drop it soon."""
@@ -196,7 +198,8 @@ class Communicator:
 
     def broadcast(self, array: np.ndarray | float, root: int = 0) -> Any:
         """Overwrites the array with the root's, and returns it. Any dtype but objects will do."""
-        return self.ibroadcast(array, root).wait()
+        result = _usual.broadcast(self._handle, array, root)
+        return self.ibroadcast(array, root).wait() if result is NotImplemented else result
 
     def allgather(self, array: ArrayLike, *, out: np.ndarray | None = None) -> np.ndarray:
         """Stacks the ranks' arrays along a new first axis. Any dtype but objects will do."""
@@ -235,12 +238,14 @@ class Communicator:
         return self.iscatterv(array, counts, root, out=out).wait()
 
     def barrier(self) -> None:
-        self.ibarrier().wait()
+        if _usual.barrier(self._handle) is NotImplemented:
+            self.ibarrier().wait()
 
     def halo(self, sends: Blocks, receives: Blocks) -> None:
         """Both hold (rank, array) or (rank, array, tag). A's n-th array for B with a tag fills B's n-th
         from A with that tag, which is 0 by default. A rank of None, or a negative one, is skipped."""
-        self.ihalo(sends, receives).wait()
+        if _usual.halo(self._handle, sends, receives) is NotImplemented:
+            self.ihalo(sends, receives).wait()
 
     def save(self, part: ArrayLike | bytes) -> None:
         """Keeps each rank's bytes in its own memory and on another node, in place of the last."""
@@ -263,6 +268,8 @@ class Communicator:
     @_collective
     def iallreduce(self, array: ArrayLike, op: Op = "sum", *,
                    out: np.ndarray | None = None) -> Request[Any]:
+        if (request := _usual.iallreduce(self._handle, array, op, out)) is not NotImplemented:
+            return request
         given, outputs = steady(self._handle, readable(array)), Outputs(self._handle)
         result = output(out, given.shape, given.dtype)
         arguments = (given.ctypes.data, outputs.add(result).ctypes.data, *_reduction(given, op))
@@ -374,6 +381,8 @@ class Communicator:
 
     @_collective
     def ihalo(self, sends: Blocks, receives: Blocks) -> Request[None]:
+        if (request := _usual.ihalo(self._handle, sends, receives)) is not NotImplemented:
+            return request
         sent = [(rank, readable(array, "a block to send"), *tag)
                 for rank, array, *tag in sends if rank is not None]
         filled = [(rank, writable(array, "a block to receive"), *tag)

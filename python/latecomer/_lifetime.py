@@ -35,6 +35,7 @@ from ._labels import ring_arguments
 from ._loan import Loan
 from ._native import TYPES, lib
 from ._request import Request, Result
+from ._usual import UsualRequest
 
 # With more in flight, some have probably been dropped without a wait, and must not pile up.
 _MANY_REQUESTS = 64
@@ -144,9 +145,18 @@ class Handle:
     def start(self, function: Any, arguments: tuple, arrays: Any,
               finish: Callable[[], Result]) -> Request[Result]:
         request = self.use_if_open(self._start, function, arguments, arrays, finish)
-        if len(self._requests) > _MANY_REQUESTS:
-            for oldest in self._started()[:2]:
-                oldest._settle(block=False)
+        self._collect_dropped()
+        return request
+
+    def fail(self, status: int, message: bytes) -> None:
+        """For python/quick.cpp."""
+        self.tell(self.error_of(status, message))
+
+    def take_over(self, address: int, result: Result, *arrays: Any) -> Request[Result]:
+        """For a request that python/quick.cpp has started."""
+        request = UsualRequest(self, address, result, arrays)
+        self._requests[request] = None
+        self._collect_dropped()
         return request
 
     def compare(self, label: str | None) -> None:
@@ -244,6 +254,11 @@ class Handle:
                 self.forget(request)
             request._is_starting = False
         return request
+
+    def _collect_dropped(self) -> None:
+        if len(self._requests) > _MANY_REQUESTS:
+            for oldest in self._started()[:2]:
+                oldest._settle(block=False)
 
     def _started(self) -> list[Request[Any]]:
         return [request for request in list(self._requests) if not request._is_starting]

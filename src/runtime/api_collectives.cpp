@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "base/clock.hpp"
+#include "latecomer/extension.h"
 #include "runtime/issue.hpp"
 #include "runtime/lifecycle.hpp"
 #include "runtime/sums_of_terms.hpp"
@@ -107,6 +108,11 @@ lc_status complete_locally(const char* function, lc_request* handle, bool pollin
 }  // namespace
 
 size_t lc_type_bytes(lc_type type) { return lc::sum::element_bytes(type); }
+
+void lc_block_in_next_start(double timeout_s) {
+  patience_of_next_start =
+      std::chrono::duration_cast<lc::Duration>(std::chrono::duration<double>(timeout_s));
+}
 
 lc_status lc_wait(lc_request** request) {
   int done = 0;

@@ -58,6 +58,8 @@ class Communicator {
   // These three return once the request has ended, at `limit`, or as soon as there is nothing to
   // do.
   void run(Request& request);
+  // As `run`, but after `patience` as `start`.
+  void run_for(Request& request, Duration patience);
   void wait(Request& request, Time limit = kNever);
   void test(Request& request);
   // For a call that takes two collectives. The first runs, and the second takes the next place in

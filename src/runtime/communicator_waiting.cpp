@@ -38,6 +38,19 @@ void Communicator::run(Request& request) {
   block_on(request);
 }
 
+void Communicator::run_for(Request& request, Duration patience) {
+  request.blocks = true;
+  request.keeper = keeper_;
+  std::unique_lock lock(mutex_);
+  enqueue(request);
+  lock.unlock();
+  wait(request, monotonic_now() + patience);
+  if (group_->runs_engine()) process_->engine().note_return();
+  if (!request.pending()) return;
+  lock.lock();
+  leave_to_others();
+}
+
 void Communicator::run_and_hold(Request& first, Request& second) {
   first.blocks = second.blocks = second.held = true;
   {

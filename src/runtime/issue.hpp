@@ -7,6 +7,9 @@
 
 namespace lc::runtime {
 
+// See lc_block_in_next_start.
+inline thread_local constinit Duration patience_of_next_start{};
+
 // `prepare` fills in a request from the user's arguments.
 template <typename Prepare>
 lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
@@ -27,6 +30,8 @@ lc_status run(const char* function, lc_comm* handle, Prepare prepare) {
 template <typename Prepare>
 lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_request** started) {
   if (started) *started = nullptr;
+  const Duration patience = std::exchange(patience_of_next_start, {});
+  const bool blocks = patience > Duration(0);
   return guarded_collective(function, handle, [&](Communicator& comm) {
     OwnedRequest request = new_request();
     check_or_refuse(comm, [&] {
@@ -35,8 +40,8 @@ lc_status start(const char* function, lc_comm* handle, Prepare prepare, lc_reque
       comm.check_buffers(*request);
     });
     const Trace::InLibrary in_library(comm.process()->trace());
-    in_library.note(*request, comm.group().members.size(), /*blocking=*/false);
-    comm.start(*request);
+    in_library.note(*request, comm.group().members.size(), blocks);
+    blocks ? comm.run_for(*request, patience) : comm.start(*request);
     *started = reinterpret_cast<lc_request*>(request.release());
   });
 }

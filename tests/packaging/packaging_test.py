@@ -43,6 +43,7 @@ class PackageTest(ProgramTest):
     def assert_python_uses(self, site, prefix):
         output = self.output_of(run("env", f"PYTHONPATH={site}", sys.executable, "-c", LOADED))
         self.assertRegex(output, rf"(?s)^2\.5 .*{re.escape(str(prefix))}/\S*liblatecomer")
+        self.output_of(run("env", f"PYTHONPATH={site}", sys.executable, "-c", "import latecomer._quick"))
 
 
 class Installed(PackageTest):

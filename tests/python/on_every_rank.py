@@ -298,6 +298,48 @@ class Types(unittest.TestCase):
         self.assertEqual(caught.exception.sequence, 4)
 
 
+class UsualCalls(unittest.TestCase):
+    """Those of python/quick.cpp. With ctypes out of order, a call that leaves them fails."""
+
+    def setUp(self):
+        if not hasattr(latecomer._usual, "_quick"):
+            self.skipTest("it was built without Python's headers")
+        self.earlier = set(comm._handle._requests)
+        self.enterContext(mock.patch.object(latecomer._communicator, "lib", None))
+
+    def test_are_right_also_if_a_rank_comes_after_the_first_turn(self):
+        left, right = (comm.rank - 1) % comm.size, (comm.rank + 1) % comm.size
+        for late_s in 0, 0.15:
+            def late(array, late_s=late_s):
+                time.sleep(late_s * (comm.rank == 0))
+                return array
+
+            assert_array_equal(comm.allreduce(late(np.full((2, 3), comm.rank, "i2"))), np.full((2, 3), RANK_SUM))
+            total = comm.allreduce(late(comm.rank + 0.5), "max")
+            self.assertEqual((type(total), total), (np.float64, comm.size - 0.5))
+            data = np.full(5, comm.rank, "f4")
+            self.assertIs(comm.broadcast(late(data), comm.size - 1), data)
+            assert_array_equal(data, comm.size - 1)
+            ghosts, sums = np.zeros((2, 4)), np.zeros(4)
+            comm.halo([(right, late(np.full(4, comm.rank + 1.0))), (None, None)], [(left, ghosts[0], 0)])
+            requests = [comm.ihalo([(right, late(ghosts[0]), 3)], [(left, ghosts[1], 3)]),
+                        comm.iallreduce(ghosts[0], out=sums)]
+            self.assertIs(requests[1].wait(), sums)
+            self.assertIsNone(requests[0].wait())
+            assert_array_equal(ghosts.T, [[left + 1, (left - 1) % comm.size + 1]] * 4)
+            assert_array_equal(sums, RANK_SUM + comm.size)
+            comm.barrier()
+            self.assertFalse(comm._handle._users or set(comm._handle._requests) - self.earlier)
+
+    def test_keep_no_array(self):
+        arrays = np.ones(3), np.ones(3)
+        before = list(map(sys.getrefcount, arrays))
+        comm.allreduce(arrays[0], out=arrays[1])
+        comm.iallreduce(arrays[0], out=arrays[1]).wait()
+        comm.halo([(comm.rank, arrays[0])], [(comm.rank, arrays[1])])
+        self.assertEqual(list(map(sys.getrefcount, arrays)), before)
+
+
 class Requests(unittest.TestCase):
     def test_keep_their_temporary_inputs_alive(self):
         requests = [comm.iallreduce(np.full(600_000, i + comm.rank, float)) for i in range(6)]
@@ -347,6 +389,18 @@ class Requests(unittest.TestCase):
         for handler in interrupt, comm.agree:
             for place, total in enumerate([play(handler, place) for place in range(50)]):
                 assert_array_equal(total, place * comm.size)
+
+    def test_raise_their_failure_at_every_wait(self):
+        with comm.dup() as doomed:
+            doomed.barrier()
+            comm.barrier()
+            if comm.rank == 0:
+                doomed.abort()
+            request = doomed.iallreduce(np.ones(3))
+            for _ in range(2):
+                with self.assertRaises(latecomer.Error) as caught:
+                    request.wait()
+                self.assertEqual((caught.exception.cause, caught.exception.sequence), ("aborted", 2))
 
     def test_other_threads_run_while_one_waits(self):
         """The barrier on `side` ends only after rank 0's main thread has made ten more calls."""
