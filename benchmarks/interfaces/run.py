@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Times one blocking sum through each interface and its peer, on nodes emulated on this machine.
 
+With --step, a halo of 4,000 bytes and the sum of a scalar are in flight beside it.
 Every call has new data in private buffers, and every rank checks its whole result. Ranks arrive
 spread over --spread-us, in a new order each time. A cell is the median time in us from the last
 arrival to the last return, for each run. Open MPI has its default algorithms. Use a quiet machine
@@ -30,6 +31,7 @@ def programs(build: Path, folder: str) -> dict[str, list[str]]:
     library = f"-I{ROOT}/include", f"-L{build}/lib", f"-Wl,-rpath,{build}/lib", "-llatecomer"
     mpi = compiled("mpi", "mpicc.openmpi", "-DWITH_MPI", HERE / "sums.c")
     found = {"C": compiled("c", "cc", HERE / "sums.c", *library),
+             "C++": compiled("cpp", "c++", "-std=c++20", "-x", "c++", HERE / "sums.c", *library),
              "Fortran": compiled("fortran", "gfortran", ROOT / "include/latecomer/latecomer.f90",
                                  HERE / "sums.f90", *library),
              "shim": ["env", f"LD_PRELOAD={build}/lib/liblatecomer-openmpi.so", *mpi],
@@ -46,12 +48,12 @@ def programs(build: Path, folder: str) -> dict[str, list[str]]:
 def medians_us(options: argparse.Namespace, program: list[str], nodes: int, seed: int) -> list[float]:
     """One for each size. The first third of the calls warm up."""
     command = [options.build / "bin/latecomer", "run", "-n", options.ranks, "--emulate-nodes", nodes, "--",
-               *program, *(word for size in SIZES for word in (*size, options.spread_us, seed))]
+               *program, *(word for size in options.sizes for word in (*size, options.spread_us, seed))]
     output = subprocess.run(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True,
                             env={**os.environ, **ENVIRONMENT, "PYTHONPATH": f"{options.build}/python"}, check=True)
     rows = [line.split() for line in output.stdout.splitlines()]
     return [statistics.median([float(us) for size, us in rows if int(size) == count][calls // 3:])
-            for count, calls, _ in SIZES]
+            for count, calls, _ in options.sizes]
 
 
 def main() -> None:
@@ -61,11 +63,17 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, nargs="+", default=[1, 4])
     parser.add_argument("--spread-us", type=int, default=401)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1000, 2000, 3000], help="one for each run")
+    parser.add_argument("--step", action="store_true")
+    parser.add_argument("--only", nargs="+", help="these interfaces, as the table names them")
+    parser.add_argument("--most-bytes", type=int, default=1 << 30)
     options = parser.parse_args()
+    options.sizes = [size for size in SIZES if 8 * size[0] <= options.most_bytes]
+    ENVIRONMENT.update({"WHOLE_STEP": "1"} if options.step else {})
     with tempfile.TemporaryDirectory() as folder:
-        field = programs(options.build, folder)
-        print("| nodes | |", *(f"{8 * size[0]:,} B |" for size in SIZES))
-        print("|--:|---|" + "--:|" * len(SIZES))
+        field = {name: program for name, program in programs(options.build, folder).items()
+                 if name in (options.only or [name])}
+        print("| nodes | |", *(f"{8 * size[0]:,} B |" for size in options.sizes))
+        print("|--:|---|" + "--:|" * len(options.sizes))
         for nodes in options.nodes:
             rounds = [[medians_us(options, program, nodes, seed) for program in field.values()]
                       for seed in options.seeds]
