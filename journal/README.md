@@ -185,7 +185,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does a user learn what there is to gain?](what-would-i-gain.md) | From the shim's shares of time and bytes. A recording says what it leaves out. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [And the sums that it cannot take?](carried-sums.md) | MPI reduces exact partial sums, in rounds. A persistent sum gets an order of its own. |
-| [How is Python bound?](python.md) | With ctypes, so that one copy serves every Python. Waits are made in short turns, so that Ctrl-C gets through. |
+| [How is Python bound?](python.md) | With ctypes, and a compiled module for the usual calls. Waits are made in short turns, so that Ctrl-C gets through. |
 | [How did PyTorch first use it?](pytorch.md) | Through a process group written in Python, with one thread that waits while the program computes. |
 | [And PyTorch 2?](pytorch-native.md) | Through a native back end, whose gate holds collectives behind callbacks. The wrappers of futures could not go. |
 | [How are PyTorch's groups freed, and what of send, sparse and GPU tensors?](pytorch-groups.md) | A thread frees each group, Gloo carries `send`, and sparse sums are our own. No GPU could be had. |

@@ -1,6 +1,6 @@
 # The Python package
 
-**Decision.** The package uses ctypes, so one copy serves every Python, for about 4 us a call. Waits are made in short turns, so that Ctrl-C gets through.
+**Decision.** The package uses ctypes, and a small compiled module for the usual calls. One copy of each serves every Python. Waits are made in short turns, so that Ctrl-C gets through.
 
 ## ctypes, not an extension module
 A cluster has several Pythons, and the one that CMake finds is often not the user's: on the development machine the first on the path had
@@ -14,7 +14,26 @@ CPU time for an 8-byte allreduce on one rank (three runs on a busy 32-core virtu
 | mpi4py on Open MPI, for comparison | 0.4; up to 0.8 |
 
 So the package adds about 4 us. That is lost in a step of a millisecond, but a loop of tiny collectives would be quicker with mpi4py over the
-shim. An extension on the stable ABI would win most of it back; it was not built.
+shim. Later checks made that 10 us and more.
+
+## A module for the usual calls
+[`quick.cpp`](../python/quick.cpp) takes a call only if it needs nothing but the library, and otherwise declines it. So every refusal, label and stand-in is still written once, in Python.
+It reads arrays by the buffer protocol, so it needs neither NumPy's headers nor a particular Python: the one that was built for 3.11 passes the tests on 3.13.
+
+One rank, one busy core, the best of five loops, in us. Each row of changes includes those above it.
+
+| | blocking sum | `iallreduce` and its wait | blocking halo of six blocks | `ihalo` and its wait |
+|---|--:|--:|--:|--:|
+| ctypes alone | as its request | 20 | as its request | 83 |
+| the module makes blocking calls | 2.0 | 20 | 5.2 | 83 |
+| and starts and ends requests | 2.2 | 5.0 | 4.3 | 7.3 |
+| mpi4py, whose MPI only copies on one rank | 0.8 | 1.0 | | |
+
+In a profile of the blocking sum, the library has 36% of the time, and the interpreter 38%, with the test's own loop. A request's other 3 us are its Python object.
+
+- **A wait that may take long stays in Python.** The module waits for one turn of 0.1 s, and then hands the request over. Waiting on in C would have needed a second copy of the rules for Ctrl-C, for frees by other threads, and for the exit.
+- **A start and a wait are not a blocking call.** Between nodes, the engine's thread naps only between blocking calls. So `lc_block_in_next_start` gives a start the blocking form's path, with a limit. Its gain was not timed by itself.
+- **It has no exceptions,** since Python's exit unwinds a daemon thread that asks for the GIL, and destructors would then touch objects without it.
 
 ## Arrays in the library's memory
 In C, a shared result dies with its communicator and a library buffer with the job. In Python, `total` is still in scope after the `with`
