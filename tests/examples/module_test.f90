@@ -124,6 +124,22 @@ contains
     end do
     call refused(lc_alltoall(comm, in(:2), none), "the input must have")
     call refused(lc_alltoallv(comm, in, counts(:2), out, counts), "one count for each rank")
+    call refuse_unknown_sizes(out, in, [1d0, 2d0], own)
+  end subroutine
+
+  subroutine refuse_unknown_sizes(a, b, terms, sums)
+    complex(c_double_complex) :: a(*), b(*)
+    real(c_double) :: terms(*), sums(*)
+    integer(c_int64_t), parameter :: ones(3) = 1
+    call refused(lc_scatter(comm, a, b, 0), "is not known")
+    call refused(lc_scatterv(comm, a, 0 * ones, b, 0), "is not known")
+    call refused(lc_gather(comm, b, a, 0), "is not known")
+    call refused(lc_gatherv(comm, b, a, ones, 0), "is not known")
+    call refused(lc_alltoall(comm, b, a), "is not known")
+    call refused(lc_alltoallv(comm, b, ones, a, ones), "must have")
+    call refused(lc_sum_terms(comm, terms, sums(:1)), "is not known")
+    call refused(lc_sum_terms(comm, terms(:2), sums), "must be known")
+    call refused(lc_save(comm, b), "is not known")
   end subroutine
 
 end program

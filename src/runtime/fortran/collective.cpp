@@ -244,7 +244,11 @@ struct Preparation {
     BlockCall call{.purpose = purpose, .type = type_of(arguments), .root = arguments.root};
     // An array that is too long or too short for that count is refused below.
     if (purpose == Purpose::kScatter) {
-      call.sent.each = parts_in(blocking ? views.outs[0].count : arguments.count, call.type);
+      const Element element = arguments.element;
+      const uint64_t count =
+          blocking ? Array(views.outs[0], element, "the output").known_bytes() / element.bytes
+                   : arguments.count;
+      call.sent.each = parts_in(count, call.type);
     } else if (function != kAlltoallv) {
       const uint64_t blocks = function == kAlltoall ? group.members.size() : 1;
       call.sent.each = parts_in(in.known_bytes() / arguments.element.bytes / blocks, call.type);
