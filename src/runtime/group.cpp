@@ -27,18 +27,12 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
   for (const Rank local : info.local_ranks())
     local_processes.push_back(process.local_process(members[local]));
   const size_t recovery_bytes = Watchdog::shared_bytes(local_processes.size(), members.size());
-  const uint32_t forced_radix = process.tuning().tree_radix;
-  const uint32_t radix = forced_radix != 0 ? forced_radix : script::usual_radix(*layout);
-  std::shared_ptr<const script::Script> agreement;
-  if (info.scripted.any())
-    agreement =
-        std::make_shared<script::Script>(script::agreement_script(*layout, info.node(), radix));
-  auto memory = std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
-                                                  recovery_bytes, net::body_key_of(roster.key),
-                                                  agreement ? agreement->rows().size() : 0);
+  const size_t rows = info.scripted.any() ? script::most_agreement_rows(*layout, info.node()) : 0;
+  auto memory =
+      std::make_shared<shm::CommMemory>(std::move(place), std::move(local_processes),
+                                        recovery_bytes, net::body_key_of(roster.key), rows);
   memory->ledger().mechanisms().disable(process.tuning().disabled);
-  return std::make_shared<Group>(
-      Group{info, std::move(members), std::move(memory), std::move(agreement), radix, branch});
+  return std::make_shared<Group>(Group{info, std::move(members), std::move(memory), branch});
 }
 
 }  // namespace lc::runtime

@@ -13,8 +13,6 @@ struct Group {
   shm::CommInfo info;
   std::vector<JobRank> members;  // By rank.
   std::shared_ptr<shm::CommMemory> memory;
-  std::shared_ptr<const script::Script> agreement;  // The node's. Null if nothing has a script.
-  uint32_t agreement_radix = 0;
   // Names the ranks that it was last split off with, or is 0. Unlike a split, a shrink keeps it,
   // since those who are left out do not go on.
   uint64_t branch = 0;

@@ -179,16 +179,6 @@ Script agreement_script(const Layout& layout, NodeId self, uint32_t tree_radix) 
   return AgreementBuilder(layout, self, tree_radix).build();
 }
 
-// While reports go straight to the witnesses, sends cost more than a third hop. In a tree, every
-// level costs two hops more.
-uint32_t usual_radix(const Layout& layout) {
-  constexpr uint32_t kRadixOfFewNodes = 2;
-  constexpr uint32_t kRadixOfMany = 6;
-  const bool are_few = layout.node_count() <=
-                       Layout::kMostWitnesses * (kRadixOfFewNodes * layout.fewest_ranks() + 1);
-  return are_few ? kRadixOfFewNodes : kRadixOfMany;
-}
-
 size_t most_agreement_rows(const Layout& layout, NodeId self) {
   const uint32_t widest = std::min(kMostFan, layout.node_count());
   size_t most = 0;

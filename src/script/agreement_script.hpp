@@ -27,9 +27,6 @@ inline constexpr uint32_t kMostReports = protocol::Layout::kMostWitnesses * (kMo
 Script agreement_script(const protocol::Layout& layout, NodeId self,
                         uint32_t tree_radix = protocol::Plan{}.tree_radix);
 
-// The library's.
-uint32_t usual_radix(const protocol::Layout& layout);
-
 // For any radix.
 size_t most_agreement_rows(const protocol::Layout& layout, NodeId self);
 

@@ -242,6 +242,7 @@ class CommMemory {
   script::Board board_of_presums(Seq seq, size_t lines) {
     return board_at(slot(seq).presums, lines, seq);
   }
+  size_t agreement_rows() const { return agreement_rows_; }
   script::Board board_of_agreement(Seq seq) {
     return {
         agreement_lines_.subspan(seq % script::kAgreementsKept * agreement_rows_, agreement_rows_),

@@ -31,8 +31,8 @@ struct OnlyNotes final : script::Carrier {
     require(SlotCarrier::is_note(head), "a message has gone as a frame");
     if (head.label.stage != SlotCarrier::kQuestion) return;
     const NodeId peer = sends.front().to;
-    const script::Script script = SlotCarrier::script_of(
-        group.layout(), group.agreement_radix, peer, head.operation, script::Topic::kPieces);
+    const script::Script script =
+        SlotCarrier::script_of(group.layout(), peer, head.operation, script::Topic::kPieces);
     const std::vector streams = slots::streams_of(script, head.operation, SlotCarrier::kSetBytes);
     carrier.receive_note(SlotCarrier::answer_to(head, peer, streams), {});
   }

@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "script/agreement_script.hpp"
 #include "script/butterfly_script.hpp"
 #include "script/grid_script.hpp"
 
@@ -30,8 +31,7 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
       is_first_(!group_->info.single_node() && group_->local_index() == 0),
       arena_(std::make_shared<Arena>(group_->memory)),
       sums_(memory_, group_->info),
-      short_rooms_(memory_, kShortBlockBytes,
-                   ceil_div(group_->agreement->rows().size(), kMostShortBlocks)),
+      short_rooms_(memory_, kShortBlockBytes, ceil_div(memory_.agreement_rows(), kMostShortBlocks)),
       piece_rooms_(memory_, shm::Rooms::kPieceBlockBytes),
       player_(memory_.ledger(), script::queue_of_rank(group_->local_index())),
       losses_(memory_.ledger()) {
@@ -136,11 +136,22 @@ void CommPlayer::join(const Call& call) {
   play.buffers = &short_buffers_[seq % short_buffers_.size()].emplace(
       memory_, group_->info, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
   play.carrier = this;
-  play.script = group_->agreement;
+  play.script = agreement_for(operation.plan.tree_radix);
   play.board = memory_.board_of_agreement(seq);
   if (slots_) slots_->join(play);
   if (is_first_) losses_.watch(play, play.carrier == this);
   player_.join(std::move(play));
+}
+
+// Another radix may need other connections, and a loss is no time to dial.
+const std::shared_ptr<const script::Script>& CommPlayer::agreement_for(uint16_t radix) {
+  if (radix == radix_) return agreement_;
+  const auto build = [&] {
+    return script::agreement_script(group_->layout(), group_->info.node(), radix);
+  };
+  agreement_ = agreement_scripts_.get(radix, build);
+  if (std::exchange(radix_, radix) != 0 && is_first_ && services_.datagrams) try_connections();
+  return agreement_;
 }
 
 bool CommPlayer::make_presum() {
@@ -265,7 +276,7 @@ void CommPlayer::send_again() noexcept {
 
 // Frames that nobody wants. A cut connection is then found as soon as if it carried everything.
 void CommPlayer::try_connections() {
-  for (const script::Row& row : group_->agreement->rows())
+  for (const script::Row& row : agreement_->rows())
     services_.carrier.send(*this, {.comm = group_->id(), .label = row.label}, {}, row.sends);
 }
 

@@ -130,6 +130,7 @@ class CommPlayer final : script::Carrier {
   void try_connections();
   bool join_posted();
   void join(const Call& call);
+  const std::shared_ptr<const script::Script>& agreement_for(uint16_t radix);
   bool try_to_receive(const script::Head& head, ByteView body, Way way);
   void note_frame(const script::Head& head);
   bool receive_early();
@@ -144,6 +145,9 @@ class CommPlayer final : script::Carrier {
   const bool is_first_;  // Of its node, among several.
   std::shared_ptr<Arena> arena_;
   script::Cache<protocol::Operation> piece_scripts_;
+  script::Cache<uint16_t> agreement_scripts_;
+  std::shared_ptr<const script::Script> agreement_;  // Of the latest play, which has this radix.
+  uint16_t radix_ = 0;
 
   shm::RowSums sums_;
   shm::Rooms short_rooms_;

@@ -61,11 +61,11 @@ slots::Keys SlotCarrier::keys_for(const net::JobKey& job_key, CommId id) {
           net::derive_key(key, "trailers"), net::derive_key(key, "short bodies")};
 }
 
-script::Script SlotCarrier::script_of(const protocol::Layout& layout, uint32_t agreement_radix,
-                                      NodeId node, const protocol::Operation& operation,
-                                      Topic topic) {
-  return topic == Topic::kPieces ? script::grid_script(layout, node, operation)
-                                 : script::agreement_script(layout, node, agreement_radix);
+script::Script SlotCarrier::script_of(const protocol::Layout& layout, NodeId node,
+                                      const protocol::Operation& operation, Topic topic) {
+  return topic == Topic::kPieces
+             ? script::grid_script(layout, node, operation)
+             : script::agreement_script(layout, node, operation.plan.tree_radix);
 }
 
 SlotCarrier::SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,
@@ -104,8 +104,7 @@ void SlotCarrier::attach() {
   poster_ = std::make_unique<slots::Poster>(
       *area_, *keys_, memory_.ledger(), static_cast<slots::Wire&>(*this),
       slots::Poster::Options{group_.info.node(), nodes, slots::Window::for_nodes(nodes),
-                             fabric_.patience,
-                             std::bind_front(script_of, std::cref(layout), group_.agreement_radix),
+                             fabric_.patience, std::bind_front(script_of, std::cref(layout)),
                              std::bind_front(&SlotCarrier::ask_for_stream, this)});
   ++fabric_.posters_made;
   if (fabric_.endpoints < fabric_.most_endpoints) open_endpoint();

@@ -46,9 +46,8 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   static net::JobKey key_for(const net::JobKey& job_key, CommId id);
   static slots::Keys keys_for(const net::JobKey& job_key, CommId id);
   // Any node's, as its players would build it.
-  static script::Script script_of(const protocol::Layout& layout, uint32_t agreement_radix,
-                                  NodeId node, const protocol::Operation& operation,
-                                  script::Topic topic);
+  static script::Script script_of(const protocol::Layout& layout, NodeId node,
+                                  const protocol::Operation& operation, script::Topic topic);
 
   // `reliable` sends frames. All must outlive the carrier.
   SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,

@@ -77,9 +77,8 @@ void SlotCarrier::answer(const Head& question) {
   if (!operation.well_formed() || !operation.is_bulk()) return;
   const NodeId self = group_.info.node();
   const auto build = [&] {
-    return slots::streams_of(
-        script_of(group_.layout(), group_.agreement_radix, self, operation, Topic::kPieces),
-        operation, kSetBytes);
+    return slots::streams_of(script_of(group_.layout(), self, operation, Topic::kPieces), operation,
+                             kSetBytes);
   };
   send_note(question.label.origin, answer_to(question, self, *own_streams_.get(operation, build)));
 }
