@@ -289,7 +289,7 @@ bool Communicator::post_next(Time now) {
   }
   bytes_in_flight_ += operation.bytes();
   if (!request.blocks && !group_->info.single_node() && group_->info.scripted.covers(operation)) {
-    process_->engine().leave_plays();
+    leave_plays();
     memory_.wake_engine(0);
   }
   if (!request.internal && request.number <= awaited_locally_)
@@ -319,6 +319,7 @@ Posted Communicator::post(Request& request, const Operation& operation, Time now
   if (is_scripted && !exchange_.carries(operation)) {
     CommPlayer::Call call = player_->prepare(seq, operation);
     if (parcels != nullptr && parcels->script()) call.exchange = parcels;
+    call.spins = request.blocks && process_->core_budget().own_core;
     rows = call.pieces ? call.pieces->rows().size() : 0;
     process_->engine().players().post(*player_, std::move(call));
   }

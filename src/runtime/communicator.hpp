@@ -127,13 +127,14 @@ class Communicator {
   shm::CoreLoan* loan_of_core();
   WorkScope scope_of_driver(bool idle);
   void watch_only_operation();
-  bool watch_agreement(Spinner& spinner);
+  bool watch_agreement(Spinner& spinner, bool drives);
   template <typename Done>
   void poll_briefly(Done done);
   std::optional<ByteView> small_result_of(const Posted& posted);
   bool only_exchanges() const;
   void set_awake(bool awake);
   void leave_work_to_engine();
+  void leave_plays();  // Needs the mutex.
   void await_locally(const Request& request);
   void leave_unconfirmed();
   bool may_put_off_agreements() const;  // Needs the mutex.

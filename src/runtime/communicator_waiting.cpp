@@ -230,7 +230,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
-    const bool has_turns = !(may_spin && watch_agreement(spinner)) && drives;
+    const bool has_turns = !(may_spin && watch_agreement(spinner, drives)) && drives;
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
     engine_idle = !has_turns ||
@@ -283,7 +283,7 @@ template <typename Step>
 void Communicator::sleep_unless(Step step, bool drives, Duration timeout) {
   set_awake(false);
   if (drives) process_->engine().hand_back();
-  if (player_ && group_->runs_engine()) process_->engine().leave_plays();
+  if (player_) process_->engine().leave_plays();
   memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); }, timeout);
   set_awake(true);
 }
@@ -357,7 +357,10 @@ void Communicator::watch_only_operation() {
 // While only short scripts are in flight, nothing matters until the next commit but their rows and
 // datagrams. This plays them until then, or for a short while. Returns false if the engine's turns
 // are needed too.
-bool Communicator::watch_agreement(Spinner& spinner) {
+//
+// Each request would wake the engine's thread, just when its rank may come to wait. So a rank that
+// waits for one takes a turn of the engine when it is first idle, for the sake of the lease.
+bool Communicator::watch_agreement(Spinner& spinner, bool drives) {
   if (!player_ || group_->info.single_node() || player_->expects_frames()) return false;
   std::unique_lock lock(mutex_);
   const auto is_short_script = [&](const Posted& posted) {
@@ -369,14 +372,18 @@ bool Communicator::watch_agreement(Spinner& spinner) {
   // A request that has completed may be the very one that is awaited.
   const bool may_stay =
       completed_ == 0 && !has_backlog() && process_->core_budget().own_core && !awaits_parcels();
+  bool wants_lease = drives && !in_flight_.front().request->blocks;
   lock.unlock();
   Players& players = process_->engine().players();
   Time now = monotonic_now();
   for (Time limit = now + kLongestPassiveWait; may_stay && now < limit; now = monotonic_now()) {
     if (memory_.ledger().committed() >= seq || players.has_unsent()) break;
-    if (!players.take_turn(now, Players::Caller::kPatientRank)) continue;
-    spinner.note_progress();
-    limit = now + kLongestPassiveWait;
+    if (players.take_turn(now, Players::Caller::kPatientRank)) {
+      spinner.note_progress();
+      limit = now + kLongestPassiveWait;
+    } else if (std::exchange(wants_lease, false) && process_->engine().take_turn(now)) {
+      return false;
+    }
   }
   return !players.has_unsent();
 }
@@ -407,15 +414,24 @@ void Communicator::set_awake(bool awake) {
   if (player_) process_->engine().players().note_waiting(awake);
 }
 
+void Communicator::leave_plays() {
+  const auto is_short = [&](const Posted& posted) {
+    return !group_->info.scripted.covers(posted.operation) ||
+           (!posted.operation.is_bulk() && posted.parcels == nullptr);
+  };
+  ProgressEngine& engine = process_->engine();
+  const bool are_short = !in_flight_.empty() && std::ranges::all_of(in_flight_, is_short);
+  are_short ? engine.leave_short_plays() : engine.leave_plays();
+}
+
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
 // land before any rank has entered its operation.
 void Communicator::leave_work_to_engine() {
-  if (player_) {
-    std::unique_lock lock(mutex_, std::defer_lock);
-    if (group_->info.scripted.halos) lock.lock();
-    const bool puts_off = lock && !in_flight_.empty() && may_put_off_agreements();
+  if (player_ && process_->engine().players().needs_thread()) {
+    const std::lock_guard lock(mutex_);
+    const bool puts_off = !in_flight_.empty() && may_put_off_agreements();
     const Exchanges::PutOff put_off(puts_off ? &player_->exchanges() : nullptr);
-    process_->engine().leave_plays();
+    leave_plays();
   }
   for (uint32_t number = 0; number < group_->info.engines; ++number) {
     if (memory_.header().takes[number].has_unclaimed()) memory_.engine_host(number).wake_engine();

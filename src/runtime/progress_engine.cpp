@@ -74,11 +74,7 @@ ProgressEngine::~ProgressEngine() {
   delist_for_exit();
   if (!thread_.joinable()) return;
   io_threads_.clear();
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  standby_ends_.notify_one();
+  stopping_ = true;
   hand_back();
   deps_.self.wake_engine();
   thread_.join();
@@ -93,10 +89,9 @@ void ProgressEngine::detach(CommId id) { submit({id, nullptr}); }
 
 void ProgressEngine::start() {
   thread_.start("lc-standby", [this] {
-    std::unique_lock lock(mutex_);
-    standby_ends_.wait(lock, [&] { return has_served_ || stopping_; });
+    prepare_thread();
+    stand_by();
     if (!has_served_) return;
-    lock.unlock();
     ::prctl(PR_SET_NAME, "lc-engine");
     run();
   });
@@ -107,11 +102,10 @@ void ProgressEngine::submit(Command command) {
   commands_.push_back(std::move(command));
   commands_waiting_ = true;
   has_served_ = true;
-  standby_ends_.notify_one();
   deps_.self.wake_engine();
 }
 
-void ProgressEngine::run() {
+void ProgressEngine::prepare_thread() const {
   // The thread may use any of the node's cores: its own rank's core is the busy one when that rank
   // is late.
   ::sched_setaffinity(0, sizeof(cpu_set_t), &deps_.core_budget.node_cpus);
@@ -119,6 +113,9 @@ void ProgressEngine::run() {
   // With local completion every core computes, while other nodes wait for what this one has to
   // send.
   prefer_short_time_slices();
+}
+
+void ProgressEngine::run() {
   Spinner spinner(deps_.core_budget.spare_cores, engine::spin_time(deps_.core_budget.spare_cores));
   for (bool naps = false; !stopping_;) {
     const Time now = monotonic_now();
@@ -253,9 +250,15 @@ void ProgressEngine::hand_back() {
 }
 
 void ProgressEngine::leave_plays() {
+  if (!has_served_) return leave_short_plays();
   if (!players_.needs_thread() || lets_plays_wait()) return;
   hand_back();
   wake();
+}
+
+void ProgressEngine::leave_short_plays() {
+  if (players_.has_unsent()) hand_back();
+  if (players_.needs_thread() && (has_served_ || !players_.leave_to_socket())) wake();
 }
 
 // The steps of one engine::Turn.

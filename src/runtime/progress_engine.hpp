@@ -73,6 +73,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   void wake() { deps_.self.wake_engine(); }
   // For a rank that leaves or sleeps. The thread goes on with the plays that need this process.
   void leave_plays();
+  // The same, but a rank that has been driving may soon be back, and keeps its lease.
+  void leave_short_plays();
   Players& players() { return players_; }
   // Before a rank of this process posts an operation: see DriverLease.
   void note_call(bool brief);
@@ -121,6 +123,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool post_io();
 
   void submit(Command command);
+  void prepare_thread() const;
+  void stand_by();
   void run();
   bool work(Spinner& spinner);
   bool has_work() const;
@@ -164,7 +168,6 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   const bool shares_slots_;
 
   std::mutex mutex_;
-  std::condition_variable standby_ends_;
   std::atomic<bool> has_served_ = false;
   std::vector<Command> commands_;
   std::atomic<bool> commands_waiting_ = false;

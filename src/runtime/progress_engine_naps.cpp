@@ -1,9 +1,27 @@
 // How the engine's thread keeps out of the ranks' way between calls: see engine/driver_lease.hpp.
 
+#include <poll.h>
+
 #include "base/clock.hpp"
 #include "runtime/progress_engine.hpp"
 
 namespace lc::runtime {
+
+// It only reads for its rank, while that is away: see scripts/readers.hpp.
+void ProgressEngine::stand_by() {
+  pollfd wakers{.fd = players_.wake_fd(), .events = POLLIN};
+  for (deps_.self.set_engine_asleep(true); !has_served_ && !stopping_;
+       deps_.self.set_engine_asleep(true)) {
+    if (players_.needs_thread()) {
+      deps_.watchdog.await_reading(monotonic_now());
+      if (players_.take_turn(monotonic_now(), Players::Caller::kEngine)) continue;
+    }
+    players_.leave_to_socket();
+    ::poll(&wakers, 1, -1);
+    deps_.self.drain_doorbell();
+  }
+  deps_.self.set_engine_asleep(false);
+}
 
 // Returns whether the thread may nap.
 bool ProgressEngine::work(Spinner& spinner) {

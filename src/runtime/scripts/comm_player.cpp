@@ -3,6 +3,7 @@
 #include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/out_of_memory.hpp"
+#include "runtime/scripts/readers.hpp"
 #include "script/agreement_script.hpp"
 #include "script/butterfly_script.hpp"
 #include "script/grid_script.hpp"
@@ -29,6 +30,7 @@ CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
       memory_(*group_->memory),
       services_(services),
       is_first_(!group_->info.single_node() && group_->local_index() == 0),
+      is_reader_(is_reader(group_->layout(), group_->info.rank)),
       arena_(std::make_shared<Arena>(group_->memory)),
       sums_(memory_, group_->info),
       short_rooms_(memory_, kShortBlockBytes, ceil_div(memory_.agreement_rows(), kMostShortBlocks)),
@@ -51,6 +53,7 @@ void CommPlayer::post(Call call) {
   if (call.exchange != nullptr) exchanges_.note_posted();
   last_posted_ = call.seq;
   if (call.pieces) last_with_pieces_ = call.seq;
+  if (!call.spins) last_unattended_ = call.seq;
   posted_.push(std::move(call));
 }
 
@@ -85,6 +88,7 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
     const auto play = [&] { return slots_ ? slots_->play(player_, reach) : player_.play(reach); };
     while (const std::optional<Action> action = play()) {
       advanced = true;
+      if (!plays_all && services_.datagrams && !exchanges_.are_open()) services_.datagrams->flush();
       tell_others(*action);
       if (!plays_all && !exchanges_.are_open() && !(slots_ && slots_->plays_on())) break;
     }
@@ -122,7 +126,7 @@ void CommPlayer::join(const Call& call) {
   // Or its board would not be free. A single node's ledger may lag.
   LC_CHECK(call.seq <= memory_.ledger().committed() + protocol::kWindow ||
            group_->info.single_node());
-  const auto& [seq, operation, pieces, exchange] = call;
+  const auto& [seq, operation, pieces, exchange, spins] = call;
   script::Play play{.comm = group_->id(), .seq = seq, .operation = operation, .carrier = this};
   if (operation.call.kind == protocol::Kind::kHalo) exchanges_.join(exchange, play, player_);
   if (pieces) {
@@ -189,10 +193,15 @@ void CommPlayer::send(const script::Head& head, const script::Body& body,
     record("sent_", head, sends[i].to, sends[i].to);
   if (takes_datagram(head)) {
     for (const script::Send& send : sends)
-      services_.datagrams->send(group_->engine_of(send.to), head, body.bytes);
+      services_.datagrams->send(receiver_of(head, send.to), head, body.bytes);
   } else if (!is_first_) {
     memory_.wake_engine(0);  // It finds the row on the board.
   }
+}
+
+JobRank CommPlayer::receiver_of(const script::Head& head, NodeId to) const {
+  if (head.seq <= last_unattended_) return group_->engine_of(to);
+  return group_->members[reader_of(group_->layout(), head, to)];
 }
 
 void CommPlayer::record(std::string what, const script::Head& head, NodeId peer, NodeId receiver) {
@@ -331,10 +340,15 @@ bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way
 
 // If a datagram would have done, it was lost, or its sender knows of a loss. A filter may be
 // dropping them all, and each would cost a look's time. The frames that this node now sends tell
-// the others, and all try datagrams again at the same operation.
+// the others, and all try datagrams again at the same operation. But until all local ranks have
+// entered, the datagram may lie in a late one's socket.
 void CommPlayer::note_frame(const script::Head& head) {
   last_with_frames_ = head.seq;
-  if (takes_datagram(head)) memory_.header().frames_through = round_up(head.seq, kRestOfDatagrams);
+  const bool may_be_unread = !is_parcel(head) &&
+                             reader_count(group_->layout(), group_->info.node()) > 1 &&
+                             memory_.ledger().promises().acked < head.seq;
+  if (takes_datagram(head) && !may_be_unread)
+    memory_.header().frames_through = round_up(head.seq, kRestOfDatagrams);
 }
 
 bool CommPlayer::receive_early() {

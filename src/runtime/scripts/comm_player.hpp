@@ -48,6 +48,7 @@ class CommPlayer final : script::Carrier {
     protocol::Operation operation;
     std::shared_ptr<const script::Script> pieces;  // Null for a short operation.
     shm::Exchange* exchange = nullptr;             // Of a halo with other nodes' ranks.
+    bool spins = false;                            // Its rank will wait for it, on its own core.
   };
 
   CommPlayer(std::shared_ptr<const Group> group, Services services);
@@ -68,11 +69,14 @@ class CommPlayer final : script::Carrier {
 
   void post(Call call);
   bool reads_datagrams() const {
-    return services_.datagrams && (is_first_ || exchanges_.are_open());
+    return services_.datagrams && (is_reader_ || exchanges_.are_open());
   }
   bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
   // Otherwise any player of the node can do all that this one could.
-  bool needs_own_process() const { return is_first_ || has_pieces() || exchanges_.are_open(); }
+  bool needs_own_process() const {
+    return is_first_ || has_pieces() || reads_datagrams() || exchanges_.are_open();
+  }
+  bool has_early_messages() const { return early_count_ > 0; }
   // It forgets the plays that have ended, whose memory may then serve again.
   bool is_busy() noexcept;
   void give_up() { has_given_up_ = true; }
@@ -126,6 +130,7 @@ class CommPlayer final : script::Carrier {
 
   void record(std::string what, const script::Head& head, NodeId peer, NodeId receiver);
   bool takes_datagram(const script::Head& head) const;
+  JobRank receiver_of(const script::Head& head, NodeId to) const;
   void send_new_frames();
   void try_connections();
   bool join_posted();
@@ -143,6 +148,7 @@ class CommPlayer final : script::Carrier {
   shm::CommMemory& memory_;
   Services services_;
   const bool is_first_;  // Of its node, among several.
+  const bool is_reader_;
   std::shared_ptr<Arena> arena_;
   script::Cache<protocol::Operation> piece_scripts_;
   script::Cache<uint16_t> agreement_scripts_;
@@ -163,6 +169,7 @@ class CommPlayer final : script::Carrier {
   bool is_half_joined_ = false;  // It stays so if memory runs out, which fails the communicator.
   Seq last_posted_ = 0;
   Seq last_with_pieces_ = 0;
+  Seq last_unattended_ = 0;     // See Call::spins.
   std::vector<Message> early_;  // Those past `early_count_` only keep their memory.
   size_t early_count_ = 0;
   Losses losses_;

@@ -67,6 +67,11 @@ DatagramCarrier::Packet& DatagramCarrier::packet_for(JobRank to, size_t bytes) {
   return packet;
 }
 
+Time DatagramCarrier::time_arrival(Time now) {
+  if (now - none_before_ < kBriefWait) return now;
+  return none_before_ = now - socket_->age_of_latest();
+}
+
 // A lack of memory is one more way of losing a datagram.
 void DatagramCarrier::flush() noexcept {
   for (const Packet& packet : std::span(packets_).first(std::exchange(packets_used_, 0)))

@@ -1,7 +1,7 @@
 #pragma once
 
 // The agreement's quick way. Whoever plays a row sends its message at once, on a socket of its own
-// process. The first rank of each node reads them. A datagram holds heads, each before its body, so
+// process. readers.hpp says who reads them. A datagram holds heads, each before its body, so
 // the messages of one turn share one. It may be lost: see losses.hpp.
 //
 // Every method but `fd` and `fits` needs the mutex of the process's Players.
@@ -41,11 +41,12 @@ class DatagramCarrier {
   template <typename Deliver>
   bool receive(Time now, Deliver deliver) {
     const std::optional<net::DatagramSocket::Datagram> datagram = socket_->receive();
-    if (!datagram) return last_empty_ = now, false;
-    const Time came = now - last_empty_ < kBriefWait ? now : now - socket_->age_of_latest();
+    if (!datagram) return none_before_ = now, false;
+    std::optional<Time> came;
     for (WireReader reader(datagram->bytes); !reader.rest().empty();) {
       script::Head head = get_head(reader);
-      head.content.came = came;
+      if (!came && head.votes == 0) came = time_arrival(now);
+      head.content.came = came.value_or(now);
       const ByteView body = reader.get_raw(head.content.bytes);
       if (!reader.ok() || !fits(head)) break;
       deliver(head, body);
@@ -63,12 +64,13 @@ class DatagramCarrier {
   };
 
   Packet& packet_for(JobRank to, size_t bytes);
+  Time time_arrival(Time now);
 
   std::unique_ptr<net::DatagramSocket> socket_;
   size_t most_bytes_;
   std::vector<Packet> packets_;  // Those not in use keep their memory.
   size_t packets_used_ = 0;
-  Time last_empty_{};
+  Time none_before_{};  // No datagram that waits has come earlier.
 };
 
 }  // namespace lc::runtime

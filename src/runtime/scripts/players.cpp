@@ -64,6 +64,7 @@ void Players::detach(CommId id) {
 void Players::post(CommPlayer& player, CommPlayer::Call call) {
   const std::lock_guard lock(mutex_);
   player.post(std::move(call));
+  if (player.has_early_messages()) may_have_rows_ = true;
   if (std::ranges::find(busy_, &player) == busy_.end()) busy_.push_back(&player);
   note_busy();
 }
@@ -104,13 +105,18 @@ void Players::note_busy() {
 bool Players::take_turn(Time now, Caller caller) {
   if (caller == Caller::kEngine && keeps_thread_out()) return false;
   if (!is_busy() || watchdog_.is_in_quarantine(now)) return false;
-  const std::lock_guard lock(mutex_);
+  // A rank that slept on the mutex would take longer to wake than the holder takes for its turn.
+  const std::unique_lock lock = caller == Caller::kPatientRank
+                                    ? std::unique_lock(mutex_, std::try_to_lock)
+                                    : std::unique_lock(mutex_);
+  if (!lock) return false;
   drop_idle();
   const auto plays = [&](CommPlayer* player) {
     return player->take_turn(reach_of(caller, *player));
   };
   const bool advanced = std::ranges::any_of(busy_, plays) || (reads_ && read_datagram(now));
   flush_datagrams();
+  if (may_have_rows_ != advanced) may_have_rows_ = advanced;
   if (caller == Caller::kEngine && !advanced) has_just_looked_ = false;
   return advanced;
 }
@@ -140,10 +146,20 @@ void Players::flush_datagrams() {
 
 // A socket that is watched costs each of its senders more, and would wake the thread.
 void Players::prepare_to_sleep() {
+  const std::lock_guard lock(wakers_mutex_);
   const bool wanted = reads_ && waiting_ == 0;
   if (wanted == wakes_for_datagrams_) return;
   wanted ? wakers_->add(datagrams_->fd(), EPOLLIN, 0) : wakers_->remove(datagrams_->fd());
   wakes_for_datagrams_ = wanted;
+}
+
+bool Players::leave_to_socket() noexcept {
+  try {
+    prepare_to_sleep();
+    return !may_have_rows_;
+  } catch (const std::exception&) {
+    return false;
+  }
 }
 
 void Players::handle_timeout(Time now) {

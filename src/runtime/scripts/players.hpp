@@ -54,9 +54,12 @@ class Players {
   bool looks_for_losses() const { return looks_for_losses_.load(); }
   // Readable when the engine's thread is to wake up.
   int wake_fd() const { return wakers_ ? wakers_->fd() : doorbell_fd_; }
+  // From now on a datagram makes that so, if it is needed and no rank waits.
+  void prepare_to_sleep();
+  // In place of waking a thread that only reads. Returns false if it has something to do already.
+  bool leave_to_socket() noexcept;
 
   // The rest needs the engine's turn. The last two return nothing if the frame is no script's.
-  void prepare_to_sleep();
   Time poll_timeout() const { return next_look_ < looks_end_ ? next_look_ : kNever; }
   void handle_timeout(Time now);
   // All that may have been lost, at once.
@@ -95,16 +98,19 @@ class Players {
   std::atomic<bool> is_needed_ = false;  // By a busy player: see CommPlayer::needs_own_process.
   std::atomic<bool> reads_ = false;      // Datagrams, for a busy player.
   std::atomic<bool> has_pieces_ = false;
+  std::atomic<bool> may_have_rows_ = false;  // That a message or a row of this process has readied.
   std::atomic<int> waiting_ = 0;
   std::atomic<bool> looks_for_losses_ = false;
   std::deque<Unexpected> unexpected_;
   FrameCarrier frames_;
   const std::unique_ptr<DatagramCarrier> datagrams_;
 
-  // The rest belongs to whoever has the engine's turn.
   const int doorbell_fd_;
+  std::mutex wakers_mutex_;
   std::optional<net::Poller> wakers_;  // The doorbell, and at times the datagrams' socket.
   bool wakes_for_datagrams_ = false;
+
+  // The rest belongs to whoever has the engine's turn.
   bool has_just_looked_ = false;
   Time next_look_{};  // For losses.
   Time looks_end_{};
