@@ -32,7 +32,8 @@ Communicator::Communicator(std::shared_ptr<Process> process,
       exchange_(memory_, group_->info),
       reducer_(memory_, group_->info, process_->paths()),
       stager_(*process_, *group_, exchange_, reducer_, [this](Time now) { return play(now); }),
-      copier_(*group_, exchange_) {
+      copier_(*group_, exchange_),
+      first_shapes_(first_shapes(group_->layout(), process_->tuning(), group_->info.algorithm)) {
   keep_memory_reserve();
   monitor_->begin(starting);
   if (group_->info.scripted.any() && !group_->info.single_node() && group_->local_index() == 0) {
@@ -264,6 +265,7 @@ bool Communicator::post_next(Time now) {
   if (request.next_element == 0) {
     if (request.reads_earlier_output && delivered_ < in_flight_.size()) return false;
     call_shapes_ = memory_.ledger().shapes_for(stager_.last_posted() + 1);
+    if (call_shapes_.front() == protocol::Shape{}) call_shapes_ = first_shapes_;
   }
   Operation operation = plan_operation(request.call, request.next_element, group_->layout(),
                                        process_->tuning(), group_->info.algorithm, call_shapes_,

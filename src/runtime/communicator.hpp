@@ -182,6 +182,7 @@ class Communicator {
   InputStager stager_;
   InputGuard input_guard_;
   ResultCopier copier_;
+  const protocol::Shapes first_shapes_;
   std::shared_ptr<CommPlayer> player_;          // Null unless some operations have scripts.
   std::unique_ptr<protocol::Learner> learner_;  // Likewise, and only the node's first rank has one.
   History history_;

@@ -15,6 +15,7 @@ struct Shape {
   uint8_t upper_radix = 0;
   uint8_t sends_in_hop = 0;  // Zero unless the network has been measured, and is no tunnel.
   bool butterfly = false;    // For an allreduce, in place of the grid.
+  bool in_pieces = false;    // For an allreduce, even if its result could ride on the commit.
 
   auto operator<=>(const Shape&) const = default;
 };

@@ -185,9 +185,10 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   const uint64_t total = call.vector_elements(layout.rank_count());
   operation.count = operation_elements(total - first, operation.element_bytes());
 
-  const bool bulk = operation.bytes() > small_limit_bytes(layout, start, algorithm);
   const size_t size = size_class(total * operation.element_bytes());
   const Shape shape = shapes[size];
+  const bool bulk = (shape.in_pieces && call.kind == Kind::kAllreduce) ||
+                    operation.bytes() > small_limit_bytes(layout, start, algorithm);
   const Tuning tuning = bulk ? fitted_to_nodes(shaped(start, shape), layout) : start;
   Plan& plan = operation.plan;
   plan.tree_radix = tree_radix(tuning, shape);

@@ -1,5 +1,6 @@
 #include "protocol/plan/selector.hpp"
 
+#include "protocol/core/ledger.hpp"
 #include "protocol/core/link_profile.hpp"
 
 namespace lc::protocol {
@@ -14,6 +15,8 @@ constexpr size_t kLeastSamples = 3;
 constexpr size_t kExposedPercentile = 25;
 // A train shows its length only in its last calls.
 constexpr size_t kTrainPercentile = 80;
+// Of the last eight calls. Two or three in flight gain nothing by pieces.
+constexpr int kLeastQueued = 6;
 
 int64_t sample_of(Duration time) { return std::clamp(time, Duration(1), kLongestSample).count(); }
 
@@ -31,10 +34,29 @@ void Selector::observe(const Operation& operation, const Observation& seen,
     for (size_t size = 0; size < kSizeClasses; ++size) choose(size);
   }
   train_.since_entry = Duration(sample_of(train_.since_entry) + sample_of(seen.arrivals.stride));
+  clock_ += Duration(sample_of(seen.arrivals.stride));
   const Call& call = operation.call;
+  if (call.kind == Kind::kAllreduce && operation.bytes() > kSmallBytes &&
+      operation.bytes() <= tuning_.small_bytes)
+    observe_queue(operation.bytes(), seen);
   if (call.kind == Kind::kAllreduce && operation.is_bulk() &&
       operation.elements().end() == call.count)
     observe_call(call.vector_bytes(layout_.rank_count()), seen);
+}
+
+void Selector::observe_queue(uint64_t call_bytes, const Observation& seen) {
+  const size_t size = size_class(call_bytes);
+  History& history = histories_[size];
+  const Duration gap = clock_ - std::exchange(history.entered, clock_);
+  history.queued = history.queued << 1 | (4 * gap.count() < sample_of(seen.since_arrival) ? 1 : 0);
+  shapes_[size].in_pieces = waits_for_window(history);
+}
+
+// The window holds one such result at a time (ledger.hpp), but many calls in pieces. Those take
+// twice the hops, and more of the cores' time than a quick link's round trip.
+bool Selector::waits_for_window(const History& history) const {
+  return round_trip_ && LinkProfile{*round_trip_}.runs_in_software() &&
+         std::popcount(history.queued) >= kLeastQueued;
 }
 
 void Selector::observe_call(uint64_t call_bytes, const Observation& seen) {
@@ -71,6 +93,7 @@ void Selector::choose(size_t size) {
   shapes_[size] =
       choose_shape(call_bytes, history.conditions, current, layout_.node_count(), tuning_);
   shapes_[size].sends_in_hop = LinkProfile{*round_trip_}.runs_in_software() ? 0 : hop_.sends();
+  shapes_[size].in_pieces = waits_for_window(history);
 }
 
 const Selector::History& Selector::history_of(const Operation& operation) const {
@@ -79,6 +102,18 @@ const Selector::History& Selector::history_of(const Operation& operation) const 
 
 Conditions Selector::conditions(const Operation& operation) const {
   return history_of(operation).conditions;
+}
+
+// With the Tuning's pieces, a short vector would go through one node or a few. A longer one is
+// spread well enough.
+Shapes first_shapes(const Layout& layout, const Tuning& tuning, Algorithm algorithm) {
+  constexpr Conditions kOneSwitch{.round_trip = std::chrono::microseconds(50)};
+  Shapes shapes{};
+  if (layout.node_count() == 1 || !tuning.over_sockets || !follows_arrivals(algorithm))
+    return shapes;
+  for (size_t size = 0; size <= size_class(tuning.piece_bytes); ++size)
+    shapes[size] = choose_shape(uint64_t{1} << size, kOneSwitch, {}, layout.node_count(), tuning);
+  return shapes;
 }
 
 }  // namespace lc::protocol

@@ -40,6 +40,9 @@ class Selector {
     RecentSamples<kSamplesKept> margin_ns;  // Of the last node over all others.
     RecentSamples<kSamplesKept> train_bytes;
     Duration usual{0};
+    Duration entered{0};  // The latest, on `clock_`.
+    uint8_t queued =
+        0;  // A bit for each of the latest: whether it followed the one before at once.
     Conditions conditions{};
   };
 
@@ -50,8 +53,10 @@ class Selector {
     Duration since_entry{0};  // ...and the time since that was entered.
   };
 
+  void observe_queue(uint64_t call_bytes, const Observation& seen);
   void observe_call(uint64_t call_bytes, const Observation& seen);
   void choose(size_t size);
+  bool waits_for_window(const History& history) const;
   const History& history_of(const Operation& operation) const;
 
   const Layout& layout_;
@@ -60,7 +65,11 @@ class Selector {
   HopLength hop_;
   std::array<History, kSizeClasses> histories_;
   Train train_;
+  Duration clock_{0};  // The sum of the strides.
   Shapes shapes_{};
 };
+
+// For the calls that are planned before anything has been observed.
+Shapes first_shapes(const Layout& layout, const Tuning& tuning, Algorithm algorithm);
 
 }  // namespace lc::protocol
