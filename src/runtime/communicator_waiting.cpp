@@ -419,15 +419,13 @@ void Communicator::leave_plays() {
     return !group_->info.scripted.covers(posted.operation) ||
            (!posted.operation.is_bulk() && posted.parcels == nullptr);
   };
-  ProgressEngine& engine = process_->engine();
-  const bool are_short = !in_flight_.empty() && std::ranges::all_of(in_flight_, is_short);
-  are_short ? engine.leave_short_plays() : engine.leave_plays();
+  process_->engine().leave_plays(!in_flight_.empty() && std::ranges::all_of(in_flight_, is_short));
 }
 
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
 // land before any rank has entered its operation.
 void Communicator::leave_work_to_engine() {
-  if (player_ && process_->engine().players().needs_thread()) {
+  if (player_ && process_->engine().players().is_busy()) {
     const std::lock_guard lock(mutex_);
     const bool puts_off = !in_flight_.empty() && may_put_off_agreements();
     const Exchanges::PutOff put_off(puts_off ? &player_->exchanges() : nullptr);

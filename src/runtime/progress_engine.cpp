@@ -249,16 +249,14 @@ void ProgressEngine::hand_back() {
   lease_given_back_.wake();
 }
 
-void ProgressEngine::leave_plays() {
-  if (!has_served_) return leave_short_plays();
-  if (!players_.needs_thread() || lets_plays_wait()) return;
-  hand_back();
-  wake();
-}
-
-void ProgressEngine::leave_short_plays() {
-  if (players_.has_unsent()) hand_back();
-  if (players_.needs_thread() && (has_served_ || !players_.leave_to_socket())) wake();
+void ProgressEngine::leave_plays(bool keeps_lease) {
+  if (players_.needs_thread()) {
+    if (lets_plays_wait()) return;
+    if (!keeps_lease || players_.has_unsent()) hand_back();
+    wake();
+  } else if (players_.needs_reader() && !players_.leave_to_socket()) {
+    wake();
+  }
 }
 
 // The steps of one engine::Turn.

@@ -9,7 +9,6 @@
 // Other waiting ranks lend their cores to I/O threads, for which a turn posts its long reads and
 // writes. A turn holds a lock, but those do not.
 
-#include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -72,9 +71,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   // Ends the thread's wait for the network.
   void wake() { deps_.self.wake_engine(); }
   // For a rank that leaves or sleeps. The thread goes on with the plays that need this process.
-  void leave_plays();
-  // The same, but a rank that has been driving may soon be back, and keeps its lease.
-  void leave_short_plays();
+  // With `keeps_lease`, it does so only once that has ended, since the rank may soon be back.
+  void leave_plays(bool keeps_lease = false);
   Players& players() { return players_; }
   // Before a rank of this process posts an operation: see DriverLease.
   void note_call(bool brief);

@@ -12,7 +12,7 @@ void ProgressEngine::stand_by() {
   pollfd wakers{.fd = players_.wake_fd(), .events = POLLIN};
   for (deps_.self.set_engine_asleep(true); !has_served_ && !stopping_;
        deps_.self.set_engine_asleep(true)) {
-    if (players_.needs_thread()) {
+    if (players_.needs_reader()) {
       deps_.watchdog.await_reading(monotonic_now());
       if (players_.take_turn(monotonic_now(), Players::Caller::kEngine)) continue;
     }

@@ -72,10 +72,8 @@ class CommPlayer final : script::Carrier {
     return services_.datagrams && (is_reader_ || exchanges_.are_open());
   }
   bool has_pieces() const { return last_with_pieces_ > memory_.ledger().committed(); }
-  // Otherwise any player of the node can do all that this one could.
-  bool needs_own_process() const {
-    return is_first_ || has_pieces() || reads_datagrams() || exchanges_.are_open();
-  }
+  // Otherwise any player of the node can do all that this one could, but for reading.
+  bool needs_own_process() const { return is_first_ || has_pieces() || exchanges_.are_open(); }
   bool has_early_messages() const { return early_count_ > 0; }
   // It forgets the plays that have ended, whose memory may then serve again.
   bool is_busy() noexcept;

@@ -147,7 +147,7 @@ void Players::flush_datagrams() {
 // A socket that is watched costs each of its senders more, and would wake the thread.
 void Players::prepare_to_sleep() {
   const std::lock_guard lock(wakers_mutex_);
-  const bool wanted = reads_ && waiting_ == 0;
+  const bool wanted = needs_reader();
   if (wanted == wakes_for_datagrams_) return;
   wanted ? wakers_->add(datagrams_->fd(), EPOLLIN, 0) : wakers_->remove(datagrams_->fd());
   wakes_for_datagrams_ = wanted;

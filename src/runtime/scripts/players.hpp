@@ -48,6 +48,8 @@ class Players {
   void note_waiting(bool waits) { waiting_ += waits ? 1 : -1; }
   // Whether something would stand still without the engine's thread.
   bool needs_thread() const { return has_unsent() || (is_needed_.load() && waiting_.load() == 0); }
+  // Whether a datagram would lie unread without it.
+  bool needs_reader() const { return reads_.load() && waiting_.load() == 0; }
   // Whether the calling thread has put off all that is in flight: see Exchanges::PutOff.
   bool are_put_off();
   // Whether this process is the first of its node in some communicator that uses datagrams, or was.
