@@ -61,15 +61,24 @@ std::optional<Outcome> ShortBuffers::reduce(script::RowId /*id*/, const Row& row
     timings.add(timing_of(addend));
     values.push_back(value_of(addend));
   }
-  const ByteView made =
-      operation_.small_result_bytes() == 0 ? ByteView() : sums_.reduce(entries_, row, values);
+  const auto [made, form] = make_value(row, values);
   const Time now = monotonic_now();
-  const Outcome outcome =
-      take_room({static_cast<uint32_t>(made.size() + kSeenBytes), RowSums::form_of(row)});
+  const Outcome outcome = take_room({static_cast<uint32_t>(made.size() + kSeenBytes), form});
   copy_bytes(made, bytes_of(outcome).data());
   const Timing timing = row.reads_inputs() ? time_own_report(now) : timings.at(now);
   std::memcpy(room_of_timing(outcome).data(), &timing, sizeof timing);
   return outcome;
+}
+
+// A lone rank's input is shorter than its partial sum, and costs nothing to make.
+ShortBuffers::Value ShortBuffers::make_value(const Row& row, std::span<const Outcome> addends) {
+  const sum::Form form = RowSums::form_of(row);
+  if (operation_.small_result_bytes() == 0) return {{}, form};
+  if (!row.reads_inputs() || row.ranks > 1 || operation_.call.gathers())
+    return {sums_.reduce(entries_, row, addends), form};
+  const protocol::ElementRange all = operation_.piece(0);
+  return {memory_.at(entries_.input(0, all), all.count * operation_.element_bytes()),
+          sum::Form::kRaw};
 }
 
 Timing ShortBuffers::time_own_report(Time now) {

@@ -26,6 +26,12 @@ class ShortBuffers final : public script::Buffers {
   std::optional<ByteView> decide(const script::Row& row, const script::Outcome& outcome) override;
 
  private:
+  struct Value {
+    ByteView bytes;
+    sum::Form form;
+  };
+
+  Value make_value(const script::Row& row, std::span<const script::Outcome> addends);
   script::Timing time_own_report(Time now);
   script::Outcome take_room(const script::Content& content);
   std::span<std::byte> room_of_timing(const script::Outcome& outcome);

@@ -135,7 +135,7 @@ Scene::Scene(const Options& its_options)
 void Scene::choose_node() {
   const auto build = [&](Part& part, Topic topic, Action wanted) {
     part.script = std::make_shared<const script::Script>(
-        SlotCarrier::script_of(*layout, script::usual_radix(*layout), node, part.operation, topic));
+        SlotCarrier::script_of(*layout, node, part.operation, topic));
     const auto is_wanted = [&](const Row& row) { return row.action == wanted && !row.is_spare(); };
     return std::ranges::any_of(part.script->rows(), is_wanted);
   };
@@ -157,13 +157,11 @@ runtime::Group Scene::group_of(uint32_t local_index) const {
                            .layout = layout,
                            .rank = layout->ranks_on(node)[local_index],
                            .scripted = {true, true}};
-  return {
-      info,
-      {},
-      std::make_shared<shm::CommMemory>(shm::CommMemory::Place{file_}, std::move(processes), 0,
-                                        net::body_key_of(kJobKey), scalar.script->rows().size()),
-      scalar.script,
-      script::usual_radix(*layout)};
+  return {info,
+          {},
+          std::make_shared<shm::CommMemory>(shm::CommMemory::Place{file_}, std::move(processes), 0,
+                                            net::body_key_of(kJobKey),
+                                            script::most_agreement_rows(*layout, node))};
 }
 
 }  // namespace lc::replay
