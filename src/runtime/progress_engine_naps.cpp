@@ -9,6 +9,8 @@ namespace lc::runtime {
 
 // It only reads for its rank, while that is away: see scripts/readers.hpp.
 void ProgressEngine::stand_by() {
+  // Or a rank's turn could drain the doorbell that ends the standby.
+  const std::lock_guard lock(turn_mutex_);
   pollfd wakers{.fd = players_.wake_fd(), .events = POLLIN};
   for (deps_.self.set_engine_asleep(true); !has_served_ && !stopping_;
        deps_.self.set_engine_asleep(true)) {
