@@ -72,6 +72,33 @@ class Job {
   std::optional<Selector> selector_;
 };
 
+TEST(Selector, SendsShortSumsInPiecesOnlyWhileTheyQueueOnALongLink) {
+  for (const Duration round_trip : {kSocketRoundTrip, kTunnelRoundTrip}) {
+    Job job(round_trip, 4, {.small_bytes = kLongestSmallBytes});
+    job.run(20, round_trip, 0us, kKiB);
+    EXPECT_FALSE(job.operation_of(kKiB).is_bulk());
+    job.stride = round_trip / 10;
+    job.run(20, round_trip, 0us, 8);
+    job.run(20, round_trip, 0us, kKiB);
+    EXPECT_EQ(job.operation_of(kKiB).is_bulk(), round_trip == kTunnelRoundTrip);
+    EXPECT_FALSE(job.operation_of(8).is_bulk());
+    job.stride.reset();
+    job.run(4, round_trip, 0us, kKiB);
+    EXPECT_FALSE(job.operation_of(kKiB).is_bulk());
+  }
+}
+
+TEST(Selector, SpreadsAShortVectorBeforeAnythingIsKnown) {
+  const Layout layout = nodes(8, 1);
+  const auto plan = [&](uint64_t bytes, const Shapes& shapes) {
+    return plan_operation(sum_of(bytes), 0, layout, {}, Algorithm::kLatecomer, shapes);
+  };
+  const Shapes first = first_shapes(layout, {}, Algorithm::kLatecomer);
+  EXPECT_EQ(plan(30'000, {}).piece_count(), 1);
+  EXPECT_TRUE(plan(30'000, first).is_butterfly());
+  EXPECT_EQ(plan(4 * kMiB, first), plan(4 * kMiB, {}));
+}
+
 TEST(Selector, NarrowsTheAgreementsTreesWhileASendIsMostOfAHop) {
   Job job(kSocketRoundTrip);
   EXPECT_EQ(job.run_scalars(100, 0), 6);

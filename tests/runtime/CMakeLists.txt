@@ -10,7 +10,8 @@ target_link_libraries(runtime_test PRIVATE latecomer lc_baselines lc_status_tool
 
 lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp LINKS lc_shm)
 lc_test(datagram_carrier LINKS lc_net lc_script
-        SOURCES datagram_carrier_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/scripts/datagram_carrier.cpp)
+        SOURCES datagram_carrier_test.cpp readers_test.cpp
+                ${PROJECT_SOURCE_DIR}/src/runtime/scripts/datagram_carrier.cpp)
 lc_test(shm SOURCES payloads_test.cpp LINKS lc_shm)
 lc_test(domains SOURCES domains_test.cpp LINKS lc_domains lc_test_support)
 lc_test(served SOURCES served_test.cpp LINKS lc_shm)
@@ -209,6 +210,7 @@ if(NOT LATECOMER_SANITIZE)
   target_link_libraries(lost_datagrams_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)
   set(program lost_datagrams_test)
   job_test(lost_datagrams 5 3 "LostDatagrams.*" LATECOMER_TRANSPORT=tcp)
+  job_test(readers 6 3 "Readers.*" LATECOMER_TRANSPORT=tcp)
   job_test(lost_parcels 5 3 "LostParcels.*" LATECOMER_SCRIPTS=halo LATECOMER_TRANSPORT=tcp)
   job_test(lost_vote 2 2 "LostVote.*" LATECOMER_TRANSPORT=tcp)
 

@@ -88,6 +88,46 @@ TEST_F(LostDatagrams, AreSeldomTriedBehindAFilter) {
   EXPECT_GT(sent_since(datagrams - after_the_rest), 0);
 }
 
+// With a core for each rank, the second rank of a node reads too.
+class Readers : public LostDatagrams {
+ protected:
+  // A datagram that lies unread counts as lost, and frames follow. So may any stall of the machine.
+  template <typename Calls>
+  void expect_no_loss(Calls calls) {
+    for (int tries = 0; tries < 10; ++tries) {
+      latecomer::Communicator fresh = comm.dup();
+      sum(fresh, 3);
+      calls(fresh);
+      sum(fresh, 3);
+      const int before = datagrams;
+      sum(fresh, 1);
+      const int sent = datagrams - before;
+      if (sent_since(datagrams - sent) > 0) return;
+    }
+    ADD_FAILURE() << "the agreement has always fallen back on frames";
+  }
+
+  static constexpr auto kManyLooks = 300ms;
+};
+
+TEST_F(Readers, MayComputeWhileOthersWait) {
+  expect_no_loss([&](latecomer::Communicator& among) {
+    if (rank != 1) return sum(among, 1);
+    std::vector<double> vector = input_of(rank, 1);
+    latecomer::Request request = among.iallreduce(vector, vector);
+    std::this_thread::sleep_for(kManyLooks);
+    request.wait();
+    EXPECT_TRUE(vector == total_of(size, 1));
+  });
+}
+
+TEST_F(Readers, MayBeLateOrAsleep) {
+  expect_no_loss([&](latecomer::Communicator& among) {
+    if (rank == size - 1) std::this_thread::sleep_for(kManyLooks);
+    sum(among, 1);
+  });
+}
+
 using LostParcels = LostDatagrams;
 
 // A rank's first datagrams on a communicator are the parcels of its first halo.
