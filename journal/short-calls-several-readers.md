@@ -1,0 +1,3 @@
+# Who reads the datagrams of a short call?
+
+## Times
