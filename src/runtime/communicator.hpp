@@ -195,6 +195,7 @@ class Communicator {
   uint64_t awaited_locally_ = 0;    // The latest call that the user wants as soon as it is ready.
   protocol::Shapes call_shapes_{};  // Of the call that is being posted.
   uint64_t bytes_in_flight_ = 0;
+  Seq last_watched_ = 0;
   std::list<Request> refused_;
   Time oldest_since_{};  // The running time at which the oldest operation became the oldest.
   bool closed_ = false;  // The last barrier has been passed, or none is needed.

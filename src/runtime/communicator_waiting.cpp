@@ -22,6 +22,8 @@ constexpr int kTasksPerStep = 3;
 // A rank that leaves an operation to the last arriver still checks this often for failures and
 // early folds.
 constexpr Duration kLongestPassiveWait = 20us;
+// Most agreements end within this, and one rank of many that yields meanwhile delays them all.
+constexpr Duration kFirstPassiveWait = 80us;
 constexpr int kPollsPerClockRead = 32;
 constexpr Duration kLongestIdleHookDelay = 300us;
 constexpr Duration kLongestSleepWithIdleHook = 500us;
@@ -372,15 +374,20 @@ bool Communicator::watch_agreement(Spinner& spinner, bool drives) {
   // A request that has completed may be the very one that is awaited.
   const bool may_stay =
       completed_ == 0 && !has_backlog() && process_->core_budget().own_core && !awaits_parcels();
-  bool wants_lease = drives && !in_flight_.front().request->blocks;
+  const bool blocks = in_flight_.front().request->blocks;
+  bool wants_lease = drives && !blocks;
+  const bool is_new = std::exchange(last_watched_, seq) != seq;
   lock.unlock();
   Players& players = process_->engine().players();
+  if (blocks) players.take_socket_back();
+  const bool is_patient = is_new && !memory_.header().link_policy.load().needs_cores;
+  const Duration longest = is_patient ? kFirstPassiveWait : kLongestPassiveWait;
   Time now = monotonic_now();
-  for (Time limit = now + kLongestPassiveWait; may_stay && now < limit; now = monotonic_now()) {
+  for (Time limit = now + longest; may_stay && now < limit; now = monotonic_now()) {
     if (memory_.ledger().committed() >= seq || players.has_unsent()) break;
     if (players.take_turn(now, Players::Caller::kPatientRank)) {
       spinner.note_progress();
-      limit = now + kLongestPassiveWait;
+      limit = now + longest;
     } else if (std::exchange(wants_lease, false) && process_->engine().take_turn(now)) {
       return false;
     }

@@ -60,6 +60,10 @@ class Players {
   void prepare_to_sleep();
   // In place of waking a thread that only reads. Returns false if it has something to do already.
   bool leave_to_socket() noexcept;
+  // For a rank that waits. It would take each datagram before the thread, woken, had seen it.
+  void take_socket_back() {
+    if (wakes_for_datagrams_) leave_to_socket();
+  }
 
   // The rest needs the engine's turn. The last two return nothing if the frame is no script's.
   Time poll_timeout() const { return next_look_ < looks_end_ ? next_look_ : kNever; }
@@ -110,7 +114,7 @@ class Players {
   const int doorbell_fd_;
   std::mutex wakers_mutex_;
   std::optional<net::Poller> wakers_;  // The doorbell, and at times the datagrams' socket.
-  bool wakes_for_datagrams_ = false;
+  std::atomic<bool> wakes_for_datagrams_ = false;
 
   // The rest belongs to whoever has the engine's turn.
   bool has_just_looked_ = false;
