@@ -43,6 +43,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. The scripts are still slower than the engine over TCP, and miss their goals. |
 | [How does TCP carry a script?](scripts-over-tcp.md) | Rank i writes to rank i, and on slow links the first rank sends for all. Level with the old path so far. |
 | [What did short scripts need to be the default?](short-scripts-by-default.md) | Frames from the first rank only, and ten repairs. A scalar takes about MPI's time on 32 ranks, and one reader is the largest cost left. |
+| [Who reads the datagrams of a short call?](short-calls-several-readers.md) | Several ranks of a node. Requests had woken the engine for every call. Cores that are shared unknowingly stay slow. |
 | [Do the promises hold under scripts?](scripts-under-faults.md) | In every fault test that was played. Reading found a hang. |
 | [How does a script exchange halos?](halo-script.md) | One parcel each way for every pair of peers, so that a mismatch needs no clock and no balance between nodes. |
 | [All-to-alls, gathers and scatters?](all-to-alls.md) | They are lists for a halo exchange. Without gathering by node they are slower than MPI's. |
