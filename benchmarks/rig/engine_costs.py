@@ -15,6 +15,7 @@ import shlex
 import statistics
 import sys
 import tempfile
+import tomllib
 from pathlib import Path
 
 import fit
@@ -23,6 +24,10 @@ import rank_work
 
 ALGORITHMS = ("latecomer", "grid", "grid-agreed", "binomial", "doubling", "halving")
 AGREED = ("latecomer", "grid-agreed")
+# The library plays halos and short sums from scripts, but the simulator can still give them to the engine.
+# So these keep their stored costs if they never come.
+SCRIPTED_EVENTS = ("send_halo", "receive_halo", "halo_rank", "entry", "arrival", "commit")
+STORED_TABLE = Path(__file__).resolve().parents[2] / "machines/costs/engine.toml"
 # Until each rank has folded nearly every piece once, a fixed schedule's seals are mostly page faults.
 WARMUP_STEPS = 30
 # On a grid, by the slow clock. Beyond this, messages trickle in and waiting ranks go to sleep.
@@ -78,6 +83,9 @@ def analyse(turn_paths: list[Path], work_paths: list[Path], algorithm: str, step
     for end, byte_ns in fit.byte_costs_of(turns).items():
         costs[f"{end}_copies"] = byte_ns / memcpy_ns
         step_us[f"{end}_copies"] = byte_ns * turns[f"bytes_{end}"].sum() / steps / 1e3
+    stored = tomllib.loads(STORED_TABLE.read_text())[algorithm]
+    costs |= {key: stored[key] for key in costs for name in SCRIPTED_EVENTS
+              if per_step[name] == 0 and key in (f"{name}_us", f"{name}_copies")}
     rank_costs, rank_us = rank_work.costs_of(work)
     facts["GB/s for memcpy"] = 1 / memcpy_ns
     facts["us of the engines in a step"] = sum(step_us.values())
@@ -168,6 +176,7 @@ def main():
     print("# What our engines, libfabric transport and ranks cost, from benchmarks/rig/engine_costs.py.")
     print(f"# The middle half of {options.runs} runs, on {options.nodes} nodes in rows of {options.row_nodes},"
           f" with pieces of {options.piece_bytes} bytes and {options.engines} engines.")
+    print("# The costs of the engine's halos and short calls are the earlier table's, unless such calls came.")
     print(f'processor = "{job.processor_name()}"')
     for algorithm in algorithms:
         print_section(algorithm, runs[algorithm])

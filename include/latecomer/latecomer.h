@@ -390,6 +390,23 @@ LC_API lc_status lc_ihalo_tagged(lc_comm* comm, const lc_tagged_send* sends, siz
                                  const lc_tagged_receive* receives, size_t receive_count,
                                  lc_request** request);
 
+/* The same for a receiver that does not know the sizes. It gives each block a capacity, and gets
+ * its length in `*bytes` together with its data: 0 for a block that is skipped. A block that is too
+ * long is a mismatch on all ranks, and none of it is written. Ranks may mix the three forms. */
+typedef struct lc_bounded_receive {
+  int rank;
+  int tag;
+  void* data;
+  uint64_t capacity;
+  uint64_t* bytes;
+} lc_bounded_receive;
+
+LC_API lc_status lc_halo_bounded(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                                 const lc_bounded_receive* receives, size_t receive_count);
+LC_API lc_status lc_ihalo_bounded(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                                  const lc_bounded_receive* receives, size_t receive_count,
+                                  lc_request** request);
+
 /* ---- Checkpoints in memory ---- */
 
 /* A checkpoint has one *part* from each rank. A rank has one checkpoint, whichever communicator

@@ -4,6 +4,7 @@
 // threads and sockets, and the simulator with samples and costs. Nothing here may call back into
 // the engine.
 
+#include "base/check.hpp"
 #include "engine/op_view.hpp"
 #include "engine/task_queue.hpp"
 #include "protocol/core/ledger.hpp"
@@ -26,8 +27,6 @@ class NodeMemory {
   virtual std::optional<ScriptedEntry> look_at_scripted(Seq /*seq*/) { return std::nullopt; }
   // Nothing if no rank has entered `seq` yet, or it is scripted. A view lasts until it is over.
   virtual OpView* find(Seq seq) = 0;
-  // Fills the lists, which are empty, and returns whose they are.
-  virtual Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) = 0;
   // Once all have entered.
   virtual protocol::Arrivals arrivals(Seq seq) = 0;
   virtual std::vector<Rank> absent_ranks(Seq seq) = 0;
@@ -40,10 +39,18 @@ class NodeMemory {
 
   // As in protocol::NodeIo.
   virtual void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) = 0;
-  virtual protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) = 0;
-  virtual void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
-                          uint64_t offset) = 0;
   virtual void committed(Seq seq) = 0;
+
+  // Only the simulators still give a halo to the engine: see journal/halo-script.md. The first
+  // fills the lists, which are empty, and returns whose they are.
+  virtual Rank halo(Seq /*seq*/, uint32_t /*ticket*/, protocol::HaloLists& /*lists*/) {
+    invariant_broken("a halo has no script", __FILE__, __LINE__);
+  }
+  virtual protocol::Payload halo_payload(Seq /*seq*/, uint64_t /*place*/, uint64_t /*bytes*/) {
+    return nullptr;
+  }
+  virtual void store_halo(Seq /*seq*/, Rank /*rank*/, uint32_t /*index*/,
+                          const protocol::Payload& /*payload*/, uint64_t /*offset*/) {}
 };
 
 // The ranks that work while they wait, and the engine's own core.

@@ -51,6 +51,7 @@ bool Participant::acknowledge_next(Time now) {
 bool Participant::commit_alone(Active& active) {
   const Seq seq = active.context.seq();
   if (seq != ledger_.committed() + 1 || ledger_.reusable(seq - 1) + kWindow < seq) return false;
+  retire_script();  // Another process may just have committed it.
   if (!ledger_.acknowledge(seq)) return false;
   ledger_.record_result(seq, {});
   if (agreement_.is_witness() && !ledger_.vote(seq)) return false;

@@ -52,6 +52,10 @@ Duration Supervisor::unseen_age_of_link(Watched& watched, Rank peer, Duration un
 void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Membership& member = watched.member;
   const JobRank process = member.members[peer];
+  const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));
+  // A halo goes to any rank, but only this one tells this process of a queue: see announce_queue.
+  const Rank teller = ranks[member.layout->local_index(member.self) % ranks.size()];
+  if (member.all_ranks_send) detector_.share_answer(process, member.members[teller]);
   const Duration unanswered =
       measure_silence(member, peer, Detector::Contact::kProbes, now).unanswered;
   const Duration limit =
@@ -77,7 +81,6 @@ void Supervisor::check_stalled(Watched& watched, Rank peer, Time now) {
   const Duration gap = unanswered > timing_.silence ? timing_.quick_probe : timing_.probe;
   round_due_at_ = std::min(round_due_at_, now + std::min(gap, left));
   if (unanswered < timing_.indirect || watched.recovery) return;
-  const std::span<const Rank> ranks = member.layout->ranks_on(member.layout->node_of(peer));
   const Rank neighbour = ranks[mix(probes_beside_++) % ranks.size()];
   if (neighbour != peer) detector_.probe_beside(process, member.members[neighbour]);
 }

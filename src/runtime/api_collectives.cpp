@@ -276,3 +276,14 @@ lc_status lc_ihalo_tagged(lc_comm* comm, const lc_tagged_send* sends, size_t sen
                           lc_request** request) {
   return start(__func__, comm, halo(sends, send_count, receives, receive_count), request);
 }
+
+lc_status lc_halo_bounded(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                          const lc_bounded_receive* receives, size_t receive_count) {
+  return run(__func__, comm, halo(sends, send_count, receives, receive_count));
+}
+
+lc_status lc_ihalo_bounded(lc_comm* comm, const lc_tagged_send* sends, size_t send_count,
+                           const lc_bounded_receive* receives, size_t receive_count,
+                           lc_request** request) {
+  return start(__func__, comm, halo(sends, send_count, receives, receive_count), request);
+}

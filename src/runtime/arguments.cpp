@@ -79,7 +79,7 @@ void fill_list(std::vector<Tagged>& list, const Spec* specs, size_t count, const
   [[maybe_unused]] size_t tagged = 0;
   for (const Spec& spec : std::span(specs, count)) {
     int tag = 0;
-    if constexpr (std::is_same_v<Spec, Tagged>) {
+    if constexpr (requires { spec.tag; }) {
       if (spec.rank < 0) continue;
       tag = spec.tag;
       require(tag >= 0 && tag < protocol::kHaloTags, "a halo tag is not from 0 to 32767");
@@ -88,10 +88,32 @@ void fill_list(std::vector<Tagged>& list, const Spec* specs, size_t count, const
                            count <= protocol::halo_ordinal(tag, 0)),
               "a halo list is too long for tags");
     }
-    check_block(spec, group);
-    list.push_back({spec.rank, tag, spec.data, spec.bytes});
+    if constexpr (requires { spec.capacity; }) {
+      list.push_back({spec.rank, tag, spec.data, spec.capacity});
+    } else {
+      list.push_back({spec.rank, tag, spec.data, spec.bytes});
+    }
+    check_block(list.back(), group);
   }
   sort_blocks(list);
+}
+
+// Puts the places for the lengths in the order of the request's list.
+void list_lengths(Request& request, std::span<const lc_bounded_receive> specs) {
+  require(std::ranges::all_of(specs, &lc_bounded_receive::bytes),
+          "the pointer for a length is null");
+  const auto address = [](const auto& block) { return std::pair(block.rank, block.tag); };
+  request.received_bytes.assign(request.receives.size(), nullptr);
+  for (const lc_bounded_receive& spec : specs) {
+    if (spec.rank < 0) {
+      *spec.bytes = 0;
+      continue;
+    }
+    const auto alike = std::ranges::equal_range(request.receives, address(spec), {}, address);
+    const std::span places = std::span(request.received_bytes)
+                                 .subspan(alike.begin() - request.receives.begin(), alike.size());
+    *std::ranges::partition_point(places, std::identity()) = spec.bytes;
+  }
 }
 
 }  // namespace
@@ -186,11 +208,15 @@ void prepare_halo(Request& request, const Group& group, const Send* sends, size_
   std::ranges::sort(extents, {}, &Extent::first);
   const auto clash = std::ranges::adjacent_find(extents, &Extent::overlaps);
   require(clash == extents.end(), "two halo blocks to receive overlap");
+  if constexpr (std::is_same_v<Receive, lc_bounded_receive>)
+    list_lengths(request, {receives, receive_count});
 }
 
 template void prepare_halo(Request&, const Group&, const lc_halo_send*, size_t,
                            const lc_halo_receive*, size_t);
 template void prepare_halo(Request&, const Group&, const lc_tagged_send*, size_t,
                            const lc_tagged_receive*, size_t);
+template void prepare_halo(Request&, const Group&, const lc_tagged_send*, size_t,
+                           const lc_bounded_receive*, size_t);
 
 }  // namespace lc::runtime

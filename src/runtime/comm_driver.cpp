@@ -14,7 +14,6 @@ namespace lc::runtime {
 using protocol::FoldedPiece;
 using protocol::Message;
 using protocol::Payload;
-using shm::HaloTable;
 using shm::TaskBoard;
 
 namespace {
@@ -159,34 +158,6 @@ engine::OpView* CommDriver::find(Seq seq) {
   return op_state;
 }
 
-Rank CommDriver::halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) {
-  const shm::Entry& entry = memory_.entry(seq, ticket);
-  const shm::CommInfo& info = group_->info;
-  const Rank rank = info.local_ranks()[entry.local_index];
-  // Their ranks have just written these lists. The next one's come while this one's are read.
-  const uint32_t end = std::min(ticket + 2, reducer_.op_state(seq)->count_entries());
-  for (uint32_t each = ticket; each < end; ++each)
-    lc::prefetch(memory_.at(memory_.entry(seq, each).input, 1).data(), HaloTable::kUsualBytes);
-  const HaloTable table(memory_, entry.input);
-  halo_receives_.resize(size_t{protocol::kWindow} * memory_.local_ranks());
-  halo_receives(seq, entry.local_index) = table.receives();
-
-  for (uint32_t index = 0; index < table.sends().size(); ++index) {
-    const HaloTable::Item& item = table.sends()[index];
-    if (info.is_local(item.peer)) continue;
-    const uint64_t place = item.data.load().offset;
-    lists.sends.push_back({{rank, item.peer, item.ordinal}, item.bytes, place});
-    if (shm::HaloDigests::has_parts(item.bytes))
-      halo_digests_.add({seq, place, &table.parts()[index]});
-  }
-  for (uint32_t index = 0; index < table.receives().size(); ++index) {
-    const HaloTable::Item& item = table.receives()[index];
-    if (info.is_local(item.peer)) continue;
-    lists.receives.push_back({{item.peer, rank, item.ordinal}, item.bytes, index});
-  }
-  return rank;
-}
-
 protocol::Arrivals CommDriver::arrivals(Seq seq) {
   protocol::Arrivals arrivals = memory_.arrivals(seq);
   arrivals.rank = group_->info.local_ranks()[arrivals.rank];
@@ -223,32 +194,11 @@ void CommDriver::store_result(Seq seq, uint32_t piece, const Payload& payload) {
   memory_.slot(seq).stored.set_by(role_.index, piece);
 }
 
-Payload CommDriver::halo_payload(Seq seq, uint64_t place, uint64_t bytes) {
-  Ref<SharedBlock> block = arena_->view({shm::Address::kBlocks, 0, place}, bytes);
-  block->checksum = halo_digests_.join(memory_.body_key(), seq, place, {block->data, bytes});
-  return block;
-}
-
-void CommDriver::store_halo(Seq seq, Rank rank, uint32_t index, const Payload& payload,
-                            uint64_t offset) {
-  halo_receives(seq, group_->layout().local_index(rank))[index].data.store(
-      SharedBlock::of(payload).address + offset, std::memory_order_release);
-  if (halo_blocks_.empty() || halo_blocks_.back().second != payload)
-    halo_blocks_.emplace_back(seq, payload);
-}
-
 void CommDriver::committed(Seq seq) {
   services_.paths.record({group_->id(), seq, "committed"});
   if (unacknowledged_sends_) unacknowledged_sends_->wake_overdue_stripes();
   const engine::LinkPolicy policy = engine::link_policy(services_.pacer.link());
   if (memory_.header().link_policy.load() != policy) memory_.header().link_policy = policy;
-  halo_digests_.forget(seq);
-  // The ranks cannot have copied the blocks of this very operation yet.
-  if (halo_blocks_.empty() || halo_blocks_.front().first >= seq) return;
-  const Seq copied = memory_.completed_by_all();
-  if (halo_blocks_.front().first > copied) return;
-  for (const auto& block : halo_blocks_) prefetch_for_writing(block.second.get(), 1);
-  std::erase_if(halo_blocks_, [&](const auto& block) { return block.first <= copied; });
 }
 
 // ---- Cores ----

@@ -8,7 +8,6 @@
 #include "runtime/landings.hpp"
 #include "runtime/unacknowledged_sends.hpp"
 #include "runtime/watchdog.hpp"
-#include "shm/halo_table.hpp"
 #include "shm/local_reducer.hpp"
 
 namespace lc::runtime {
@@ -76,16 +75,12 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   bool is_scripted(Seq seq) override { return memory_.is_scripted(seq); }
   std::optional<ScriptedEntry> look_at_scripted(Seq seq) override;
   engine::OpView* find(Seq seq) override;
-  Rank halo(Seq seq, uint32_t ticket, protocol::HaloLists& lists) override;
   protocol::Arrivals arrivals(Seq seq) override;
   std::vector<Rank> absent_ranks(Seq seq) override;
   protocol::Payload input(Seq seq, uint32_t ticket, uint32_t piece) override;
   protocol::Payload partial(Seq seq, uint32_t position, protocol::FoldedPiece folded) override;
   ByteView small_partial(Seq seq, protocol::FoldedPiece folded) override;
   void store_result(Seq seq, uint32_t piece, const protocol::Payload& payload) override;
-  protocol::Payload halo_payload(Seq seq, uint64_t place, uint64_t bytes) override;
-  void store_halo(Seq seq, Rank rank, uint32_t index, const protocol::Payload& payload,
-                  uint64_t offset) override;
   void committed(Seq seq) override;
 
   void prepare_task(uint32_t place, const protocol::ReduceTask& task) override;
@@ -113,10 +108,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
     services_.watchdog.raise(group_->id(), std::move(complaint));
   }
 
-  // Of a rank that has entered that exchange, until it is committed.
-  std::span<shm::HaloTable::Item>& halo_receives(Seq seq, uint32_t local_index) {
-    return halo_receives_[seq % protocol::kWindow * memory_.local_ranks() + local_index];
-  }
   void record(std::string_view direction, NodeId peer, const protocol::Message& message);
 
   std::shared_ptr<const Group> group_;
@@ -131,10 +122,6 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   std::shared_ptr<UnacknowledgedSends> unacknowledged_sends_;
   shm::LocalReducer reducer_;
   std::array<Ref<SharedBlock>, shm::TaskBoard::kPlaces> task_outputs_;
-  std::vector<std::span<shm::HaloTable::Item>> halo_receives_;
-  shm::HaloDigests halo_digests_;  // Of the exchanges that are not committed.
-  // Received halo blocks, until their receivers have copied them.
-  std::vector<std::pair<Seq, protocol::Payload>> halo_blocks_;
   engine::NodeEngine engine_;
   Landings landings_;
 };

@@ -276,9 +276,8 @@ bool Communicator::post_next(Time now) {
                            most_bytes_in_flight_))
     return false;
 
-  if (group_->runs_engine()) {
-    const bool needs_engine = request.call.kind == Kind::kHalo && !group_->info.scripted.halos;
-    process_->engine().note_call(request.blocks && !needs_engine &&
+  if (!group_->info.single_node()) {
+    process_->engine().note_call(request.blocks &&
                                  (!operation.is_bulk() || operation.is_butterfly()));
   }
   // Once it is posted the others may succeed, so there must be room to remember it.
@@ -313,9 +312,9 @@ Posted Communicator::post(Request& request, const Operation& operation, Time now
   const Seq seq = stager_.last_posted() + 1;
   const bool is_scripted = group_->info.scripted.covers(operation);
   shm::Exchange* parcels = nullptr;
-  if (is_scripted && operation.call.kind == Kind::kHalo) {
+  if (operation.call.kind == Kind::kHalo) {
     next_input(request, operation);
-    parcels = &player_->exchanges().open(seq, request.lists());
+    parcels = &player_->exchanges().open(seq, operation.call, request.lists());
   }
   size_t rows = 0;
   if (is_scripted && !exchange_.carries(operation)) {

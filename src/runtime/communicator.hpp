@@ -139,6 +139,8 @@ class Communicator {
   void leave_unconfirmed();
   bool may_put_off_agreements() const;  // Needs the mutex.
   bool awaits_parcels() const;          // Likewise.
+  bool carries_parcels() const;         // Likewise.
+  bool awaits_frames(const Posted& posted) const;
   void send_parcels();
 
   // Each of these needs the mutex, and returns whether it achieved anything.

@@ -47,7 +47,7 @@ void Communicator::run_for(Request& request, Duration patience) {
   enqueue(request);
   lock.unlock();
   wait(request, monotonic_now() + patience);
-  if (group_->runs_engine()) process_->engine().note_return();
+  if (!group_->info.single_node()) process_->engine().note_return();
   if (!request.pending()) return;
   lock.lock();
   leave_to_others();
@@ -74,7 +74,7 @@ void Communicator::run_held(Request& second) {
 
 void Communicator::block_on(Request& request) {
   wait(request);
-  if (group_->runs_engine()) process_->engine().note_return();
+  if (!group_->info.single_node()) process_->engine().note_return();
 }
 
 void Communicator::wait(Request& request, Time limit) {
@@ -130,8 +130,8 @@ void Communicator::wait_local(Request& request, Time limit) {
 // time. So halos that nobody waits for share the messages of the next call that somebody does.
 bool Communicator::may_put_off_agreements() const {
   const CoreBudget& budget = process_->core_budget();
-  return group_->info.scripted.halos && group_->runs_engine() && budget.own_core &&
-         !budget.spare_cores && process_->settings().over_tcp() && !has_backlog() &&
+  return !group_->info.single_node() && budget.own_core && !budget.spare_cores &&
+         process_->settings().over_tcp() && !has_backlog() &&
          in_flight_.size() <= protocol::kWindow / 2 &&
          std::ranges::all_of(in_flight_, &Posted::parcels);
 }
@@ -171,8 +171,7 @@ void Communicator::await_locally(const Request& request) {
 // The user is returning to its computation, and other nodes and ranks still need this rank's part
 // done.
 void Communicator::leave_unconfirmed() {
-  if (group_->runs_engine()) process_->engine().hand_back();
-  if (group_->info.single_node()) memory_.header().wait_queue.wake();
+  group_->info.single_node() ? memory_.header().wait_queue.wake() : process_->engine().hand_back();
 }
 
 void Communicator::agree() {
@@ -214,6 +213,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   const Duration look_period = engine::look_period(group_->local_index(), memory_.local_ranks());
   Time next_look{};
   Time first_sleep = kNever;
+  bool carries = false;  // Its parcels need the engine's turns, though it does not drive.
   const auto step = [&](Time now) {
     const std::lock_guard lock(mutex_);
     const bool looks = now >= next_look;
@@ -226,13 +226,14 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (looks && !advanced) next_look = now + look_period;
     finished = done();
     bytes_left = bytes_in_flight_;
+    carries = may_spin && !drives && carries_parcels();
     if (advanced) spinner.note_progress();
     return advanced || finished;
   };
   set_awake(true);
   while (!finished) {  // NOLINT(bugprone-infinite-loop): step sets it.
     may_spin ? watch_only_operation() : mutex_.let_waiters_in();
-    const bool has_turns = !(may_spin && watch_agreement(spinner, drives)) && drives;
+    const bool has_turns = !(may_spin && watch_agreement(spinner, drives)) && (drives || carries);
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
     engine_idle = !has_turns ||
@@ -250,11 +251,13 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     if (loan) loan->end();
     next_look = {};
     first_sleep = std::min(first_sleep, now);
-    sleep_unless(step, drives, std::min(time_to_sleep(now, now - first_sleep), limit - now));
+    sleep_unless(step, drives || carries,
+                 std::min(time_to_sleep(now, now - first_sleep), limit - now));
   }
   set_awake(false);
   if (loan) loan->end();
-  if (drives && engine::hands_back_to_return(bytes_left)) process_->engine().hand_back();
+  if (carries || (drives && engine::hands_back_to_return(bytes_left)))
+    process_->engine().hand_back();
   if (!group_->info.single_node()) {
     leave_work_to_engine();
   } else if (work_may_be_left && !finished) {
@@ -285,7 +288,7 @@ template <typename Step>
 void Communicator::sleep_unless(Step step, bool drives, Duration timeout) {
   set_awake(false);
   if (drives) process_->engine().hand_back();
-  if (player_) process_->engine().leave_plays();
+  if (!group_->info.single_node()) process_->engine().leave_plays();
   memory_.header().wait_queue.sleep_unless([&] { return step(monotonic_now()); }, timeout);
   set_awake(true);
 }
@@ -367,7 +370,7 @@ bool Communicator::watch_agreement(Spinner& spinner, bool drives) {
   std::unique_lock lock(mutex_);
   const auto is_short_script = [&](const Posted& posted) {
     return !posted.operation.is_bulk() && group_->info.scripted.covers(posted.operation) &&
-           (posted.parcels == nullptr || !posted.parcels->needs_frames());
+           !awaits_frames(posted);
   };
   if (in_flight_.empty() || !std::ranges::all_of(in_flight_, is_short_script)) return false;
   const Seq seq = in_flight_.front().seq;
@@ -392,7 +395,22 @@ bool Communicator::watch_agreement(Spinner& spinner, bool drives) {
       return false;
     }
   }
-  return !players.has_unsent();
+  return !players.has_unsent() && !process_->engine().has_backlog();
+}
+
+// Whether this process has frames of a halo to read or write, and a core of its own for that.
+bool Communicator::carries_parcels() const {
+  if (group_->info.single_node() || !process_->core_budget().own_core) return false;
+  ProgressEngine& engine = process_->engine();
+  return engine.has_backlog() || engine.players().has_unsent() ||
+         std::ranges::any_of(in_flight_, [&](const Posted& each) { return awaits_frames(each); });
+}
+
+// Only its sender knows how a parcel comes. So a rank looks for any that its thread would not see.
+bool Communicator::awaits_frames(const Posted& posted) const {
+  return posted.parcels != nullptr && posted.parcels->has_rows_left() &&
+         (posted.parcels->expects_frames() || player_->expects_frames() ||
+          process_->engine().thread_is_away(monotonic_now()));
 }
 
 // Whether the rank has more to do for a halo than to wait for its commit.
@@ -432,7 +450,7 @@ void Communicator::leave_plays() {
 // Wakes the engine, which may have gone to sleep expecting this rank to make the sums. A body may
 // land before any rank has entered its operation.
 void Communicator::leave_work_to_engine() {
-  if (player_ && process_->engine().players().is_busy()) {
+  if (process_->engine().players().is_busy()) {
     const std::lock_guard lock(mutex_);
     const bool puts_off = !in_flight_.empty() && may_put_off_agreements();
     const Exchanges::PutOff put_off(puts_off ? &player_->exchanges() : nullptr);

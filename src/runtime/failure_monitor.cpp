@@ -51,7 +51,7 @@ void FailureMonitor::begin(bool starting) {
 }
 
 void FailureMonitor::have_served() {
-  if (is_served_ || !group_->runs_engine()) return;
+  if (is_served_ || group_->info.single_node()) return;
   process_.engine().attach(group_);
   is_served_ = true;
 }
@@ -150,7 +150,7 @@ Watchdog::Registration FailureMonitor::registration(bool starting) {
           .on_outcome = on_outcome,
           .on_join_request = [this] { return join_successor(); },
           .last_use = &last_use_,
-          .all_ranks_send = group_->all_ranks_send()};
+          .all_ranks_send = true};
 }
 
 // The watchdog thread must not wait for a program that is shrinking, and may have lost its core.

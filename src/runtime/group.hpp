@@ -29,8 +29,8 @@ struct Group {
     return members[ranks[engine::host_of(number, ranks.size())]];
   }
   uint32_t local_index() const { return layout().local_index(info.rank); }
-  // Otherwise only a node's engines have connections.
-  bool all_ranks_send() const { return info.scripted.long_sums || info.scripted.halos; }
+  // Of pieces. Otherwise only a node's engines do, and the other ranks only their own parcels.
+  bool all_ranks_send() const { return info.scripted.long_sums; }
   bool runs_engine() const {
     return !info.single_node() && (all_ranks_send() || local_index() < info.engines);
   }

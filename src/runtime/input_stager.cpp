@@ -11,7 +11,6 @@
 #include "engine/staging_order.hpp"
 #include "runtime/queued_input.hpp"
 #include "runtime/staging_breaks.hpp"
-#include "shm/halo_table.hpp"
 #include "shm/op_state.hpp"
 
 namespace lc::runtime {
@@ -31,11 +30,6 @@ CachePath staging_route(const Operation& operation, uint32_t local_ranks) {
     return CachePath::kThroughCache;
   return shm::path_to_other_cores(operation.piece(0).count * operation.element_bytes(),
                                   local_ranks);
-}
-
-shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
-  if (!pool) pool = std::make_unique<shm::BlockPool>();
-  return *pool;
 }
 
 // Only an allreduce may read a library buffer in place: having a piece of its result proves that no
@@ -95,9 +89,6 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   if (!shm::fits_entry(operation) && !source.empty())
     input = place_input(seq, request, operation, source);
   const bool staged = input.area == Address::kBlocks;
-  uint64_t halo_balance = 0;
-  if (call.kind == Kind::kHalo && !group_.info.scripted.halos)
-    std::tie(input, halo_balance) = stage_halo(seq, request);
   if (board_rows > 0) piece_stager_.prepare(seq, operation, staged, over_for_engine());
 
   const uint32_t ticket = memory_.slot(seq).tickets.fetch_add(1) % memory_.local_ranks();
@@ -112,8 +103,6 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
     std::memcpy(entry.small_input.data(), source.data(), source.size());
     input = memory_.control_address(&entry.small_input);
   }
-  if (call.kind == Kind::kHalo)
-    std::memcpy(entry.small_input.data(), &halo_balance, sizeof halo_balance);
   entry.operation = operation;
   entry.local_index = local_index_;
   if (engine::may_have_domains(memory_.local_ranks()))
@@ -179,13 +168,10 @@ InputStager::Interval InputStager::since_last_entry(const protocol::Call& call, 
 // Only its completion here shows that order to ThreadSanitizer.
 Seq InputStager::over_for_engine() const {
   const Seq committed = memory_.ledger().committed();
-  if (!group_.info.scripted.any()) return memory_.reusable(committed);
   return memory_.reusable(std::min(committed, memory_.rank_state(local_index_).completed.load()));
 }
 
-Seq InputStager::over_for_all(Seq enough) const {
-  return memory_.reusable(memory_.completed_by_all(enough));
-}
+Seq InputStager::over_for_all() const { return memory_.reusable(memory_.completed_by_all()); }
 
 void InputStager::open(Seq seq, const Operation& operation, size_t board_rows) {
   const bool scripted = group_.info.scripted.covers(operation);
@@ -282,21 +268,6 @@ void InputStager::await_opener(Seq seq) {
     if (memory_.ledger().frozen()) throw Error(LC_ERR_FAILED, "the communicator has failed");
     std::this_thread::yield();
   }
-}
-
-// If every rank read every other's progress, that would grow with the square of their number. So a
-// short table rather takes turns with a second.
-std::pair<Address, uint64_t> InputStager::stage_halo(Seq seq, const Request& request) {
-  const uint64_t bytes = shm::HaloTable::bytes_for_blocks(request.sends);
-  const bool takes_turns = bytes <= kMiB && memory_.local_ranks() > engine::kTeamRanks;
-  const Seq copied = over_for_all(latest_halos_[takes_turns ? 1 : 0]);
-  latest_halos_ = {seq, latest_halos_[0]};
-  const uint64_t table_bytes =
-      shm::HaloTable::bytes_needed(request.sends.size(), request.receives.size());
-  const Address table = made(halo_tables_).lend(memory_.file(), table_bytes, seq, copied).address;
-  const Address blocks = made(halo_staging_).lend(memory_.file(), bytes, seq, copied).address;
-  return {table, shm::HaloTable::write(memory_, group_.info, seq, table, blocks, request.sends,
-                                       request.receives)};
 }
 
 void InputStager::stage_for_script(uint32_t ticket, const std::byte* source) {

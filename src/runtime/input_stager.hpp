@@ -28,7 +28,7 @@ class InputStager {
  private:
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
   Seq over_for_engine() const;
-  Seq over_for_all(Seq enough = UINT64_MAX) const;
+  Seq over_for_all() const;
   // Where the others will find an input that does not fit its entry. It is yet to be staged if that
   // is a block.
   shm::Address place_input(Seq seq, Request& request, const protocol::Operation& operation,
@@ -47,8 +47,6 @@ class InputStager {
   void map_shared_result(Seq seq, uint32_t ticket, const protocol::Operation& operation);
   void await_earlier_openers(Seq seq);
   void await_opener(Seq seq);
-  // Returns its table, and that table's balance.
-  std::pair<shm::Address, uint64_t> stage_halo(Seq seq, const Request& request);
   void stage_for_script(uint32_t ticket, const std::byte* source);
   void stage_pieces(uint32_t ticket, const std::byte* source, protocol::ElementRange given);
   void seal_if_sent(shm::OpState* open, uint32_t position, uint32_t piece, ByteView bytes);
@@ -66,12 +64,9 @@ class InputStager {
   Seq direct_folds_resume_ = 0;
   Time last_entered_ = monotonic_now();
   Duration waited_elsewhere_ = process_.waited_elsewhere();  // As of then.
-  std::array<Seq, 2> latest_halos_{};                        // The newer first.
   Seq completed_by_all_ = 0;                                 // As last seen.
   std::bitset<protocol::kWindow> exchanged_;                 // By slot.
-  shm::BlockPool* staging_ = nullptr;                        // All are made when first needed.
-  std::unique_ptr<shm::BlockPool> halo_staging_;
-  std::unique_ptr<shm::BlockPool> halo_tables_;
+  shm::BlockPool* staging_ = nullptr;                        // Made when first needed.
 };
 
 }  // namespace lc::runtime

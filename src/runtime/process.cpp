@@ -83,7 +83,7 @@ protocol::Tuning tuning_from(const Settings& settings) {
   tuning.row_forced = settings.row_nodes != 0;
   tuning.disabled = protocol::parse_mechanisms(settings.disable);
   tuning.scripted = protocol::Scripted::parse(settings.scripts);
-  tuning.scripted.short_calls = true;
+  tuning.scripted.short_calls = tuning.scripted.halos = true;
   return tuning;
 }
 

@@ -301,6 +301,8 @@ bool ProgressEngine::run_turn(Time now, bool may_sleep) {
   TurnHost host{*this, now, may_sleep};
   engine::Turn turn;
   while (!turn.over()) turn.take_step(host);
+  has_backlog_.store(pacer_.has_envelopes() || transport_->backlog_bytes() > 0,
+                     std::memory_order_relaxed);
   return turn.progressed();
 }
 

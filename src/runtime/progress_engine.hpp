@@ -74,6 +74,10 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   // With `keeps_lease`, it does so only once that has ended, since the rank may soon be back.
   void leave_plays(bool keeps_lease = false);
   Players& players() { return players_; }
+  // Whether it may not be watching the network.
+  bool thread_is_away(Time now) const { return lease_.is_held(now) || lease_.allows_nap(now); }
+  // Whether the latest turn has left frames in the pacer or the transport.
+  bool has_backlog() const { return has_backlog_.load(std::memory_order_relaxed); }
   // Before a rank of this process posts an operation: see DriverLease.
   void note_call(bool brief);
   // After a call that has blocked.
@@ -170,6 +174,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   std::vector<Command> commands_;
   std::atomic<bool> commands_waiting_ = false;
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> has_backlog_ = false;
   std::atomic<uint64_t> flushes_wanted_ = 0;
   std::atomic<uint64_t> flushes_done_ = 0;
   BackgroundThread thread_;

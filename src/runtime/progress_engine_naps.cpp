@@ -35,7 +35,9 @@ bool ProgressEngine::work(Spinner& spinner) {
   const std::lock_guard lock(turn_mutex_);
   try {
     // Between calls, it would spin on the core of a rank that computes.
-    const bool in_the_way = deps_.core_budget.own_core && !deps_.core_budget.spare_cores;
+    // A spare core is for a process that has a driver.
+    const bool in_the_way =
+        deps_.core_budget.own_core && (!deps_.core_budget.spare_cores || drivers_.size() == 0);
     const bool naps = lease_.allows_nap(now) && !has_work();
     if (take_threads_turn(!naps && (has_spun || (in_the_way && !has_work()))))
       spinner.note_progress();

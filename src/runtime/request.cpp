@@ -25,13 +25,16 @@ OwnedRequest new_request() {
 void RecycleRequest::operator()(Request* request) const noexcept {
   std::vector sends = std::move(request->sends);
   std::vector receives = std::move(request->receives);
+  std::vector lengths = std::move(request->received_bytes);
   std::destroy_at(request);
   std::construct_at(request);
   if (std::max(sends.capacity(), receives.capacity()) <= kLongestKeptList) {
     sends.clear();
     receives.clear();
+    lengths.clear();
     request->sends = std::move(sends);
     request->receives = std::move(receives);
+    request->received_bytes = std::move(lengths);
   }
   for (std::atomic<Request*>& spare : spares) {
     Request* none = spare.load(std::memory_order_relaxed);

@@ -86,8 +86,8 @@ struct Posted {
   uint32_t ticket;
   bool exchanged = false;  // Through the SmallExchange, without a ticket.
   uint32_t copied_pieces = 0;
-  uint32_t parts_found = 0;          // Pieces or halo blocks known to be there, or not needed.
-  shm::Exchange* parcels = nullptr;  // Of a halo that has a script.
+  uint32_t parts_found = 0;          // Pieces known to be there, or not needed.
+  shm::Exchange* parcels = nullptr;  // Of a halo.
 };
 
 }  // namespace lc::runtime

@@ -45,7 +45,6 @@ class ResultCopier final : shm::CopiedAtFork {
   void before_fork() noexcept override;
   void after_fork(bool in_child) noexcept override;
   protocol::ElementRange wanted(const protocol::Operation& operation) const;
-  bool has_halo_blocks(Posted& posted);
   bool has_pieces(Posted& posted);
   bool opened_alike(const Posted& posted);
   std::optional<protocol::Arrivals> own_lateness(const Posted& posted);
@@ -57,7 +56,6 @@ class ResultCopier final : shm::CopiedAtFork {
   const std::byte* pieces_of(const Posted& posted);
   void copy_the_rest(const Posted& posted);
   void read_unmapped(const Posted& posted);
-  void copy_halo(const Posted& posted);
   void share(const Posted& posted, ByteView small_result);
 
   const Group& group_;

@@ -2,6 +2,7 @@ lc_component(script
   SOURCES
     agreement_script.cpp
     butterfly_script.cpp
+    crate.cpp
     exchange_script.cpp
     grid_script.cpp
     parcel.cpp

@@ -18,7 +18,7 @@ namespace lc::script {
 
 // What a message tells of its body.
 struct Content {
-  uint32_t bytes = 0;
+  uint64_t bytes = 0;
   sum::Form form = sum::Form::kRaw;
   Checksum digest = kNoChecksum;  // Whoever makes a body seals it, if its carrier needs that.
   // Not on the wire. When it reached this node, if it has waited since: see timings.hpp.

@@ -9,6 +9,9 @@
 // lists, and any mismatch shows at a rank whose node has not acknowledged. That needs no clock, and
 // nothing of the agreement.
 //
+// Its parcels for several ranks of one node may travel as one crate (crate.hpp). One of those ranks
+// reads it for all (shm/dock.hpp). Only the sender chooses, and waits for no other rank to do so.
+//
 // Peers on the rank's own node read each other's parcels where they lie, and have no rows.
 // journal/halo-script.md has the reasons.
 
@@ -21,18 +24,31 @@ namespace lc::script {
 // frame's head. A longer one is a body, like a piece.
 inline constexpr uint64_t kShortParcelBytes = scaled(4 * kKiB) + 256;
 
-// `peers` are on other nodes. Row i is a fold that seals the parcel for the i-th, and sends it.
+// One message of a rank.
+struct Shipment {
+  Rank reader;
+  bool is_crate = false;
+
+  bool operator==(const Shipment&) const = default;
+};
+
+// `peers` are on other nodes. Row i is a fold that seals the i-th shipment, and sends it.
+Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers,
+                       std::span<const Shipment> shipments);
+// Without crates.
 Script exchange_script(const protocol::Layout& layout, Rank self, std::span<const Rank> peers);
 // The row that the i-th peer's parcel fills.
 inline RowId incoming_row(const Script& script, size_t peer) {
-  return script.messages().size() + peer;
+  return script.last_row() - script.messages().size() + peer;
 }
 
 // A parcel's label has the local indices of its two ranks, in place of a piece and a stage.
 Label parcel_label(const protocol::Layout& layout, Rank from, Rank to);
 uint32_t sender_of(Label label);
 uint32_t receiver_of(Label label);
+bool is_crate(const Head& head);
 
+// To a carrier, a crate is a parcel for its reader.
 inline bool is_parcel(const Head& head) { return head.label.topic == Topic::kExchange; }
 inline bool is_short_parcel(const Head& head) {
   return is_parcel(head) && head.content.bytes <= kShortParcelBytes;

@@ -4,12 +4,11 @@ lc_component(shm
     comm_file.cpp
     comm_memory.cpp
     core_loan.cpp
+    dock.cpp
     entries.cpp
     exchange.cpp
     folds.cpp
     gaps.cpp
-    halo_digests.cpp
-    halo_table.cpp
     heap.cpp
     local_process.cpp
     local_reducer.cpp

@@ -13,7 +13,6 @@
 
 #include "base/digest.hpp"
 #include "engine/domain_board.hpp"
-#include "engine/halo_bundles.hpp"
 #include "engine/link_rules.hpp"
 #include "engine/rules.hpp"
 #include "engine/stripe_board.hpp"
@@ -49,16 +48,16 @@ struct SharedHeader {
   protocol::CommStats stats;  // The engine's.
   engine::StripeBoard stripes;
   WaitQueue wait_queue;
-  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;      // A rank waits for a free slot.
-  alignas(kCacheLineBytes) std::atomic<Seq> completed_by_all;  // As somebody has once found it.
+  alignas(kCacheLineBytes) std::atomic<bool> slot_wanted;        // A rank waits for a free slot.
+  alignas(kCacheLineBytes) std::atomic<Seq> completed_by_all;    // As somebody has once found it.
+  alignas(kCacheLineBytes) std::atomic<uint64_t> crates_landed;  // See dock.hpp.
   // A hint, on a single node: this operation's last arriver has gone off without folding it.
   alignas(kCacheLineBytes) std::atomic<Seq> left_to_others;
   alignas(kCacheLineBytes) std::atomic<engine::LinkPolicy> link_policy;  // As of the last commit.
   std::atomic<Seq> frames_through;  // Up to here, no script sends datagrams.
   // Zero, or one more than the node whose message came damaged. The next script's report takes it.
   std::atomic<NodeId> damaged_by;
-  std::atomic<Address> halo_area;  // Of all teams' bundles. Zero until a rank needs it.
-  std::atomic<Address> slot_area;  // Likewise: see slots/area.hpp.
+  std::atomic<Address> slot_area;  // Zero until a rank needs it: see slots/area.hpp.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
@@ -69,7 +68,6 @@ struct SharedHeader {
 // See engine/teams.hpp.
 struct alignas(2 * kCacheLineBytes) Team {
   std::atomic<uint32_t> awake;  // Waiting ranks that look for work.
-  alignas(2 * kCacheLineBytes) engine::HaloBundles halo_bundles;
 };
 
 // A single node has no engine to keep statistics, so each rank counts the times that it was last.
@@ -93,10 +91,16 @@ struct alignas(kCacheLineBytes) RankState {
 
   struct Halo {
     std::atomic<Seq> seq;  // Stored last.
-    Address table;         // Or its Outbox.
+    Address outbox;
   };
   alignas(kCacheLineBytes) std::array<Halo, protocol::kWindow> halos;  // By slot.
-  alignas(kCacheLineBytes) int64_t in_mpi_since_ns;                    // See lc_mpi_wait_word.
+  struct Dock {
+    std::atomic<Seq> seq;  // Stored last.
+    std::atomic<Address> newest;
+  };
+  alignas(kCacheLineBytes) std::array<Dock, protocol::kWindow> docks;  // Likewise: see dock.hpp.
+  alignas(kCacheLineBytes) std::atomic<bool> wants_bell;
+  alignas(kCacheLineBytes) int64_t in_mpi_since_ns;  // See lc_mpi_wait_word.
 };
 
 // It follows its entries, and its long arrays come last, so that a call touches few pages.
@@ -139,12 +143,12 @@ struct alignas(2 * kCacheLineBytes) Entry {
   uint32_t domain;
   std::atomic<uint32_t> ready_pieces;   // Of `input`, in the node's PieceOrder.
   std::atomic<uint32_t> passed_pieces;  // See engine/op_view.hpp.
-  Address input;                 // The rank's part of the operation's elements, or its HaloTable.
-  protocol::ElementRange given;  // Which part that is.
+  Address input;                        // The rank's part of the operation's elements.
+  protocol::ElementRange given;         // Which part that is.
   Time entered;
   Duration stride;  // For these two, see protocol/core/arrivals.hpp.
   Duration excused;
-  std::array<std::byte, protocol::kSmallBytes> small_input;  // For a halo, its table's balance.
+  std::array<std::byte, protocol::kSmallBytes> small_input;
   Address ring;  // These two are for a long sum that has a script.
   script::Giver giver;
 };

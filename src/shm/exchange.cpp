@@ -1,7 +1,11 @@
 #include "shm/exchange.hpp"
 
-#include "base/error.hpp"
+#include <cstring>
+#include <numeric>
+
+#include "base/check.hpp"
 #include "base/hash.hpp"
+#include "script/crate.hpp"
 #include "shm/payload_writer.hpp"
 #include "shm/rooms.hpp"
 #include "sum/work_timer.hpp"
@@ -13,8 +17,10 @@ using script::Outcome;
 
 namespace {
 
-// A message's head has 32 bits for it.
-constexpr uint64_t kMostRemoteParcelBytes = UINT32_MAX;
+// Beyond this on average, parcels are better read by the cores that copy them out.
+constexpr uint64_t kMostCratedParcelBytes = scaled(64 * kKiB);
+// Beyond this many peers, it matters more that each would take a connection.
+constexpr size_t kMostDirectPeers = 64;
 
 uint64_t in_lines(uint64_t bytes) { return round_up(bytes, kCacheLineBytes); }
 
@@ -44,13 +50,14 @@ std::optional<Complaint> find_local_mismatch(CommMemory& memory, const CommInfo&
 
 // ---- Opening ----
 
-uint64_t Exchange::plan(Seq seq, BlockLists lists) {
+uint64_t Exchange::plan(Seq seq, const protocol::Call& call, BlockLists lists) {
   seq_ = seq;
+  call_ = call;
   outgoing_.clear();
   incoming_.clear();
-  remote_peers_.clear();
+  routes_.peers.clear();
   remotes_.clear();
-  longest_remote_bytes_ = 0;
+  parcels_seen_ = 0;
   uint64_t bytes = 0;
   while (!lists.empty()) {
     const Rank peer = lists.first_peer();
@@ -60,18 +67,84 @@ uint64_t Exchange::plan(Seq seq, BlockLists lists) {
         !blocks.lengths.empty() || std::ranges::any_of(blocks.receives, &lc_tagged_receive::bytes);
     outgoing_.push_back({peer, {.bytes = sent}});
     incoming_.push_back({Incoming::kLocal, is_needed});
-    bytes += in_lines(sent);
-    if (info_.is_local(peer)) continue;
-    if (sent > kMostRemoteParcelBytes)
-      throw Error(LC_ERR_ARGUMENT, "the blocks for one rank of another node must be under 4 GiB");
-    const uint64_t room = std::min(blocks.most_incoming_bytes(), kMostRemoteParcelBytes);
+    if (info_.is_local(peer)) {
+      bytes += in_lines(sent);
+      continue;
+    }
+    const uint64_t room = blocks.most_incoming_bytes();
     incoming_.back().remote = remotes_.size();
-    remote_peers_.push_back(peer);
-    remotes_.push_back({.room = {.bytes = room}});
-    longest_remote_bytes_ = std::max({longest_remote_bytes_, sent, room});
+    routes_.peers.push_back(peer);
+    remotes_.push_back({static_cast<uint32_t>(outgoing_.size() - 1), {.bytes = room}, blocks});
     bytes += in_lines(room);
   }
-  return Outbox::directory_bytes(outgoing_.size()) + bytes;
+  return Outbox::directory_bytes(outgoing_.size()) + bytes + plan_shipments();
+}
+
+// Node by node from the next one on, so that not all send to the same at once. Returns their bytes.
+uint64_t Exchange::plan_shipments() {
+  const protocol::Layout& layout = *info_.layout;
+  const NodeId own = info_.node();
+  const auto node_of = [&](uint32_t remote) { return layout.node_of(routes_.peers[remote]); };
+  sending_order_.resize(remotes_.size());
+  std::iota(sending_order_.begin(), sending_order_.end(), 0);
+  std::ranges::sort(sending_order_, {}, [&](uint32_t remote) {
+    return uint64_t{static_cast<uint32_t>(node_of(remote) - own)} << 32 | remote;
+  });
+  routes_.shipments.clear();
+  cargoes_.clear();
+  longest_remote_bytes_ = 0;
+  for (std::span<const uint32_t> rest = sending_order_; !rest.empty();) {
+    size_t count = 1;
+    while (count < rest.size() && node_of(rest[count]) == node_of(rest[0])) ++count;
+    plan_shipments_to_node(std::exchange(rest, rest.subspan(count)).first(count));
+  }
+  uint64_t bytes = 0;
+  for (const Cargo& cargo : cargoes_) bytes += in_lines(cargo.place.bytes);
+  return bytes;
+}
+
+// In an all-to-all, rank i reads the crates of rank i, so all read as much.
+void Exchange::plan_shipments_to_node(std::span<const uint32_t> remotes) {
+  const uint32_t count = remotes.size();
+  uint64_t sent = 0;
+  for (const uint32_t remote : remotes) sent += parcel_to(remote).bytes;
+  const bool is_crated =
+      count > 1 && (sent <= count * kMostCratedParcelBytes || remotes_.size() > kMostDirectPeers) &&
+      memory_.ledger().mechanisms().try_use(protocol::Mechanism::kMergedMessages);
+  if (is_crated) {
+    const uint32_t reader = remotes[info_.layout->local_index(info_.rank) % count];
+    routes_.shipments.push_back({routes_.peers[reader], true});
+    cargoes_.push_back({count, {.bytes = script::offset_of_entry(count) + sent}});
+  }
+  for (const uint32_t remote : remotes) {
+    if (!is_crated) {
+      routes_.shipments.push_back({routes_.peers[remote]});
+      cargoes_.push_back({1, parcel_to(remote)});
+    }
+    longest_remote_bytes_ =
+        std::max({longest_remote_bytes_, cargoes_.back().place.bytes, remotes_[remote].room.bytes});
+  }
+}
+
+// It is sealed while this core has it in its cache.
+void Exchange::pack(Cargo& cargo, std::span<const uint32_t> remotes) {
+  const std::span<std::byte> bytes = memory_.at(cargo.place.address, cargo.place.bytes);
+  const auto write = [&](uint64_t offset, script::CrateEntry entry) {
+    if (remotes.size() > 1) std::memcpy(&bytes[offset], &entry, sizeof entry);
+  };
+  write(0, {.bytes = remotes.size()});
+  uint64_t offset = remotes.size() > 1 ? script::offset_of_entry(remotes.size()) : 0;
+  for (size_t index = 0; index < remotes.size(); ++index) {
+    const uint32_t remote = remotes[index];
+    ParcelPlace& parcel = parcel_to(remote);
+    parcel.address = cargo.place.address + std::exchange(offset, offset + parcel.bytes);
+    write(script::offset_of_entry(index),
+          {info_.layout->local_index(routes_.peers[remote]), parcel.bytes});
+    pack_parcel(memory_, remotes_[remote].blocks, parcel.address, CachePath::kThroughCache);
+  }
+  if (bytes.size() <= script::kShortParcelBytes) return;
+  const sum::WorkTimer timer(sum::TimedWork::kSeal, bytes.size());
+  cargo.digest = digest_of(memory_.body_key(), bytes);
 }
 
 void Exchange::open(BlockLists lists, Address block, std::shared_ptr<const script::Script> script) {
@@ -83,19 +156,21 @@ void Exchange::open(BlockLists lists, Address block, std::shared_ptr<const scrip
     place.address = std::exchange(rest, rest + in_lines(place.bytes));
   };
   for (size_t peer = 0; peer < outgoing_.size(); ++peer) {
+    const BlockLists blocks = lists.take_first_peer();
+    if (incoming_[peer].remote != Incoming::kLocal) continue;
     ParcelPlace& parcel = outgoing_[peer].parcel;
     cut(parcel);
-    const uint32_t remote = incoming_[peer].remote;
-    // This very core seals and sends what leaves the node.
-    const CachePath path = remote == Incoming::kLocal
-                               ? path_to_other_cores(parcel.bytes, memory_.local_ranks())
-                               : CachePath::kThroughCache;
-    pack_parcel(memory_, lists.take_first_peer(), parcel.address, path);
-    if (remote == Incoming::kLocal) continue;
-    remotes_[remote].outgoing = parcel;
-    cut(remotes_[remote].room);
+    pack_parcel(memory_, blocks, parcel.address,
+                path_to_other_cores(parcel.bytes, memory_.local_ranks()));
   }
-  Outbox::publish(memory_, info_.layout->local_index(info_.rank), seq_, block, outgoing_);
+  // These come last, since this very core is about to send them.
+  std::span<const uint32_t> unpacked = sending_order_;
+  for (Cargo& cargo : cargoes_) {
+    cut(cargo.place);
+    pack(cargo, std::exchange(unpacked, unpacked.subspan(cargo.parcels)).first(cargo.parcels));
+  }
+  for (Remote& remote : remotes_) cut(remote.room);
+  Outbox::publish(memory_, info_.layout->local_index(info_.rank), seq_, call_, block, outgoing_);
   settle_with_local_peers();
   if (script_) ++memory_.slot(seq_).exchanges_unfinished;
 }
@@ -126,7 +201,9 @@ std::optional<ParcelPlace> Exchange::find_parcel(size_t peer) const {
     return received(remote);
   }
   const auto outbox = Outbox::of(memory_, info_.layout->local_index(outgoing_[peer].peer), seq_);
-  return outbox ? std::optional(outbox->parcel_for(info_.rank)) : std::nullopt;
+  // Local completion must not give out the blocks of another call, though the node will not report.
+  if (!outbox || outbox->call() != call_) return std::nullopt;
+  return outbox->parcel_for(info_.rank);
 }
 
 ParcelPlace Exchange::received(size_t remote) const {
@@ -176,17 +253,17 @@ void Exchange::copy_the_rest(BlockLists lists) {
   }
 }
 
-bool Exchange::needs_frames() const {
-  constexpr uint64_t kWrittenAtOnceBytes = 64 * kKiB;
-  return longest_remote_bytes_ >
-         (has_rows_left() ? script::kShortParcelBytes : kWrittenAtOnceBytes);
-}
-
 // ---- The play ----
+
+bool Exchange::has_news() {
+  const auto is_done = [rows = board()](script::RowId row) { return rows.is_done(row); };
+  const size_t parcels = std::ranges::count_if(script_->messages(), is_done);
+  return std::exchange(parcels_seen_, parcels) != parcels;
+}
 
 std::optional<Complaint> Exchange::finish() {
   for (size_t remote = 0; remote < remotes_.size(); ++remote) {
-    if (auto found = compare(memory_, info_.rank, remotes_[remote].outgoing, remote_peers_[remote],
+    if (auto found = compare(memory_, info_.rank, parcel_to(remote), routes_.peers[remote],
                              received(remote)))
       return found;
   }
@@ -196,12 +273,9 @@ std::optional<Complaint> Exchange::finish() {
 
 std::optional<Outcome> Exchange::reduce(script::RowId id, const script::Row& /*row*/,
                                         std::span<const Outcome> /*addends*/) {
-  const auto [address, bytes] = remotes_[id].outgoing;
-  Outcome outcome{{static_cast<uint32_t>(bytes)}, place_of(address)};
-  if (bytes <= script::kShortParcelBytes) return outcome;
-  const sum::WorkTimer timer(sum::TimedWork::kSeal, bytes);
-  outcome.content.digest = digest_of(memory_.body_key(), bytes_of(outcome));
-  return outcome;
+  const Cargo& cargo = cargoes_[id];
+  return Outcome{{.bytes = cargo.place.bytes, .digest = cargo.digest},
+                 place_of(cargo.place.address)};
 }
 
 // A parcel that outgrows its room cannot match, but its lists must tell why.

@@ -30,13 +30,21 @@ std::optional<protocol::Complaint> find_local_mismatch(CommMemory& memory, const
 
 class Exchange final : public script::Buffers {
  public:
+  // All that its script depends on.
+  struct Routes {
+    std::vector<Rank> peers;  // On other nodes.
+    std::vector<script::Shipment> shipments;
+
+    bool operator==(const Routes&) const = default;
+  };
+
   Exchange(CommMemory& memory, const CommInfo& info) : memory_(memory), info_(info) {}
 
   // ---- For the rank ----
 
   // Begins another exchange. Returns the bytes that `open` needs for it.
-  uint64_t plan(Seq seq, BlockLists lists);
-  const std::vector<Rank>& remote_peers() const { return remote_peers_; }
+  uint64_t plan(Seq seq, const protocol::Call& call, BlockLists lists);
+  const Routes& routes() const { return routes_; }
   // Packs the parcels, before the rank enters. `script` is null if there are no remote peers.
   void open(BlockLists lists, Address block, std::shared_ptr<const script::Script> script);
 
@@ -48,14 +56,15 @@ class Exchange final : public script::Buffers {
   void copy_the_rest(BlockLists lists);
   bool has_rows_left() const { return script_ && !board().is_done(script_->last_row()); }
   bool is_copied() const { return std::ranges::none_of(incoming_, &Incoming::is_needed); }
-  // Whether a parcel that is not short may have yet to be written or read.
-  bool needs_frames() const;
+  bool expects_frames() const { return longest_remote_bytes_ > script::kShortParcelBytes; }
 
   // ---- For the player ----
 
   Seq seq() const { return seq_; }
   const std::shared_ptr<const script::Script>& script() const { return script_; }
   script::Board board() const { return {lines_, seq_}; }
+  // Whether more parcels have come since the last call.
+  bool has_news();
   // Once no row is left. It lets the node report, unless it returns what is wrong.
   std::optional<protocol::Complaint> finish();
 
@@ -78,10 +87,21 @@ class Exchange final : public script::Buffers {
     std::optional<Address> matched;
   };
   struct Remote {
-    ParcelPlace outgoing;
+    uint32_t peer;  // Its place among all peers.
     ParcelPlace room;
+    BlockLists blocks;  // Until it is open.
+  };
+  // What a shipment carries: the parcels for the next so many of `sending_order_`.
+  struct Cargo {
+    uint32_t parcels;
+    ParcelPlace place;
+    Checksum digest = kNoChecksum;
   };
 
+  uint64_t plan_shipments();
+  void plan_shipments_to_node(std::span<const uint32_t> remotes);
+  void pack(Cargo& cargo, std::span<const uint32_t> remotes);
+  ParcelPlace& parcel_to(size_t remote) { return outgoing_[remotes_[remote].peer].parcel; }
   void settle_with_local_peers();
   std::optional<ParcelPlace> find_parcel(size_t peer) const;
   ParcelPlace received(size_t remote) const;
@@ -90,10 +110,14 @@ class Exchange final : public script::Buffers {
   CommMemory& memory_;
   const CommInfo& info_;
   Seq seq_ = 0;
+  protocol::Call call_;
   std::vector<Outbox::Item> outgoing_;  // These two are by peer.
   std::vector<Incoming> incoming_;
-  std::vector<Rank> remote_peers_;  // These two are by remote peer.
-  std::vector<Remote> remotes_;
+  Routes routes_;
+  std::vector<Remote> remotes_;          // As its peers.
+  std::vector<Cargo> cargoes_;           // As its shipments.
+  std::vector<uint32_t> sending_order_;  // Of the remotes.
+  size_t parcels_seen_ = 0;
   uint64_t longest_remote_bytes_ = 0;
   std::shared_ptr<const script::Script> script_;
   mutable std::vector<script::Board::Line> lines_;

@@ -5,8 +5,6 @@
 #include <cstring>
 #include <ranges>
 
-#include "shm/halo_table.hpp"
-
 #include "sum/work_timer.hpp"
 
 namespace lc::shm {
@@ -14,7 +12,6 @@ namespace lc::shm {
 using protocol::Complaint;
 
 using protocol::Fold;
-using protocol::Kind;
 using protocol::Operation;
 
 namespace {
@@ -70,12 +67,8 @@ OpState::OpState(CommMemory& memory, const CommInfo& info, Seq seq)
 const std::optional<Complaint>& OpState::complaint() {
   if (!complaint_) complaint_ = entries_.mismatch(info_);
   const Slot& slot = memory_.slot(seq());
-  if (!complaint_ && slot.failed_fold.load() == seq()) {
-    complaint_ =
-        operation().call.kind == Kind::kHalo
-            ? match_local_halo(memory_, info_, seq())
-            : Complaint{LC_CAUSE_ABORTED, {slot.failed_folder}, "an input changed while in use"};
-  }
+  if (!complaint_ && slot.failed_fold.load() == seq())
+    complaint_ = Complaint{LC_CAUSE_ABORTED, {slot.failed_folder}, "an input changed while in use"};
   return complaint_;
 }
 
@@ -88,9 +81,6 @@ std::nullopt_t OpState::fail_fold() {
 }
 
 std::optional<uint32_t> OpState::run(const Fold& fold, OwnInput own, Workspace& workspace) {
-  if (operation().call.kind == Kind::kHalo) {
-    return match_local_halo(memory_, info_, seq()) ? fail_fold() : std::optional(0U);
-  }
   const uint32_t piece = order().piece_at(fold.position);
   if (operation().count == 0 || !is_source(piece)) {
     if (Seal* seal = seal_of(fold)) *seal = {};

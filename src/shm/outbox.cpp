@@ -82,31 +82,31 @@ uint64_t BlockLists::most_incoming_bytes() const {
 
 // ---- The directory ----
 
-void Outbox::publish(CommMemory& memory, uint32_t local_index, Seq seq, Address directory,
-                     std::span<const Item> items) {
-  const uint64_t size = items.size();
-  std::byte* to = memory.at(directory, directory_bytes(size)).data();
-  std::memcpy(to, &size, sizeof size);
-  copy_bytes(std::as_bytes(items), to + sizeof size);
+void Outbox::publish(CommMemory& memory, uint32_t local_index, Seq seq, const protocol::Call& call,
+                     Address directory, std::span<const Item> items) {
+  const Top top{call, items.size()};
+  std::byte* to = memory.at(directory, directory_bytes(top.size)).data();
+  std::memcpy(to, &top, sizeof top);
+  copy_bytes(std::as_bytes(items), to + sizeof top);
   RankState::Halo& notice = notice_of(memory, local_index, seq);
-  notice.table = directory;
+  notice.outbox = directory;
   notice.seq = seq;
 }
 
 std::optional<Outbox> Outbox::of(CommMemory& memory, uint32_t local_index, Seq seq) {
   const RankState::Halo& notice = notice_of(memory, local_index, seq);
-  return notice.seq == seq ? std::optional(Outbox(memory, notice.table)) : std::nullopt;
+  return notice.seq == seq ? std::optional(Outbox(memory, notice.outbox)) : std::nullopt;
 }
 
 Outbox::Outbox(CommMemory& memory, Address directory)
-    : memory_(&memory), directory_(directory), size_(read_value<uint64_t>(memory, directory)) {}
+    : memory_(&memory), directory_(directory), top_(read_value<Top>(memory, directory)) {}
 
 Outbox::Item Outbox::item(size_t index) const {
-  return read_value<Item>(*memory_, directory_ + sizeof size_ + index * sizeof(Item));
+  return read_value<Item>(*memory_, directory_ + sizeof top_ + index * sizeof(Item));
 }
 
 ParcelPlace Outbox::parcel_for(Rank peer) const {
-  for (size_t low = 0, end = size_; low < end;) {
+  for (size_t low = 0, end = size(); low < end;) {
     const size_t middle = std::midpoint(low, end);
     const Item found = item(middle);
     if (found.peer == peer) return found.parcel;

@@ -42,25 +42,31 @@ class Outbox {
   };
 
   static uint64_t directory_bytes(size_t peers) {
-    return round_up(sizeof(uint64_t) + peers * sizeof(Item), kCacheLineBytes);
+    return round_up(sizeof(Top) + peers * sizeof(Item), kCacheLineBytes);
   }
   // `items` are in order of rank, and their parcels have been packed.
-  static void publish(CommMemory& memory, uint32_t local_index, Seq seq, Address directory,
-                      std::span<const Item> items);
+  static void publish(CommMemory& memory, uint32_t local_index, Seq seq, const protocol::Call& call,
+                      Address directory, std::span<const Item> items);
   // Nothing until that rank has published it.
   static std::optional<Outbox> of(CommMemory& memory, uint32_t local_index, Seq seq);
 
-  size_t size() const { return size_; }
+  const protocol::Call& call() const { return top_.call; }
+  size_t size() const { return top_.size; }
   Item item(size_t index) const;
   // It has no bytes if `peer` is not listed.
   ParcelPlace parcel_for(Rank peer) const;
 
  private:
+  struct Top {
+    protocol::Call call;
+    uint64_t size;
+  };
+
   Outbox(CommMemory& memory, Address directory);
 
   CommMemory* memory_;
   Address directory_;
-  uint64_t size_ = 0;
+  Top top_;
 };
 
 // Throws once the communicator has failed, since fresh pages take about a second a gigabyte.

@@ -22,13 +22,17 @@ class Rooms {
 
   // The room lasts until the node has committed `until`, and starts on a cache line.
   Address take(uint64_t bytes, Seq until) {
+    return take(bytes, until, [&] { return memory_.ledger().committed(); });
+  }
+  // The same, until `over()` has reached that.
+  template <typename Over>
+  Address take(uint64_t bytes, Seq until, Over over) {
     Rest& rest = rests_[until % rests_.size()];
     bytes = round_up(bytes, kCacheLineBytes);
     if (rest.until != until || rest.bytes < bytes) {
       if (!pool_) pool_ = &memory_.add_pool();
       const uint64_t size = std::max(least_rooms_ * bytes, block_bytes_);
-      const Seq over = memory_.ledger().committed();
-      rest = {until, pool_->lend(memory_.file(), size, until, over).address, size};
+      rest = {until, pool_->lend(memory_.file(), size, until, over()).address, size};
     }
     rest.bytes -= bytes;
     return std::exchange(rest.address, rest.address + bytes);

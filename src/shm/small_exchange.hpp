@@ -23,9 +23,7 @@ class SmallExchange {
 
   bool in_use() const { return in_use_; }
   bool carries(const protocol::Operation& operation) const {
-    const protocol::Kind kind = operation.call.kind;
-    return in_use_ && (kind != protocol::Kind::kHalo || info_.scripted.halos) &&
-           kind != protocol::Kind::kAllgatherv && operation.first == 0 &&
+    return in_use_ && operation.call.kind != protocol::Kind::kAllgatherv && operation.first == 0 &&
            operation.bytes() <= most_bytes_;
   }
 

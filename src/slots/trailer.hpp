@@ -15,7 +15,7 @@ struct Gist {
   static Gist of(const script::Head& head) {
     return {.digest = head.content.digest,
             .label = head.label,
-            .bytes = head.content.bytes,
+            .bytes = static_cast<uint32_t>(head.content.bytes),
             .ranks = head.ranks,
             .form = head.content.form,
             .votes = head.votes,

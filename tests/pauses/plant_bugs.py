@@ -34,10 +34,11 @@ BUGS = {
     "two openers lend blocks at once": (WRONG_VECTOR, "runtime/input_stager.cpp", "await_earlier_openers(seq);", ""),
     "an entry is published before its input is named": (
         WRONG_VALUE, "runtime/input_stager.cpp", "entry.input = input;", "entry.seq.store(seq); entry.input = input;"),
-    "a halo's table is reused before every rank has read it": (
-        WRONG_HALO, "runtime/input_stager.cpp", "over_for_all(latest_halos_[takes_turns ? 1 : 0])", "over_for_engine()"),
-    "a halo's blocks are dropped at the commit": (
-        WRONG_HALO, "runtime/comm_driver.cpp", "memory_.completed_by_all(); if (halo_blocks_", "seq - 1; if (halo_blocks_"),
+    "an outbox is lent again before its peers have read it": (
+        WRONG_HALO, "runtime/scripts/exchanges.cpp", "memory_.completed_by_all(latest_[takes_turns ? 1 : 0])",
+        "takes_turns ? 0 : memory_.rank_state(group_.local_index()).completed.load()"),
+    "a long crate is dropped at the commit": (
+        WRONG_HALO, "runtime/scripts/frame_carrier.cpp", "seq <= memory.completed_by_all(seq)", "true"),
     "a slot's earlier operation counts as copied": (
         WRONG_VECTOR, "runtime/result_copier.cpp", "if (posted.copied_pieces == 0) copied = {};", ""),
     "a piece is marked as stored before it is": (
@@ -69,11 +70,6 @@ SCRIPT_BUGS = {
         WRONG_VECTOR, "script/player.cpp", "const Outcome outcome{head.content, *place, head.ranks};",
         "const Outcome outcome{head.content, *place, head.ranks}; if (row.yields_result()) play.buffers->keep(row, outcome);"),
 }
-HALO_BUGS = {
-    "an outbox is lent again before its peers have read it": (
-        WRONG_HALO, "runtime/scripts/exchanges.cpp", "memory_.completed_by_all(latest_[takes_turns ? 1 : 0])",
-        "takes_turns ? 0 : memory_.rank_state(group_.local_index()).completed.load()"),
-}
 # These need an abort during one particular pause, and take minutes to find.
 RARE_BUGS = {
     "an output is ready on a frozen node": (
@@ -86,7 +82,7 @@ RARE_BUGS = {
 
 def hunt(name, options):
     """A race may also crash a job, but so may a broken set-up: only the failure that is named for it is a catch."""
-    symptom, *change = (BUGS | SLOT_BUGS | SCRIPT_BUGS | HALO_BUGS | RARE_BUGS)[name]
+    symptom, *change = (BUGS | SLOT_BUGS | SCRIPT_BUGS | RARE_BUGS)[name]
     command = [options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6", "--most-failures", "100"]
     if name in SLOT_BUGS:
         command.append("--slots")
@@ -96,8 +92,6 @@ def hunt(name, options):
         environment = {**os.environ, "LD_PRELOAD": link_planted(options.build, f"lib/{library.name}", change, folder)}
         if name in SCRIPT_BUGS:
             environment["LATECOMER_SCRIPTS"] = "short,long"
-        if name in HALO_BUGS:
-            environment["LATECOMER_SCRIPTS"] = "halo"
         start = time.monotonic()
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
             for line in run.stderr:
@@ -116,7 +110,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000, help="how long to look")
     parser.add_argument("--rare", action="store_true", help="plant the bugs that take long to find")
     options = parser.parse_args()
-    names = RARE_BUGS if options.rare else SLOT_BUGS | SCRIPT_BUGS | HALO_BUGS | BUGS
+    names = RARE_BUGS if options.rare else SLOT_BUGS | SCRIPT_BUGS | BUGS
     with ThreadPoolExecutor(4) as pool:
         sys.exit(not all(list(pool.map(lambda name: hunt(name, options), names))))
 

@@ -155,7 +155,7 @@ class Rig(ProgramTest):
                   mock.patch("fit.costs_of", wraps=fit.costs_of) as fitting):
                 engine_costs.measure(engine_costs.parse_options(), algorithm, 1, self.scratch)
             turns, vectors_per_step = fitting.call_args.args
-            self.assertEqual(turns["halo_rank"].sum(), 2, algorithm)
+            self.assertEqual(turns["vector_entry"].sum(), 2 * vectors_per_step, algorithm)
             self.assertEqual(turns["vector_commit"].sum(), 2 * vectors_per_step, algorithm)
 
     def test_the_simulator_takes_the_table_that_is_measured(self):
@@ -169,6 +169,7 @@ class Rig(ProgramTest):
         self.assertGreater(costs["send_contribution_copies"] + costs["rank_seal_copies"], 0)
         self.assertGreater(costs["receive_result_copies"] + costs["rank_take_copies"], 0)
         self.assertGreater(costs["rank_call_us"], 0)
+        self.assertGreater(costs["halo_rank_us"], 0)
         folder = self.workload("calm", "--ranks", 32, "--steps", 2)
         charged, free = (self.summary_of(run(LATECOMER, "sim", folder, "--machine", "karsvik", "--json",
                                              "--engine-costs", costs)) for costs in (table, "none"))

@@ -149,6 +149,24 @@ TEST_F(LostParcels, AreSentAgainByAnyRank) {
   }
 }
 
+using LostCrates = LostDatagrams;
+
+// Every rank has a crate or a parcel for each of two other nodes.
+TEST_F(LostCrates, AreSentAgainByAnyRank) {
+  for (int loser = 0; loser < size; ++loser) {
+    latecomer::Communicator fresh = comm.dup();
+    const int before = datagrams;
+    lose(0, rank == loser ? 2 : 0);
+    for (int call = 0; call < 3; ++call) {
+      const std::vector in = tabulate(size, [&](size_t to) { return value_of(rank, to) + call; });
+      std::vector<double> out(size);
+      EXPECT_EQ(lc_alltoall(fresh.get(), in.data(), out.data(), 1, LC_FLOAT64), LC_OK);
+      EXPECT_EQ(out, tabulate(size, [&](int from) { return value_of(from, rank) + call; }));
+    }
+    EXPECT_GE(datagrams - before, 2);
+  }
+}
+
 using LostVote = LostDatagrams;
 
 // Node 0's report passes, and its vote does not. It makes no further call until node 1 has

@@ -1,4 +1,4 @@
-// Random halos under LATECOMER_SCRIPTS=halo. Every rank draws the whole job's blocks from one seed,
+// Random halos. Every rank draws the whole job's blocks from one seed,
 // and so knows what it must get.
 
 #include <deque>
@@ -18,6 +18,7 @@ struct Block {
   int to;
   int tag;
   uint64_t bytes;
+  uint64_t capacity;
   uint64_t salt;
 
   std::vector<uint8_t> data() const {
@@ -36,15 +37,17 @@ std::vector<Block> draw_blocks(std::mt19937& random, int size) {
     block.to = random() % size;
     block.tag = random() % 3;
     block.bytes = random() % most;
+    block.capacity = block.bytes + std::array{0, 0, 7, 100'000}[random() % 4];
     block.salt = random();
   }
   return blocks;
 }
 
-// One rank's side of a halo.
+// One rank's side of a halo. With `is_bounded` it gives capacities, and otherwise exact sizes.
 class Halo {
  public:
-  Halo(int rank, const std::vector<Block>& sent, const std::vector<Block>& wanted) {
+  Halo(int rank, const std::vector<Block>& sent, const std::vector<Block>& wanted, bool is_bounded)
+      : is_bounded_(is_bounded) {
     for (const Block& block : sent) {
       if (block.from != rank) continue;
       sends_.push_back(
@@ -52,22 +55,26 @@ class Halo {
     }
     for (const Block& block : wanted) {
       if (block.to != rank) continue;
-      Output& out = outputs_.emplace_back(Output{block, {}});
-      out.room.assign(block.bytes + 1, kUntouched);
-      receives_.push_back({block.from, block.tag, out.room.data(), block.bytes});
+      Output& out = outputs_.emplace_back(Output{block, {}, is_bounded ? UINT64_MAX : block.bytes});
+      out.room.assign(block.capacity + 1, kUntouched);
+      exact_.push_back({block.from, block.tag, out.room.data(), block.bytes});
+      bounded_.push_back({block.from, block.tag, out.room.data(), block.capacity, &out.length});
     }
   }
 
   void start(lc_comm* comm) {
-    EXPECT_EQ(lc_ihalo_tagged(comm, sends_.data(), sends_.size(), receives_.data(),
-                              receives_.size(), &request),
+    EXPECT_EQ(is_bounded_ ? lc_ihalo_bounded(comm, sends_.data(), sends_.size(), bounded_.data(),
+                                             bounded_.size(), &request)
+                          : lc_ihalo_tagged(comm, sends_.data(), sends_.size(), exact_.data(),
+                                            exact_.size(), &request),
               LC_OK);
   }
 
   void check() const {
-    for (const auto& [block, room] : outputs_) {
+    for (const auto& [block, room, length] : outputs_) {
       std::vector<uint8_t> expected = block.data();
       expected.resize(room.size(), kUntouched);
+      EXPECT_EQ(length, block.bytes);
       EXPECT_TRUE(room == expected) << block.bytes << " bytes from rank " << block.from;
     }
   }
@@ -81,12 +88,15 @@ class Halo {
   struct Output {
     Block block;
     std::vector<uint8_t> room;
+    uint64_t length;
   };
 
+  bool is_bounded_;
   std::deque<std::vector<uint8_t>> inputs_;
   std::deque<Output> outputs_;
   std::vector<lc_tagged_send> sends_;
-  std::vector<lc_tagged_receive> receives_;
+  std::vector<lc_tagged_receive> exact_;
+  std::vector<lc_bounded_receive> bounded_;
 };
 
 using Parcels = Job;
@@ -98,7 +108,7 @@ TEST_F(Parcels, BringAnyBlocksHoweverTheyAreAwaited) {
     std::deque<Halo> halos;
     for (size_t left = 1 + shared() % (round % 5 == 0 ? 24 : 4); left > 0; --left) {
       const std::vector<Block> blocks = draw_blocks(shared, size);
-      Halo& halo = halos.emplace_back(rank, blocks, blocks);
+      Halo& halo = halos.emplace_back(rank, blocks, blocks, own() % 2 == 0);
       if (round % 2 == 0) dawdle();
       halo.start(comm.get());
       if (own() % 3 == 0) continue;
@@ -124,11 +134,11 @@ TEST_F(Parcels, ThatDoNotMatchFailEverywhereAndNameBothRanks) {
     const uint64_t bytes = round % 4 < 2 ? 100 : 100'000;
     const int flaw = round % kFlaws;
     if (flaw != kNotSent) sent.push_back({from, to, 9, bytes});
-    if (flaw != kNotWanted) wanted.push_back({from, to, 9, 99});
+    if (flaw != kNotWanted) wanted.push_back({from, to, 9, 0, 99});
 
     latecomer::Communicator doomed = comm.dup();
-    Halo before(rank, sound, sound);
-    Halo flawed(rank, sent, wanted);
+    Halo before(rank, sound, sound, true);
+    Halo flawed(rank, sent, wanted, true);
     dawdle();
     before.start(doomed.get());
     flawed.start(doomed.get());
@@ -144,18 +154,92 @@ TEST_F(Parcels, ThatDoNotMatchFailEverywhereAndNameBothRanks) {
   }
 }
 
+TEST_F(Parcels, GiveASkippedBlockNoLengthAndNeedAPlaceForEach) {
+  uint64_t length = 1;
+  lc_bounded_receive receive{LC_NO_RANK, 0, nullptr, 0, &length};
+  EXPECT_EQ(lc_halo_bounded(comm.get(), nullptr, 0, &receive, 1), LC_OK);
+  EXPECT_EQ(length, 0);
+  receive.bytes = nullptr;
+  EXPECT_EQ(lc_halo_bounded(comm.get(), nullptr, 0, &receive, 1), LC_ERR_ARGUMENT);
+}
+
 // Only a rank that waits for the commit shows that the others' threads take up what was put off.
 TEST_F(Parcels, AreAgreedOnWhileRanksThatCompletedLocallyAreAway) {
   latecomer::Communicator other = comm.dup();
   std::vector<Block> ring(size);
-  for (int from = 0; from < size; ++from) ring[from] = {from, (from + 1) % size, 0, 64};
-  Halo halo(rank, ring, ring);
+  for (int from = 0; from < size; ++from) ring[from] = {from, (from + 1) % size, 0, 64, 64};
+  Halo halo(rank, ring, ring, false);
   halo.start(comm.get());
   EXPECT_EQ(rank == 0 ? lc_wait(&halo.request) : lc_wait_local(halo.request),
             rank == 0 ? LC_OK : LC_READY);
   other.barrier();
   EXPECT_EQ(lc_wait(&halo.request), LC_OK);
   halo.check();
+}
+
+// Rank 0 sends the last node's ranks one crate, which each of them in turn might have to read.
+TEST_F(Parcels, InACrateComeThoughAnotherOfItsReceiversHasNotEntered) {
+  latecomer::Communicator other = comm.dup();
+  for (int round = 0; round < 4; ++round) {
+    const uint64_t bytes = round < 2 ? 64 : 20'000;
+    const int late = size - 1 - round % 2;
+    const std::vector<Block> blocks{{0, size - 2, 0, bytes, bytes, 1},
+                                    {0, size - 1, 0, bytes, bytes, 2}};
+    Halo halo(rank, blocks, blocks, true);
+    if (rank == late) other.barrier();
+    halo.start(comm.get());
+    EXPECT_EQ(lc_wait_local(halo.request), LC_READY);
+    halo.check();
+    if (rank != late) other.barrier();
+    EXPECT_EQ(lc_wait(&halo.request), LC_OK);
+  }
+}
+
+// Whichever of the two reads the crate, the other may have nothing else to wait for.
+TEST_F(Parcels, InACrateThatOneReceiverDoesNotWantFailEverywhere) {
+  for (int round = 0; round < 4; ++round) {
+    const uint64_t bytes = round < 2 ? 64 : 20'000;
+    const std::vector<Block> sent{{0, size - 2, 0, bytes, bytes}, {0, size - 1, 0, bytes, bytes}};
+    latecomer::Communicator doomed = comm.dup();
+    Halo halo(rank, sent, {sent[round % 2]}, false);
+    halo.start(doomed.get());
+    EXPECT_EQ(lc_wait(&halo.request), LC_ERR_FAILED);
+    EXPECT_THAT(lc_last_error(),
+                HasSubstr("from rank 0 to rank " + std::to_string(size - 1 - round % 2)));
+  }
+}
+
+TEST_F(Parcels, ForANodeThatIsInAnotherCallFailEverywhere) {
+  for (int round = 0; round < 4; ++round) {
+    latecomer::Communicator doomed = comm.dup();
+    std::vector<double> in(round < 2 ? size : 100'000);
+    std::vector<double> out(in.size());
+    const bool sums = comm.node(rank) == comm.node(round % 2 * (size - 1)) &&
+                      (rank > 0 || comm.node(size - 1) > 0);
+    EXPECT_EQ(sums
+                  ? lc_allreduce(doomed.get(), in.data(), out.data(), in.size(), LC_FLOAT64, LC_SUM)
+                  : lc_alltoall(doomed.get(), in.data(), out.data(), 1, LC_FLOAT64),
+              LC_ERR_FAILED);
+    EXPECT_EQ(failure_of([&] { doomed.barrier(); }).failure().cause, LC_CAUSE_MISMATCH);
+  }
+}
+
+// Ranks 0 and 1 share a node, and their blocks have the same length.
+TEST_F(Parcels, OfAnotherCallAreNeverReady) {
+  latecomer::Communicator other = comm.dup();
+  const int64_t own = 2;
+  std::vector<double> gathered(size, -1);
+  lc_request* request = nullptr;
+  if (rank == 0) other.barrier();
+  EXPECT_EQ(lc_igather(comm.get(), &own, gathered.data(), 1, rank == 1 ? LC_INT64 : LC_FLOAT64, 0,
+                       &request),
+            LC_OK);
+  if (rank != 0) other.barrier();
+  if (rank == 0) {
+    EXPECT_EQ(lc_wait_local(request), LC_ERR_FAILED);
+  }
+  EXPECT_EQ(lc_wait(&request), LC_ERR_FAILED);
+  EXPECT_EQ(gathered[1], -1);
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ TEST_F(Scripts, PlayShortCallsAndThoseThatTheSettingNames) {
   EXPECT_EQ(count_played("long", 10, sums), 10 * nodes);
 }
 
-TEST_F(Scripts, PlayHalosIfTheSettingNamesThem) {
+TEST_F(Scripts, PlayHalos) {
   const int nodes = comm.node(size - 1) + 1;
   const auto halos = [&](latecomer::Communicator& job) {
     for (int call = 0; call < 10; ++call) {
@@ -79,8 +79,7 @@ TEST_F(Scripts, PlayHalosIfTheSettingNamesThem) {
       EXPECT_EQ(ghost, receive.rank);
     }
   };
-  EXPECT_EQ(count_played("", 10, halos), 0);
-  EXPECT_EQ(count_played("halo", 10, halos), 10 * nodes);
+  EXPECT_EQ(count_played("", 10, halos), 10 * nodes);
 }
 
 // Long enough for rings, where each rank has a core. In the last step nobody is late.

@@ -80,8 +80,12 @@ class Damage {
     protocol::Envelope envelope;
     envelope.message.payload = make_ref<protocol::Block>();
     protocol::MessageParts rest;
-    if (!decode(net::fabric::Parsed::from(view(parts[1]))->head, envelope, rest) ||
-        engine::sending_of(envelope.message) != kind_)
+    const ByteView head = net::fabric::Parsed::from(view(parts[1]))->head;
+    // Of the scripts' frames, only a halo's have bodies here.
+    const bool is_halo =
+        WireReader(head).get<protocol::Stamp>().kind == protocol::Stamp::Kind::kScript;
+    if (is_halo ? kind_ != Event::kSendHalo
+                : !decode(head, envelope, rest) || engine::sending_of(envelope.message) != kind_)
       return write_(endpoint, message, flags);
 
     static Bytes body;
@@ -171,11 +175,13 @@ class Takes : public Job {
 TEST_F(Takes, RanksAndNotEnginesVerifyASteadyStep) {
   latecomer::Communicator node = *comm.split(rank / 2, rank);
   ranks_come_first = true;
-  // On a slow machine an engine always has to help. But addends, results and the longer halo, which
-  // lands in stretches, are each over a third of a step's bytes.
+  // On a slow machine an engine always has to help, and its own rank's halo is left to it. But it
+  // fails if it also verifies the addends, the results or the other rank's longer halo.
   for (const size_t halo_count : {kHaloCount, 10 * kHaloCount}) {
     bool seen = false;
     const auto ranks_did_most = [&] {
+      // That process has no engine, and takes turns only for its own halo.
+      if (rank % 2 == kHolder) verified_by_rank_bytes += verified_by_engine_bytes.exchange(0);
       const uint64_t by_ranks = node.allreduce(verified_by_rank_bytes.exchange(0));
       const uint64_t by_engines = node.allreduce(verified_by_engine_bytes.exchange(0));
       return seen |= by_ranks > 2 * by_engines;

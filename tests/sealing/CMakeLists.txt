@@ -1,5 +1,3 @@
-lc_test(sealing SOURCES halo_digests_test.cpp LINKS lc_shm)
-
 add_executable(makers_seal_test makers_seal_test.cpp ../runtime/job.cpp)
 set_target_properties(makers_seal_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(makers_seal_test PRIVATE latecomer lc_test_support GTest::gmock GTest::gtest_main)

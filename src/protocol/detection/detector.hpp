@@ -79,6 +79,11 @@ class Detector {
   void send_reply(JobRank to);
   // Probes the path to `peer` at another process of its node, whose reply then counts as its own.
   void probe_beside(JobRank peer, JobRank neighbour);
+  // The neighbour's latest answer counts for the peer too.
+  void share_answer(JobRank peer, JobRank neighbour) {
+    const Time answered_at = peek(neighbour).answered_at;
+    peers_[peer].answered_at = std::max(peers_[peer].answered_at, answered_at);
+  }
 
   Silence expect(JobRank peer, CommId comm, Contact contact, Time now);
   // Sends the round's heartbeats.

@@ -25,7 +25,7 @@ struct Scripted {
   bool any() const { return short_calls || long_sums || halos; }
   // What is left of it for one communicator.
   Scripted on(const Layout& layout, Algorithm algorithm) const {
-    if (!follows_arrivals(algorithm)) return {};
+    if (!follows_arrivals(algorithm)) return {.halos = halos};
     return {short_calls && layout.node_count() > 1, long_sums, halos, late_nodes};
   }
   bool covers(const Operation& operation) const {

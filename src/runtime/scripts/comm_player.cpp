@@ -84,6 +84,7 @@ bool CommPlayer::take_turn(Reach reach) noexcept {
   or_complain([&] {
     advanced = join_posted();
     advanced |= receive_early();
+    advanced |= take_from_crates();
     const bool plays_all = last_posted_ > memory_.ledger().committed() + 1 && !has_pieces();
     const auto play = [&] { return slots_ ? slots_->play(player_, reach) : player_.play(reach); };
     while (const std::optional<Action> action = play()) {
@@ -259,7 +260,9 @@ void CommPlayer::look_for_mismatch() noexcept {
 
 // Once the ledger is frozen, the verdict tells every node what it needs.
 bool CommPlayer::look_for_losses() noexcept {
-  if (!services_.datagrams || memory_.ledger().frozen()) return false;
+  if (memory_.ledger().frozen()) return false;
+  or_complain([&] { take_from_crates(); });
+  if (!services_.datagrams) return false;
   bool has_parcels = false;
   or_complain([&] { has_parcels = exchanges_.look_for_losses(reliably_); });
   if (!is_first_ || (losses_.is_settled() && posted_.empty())) return has_parcels;
@@ -297,6 +300,7 @@ void CommPlayer::send_last_frames() noexcept {
 
 script::Player::Admission CommPlayer::admit(const script::Head& head) {
   join_posted();
+  if (is_crate(head)) return {Answer::kLater};
   if (is_parcel(head) && exchanges_.answers_stranger(head, reliably_)) return {Answer::kUnwanted};
   const script::Player::Admission admission = player_.admit(head);
   const bool is_other_call = admission.answer == Answer::kOtherCall;
@@ -328,6 +332,13 @@ void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexc
 
 bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way) {
   LC_CHECK(body.size() == head.content.bytes);
+  if (is_crate(head)) {
+    bool is_new_frame = false;
+    const bool has_landed =
+        exchanges_.land(head, body, way == Way::kFrame ? &is_new_frame : nullptr);
+    if (is_new_frame) note_frame(head);
+    return has_landed;
+  }
   const script::Player::Admission admission = admit(head);
   if (admission.answer != Answer::kWanted) return admission.answer != Answer::kLater;
   if (way == Way::kFrame && head.label.topic != script::Topic::kPieces) note_frame(head);
@@ -336,6 +347,22 @@ bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way
   copy_bytes(body, admission.room.data());
   player_.finish(admission.claim, admission.outcome);
   return true;
+}
+
+bool CommPlayer::land(const script::Head& head, shm::Address crate) noexcept {
+  bool has_landed = true;
+  or_complain([&] { has_landed = exchanges_.land(head, crate); });
+  return has_landed;
+}
+
+bool CommPlayer::take_from_crates() {
+  const std::span<const shm::Docks::Parcel> parcels = exchanges_.collect();
+  for (const auto& [head, place] : parcels) {
+    script::Player::Admission admission = admit(head);
+    admission.outcome.place = shm::place_of(place);
+    if (admission.answer == Answer::kWanted) player_.finish(admission.claim, admission.outcome);
+  }
+  return !parcels.empty();
 }
 
 // If a datagram would have done, it was lost, or its sender knows of a loss. A filter may be

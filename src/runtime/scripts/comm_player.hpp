@@ -61,10 +61,7 @@ class CommPlayer final : script::Carrier {
   Exchanges& exchanges() { return exchanges_; }
 
   // These two need no mutex. The second tells whether the agreement will soon need the transport.
-  bool may_read_datagrams() const {
-    return services_.datagrams &&
-           (is_first_ || (group_->runs_engine() && group_->info.scripted.halos));
-  }
+  bool may_read_datagrams() const { return services_.datagrams && !group_->info.single_node(); }
   bool expects_frames() const;
 
   void post(Call call);
@@ -93,6 +90,8 @@ class CommPlayer final : script::Carrier {
   script::Player& player() { return player_; }
   // For a body that has been verified elsewhere. It is copied, at once or when it is wanted.
   void receive(const script::Head& head, ByteView body, Way way = Way::kFrame) noexcept;
+  // In place of that, for a crate that stays where it is. Returns false if it is too early.
+  bool land(const script::Head& head, shm::Address crate) noexcept;
 
   // Among the node's own ranks. Those look only while they wait for this communicator.
   void look_for_mismatch() noexcept;
@@ -137,6 +136,7 @@ class CommPlayer final : script::Carrier {
   bool try_to_receive(const script::Head& head, ByteView body, Way way);
   void note_frame(const script::Head& head);
   bool receive_early();
+  bool take_from_crates();
   bool make_presum();
   void tell_others(script::Action action);
   void complain_of_other_call();

@@ -1,5 +1,6 @@
 #include "runtime/scripts/exchanges.hpp"
 
+#include "base/check.hpp"
 #include "shm/entries.hpp"
 
 namespace lc::runtime {
@@ -20,15 +21,21 @@ struct ShortParcelsOnly final : script::Carrier {
 
 }  // namespace
 
-shm::Exchange& Exchanges::open(Seq seq, const shm::BlockLists& lists) {
-  std::unique_ptr<shm::Exchange>& exchange = exchanges_[seq % exchanges_.size()];
+// The first that is free, since that is the warmest.
+shm::Exchange& Exchanges::open(Seq seq, const protocol::Call& call, const shm::BlockLists& lists) {
+  const Seq completed = memory_.rank_state(group_.local_index()).completed.load();
+  const auto free = std::ranges::find_if(
+      exchanges_, [&](const auto& some) { return !some || some->seq() <= completed; });
+  LC_CHECK(free != exchanges_.end());
+  std::unique_ptr<shm::Exchange>& exchange = *free;
   if (!exchange) exchange = std::make_unique<shm::Exchange>(memory_, group_.info);
-  const shm::Address block = lend(seq, exchange->plan(seq, lists));
-  const std::vector<Rank>& peers = exchange->remote_peers();
+  const shm::Address block = lend(seq, exchange->plan(seq, call, lists));
+  const shm::Exchange::Routes& routes = exchange->routes();
   const auto build = [&] {
-    return script::exchange_script(group_.layout(), group_.info.rank, peers);
+    return script::exchange_script(group_.layout(), group_.info.rank, routes.peers,
+                                   routes.shipments);
   };
-  exchange->open(lists, block, peers.empty() ? nullptr : scripts_.get(peers, build));
+  exchange->open(lists, block, routes.peers.empty() ? nullptr : scripts_.get(routes, build));
   return *exchange;
 }
 
@@ -52,11 +59,54 @@ void Exchanges::join(shm::Exchange* exchange, script::Play play, script::Player&
     player.join(play);
     last_with_script_ = play.seq;
   }
+  last_joined_ = play.seq;
+  landings_seen_ = 0;
   Joined& joined = joined_[play.seq % joined_.size()];
-  joined = {std::move(play)};
+  joined.play = std::move(play);
+  joined.is_sent_again = false;
+  joined.seen.clear();
 }
 
+// ---- Crates ----
+
+bool Exchanges::land(const script::Head& head, shm::Address crate) {
+  if (head.seq <= memory_.ledger().committed()) return true;
+  if (!docks_.have_room_for(head.seq)) return false;
+  docks_.land(head, crate);
+  return true;
+}
+
+bool Exchanges::land(const script::Head& head, ByteView body, bool* is_new) {
+  if (head.seq <= memory_.ledger().committed()) return true;
+  if (!docks_.have_room_for(head.seq)) return false;
+  if (is_new != nullptr && !(*is_new = !docks_.hold(head))) return true;
+  docks_.land(head, docks_.store(head, body));
+  return true;
+}
+
+// A stranger's parcel may come after the exchange has finished.
+std::span<const shm::Docks::Parcel> Exchanges::collect() {
+  const Seq committed = memory_.ledger().committed();
+  if (last_joined_ <= committed) return {};
+  const uint64_t landings = docks_.landings();
+  if (std::exchange(landings_seen_, landings) == landings) return {};
+  collected_.clear();
+  for (Seq seq = committed + 1; seq <= last_joined_; ++seq) {
+    Joined& joined = joined_[seq % joined_.size()];
+    if (joined.play.seq == seq) docks_.collect(seq, joined.seen, collected_);
+  }
+  return collected_;
+}
+
+// ---- The end ----
+
 bool Exchanges::finish(script::Player& player) {
+  shm::WaitQueue& sleepers = memory_.header().wait_queue;
+  for (shm::Exchange* exchange : open_) {
+    if (sleepers.has_sleepers() && memory_.ledger().awaited_locally(exchange->seq()) &&
+        exchange->has_news())
+      sleepers.wake();
+  }
   if (open_.empty() || are_put_off()) return false;
   const size_t finished = std::erase_if(open_, [&](shm::Exchange* exchange) {
     if (exchange->has_rows_left()) return false;
@@ -98,7 +148,7 @@ bool Exchanges::look_for_losses(script::Carrier& reliable) {
   if (std::exchange(at_last_look_, oldest) != oldest) return true;
   ShortParcelsOnly carrier(reliable);
   for (Seq seq = oldest; seq <= last_with_script_; ++seq) {
-    auto& [play, is_sent_again] = joined_[seq % joined_.size()];
+    auto& [play, is_sent_again, seen] = joined_[seq % joined_.size()];
     const bool has_sent =
         play.seq == seq && play.script && play.board.is_done(incoming_row(*play.script, 0) - 1);
     if (has_sent && !std::exchange(is_sent_again, true)) script::send_again(play, carrier);

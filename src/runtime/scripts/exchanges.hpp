@@ -8,6 +8,7 @@
 #include "runtime/group.hpp"
 #include "script/cache.hpp"
 #include "script/player.hpp"
+#include "shm/dock.hpp"
 #include "shm/exchange.hpp"
 
 namespace lc::runtime {
@@ -26,7 +27,7 @@ class Exchanges {
 
   // For the thread that posts the rank's operations, just before it enters `seq`. The exchange
   // lasts until the rank has completed that.
-  shm::Exchange& open(Seq seq, const shm::BlockLists& lists);
+  shm::Exchange& open(Seq seq, const protocol::Call& call, const shm::BlockLists& lists);
 
   // A node cannot report until its exchanges are finished. So a thread that finishes none for a
   // while puts off their agreements, which then share their messages. No other thread is bound.
@@ -53,6 +54,15 @@ class Exchanges {
   bool are_open() const { return unfinished_ > 0; }
   // Compares the parcels of those that have no row left. Returns whether there were any.
   bool finish(script::Player& player);
+  // These two return false if the crate is too early. `is_new` tells that no copy has come before.
+  bool land(const script::Head& head, shm::Address crate);
+  bool land(const script::Head& head, ByteView body, bool* is_new);
+  // This rank's parcels in the crates that have landed on the node since the last call.
+  std::span<const shm::Docks::Parcel> collect();
+  // For the engine's thread, before each turn.
+  void ask_for_bell() {
+    if (are_open()) docks_.ask_for_bell();
+  }
   // For a parcel of the call that this rank is in. If that is from a stranger, it answers.
   bool answers_stranger(const script::Head& head, script::Carrier& carrier);
   // If nothing has committed since the last look, it sends the open operations' short parcels once
@@ -65,6 +75,7 @@ class Exchanges {
   struct Joined {
     script::Play play;  // It may have no script.
     bool is_sent_again = false;
+    shm::Docks::Seen seen;
   };
   struct Mismatch {
     Seq seq;
@@ -76,16 +87,20 @@ class Exchanges {
   const Group& group_;
   shm::CommMemory& memory_;
 
-  std::array<std::unique_ptr<shm::Exchange>, protocol::kWindow> exchanges_;  // By slot.
+  std::array<std::unique_ptr<shm::Exchange>, protocol::kWindow> exchanges_;
   std::unique_ptr<shm::BlockPool> pool_;
   std::array<Seq, 2> latest_{};  // The newer first.
-  script::Cache<std::vector<Rank>> scripts_;
+  script::Cache<shm::Exchange::Routes> scripts_;
 
   std::atomic<std::thread::id> putter_;
   std::array<Joined, protocol::kWindow> joined_;  // By slot.
   std::vector<shm::Exchange*> open_;
   size_t unfinished_ = 0;  // With those that have not been joined.
+  Seq last_joined_ = 0;
   Seq last_with_script_ = 0;
+  shm::Docks docks_{memory_, group_.info};
+  uint64_t landings_seen_ = 0;
+  std::vector<shm::Docks::Parcel> collected_;
   Seq at_last_look_ = 0;              // The oldest that was open.
   std::optional<Mismatch> mismatch_;  // The earliest.
 };

@@ -19,8 +19,7 @@ bool has_own_body(const Head& head) {
 // While only short calls are open, nobody listens for a node's other ranks.
 JobRank reader_on(NodeId node, const Group& group, const Head& head) {
   if (is_parcel(head)) return receiver_on(node, group, head);
-  if (head.label.topic == script::Topic::kAgreement && group.info.scripted.short_calls)
-    return group.engine_of(node);
+  if (head.label.topic == script::Topic::kAgreement) return group.engine_of(node);
   const std::span<const Rank> ranks = group.layout().ranks_on(node);
   return group.members[ranks[group.local_index() % ranks.size()]];
 }
@@ -114,7 +113,7 @@ net::Body FrameCarrier::place_body(const std::shared_ptr<CommPlayer>& to, const 
   const script::Player::Admission admission = to->admit(head);
   if (admission.answer != Answer::kWanted && admission.answer != Answer::kLater) return {};
   Arena& arena = *to->arena();
-  const uint32_t bytes = head.content.bytes;
+  const uint64_t bytes = head.content.bytes;
   Ref<SharedBlock> block = admission.answer == Answer::kWanted
                                ? arena.view(shm::address_of(admission.outcome.place), bytes)
                                : arena.allocate(bytes);
@@ -138,10 +137,11 @@ void FrameCarrier::on_body(const net::Body& body) {
 
 bool FrameCarrier::offer_early() {
   std::erase_if(in_use_, [](const Arrival& used) {
-    const Group& group = used.to->group();  // A parcel may be copied out after the commit.
-    return used.head.seq <= (is_parcel(used.head)
-                                 ? group.memory->rank_state(group.local_index()).completed.load()
-                                 : group.memory->ledger().committed());
+    const Seq seq = used.head.seq;
+    shm::CommMemory& memory = *used.to->group().memory;
+    // A parcel may be copied out after the commit, and from a crate by any rank of the node.
+    return seq <= memory.ledger().committed() &&
+           (!is_parcel(used.head) || seq <= memory.completed_by_all(seq));
   });
   return std::erase_if(early_, [this](const Arrival& early) { return offer(early); }) > 0;
 }
@@ -149,6 +149,12 @@ bool FrameCarrier::offer_early() {
 // Returns false if it is still too early. An addend is summed where it lies. A result cannot come
 // before the rank has entered, so only a second copy of one is ever moved.
 bool FrameCarrier::offer(const Arrival& early) {
+  if (is_crate(early.head)) {
+    in_use_.push_back(early);
+    if (early.to->land(early.head, early.block->address)) return true;
+    in_use_.pop_back();
+    return false;
+  }
   script::Player::Admission admission = early.to->admit(early.head);
   if (admission.answer != Answer::kWanted) return admission.answer != Answer::kLater;
   if (admission.claim.row().yields_result()) {

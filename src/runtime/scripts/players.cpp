@@ -112,6 +112,7 @@ bool Players::take_turn(Time now, Caller caller) {
   if (!lock) return false;
   drop_idle();
   const auto plays = [&](CommPlayer* player) {
+    if (caller == Caller::kEngine) player->exchanges().ask_for_bell();
     return player->take_turn(reach_of(caller, *player));
   };
   const bool advanced = std::ranges::any_of(busy_, plays) || (reads_ && read_datagram(now));

@@ -94,7 +94,8 @@ slots::Wire::Status SimSlots::write(const slots::Parcel& parcel, const slots::Tr
                                     uint64_t /*end*/) {
   piece_writes_.push(transfer_of(parcel));
   piece_writes_.back().receipt =
-      under_way_.put({parcel.send.to, parcel.head.content.bytes}) | kSlotReceipt;
+      under_way_.put({parcel.send.to, static_cast<uint32_t>(parcel.head.content.bytes)}) |
+      kSlotReceipt;
   return Status::kPosted;
 }
 
