@@ -62,8 +62,9 @@ Of the nodes that never stalled for over 1.3 s, 90f3ae10 lost 94, 160 and 160 ra
   At first it held from round trips of about 40 ms, which narrowed guarantee 7. It now begins at 180 ms, where no verdict in time was promised. So the patience of a large job dips to 0.65 s below that, and rises again above it.
   [The job that held together on 256 machines](where-the-time-goes.md#the-second-answer) had the first form.
 - Data that has been held up for 0.8 s while its receiver answered probes leaves that receiver only 0.65 s of silence. It cannot be told from a cut of TCP with a second fault behind it, which guarantee 6 covers.
-- Seed 139228 of the usual ones is 0.33 s late. A node is paused for 1.35 s, with all who send to it, and turns deaf meanwhile. The pause alone used to raise the alarm. It is a marked test now.
-- Two tests had pinned the earlier, quicker blame, and **are less strict now:** `crowded_test` allows 1,500 ms for 1,100, and `courier_test` 1,570 for 1,500. Two others pause for 1,300 ms, not 1,150 and 400.
+- Seed 139228 of the usual ones was 0.33 s late, [until that was mended](#a-node-that-turns-deaf-in-its-pause).
+- Two tests had pinned the earlier, quicker blame. `crowded_test` allowed 1,100 ms for a paused rank, which a stall of 1.3 s rules out. It takes 1,371, and must now lie between 1,300 and 1,450.
+  In `courier_test` all who run have the verdict by 1,365 ms, and must by 1,500 again. They may leave only at 1,570, since the last try to the paused rank comes 0.2 s after the verdict. A shorter wait would serve the test alone. Two others pause for 1,300 ms, not 1,150 and 400.
 - The start's work on a machine still grows with the square of its ranks, [though much less](starting-a-large-job.md).
 
 ## Seats that no rack holds
@@ -91,3 +92,19 @@ A machine that is blamed a third time in an hour gives way to a spare. The comma
 
 The longer patience had left a spare for node 0 only 40 to 80 ms of its 3.5 s, and `launch.SparesInTime` failed once beside a build. A busy launcher now looks in 0.1 s more often, so a place is vacant that much sooner, with the same allowance for a lost packet.
 In that run, `two_narrow_gaps` and `half_of_a_large_job_goes_on` also lacked their verdicts. On idle cores they passed three times of three. Their margin is smaller than it was.
+
+## A node that turns deaf in its pause
+
+Seed 139228 was 0.33 s late, and so were 86 of 200 other interleavings of its job. A node was paused for 1.35 s and cut off from receiving meanwhile. When it resumed, its heartbeats got out, which ended its silence.
+It heard nobody, but had to give the others 0.65 s, since the whole job might have been paused. Only a partner that has been running knows better.
+
+So until it hears again, a resumed process's heartbeats name the last one that it had. The partner counts the silence from there, and gives it at least 0.15 s and two round trips. Relays can vouch for it as usual.
+
+| Try | Late, of that job's interleavings | Failed seeds of `--stalling` |
+|---|--:|--:|
+| Before | 86 of 200 | 0 of 1,000 |
+| That rule, with any proxy's heartbeat taken for hearing | 81 of 1,000 | not run |
+| But not that of a proxy which has just resumed too | 0 of 500 | 5: a stalled node's age cut short the time for another's verdict |
+| Its age counts only if it raises the alarm itself | 0 of 500 | 0 |
+
+The echo in a heartbeat looked like the natural sign, but it includes the time for which it was held, and so runs on in a deaf node.

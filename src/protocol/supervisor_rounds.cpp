@@ -211,7 +211,9 @@ Duration Supervisor::check_peer(Watched& watched, Rank peer, Detector::Contact c
   if (contact == Detector::Contact::kHeartbeats)
     note_silence(watched, peer, left - watched.patience + timing_.silence, now);
   const Time since = last_sign_of_life(watched, peer, silence, now);
-  if (now - since >= timing_.indirect) watched.silent_since = std::min(watched.silent_since, since);
+  // Most who are just back from a pause will hear in a moment, and so began no trouble.
+  if (now - since >= timing_.indirect && !found.deaf_since_return)
+    watched.silent_since = std::min(watched.silent_since, since);
   if (left <= Duration(0)) suspect(watched, peer, silence, since);
   if (left > Duration(0) && left <= timing_.silence_on_busy_link)
     probe_through_relays(watched, peer, silence, now);
@@ -278,7 +280,9 @@ Duration Supervisor::time_left(Watched& watched, Rank peer, const Detector::Sile
                     .grace = silence_limit(member, peer) - timing_.silence,
                     .unheard = std::min(silence.total, unvouched),
                     .since_sent = std::min(silence.since_sent(), unvouched),
-                    .last_lag = last_lag(member, peer, silence.total)};
+                    .last_lag = last_lag(member, peer, silence.total),
+                    .deaf_since_return = silence.deaf_since_return,
+                    .round_trip = detector_.path_to(member.members[peer]).round_trip()};
   const Time heard_at = now - silent.unheard;
   silent.own_pause = clock_.to_real(heard_at) - clock_.real_time_of(heard_at);
   if (member.is_local(peer)) {

@@ -10,11 +10,12 @@ namespace {
 void expect_verdicts_everywhere(NarrowJob& job, JobRank nodes, size_t comms) {
   const JobRank paused = nodes - 1;
   job.stopped = {paused};
-  job.run(1570ms);
-  for (JobRank rank = 0; rank < paused; ++rank) {
+  job.run(1500ms);
+  for (JobRank rank = 0; rank < paused; ++rank)
     ASSERT_EQ(job.verdicts_at(rank, paused), comms) << "on rank " << rank;
-    job.stopped.insert(rank);
-  }
+  // No verdict may come before 1.3 s, and an exit waits for the last try, 0.2 s after it.
+  job.run(70ms);
+  for (JobRank rank = 0; rank < paused; ++rank) job.stopped.insert(rank);
   job.stopped.erase(paused);
   job.run(20ms);
   EXPECT_EQ(job.verdicts_at(paused, paused), comms);

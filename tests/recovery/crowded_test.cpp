@@ -116,7 +116,12 @@ class CrowdedJob {
 
 TEST(Crowded, AKilledRankIsKnownToAllInTime) { EXPECT_LT(CrowdedJob().lose(1000, true), 300ms); }
 
-TEST(Crowded, APausedRankIsKnownToAllInTime) { EXPECT_LT(CrowdedJob().lose(1000, false), 1500ms); }
+// The first 1.3 s must pass, since it may only have stalled.
+TEST(Crowded, APausedRankIsKnownToAllInTime) {
+  const Duration time = CrowdedJob().lose(1000, false);
+  EXPECT_GT(time, 1300ms);
+  EXPECT_LT(time, 1300ms + 150ms);
+}
 
 // All of a node's ranks read each post.
 TEST(Crowded, FewRanksOfANodePostOnItsBoard) {

@@ -24,12 +24,10 @@ class SlowNetwork(unittest.TestCase):
         broken = re.search(r"seed \d+: doubt: .*", output)
         promise(not broken, broken and broken[0])
 
-    @expected_to_fail
     def test_errors_are_on_time_if_a_node_turns_deaf_in_a_stall(self):
-        output = run(BIN.parent / "tests/fault_sim", "--first", 139228, "--seeds", 1).stdout
-        self.assertIn("1 runs", output)
-        self.assertNotRegex(output, "FAILED(?!.*deadline: too late)")
-        promise("FAILED" not in output, output)
+        output = run(BIN.parent / "tests/fault_sim", "--first", 139228, "--like", 139228, "--seeds", 200).stdout
+        self.assertIn("200 runs", output)
+        self.assertNotIn("FAILED", output)
 
     def test_some_rank_may_shrink_at_400_ms_one_way(self):
         self.shrink(100, "--queued", 400)

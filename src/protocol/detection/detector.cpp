@@ -43,6 +43,8 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
   const Time asked_at = heartbeat.echo != 0 ? Time(heartbeat.echo & kTimeMask) : kLongAgo;
   peer.note_lag(now - Time(heartbeat.serial & kTimeMask),
                 std::max(clock_.to_real(now) - asked_at, Duration(0)), now);
+  if (peer.heard_at <= now - timing_.silence) peer.returned_at = now;
+  note_deafness(peer, heartbeat.deaf_after, now);
   peer.heard_at = now;
   peer.whole_at = now - peer.path.lag() - heartbeat.impaired_units * timing_.unit;
   peer.asked_at = std::max(peer.asked_at, asked_at);
@@ -56,9 +58,15 @@ bool Detector::handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time n
 }
 
 void Detector::send_reply(JobRank to) {
-  sink_.send(
-      to, encode(Heartbeat{
-              false, next_serial(), {}, true, false, echo_for(to), {}, impaired_units(peek(to))}));
+  sink_.send(to, encode(Heartbeat{false,
+                                  next_serial(),
+                                  {},
+                                  true,
+                                  false,
+                                  echo_for(to),
+                                  {},
+                                  impaired_units(peek(to)),
+                                  deaf_after(peek(to))}));
 }
 
 uint16_t Detector::impaired_units(const Peer& peer) const {
@@ -68,11 +76,36 @@ uint16_t Detector::impaired_units(const Peer& peer) const {
   return std::min<int64_t>((now - std::min(heard_at, whole_at_)) / timing_.unit, UINT16_MAX);
 }
 
+// What is read just after a pause has lain in the socket.
+uint64_t Detector::deaf_after(const Peer& peer) const {
+  const bool is_expected = peer.expected_in_round + 1 >= round_;
+  const bool may_be_opening = !peer.heard_at && timing_.path_setup > Duration(0);
+  if (!is_expected || may_be_opening || peer.expected_since >= clock_.resumed_at() ||
+      peer.heard_at >= clock_.resumed_at() + timing_.probe)
+    return 0;
+  return std::max<uint64_t>(peer.serial, 1);
+}
+
+// Only the time since this process's own last pause counts. Before, there may have been nothing to
+// hear.
+void Detector::note_deafness(Peer& peer, uint64_t deaf_after, Time now) const {
+  const Duration age = clock_.real_now() - Time(deaf_after & kTimeMask);
+  const Time hearing_at = std::max({peer.hearing_at, now - age, clock_.resumed_at()});
+  if (deaf_after == 0 || now - hearing_at < timing_.indirect) return peer.back_deaf_at.reset();
+  peer.hearing_at = hearing_at;
+  peer.back_deaf_at = peer.back_deaf_at.value_or(now);
+}
+
 void Detector::handle_proxy_heartbeat(const ProxyHeartbeat& proxy, Time now) {
   const auto found = peers_.find(proxy.starved);
   if (found == peers_.end() || proxy.seen_at <= found->second.seen_at) return;
   found->second.seen_at = proxy.seen_at;
+  // It cannot say that it hears while it has no core. But a proxy that has just resumed with it
+  // knows nothing.
+  if (found->second.heard_at <= now - timing_.silence) found->second.returned_at = now;
+  if (now - found->second.returned_at >= timing_.proxy) found->second.hearing_at = now;
   found->second.heard_at = now;
+  found->second.back_deaf_at.reset();
   found->second.queued = Duration(0);
 }
 
@@ -82,6 +115,7 @@ Detector::Silence Detector::excuse(JobRank peer, Time until, Contact contact, Ti
     state.heard_at = until;
     state.queued = Duration(0);
   }
+  state.hearing_at = std::max(state.hearing_at, until);
   state.answered_at = std::max(state.answered_at, until);
   return state.silence(now, contact == Contact::kProbes);
 }
@@ -160,7 +194,7 @@ void Detector::send_heartbeat(JobRank to, std::vector<CommId> comms, bool wants_
   }
   sink_.send(to, encode(Heartbeat{wants_reply, next_serial(), std::move(comms), false, all_is_well,
                                   echo_for(to), long_queues_.news(clock_.real_now()),
-                                  impaired_units(peer)}));
+                                  impaired_units(peer), deaf_after(peer)}));
 }
 
 }  // namespace lc::protocol::recovery

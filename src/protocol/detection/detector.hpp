@@ -31,6 +31,9 @@ class Detector {
     Duration unanswered;
     // How much longer than usual the last heartbeat was on its way.
     Duration queued;
+    // The peer is back from a pause, and says that it hears nothing. `total` then runs on, and this
+    // is the time since it was first heard again.
+    std::optional<Duration> deaf_since_return;
 
     Duration since_sent() const { return total + queued; }
   };
@@ -48,6 +51,7 @@ class Detector {
   void heard(JobRank peer, Time at) {
     std::optional<Time>& heard_at = peers_[peer].heard_at;
     heard_at = std::max(at, heard_at.value_or(at));
+    peers_[peer].back_deaf_at.reset();
   }
   // Returns whether it is news, and has not been overtaken.
   bool handle_heartbeat(JobRank from, const Heartbeat& heartbeat, Time now);
@@ -94,6 +98,9 @@ class Detector {
   struct Peer {
     std::optional<Time> heard_at;
     Time whole_at = kLongAgo;
+    std::optional<Time> back_deaf_at;  // See Silence.
+    Time hearing_at = kLongAgo;        // Until then, if so.
+    Time returned_at = kLongAgo;       // From a long silence.
     uint64_t serial = 0;
     // A heartbeat's *lag* is its time on the way, plus an unknown offset between the clocks.
     std::optional<Duration> least_lag;
@@ -114,10 +121,12 @@ class Detector {
     size_t comms_named = 0;  // Counts through them, if they take turns.
 
     Silence silence(Time now, bool probed) const {
-      const Duration unheard = now - std::max(expected_since, heard_at.value_or(expected_since));
+      const Time alive_at = back_deaf_at ? hearing_at : heard_at.value_or(expected_since);
+      const Duration unheard = now - std::max(expected_since, alive_at);
       const Duration unanswered = probed ? now - answered_at : Duration(0);
       return {std::max(unheard, unanswered), unanswered,
-              heard_at >= expected_since ? queued : Duration(0)};
+              heard_at >= expected_since ? queued : Duration(0),
+              back_deaf_at ? std::optional(now - *back_deaf_at) : std::nullopt};
     }
     void note_lag(Duration lag, Duration round_trip, Time now);
   };
@@ -125,6 +134,8 @@ class Detector {
   const Peer& peek(JobRank peer) const;
   uint64_t next_serial();
   uint16_t impaired_units(const Peer& peer) const;
+  uint64_t deaf_after(const Peer& peer) const;
+  void note_deafness(Peer& peer, uint64_t deaf_after, Time now) const;
   uint64_t echo_for(JobRank peer) { return path_to(peer).echo(clock_.real_now()); }
 
   const Timing& timing_;

@@ -35,8 +35,10 @@ Duration time_left(const Timing& timing, const SilentPeer& peer) {
   // A heartbeat that was long on its way shows life only when it was sent.
   const Duration after_lag =
       std::max(timing.longest_silence - peer.last_lag, timing.shortest_silence);
-  const Duration left =
+  Duration left =
       std::min(std::max(peer.patience - peer.own_pause, least), after_lag) - peer.unheard;
+  if (peer.deaf_since_return)
+    left = std::max(left, timing.time_to_hear + 2 * peer.round_trip - *peer.deaf_since_return);
   if (peer.queue == SilentPeer::Queue::kNone) return peer.grace + left;
 
   const bool is_busy = peer.queue == SilentPeer::Queue::kStill;

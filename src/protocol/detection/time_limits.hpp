@@ -39,6 +39,10 @@ struct SilentPeer {
   Queue queue = Queue::kNone;
   Duration since_sent{0};  // `unheard`, from when its last heartbeat was sent.
   Duration last_lag{0};    // Of that heartbeat.
+
+  // If it is back from a pause but hears nothing, its heartbeats do not end its silence.
+  std::optional<Duration> deaf_since_return;
+  Duration round_trip{0};
 };
 Duration time_left(const Timing& timing, const SilentPeer& peer);
 

@@ -39,10 +39,14 @@ struct Heartbeat {
   // Zero if the sender hears the receiver and all ranks of its node run. Else since when they may
   // not.
   uint16_t impaired_units = 0;
+  // Zero unless the sender has been paused, and has heard nothing new of the receiver since. It
+  // then cannot tell a cut from a pause of the whole job, but the receiver can. This is the serial
+  // of the last heartbeat that it has had, or 1.
+  uint64_t deaf_after = 0;
 
   auto fields() {
     return std::tie(wants_reply, serial, comms, is_reply, all_is_well, echo, long_queue,
-                    impaired_units);
+                    impaired_units, deaf_after);
   }
   bool operator==(const Heartbeat&) const = default;
 };

@@ -43,6 +43,8 @@ struct Timing {
   Duration silence_and_verdict = 1500 * unit;
   // ...and always for enough to outlast a harmless pause or cut, and a few lost heartbeats.
   Duration shortest_silence = 650 * unit;
+  // What a peer has after its pause to show that it hears, beside two round trips.
+  Duration time_to_hear = 150 * unit;
   // What a verdict takes of a core for each of a process's communicators, and how much of that
   // the longest silence leaves room for.
   Duration verdict_work = std::chrono::microseconds(200);
