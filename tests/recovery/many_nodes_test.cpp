@@ -56,6 +56,30 @@ TEST(ManyNodes, TellAllLinksAtOnceOnASlowNetwork) {
   EXPECT_EQ(due.size(), member.overlay().links(0).size());
 }
 
+// For a second, with every seat answering.
+TEST(ManyNodes, AppealToTheCommitteeNoMoreOftenForBeingMore) {
+  const Timing timing(2s, 60s);
+  for (const uint32_t nodes : {200, 1000, 4000}) {
+    std::vector<JobRank> members(nodes);
+    std::iota(members.begin(), members.end(), 0);
+    const auto layout = std::make_shared<Layout>(members);
+    NodeMemory memory(*layout, 7);
+    const Membership member{1, 7, layout, members, &memory.ledger(), memory.board()};
+    Gossip gossip(member, timing);
+    size_t appeals = 0;
+    for (Time now = 1s; now < 2s; now += 1ms) {
+      std::vector<Rank> due;
+      gossip.collect_due(true, now, due);
+      for (const Rank rank : due) {
+        gossip.heard(rank, false);
+        appeals += gossip.is_linked(rank) ? 0 : 1;
+      }
+    }
+    EXPECT_GT(appeals, 0U);
+    EXPECT_LE(appeals * nodes, 37'000U) << nodes;
+  }
+}
+
 TEST(ManyNodes, SayLittleWhileTheRollCallWaits) {
   NarrowJob job(64, 1);
   job.stopped = {10, 11};

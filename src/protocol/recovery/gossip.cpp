@@ -11,7 +11,7 @@ constexpr int kNewsAtOnce = 4;
 constexpr int kRepeatsAtOnce = 2;
 constexpr int kWaitingInABacklog = 2;
 constexpr uint32_t kMaxUnanswered = 4;
-// Were every node isolated, the committee would get about this many datagrams in each interval.
+// Were every node isolated, the committee would get at most this many appeals in each interval.
 constexpr uint32_t kCommitteeBudget = 1024;
 constexpr size_t kStrandedAtOnce = 4;
 
@@ -112,7 +112,9 @@ void Gossip::address_due(bool isolated, Time now, std::vector<Rank>& due) {
   }
   if (committee_due_at_ <= now) {
     count += address_committee(isolated, now, due);
-    committee_due_at_ = now + timing_.repeat_gap(link_count());
+    committee_due_at_ =
+        now + timing_.repeat_gap(link_count()) *
+                  static_cast<int>(ceil_div(member_.layout->node_count(), kCommitteeBudget));
   }
   if (count == 0) return;
   sent_at_ = now;
@@ -171,7 +173,7 @@ void Gossip::address(Link& link, Time now, std::vector<Rank>& due) const {
 // A seat that has ended this node's isolation may be its only way of being heard, so one is kept.
 int Gossip::address_committee(bool isolated, Time now, std::vector<Rank>& due) {
   const uint32_t most = isolated && backlog(now) < gap()
-                            ? ceil_div(kCommitteeBudget, member_.layout->node_count())
+                            ? std::max(kCommitteeBudget / member_.layout->node_count(), 1U)
                             : 1;
   int count = 0;
   for (size_t i = 0; i < far_seats_.size() && std::cmp_less(count, most); ++i) {

@@ -14,7 +14,7 @@
 //   fault_sim --doubles --seeds 20000    any of those, with doubles in place of integers
 //   fault_sim --scripts --seeds 20000    any of those, with sums from scripts beside halos
 //   fault_sim --scripts --parcels ...    the halos from scripts too
-//   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms
+//   fault_sim --queued 80 --seeds 2000   one loss, where datagrams take up to 80 ms; or --nodes
 //   fault_sim --nodes 1000 --seeds 20    large jobs, eight ranks to a one-core node
 //   fault_sim --stalling --seeds 2000    machines that stall for up to 1.3 s; takes --nodes too
 
@@ -170,6 +170,9 @@ void print_seed_note(int /*signal*/) { (void)!write(STDERR_FILENO, seed_note, st
 
 Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.stalling) return stalling_scenario(seed, options.nodes, options.ranks_per_node);
+  if (options.nodes != 0 && options.queued_ms != 0) {
+    return queued_scenario(seed, options.queued_ms * 1ms, options.nodes);
+  }
   if (options.nodes != 0) return large_scenario(seed, options.nodes, options.ranks_per_node);
   if (options.cut) return queued_cut_scenario(seed, options.queued_ms * 1ms);
   if (options.pair) return queued_pair_scenario(seed, options.queued_ms * 1ms);

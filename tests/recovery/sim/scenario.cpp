@@ -201,9 +201,9 @@ Scenario claims_scenario(uint64_t seed) {
   return scenario;
 }
 
-Scenario queued_scenario(uint64_t seed, Duration delay) {
+Scenario queued_scenario(uint64_t seed, Duration delay, uint32_t nodes) {
   Dice dice(mix(seed, 4));
-  const uint32_t nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});
+  if (nodes == 0) nodes = dice.one_of({3, 4, 5, 7, 9, 16, 32});
   Scenario scenario{seed, std::vector(nodes, dice.one_of({1U, 2U, 4U})),
                     protocol::recovery::kCommitteeSeats};
   const Layout layout = protocol::layout_of(scenario.ranks_by_node);

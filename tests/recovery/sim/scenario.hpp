@@ -137,7 +137,7 @@ Scenario claims_scenario(uint64_t seed);
 Scenario long_results_scenario(uint64_t seed);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.
-Scenario queued_scenario(uint64_t seed, Duration delay);
+Scenario queued_scenario(uint64_t seed, Duration delay, uint32_t nodes = 0);
 // The same job, in which the node is cut off instead: both ways, or so that it can only send, or
 // only hear.
 Scenario queued_cut_scenario(uint64_t seed, Duration delay);
