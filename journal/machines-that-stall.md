@@ -105,6 +105,25 @@ So until it hears again, a resumed process's heartbeats name the last one that i
 | Before | 86 of 200 | 0 of 1,000 |
 | That rule, with any proxy's heartbeat taken for hearing | 81 of 1,000 | not run |
 | But not that of a proxy which has just resumed too | 0 of 500 | 5: a stalled node's age cut short the time for another's verdict |
-| Its age counts only if it raises the alarm itself | 0 of 500 | 0 |
+| Its age counts only if it raises the alarm itself | 0 of 500 | 0, but 7 of 3,000: it had heard nothing since the *partner* was paused |
+| Only the time since the partner's own pause counts, and only from 0.25 s | 0 of 500 | 3 of 12,000, the same three as before the rule |
+
+Of those three, one has data held up for long, which the manual names. In two, a stall of a full 1.3 s leaves the 20 ms of margin too small. They are a marked test.
 
 The echo in a heartbeat looked like the natural sign, but it includes the time for which it was held, and so runs on in a deaf node.
+
+## The committee's load, and a term for the number of nodes
+
+A node that hears no majority, or is short of time, appeals to the seats. Each node sent at least one appeal in an interval, and rounded up, so 1,000 nodes sent twice the budget and 4,000 four times.
+Now all together send at most 1,024 in an interval of 28 to 50 ms, or about 1,400 a second to a seat. In six simulated losses the busiest node got 1,650 datagrams for 1,735 among 1,000 nodes, and 981 for 1,195 among 3,000. The errors came within 31 ms of their old times.
+Letting only the seats' neighbours appeal would leave out the very nodes whose links have died.
+
+We expected five round trips to be too little for a large job's verdict, and built no term for its size, since they were enough. Six simulated losses each:
+
+| Nodes | One way | Verdicts in time | Last error |
+|--:|--:|--:|--:|
+| 256 | 20, 50 and 80 ms | all | 1.58, 1.61 and 1.62 s |
+| 1,000 | 85 ms | all | 1.78 s |
+| 3,000 | 3 ms | all | 1.65 s |
+
+The wait ends at 1.85 s, so little is left at 1,000 nodes. But any term would come out of the silence that is allowed, just where machines stall. Cuts and losses of several nodes were not played at those delays.

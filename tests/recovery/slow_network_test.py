@@ -29,6 +29,14 @@ class SlowNetwork(unittest.TestCase):
         self.assertIn("200 runs", output)
         self.assertNotIn("FAILED", output)
 
+    @expected_to_fail
+    def test_no_stall_of_exactly_the_limit_evicts_a_node(self) -> None:
+        output = "".join(run(BIN.parent / "tests/fault_sim", "--stalling", "--first", seed, "--seeds", 1).stdout
+                         for seed in (6617, 10170))
+        self.assertEqual(output.count("1 runs"), 2, output)
+        self.assertNotRegex(output, r"FAILED seed \d+: (?!stalls:)")
+        promise("FAILED" not in output, output)
+
     def test_some_rank_may_shrink_at_400_ms_one_way(self):
         self.shrink(100, "--queued", 400)
 

@@ -91,7 +91,8 @@ pinned_seed(cut_while_all_lanes_are_paused 5250796)
 pinned_seed(cut_that_nobody_ran_to_see 12056526)
 pinned_seed(last_free_after_a_pause 91000592 --local)
 add_test(NAME recovery.large_jobs COMMAND fault_sim --nodes ${nodes} --seeds 8 --threads 4)
-set_tests_properties(recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
+add_test(NAME recovery.large_and_queued COMMAND fault_sim --queued 80 --nodes ${nodes} --seeds 4 --threads 4)
+set_tests_properties(recovery.large_and_queued recovery.seeds recovery.stalls recovery.starved recovery.large_jobs
                      recovery.cut_that_nobody_ran_to_see recovery.scarce_memory
                      recovery.cut_while_all_lanes_are_paused recovery.path_setup recovery.queued
                      recovery.queued_cut recovery.queued_pair recovery.queued_unevenly recovery.local
