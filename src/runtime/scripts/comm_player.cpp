@@ -23,6 +23,11 @@ constexpr Seq kFramesExpectedFor = 32;
 constexpr Seq kRestOfDatagrams = 1024;
 constexpr uint32_t kLooksBetweenTries = 2;
 
+// Or a crate.
+void record_parcel(shm::PathLog& paths, const char* what, const script::Head& head, NodeId peer) {
+  if (paths.enabled()) paths.record({head.comm, head.seq, what, 0, peer, 1, head.content.bytes});
+}
+
 }  // namespace
 
 CommPlayer::CommPlayer(std::shared_ptr<const Group> group, Services services)
@@ -184,6 +189,7 @@ void CommPlayer::tell_others(Action action) {
 
 void CommPlayer::send(const script::Head& head, const script::Body& body,
                       std::span<const script::Send> sends) {
+  if (is_parcel(head)) record_parcel(services_.paths, "sent_halo", head, sends[0].to);
   if (is_parcel(head) && takes_datagram(head))
     return services_.datagrams->send(receiver_on(sends[0].to, *group_, head), head, body.bytes);
   if (is_short_parcel(head)) last_with_frames_ = head.seq;
@@ -303,6 +309,9 @@ script::Player::Admission CommPlayer::admit(const script::Head& head) {
   if (is_crate(head)) return {Answer::kLater};
   if (is_parcel(head) && exchanges_.answers_stranger(head, reliably_)) return {Answer::kUnwanted};
   const script::Player::Admission admission = player_.admit(head);
+  // Only a long one that has come by itself has a digest.
+  if (is_parcel(head) && admission.answer == Answer::kWanted && head.content.digest != kNoChecksum)
+    record_parcel(services_.paths, "received_halo", head, head.label.origin);
   const bool is_other_call = admission.answer == Answer::kOtherCall;
   if (admission.answer == Answer::kMalformed ||
       (is_other_call &&
@@ -317,6 +326,7 @@ script::Player::Admission CommPlayer::admit(const script::Head& head) {
 void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexcept {
   or_complain([&] {
     if (slots_ && SlotCarrier::is_note(head)) return slots_->receive_note(head, body);
+    if (is_parcel(head)) record_parcel(services_.paths, "received_halo", head, head.label.origin);
     // Of two copies, the one that came first counts.
     receive_early();
     if (try_to_receive(head, body, way)) return;
@@ -351,7 +361,10 @@ bool CommPlayer::try_to_receive(const script::Head& head, ByteView body, Way way
 
 bool CommPlayer::land(const script::Head& head, shm::Address crate) noexcept {
   bool has_landed = true;
-  or_complain([&] { has_landed = exchanges_.land(head, crate); });
+  or_complain([&] {
+    has_landed = exchanges_.land(head, crate);
+    if (has_landed) record_parcel(services_.paths, "received_halo", head, head.label.origin);
+  });
   return has_landed;
 }
 
