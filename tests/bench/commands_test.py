@@ -85,6 +85,15 @@ class Bench(ProgramTest):
             run_job(3, 2, LATECOMER, "bench", "--sweep", "-e", "32K", "-f", 64, "-n", 3))
         self.assertEqual(re.findall(r"^(\d+) +\d+\.\d+ .* 0$", output, re.M), ["8", "512", "32768"])
 
+    def test_sweeps_every_other_collective(self):
+        header = (ROOT / "include/latecomer/latecomer.h").read_text()
+        names = set(re.findall(r"lc_i(\w+)\(lc_comm\* comm,[^;]*lc_request\*\* request", header))
+        self.assertIn("alltoallv", names)
+        for name in names - {"allreduce", "allreduce_shared", "halo_tagged"}:
+            output = self.output_of(run_job(3, 2, LATECOMER, "bench", "--sweep", "--collective", name, "-e", "32K",
+                                            "-f", 64, "-n", 3, "-w", 0, "--late-us", 100))
+            self.assertEqual(re.findall(r"^(\d+) +\d+\.\d+ .* 0$", output, re.M), ["8", "512", "32768"], name)
+
 
 class Demo(ProgramTest):
     def demo(self, programs):

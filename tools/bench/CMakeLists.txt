@@ -8,5 +8,5 @@ lc_component(bench
           run_record.cpp sweep.cpp usage.cpp
   LINKS lc_record lc_workload PkgConfig::HIGHWAY PkgConfig::MPFR)
 
-lc_component(bench_library SOURCES library_collectives.cpp victim.cpp
+lc_component(bench_library SOURCES library_call.cpp library_collectives.cpp victim.cpp
              LINKS lc_baselines lc_bench lc_status_tools latecomer)

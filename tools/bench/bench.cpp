@@ -169,6 +169,9 @@ int run_sweep(Collectives& job, const BenchOptions& options, std::ostream& out,
               std::ostream& errors) {
   const auto check_sizes = [&] {
     refuse_if(options.sweep.begin_bytes > options.sweep.end_bytes, "--begin is beyond --end");
+    refuse_if(
+        options.sweep.collective != "allreduce" && !job.prepare_call(options.sweep.collective, 1),
+        "of a baseline or another library, only the allreduce can be timed");
   };
   if (!succeeds_everywhere(job, errors, check_sizes)) return EXIT_FAILURE;
   return sweep(job, options, out) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;

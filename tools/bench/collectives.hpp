@@ -10,6 +10,7 @@
 
 #include "base/types.hpp"
 #include "bench/phases.hpp"
+#include "bench/single_call.hpp"
 #include "record/record.hpp"
 #include "workload/play_options.hpp"
 
@@ -74,6 +75,11 @@ class Collectives {
 
   // Collective.
   virtual std::unique_ptr<StepExchange> prepare(const ExchangePlan& plan) = 0;
+  // Null if only the library's allreduce can be timed. See library_call.hpp.
+  virtual std::unique_ptr<SingleCall> prepare_call(const std::string& /*name*/,
+                                                   uint64_t /*count*/) {
+    return nullptr;
+  }
   // An allreduce in place. All of the player's bookkeeping goes through it, outside the timing.
   virtual void combine(std::span<int64_t> values, Combine how) = 0;
 

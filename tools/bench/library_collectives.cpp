@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "baselines/communicator.hpp"
+#include "bench/library_call.hpp"
 #include "bench/victim.hpp"
 #include "latecomer/extension.h"
 #include "latecomer/latecomer.hpp"
@@ -157,6 +158,10 @@ class LibraryCollectives final : public Collectives {
 
   std::unique_ptr<StepExchange> prepare(const ExchangePlan& plan) override {
     return std::make_unique<LibraryExchange>(baseline_ ? *baseline_ : world_, plan);
+  }
+
+  std::unique_ptr<SingleCall> prepare_call(const std::string& name, uint64_t count) override {
+    return baseline_ ? nullptr : library_call(world_, name, count);
   }
 
   void combine(std::span<int64_t> values, Combine how) override {

@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "bench/single_call.hpp"
+
 namespace lc::bench {
 namespace {
 
@@ -21,6 +23,10 @@ void add_sweep_options(CLI::App& command, CLI::Option* sweep_flag, SweepOptions&
   const auto& kinds = workload::kDataKindNames;
   add("--data", sweep.data, "[forces]")
       ->check(CLI::IsMember(std::vector<std::string>(kinds.begin(), kinds.end())));
+  add("--collective", sweep.collective,
+      "Others have private buffers, and a size is one block's [allreduce]")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(kCollectiveNames.begin(), kCollectiveNames.end())));
 }
 
 }  // namespace
@@ -29,7 +35,7 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   auto* what = command.add_option_group("What to play");
   what->require_option(1);
   what->add_option("WORKLOAD", options.folder, "A folder, as `latecomer workload` writes");
-  auto* sweep = what->add_flag("--sweep", options.sweep.enabled, "One allreduce, size after size");
+  auto* sweep = what->add_flag("--sweep", options.sweep.enabled, "One collective, size after size");
 
   command.add_option("-w,--warmup", options.warmup_steps, "Steps before the clock starts [10]")
       ->check(CLI::Range(0U, workload::kMaxSteps).description(""));

@@ -22,6 +22,7 @@ struct SweepOptions {
   uint32_t steps = 0;  // For each size; 0 for fewer steps the larger the size.
   double late_us = 0;
   std::string data = "forces";
+  std::string collective = "allreduce";
 };
 
 struct BenchOptions {
