@@ -8,6 +8,8 @@ namespace {
 
 constexpr double kCutoff = 2.5;
 constexpr double kTimeStep = 0.005;
+// Over the mean density. Atoms repel each other too hard for more, which would fail the exchange.
+constexpr int kMostCrowding = 3;
 
 constexpr double pair_potential(double inverse_r6) { return 4 * inverse_r6 * (inverse_r6 - 1); }
 constexpr double kPotentialAtCutoff =
@@ -26,10 +28,11 @@ Simulation::Simulation(latecomer::Communicator& comm, const Model& model, const 
   for (int cell = 0; cell < grid_.cells(); ++cell) {
     cells_around_.push_back(grid_.around(cell, 1));
     ranks_needing_.push_back(grid_.owners_around(cell, 1));
-    if (grid_.owner(cell) != comm.rank()) continue;
-    own_cells_.push_back(cell);
+    if (grid_.owner(cell) == comm.rank()) own_cells_.push_back(cell);
     // An atom moves into the next cell at most, and is then needed one cell further.
-    for (const int rank : grid_.owners_around(cell, 2)) peers_.try_emplace(rank);
+    if (std::ranges::count(grid_.owners_around(cell, 2), comm.rank()) == 0) continue;
+    std::vector<Atom>& room = peers_[grid_.owner(cell)].room;
+    room.resize(room.size() + kMostCrowding * (model.atoms() / grid_.cells() + 1));
   }
   for (const Atom& atom : start.atoms) cells_[grid_.cell_of(atom.position)].push_back(atom);
 }
@@ -99,7 +102,6 @@ void Simulation::add_to_map(const Vec3& position) {
 void Simulation::exchange() {
   confirm();
   map_ = {};
-  exchange_counts();
   unconfirmed_.push_back(start_atom_exchange());
   std::vector<double>& terms = terms_[kKinetic];  // Both sums go in one call.
   terms.insert(terms.end(), terms_[kPotential].begin(), terms_[kPotential].end());
@@ -118,32 +120,22 @@ void Simulation::confirm() {
   unconfirmed_map_.reset();
 }
 
-void Simulation::exchange_counts() {
-  std::vector<lc_halo_send> sends;
-  std::vector<lc_halo_receive> receives;
-  for (auto& [rank, peer] : peers_) {
-    peer.outgoing_count = peer.outgoing.size();
-    sends.push_back(latecomer::send_to(rank, std::span(&peer.outgoing_count, 1)));
-    receives.push_back(latecomer::receive_from(rank, std::span(&peer.incoming_count, 1)));
-  }
-  comm_.halo(sends, receives);
-}
-
+// No rank knows how many atoms it will get.
 latecomer::Request Simulation::start_atom_exchange() {
-  std::vector<lc_halo_send> sends;
-  std::vector<lc_halo_receive> receives;
+  std::vector<lc_tagged_send> sends;
+  std::vector<lc_bounded_receive> receives;
   for (auto& [rank, peer] : peers_) {
-    peer.incoming.resize(peer.incoming_count);
-    sends.push_back(latecomer::send_to(rank, peer.outgoing));
-    receives.push_back(latecomer::receive_from(rank, peer.incoming));
+    sends.push_back(latecomer::send_to(rank, 0, peer.outgoing));
+    receives.push_back(latecomer::receive_from(rank, 0, peer.room, peer.incoming_bytes));
   }
-  return comm_.ihalo(sends, receives);
+  return comm_.ihalo_bounded(sends, receives);
 }
 
 void Simulation::sort_into_cells() {
   for (auto& atoms : cells_) atoms.clear();
   for (const auto& [rank, peer] : peers_) {
-    for (const Atom& atom : peer.incoming) cells_[grid_.cell_of(atom.position)].push_back(atom);
+    for (const Atom& atom : std::span(peer.room).first(peer.incoming_bytes / sizeof(Atom)))
+      cells_[grid_.cell_of(atom.position)].push_back(atom);
   }
   for (auto& atoms : cells_) std::ranges::sort(atoms, {}, &Atom::id);
 }

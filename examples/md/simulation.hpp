@@ -50,9 +50,8 @@ class Simulation {
 
   struct Peer {
     std::vector<Atom> outgoing;
-    std::vector<Atom> incoming;
-    uint64_t outgoing_count = 0;
-    uint64_t incoming_count = 0;
+    std::vector<Atom> room;  // For as many as it may send.
+    uint64_t incoming_bytes = 0;
   };
 
   struct Pull {
@@ -63,7 +62,6 @@ class Simulation {
   Pull pull_on(const Atom& atom, int cell) const;
   void advance(Atom& atom, const Pull& pull);
   void add_to_map(const Vec3& position);
-  void exchange_counts();
   latecomer::Request start_atom_exchange();
   void sort_into_cells();
   void apply_thermostat();

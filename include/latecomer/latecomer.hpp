@@ -316,6 +316,12 @@ lc_tagged_receive receive_from(int rank, int tag, Block&& block) {
   return {rank, tag, std::ranges::data(block), std::span(block).size_bytes()};
 }
 
+// For halo_bounded. `bytes` gets the length of what has come.
+template <detail::Array Room>
+lc_bounded_receive receive_from(int rank, int tag, Room&& room, uint64_t& bytes) {
+  return {rank, tag, std::ranges::data(room), std::span(room).size_bytes(), &bytes};
+}
+
 // As lc_checkpoint, and valid as long.
 struct Checkpoint {
   int ranks;
@@ -501,6 +507,10 @@ class Communicator {
                        std::span<const lc_tagged_receive> receives) {
     return start(lc_ihalo_tagged, sends.data(), sends.size(), receives.data(), receives.size());
   }
+  Request ihalo_bounded(std::span<const lc_tagged_send> sends,
+                        std::span<const lc_bounded_receive> receives) {
+    return start(lc_ihalo_bounded, sends.data(), sends.size(), receives.data(), receives.size());
+  }
 
   template <detail::Array Part>
   Request isave(Part&& part) {
@@ -589,6 +599,10 @@ class Communicator {
   void halo_tagged(std::span<const lc_tagged_send> sends,
                    std::span<const lc_tagged_receive> receives) {
     ihalo_tagged(sends, receives).wait();
+  }
+  void halo_bounded(std::span<const lc_tagged_send> sends,
+                    std::span<const lc_bounded_receive> receives) {
+    check(lc_halo_bounded(get(), sends.data(), sends.size(), receives.data(), receives.size()));
   }
   void save(const std::ranges::contiguous_range auto& part) { isave(part).wait(); }
   Checkpoint restore() {

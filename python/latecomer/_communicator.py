@@ -13,7 +13,7 @@ from . import _usual
 from ._arrays import Op, c_integer, label_of, movement, name_of, output, readable, reduction, writable
 from ._errors import ArgumentError, Error
 from ._fields import Outputs, steady
-from ._labels import Block, halo_arguments
+from ._labels import Block, bounded_arguments, halo_arguments
 from ._lifetime import Handle, adopt
 from ._loan import Loan
 from ._native import Checkpoint, Config, lib
@@ -247,6 +247,11 @@ class Communicator:
         if _usual.halo(self._handle, sends, receives) is NotImplemented:
             self.ihalo(sends, receives).wait()
 
+    def halo_bounded(self, sends: Blocks, receives: Blocks) -> list[int]:
+        """The same, but a block may be shorter than the array that receives it, and fills its start.
+        Returns how many elements each of `receives` has got. One that is too long is a mismatch."""
+        return self.ihalo_bounded(sends, receives).wait()
+
     def save(self, part: ArrayLike | bytes) -> None:
         """Keeps each rank's bytes in its own memory and on another node, in place of the last."""
         self.isave(part).wait()
@@ -391,6 +396,20 @@ class Communicator:
         filled = [(rank, array if rank < 0 else outputs.add(array), *tag) for rank, array, *tag in filled]
         arguments = halo_arguments([_block(*each) for each in sent], [_block(*each) for each in filled])
         return outputs.start(lib.lc_ihalo_tagged, arguments, (sent, filled), lambda: None)
+
+    @_collective
+    def ihalo_bounded(self, sends: Blocks, receives: Blocks) -> Request[list[int]]:
+        sent = [(rank, readable(array, "a block to send"), *tag)
+                for rank, array, *tag in sends if rank is not None]
+        outputs, rooms = Outputs(self._handle), []
+        for rank, array, *tag in receives:
+            if rank is None or rank < 0:
+                rooms.append((-1, np.empty(0), 0))
+            else:
+                rooms.append((rank, outputs.add(writable(array, "a block to receive"), in_part=True), *tag))
+        arguments, lengths = bounded_arguments([_block(*each) for each in sent], [_block(*each) for each in rooms])
+        return outputs.start(lib.lc_ihalo_bounded, arguments, (sent, rooms, lengths),
+                             lambda: [length // max(room[1].itemsize, 1) for length, room in zip(lengths, rooms)])
 
     @_collective
     def isave(self, part: ArrayLike | bytes) -> Request[None]:

@@ -79,13 +79,13 @@ class Outputs:
         overlaps = any(np.may_share_memory(array, target) for _, target in self._copies)
         return overlaps and not (self._request._settle(block=False) and self._request._error)
 
-    def add(self, target: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
-        """Returns the array to give to the library."""
+    def add(self, target: np.ndarray[Any, Any], in_part: bool = False) -> np.ndarray[Any, Any]:
+        """Returns the array to give to the library, which may write it only `in_part`."""
         if not _may_have_data_in_gaps(target):
             return target
         if _uses(self._handle, target)[1]:
             raise ArgumentError("an open request of another communicator uses the output: wait for that one first")
-        self._copies.append((stand_in := np.empty(target.shape, target.dtype), target))
+        self._copies.append((stand_in := target.copy() if in_part else np.empty(target.shape, target.dtype), target))
         return stand_in
 
     def start(self, function: Any, arguments: tuple[Any, ...], arrays: Any,

@@ -9,9 +9,10 @@ from __future__ import annotations
 import functools
 import hashlib
 import struct
+from ctypes import addressof, c_uint64
 from typing import Any, NamedTuple, Sequence
 
-from ._native import TaggedBlock
+from ._native import BoundedBlock, TaggedBlock
 
 # The lower the tag, the shorter the list that may have it.
 _TAGS = range(16384, 32768)
@@ -27,7 +28,16 @@ class Block(NamedTuple):
 
 def halo_arguments(sends: Sequence[Block], receives: Sequence[Block]) -> tuple[Any, ...]:
     """For lc_ihalo_tagged. What goes from one rank to another is labelled with its types."""
-    return (*_labelled(sends), *_labelled(receives))
+    return (*_c_list(_labelled(sends)), *_c_list(_labelled(receives)))
+
+
+def bounded_arguments(sends: Sequence[Block], receives: Sequence[Block]) -> tuple[tuple[Any, ...], Any]:
+    """For lc_ihalo_bounded, and the array that gets the lengths. The receiver cannot know which blocks
+    are empty, so all are labelled."""
+    rooms = _labelled(receives, even_if_empty=True)
+    lengths = (c_uint64 * len(rooms))()
+    bounded = (BoundedBlock * len(rooms))(*((*room, addressof(lengths) + 8 * i) for i, room in enumerate(rooms)))
+    return (*_c_list(_labelled(sends, even_if_empty=True)), bounded, len(rooms)), lengths
 
 
 def ring_arguments(label: str, rank: int, size: int) -> tuple[Any, ...]:
@@ -35,16 +45,16 @@ def ring_arguments(label: str, rank: int, size: int) -> tuple[Any, ...]:
     return (*_c_list(_spelled(label, (rank + 1) % size)), *_c_list(_spelled(label, (rank - 1) % size)))
 
 
-def _labelled(blocks: Sequence[Block]) -> tuple[Any, int]:
+def _labelled(blocks: Sequence[Block], even_if_empty: bool = False) -> list[tuple[int, int, int, int]]:
     labels: dict[int, list[str]] = {}
     for block in sorted(blocks, key=lambda block: block.tag):  # As the library pairs them.
-        if block.size_bytes:
+        if block.size_bytes or even_if_empty:
             labels.setdefault(block.rank, []).append(block.type_name)
     fields = [block[:4] for block in blocks]
     for rank, names in labels.items():
         if set(names) != {"float64"}:  # One type can be told by having no label.
             fields += _spelled(" ".join(names), rank)
-    return _c_list(fields)
+    return fields
 
 
 @functools.lru_cache(maxsize=1024)

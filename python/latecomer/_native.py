@@ -35,6 +35,10 @@ class TaggedBlock(Structure):
     _fields_ = [("rank", c_int), ("tag", c_int), ("data", c_void_p), ("bytes", c_uint64)]
 
 
+class BoundedBlock(Structure):
+    _fields_ = [("rank", c_int), ("tag", c_int), ("data", c_void_p), ("capacity", c_uint64), ("bytes", c_void_p)]
+
+
 class Part(Structure):
     _fields_ = [("rank", c_int), ("data", c_void_p), ("bytes", c_uint64)]
 
@@ -88,6 +92,7 @@ def _load() -> CDLL:
         "iscatterv": [pointer, pointer, pointer, pointer, c_uint64, c_int, c_int, pointer],
         "ibarrier": [pointer, pointer],
         "ihalo_tagged": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
+        "ihalo_bounded": [pointer, pointer, c_size_t, pointer, c_size_t, pointer],
         "isave": [pointer, pointer, c_uint64, pointer],
         "irestore": [pointer, pointer],
         "restored": [pointer, pointer],

@@ -109,7 +109,8 @@ class Client {
     if (strikes) strike_after_return();
   }
 
-  // A sum of the same terms on any number of ranks, an all-to-all, a gather and a scatter.
+  // A sum of the same terms on any number of ranks, an all-to-all, a gather, a scatter, and a halo
+  // whose receiver does not know its size.
   void work() {
     const int rank = comm_.rank();
     std::vector<double> terms;
@@ -130,6 +131,13 @@ class Client {
     comm_.gather(own, blocks, 0);
     comm_.scatter(blocks, own, 0);
     report(fmt::format("scattered {} {}", rank, own[0]));
+    const std::vector<int> leaving(rank, rank);
+    std::vector<int> room(6, -1);
+    uint64_t bytes = 0;
+    comm_.halo_bounded(std::array{latecomer::send_to((rank + 1) % comm_.size(), 0, leaving)},
+                       std::array{latecomer::receive_from((rank + comm_.size() - 1) % comm_.size(),
+                                                          0, room, bytes)});
+    report(fmt::format("migrated {} {} {}", rank, bytes, fmt::join(room, " ")));
     if (points_left.exchange(-1) >= 0) strike_after_return();
   }
 

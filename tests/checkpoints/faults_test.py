@@ -244,7 +244,11 @@ class InOtherCalls(Faults):
                     self.assertEqual(rest[1:], [str(100 * sender + int(rest[0])) for sender in range(int(size))])
                 elif event == "scattered":
                     self.assertEqual(rest[0], rest[1])
+                elif event == "migrated":
+                    left = (int(rest[0]) - 1) % int(size)
+                    self.assertEqual(list(map(int, rest[1:])), [4 * left, *[left] * left, *[-1] * (6 - left)])
             self.assertTrue(any(line[3] == "scattered" and line[1] != "5" for line in log))
+            self.assertTrue(any(line[3] == "migrated" and line[1] != "5" for line in log))
             return log
 
         self.at_each_point(trial)

@@ -50,6 +50,7 @@ program module_test
       == LC_OK, "allgatherv")
   call expect(all(numbers == [0, 1, 1, 2, 2, 2]), "its unequal blocks")
   call move_blocks()
+  call check_bounded_halos()
   call ok(lc_save(comm, many))
   call ok(lc_save(comm, failure, c_sizeof(failure)))
   call refused(lc_save(comm, x, 9.0), "no integer")
@@ -140,6 +141,59 @@ contains
     call refused(lc_sum_terms(comm, terms, sums(:1)), "is not known")
     call refused(lc_sum_terms(comm, terms(:2), sums), "must be known")
     call refused(lc_save(comm, b), "is not known")
+  end subroutine
+
+  ! Each rank sends the next 200 times its number of elements, and itself one.
+  subroutine check_bounded_halos()
+    real(c_double) :: in(401), out(2, 505), expected(505)
+    integer(c_int64_t) :: counts(3)
+    type(lc_block) :: sends(2), receives(3)
+    type(lc_request) :: one(1)
+    integer :: form, i, left
+    left = mod(rank + 2, 3)
+    in = [(1000 * rank + i, i = 1, 401)]
+    sends = [lc_block(mod(rank + 1, 3), 0, 200 * rank, 1), lc_block(rank, 1, 1, 401)]
+    receives = [lc_block(left, 0, 500), lc_block(LC_NO_RANK, 0, 2), lc_block(rank, 1, 3)]
+    expected = -1
+    expected(:200 * left) = [(1000 * left + i, i = 1, 200 * left)]
+    expected(503) = in(401)
+    do form = 1, 6
+      out = -1
+      counts = -1
+      if (form > 2) call ok(lc_ihalo_bounded(comm, in, sends, receives, request))
+      select case (form)
+      case (1)
+        call ok(lc_halo_bounded(comm, in, out(1, :), sends, receives, counts))
+      case (2, 3)
+        block
+          real(c_double) :: plain(505)
+          plain = -1
+          if (form == 2) call ok(lc_halo_bounded(comm, in, plain, sends, receives, counts))
+          if (form == 3) call ok(lc_wait(request, plain, counts))
+          out(1, :) = plain
+        end block
+      case (4)
+        one = request
+        call refused(lc_wait(request, out(1, :)), "also gives its counts")
+        call refused(lc_wait_all(one, out(1, :)), "also gives its counts")
+        call refused(lc_wait(request, out(1, :), counts(:2)), "the counts must have")
+        call refused(lc_wait(request), "also gives its counts")
+        call ok(lc_wait(request, out(1, :), counts))
+      case (5)
+        call expect(lc_wait_local(request, out(1, :), counts) == LC_READY, "ready")
+        call ok(lc_wait(request))
+      case (6)
+        done = 0
+        do while (done == 0)
+          call ok(lc_test(request, done, out(1, :), counts))
+        end do
+      end select
+      call expect(all(counts == [200 * left, 0, 1]), "the counts of a bounded halo")
+      call expect(all(out(1, :) == expected) .and. all(out(2, :) == -1), "a bounded halo")
+    end do
+    call ok(lc_iallreduce(comm, 1d0, LC_SUM, request))
+    call refused(lc_wait(request, x, counts), "no counts to give")
+    call ok(lc_wait(request, x))
   end subroutine
 
 end program

@@ -152,6 +152,30 @@ class Collectives(unittest.TestCase):
         self.assertIs(comm.broadcast(own, root=comm.size - 1), own)
         assert_array_equal(own, of(comm.size - 1))
 
+    def test_a_bounded_halo_gives_blocks_of_any_length_up_to_their_room(self):
+        random = np.random.default_rng(5)  # Every rank draws all blocks.
+        for turn, dtype in enumerate(["f8", "i2", "c16", ">i4"] * 5):
+            blocks = [(*map(int, random.integers(comm.size, size=2)), int(random.integers(2)),
+                       random.integers(100, size=random.choice([0, 1, 50, 9000])).astype(dtype)) for _ in range(9)]
+            mine = [(source, tag, data) for source, to, tag, data in blocks if to == comm.rank]
+            rooms = [np.full(data.size + turn % 3 * 7, -1, dtype) for *_, data in mine]
+            sends = [(to, data, tag) for source, to, tag, data in blocks if source == comm.rank]
+            receives = [(None, None), *((source, room, tag) for (source, tag, _), room in zip(mine, rooms))]
+            sizes = comm.halo_bounded(sends, receives) if turn % 2 else comm.ihalo_bounded(sends, receives).wait_local()
+            self.assertEqual(sizes, [0, *(data.size for *_, data in mine)])
+            for (*_, data), room in zip(mine, rooms):
+                assert_array_equal(room, [*data, *[-1] * (room.size - data.size)])
+
+    def test_a_bounded_halo_spares_other_fields_and_fails_on_too_much_or_another_dtype(self):
+        atoms, given = np.full(3, 7, "i4,f8"), np.zeros(1, "i4,f8")
+        self.assertEqual(comm.halo_bounded([(comm.rank, given[["f1"]])], [(comm.rank, atoms[["f1"]])]), [1])
+        self.assertEqual(atoms.tolist(), [(7, 0), (7, 7), (7, 7)])
+        for block in np.ones(3), np.ones(1, "i8"):
+            with comm.dup() as doomed, self.assertRaises(latecomer.Error) as caught:
+                doomed.halo_bounded([(0, block)] * (comm.rank == comm.size - 1),
+                                    [(comm.size - 1, np.zeros(2))] * (comm.rank == 0))
+            self.assertEqual(caught.exception.cause, "mismatch")
+
     def test_split_dup_and_placement(self):
         part = comm.split(-1 if comm.rank == 0 else 7, key=-comm.rank)
         self.assertEqual(part is None, comm.rank == 0)

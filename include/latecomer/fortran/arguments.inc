@@ -25,7 +25,7 @@ module latecomer_arguments
     enumerator :: CALL_WAIT, CALL_WAIT_ALL, CALL_TEST, CALL_WAIT_FOR
     enumerator :: CALL_WAIT_LOCAL, CALL_TEST_LOCAL, CALL_WAIT_LOCAL_FOR
     enumerator :: CALL_SUM_TERMS, CALL_SAVE, CALL_RESTORE, CALL_ALLTOALL, CALL_ALLTOALLV
-    enumerator :: CALL_GATHER, CALL_GATHERV, CALL_SCATTER, CALL_SCATTERV
+    enumerator :: CALL_GATHER, CALL_GATHERV, CALL_SCATTER, CALL_SCATTERV, CALL_HALO_BOUNDED
   end enum
   integer, parameter :: ANY_ELEMENT = 0, INTEGER_ELEMENT = 1, LOGICAL_ELEMENT = 2
   integer, parameter :: REAL_ELEMENT = 3, COMPLEX_ELEMENT = 4, POINTER_ELEMENT = 5
@@ -110,13 +110,14 @@ module latecomer_arguments
 
 contains
 
-  recursive integer(c_int) function run(given, in, out, list, receives)
+  recursive integer(c_int) function run(given, in, out, list, receives, counts)
     type(arguments), intent(in) :: given
     type(*), intent(in), target :: in(..)
     type(*), intent(inout), target, optional :: out(..)
     type(*), intent(in), target, optional :: list(..), receives(..)
+    type(*), intent(inout), target, optional :: counts(..)
     type(lc_request) :: none(0)
-    run = perform(given, none, out, in=in, list=list, receives=receives)
+    run = perform(given, none, out, counts, in=in, list=list, receives=receives)
   end function
 
   recursive integer(c_int) function start(given, request, in, list, receives, type)
@@ -132,14 +133,14 @@ contains
     request = started(1)
   end function
 
-  recursive integer(c_int) function finish(given, request, out, done)
+  recursive integer(c_int) function finish(given, request, out, done, counts)
     type(arguments), intent(in) :: given
     type(lc_request), intent(inout) :: request
-    type(*), intent(inout), target, optional :: out(..)
+    type(*), intent(inout), target, optional :: out(..), counts(..)
     integer(c_int), intent(out), optional :: done
     type(lc_request) :: one(1)
     one = request
-    finish = perform(given, one, out, done=done)
+    finish = perform(given, one, out, counts, done=done)
     request = one(1)
   end function
 

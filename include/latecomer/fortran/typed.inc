@@ -7,7 +7,7 @@
         lc_test, lc_wait_for, lc_wait_local, lc_test_local, lc_wait_local_for, lc_wait_all, &
         lc_sum_terms, lc_isum_terms, lc_save, lc_isave, lc_alltoall, lc_ialltoall, &
         lc_alltoallv, lc_ialltoallv, lc_gather, lc_igather, lc_gatherv, lc_igatherv, &
-        lc_scatter, lc_iscatter, lc_scatterv, lc_iscatterv
+        lc_scatter, lc_iscatter, lc_scatterv, lc_iscatterv, lc_halo_bounded, lc_ihalo_bounded
 
   interface lc_allreduce
     module procedure allreduce
@@ -98,6 +98,12 @@
   end interface
   interface lc_ihalo
     module procedure ihalo
+  end interface
+  interface lc_halo_bounded
+    module procedure halo_bounded
+  end interface
+  interface lc_ihalo_bounded
+    module procedure ihalo_bounded
   end interface
   interface lc_save
     module procedure save_part
@@ -377,6 +383,24 @@ contains
     ihalo = start(arguments(CALL_HALO, element, comm), request, in, sends, receives)
   end function
 
+  integer(c_int) function halo_bounded(comm, in, out, sends, receives, counts)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    target :: out(..); intent(inout) :: out
+    type(lc_block), intent(in) :: sends(:), receives(:)
+    integer(c_int64_t), intent(inout), target :: counts(:)
+    halo_bounded = run(arguments(CALL_HALO_BOUNDED, element, comm), in, out, sends, receives, &
+        counts)
+  end function
+
+  integer(c_int) function ihalo_bounded(comm, in, sends, receives, request)
+    type(c_ptr), intent(in) :: comm
+    target :: in(..); intent(in) :: in
+    type(lc_block), intent(in) :: sends(:), receives(:)
+    type(lc_request), intent(out) :: request
+    ihalo_bounded = start(arguments(CALL_HALO_BOUNDED, element, comm), request, in, sends, receives)
+  end function
+
   integer(c_int) function save_part(comm, in)
     type(c_ptr), intent(in) :: comm
     target :: in(..); intent(in) :: in
@@ -390,45 +414,52 @@ contains
     isave = start(arguments(CALL_SAVE, element, comm), request, in)
   end function
 
-  integer(c_int) function wait(request, out)
+  integer(c_int) function wait(request, out, counts)
     type(lc_request), intent(inout) :: request
     target :: out(..); intent(inout) :: out
-    wait = finish(arguments(CALL_WAIT, element), request, out)
+    integer(c_int64_t), intent(inout), target, optional :: counts(..)
+    wait = finish(arguments(CALL_WAIT, element), request, out, counts=counts)
   end function
 
-  integer(c_int) function test(request, done, out)
+  integer(c_int) function test(request, done, out, counts)
     type(lc_request), intent(inout) :: request
     integer(c_int), intent(out) :: done
     target :: out(..); intent(inout) :: out
-    test = finish(arguments(CALL_TEST, element), request, out, done)
+    integer(c_int64_t), intent(inout), target, optional :: counts(..)
+    test = finish(arguments(CALL_TEST, element), request, out, done, counts=counts)
   end function
 
-  integer(c_int) function wait_for(request, timeout_s, done, out)
+  integer(c_int) function wait_for(request, timeout_s, done, out, counts)
     type(lc_request), intent(inout) :: request
     real(c_double), intent(in) :: timeout_s
     integer(c_int), intent(out) :: done
     target :: out(..); intent(inout) :: out
-    wait_for = finish(arguments(CALL_WAIT_FOR, element, timeout_s=timeout_s), request, out, done)
+    integer(c_int64_t), intent(inout), target, optional :: counts(..)
+    wait_for = finish(arguments(CALL_WAIT_FOR, element, timeout_s=timeout_s), &
+        request, out, done, counts=counts)
   end function
 
-  integer(c_int) function wait_local(request, out)
+  integer(c_int) function wait_local(request, out, counts)
     type(lc_request), intent(inout) :: request
     target :: out(..); intent(inout) :: out
-    wait_local = finish(arguments(CALL_WAIT_LOCAL, element), request, out)
+    integer(c_int64_t), intent(inout), target, optional :: counts(..)
+    wait_local = finish(arguments(CALL_WAIT_LOCAL, element), request, out, counts=counts)
   end function
 
-  integer(c_int) function test_local(request, out)
+  integer(c_int) function test_local(request, out, counts)
     type(lc_request), intent(inout) :: request
     target :: out(..); intent(inout) :: out
-    test_local = finish(arguments(CALL_TEST_LOCAL, element), request, out)
+    integer(c_int64_t), intent(inout), target, optional :: counts(..)
+    test_local = finish(arguments(CALL_TEST_LOCAL, element), request, out, counts=counts)
   end function
 
-  integer(c_int) function wait_local_for(request, timeout_s, out)
+  integer(c_int) function wait_local_for(request, timeout_s, out, counts)
     type(lc_request), intent(inout) :: request
     real(c_double), intent(in) :: timeout_s
     target :: out(..); intent(inout) :: out
+    integer(c_int64_t), intent(inout), target, optional :: counts(..)
     wait_local_for = finish(arguments(CALL_WAIT_LOCAL_FOR, element, timeout_s=timeout_s), &
-        request, out)
+        request, out, counts=counts)
   end function
 
   integer(c_int) function wait_all(requests, out1, out2, out3, out4, out5, out6, out7, out8)

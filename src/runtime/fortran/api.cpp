@@ -40,7 +40,10 @@ constexpr std::array<const char*, 2> kNames[] = {{"lc_allreduce", "lc_iallreduce
                                                  {"lc_gather", "lc_igather"},
                                                  {"lc_gatherv", "lc_igatherv"},
                                                  {"lc_scatter", "lc_iscatter"},
-                                                 {"lc_scatterv", "lc_iscatterv"}};
+                                                 {"lc_scatterv", "lc_iscatterv"},
+                                                 {"lc_halo_bounded", "lc_ihalo_bounded"}};
+
+constexpr View kUnnamed{};
 
 const char* name_of(const Arguments& arguments, bool starts = false) {
   return kNames[static_cast<size_t>(arguments.function)][starts ? 1 : 0];
@@ -55,7 +58,8 @@ lc_status run_collective(const Arguments& arguments, const Views& views) {
   };
   const lc_status status = run(name_of(arguments), arguments.comm, prepare);
   if (status != LC_OK) return status;
-  return guarded(name_of(arguments), nullptr, [&] { buffers.output.hand_over(views.outs[0]); });
+  return guarded(name_of(arguments), nullptr,
+                 [&] { buffers.output.hand_over(views.outs[0], views.outs[1]); });
 }
 
 lc_status start_collective(const Arguments& arguments, const Views& views, OpenRequest*& started) {
@@ -95,9 +99,10 @@ lc_status advance(Arguments& arguments, lc_request*& request) {
 }
 
 // If that fails, the request stays open and keeps its output.
-lc_status hand_over(Arguments& arguments, OpenRequest*& open, const View& out) {
+lc_status hand_over(Arguments& arguments, OpenRequest*& open, const View& out,
+                    const View& counts = kUnnamed) {
   const lc_status status =
-      guarded(name_of(arguments), nullptr, [&] { open->buffers.output.hand_over(out); });
+      guarded(name_of(arguments), nullptr, [&] { open->buffers.output.hand_over(out, counts); });
   if (status != LC_OK) arguments.done = 0;
   const bool ends = arguments.function < Function::kWaitLocal && !open->request;
   if (status == LC_OK && ends) delete std::exchange(open, nullptr);
@@ -113,8 +118,9 @@ lc_status advance(Arguments& arguments, OpenRequest*& open) {
   return status;
 }
 
-lc_status wait_for_one(Arguments& arguments, OpenRequest*& open, const View& out) {
+lc_status wait_for_one(Arguments& arguments, OpenRequest*& open, const Views& views) {
   using enum Function;
+  const View& out = views.outs[0];
   // Only a call that stays until the output is whole can let the request write into its array.
   const Function function = arguments.function;
   const bool stays = function == kWait || function == kWaitAll || function == kWaitLocal;
@@ -122,7 +128,7 @@ lc_status wait_for_one(Arguments& arguments, OpenRequest*& open, const View& out
 
   const lc_status status = advance(arguments, open);
   if (!open || (status != LC_READY && open->request)) return status;
-  const lc_status handed = hand_over(arguments, open, out);
+  const lc_status handed = hand_over(arguments, open, out, views.outs[1]);
   return handed == LC_OK ? status : handed;
 }
 
@@ -138,7 +144,6 @@ lc_status wait_for_several(Arguments& arguments, const Views& views,
     first_text = last_error();
   };
   // Backwards, as lc_wait_all does.
-  static constexpr View kUnnamed{};
   for (size_t i = requests.size(); i-- > 0;) {
     note(advance(arguments, requests[i]));
     const bool named = i < views.outs.size() && views.outs[i].given;
@@ -173,13 +178,15 @@ void require_copy_to_be_alone(const Arguments& arguments, const Views& views) {
 void check_outputs(const Arguments& arguments, const Views& views,
                    std::span<OpenRequest*> requests) {
   require_copy_to_be_alone(arguments, views);
-  for (size_t i = 0; i < views.outs.size(); ++i) {
+  const bool is_for_all = arguments.function == Function::kWaitAll;
+  for (size_t i = 0; i < (is_for_all ? views.outs.size() : 1); ++i) {
     if (!views.outs[i].given) continue;
     require(i < requests.size(), "there are more outputs than requests");
     try {
       require(requests[i] != nullptr,
               "the request has ended or was never started, so it has no output to give");
       requests[i]->buffers.output.check(views.outs[i], arguments.element);
+      requests[i]->buffers.output.check_counts(is_for_all ? kUnnamed : views.outs[1]);
     } catch (const Error& error) {
       if (requests.size() == 1) throw;
       throw Error(error.status(), fmt::format("request {}: {}", i + 1, error.what()));
@@ -191,7 +198,7 @@ lc_status wait_for_all(Arguments& arguments, const Views& views, std::span<OpenR
   const lc_status checked =
       guarded(name_of(arguments), nullptr, [&] { check_outputs(arguments, views, requests); });
   if (checked != LC_OK) return checked;
-  return requests.size() == 1 ? wait_for_one(arguments, requests[0], views.outs[0])
+  return requests.size() == 1 ? wait_for_one(arguments, requests[0], views)
                               : wait_for_several(arguments, views, requests);
 }
 

@@ -37,6 +37,7 @@ enum class Function : int {
   kGatherv,
   kScatter,
   kScatterv,
+  kHaloBounded,
 };
 
 constexpr bool is_wait(Function function) {
@@ -74,9 +75,9 @@ struct View {
 
 struct Views {
   View in;
-  View list;      // The counts of an allgatherv or of the input, or the blocks to send.
-  View receives;  // The counts of the output, or the blocks to receive.
-  std::array<View, 8> outs;
+  View list;                 // The counts of an allgatherv or of the input, or the blocks to send.
+  View receives;             // The counts of the output, or the blocks to receive.
+  std::array<View, 8> outs;  // Except in kWaitAll, the second is the counts of a bounded halo.
 };
 
 struct Block {

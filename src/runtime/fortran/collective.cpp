@@ -275,7 +275,16 @@ struct Preparation {
     const auto sends = sent.at<lc_tagged_send>(input(sent.footprint));
     const auto receives =
         received.at<lc_tagged_receive>(output(arguments.element, received.footprint));
-    prepare_halo(request, group, sends.data(), sends.size(), receives.data(), receives.size());
+    if (arguments.function == Function::kHalo)
+      return prepare_halo(request, group, sends.data(), sends.size(), receives.data(),
+                          receives.size());
+    const std::span lengths = buffers.output.expect_lengths(receives.size(), arguments.element);
+    if (blocking) buffers.output.check_counts(views.outs[1]);
+    std::vector<lc_bounded_receive> bounded;
+    bounded.reserve(receives.size());
+    for (const auto& [rank, tag, data, bytes] : receives)
+      bounded.push_back({rank, tag, data, bytes, &lengths[bounded.size()]});
+    prepare_halo(request, group, sends.data(), sends.size(), bounded.data(), bounded.size());
   }
 };
 
@@ -289,9 +298,10 @@ void prepare_collective(Request& request, Communicator& comm, const Arguments& a
   Preparation preparation{request, comm, arguments, views, buffers};
   if (arguments.function == Function::kSumTerms) return preparation.prepare_terms();
   if (arguments.function == Function::kSave) return preparation.prepare_part();
-  if (arguments.function >= Function::kAlltoall) return preparation.prepare_exchange();
-  arguments.function == Function::kHalo ? preparation.prepare_blocks()
-                                        : preparation.prepare_vector();
+  if (arguments.function == Function::kHalo || arguments.function == Function::kHaloBounded)
+    return preparation.prepare_blocks();
+  arguments.function >= Function::kAlltoall ? preparation.prepare_exchange()
+                                            : preparation.prepare_vector();
 }
 
 }  // namespace lc::runtime::fortran
