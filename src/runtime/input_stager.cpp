@@ -47,13 +47,13 @@ bool may_trim(const Process& process, const Group& group) {
 }  // namespace
 
 InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
-                         shm::LocalReducer& reducer, PieceStager::Play play)
+                         shm::LocalReducer& reducer, PieceStager::CopyOut copy_out)
     : process_(process),
       group_(group),
       memory_(*group.memory),
       exchange_(exchange),
       reducer_(reducer),
-      piece_stager_(group, std::move(play)),
+      piece_stager_(process, group, std::move(copy_out)),
       trimming_(process.trimmer(), may_trim(process, group) ? &memory_ : nullptr),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
@@ -272,8 +272,6 @@ void InputStager::await_opener(Seq seq) {
 
 void InputStager::stage_for_script(uint32_t ticket, const std::byte* source) {
   const Operation& operation = memory_.entry(last_posted_, ticket).operation;
-  if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
-    process_.engine().hand_back();
   piece_stager_.stage(last_posted_, ticket, source, staging_route(operation, memory_.local_ranks()),
                       [&] { announce(operation); });
 }
