@@ -29,7 +29,7 @@ All ran on a virtual AMD EPYC (family 25, model 1), and every write and result w
 | | 2,512 | 2.52 | 8.02 | 2.05 | 3.76 | 2.08 | 2.24 | 0.81 | 0.84 | 0.38 |
 | | 2,723 | 2.63 | 9.08 | 2.29 | 4.13 | 2.17 | 2.39 | 0.94 | 1.03 | 0.49 |
 | its code on a fixed grid, one run | 2,443 | 2.71 | 6.30 | 1.42 | 2.93 | 1.86 | 2.31 | 0.74 | 0.84 | 0.39 |
-| series 3, of 56cd1f03: the table in use | 2,804 | 2.91 | 8.50 | 2.32 | 4.89 | 2.19 | 2.49 | 0.75 | 0.84 | 0.39 |
+| series 3, of 56cd1f03 | 2,804 | 2.91 | 8.50 | 2.32 | 4.89 | 2.19 | 2.49 | 0.75 | 0.84 | 0.39 |
 | | 2,496 | 2.47 | 7.45 | 1.98 | 3.92 | 1.88 | 2.41 | 0.72 | 0.82 | 0.39 |
 | | 2,487 | 2.47 | 7.44 | 2.00 | 3.83 | 1.86 | 2.52 | 0.63 | 0.77 | 0.37 |
 | | 2,568 | 2.59 | 7.62 | 2.14 | 4.05 | 1.97 | 2.49 | 0.70 | 0.77 | 0.37 |
@@ -37,6 +37,20 @@ All ran on a virtual AMD EPYC (family 25, model 1), and every write and result w
 | its code on a fixed grid | 2,496 | 2.69 | 6.07 | 1.65 | 3.28 | 1.87 | 2.27 | 0.77 | 0.94 | 0.41 |
 | | **2,399** | **2.43** | **6.25** | **1.62** | **2.93** | **1.71** | **2.27** | **0.97** | **1.02** | **0.43** |
 | | 2,181 | 2.13 | 4.98 | 1.39 | 2.48 | 1.55 | 2.43 | 0.62 | 0.81 | 0.37 |
+
+Series 4 is the table in use. It has pieces of 22 KiB, not 16, a poster that folds, and keys of their own for [the agreement that closes a long sum](the-closing-agreement.md). So "control" now means only the scalar's, which is cold.
+Series 3's code ran in turn with it, and took 2,351 to 2,531 us a step for a third more pieces: 2.3 to 2.6 to reduce, 1.7 to 2.0 for an addend, and 2.3 to 2.5 for a result.
+
+| own time a step | reduce | of control | forward | take: control | addend | result | post: control | addend | result | end | closing: report | sum | forward | first take | take | post |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,899 | 2.87 | 8.58 | 4.47 | 3.31 | 2.32 | 2.25 | 1.10 | 0.68 | 0.41 | 3.59 | 2.64 | 4.14 | 1.71 | 3.95 | 1.56 | 0.65 |
+| 1,870 | 2.74 | 8.97 | 4.56 | 3.70 | 2.18 | 2.26 | 1.42 | 0.70 | 0.42 | 3.70 | 2.66 | 4.50 | 1.91 | 3.34 | 1.57 | 0.87 |
+| **1,857** | **2.72** | **8.79** | **4.75** | **3.62** | **2.18** | **2.19** | **1.23** | **0.74** | **0.45** | **3.58** | **2.60** | **4.30** | **1.86** | **3.43** | **1.53** | **0.76** |
+| 1,640 | 2.27 | 7.71 | 3.54 | 3.19 | 1.89 | 2.14 | 0.99 | 0.62 | 0.42 | 3.67 | 2.74 | 4.58 | 1.80 | 2.59 | 1.43 | 0.65 |
+| 1,715 | 2.42 | 8.12 | 4.94 | 3.51 | 1.96 | 2.20 | 1.01 | 0.62 | 0.41 | 3.83 | 2.91 | 4.64 | 1.94 | 2.72 | 1.50 | 0.65 |
+
+It was run just before posters began to ask their peers for streams, which a steady step does not do. Three short trials of the same code came before it, of 120 steps. To reduce, take an addend and take a result,
+they gave 2.2, 2.0 and 2.1 us and 2.1, 2.0 and 2.0 with pieces of 16 KiB, and 3.1, 2.4 and 2.0 with 32. So a row's own time grows with its piece.
 
 **The design's 0.3 us for a write is nearly met for results, and its 1 us for a take is missed twice over.** The prototype ran on a newer processor, and the two were not timed side by side.
 
@@ -50,6 +64,7 @@ its peers committed before the node had passed its last results on, so the repla
 | Each fold took two claims, a presum's and a row's, with a vain look through all queues before the first. | A whole node that has nothing to stage makes no presums. | Reducing fell from 5.7 to 2.7 us, on the fixed grid. |
 | All readers raced for every addend. | Each stream has one usual reader. | None that shows: 1.83 to 1.86. It came together with the row above. |
 | Each player read the lines of all folds that others had played, and each busy reader watched all spare streams. | It probes past those folds, and the readers share those streams. | 2,691 to 2,545 us a step, between two machines whose ranges overlap. So it is not shown. |
+| Every player read the line of each finished row, for the last row's sake, and searched all queues before each result. A label took a binary search. | It looks at the last row only when idle, and at empty queues once in eight takes. Labels are hashed, and a row's links are fetched during its pass. | Together, with 16 KiB: a result 2.38 to 2.03 us, reducing 2.46 to 2.18, and an addend nothing, 1.91 to 1.99. One run against two. **We had hoped for half.** |
 | The card would have registered memory 170 times a step. | Whole stretches are registered. | None is left. A card's time for them was never in the table. |
 | A label was looked up twice, among the rows themselves. The seal was a whole digest. An order took four cache lines. | One search of a compact list, one SipHash, one line. | Not measured apart: these came before the first series. |
 
@@ -65,6 +80,5 @@ the queues' rows, the streams' trailers and cursors, and the board. The agreemen
 
 ## Ideas that are left
 
-- Count a node's results in one word, so that no player reads the line of every one.
+- Watch fewer streams. In a profile of series 4's code, polling trailers and claiming cursors are about half of a job's own time.
 - Put the receiver's row into the trailer, so that its line can be fetched while the seal is checked. Keep the slots in huge pages.
-- Let an idle rank warm the agreement's code and rooms. Give the scalar's agreement keys of its own: it runs on cold caches, off the critical path, and is in the same means.

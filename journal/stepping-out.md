@@ -28,7 +28,19 @@ There is one seed, with four steps of `karsvik` and two of the others. Allow 20 
 | + a node that is told that its link is slow steps out (a patch) | | | | | 1,609 |
 
 Passing results on and summing were not measured apart: one stand-in with both duties is the simpler script. With a prototype's costs, on 1,024 ranks without halos, packing gained 27 us.
-**Nothing detects a slow link yet.** The rule is ready for it, through `Buffers::lags`, and the random test plays it. A link that is slow from the start has no past to be compared with, so a detector needs the card's nominal rate.
+
+## A slow link
+
+A link that is slow from the start has no past to be compared with, so we had guessed that a detector needs the card's nominal rate. It does not: the other nodes are the measure.
+The poster times each mebibyte that leaves while its window is full. The least such time of an operation goes with the report, and the commit brings the sum of all. A node that takes 1.75 times as long as the others, in three operations in a row,
+then waits for its chance to step out, for as long as their links take for 4 MiB ([`link_health.hpp`](../src/protocol/core/link_health.hpp)). To the protocol that is just a node that lags, so the model covers it.
+
+Modelled, `slow-link` fell from 1,745 us to 1,586, with pieces of 32 KiB. No node steps out under `bursts`, on 256 ranks. **It has not been seen to fire on real processes.**
+
+| Not chosen | Why |
+|---|---|
+| The mean time of a write | The slow node's neighbours wait for it too, and a poster that folds sees its completions late. |
+| The latest mebibyte, or their mean | By arithmetic a burst would then make some node of 1,024 step out in every other step. |
 
 ## Options
 
@@ -38,7 +50,7 @@ The first four were tried in a small throwaway model, on `karsvik`, where the fu
 |---|---|---|
 | What goes to the roots? | The node's whole sum. Folds and presums stay as they are. | The early ranks' sum the usual way, and only the late input raw. That gains 8 us, and needs a second kind of fold. The model had seemed to say 29, but 21 of those were the packing, which it did only in that case. |
 | How long does a node wait? | Not at all, so the rule has no clock. | 10 us after the row's addends have come: no difference. |
-| Does a root sum its level before the late sum comes? | No. | Yes: 8 us, but every calm step pays a row more. |
+| Does a root sum its level before the late sum comes? | Yes, though every calm step pays a row more. It gains 23 us once the poster folds, and 5 without. | No, as at first: the small model had seen only 8 us in it. |
 | Must the node still lack a rank? | No. It steps out if it has heard from its whole row before it has decided. | Yes. A whole late node then never steps out, since all its ranks come at once. On 1,024 ranks `node-late` took 1,870 us, and 1,631 with this and one other change, which gave a calm step 112. |
 | How do rows change? | Guards on rows and sends, which the builder writes. | Routing in the player, which would have to know the grid. Or another script for each set of nodes that are out, built in mid-step. |
 | Who hears of it? | Everybody: each member of the row tells a share. | Only the neighbours. But two nodes that are out must know of each other, and so must their stand-ins. |
@@ -54,7 +66,7 @@ since all of that node's sums are void. Each outcome carries its count, a root w
 |---|---|
 | `find_fault` | 1 to 70 ragged nodes and random plans, with no node out up to one in every row. |
 | The player's random test | Pauses, loss, damage and duplicates, and again with nothing sent twice. Four planted bugs are caught. |
-| [`stepping_out.pml`](../models/stepping_out.pml) | Two rows of two in 60,000 states, and six planted bugs. By hand: rows of three, in 8.9 million, and rows of two with a pause between publishing and sending, in 23 million. |
+| [`stepping_out.pml`](../models/stepping_out.pml) | Two rows of two in 62,000 states, and seven planted bugs. By hand, before roots summed ahead: rows of three, in 8.9 million, and rows of two with a pause between publishing and sending, in 23 million. |
 | `fault_sim --scripts --step-out --shares` | Kills, pauses and cuts. A node stepped out in 485 of 3,000 seeds with doubles, and none failed. |
 | `runtime.stepping_out`, `..._over_slots` | Real processes with one or two late ranks. |
 

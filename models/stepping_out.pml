@@ -34,6 +34,7 @@ byte notice[2 * NODES] = NOBODY;
 byte sent[NODES], taken[NODES], late_sent[NODES], late_taken[NODES];
 byte folded, result_sent, has_result, ended;
 byte sum[NODES];      /* Of its row. */
+byte ahead[NODES];    /* A root's, of both rows but the nodes that are out. */
 byte taking[NODES];   /* The sender of a message whose row is claimed, as a bit. */
 
 #define of_row(n) (taken[n] & members(row(n)))
@@ -45,7 +46,7 @@ byte taking[NODES];   /* The sender of a message whose row is claimed, as a bit.
 #else
 #define has_child(n) (taken[n] & bit(acts_for(n, 1)))
 #endif
-#define counted(n) (sum[n] | sum[acts_or_sent(n)] | late_taken[n])
+#define of_child(n) (from_afar(n) != 0 -> sum[acts_or_sent(n)] : 0)
 #define acts_or_sent(n) (taken[n] & bit(SIZE) -> SIZE : SIZE + 1)
 
 inline send_fold(n) {
@@ -135,15 +136,23 @@ active [NODES] proctype node() {
   :: d_step { !(left & bit(me)) && (late_sent[me] & ~late_taken[me] & members(1)) ->
        late_taken[me] = late_taken[me] | late_sent[me] & members(1) }
 
+  /* A root sums all but the late addends ahead. */
+#ifdef BUG_ROOT_SUMS_AHEAD_TOO_SOON
+  :: d_step { row(me) == 0 && sum[me] && !ahead[me] ->
+#else
+  :: d_step { row(me) == 0 && sum[me] && !ahead[me] && has_child(me) ->
+#endif
+       assert(!(sum[me] & of_child(me)));
+       ahead[me] = sum[me] | of_child(me) }
+
   /* Rule 5. A root that does not count relies on the notices that it has. */
-  :: d_step { row(me) == 0 && sum[me] && !(has_result & bit(me)) && has_child(me) &&
+  :: d_step { ahead[me] && !(has_result & bit(me)) &&
 #ifdef BUG_ROOT_DOES_NOT_COUNT
        !((known_out_in(me, 0) | known_out_in(me, 1)) & ~late_taken[me]) ->
 #else
-       count_of(sum[me]) + count_of(sum[acts_or_sent(me)]) + count_of(late_taken[me]) == NODES ->
+       count_of(ahead[me]) + count_of(late_taken[me]) == NODES ->
 #endif
-       assert(counted(me) == ALL);
-       assert(sum[me] + sum[acts_or_sent(me)] + late_taken[me] == ALL);
+       assert((ahead[me] | late_taken[me]) == ALL && !(ahead[me] & late_taken[me]));
        has_result = has_result | bit(me); send_result(me) }
   :: d_step { result_sent & ~has_result & bit(me) -> has_result = has_result | bit(me); send_result(me) }
 

@@ -8,6 +8,7 @@ namespace lc::script {
 namespace {
 
 using protocol::Layout;
+using protocol::Plan;
 
 constexpr uint8_t kReported = 0;
 constexpr uint8_t kGathered = 1;
@@ -32,23 +33,46 @@ void hang(Forest& forest, std::span<const NodeId> nodes, NodeId parent, uint32_t
   }
 }
 
+// How many nodes know what one knew at first, by the time in sends, if each passes it on as soon as
+// it can and a hop takes as long as `hop` sends. It ends once that one has told `nodes` others.
+std::vector<size_t> reach_by_time(uint32_t hop, size_t nodes) {
+  std::vector<size_t> reach(hop, 1);
+  while (reach.back() <= nodes) reach.push_back(reach.back() + reach[reach.size() - hop]);
+  return reach;
+}
+
+// As `hang`, but whoever is told sooner has a longer run. `reach` ends with that of `parent`.
+void hang_lopsided(Forest& forest, std::span<const NodeId> nodes, NodeId parent, uint32_t hop,
+                   std::span<const size_t> reach) {
+  for (size_t delay = hop; !nodes.empty(); ++delay) {
+    const std::span<const size_t> of_child = reach.first(reach.size() - delay);
+    const size_t run = std::min(of_child.back(), nodes.size());
+    forest[nodes.front()] = parent;
+    hang_lopsided(forest, nodes.subspan(1, run - 1), nodes.front(), hop, of_child);
+    nodes = nodes.subspan(run);
+  }
+}
+
 // A witness is always a root. Going up it has no children, since it has the roots to read.
 struct Forests {
-  Forests(const Layout& layout, uint32_t tree_radix)
-      : up(layout.node_count(), kNoParent), down(up) {
-    const uint32_t fan = std::min(kMostFan, tree_radix * layout.fewest_ranks());
-    if (layout.node_count() <= fan + 1) return;
+  Forests(const Layout& layout, const Plan& plan) : up(layout.node_count(), kNoParent), down(up) {
+    const uint32_t fan = std::min<uint32_t>(kMostFan, plan.tree_radix * layout.fewest_ranks());
+    if (layout.node_count() <= fan + 1 && !plan.has_poster) return;
     std::vector<NodeId> others;
     for (NodeId node = 0; node < layout.node_count(); ++node) {
       if (!layout.is_witness(node)) others.push_back(node);
     }
     const std::span<const NodeId> witnesses = layout.witnesses();
-    if (others.size() <= witnesses.size() * fan) {
+    const bool is_tree = others.size() > witnesses.size() * fan;
+    if (is_tree) hang(up, others, kNoParent, fan);
+    if (plan.has_poster) {
+      hang_lopsided(down, others, kNoParent, plan.tree_radix,
+                    reach_by_time(plan.tree_radix, others.size()));
+    } else if (is_tree) {
+      down = up;
+    } else {
       for (size_t index = 0; index < others.size(); ++index)
         down[others[index]] = witnesses[index * witnesses.size() / others.size()];
-    } else {
-      hang(up, others, kNoParent, fan);
-      down = up;
     }
   }
 
@@ -58,11 +82,12 @@ struct Forests {
 
 class AgreementBuilder {
  public:
-  AgreementBuilder(const Layout& layout, NodeId self, uint32_t tree_radix)
+  AgreementBuilder(const Layout& layout, NodeId self, const Plan& plan)
       : layout_(layout),
         self_(self),
+        has_poster_(plan.has_poster),
         witnesses_(layout.witnesses()),
-        forests_(layout, tree_radix),
+        forests_(layout, plan),
         ranks_under_(layout.node_count()),
         writer_(layout, self, Topic::kAgreement) {
     for (NodeId node = 0; node < layout.node_count(); ++node) {
@@ -74,8 +99,11 @@ class AgreementBuilder {
   Script build() && {
     const RowId report = report_up();
     std::vector<RowId> votes = learn_of_votes(report);
-    if (const std::vector<NodeId> children = children_in(forests_.down, self_); !children.empty())
-      tell(writer_.add(Action::kPass, {kPassedDown}, votes), children);
+    if (const std::vector<NodeId> children = children_in(forests_.down, self_); !children.empty()) {
+      const bool goes_as_it_came = has_poster_ && forests_.down[self_] != kNoParent;
+      tell(goes_as_it_came ? votes.front() : writer_.add(Action::kPass, {kPassedDown}, votes),
+           children);
+    }
     for (const RowId end : writer_.loose_ends()) {
       if (std::ranges::find(votes, end) == votes.end()) votes.push_back(end);
     }
@@ -97,13 +125,16 @@ class AgreementBuilder {
   // The first of the rows has the result.
   std::vector<RowId> learn_of_votes(RowId report) {
     if (const NodeId parent = forests_.down[self_]; parent != kNoParent) {
+      NodeId origin = parent;
+      while (has_poster_ && forests_.down[origin] != kNoParent) origin = forests_.down[origin];
       return {writer_.expect(Action::kTake, {kPassedDown},
-                             {parent, parent, layout_.rank_count(), all_votes(layout_)})};
+                             {parent, origin, layout_.rank_count(), all_votes(layout_)})};
     }
     std::vector<RowId> votes;
     for (uint32_t index = 0; index < witnesses_.size(); ++index) {
       const NodeId witness = witnesses_[index];
-      const Writer::Expected vote{witness, witness, index == 0 ? layout_.rank_count() : 0,
+      const Writer::Expected vote{witness, witness,
+                                  carries_result(witness) ? layout_.rank_count() : 0,
                                   static_cast<Votes>(1U << index)};
       votes.push_back(witness == self_ ? cast_vote(report)
                                        : writer_.expect(Action::kTake, {kVoted}, vote));
@@ -115,10 +146,18 @@ class AgreementBuilder {
     const RowId result = writer_.add(Action::kRound, {kRounded},
                                      with_reports_of(children_in(forests_.up, kNoParent), report));
     RowId vote = writer_.add(Action::kVote, {kVoted}, {result});
-    if (self_ != witnesses_.front()) vote = writer_.add(Action::kSignal, {kVoted}, {vote});
-    tell(vote, children_in(forests_.down, kNoParent));
+    if (!carries_result(self_)) vote = writer_.add(Action::kSignal, {kVoted}, {vote});
+    std::vector<NodeId> roots = children_in(forests_.down, kNoParent);
+    // A root needs all votes, so each witness must begin with the same one.
+    if (has_poster_)
+      std::ranges::sort(roots, {},
+                        [&](NodeId node) { return std::pair(layout_.is_witness(node), node); });
+    tell(vote, roots);
     return vote;
   }
+
+  // Only the first's is used. A card sends the others' sooner than a row could leave them out.
+  bool carries_result(NodeId witness) const { return has_poster_ || witness == witnesses_.front(); }
 
   std::vector<RowId> with_reports_of(std::span<const NodeId> nodes, RowId own) {
     std::vector<RowId> reports{own};
@@ -152,7 +191,7 @@ class AgreementBuilder {
   // The node's ranks take turns, and its first, which reads, comes last. Any of them may have made
   // the row, so its player sends only if there is nothing to share.
   void tell(RowId row, std::span<const NodeId> nodes) {
-    const size_t ranks = layout_.ranks_on(self_).size();
+    const size_t ranks = has_poster_ ? 1 : layout_.ranks_on(self_).size();
     std::vector<RowId> senders;
     if (ranks == 1 || std::ssize(nodes) - std::ranges::count(nodes, self_) == 1) senders = {row};
     size_t told = 0;
@@ -167,6 +206,7 @@ class AgreementBuilder {
 
   const Layout& layout_;
   NodeId self_;
+  bool has_poster_;
   std::span<const NodeId> witnesses_;
   Forests forests_;
   std::vector<uint32_t> ranks_under_;  // By node, with its own.
@@ -175,15 +215,18 @@ class AgreementBuilder {
 
 }  // namespace
 
-Script agreement_script(const Layout& layout, NodeId self, uint32_t tree_radix) {
-  return AgreementBuilder(layout, self, tree_radix).build();
+Script agreement_script(const Layout& layout, NodeId self, const Plan& plan) {
+  return AgreementBuilder(layout, self, plan).build();
 }
 
 size_t most_agreement_rows(const Layout& layout, NodeId self) {
   const uint32_t widest = std::min(kMostFan, layout.node_count());
   size_t most = 0;
-  for (uint32_t radix = 2;; ++radix) {
-    most = std::max(most, agreement_script(layout, self, radix).rows().size());
+  for (uint16_t radix = 2;; ++radix) {
+    for (const bool has_poster : {false, true}) {
+      const Plan plan{.tree_radix = radix, .has_poster = has_poster};
+      most = std::max(most, agreement_script(layout, self, plan).rows().size());
+    }
     if (radix * layout.fewest_ranks() >= widest) return most;
   }
 }

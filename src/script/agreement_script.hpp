@@ -8,9 +8,12 @@
 // and the other nodes to their parents. Different ranks of a node send its messages, so a node
 // serves `fan` others in the time of a hop, and that decides the forests:
 //
-//   flat    up to fan + 1 nodes    All are roots. Two hops.
-//   thirds  up to three times so   Only witnesses get the votes, and each tells a third. Three
-//   hops. tree    beyond                 Even trees of neighbours, in both directions.
+//   flat    up to fan + 1 nodes   All are roots. Two hops.
+//   thirds  up to three times so  Only witnesses get the votes, and each tells a third.
+//   tree    beyond                Even trees of neighbours, in both directions.
+//
+// Over a card all ranks read, but one *poster* sends. Votes then descend a lopsided forest, in
+// which each node goes on sending until all know, and they pass through a node as they came.
 //
 // journal/agreement-script.md has the reasons.
 
@@ -23,11 +26,12 @@ namespace lc::script {
 inline constexpr uint32_t kMostFan = 32;
 inline constexpr uint32_t kMostReports = protocol::Layout::kMostWitnesses * (kMostFan + 1);
 
-// `tree_radix` is the operation's: how many sends of one rank take as long as a hop.
+// It reads only the plan's `has_poster` and `tree_radix`: how many sends of one rank take as long
+// as a hop.
 Script agreement_script(const protocol::Layout& layout, NodeId self,
-                        uint32_t tree_radix = protocol::Plan{}.tree_radix);
+                        const protocol::Plan& plan = {});
 
-// For any radix.
+// For any plan.
 size_t most_agreement_rows(const protocol::Layout& layout, NodeId self);
 
 }  // namespace lc::script

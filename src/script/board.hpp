@@ -10,6 +10,7 @@
 
 #include <atomic>
 
+#include "base/cache.hpp"
 #include "base/checksum.hpp"
 #include "script/script.hpp"
 #include "sum/reduction.hpp"
@@ -47,6 +48,8 @@ class Board {
   bool is_free(RowId row) const { return lines_[row].stamp.load() <= free_; }
   bool is_done(RowId row) const { return lines_[row].stamp.load() >= free_ + kDone; }
 
+  void prefetch(size_t rows) const { lc::prefetch(lines_.data(), rows * sizeof(Line)); }
+  void prefetch_for_claim(RowId row) const { prefetch_lines_for_writing<1>(&lines_[row]); }
   [[nodiscard]] bool claim(RowId row) const {
     std::atomic<uint64_t>& stamp = lines_[row].stamp;
     for (uint64_t seen = stamp.load(); seen <= free_;) {

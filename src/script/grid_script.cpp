@@ -168,8 +168,11 @@ class GridBuilder {
       sums_[piece] = writer_.add(Action::kSum, {kAddend, piece}, addends, queue_of(piece), {duty});
   }
 
+  // All nodes wait for what a late sum still has to go through, so the root sums the rest ahead.
   void round(uint16_t piece, std::vector<RowId> addends) {
     const auto [owner, duty] = *duties_[piece];
+    if (!notices_.empty() && addends.size() > 2)
+      addends = {writer_.add(Action::kSum, {kAddend, piece}, addends, queue_of(piece), {duty})};
     for (const std::optional<RowId>& notice : notices_) {
       if (!notice) continue;
       const auto [first, end] = row_of(writer_.row(*notice).label.origin);
@@ -230,6 +233,7 @@ class GridBuilder {
     if (!notices_.empty()) {
       std::ranges::stable_sort(needs, {}, [&](RowId id) {
         const Row& row = writer_.row(id);
+        if (row.action == Action::kFold) return 0;
         return row.action == Action::kNotice ? 3 : !row.is_message() ? 2 : row.yields_result();
       });
     }

@@ -31,6 +31,9 @@ class Buffers {
   // after all local ranks have entered. As above, it is asked often and perhaps too late.
   virtual bool lags() { return false; }
 
+  // Goes through the motions of a message and a sum, and changes nothing: see Player::warm_up.
+  virtual void rehearse() {}
+
   // Reduces `addends`, and the inputs if the row reads them, into a place that is the row's own. No
   // outcome may lie in the program's memory. If there is none, this has complained.
   virtual std::optional<Outcome> reduce(RowId id, const Row& row,

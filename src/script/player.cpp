@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/check.hpp"
+#include "script/notices.hpp"
 
 namespace lc::script {
 
@@ -24,6 +25,23 @@ uint32_t last_of_claimed_folds(const Play& play, QueueId queue, uint32_t positio
       position += stride;
   }
   return position;
+}
+
+// A pass over a body empties the nearest cache and takes microseconds. These two begin, before it,
+// to fetch the lines that the player will want afterwards.
+void prefetch_links(const Row& row) {
+  prefetch_lines<1>(row.followers.data());
+  if (row.sends.empty()) return;
+  prefetch(row.sends.data(), row.sends.size_bytes());
+  prefetch(row.send_guards.data(), row.send_guards.size_bytes());
+}
+
+// Of a queue, in which a fold may have a twin for a node that is out.
+void prefetch_next(const Play& play, std::span<const RowId> rest) {
+  for (const RowId id : rest | std::views::take(2)) {
+    prefetch(&play.script->rows()[id], sizeof(Row));
+    play.board.prefetch_for_claim(id);
+  }
 }
 
 // Of all rows that are done. With `notice`, only what that row has brought into force.
@@ -77,6 +95,17 @@ bool Player::is_busy() {
   return !plays_.empty();
 }
 
+void Player::warm_up() {
+  for (const std::unique_ptr<Progress>& progress : plays_) {
+    const Play& play = progress->play;
+    if (play.script->topic() != Topic::kAgreement || !play.operation.is_bulk() || has_ended(play))
+      continue;
+    play.script->prefetch();
+    play.board.prefetch(play.script->rows().size());
+    return play.buffers->rehearse();
+  }
+}
+
 std::optional<Action> Player::play(Reach reach) {
   const std::optional<Claim> claimed = claim(reach);
   if (!claimed) return std::nullopt;
@@ -89,8 +118,11 @@ std::optional<Action> Player::play(Reach reach) {
 
 std::optional<Player::Claim> Player::claim(Reach reach) {
   for (const std::unique_ptr<Progress>& progress : plays_) {
+    const Play& play = progress->play;
+    if (play.script->has_long_end() && has_ended(play)) continue;
     std::optional<RowId> id = claim_follower(*progress);
-    if (!id && reach != Reach::kFollowers) id = claim_in_queues(*progress, reach);
+    if (!id && reach == Reach::kOwnFolds) id = claim_own_fold(*progress);
+    if (!id && reach > Reach::kOwnFolds) id = claim_in_queues(*progress, reach);
     if (id) return Claim{progress.get(), *id};
   }
   return std::nullopt;
@@ -106,6 +138,17 @@ std::optional<RowId> Player::claim_follower(Progress& progress) const {
   return std::nullopt;
 }
 
+// The link of a node that is out has no time to spare.
+std::optional<RowId> Player::claim_own_fold(Progress& progress) const {
+  const Script& script = *progress.play.script;
+  if (queue_ >= script.queue_count()) return std::nullopt;
+  const std::span<const RowId> folds = script.first_folds(queue_);
+  if (progress.passed[queue_] >= folds.size() ||
+      progress.outs.judge(progress.play, script.rows()[folds.front()].guard) != Verdict::kHolds)
+    return std::nullopt;
+  return claim_first(progress, queue_, folds.size());
+}
+
 std::optional<RowId> Player::claim_in_queues(Progress& progress, Reach reach) const {
   const size_t count = progress.passed.size();
   // The player may have passed a stand-in's rows while those were dormant.
@@ -114,12 +157,17 @@ std::optional<RowId> Player::claim_in_queues(Progress& progress, Reach reach) co
     progress.is_summoned = true;
     std::ranges::fill(progress.passed, 0);
   }
-  std::optional<RowId> id = claim_first(progress, kCommonQueue);
+  // A look at a long end takes the line of each row that has been done since from another core.
+  const Script& script = *progress.play.script;
+  const size_t before_end = script.queue(kCommonQueue).size() - script.has_long_end();
+  std::optional<RowId> id = claim_first(progress, kCommonQueue, before_end);
   if (!id && reach == Reach::kAllQueues) id = claim_neglected(progress);
-  if (!id && queue_ < count) id = claim_first(progress, queue_);
-  for (size_t step = 1; !id && reach == Reach::kAllQueues && step <= count; ++step)
-    id = claim_first(progress, (queue_ + step) % count);
-  return id;
+  if (!id && queue_ < count && queue_ != kCommonQueue) id = claim_first(progress, queue_);
+  for (size_t step = 1; !id && reach == Reach::kAllQueues && step <= count; ++step) {
+    const QueueId other = (queue_ + step) % count;
+    if (other != kCommonQueue && other != queue_) id = claim_first(progress, other);
+  }
+  return !id && script.has_long_end() ? claim_first(progress, kCommonQueue) : id;
 }
 
 // A rank that is busy with the link neglects its queue, and every sum waits for a row of it. So in
@@ -140,10 +188,11 @@ std::optional<RowId> Player::claim_neglected(Progress& progress) const {
   return claim_first(progress, other);
 }
 
-std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue) const {
+// Among the queue's rows before `end`.
+std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue, size_t end) const {
   const Board& board = progress.play.board;
   const std::span<const RowId> rows = progress.play.script->queue(queue);
-  for (uint32_t& passed = progress.passed[queue]; passed < rows.size(); ++passed) {
+  for (uint32_t& passed = progress.passed[queue]; passed < std::min(end, rows.size()); ++passed) {
     const RowId id = rows[passed];
     const Verdict verdict =
         progress.outs.judge(progress.play, progress.play.script->rows()[id].guard);
@@ -153,7 +202,9 @@ std::optional<RowId> Player::claim_first(Progress& progress, QueueId queue) cons
       continue;
     }
     if (!is_ready(progress, id)) return std::nullopt;
-    if (board.claim(id)) return id;
+    if (!board.claim(id)) continue;
+    if (queue == queue_) prefetch_next(progress.play, rows.subspan(passed + 1));
+    return id;
   }
   return std::nullopt;
 }
@@ -180,8 +231,8 @@ bool Player::is_settled(Progress& progress, RowId need, bool closes) {
   const Play& play = progress.play;
   if (play.script->notice_count() == 0) return false;
   const Row& row = play.script->rows()[need];
-  const Verdict verdict =
-      row.action == Action::kNotice ? Verdict::kVoid : progress.outs.judge(play, row.guard);
+  if (row.action == Action::kNotice) return !closes || close_notices(play);
+  const Verdict verdict = progress.outs.judge(play, row.guard);
   if (verdict != Verdict::kVoid) return verdict == Verdict::kDormant;
   if (!closes || !row.is_message()) return true;
   if (!play.board.claim(need)) return play.board.is_done(need);
@@ -218,6 +269,7 @@ std::optional<Outcome> Player::make(const Claim& claim) {
   if (row.action == Action::kDecide) return Outcome{.ranks = may_step_out(play) ? row.ranks : 0};
   if (!row.reduces()) return Outcome{};
   if (ledger_.frozen()) return std::nullopt;
+  prefetch_links(row);
   addends_.clear();
   uint32_t ranks = 0;
   for (const RowId need : row.needs) {
@@ -265,6 +317,7 @@ void Player::finish(const Claim& claim, const Outcome& outcome) {
   if (row.action == Action::kNotice) send_from_board(play, outs, *play.carrier, claim.id);
 
   for (const RowId id : std::views::reverse(row.followers)) {
+    if (id == play.script->last_row() && play.script->has_long_end()) continue;
     const Row& next = play.script->rows()[id];
     // In another's queue, a sum would wait behind all of that rank's folds.
     const bool is_sum = next.reduces() && !next.reads_inputs();
@@ -298,6 +351,8 @@ Player::Admission Player::admit(const Head& head) {
   const std::optional<RowId> id = play.script->find_message(head.label);
   if (!id) return {Answer::kMalformed};
   const Row& row = play.script->rows()[*id];
+  prefetch(&row, sizeof row);
+  play.board.prefetch_for_claim(*id);
   const bool may_be_short = play.script->notice_count() > 0 && !row.yields_result();
   if ((may_be_short ? head.ranks == 0 || head.ranks > row.ranks : head.ranks != row.ranks) ||
       head.votes != row.votes || (row.action == Action::kNotice && head.content.bytes > 0))
@@ -306,6 +361,7 @@ Player::Admission Player::admit(const Head& head) {
   if (!play.board.claim(*id)) return {play.board.is_done(*id) ? Answer::kUnwanted : Answer::kLater};
 
   const Claim claim{found, *id};
+  prefetch_links(row);
   if (row.action == Action::kNotice) return {Answer::kWanted, claim, {.ranks = head.ranks}};
   const std::optional<uint64_t> place = play.buffers->place_for(*id, row, head.content);
   if (!place) {

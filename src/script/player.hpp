@@ -25,6 +25,7 @@ class Player {
   // How far to look for a row. Each includes those before it.
   enum class Reach : uint8_t {
     kFollowers,  // Sums, and others only if they are in the queues that the next names.
+    kOwnFolds,   // For one that also makes the node's sends. None if the node is out.
     kOwnQueues,  // The common one, and this player's.
     kAllQueues,  // Not before their own ranks have had a chance, if those are waiting too.
   };
@@ -62,6 +63,10 @@ class Player {
   // Whether it has joined a play that has not ended. It drops the others.
   bool is_busy();
 
+  // For a player that is idle. A long operation's pieces empty its caches, and then all nodes wait
+  // for each row of the agreement, which would take several times as long. This fetches them again.
+  void warm_up();
+
   // Plays one row. Returns its action, or nothing if no row was ready.
   std::optional<Action> play(Reach reach);
 
@@ -90,7 +95,8 @@ class Player {
   bool has_ended(const Play& play) const;
   void drop_ended();
   std::optional<RowId> claim_follower(Progress& progress) const;
-  std::optional<RowId> claim_first(Progress& progress, QueueId queue) const;
+  std::optional<RowId> claim_first(Progress& progress, QueueId queue, size_t end = SIZE_MAX) const;
+  std::optional<RowId> claim_own_fold(Progress& progress) const;
   std::optional<RowId> claim_neglected(Progress& progress) const;
   std::optional<RowId> claim_in_queues(Progress& progress, Reach reach) const;
   bool is_ready(Progress& progress, RowId id) const;

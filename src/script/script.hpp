@@ -8,8 +8,11 @@
 // A script depends only on the layout, the node and the operation's plan, so any node can build any
 // other's. It never changes once it is built.
 
+#include <bit>
 #include <optional>
 
+#include "base/cache.hpp"
+#include "base/hash.hpp"
 #include "base/inplace_vector.hpp"
 #include "protocol/core/layout.hpp"
 #include "protocol/core/urgency.hpp"
@@ -94,7 +97,7 @@ using QueueId = uint16_t;
 inline constexpr QueueId kCommonQueue = 0;
 constexpr QueueId queue_of_rank(uint32_t local_index) { return local_index + 1; }
 
-struct Row {
+struct alignas(kCacheLineBytes) Row {
   Label label;
   Action action;
   Votes votes = 0;   // Which the node knows of once this row is done.
@@ -137,6 +140,9 @@ class Script {
   // Whether the node is a witness, and this its agreement.
   bool votes() const { return votes_; }
 
+  // Whether the last row needs so many that a player should look at it only when it is idle.
+  bool has_long_end() const { return has_long_end_; }
+
   // There may be fewer than the node has ranks.
   size_t queue_count() const { return queues_.size(); }
   std::span<const RowId> queue(QueueId id) const { return queues_[id]; }
@@ -153,17 +159,31 @@ class Script {
   // The addends that show that the others of its row are in, by sender.
   std::span<const RowId> signs() const { return signs_; }
 
+  // All that a player reads of it.
+  void prefetch() const {
+    const auto fetch = [](const auto& items) {
+      lc::prefetch(items.data(), std::span(items).size_bytes());
+    };
+    fetch(rows_), fetch(links_), fetch(sends_), fetch(places_);
+  }
+
   // The rows that messages fill, in the order of their labels.
   std::span<const RowId> messages() const { return messages_; }
   std::optional<RowId> find_message(Label label) const {
-    const auto found = std::ranges::lower_bound(labels_, label);
-    if (found == labels_.end() || *found != label) return std::nullopt;
-    return messages_[found - labels_.begin()];
+    const size_t mask = places_.size() - 1;
+    for (size_t at = hash_of(label);; ++at) {
+      const auto& [there, id] = places_[at & mask];
+      if (id == kNoRow) return std::nullopt;
+      if (there == label) return id;
+    }
   }
 
  private:
   friend class Writer;
+  static constexpr RowId kNoRow = UINT32_MAX;
+
   Script() = default;
+  static size_t hash_of(Label label) { return mix(std::bit_cast<uint64_t>(label)); }
 
   std::vector<Row> rows_;
   std::vector<RowId> links_;  // The rows' spans point into these three.
@@ -172,8 +192,10 @@ class Script {
   std::vector<std::vector<RowId>> queues_;
   std::vector<uint32_t> fold_counts_;  // By queue.
   std::vector<RowId> messages_;
-  std::vector<Label> labels_;  // Theirs, so that a search reads few cache lines.
+  // A hash table of those, at most half full, so that a search reads one cache line.
+  std::vector<std::pair<Label, RowId>> places_;
   bool votes_ = false;
+  bool has_long_end_ = false;
   size_t notice_count_ = 0;
   std::optional<RowId> summons_;
   std::vector<RowId> signs_;

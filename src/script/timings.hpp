@@ -24,7 +24,7 @@ constexpr bool has_timing(const Row& row) {
 
 // `arrivals` are the local ranks', the last of which has entered at `entered`.
 Timing time_report(Time now, Time entered, const protocol::Arrivals& arrivals,
-                   const protocol::Ledger& ledger);
+                   const protocol::Ledger& ledger, bool has_pieces = false);
 
 // For a row that sums or rounds.
 class TimingSum {

@@ -6,6 +6,8 @@ namespace lc::script {
 
 namespace {
 
+constexpr size_t kMostNeedsOfShortEnd = 32;
+
 // `pool` must have room, so that earlier spans stay valid.
 template <typename Item>
 std::span<const Item> append(std::vector<Item>& pool, const std::vector<Item>& items) {
@@ -173,11 +175,23 @@ Script Writer::finish() && {
   };
   for (const std::vector<RowId>& queue : script.queues_)
     script.fold_counts_.push_back(std::ranges::find_if_not(queue, is_plain_fold) - queue.begin());
-  const auto label_of_row = [&](RowId id) { return script.rows_[id].label; };
-  std::ranges::sort(script.messages_, {}, label_of_row);
-  std::ranges::transform(script.messages_, std::back_inserter(script.labels_), label_of_row);
-  LC_CHECK(std::ranges::adjacent_find(script.labels_) == script.labels_.end());
+  script.has_long_end_ = topic_ == Topic::kPieces && script.rows_.back().queue == kCommonQueue &&
+                         script.rows_.back().needs.size() > kMostNeedsOfShortEnd;
+  index_messages(script);
   return script;
+}
+
+void Writer::index_messages(Script& script) {
+  std::ranges::sort(script.messages_, {}, [&](RowId id) { return script.rows_[id].label; });
+  auto& places = script.places_;
+  places.assign(std::bit_ceil(2 * script.messages_.size()), {{}, Script::kNoRow});
+  for (const RowId id : script.messages_) {
+    const Label label = script.rows_[id].label;
+    size_t at = Script::hash_of(label) % places.size();
+    for (; places[at].second != Script::kNoRow; at = (at + 1) % places.size())
+      LC_CHECK(places[at].first != label);
+    places[at] = {label, id};
+  }
 }
 
 }  // namespace lc::script

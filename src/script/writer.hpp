@@ -72,6 +72,7 @@ class Writer {
   }
   uint32_t count_ranks(const Row& row) const;
   void check_agreement() const;
+  static void index_messages(Script& script);
 
   const protocol::Layout& layout_;
   NodeId self_;

@@ -1,5 +1,6 @@
 #include "shm/piece_buffers.hpp"
 
+#include "base/clock.hpp"
 #include "base/error.hpp"
 #include "script/stepping_out.hpp"
 #include "shm/order_of_presums.hpp"
@@ -18,6 +19,14 @@ PieceBuffers::PieceBuffers(CommMemory& memory, const CommInfo& info, const scrip
       folds_(memory, info, play.seq, sums, rooms),
       wakes_to_copy_(
           engine::wakes_to_copy(folds_.entries().operation(), info.ranks_to_a_core == 1)) {}
+
+bool PieceBuffers::lags() {
+  const uint32_t ranks = memory_.local_ranks();
+  if (folds_.count() < ranks) return true;
+  const Duration patience = memory_.ledger().link_health().patience();
+  return patience > Duration::zero() &&
+         monotonic_now() < folds_.entries().at(ranks - 1).entered + patience;
+}
 
 std::optional<Outcome> PieceBuffers::reduce(script::RowId /*id*/, const Row& row,
                                             std::span<const Outcome> addends) {

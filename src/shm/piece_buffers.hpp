@@ -17,7 +17,7 @@ class PieceBuffers final : public script::Buffers {
   bool make_any_presum(Time now) { return folds_.make_any_presum(now); }
 
   bool has_inputs(const script::Row& row) override { return folds_.has_inputs(row.label.piece); }
-  bool lags() override { return folds_.count() < memory_.local_ranks(); }
+  bool lags() override;
   std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
                                         std::span<const script::Outcome> addends) override;
   std::optional<uint64_t> place_for(script::RowId id, const script::Row& row,

@@ -38,6 +38,14 @@ class Rooms {
     return std::exchange(rest.address, rest.address + bytes);
   }
 
+  // Undoes the latest `take`.
+  void give_back(uint64_t bytes, Seq until) {
+    Rest& rest = rests_[until % rests_.size()];
+    bytes = round_up(bytes, kCacheLineBytes);
+    rest.address.offset -= bytes;
+    rest.bytes += bytes;
+  }
+
  private:
   // Of an operation's latest block.
   struct Rest {

@@ -4,6 +4,7 @@
 
 #include "base/cache.hpp"
 #include "base/clock.hpp"
+#include "base/digest.hpp"
 #include "base/error.hpp"
 #include "base/inplace_vector.hpp"
 #include "script/agreement_script.hpp"
@@ -81,11 +82,30 @@ ShortBuffers::Value ShortBuffers::make_value(const Row& row, std::span<const Out
           sum::Form::kRaw};
 }
 
+void ShortBuffers::rehearse() {
+  const Seq seq = entries_.seq();
+  const Row row{
+      .label = {.topic = script::Topic::kAgreement}, .action = script::Action::kSum, .ranks = 1};
+  const auto give_back = [&] { rooms_.give_back(sizeof(Timing), seq + protocol::kWindow); };
+  const Outcome taken{{kSeenBytes}, place_for(0, row, {kSeenBytes}).value()};
+  give_back();
+  const Timing blank;
+  copy_and_digest(memory_.body_key(), std::as_bytes(std::span(&blank.seen, 1)),
+                  bytes_of(taken).data(), CachePath::kThroughCache);
+  digest_of(memory_.body_key(), bytes_of(reduce(0, row, {&taken, 1}).value()));
+  give_back();
+  for (uint32_t ticket = 0; ticket < memory_.local_ranks(); ++ticket)
+    prefetch(&entries_.at(ticket), offsetof(Entry, small_input));
+  prefetch(memory_.ledger().result_place(seq), 1);
+  prefetch(&memory_.ledger().observation(seq), kSeenBytes);
+}
+
 Timing ShortBuffers::time_own_report(Time now) {
   protocol::Arrivals arrivals = memory_.arrivals(entries_.seq());
   arrivals.rank = info_.local_ranks()[arrivals.rank];
   const Time entered = entries_.at(memory_.local_ranks() - 1).entered;
-  Timing timing = script::time_report(now, entered, arrivals, memory_.ledger());
+  Timing timing =
+      script::time_report(now, entered, arrivals, memory_.ledger(), operation_.is_bulk());
   if (std::atomic<NodeId>& by = memory_.header().damaged_by; by.load() != 0)
     timing.seen.damaged = {by.exchange(0) - 1, info_.node()};
   return timing;

@@ -15,6 +15,7 @@ class ShortBuffers final : public script::Buffers {
                const protocol::Operation& operation, const script::Play* pieces, RowSums& sums,
                Rooms& rooms);
 
+  void rehearse() override;
   bool has_inputs(const script::Row& row) override;
   std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
                                         std::span<const script::Outcome> addends) override;

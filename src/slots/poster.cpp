@@ -66,6 +66,7 @@ bool Poster::take_turn(Time now) {
   for (Peer* each : refused_) offer(*each);
   refused_.clear();
   const bool posted = std::exchange(may_post_, false) && post();
+  meter_.end_turn(now, window_bytes_ >= options_.window.bytes, ledger_.link_health());
   const Time overdue = now - options_.patience;
   const bool had_pieces = repeat(written_[0], overdue);
   const bool had_agreements = repeat(written_[1], committed_at_ <= overdue ? overdue : Time::min());
@@ -215,6 +216,7 @@ void Poster::on_written(NodeId to, uint32_t bytes) {
   const uint64_t freed_bytes = std::min<uint64_t>(bytes, done.window_bytes);
   done.window_bytes -= freed_bytes;
   window_bytes_ -= freed_bytes;
+  meter_.note_written(freed_bytes);
   done.waiting_since = --done.writes > 0 ? now_ : kNever;
   offer(done);
   may_post_ = true;

@@ -17,6 +17,7 @@
 #include "base/flat_map.hpp"
 #include "script/cache.hpp"
 #include "slots/area.hpp"
+#include "slots/pace_meter.hpp"
 
 namespace lc::slots {
 
@@ -33,8 +34,8 @@ class Wire {
   enum class Status : uint8_t { kPosted, kLater, kNoLink };
 
   virtual ~Wire() = default;
-  // Of the body and the trailer, so that they end at `end` in the receiver's sets. An agreement's
-  // body goes through Keys::veil. Once posted, it is owed a Poster::on_written.
+  // Of the body and the trailer, so that they end at `end` in the receiver's sets. A body that
+  // `is_veiled` goes through Keys::veil. Once posted, it is owed a Poster::on_written.
   virtual Status write(const Parcel& parcel, const Trailer& trailer, uint64_t end) = 0;
   virtual void send_reliably(const Parcel& parcel) = 0;
 };
@@ -46,6 +47,9 @@ struct Window {
   uint32_t writes_per_peer = 1;
   uint64_t bytes = 256 * kKiB;  // No write begins once so many are under way.
 };
+
+// Between its turns, on a node with so few ranks that its core counts and that a fold is short.
+constexpr bool poster_folds(uint32_t local_ranks) { return local_ranks <= 12; }
 
 class Poster {
  public:
@@ -155,6 +159,7 @@ class Poster {
   Seq committed_ = 0;
   Time committed_at_{};
   uint64_t window_bytes_ = 0;
+  PaceMeter meter_;
   bool may_post_ = false;  // Something has changed that could let a write go.
   Time next_check_{};
   std::vector<std::unique_ptr<Peer>> peers_;  // By node, once they are needed.

@@ -80,6 +80,15 @@ bool Reader::is_damaged(const Landed& landed) const {
          ledger_.promises().acked == landed.head.seq;
 }
 
+void Reader::warm_up() const {
+  for (const Watched& watched : std::span(plays_).first(count_)) {
+    if (watched.call.set.is_long() || !watched.call.operation.is_bulk()) continue;
+    const std::span streams(watched.chart->streams);
+    prefetch(streams.data(), streams.size_bytes());
+    return prefetch(area_.cursors(watched.call.set).data(), streams.size() * sizeof(Cursor));
+  }
+}
+
 // ---- Finding ----
 
 std::optional<Reader::Landed> Reader::find(Haste haste) {
@@ -174,7 +183,7 @@ std::optional<Reader::Landed> Reader::find_finished() {
   if (due == unfinished_.end()) return std::nullopt;
   const Landed landed = due->landed;
   unfinished_.erase(due);
-  if (!is_piece(landed.head) || landed.body.empty() ||
+  if (is_veiled(landed.head) || landed.body.empty() ||
       digest_of(keys_.bodies, landed.body) == landed.head.content.digest)
     return landed;
   look_later(landed);
@@ -189,7 +198,7 @@ void Reader::look_later(Landed landed) {
 // ---- Taking. A head that no script has is left to the reliable way, which complains of it. ----
 
 bool Reader::take(const Landed& landed, script::Player& player) {
-  return is_piece(landed.head) ? take_piece(landed, player) : take_short(landed, player);
+  return is_veiled(landed.head) ? take_short(landed, player) : take_piece(landed, player);
 }
 
 bool Reader::take_piece(const Landed& landed, script::Player& player) {

@@ -45,6 +45,9 @@ class Reader {
   // A play that the reader's player joins.
   void join(const script::Play& play, Set set);
 
+  // As Player::warm_up.
+  void warm_up() const;
+
   // Two calls, so that a test can pause between them.
   std::optional<Landed> find(Haste haste);
   // Returns whether it has filled its row.

@@ -37,6 +37,11 @@ struct Gist {
   Seq seq;  // Readers watch this. It is last, since most cards write in order.
 };
 
+// Whether its body may hold a short value, and so goes through Keys::veil.
+inline bool is_veiled(const script::Head& head) {
+  return head.label.topic == script::Topic::kAgreement && !head.operation.is_bulk();
+}
+
 struct Trailer {
   Checksum seal;
   Gist gist;

@@ -28,11 +28,14 @@ TEST(AgreementScript, IsSoundForAnyNodes) {
   std::mt19937 random(1);
   for (uint32_t nodes = 2; nodes <= 70; ++nodes) {
     const Layout layout = ragged_layout(nodes, 1 + nodes % 9, random);
-    for (const uint32_t radix : {2, 3, 6, 1024}) {
-      const auto build = [&](NodeId node) { return agreement_script(layout, node, radix); };
-      EXPECT_EQ(fault_of(layout, build), "") << nodes << " nodes, radix " << radix;
-      for (const NodeId node : {0U, 1U, nodes - 1})
-        EXPECT_LE(build(node).rows().size(), most_agreement_rows(layout, node));
+    for (const uint16_t radix : {2, 3, 6, 1024}) {
+      for (const bool has_poster : {false, true}) {
+        const protocol::Plan plan{.tree_radix = radix, .has_poster = has_poster};
+        const auto build = [&](NodeId node) { return agreement_script(layout, node, plan); };
+        EXPECT_EQ(fault_of(layout, build), "") << nodes << " nodes, radix " << radix;
+        for (const NodeId node : {0U, 1U, nodes - 1})
+          EXPECT_LE(build(node).rows().size(), most_agreement_rows(layout, node));
+      }
     }
   }
 }
@@ -45,11 +48,11 @@ struct Cost {
   bool operator==(const Cost&) const = default;
 };
 
-Cost cost_of_agreement(uint32_t nodes, uint32_t ranks, uint32_t radix) {
+Cost cost_of_agreement(uint32_t nodes, uint32_t ranks, uint16_t radix) {
   const Layout layout = layout_of(std::vector(nodes, ranks));
   std::vector<Script> scripts;
   for (NodeId node = 0; node < nodes; ++node)
-    scripts.push_back(agreement_script(layout, node, radix));
+    scripts.push_back(agreement_script(layout, node, {.tree_radix = radix}));
   EXPECT_EQ(find_fault(layout, scripts), "");
 
   Cost cost;
@@ -79,6 +82,29 @@ TEST(AgreementScript, TradesHopsForSends) {
   EXPECT_EQ(cost_of_agreement(8, 1, 7), (Cost{2, 7, 9}));      // Flat, on a long wire.
   EXPECT_EQ(cost_of_agreement(99, 8, 6), (Cost{3, 4, 100}));   // The most in thirds.
   EXPECT_EQ(cost_of_agreement(1024, 8, 6), (Cost{4, 5, 36}));  // A tree.
+}
+
+// In sends, from the votes to the last node that learns of them.
+size_t time_to_tell(std::span<const Script> scripts, NodeId node, size_t hop) {
+  size_t last = 0;
+  for (const Row& row : scripts[node].rows()) {
+    for (size_t turn = 0; row.votes != 0 && turn < row.sends.size(); ++turn) {
+      const NodeId to = row.sends[turn].to;
+      last =
+          std::max(last, turn + hop + (scripts[to].votes() ? 0 : time_to_tell(scripts, to, hop)));
+    }
+  }
+  return last;
+}
+
+// Even trees of 32 would take 2 * (31 + 8).
+TEST(AgreementScript, TellsAllAsSoonAsPostersCan) {
+  const Layout layout = layout_of(std::vector(1024, 8U));
+  std::vector<Script> scripts;
+  for (NodeId node = 0; node < layout.node_count(); ++node)
+    scripts.push_back(agreement_script(layout, node, {.tree_radix = 8, .has_poster = true}));
+  EXPECT_EQ(find_fault(layout, scripts), "");
+  for (const NodeId witness : layout.witnesses()) EXPECT_LE(time_to_tell(scripts, witness, 8), 38);
 }
 
 TEST(GridScript, IsSoundForAnyNodesAndPlans) {

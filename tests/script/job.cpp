@@ -105,8 +105,7 @@ struct Job::Node final : Carrier {
         pieces = add(std::make_shared<const Script>(grid_script(job.layout_, node, operation)),
                      kAgreementsKept + seq % protocol::kWindow, nullptr);
       }
-      add(std::make_shared<const Script>(
-              agreement_script(job.layout_, node, operation.plan.tree_radix)),
+      add(std::make_shared<const Script>(agreement_script(job.layout_, node, operation.plan)),
           seq % kAgreementsKept, pieces);
     }
   }

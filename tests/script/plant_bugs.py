@@ -27,6 +27,7 @@ BUGS = {
     "a root does not count the ranks": ("row.action == Action::kRound && count_ranks(play, row) != row.ranks", "false"),
     "a stand-in forgets the rows that it has passed": ("std::ranges::fill(progress.passed, 0);", ""),
     "a message that nobody needs outlives its play": ("if (!closes || !row.is_message()) return true;", "return true;"),
+    "a notice outlives its play": ("return !closes || close_notices(play);", "return true;"),
 }
 
 

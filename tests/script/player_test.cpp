@@ -20,6 +20,7 @@ std::vector<Operation> mixed_sums(std::mt19937& random, size_t count = 3 * kAgre
     operations.push_back(kind == 0 ? sum_of(1 + random() % 700, 64, 2 + random() % 3)
                                    : sum_of(kind == 1 ? 100 : random() % 4));
     operations.back().plan.tree_radix = 2 + operations.size() % 3 * 2;
+    operations.back().plan.has_poster = operations.size() % 2;
     if (kind == 0 && operations.size() % 4 != 0)
       operations.back().plan.straggler = protocol::Plan::kAnyStraggler;
   }
@@ -68,7 +69,7 @@ class RandomRun {
     if (lot == 0 && loses_) return job_.send_again(thread.node);
     if (lot < 100 && thread.rank) return enter_or_complete(thread);
     if (lot < 700) return receive(thread);
-    thread.claim = thread.player.claim(static_cast<Reach>(random_() % 3));
+    thread.claim = thread.player.claim(static_cast<Reach>(random_() % 4));
   }
 
   // What recovery relies on.
@@ -238,6 +239,21 @@ TEST(Player, AQueueWhoseRankIsBusyIsNotLeftToTheEnd) {
     player.finish(claim, player.make(claim).value());
     EXPECT_LT(turn, claim.id + 4 * kRanks);
   }
+}
+
+TEST(Player, OneThatAlsoSendsPlaysOnlyItsOwnFolds) {
+  std::mt19937 random(5);
+  Job job(layout_of({4, 1}), {sum_of(64 * 64, 64)}, random);
+  std::vector<Player> players;
+  for (Rank rank = 0; rank < 4; ++rank)
+    job.enter(rank, players.emplace_back(job.ledger(0), queue_of_rank(rank)));
+  uint32_t folds = 0;
+  while (const std::optional<Player::Claim> claim = players[0].claim(Reach::kOwnFolds)) {
+    EXPECT_EQ(claim->row().action, Action::kFold);
+    EXPECT_EQ(claim->row().queue, queue_of_rank(0));
+    ++folds;
+  }
+  EXPECT_EQ(folds, 16);
 }
 
 TEST(Player, WhoeverTakesTheLastAddendMakesTheSum) {

@@ -75,7 +75,9 @@ TEST(Scripts, EveryCostOfARowIsCharged) {
   for (const auto cost :
        {&RowCosts::reduce, &RowCosts::reduce_control, &RowCosts::forward, &RowCosts::take_control,
         &RowCosts::take_addend, &RowCosts::take_result, &RowCosts::post_control,
-        &RowCosts::post_addend, &RowCosts::post_result}) {
+        &RowCosts::post_addend, &RowCosts::post_result, &RowCosts::end, &RowCosts::closing_report,
+        &RowCosts::closing_sum, &RowCosts::closing_forward, &RowCosts::closing_first_take,
+        &RowCosts::closing_take, &RowCosts::closing_post}) {
     Scenario dearer = usual;
     dearer.row_costs.*cost = 1ms;
     EXPECT_GT(figure(dearer, "mean_step_us"), step_us + 900);
@@ -112,11 +114,39 @@ TEST(Scripts, ThePhasesAccountForEveryCoreUntilMostNodesHaveCommitted) {
   EXPECT_EQ(outcome.phases.front().last_with_late_rank, outcome.steps.size());
 }
 
+TEST(Scripts, ANodeStepsOutOnlyIfItsLinkStaysSlow) {
+  constexpr auto kSteppingOut = static_cast<size_t>(protocol::Mechanism::kSteppingOut);
+  const auto play = [](const char* name, const char* disabled) {
+    Scenario scenario = scripted(small_job(name, 256));
+    scenario.workload.vector_bytes = 4 * kMiB;
+    scenario.warmup_steps = 6;
+    scenario.choices.tuning.disabled = protocol::parse_mechanisms(disabled);
+    return simulate(scenario);
+  };
+  const Outcome relieved = play("slow-link", "");
+  const Outcome left = play("slow-link", "slow-relief");
+  EXPECT_GT(relieved.uses[kSteppingOut], 0);
+  EXPECT_EQ(left.uses[kSteppingOut], 0);
+  EXPECT_EQ(relieved.digest, left.digest);
+  EXPECT_LT(relieved.steps.back().end - relieved.steps.end()[-2].end,
+            left.steps.back().end - left.steps.end()[-2].end);
+  EXPECT_EQ(play("bursts", "").uses[kSteppingOut], 0);
+}
+
 TEST(Scripts, ThreadsChangeNothing) {
   Scenario scenario = scripted(small_job("karsvik", 320));
   const workload::Summary alone = summary_of(scenario);
   scenario.threads = 3;
   EXPECT_EQ(summary_of(scenario), alone);
+}
+
+TEST(Scripts, SumsThatOutgrowTheirSlotsGoAsFrames) {
+  Scenario scenario = scripted(small_job("calm", 16));
+  EXPECT_EQ(simulate(scenario).load.frames, 0);
+  scenario.workload.data = DataKind::kWide;
+  const Outcome outcome = simulate(scenario);
+  EXPECT_GT(outcome.load.frames, 0);
+  EXPECT_EQ(outcome.wrong, 0);
 }
 
 TEST(Scripts, WhatTheModelLacksIsRefused) {
@@ -133,7 +163,6 @@ TEST(Scripts, WhatTheModelLacksIsRefused) {
   expect_refused([](Scenario& it) { it.play.completion = workload::Completion::kLocal; });
   expect_refused([](Scenario& it) { it.play.pacing = "off"; });
   expect_refused([](Scenario& it) { it.faults.emplace_back(); });
-  expect_refused([](Scenario& it) { it.workload.data = DataKind::kWide; });
   expect_refused([](Scenario& it) { it.recorded_step = 0; });
 }
 

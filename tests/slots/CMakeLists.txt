@@ -1,5 +1,6 @@
 lc_test(slots
   SOURCES
+    pace_test.cpp
     poster_test.cpp
     unkind_card_test.cpp
     ../script/job.cpp

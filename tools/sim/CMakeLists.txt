@@ -42,6 +42,7 @@ lc_component(sim
     scripts/sample_folds.cpp
     scripts/sim_players.cpp
     scripts/sim_slots.cpp
+    scenario.cpp
     simulation.cpp
     sweep.cpp
     world.cpp

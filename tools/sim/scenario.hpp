@@ -43,6 +43,7 @@ struct Scenario {
   // four runs then gave four results (journal/three-failures.md). Turn it on only for that
   // comparison.
   bool plain_sums = false;
+  bool is_mpi = false;  // See mpi.hpp.
   std::vector<Fault> faults;
   Duration timeout = std::chrono::seconds(2);  // As LATECOMER_TIMEOUT.
   bool times_phases = false;                   // Only with scripts.
@@ -67,5 +68,8 @@ struct Scenario {
   bool has_scripts() const { return choices.tuning.scripted.any(); }
   bool exact() const { return !plain_sums && is_agreed(algorithm()); }
 };
+
+// What keeps the model from playing the scenario from scripts, if anything does.
+std::optional<std::string_view> obstacle_to_scripts(const Scenario& scenario);
 
 }  // namespace lc::sim

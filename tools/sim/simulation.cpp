@@ -235,7 +235,8 @@ uint32_t useful_threads(const Scenario& scenario, uint32_t available) {
 
 Outcome simulate(const Scenario& scenario, const std::function<void(uint32_t)>& on_step) {
   check(scenario.play, scenario.workload);
-  if (scenario.has_scripts()) check_scripts(scenario);
+  if (const auto obstacle = obstacle_to_scripts(scenario); obstacle && scenario.has_scripts())
+    throw Error(LC_ERR_ARGUMENT, "--scripts cannot play " + std::string(*obstacle));
   refuse_if_too_large(scenario, workload::available_memory_bytes());
   const auto simulation = std::make_unique<Simulation>(scenario);
   for (uint32_t turn = 0; turn < scenario.turns(); ++turn) {

@@ -61,6 +61,7 @@ World::World(const Scenario& run, Fabric::Listener& listener)
       costs(run),
       engine_costs(engine_costs_of(run)),
       ledgers(layout.node_count()),
+      streams(layout.node_count()),
       values(run.workload),
       events(layout.node_count(), Fabric::lookahead_for(run.machine.fabric),
              host.common_memory ? 1 : run.threads),

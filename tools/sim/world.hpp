@@ -10,6 +10,7 @@
 #include "sim/node/ledgers.hpp"
 #include "sim/results/outcome.hpp"
 #include "sim/results/recorder.hpp"
+#include "sim/scripts/known_streams.hpp"
 #include "workload/neighbour_grid.hpp"
 
 namespace lc::sim {
@@ -67,6 +68,7 @@ class World {
   const Costs costs;
   const EngineCosts engine_costs;
   Ledgers ledgers;
+  KnownStreams streams;
   Values values;
   Events events;
   Fabric fabric;

@@ -78,12 +78,12 @@ void Link::write(const Card::Write& write) {
   if (sent.empty()) counts_ = {};
   sent.push_back({write.to.peer, gist, gist.is_agreement() ? ByteView() : first.bytes});
 
-  const Job job = gist.is_agreement()            ? Job::kPostControl
+  const bool is_scalar = gist.seq % 2 == Scene::scalar_seq(1);
+  const Job job = gist.is_agreement() ? (is_scalar ? Job::kPostControl : Job::kClosingPost)
                   : gist.form == sum::Form::kRaw ? Job::kPostResult
                                                  : Job::kPostAddend;
   if (job == Job::kPostAddend) stage_.addends.store(++counts_[0], std::memory_order_release);
   if (job != Job::kPostAddend && gist.votes == 0) {
-    const bool is_scalar = gist.seq % 2 == Scene::scalar_seq(1);
     (is_scalar ? stage_.scalar_reports : stage_.vector_reports)
         .store(++counts_[is_scalar ? 1 : 2], std::memory_order_release);
   }

@@ -18,6 +18,13 @@ enum class Job : uint8_t {
   kPostControl,
   kPostAddend,
   kPostResult,
+  kEnd,  // From here on as in tools/sim/scripts/row_costs.hpp.
+  kClosingReport,
+  kClosingSum,
+  kClosingForward,
+  kClosingFirstTake,
+  kClosingTake,
+  kClosingPost,
   kIdleLook,
   kRegistration,  // Only counted. A card would take tens of microseconds for each.
   kFoldPass,      // These four are the passes.

@@ -59,8 +59,9 @@ class RankPlay {
     while (stage_.step.load() != step) relax();
     if (step > 1) enter(Scene::scalar_seq(step), scene_.scalar, nullptr);
     enter(Scene::vector_seq(step), scene_.agreement, &scene_.pieces);
+    has_taken_closing_ = false;
     if (link_) return post(step), check(step);
-    while (memory_.ledger().committed() < Scene::vector_seq(step)) play_row();
+    while (memory_.ledger().committed() < Scene::vector_seq(step)) play_row(step);
   }
 
  private:
@@ -121,17 +122,21 @@ class RankPlay {
   // ---- What is timed ----
 
   // A presum's own time is charged to the row that it serves.
-  void play_row() {
+  void play_row(uint32_t step) {
+    const bool is_closing = memory_.ledger().committed() >= Scene::scalar_seq(step);
     meter_.begin();
     const std::optional<Action> action = carrier_.play(player_, script::Player::Reach::kAllQueues);
     const bool has_presummed = !action && pieces_->make_any_presum(monotonic_now());
     const double ns = meter_.end();
     if (has_presummed) return meter_.add(Job::kReduce, ns, 0);
-    meter_.add(action ? job_of(*action) : Job::kIdleLook, ns);
+    meter_.add(action ? job_of(*action, is_closing) : Job::kIdleLook, ns);
   }
 
-  Job job_of(Action action) const {
+  // With `is_closing`, the scalar has committed, so all of an agreement is the vector's.
+  Job job_of(Action action, bool is_closing) {
     const uint64_t bytes = meter_.pass_bytes();
+    if (action == Action::kSignal) return Job::kEnd;
+    if (is_closing && bytes == 0 && action != Action::kFold) return closing_job_of(action);
     if (action == Action::kTake) {
       return bytes == 0                            ? Job::kTakeControl
              : bytes == scene_.options.piece_bytes ? Job::kTakeResult
@@ -139,6 +144,21 @@ class RankPlay {
     }
     if (!script::Row{.action = action}.reduces()) return Job::kForward;
     return bytes > 0 || action == Action::kFold ? Job::kReduce : Job::kReduceControl;
+  }
+
+  Job closing_job_of(Action action) {
+    if (action == Action::kTake)
+      return std::exchange(has_taken_closing_, true) ? Job::kClosingTake : Job::kClosingFirstTake;
+    return action == Action::kReport ? Job::kClosingReport
+           : action == Action::kSum  ? Job::kClosingSum
+                                     : Job::kClosingForward;
+  }
+
+  void fold_between_turns() {
+    meter_.begin();
+    if (slots::poster_folds(memory_.local_ranks()) &&
+        carrier_.play(player_, script::Player::Reach::kOwnFolds))
+      meter_.add(Job::kReduce, meter_.end());
   }
 
   // A turn's time is shared among its writes and completions. One that only took orders is charged
@@ -149,6 +169,7 @@ class RankPlay {
     double ns = 0;
     while (link_->sent.size() < due || !link_->is_idle() ||
            memory_.ledger().committed() < Scene::vector_seq(step)) {
+      fold_between_turns();
       meter_.begin();
       const Time now = monotonic_now();
       link_->set_time(now);
@@ -208,6 +229,7 @@ class RankPlay {
   const Scene& scene_;
   Stage& stage_;
   uint32_t index_;
+  bool has_taken_closing_ = false;  // In this step.
   Meter& meter_ = meter();
   runtime::Group group_;
   shm::CommMemory& memory_ = *group_.memory;

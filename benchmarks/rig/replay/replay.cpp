@@ -43,10 +43,18 @@ void start_on_core(uint32_t number, const std::function<void()>& work) {
 }
 
 void print_table(const Options& options, std::span<const Tally> tallies) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"reduce_us", "reduce_control_us", "forward_us", "take_control_us", "take_addend_us",
-       "take_result_us", "post_control_us", "post_addend_us", "post_result_us", "# idle_look_us",
-       "# registration_us", "# fold_pass_us", "# sum_pass_us", "# seal_pass_us", "# take_pass_us"});
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"reduce_us",          "reduce_control_us",
+                                       "forward_us",         "take_control_us",
+                                       "take_addend_us",     "take_result_us",
+                                       "post_control_us",    "post_addend_us",
+                                       "post_result_us",     "end_us",
+                                       "closing_report_us",  "closing_sum_us",
+                                       "closing_forward_us", "closing_first_take_us",
+                                       "closing_take_us",    "closing_post_us",
+                                       "# idle_look_us",     "# registration_us",
+                                       "# fold_pass_us",     "# sum_pass_us",
+                                       "# seal_pass_us",     "# take_pass_us"});
   static_assert(kNames.size() == kJobs);
   const double steps = options.steps - options.warm_up_steps;
   double own_us = 0;
@@ -92,6 +100,7 @@ int main(int count, char** words) try {
   CLI::App app("Measures the costs of scripts over slots. It needs one core more than --ranks.");
   app.add_option("--ranks", options.ranks)->check(CLI::Range(2U, lc::replay::kMostRanks));
   app.add_flag("--fixed-grid", options.is_fixed_grid, "A script in which no node may step out");
+  app.add_option("--piece-bytes", options.piece_bytes)->check(CLI::IsMember({16384, 22528, 32768}));
   app.add_option("--steps", options.steps);
   app.add_option("--warm-up", options.warm_up_steps);
   CLI11_PARSE(app, count, words);

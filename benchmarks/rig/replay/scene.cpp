@@ -20,6 +20,8 @@ using script::Row;
 using script::Topic;
 using sum::Form;
 
+constexpr uint16_t kRadix = protocol::Plan::kRadixOfPoster;
+
 Bytes random_doubles(std::mt19937_64& random, size_t count) {
   std::vector<double> values(count);
   std::ranges::generate(values, [&] { return std::normal_distribution<double>()(random); });
@@ -109,13 +111,14 @@ Scene::Scene(const Options& its_options)
   for (NodeId each = 0; each < options.nodes; ++each)
     labels.insert(labels.end(), options.ranks, each);
   layout = std::make_shared<protocol::Layout>(labels);
-  scalar.operation = sum_operation(1, {.tree_radix = 4});
-  pieces.operation = agreement.operation =
-      sum_operation(options.vector_bytes / sizeof(double),
-                    {.piece_elements = static_cast<uint32_t>(options.piece_bytes / sizeof(double)),
-                     .row_nodes = options.row_nodes,
-                     .upper_radix = 8,
-                     .tree_radix = 4});
+  scalar.operation = sum_operation(1, {.tree_radix = kRadix, .has_poster = true});
+  pieces.operation = agreement.operation = sum_operation(
+      options.vector_bytes / options.piece_bytes * options.piece_bytes / sizeof(double),
+      {.piece_elements = static_cast<uint32_t>(options.piece_bytes / sizeof(double)),
+       .row_nodes = options.row_nodes,
+       .upper_radix = 8,
+       .tree_radix = kRadix,
+       .has_poster = true});
   if (!options.is_fixed_grid)
     pieces.operation.plan.straggler = agreement.operation.plan.straggler =
         protocol::Plan::kAnyStraggler;
@@ -131,7 +134,7 @@ Scene::Scene(const Options& its_options)
   record_agreement(agreement, random);
 }
 
-// The first that has every kind of work: it is a piece's root, and passes commits on.
+// The last that has every kind of work: it is a piece's root, and passes commits on.
 void Scene::choose_node() {
   const auto build = [&](Part& part, Topic topic, Action wanted) {
     part.script = std::make_shared<const script::Script>(
@@ -139,9 +142,11 @@ void Scene::choose_node() {
     const auto is_wanted = [&](const Row& row) { return row.action == wanted && !row.is_spare(); };
     return std::ranges::any_of(part.script->rows(), is_wanted);
   };
-  for (; node < options.nodes; ++node) {
+  const auto passes_commit_on = [](const Row& row) { return row.votes != 0 && !row.sends.empty(); };
+  for (node = options.nodes; node-- > 0;) {
     if (!layout->is_witness(node) && build(scalar, Topic::kAgreement, Action::kSum) &&
         build(agreement, Topic::kAgreement, Action::kSum) &&
+        std::ranges::any_of(agreement.script->rows(), passes_commit_on) &&
         build(pieces, Topic::kPieces, Action::kRound))
       return;
   }

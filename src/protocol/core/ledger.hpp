@@ -26,6 +26,7 @@
 
 #include "base/small_limits.hpp"
 #include "base/types.hpp"
+#include "protocol/core/link_health.hpp"
 #include "protocol/core/mechanisms.hpp"
 #include "protocol/core/observation.hpp"
 #include "protocol/core/shape.hpp"
@@ -136,6 +137,7 @@ class Ledger {
 
   // Only speed depends on these too, so even a reader of the ledger may count.
   Mechanisms& mechanisms() const { return mechanisms_; }
+  LinkHealth& link_health() const { return link_health_; }
 
  private:
   // Every rank reads these lines for every call, and keeps them unless they are written.
@@ -168,6 +170,7 @@ class Ledger {
   std::atomic<Seq> truncation_resumes_;
   std::atomic<Seq> overdue_;
   mutable Mechanisms mechanisms_;
+  mutable LinkHealth link_health_;
   alignas(2 * kCacheLineBytes) std::atomic<bool> closing_;
   std::array<Decision, kMostRanksDecidingAlone> decided_;
   std::array<Observation, kWindow> observations_;

@@ -95,12 +95,16 @@ struct Plan {
   static constexpr uint16_t kNoStraggler = UINT16_MAX;
   // Nobody is expected last, but whoever lags may step out: see script/stepping_out.hpp.
   static constexpr uint16_t kAnyStraggler = UINT16_MAX - 1;
+  static constexpr uint16_t kRadixOfPoster = 7;  // So many writes take as long as a hop.
 
   uint32_t piece_elements = 0;  // Zero if the result is small.
   uint16_t row_nodes = 2;       // The first dimension of the grid.
   uint8_t upper_radix = 2;      // The most that any other dimension may be.
   uint8_t butterfly = 0;        // Its slices, or 0 for the grid: see butterfly_schedule.hpp.
-  uint16_t tree_radix = 2;      // Of the tree that carries reports and small values.
+  // Of the tree that carries reports and small values.
+  uint16_t tree_radix : 15 = 2;
+  // One rank makes all of a node's sends, as over a card: see script/agreement_script.hpp.
+  uint16_t has_poster : 1 = 0;
   // The node that is expected last, and finishes every sum: see grid_schedule.hpp.
   uint16_t straggler = kNoStraggler;
 

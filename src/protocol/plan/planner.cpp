@@ -131,11 +131,11 @@ Tuning fitted_to_nodes(Tuning tuning, const Layout& layout) {
 
 // About as many sends as a hop takes: see journal/one-tree.md. Until the network is known it may be
 // a tunnel, where the connections of another tree would cost most.
-uint16_t tree_radix(const Tuning& tuning, Shape shape) {
+uint16_t tree_radix(const Tuning& tuning, Shape shape, bool has_poster) {
   constexpr uint16_t kOnCard = 4;
   constexpr uint16_t kThroughTunnel = 16;
   if (tuning.tree_radix != 0) return tuning.tree_radix;
-  if (!tuning.over_sockets) return kOnCard;
+  if (!tuning.over_sockets) return has_poster ? Plan::kRadixOfPoster : kOnCard;
   return shape.sends_in_hop != 0 ? shape.sends_in_hop : kThroughTunnel;
 }
 
@@ -195,7 +195,8 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
                     operation.bytes() > small_limit_bytes(layout, start, algorithm);
   const Tuning tuning = bulk ? fitted_to_nodes(shaped(start, shape), layout) : start;
   Plan& plan = operation.plan;
-  plan.tree_radix = tree_radix(tuning, shape);
+  plan.has_poster = !tuning.over_sockets && tuning.scripted.on(layout, algorithm).long_sums;
+  plan.tree_radix = tree_radix(tuning, shape, plan.has_poster);
   plan.upper_radix = std::min<uint16_t>(tuning.upper_radix, UINT8_MAX);
   plan.row_nodes = row_nodes(layout.node_count(), tuning.row_nodes);
   if (call.kind == Kind::kAllreduce && total > 0 && operation.bytes() <= kSmallBytes)

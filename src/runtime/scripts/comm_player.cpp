@@ -84,7 +84,7 @@ bool CommPlayer::is_busy() noexcept {
 
 bool CommPlayer::take_turn(Reach reach) noexcept {
   if (complained_) return false;
-  if (slots_ && has_pieces() && slots_->only_posts()) reach = Reach::kFollowers;
+  if (slots_ && has_pieces()) reach = std::min(reach, slots_->most_reach());
   bool advanced = false;
   or_complain([&] {
     advanced = join_posted();
@@ -146,7 +146,7 @@ void CommPlayer::join(const Call& call) {
   play.buffers = &short_buffers_[seq % short_buffers_.size()].emplace(
       memory_, group_->info, seq, operation, pieces ? &play : nullptr, sums_, short_rooms_);
   play.carrier = this;
-  play.script = agreement_for(operation.plan.tree_radix);
+  play.script = agreement_for(operation.plan);
   play.board = memory_.board_of_agreement(seq);
   if (slots_) slots_->join(play);
   if (is_first_) losses_.watch(play, play.carrier == this);
@@ -154,10 +154,11 @@ void CommPlayer::join(const Call& call) {
 }
 
 // Another radix may need other connections, and a loss is no time to dial.
-const std::shared_ptr<const script::Script>& CommPlayer::agreement_for(uint16_t radix) {
+const std::shared_ptr<const script::Script>& CommPlayer::agreement_for(const protocol::Plan& plan) {
+  const uint16_t radix = plan.tree_radix;  // All of a communicator's plans have a poster, or none.
   if (radix == radix_) return agreement_;
   const auto build = [&] {
-    return script::agreement_script(group_->layout(), group_->info.node(), radix);
+    return script::agreement_script(group_->layout(), group_->info.node(), plan);
   };
   agreement_ = agreement_scripts_.get(radix, build);
   if (std::exchange(radix_, radix) != 0 && is_first_ && services_.datagrams) try_connections();

@@ -132,7 +132,7 @@ class CommPlayer final : script::Carrier {
   void try_connections();
   bool join_posted();
   void join(const Call& call);
-  const std::shared_ptr<const script::Script>& agreement_for(uint16_t radix);
+  const std::shared_ptr<const script::Script>& agreement_for(const protocol::Plan& plan);
   bool try_to_receive(const script::Head& head, ByteView body, Way way);
   void note_frame(const script::Head& head);
   bool receive_early();

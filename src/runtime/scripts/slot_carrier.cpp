@@ -63,9 +63,8 @@ slots::Keys SlotCarrier::keys_for(const net::JobKey& job_key, CommId id) {
 
 script::Script SlotCarrier::script_of(const protocol::Layout& layout, NodeId node,
                                       const protocol::Operation& operation, Topic topic) {
-  return topic == Topic::kPieces
-             ? script::grid_script(layout, node, operation)
-             : script::agreement_script(layout, node, operation.plan.tree_radix);
+  return topic == Topic::kPieces ? script::grid_script(layout, node, operation)
+                                 : script::agreement_script(layout, node, operation.plan);
 }
 
 SlotCarrier::SlotCarrier(const Group& group, SlotFabric& fabric, script::Carrier& reliable,
@@ -156,13 +155,25 @@ void SlotCarrier::send(const script::Head& head, const script::Body& body,
   memory_.wake_engine(0);
 }
 
+Reach SlotCarrier::most_reach() const {
+  if (!endpoint_ || !engine::spares_driver(memory_.awake_ranks())) return Reach::kAllQueues;
+  return slots::poster_folds(memory_.local_ranks()) ? Reach::kOwnFolds : Reach::kFollowers;
+}
+
 // Other nodes wait for what comes of the urgent messages, and only this one for the rest.
 std::optional<script::Action> SlotCarrier::play(script::Player& player, Reach reach) {
-  if (!reader_ || reach == Reach::kFollowers) return player.play(reach);
+  if (!reader_ || reach <= Reach::kOwnFolds) return player.play(reach);
   if (const std::optional<script::Action> action = player.play(Reach::kFollowers)) return action;
   if (read(player, Haste::kUrgent)) return script::Action::kTake;
-  if (const std::optional<script::Action> action = player.play(reach)) return action;
-  return read(player, Haste::kIdle) ? std::optional(script::Action::kTake) : std::nullopt;
+  // Once the folds have run out, a look at the queues is mostly in vain.
+  const bool reads_first = vain_looks_ > 0 && ++vain_looks_ % kTakesPerLook != 0;
+  if (reads_first && read(player, Haste::kIdle)) return script::Action::kTake;
+  const std::optional<script::Action> action = player.play(reach);
+  vain_looks_ = !action;
+  if (action) return action;
+  if (!reads_first && read(player, Haste::kIdle)) return script::Action::kTake;
+  if (++idle_looks_ % kIdleLooksPerWarmUp == 0) player.warm_up(), reader_->warm_up();
+  return std::nullopt;
 }
 
 bool SlotCarrier::read(script::Player& player, Haste haste) {
@@ -235,7 +246,11 @@ bool SlotCarrier::write_short(const slots::Parcel& parcel, const slots::Trailer&
                               uint64_t end) {
   const slots::Gist& gist = trailer.gist;
   if (const std::pair message(gist.seq, gist.label); message != veiled_message_) {
-    keys_->veil(gist, body_of(parcel), veiled_.data());
+    if (slots::is_veiled(parcel.head)) {
+      keys_->veil(gist, body_of(parcel), veiled_.data());
+    } else {
+      copy_bytes(body_of(parcel), veiled_.data());
+    }
     veiled_message_ = message;
   }
   copy_bytes(net::bytes_of(trailer), &veiled_[gist.bytes]);

@@ -62,8 +62,8 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   std::optional<script::Action> play(script::Player& player, script::Player::Reach reach);
   // After a row: whether to play the next at once. The caller's loop costs more than a row does.
   bool plays_on() { return area_ && !poster_ && ++rows_played_ % kRowsInARun != 0; }
-  // Whether this process should leave the rows to the others, since the link would wait meanwhile.
-  bool only_posts() const { return endpoint_ && engine::spares_driver(memory_.awake_ranks()); }
+  // The poster leaves most rows to the others, since the link would wait meanwhile.
+  script::Player::Reach most_reach() const;
 
   // Nothing wakes anybody when a write lands or ends, so a thread that sleeps must look now and
   // then.
@@ -86,6 +86,8 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
 
  private:
   static constexpr uint32_t kRowsInARun = 16;
+  static constexpr uint32_t kTakesPerLook = 8;
+  static constexpr uint32_t kIdleLooksPerWarmUp = 16;
 
   void attach();
   void open_endpoint();
@@ -115,6 +117,8 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   slots::Rota rota_;
   bool has_pieces_ = false;  // In some operation that it has joined.
   uint32_t rows_played_ = 0;
+  uint32_t idle_looks_ = 0;
+  uint32_t vain_looks_ = 0;  // The last look at the queues if that found nothing, and all since.
   std::unique_ptr<const slots::Keys> keys_;
   std::optional<slots::Area> area_;
   std::optional<slots::Reader> reader_;

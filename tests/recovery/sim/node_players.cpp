@@ -290,7 +290,7 @@ void NodePlayers::prepare_stages() {
       if (peers.front() == peers.back()) peers.pop_back();
       add(seq, script::exchange_script(*world_.layout, last_rank(), peers));
     }
-    add(seq, script::agreement_script(*world_.layout, self_, operation.plan.tree_radix));
+    add(seq, script::agreement_script(*world_.layout, self_, operation.plan));
   }
   for (auto& [key, stage] : stages_) {
     const auto [seq, topic] = key;

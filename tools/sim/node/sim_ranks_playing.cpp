@@ -40,7 +40,9 @@ void SimRanks::offer_rows() {
     if (member.activity != Activity::kNone || member.asleep || is_held(member)) continue;
     const uint32_t index = &member - members_.data();
     std::optional<SimPlayers::Job> job = node_.players->start_exchange_row(index);
-    if (!job && &member != spared) job = node_.players->start_row(index);
+    if (!job)
+      job = &member == spared ? node_.players->start_own_fold(index)
+                              : node_.players->start_row(index);
     if (job) start_job(member, *job);
   }
 }

@@ -23,6 +23,7 @@ struct StepOutcome {
 // Over all nodes and steps.
 struct Load {
   uint64_t messages = 0;
+  uint64_t frames = 0;  // Of a script, that have no slot.
   uint64_t offers = 0;  // Of those, the transport's own: see sim_wire.hpp.
   uint64_t grants_and_acknowledgements = 0;
   uint64_t wire_bytes = 0;
@@ -35,6 +36,7 @@ struct Load {
 
   Load& operator+=(const Load& other) {
     messages += other.messages;
+    frames += other.frames;
     offers += other.offers;
     grants_and_acknowledgements += other.grants_and_acknowledgements;
     wire_bytes += other.wire_bytes;

@@ -46,6 +46,7 @@ void add_breakdown(Summary& summary, const Outcome& outcome) {
 void add_load(Summary& summary, const Scenario& scenario, const Outcome& outcome) {
   const double node_steps = 1.0 * scenario.nodes() * outcome.steps.size();
   summary["node_messages"] = outcome.load.messages / node_steps;
+  summary["node_frames"] = outcome.load.frames / node_steps;
   summary["node_offers"] = outcome.load.offers / node_steps;
   summary["node_grants_and_acknowledgements"] =
       outcome.load.grants_and_acknowledgements / node_steps;
@@ -101,6 +102,7 @@ Summary summarise(const Scenario& scenario, const Outcome& outcome) {
   for (const StepOutcome& step : outcome.steps) ends.push_back(step.end);
   Summary summary = workload::summarise(scenario.workload, scenario.play,
                                         workload::step_times(Time(0), ends), outcome.wrong);
+  if (scenario.is_mpi) summary["schedule"] = "mpi";
   summary["modelled"] = true;
   summary["inexact"] = outcome.inexact;
   summary["digest"] = fmt::format("{:016x}", outcome.digest);

@@ -16,6 +16,13 @@ RowCosts read_row_costs(const std::filesystem::path& path, double scale) {
       {"post_control_us", &RowCosts::post_control},
       {"post_addend_us", &RowCosts::post_addend},
       {"post_result_us", &RowCosts::post_result},
+      {"end_us", &RowCosts::end},
+      {"closing_report_us", &RowCosts::closing_report},
+      {"closing_sum_us", &RowCosts::closing_sum},
+      {"closing_forward_us", &RowCosts::closing_forward},
+      {"closing_first_take_us", &RowCosts::closing_first_take},
+      {"closing_take_us", &RowCosts::closing_take},
+      {"closing_post_us", &RowCosts::closing_post},
   });
   std::vector<std::string_view> names;
   names.reserve(kCosts.size());

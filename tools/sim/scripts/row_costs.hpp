@@ -12,7 +12,7 @@ namespace lc::sim {
 struct RowCosts {
   // To find, claim and finish a row that is no message: one that reduces, and any other.
   Duration reduce{0};
-  Duration reduce_control{0};  // In an agreement, whose rows are seldom played and so are cold.
+  Duration reduce_control{0};  // In the agreement of a short operation.
   Duration forward{0};
   // To find a message in its slot, verify its trailer, and finish its row.
   Duration take_control{0};
@@ -22,6 +22,16 @@ struct RowCosts {
   Duration post_control{0};
   Duration post_addend{0};
   Duration post_result{0};
+
+  Duration end{0};  // The last row of a script of pieces.
+  // The agreement that *closes* a long operation. It has no value, and the cores nothing else to
+  // do.
+  Duration closing_report{0};
+  Duration closing_sum{0};
+  Duration closing_forward{0};
+  Duration closing_first_take{0};  // Of each rank, whose caches the pieces have emptied.
+  Duration closing_take{0};
+  Duration closing_post{0};
 };
 
 // Multiplies each by `scale`. Throws lc::Error naming the file, the line and the key that is wrong.

@@ -95,7 +95,7 @@ void SampleBuffers::store_parcel(const Row& row, const protocol::Payload& parcel
 script::Timing SampleBuffers::time(const Row& row, std::span<const script::Outcome> addends) {
   if (row.reads_inputs()) {
     return script::time_report(world_.now(), context_.call.last_entered(), context_.call.arrivals(),
-                               ledger_);
+                               ledger_, play_.operation.is_bulk());
   }
   script::TimingSum timings;
   for (const script::Outcome& addend : addends) timings.add(places_[addend.place].timing);
@@ -108,7 +108,10 @@ void SampleBuffers::pack_if_late(const Row& row, Made& result) {
     return;
   const uint64_t packed_bytes = sample_of(result.total).packed_bytes;
   result.effort = result.effort + world_.costs.pack(result.total->bytes, packed_bytes);
-  if (packed_bytes > 0) result.total = resized(result.total, packed_bytes);
+  if (packed_bytes == 0) return;
+  // The root keeps it as any other node does.
+  result.effort = result.effort + world_.costs.unpack(result.total->bytes, packed_bytes);
+  result.total = resized(result.total, packed_bytes);
 }
 
 std::optional<uint64_t> SampleBuffers::place_for(script::RowId /*id*/, const Row& /*row*/,

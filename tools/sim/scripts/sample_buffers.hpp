@@ -54,7 +54,7 @@ class SampleBuffers final : public script::Buffers {
   ~SampleBuffers() override;
 
   bool has_inputs(const script::Row& row) override;
-  bool lags() override { return !context_.call.all_have_entered(); }
+  bool lags() override { return world_.now() < context_.folds->lags_until(); }
   std::optional<script::Outcome> reduce(script::RowId id, const script::Row& row,
                                         std::span<const script::Outcome> addends) override;
   std::optional<uint64_t> place_for(script::RowId id, const script::Row& row,

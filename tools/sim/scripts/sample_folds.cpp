@@ -28,6 +28,7 @@ Made sum_samples(World& world, const PieceId& piece, std::span<const protocol::A
 SampleFolds::SampleFolds(World& world, NodeId node, Seq seq, const protocol::Operation& operation,
                          bool stages)
     : world_(world),
+      link_(world.ledgers.of(node).link_health()),
       seq_(seq),
       operation_(operation),
       stages_(stages),

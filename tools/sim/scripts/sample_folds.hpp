@@ -32,6 +32,8 @@ class SampleFolds final : script::Givers {
   bool is_complete() const { return givers_.size() == ranks_.size(); }
   // When the ranks that are there will stop waiting for the others, unless another comes.
   Time cut_due() const;
+  // Up to then the node waits for its chance to step out.
+  Time lags_until() const { return is_complete() ? last_entered() + link_.patience() : kNever; }
   Time last_entered() const { return givers_.back().entered; }
 
   // Each of these two begins a job of the rank, which `finish` ends.
@@ -60,6 +62,7 @@ class SampleFolds final : script::Givers {
   Effort make_presum(Seat& seat, Presum presum);
 
   World& world_;
+  const protocol::LinkHealth& link_;
   Seq seq_;
   protocol::Operation operation_;
   bool stages_;

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/check.hpp"
-#include "base/error.hpp"
 #include "script/agreement_script.hpp"
 #include "script/exchange_script.hpp"
 #include "script/grid_script.hpp"
@@ -15,23 +14,13 @@ using script::Action;
 using Inbox = SimSlots::Inbox;
 using Reach = script::Player::Reach;
 
-void check_scripts(const Scenario& scenario) {
-  const auto refuse_if = [](bool condition, const std::string& what) {
-    if (condition) throw Error(LC_ERR_ARGUMENT, "--scripts cannot play " + what);
-  };
-  refuse_if(scenario.nodes() == 1, "a single node");
-  refuse_if(scenario.machine.host.copies_payloads(), "a machine whose cores copy into sockets");
-  refuse_if(scenario.workload.ranks_per_node > scenario.machine.host.cores,
-            "more ranks than cores");
-  refuse_if(scenario.algorithm() != protocol::Algorithm::kLatecomer || scenario.plain_sums,
-            "a baseline, or plain sums");
-  refuse_if(scenario.play.completion == workload::Completion::kLocal || scenario.play.parts > 1,
-            "ranks that compute while a call is open");
-  refuse_if(!scenario.play.pacing.empty() || scenario.play.victim_pause.has_value(),
-            "another pacing than its window, or a second communicator");
-  refuse_if(!scenario.faults.empty(), "faults");
-  refuse_if(scenario.recorded_step.has_value(), "a step for a record");
+namespace {
+
+bool closes(script::Label label, const protocol::Operation& operation) {
+  return label.topic == script::Topic::kAgreement && operation.is_bulk();
 }
+
+}  // namespace
 
 SimPlayers::OwnedPlay::OwnedPlay(const SampleBuffers::Context& context, script::Play its_play)
     : play(std::move(its_play)), lines(play.script->rows().size()), buffers(context, play) {
@@ -68,12 +57,12 @@ void SimPlayers::open(Seq seq, const protocol::Operation& operation, OpenCall& c
   OpenOperation& opened = open_.emplace_back();
   opened.seq = opened_ = seq;
   if (operation.is_bulk()) opened.folds.emplace(world_, node_, seq, operation, stages);
-  const uint32_t radix = operation.plan.tree_radix;
+  const protocol::Plan& plan = operation.plan;
   const auto grid = [&] { return script::grid_script(world_.layout, node_, operation); };
-  const auto agreement = [&] { return script::agreement_script(world_.layout, node_, radix); };
+  const auto agreement = [&] { return script::agreement_script(world_.layout, node_, plan); };
   if (opened.folds) slots_.enter(seq);
   if (opened.folds) add_play(opened, call, {kComm, seq, operation, grids_.get(operation, grid)});
-  add_play(opened, call, {kComm, seq, operation, agreements_.get(radix, agreement)});
+  add_play(opened, call, {kComm, seq, operation, agreements_.get(plan, agreement)});
   opened.common_plays = opened.plays.size();
 }
 
@@ -111,8 +100,11 @@ void SimPlayers::close_committed() {
 
 Time SimPlayers::next_due() const {
   Time due = kNever;
-  for (const OpenOperation& each : open_)
-    due = std::min(due, each.folds ? each.folds->cut_due() : kNever);
+  for (const OpenOperation& each : open_) {
+    if (!each.folds) continue;
+    due = std::min(due, each.folds->cut_due());
+    if (each.folds->lags_until() > world_.now()) due = std::min(due, each.folds->lags_until());
+  }
   return due;
 }
 
@@ -147,19 +139,24 @@ SimPlayers::Job SimPlayers::job_of_fold(uint32_t rank, SampleFolds& folds, Effor
 std::optional<SimPlayers::Job> SimPlayers::start_write(uint32_t rank) {
   std::optional<Transfer> write = slots_.prepare_write();
   if (!write) return std::nullopt;
-  const bool is_result = write->as<SlotMessage>().head.content.form == sum::Form::kRaw;
-  const Duration own = !write->bulk ? costs_.post_control
-                       : is_result  ? costs_.post_result
-                                    : costs_.post_addend;
+  const script::Head& head = write->as<SlotMessage>().head;
+  const bool is_result = head.content.form == sum::Form::kRaw;
+  const Duration own = closes(head.label, head.operation) ? costs_.closing_post
+                       : !write->bulk                     ? costs_.post_control
+                       : is_result                        ? costs_.post_result
+                                                          : costs_.post_addend;
   const Stage stage = write->bulk ? Stage::kMessageCpu : Stage::kControl;
+  const Duration more = cost_of_frame(write->as<SlotMessage>(), engine::Event::kSendContribution);
   seats_[rank].in_hand = std::move(*write);
-  return Job{stage, {}, {own + world_.host.message_cpu}, Use::kPosts};
+  return Job{stage, {}, {own + more + world_.host.message_cpu}, Use::kPosts};
 }
 
 // It grows with whatever can make a row ready.
 uint64_t SimPlayers::version() const {
   const protocol::Ledger::Promises promises = ledger_.promises();
-  return changes_ + promises.acked + promises.voted + ledger_.committed();
+  const bool may_lag = ledger_.link_health().patience() > Duration::zero();
+  return (may_lag ? world_.now().count() : 0) + changes_ + promises.acked + promises.voted +
+         ledger_.committed();
 }
 
 std::optional<SimPlayers::Job> SimPlayers::start_exchange_row(uint32_t rank) {
@@ -183,6 +180,11 @@ std::optional<SimPlayers::Job> SimPlayers::start_row(uint32_t rank) {
   return job ? job : start_presum(rank);
 }
 
+std::optional<SimPlayers::Job> SimPlayers::start_own_fold(uint32_t rank) {
+  if (!slots::poster_folds(seats_.size())) return std::nullopt;
+  return claim(seats_[rank], seats_[rank].player, Reach::kOwnFolds);
+}
+
 std::optional<SimPlayers::Job> SimPlayers::claim(Seat& seat, script::Player& player, Reach reach) {
   const std::optional<script::Player::Claim> claim = player.claim(reach);
   if (!claim) return std::nullopt;
@@ -194,12 +196,36 @@ std::optional<SimPlayers::Job> SimPlayers::claim(Seat& seat, script::Player& pla
                       : row.reads_inputs()                         ? Stage::kFold
                                                                    : Stage::kSum;
   const auto& buffers = *static_cast<SampleBuffers*>(claim->play().buffers);
-  const Duration own = !row.reduces() || buffers.only_forwards() ? costs_.forward
-                       : stage == Stage::kControl                ? costs_.reduce_control
-                                                                 : costs_.reduce;
-  return Job{stage, std::max(own, 2 * world_.host.shared_memory_latency),
+  return Job{stage, std::max(cost_of_row(*claim), 2 * world_.host.shared_memory_latency),
              row.reduces() ? buffers.effort() : Effort{},
              row.label.topic == script::Topic::kPieces ? Use::kSums : Use::kCalls};
+}
+
+Duration SimPlayers::cost_of_row(const script::Player::Claim& claim) const {
+  const script::Row& row = claim.row();
+  if (closes(row.label, claim.play().operation)) {
+    return row.action == Action::kReport ? costs_.closing_report
+           : row.reduces()               ? costs_.closing_sum
+                                         : costs_.closing_forward;
+  }
+  if (row.action == Action::kSignal && row.label.topic == script::Topic::kPieces) return costs_.end;
+  if (!row.reduces() || static_cast<SampleBuffers*>(claim.play().buffers)->only_forwards())
+    return costs_.forward;
+  return row.label.topic == script::Topic::kAgreement ? costs_.reduce_control : costs_.reduce;
+}
+
+Duration SimPlayers::cost_of_frame(const SlotMessage& message, engine::Event end) const {
+  return message.is_frame ? world_.engine_costs.events[static_cast<size_t>(end)] : Duration::zero();
+}
+
+Duration SimPlayers::cost_of_take(Seat& seat, const script::Head& head, Action action) const {
+  if (closes(head.label, head.operation)) {
+    return std::exchange(seat.took_closing, head.seq) == head.seq ? costs_.closing_take
+                                                                  : costs_.closing_first_take;
+  }
+  if (head.label.topic == script::Topic::kAgreement || head.content.bytes == 0)
+    return costs_.take_control;
+  return action == Action::kKeep ? costs_.take_result : costs_.take_addend;
 }
 
 std::optional<SimPlayers::Job> SimPlayers::take(Seat& seat, script::Player& player, Inbox inbox) {
@@ -219,9 +245,8 @@ std::optional<SimPlayers::Job> SimPlayers::take(Seat& seat, script::Player& play
   if (bytes > 0) places_[admission.outcome.place] = std::move(message->placed);
   seat.in_hand = Row{admission.claim, admission.outcome};
   const bool is_control = message->head.label.topic == script::Topic::kAgreement || bytes == 0;
-  const Duration own = is_control                                      ? costs_.take_control
-                       : admission.claim.row().action == Action::kKeep ? costs_.take_result
-                                                                       : costs_.take_addend;
+  const Duration own = cost_of_take(seat, message->head, admission.claim.row().action) +
+                       cost_of_frame(*message, engine::Event::kReceiveContribution);
   Effort copy = world_.costs.copy(bytes, world_.engine_costs.ranks.take_copies);
   const uint64_t raw_bytes =
       message->head.operation.piece(message->head.label.piece).count * sizeof(double);

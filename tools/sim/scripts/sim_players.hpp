@@ -13,9 +13,6 @@
 
 namespace lc::sim {
 
-// Throws lc::Error if the scenario has anything that the model cannot play from scripts.
-void check_scripts(const Scenario& scenario);
-
 class SimPlayers {
  public:
   struct Job {
@@ -45,6 +42,8 @@ class SimPlayers {
   std::optional<Job> start_write(uint32_t rank);
   std::optional<Job> start_exchange_row(uint32_t rank);
   std::optional<Job> start_row(uint32_t rank);
+  // For the poster, if it has nothing to write.
+  std::optional<Job> start_own_fold(uint32_t rank);
   // Returns what the job's row has done, or nothing if it was no row.
   std::optional<script::Action> finish(uint32_t rank);
 
@@ -74,6 +73,7 @@ class SimPlayers {
     script::Player player;
     script::Player exchanger;  // So that the poster can play its own exchange, and nothing else.
     Seq entered = 0;
+    Seq took_closing = 0;  // The latest long operation of whose agreement it has taken a message.
     std::shared_ptr<const script::Script> exchange;  // Null until its first halo.
     std::variant<std::monostate, Row, Transfer, SampleFolds*> in_hand;
   };
@@ -88,6 +88,9 @@ class SimPlayers {
   void close_committed();
   std::optional<Job> claim(Seat& seat, script::Player& player, script::Player::Reach reach);
   std::optional<Job> take(Seat& seat, script::Player& player, SimSlots::Inbox inbox);
+  Duration cost_of_row(const script::Player::Claim& claim) const;
+  Duration cost_of_frame(const SlotMessage& message, engine::Event end) const;
+  Duration cost_of_take(Seat& seat, const script::Head& head, script::Action action) const;
   uint64_t version() const;
 
   World& world_;
@@ -96,7 +99,7 @@ class SimPlayers {
   protocol::Ledger& ledger_;
   Places places_;
   SimSlots slots_;
-  script::Cache<uint32_t> agreements_;  // By radix.
+  script::Cache<protocol::Plan> agreements_;
   script::Cache<protocol::Operation> grids_;
   std::deque<OpenOperation> open_;
   protocol::Learner learner_;

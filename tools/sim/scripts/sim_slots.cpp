@@ -9,8 +9,7 @@ using protocol::Urgency;
 
 namespace {
 
-// The library has a quarter of this. In rows of under eight nodes, that lacks some spare slots.
-constexpr uint64_t kSetBytes = 16 * protocol::kOperationBytes;
+constexpr uint64_t kSetBytes = 32 * kMiB;  // As the library's SlotCarrier has.
 const uint64_t kAreaBytes = slots::Area::bytes_for(1, kSetBytes);
 constexpr uint32_t kOutsideWindow = UINT32_MAX;  // A receipt.
 // No write is ever lost here.
@@ -37,12 +36,22 @@ SimSlots::SimSlots(World& world, NodeId node, Cores& cores, Places& places)
       places_(places),
       memory_(kAreaBytes),
       area_({memory_.as<std::byte>(), kAreaBytes}, 1, kSetBytes),
-      poster_(
-          area_, public_keys(), world.ledgers.of(node), *this,
-          {node, world.layout.node_count(), slots::Window::for_nodes(world.layout.node_count()),
-           kPatience, [&world](NodeId peer, const protocol::Operation& operation, script::Topic) {
-             return script::grid_script(world.layout, peer, operation);
-           }}) {}
+      poster_(area_, public_keys(), world.ledgers.of(node), *this,
+              {node, world.layout.node_count(), slots::Window::for_nodes(world.layout.node_count()),
+               kPatience, nullptr, std::bind_front(&SimSlots::answer_for, this)}) {}
+
+// At once, where the library would send frames until the peer has answered.
+void SimSlots::answer_for(NodeId peer, const protocol::Operation& operation, uint8_t stage) {
+  const auto build = [&] {
+    return slots::streams_of(script::grid_script(world_.layout, peer, operation), operation,
+                             kSetBytes);
+  };
+  const auto streams = world_.streams.of(peer, operation, build);
+  for (const slots::Stream& stream : *streams) {
+    if (stream.stage == stage && stream.has_sender(node_))
+      poster_.learn_stream(peer, kComm, operation, stream);
+  }
+}
 
 // ---- Sending ----
 
@@ -99,9 +108,11 @@ slots::Wire::Status SimSlots::write(const slots::Parcel& parcel, const slots::Tr
   return Status::kPosted;
 }
 
-void SimSlots::send_reliably(const slots::Parcel& /*parcel*/) {
-  throw Error(LC_ERR_ARGUMENT,
-              "--scripts cannot play a message that fits no slot, and so would go over TCP");
+void SimSlots::send_reliably(const slots::Parcel& parcel) {
+  piece_writes_.push(transfer_of(parcel));
+  piece_writes_.back().receipt = kOutsideWindow;
+  piece_writes_.back().as<SlotMessage>().is_frame = true;
+  ++world_.totals().load.frames;
 }
 
 void SimSlots::post(Transfer write) {

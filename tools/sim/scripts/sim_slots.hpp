@@ -24,6 +24,7 @@ struct SlotMessage {
   script::Head head;
   protocol::Urgency urgency;
   Placed placed;
+  bool is_frame = false;  // It has no slot, and so costs each end what an engine's payload does.
 
   bool is_parcel() const { return head.label.topic == script::Topic::kExchange; }
   bool is_piece() const { return head.label.topic == script::Topic::kPieces; }
@@ -76,6 +77,7 @@ class SimSlots final : public script::Carrier, slots::Wire {
   Status write(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end) override;
   void send_reliably(const slots::Parcel& parcel) override;
 
+  void answer_for(NodeId peer, const protocol::Operation& operation, uint8_t stage);
   Transfer transfer_of(const slots::Parcel& parcel);
   void give_poster_a_turn();
 
