@@ -60,6 +60,23 @@ class Sim(ProgramTest):
         self.assert_refused(self.sim("--scripts", "all"), "must list short, long")
         self.assert_refused(self.sim(*scripts, machine="tcp-10g"), "cannot play a machine whose cores")
 
+    def test_mpi_pays_none_of_our_costs(self):
+        usual, dearer = (self.summary_of(self.sim("--mpi", "--engine-cost-scale", scale)) for scale in (1, 9))
+        self.assertEqual(usual, dearer)
+        self.assertEqual((usual["schedule"], usual["buffers"], usual["wrong"]), ("mpi", "private", 0))
+
+    def test_hours_are_what_sim_prints_for_each_alternative(self):
+        command = (LATECOMER, "hours", self.workload("one-late", "--ranks", 64, "--steps", 3),
+                   "--machine", KARSVIK, "--order", "blocking", "-w", 1)
+        rows = self.summary_of(run(*command, "--json"))
+        for key, options in {"mpi": ("--mpi", "--order", "blocking"), "ported": (), "scripts": ("--scripts", "long,halo"),
+                             "shim": ("--order", "blocking", "--buffers", "private")}.items():
+            self.assertEqual(rows[key], self.summary_of(self.sim("-w", 1, *options)))
+        hours = {key: row["run_hours"] for key, row in rows.items()}
+        self.assertGreater(min(hours["tcp"], hours["shim"]), hours["ported"])
+        self.assertLess(max(hours["faster_links"], hours["nobody_late"]), hours["ported"])
+        self.assertRegex(self.output_of(run(*command)), rf"under the shim +\d+ +{hours['shim']:.2f}\n")
+
     def test_only_tables_without_costs_of_bytes_pay_the_machines_checksum(self):
         slow = self.scratch / "slow-checksum.toml"
         slow.write_text((ROOT / "machines/karsvik.toml").read_text() + "checksum_gbyte = 1\n")

@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 add_executable(latecomer_cli
   bench_command.cpp
   calibrate_command.cpp
+  hours_command.cpp
   info_command.cpp
   main.cpp
   report_command.cpp

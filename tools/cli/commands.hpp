@@ -13,6 +13,7 @@ void add_run_command(CLI::App& app, std::span<char*> argv);
 void add_info_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_sim_command(CLI::App& app);
+void add_hours_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_calibrate_command(CLI::App& app);
 void add_sweep_command(CLI::App& app);

@@ -60,6 +60,7 @@ int run_command(int argc, char** argv) {
   lc::cli::add_info_command(app);
   lc::cli::add_status_command(app);
   lc::cli::add_sim_command(app);
+  lc::cli::add_hours_command(app);
   lc::cli::add_bench_command(app);
   lc::cli::add_calibrate_command(app);
   lc::cli::add_sweep_command(app);

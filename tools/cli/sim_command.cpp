@@ -5,6 +5,7 @@
 #include "cli/commands.hpp"
 #include "cli/sim_options.hpp"
 #include "sim/footprint.hpp"
+#include "sim/mpi.hpp"
 #include "sim/results/summary.hpp"
 #include "sim/simulation.hpp"
 #include "workload/folder.hpp"
@@ -51,11 +52,12 @@ void complete_scenario(SimOptions& options) {
   for (const std::string& fault : options.faults) {
     scenario.faults.push_back(sim::parse_fault(fault, workload));
   }
-  if (options.record.empty()) return;
-  scenario.recorded_step = scenario.recorded_step.value_or(workload.steps - 1);
-  if (*scenario.recorded_step >= workload.steps) {
+  if (!options.record.empty())
+    scenario.recorded_step = scenario.recorded_step.value_or(workload.steps - 1);
+  if (scenario.recorded_step >= workload.steps) {
     throw CLI::ValidationError("--record-step", "must be below " + std::to_string(workload.steps));
   }
+  if (scenario.is_mpi) sim::play_on_mpi(scenario);
 }
 
 sim::Outcome simulate_with_progress(const sim::Scenario& scenario) {
@@ -87,6 +89,8 @@ void add_sim_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("sim", "Play a workload on a modelled cluster");
   command.add_option("WORKLOAD", options->folder, "A workload's folder")->required();
   workload::add_play_options(command, scenario.play);
+  command.add_flag("--mpi", scenario.is_mpi, "Play a production MPI in place of the library")
+      ->excludes("--baseline", "--pacing");
   command.add_option("--steps", options->steps, "Stop after this many")
       ->check(CLI::PositiveNumber.description(""));
   command

@@ -48,31 +48,30 @@ void add_cost_options(CLI::App& command, sim::Scenario& scenario) {
                                  ->type_name("FLOAT")
                                  ->default_str("1")
                                  ->check(CLI::Range(0.0, 1e3).description(""));
-  CLI::Option* scripts = command.add_option_function<std::string>(
-      "--scripts",
-      [&scenario](const std::string& names) {
-        scenario.choices.tuning.scripted = protocol::Scripted::parse(names);
-      },
-      "As LATECOMER_SCRIPTS [none]");
   const CLI::Option* rows =
-      command.add_option("--script-costs", "A table of what their rows cost, or none")
-          ->type_name("FILE")
-          ->needs(scripts);
+      command.add_option("--script-costs", "A table of what the rows of scripts cost, or none")
+          ->type_name("FILE");
   command.parse_complete_callback([&scenario, file, rows, scale] {
-    const std::string rows_path = *rows
-                                      ? rows->as<std::string>()
-                                      : (shipped_machines_folder() / "costs/scripts.toml").string();
-    if (scenario.has_scripts() && rows_path != "none")
-      scenario.row_costs = sim::read_row_costs(rows_path, scale->as<double>());
     std::string path = *file ? file->as<std::string>() : "none";
     if (!*file && !scenario.machine.host.copies_payloads())
       path = shipped_machines_folder() / "costs/engine.toml";
     if (path != "none") scenario.engine_costs = sim::read_engine_costs(path, scale->as<double>());
+    if (path != "none") path = shipped_machines_folder() / "costs/scripts.toml";
+    if (*rows) path = rows->as<std::string>();
+    if (path != "none") scenario.row_costs = sim::read_row_costs(path, scale->as<double>());
   });
 }
 
 void add_choice_options(CLI::App& command, sim::Choices& choices) {
   const auto radix = CLI::Range(2, 1024).description("");
+  command
+      .add_option_function<std::string>(
+          "--scripts",
+          [&](const std::string& names) {
+            choices.tuning.scripted = protocol::Scripted::parse(names);
+          },
+          "As LATECOMER_SCRIPTS [none]")
+      ->group(kChoicesGroup);
   command
       .add_option("--row-nodes", choices.tuning.row_nodes,
                   "The grid's first dimension [chosen online]")
@@ -108,9 +107,13 @@ void add_choice_options(CLI::App& command, sim::Choices& choices) {
 
 }  // namespace
 
-void add_model_options(CLI::App& command, sim::Scenario& scenario) {
+sim::Machine read_named_machine(const std::string& name) {
+  return sim::read_machine(find_machine(name));
+}
+
+void add_machine_options(CLI::App& command, sim::Scenario& scenario) {
   const auto read = [&scenario](const std::string& name) {
-    scenario.machine = sim::read_machine(find_machine(name));
+    scenario.machine = read_named_machine(name);
   };
   command
       .add_option_function<std::string>(
@@ -120,6 +123,10 @@ void add_model_options(CLI::App& command, sim::Scenario& scenario) {
   scenario.warmup_steps = 10;
   command.add_option("-w,--warmup", scenario.warmup_steps, "Steps before the clock starts [10]")
       ->check(CLI::Range(0U, workload::kMaxSteps).description(""));
+}
+
+void add_model_options(CLI::App& command, sim::Scenario& scenario) {
+  add_machine_options(command, scenario);
   command.add_option("--noise-seed", scenario.noise_seed,
                      "For other stalls, jitter and placement [0]");
   command.add_flag("--ignore-switches", scenario.choices.ignores_switches,

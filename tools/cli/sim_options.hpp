@@ -9,7 +9,12 @@ namespace lc::cli {
 
 inline constexpr const char* kChoicesGroup = "The runtime's choices";
 
-// Those that sim and sweep share. The machine file is read as soon as it is named.
+// From a path, or the name of one that is shipped.
+sim::Machine read_named_machine(const std::string& name);
+
+// The machine, our costs on it, and the warm-up. The machine file is read as soon as it is named.
+void add_machine_options(CLI::App& command, sim::Scenario& scenario);
+// Those, and the others that sim and sweep share.
 void add_model_options(CLI::App& command, sim::Scenario& scenario);
 
 // Takes one size or several.

@@ -2,6 +2,7 @@ pkg_check_modules(MPFR REQUIRED IMPORTED_TARGET mpfr)
 
 lc_component(sim
   SOURCES
+    alternatives.cpp
     clock/events.cpp
     clock/thread_pool.cpp
     data/owned_pieces.cpp
@@ -15,6 +16,7 @@ lc_component(sim
     host/shared_cores.cpp
     host/stalls.cpp
     machine.cpp
+    mpi.cpp
     network/fabric.cpp
     network/placement.cpp
     network/sim_wire.cpp
