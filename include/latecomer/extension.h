@@ -59,6 +59,8 @@ LC_API lc_status lc_flush_paths(lc_comm* comm);
 
 /* Tells LATECOMER_TRACE that this rank has communicated so many bytes outside the library. */
 LC_API lc_status lc_note_unseen_bytes(lc_comm* comm, uint64_t bytes);
+/* Likewise for so many point-to-point sends, which the call above must then leave out. */
+LC_API lc_status lc_note_unseen_sends(lc_comm* comm, uint64_t sends, uint64_t bytes);
 
 /* Where this rank tells `latecomer status` since when it has been waiting in MPI's own calls, in
  * nanoseconds of CLOCK_MONOTONIC, or 0. Valid as long as `comm`. */

@@ -61,7 +61,11 @@ bool InterceptedCall::accept(int64_t bytes) {
     const MaskedFloatTraps masked;
     lc_note_wait(session_->world(), std::chrono::duration<double>(waited).count());
   }
-  if (Meter::is_on()) lc_note_unseen_bytes(session_->world(), Meter::take_unseen_bytes());
+  if (Meter::is_on()) {
+    const Meter::Unseen unseen = Meter::take_unseen();
+    lc_note_unseen_bytes(session_->world(), unseen.other_bytes);
+    lc_note_unseen_sends(session_->world(), unseen.sends, unseen.sent_bytes);
+  }
   return true;
 }
 

@@ -21,6 +21,8 @@ constinit Time started_at{};
 constinit std::array<std::atomic<int64_t>, kRoutes> total_ns{};
 constinit std::array<std::atomic<int64_t>, kRoutes> total_bytes{};
 constinit std::atomic<int64_t> unseen_bytes = 0;
+constinit std::atomic<int64_t> sends = 0;
+constinit std::atomic<int64_t> sent_bytes = 0;
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::optional<Route> innermost;
 [[gnu::tls_model("initial-exec")]] constinit thread_local Time innermost_since{};
@@ -69,7 +71,12 @@ void Meter::Scope::leave() const { switch_to(outer_); }
 
 void Meter::Scope::add_bytes(int64_t bytes) {
   if (innermost) total_bytes[static_cast<size_t>(*innermost)] += bytes;
-  if (innermost != Route::kTaken) unseen_bytes += bytes;
+  if (innermost == Route::kPointToPoint) {
+    sends += bytes > 0;
+    sent_bytes += bytes;
+  } else if (innermost != Route::kTaken) {
+    unseen_bytes += bytes;
+  }
 }
 
 void Meter::Scope::reroute_innermost(Route route) {
@@ -87,6 +94,8 @@ Totals Meter::totals() {
   return totals;
 }
 
-int64_t Meter::take_unseen_bytes() { return unseen_bytes.exchange(0); }
+Meter::Unseen Meter::take_unseen() {
+  return {sends.exchange(0), sent_bytes.exchange(0), unseen_bytes.exchange(0)};
+}
 
 }  // namespace lc::mpi

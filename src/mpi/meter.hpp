@@ -67,8 +67,13 @@ class Meter {
   static void start();
   static bool is_on() { return on.load(std::memory_order_relaxed); }
   static Totals totals();
-  // The bytes that the library has not seen, since the last time that this was called.
-  static int64_t take_unseen_bytes();
+  // What the library has not seen, since the last time that this was called.
+  struct Unseen {
+    int64_t sends;
+    int64_t sent_bytes;
+    int64_t other_bytes;
+  };
+  static Unseen take_unseen();
 
  private:
   static inline std::atomic<bool> on = false;

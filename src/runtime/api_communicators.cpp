@@ -154,6 +154,12 @@ lc_status lc_note_unseen_bytes(lc_comm* comm, uint64_t bytes) {
   });
 }
 
+lc_status lc_note_unseen_sends(lc_comm* comm, uint64_t sends, uint64_t bytes) {
+  return guarded(__func__, comm, [&] {
+    if (Trace* trace = unwrap(comm).process()->trace()) trace->note_sends(sends, bytes);
+  });
+}
+
 lc_status lc_comm_dup_with_algorithm(lc_comm* comm, const char* version, const void* algorithm,
                                      lc_comm** copy) {
   if (!version || std::strcmp(version, lc_version()) != 0) algorithm = nullptr;

@@ -23,7 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestPollingGap = 20us;
 constexpr uint64_t kRowsInAWrite = 64;
-constexpr int kVersion = 3;
+constexpr int kVersion = 4;
 constexpr const char* kEndMark = "0,end,0\n";
 
 // A workload numbers its ranks node by node, which a job need not.
@@ -117,6 +117,13 @@ void set_aside_earlier_job(const LogFolder& folder, const bootstrap::Roster& ros
   if (roster.hosts.size() > 1) set_aside_other_places(from, aside, roster);
 }
 
+// Of a halo. One that may reach every rank could be a transpose, which scales quite differently.
+bool is_among_neighbours(size_t blocks, size_t ranks) {
+  constexpr size_t kFaces = 6;
+  constexpr size_t kFacesEdgesAndCorners = 26;
+  return blocks <= kFaces || (blocks <= kFacesEdgesAndCorners && blocks + 1 < ranks);
+}
+
 }  // namespace
 
 Trace::Trace(const LogFolder& folder, const bootstrap::Roster& roster, LogFile::Need need)
@@ -140,6 +147,10 @@ Trace::~Trace() {
 void Trace::write_other_bytes() {
   if (other_bytes_ > 0)
     file_->write(fmt::format("{},other,{}\n", busy_.count(), std::exchange(other_bytes_, 0)));
+  if (sends_ > 0) {
+    file_->write(fmt::format("{},sends-{},{}\n", busy_.count(), std::exchange(sends_, 0),
+                             std::exchange(sent_bytes_, 0)));
+  }
 }
 
 void Trace::note_wait(Duration time) {
@@ -150,6 +161,12 @@ void Trace::note_wait(Duration time) {
 void Trace::note_other_bytes(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   other_bytes_ += bytes;
+}
+
+void Trace::note_sends(uint64_t sends, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  sends_ += sends;
+  sent_bytes_ += bytes;
 }
 
 void Trace::enter(bool polling) {
@@ -169,8 +186,9 @@ void Trace::note(const Request& request, size_t ranks, bool blocking) {
   const bool is_halo = call.kind == protocol::Kind::kHalo;
   uint64_t bytes = is_halo ? 0 : call.vector_bytes(ranks);
   for (const lc_tagged_send& send : request.sends) bytes += send.bytes;
-  if (ranks != job_ranks_ || (!is_halo && call.kind != protocol::Kind::kAllreduce))
-    return note_other_bytes(ranks > 1 ? bytes : 0);
+  const bool is_played = is_halo ? is_among_neighbours(request.sends.size(), ranks)
+                                 : call.kind == protocol::Kind::kAllreduce;
+  if (ranks != job_ranks_ || !is_played) return note_other_bytes(ranks > 1 ? bytes : 0);
 
   const std::lock_guard lock(mutex_);
   write_other_bytes();

@@ -49,6 +49,8 @@ class Trace {
   void note_wait(Duration time);
   // Traffic that a workload has no place for. It gets one row, before the next call that has one.
   void note_other_bytes(uint64_t bytes);
+  // Likewise, but a workload may take these for a halo.
+  void note_sends(uint64_t sends, uint64_t bytes);
   void hurry(bool on) { file_->hurry(on); }
 
  private:
@@ -67,6 +69,8 @@ class Trace {
   bool was_polling_ = false;
   uint64_t rows_ = 0;
   uint64_t other_bytes_ = 0;
+  uint64_t sends_ = 0;
+  uint64_t sent_bytes_ = 0;
 };
 
 }  // namespace lc::runtime

@@ -96,6 +96,19 @@ class RecordedSteps(FiguresTest):
                 self.assertIn(cause, played.stderr)
                 self.assertNotIn("run_hours", self.summary_of(played))
 
+    def test_a_few_sends_that_are_nearly_all_traffic_are_played_as_the_halo_with_a_warning(self):
+        sends = ("sends-12", 6_000_000)
+        recording = self.recording(*[sends, 1000, VECTOR] * 5)
+        for workload in recording, self.workload(recording, "--ranks", 2):
+            played = self.sim(workload, "--steps", 2)
+            self.assertIn("played as one halo exchange", played.stderr)
+            self.assertEqual(self.summary_of(played)["halo_bytes"], 1_000_000)
+            self.assertIn("run_hours", self.summary_of(played))
+        for traffic in [("sends-53", 6_000_000)], [sends, ("other", 1_000_000)]:
+            figures = self.figures(self.recording(*[*traffic, 1000, VECTOR] * 5))
+            self.assertEqual(figures["halo_bytes"], 0)
+            self.assertNotIn("run_hours", figures)
+
     def test_a_recording_wins_over_a_public_name(self):
         self.recording(*[VECTOR, 1000] * 3)
         self.output_of(run("env", "-C", self.scratch, LATECOMER, "workload", "karsvik", "big", "--ranks", 2))

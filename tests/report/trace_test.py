@@ -189,7 +189,7 @@ class CutRecordings(ProgramTest):
     def test_a_later_version_is_refused(self):
         self.output_of(self.record(BIN / "example-same-bits"))
         keys = self.scratch / "t/trace.toml"
-        keys.write_text(keys.read_text().replace("version = 3", "version = 4"))
+        keys.write_text(keys.read_text().replace("version = 4", "version = 5"))
         self.assertIn("needs a later Latecomer", run(LATECOMER, "workload", keys.parent, self.scratch / "out").stderr)
 
     def test_those_of_earlier_versions_open_whole(self):

@@ -52,7 +52,8 @@ Workload reshape(const Workload& base, const WorkloadOptions& options) {
           .buffers = base.buffers,
           .left_out_share = base.left_out_share,
           .node_ranks = same_nodes ? base.node_ranks : std::vector<uint32_t>(),
-          .no_hours = base.no_hours};
+          .no_hours = base.no_hours,
+          .sends_are_halo = base.sends_are_halo};
 }
 
 // A public name wins only over a folder that is OUT, or an earlier output of that name.

@@ -21,10 +21,11 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLateHeader = "step,rank,late_us";
 constexpr std::string_view kBurstsHeader = "start_us,duration_us,node,share";
-constexpr std::array<std::string_view, 15> kKeys = {
-    "name",       "ranks",          "ranks_per_node", "steps",      "compute_us",
-    "halo_bytes", "vector_bytes",   "data",           "seed",       "order",
-    "buffers",    "left_out_share", "no_hours",       "node_ranks", "burst_period_us"};
+constexpr std::array<std::string_view, 16> kKeys = {
+    "name",       "ranks",      "ranks_per_node",  "steps",
+    "compute_us", "halo_bytes", "vector_bytes",    "data",
+    "seed",       "order",      "buffers",         "left_out_share",
+    "no_hours",   "node_ranks", "burst_period_us", "halo_stands_for"};
 
 // A key that may be left out, and then means `usual`.
 template <typename Choice>
@@ -54,6 +55,9 @@ Workload read_keys(const fs::path& path) {
   workload.buffers = either(keys, "buffers", Buffers::kShared, Buffers::kPrivate);
   if (keys.has("left_out_share")) workload.left_out_share = keys.number("left_out_share", 0, 1);
   if (keys.has("no_hours")) workload.no_hours = keys.text("no_hours");
+  workload.sends_are_halo = keys.has("halo_stands_for");
+  if (workload.sends_are_halo && keys.text("halo_stands_for") != "sends")
+    keys.fail("halo_stands_for", "sends");
   workload.burst_period =
       keys.has("burst_period_us") ? keys.time("burst_period_us") : usual_burst_period(workload);
   return workload;
@@ -112,6 +116,7 @@ void write_keys(std::ostream& out, const Workload& workload) {
   if (workload.buffers == Buffers::kPrivate) out << "buffers = \"private\"\n";
   if (workload.leaves_out_most()) fmt::print(out, "left_out_share = {}\n", workload.left_out_share);
   if (!workload.no_hours.empty()) write_text("no_hours", workload.no_hours);
+  if (workload.sends_are_halo) write_text("halo_stands_for", "sends");
   if (!workload.node_ranks.empty())
     fmt::print(out, "node_ranks = [{}]\n", fmt::join(workload.node_ranks, ", "));
   if (workload.burst_period != usual_burst_period(workload))

@@ -75,12 +75,20 @@ Summary summarise(const Workload& workload, const PlayOptions& options,
 void add_limits(Summary& summary, const Workload& workload) {
   if (workload.leaves_out_most()) summary["left_out_share"] = workload.left_out_share;
   if (!workload.no_hours.empty()) summary["no_hours"] = workload.no_hours;
+  if (workload.sends_are_halo) summary["halo_stands_for"] = "sends";
 }
 
 void warn_of_limits(const Summary& summary) {
   if (summary.contains("no_hours")) {
     fmt::print(stderr, "latecomer: warning: this recording predicts no hours: {}\n",
                summary["no_hours"].get<std::string>());
+  }
+  if (summary.contains("halo_stands_for")) {
+    fmt::print(stderr,
+               "latecomer: warning: the program's own sends are most of its bytes, and are played "
+               "as one halo exchange with six neighbours. The figures hold only if a rank sends to "
+               "a few neighbours at any size, and if each of the program's steps has the main "
+               "allreduce\n");
   }
   if (!summary.contains("left_out_share")) return;
   const double share = summary["left_out_share"];

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <map>
 #include <numeric>
@@ -19,8 +20,9 @@ namespace fs = std::filesystem;
 constexpr const char* kKeyFile = "trace.toml";
 constexpr std::array<std::string_view, 5> kKeys = {"version", "name", "ranks", "ranks_per_node",
                                                    "node_ranks"};
-// The two before it have neither that key nor end marks.
-constexpr int kVersion = 3;
+// The first two have neither that key nor end marks, and the third has no rows of sends.
+constexpr int kFirstNamedVersion = 3;
+constexpr int kVersion = 4;
 // Vectors belong to one step if the gap between them is short, in itself and beside the others.
 constexpr Duration kBackToBack = std::chrono::microseconds(50);
 constexpr size_t kLongGapPercentile = 90;
@@ -30,6 +32,9 @@ constexpr double kLongestGapOfARhythm = 0.6;
 // Such calls cost by their number, which a workload does not hold. A halo may be made in six.
 constexpr uint64_t kSmallCallBytes = 64 * kKiB;
 constexpr int kMostSmallCalls = 9;
+// To all of 26 neighbours, and back.
+constexpr double kMostSendsOfAHalo = 52;
+constexpr double kMostShareBesideSends = 0.1;
 constexpr uint64_t kMostOtherBytes = uint64_t{1} << 62;
 
 struct TracedCall {
@@ -42,7 +47,17 @@ struct TracedCall {
   Order order;
   Buffers buffers;
   uint64_t bytes;
+  uint64_t sends = 0;  // Of other traffic, if it is point to point.
 };
+
+// From the name of a row, such as sends-12.
+uint64_t sends_in(std::string_view name) {
+  constexpr std::string_view kPrefix = "sends-";
+  uint64_t sends = 0;
+  if (name.starts_with(kPrefix))
+    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), sends);
+  return sends;
+}
 
 struct RankCalls {
   std::vector<TracedCall> calls;
@@ -68,11 +83,13 @@ RankCalls read_calls(const fs::path& folder, Rank rank, std::string& job) {
       continue;
     }
     using enum TracedCall::Kind;
-    const auto kind = name == "halo" ? kHalo : name == "other" ? kOther : kAllreduce;
+    const uint64_t sends = sends_in(name);
+    const auto kind = name == "halo" ? kHalo : name == "other" || sends > 0 ? kOther : kAllreduce;
     calls.push_back(
         {busy, kind, name.starts_with("iallreduce") ? Order::kOverlapped : Order::kBlocking,
          name.ends_with("_shared") ? Buffers::kShared : Buffers::kPrivate,
-         static_cast<uint64_t>(csv.number(2, kind == kOther ? kMostOtherBytes : kMaxBytes))});
+         static_cast<uint64_t>(csv.number(2, kind == kOther ? kMostOtherBytes : kMaxBytes)),
+         sends});
   }
   if (rank == 0) job = own_job;
   if (own_job == job) return {std::move(calls), has_ended};
@@ -214,37 +231,49 @@ std::string text_of_cut(std::span<const Rank> cut_ranks) {
                                             : text_of_cut(cut_ranks)));
 }
 
+struct Traffic {
+  void add(const Traffic& more, double factor = 1) {
+    for (const auto part : {&Traffic::all_bytes, &Traffic::halo_bytes, &Traffic::left_out_bytes,
+                            &Traffic::sent_bytes, &Traffic::sends})
+      this->*part += factor * more.*part;
+  }
+
+  double all_bytes = 0;
+  double halo_bytes = 0;
+  double left_out_bytes = 0;
+  double sent_bytes = 0;  // Of those that are left out.
+  double sends = 0;
+};
+
+Traffic traffic_of(const TracedCall& call, uint64_t vector_bytes) {
+  const auto bytes = static_cast<double>(call.bytes);
+  if (call.kind == TracedCall::Kind::kHalo) return {.all_bytes = bytes, .halo_bytes = bytes};
+  if (call.is_allreduce() && (call.bytes == vector_bytes || call.bytes <= sizeof(double)))
+    return {bytes};
+  return {.all_bytes = bytes,
+          .left_out_bytes = bytes,
+          .sent_bytes = call.sends > 0 ? bytes : 0,
+          .sends = static_cast<double>(call.sends)};
+}
+
 struct RankSteps {
   std::vector<Duration> compute;  // By step.
-  // In all of them.
-  uint64_t halo_bytes = 0;
-  double all_bytes = 0;
-  double left_out_bytes = 0;
+  Traffic traffic;                // In all of them.
 };
 
 RankSteps cut_into_steps(std::span<const TracedCall> calls, uint64_t vector_bytes,
                          std::span<const size_t> starts) {
   RankSteps steps;
   std::optional<Duration> previous;
-  uint64_t halo_bytes = 0;
-  double all_bytes = 0;
-  double left_out_bytes = 0;
+  Traffic traffic;
   size_t vectors = 0;
   for (const TracedCall& call : calls) {
-    const bool is_halo = call.kind == TracedCall::Kind::kHalo;
     const bool is_vector = call.is_allreduce() && call.bytes == vector_bytes;
-    const bool is_scalar = call.is_allreduce() && call.bytes <= sizeof(double);
-    if (previous) {
-      halo_bytes += is_halo ? call.bytes : 0;
-      all_bytes += call.bytes;
-      left_out_bytes += is_halo || is_vector || is_scalar ? 0 : call.bytes;
-    }
+    if (previous) traffic.add(traffic_of(call, vector_bytes));
     if (!is_vector || !std::ranges::binary_search(starts, vectors++)) continue;
     if (previous) steps.compute.push_back(call.busy - *previous);
     previous = call.busy;
-    steps.halo_bytes = halo_bytes;
-    steps.all_bytes = all_bytes;
-    steps.left_out_bytes = left_out_bytes;
+    steps.traffic = traffic;
   }
   return steps;
 }
@@ -258,14 +287,20 @@ std::vector<const TracedCall*> vectors_among(std::span<const TracedCall> calls,
   return vectors;
 }
 
-double left_out_share_of(std::span<const RankSteps> ranks) {
-  double all = 0;
-  double left_out = 0;
-  for (const RankSteps& rank : ranks) {
-    all += rank.all_bytes;
-    left_out += rank.left_out_bytes;
+void add_traffic(Workload& workload, std::span<const RankSteps> ranks) {
+  Traffic step;  // Of all ranks.
+  for (const RankSteps& rank : ranks) step.add(rank.traffic, 1.0 / rank.compute.size());
+  const auto share_of = [&](double bytes) { return bytes > 0 ? bytes / step.all_bytes : 0; };
+  workload.left_out_share = share_of(step.left_out_bytes);
+  const double beside_sends = share_of(step.left_out_bytes - step.sent_bytes);
+  workload.sends_are_halo = workload.leaves_out_most() && beside_sends < kMostShareBesideSends &&
+                            step.sends <= kMostSendsOfAHalo * workload.ranks;
+  if (workload.sends_are_halo) {
+    step.halo_bytes += step.sent_bytes;
+    workload.left_out_share = beside_sends;
   }
-  return all > 0 ? left_out / all : 0;
+  const double bytes = std::round(std::min<double>(step.halo_bytes / workload.ranks, kMaxBytes));
+  workload.halo_bytes = static_cast<uint64_t>(bytes) / NeighbourGrid::kDirections;
 }
 
 void add_lateness(Workload& workload, std::span<const RankSteps> ranks) {
@@ -285,7 +320,7 @@ void add_lateness(Workload& workload, std::span<const RankSteps> ranks) {
 }
 
 bool needs_end_marks(const KeyFile& keys) {
-  if (keys.has("version") && keys.integer("version", 0, INT32_MAX) != kVersion)
+  if (keys.has("version") && keys.integer("version", kFirstNamedVersion, INT32_MAX) > kVersion)
     keys.fail("version", fmt::format("{}. A later one needs a later Latecomer", kVersion));
   return keys.has("version");
 }
@@ -320,16 +355,13 @@ Workload read_trace(const fs::path& folder) {
 
   std::vector<RankSteps> ranks;
   std::vector<Rank> cut_ranks;
-  uint64_t halo_bytes_in_a_step = 0;
   for (Rank rank = 0; rank < workload.ranks; ++rank) {
     const auto [calls, has_ended] = read_calls(folder, rank, job);
     if (needs_marks && !has_ended) cut_ranks.push_back(rank);
     const auto& steps = ranks.emplace_back(cut_into_steps(calls, vector_bytes, starts));
     if (steps.compute.empty()) refuse_without_steps(folder, rank, cut_ranks);
     workload.steps = std::min<size_t>(workload.steps, steps.compute.size());
-    halo_bytes_in_a_step += steps.halo_bytes / steps.compute.size();
   }
-  workload.halo_bytes = halo_bytes_in_a_step / workload.ranks / NeighbourGrid::kDirections;
   const uint64_t step_bytes = vector_bytes * std::lround(1.0 * starts.back() / (starts.size() - 1));
   // Every step of a workload sums one number anyway.
   workload.vector_bytes = step_bytes > sizeof(double) ? round_up(step_bytes, sizeof(double)) : 0;
@@ -337,7 +369,7 @@ Workload read_trace(const fs::path& folder) {
   const TracedCall& vector = *vectors[vectors.size() / 2];
   workload.order = vector.order;
   workload.buffers = vector.buffers;
-  workload.left_out_share = left_out_share_of(ranks);
+  add_traffic(workload, ranks);
   workload.no_hours =
       cut_ranks.empty() ? why_no_hours(first_calls, vectors, grouping) : text_of_cut(cut_ranks);
   add_lateness(workload, ranks);

@@ -6,7 +6,8 @@
 // repeats, the one that carries most bytes in all. Several of them back to back count as one. A
 // rank's compute time in a step is the advance of its busy clock from one vector to the next. A
 // rank is on time if it takes as long as the quickest does in the median step. The form
-// of the vector's call gives the workload its order and its buffers. Other traffic is only weighed.
+// of the vector's call gives the workload its order and its buffers. Other traffic is only weighed,
+// unless a few sends in each step are nearly all of the program's bytes: those count as the halo.
 // If rank 0's calls also fit another step than this one, the workload says why it gives no hours.
 // So it does if the recording is cut short, which shows in a file without an end mark.
 

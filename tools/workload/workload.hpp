@@ -66,6 +66,7 @@ struct Workload {
   Duration burst_period{0};
   std::vector<uint32_t> node_ranks{};  // Each node's, if `ranks_per_node` does not tell them.
   std::string no_hours{};              // Why a recorded step may not be the program's, if so.
+  bool sends_are_halo = false;         // The halo stands for a recorded program's own sends too.
 
   uint32_t nodes() const {
     return node_ranks.empty() ? ceil_div(ranks, ranks_per_node) : node_ranks.size();
