@@ -79,8 +79,7 @@ since all of that node's sums are void. Each outcome carries its count, a root w
 
 ## What it costs
 
-- **A node's first time is slow.** Its poster builds the script of each root and links to it, which takes about 0.3 s at 1,024 nodes. The model does not charge that, so its steps are those of a job in which every node has been late before.
-  Late sums and notices should get slots whose place needs no script.
+- **A node's first time is slow.** Its poster [asks each root for its slots](slot-carrier.md#choices) and links to it, and sends frames meanwhile. The model does not charge that, so its steps are those of a job in which every node has been late before.
 - Spare messages need slots. In rows of under eight nodes, a vector of 4 MiB may leave some without, and those go over TCP.
 - A late node whose ranks all compute decides only when the first enters.
 
