@@ -143,10 +143,10 @@ Probes also find no neighbour at all unless their pages' translations are warm. 
 | Sizes of pieces | Over sockets the rule is fixed. |
 | Folds by NUMA domain | Presums know only caches. |
 | Short vectors on fast links | They never teach the first rank its link's rate, so all are handed over, and lose a fifth. |
-| `LATECOMER_PATHS`, the status of damage, `LATECOMER_DISABLE` for folds | Rows and presums do not take part. |
+| `LATECOMER_PATHS`, `LATECOMER_DISABLE` for folds | Rows and presums do not take part. |
 | The transport's turn | Dialling, resending, rails and the pacer run in the engine's turn. They will stay. |
 
 Not timed against 90f3ae10: two rails, 32 ranks to a core, library buffers, blocking calls, in place, other data and sizes, DDP, and the 99th percentile.
 
-**Memory is not mended.** Each communicator still keeps a staged vector for every rank. Staging blocks and rooms have one writer, so they could come from the process's heap, which all its communicators share.
+**Memory.** [Idle communicators give their pages back.](idle-communicators.md) Each that is in use still keeps a staged vector for every rank. Staging blocks and rooms have one writer, so they could come from the process's heap, which all its communicators share.
 The result has many, and needs a pool for the node.
