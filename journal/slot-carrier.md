@@ -47,7 +47,8 @@ A set was 16 MiB, of which 4 MiB on the plain grid use 10. The spare streams of 
 `LATECOMER_SCRIPTS=long LATECOMER_TRANSPORT=libfabric:net`: 36 jobs with only pieces in slots, 36 of other seeds with the agreements too, and 36 with plans that let nodes step out.
 Twelve more had damaged bytes, resets and brief cuts, with scripted halos. None broke a promise, and every error came within 1.82 s. Four jobs on Soft-RoCE kept them too, through a cut, a cut of RDMA alone, a kill and passing faults.
 
-The pause test damages and stalls reads of these slots too, and catches two planted bugs in the reader. `runtime.late_writes_into_slots` lets a stopped poster write rubbish after a shrink.
+`runtime.late_writes_into_slots` lets a stopped poster write rubbish after a shrink. **The pause test does not see reads of these slots.** In 597403e0, which is not merged, it damages and stalls them, and caught two planted bugs in the reader.
+Six seeds passed, with 306 damaged reads among 24,624. That was before halos had scripts by default.
 
 ## Against the engines
 
