@@ -44,3 +44,21 @@ adds the same numbers plainly in the order of arrival, which is what a library t
 The page had 2,250 words, and no sentence of it could go. It now holds the promises, the eight invariants and one line
 for each limit. What a user needs only once a rank has been lost went to a page of its own: the quorum, blame, shrinking,
 and the figures behind each limit.
+
+## From 38,000 words to 30,000
+
+A review found that the pages told each exception before the plain case. Ten guides had been rewritten, and `docs/` still had 38,400 words, by `wc -w docs/*.md`. New features then added about 1,200.
+
+| Page | Before | After | Its fine print went to |
+|---|--:|--:|---|
+| failures | 3,830 | 1,976 | `src/protocol/recovery/README.md` |
+| architecture | 2,706 | 432 | the READMEs of `src`, `src/engine` and `src/runtime` |
+| api | 2,669 | 1,489 | those of `src/runtime` and `python` |
+| algorithms | 2,198 | 558 | that of `src/protocol` |
+| simulator | 1,711 | 852 | that of `tools/sim` |
+| glossary | 596 | 315 | that of `src` |
+
+**Most of those words were moved, and not deleted.** Nearly every sentence was a promise, a limit or a reason that still holds. So each page now has the plain case, and links to the full rules, which are unchanged.
+The repository has more words than before, and the installed manual names those READMEs without containing them. The figures on performance stayed.
+
+The page on LAMMPS was followed on three busy cores, from a finished build. It named rank 0, at the end of the box where the slab lies. On two ranks there the shim gained nothing (8.0 s against 7.6, one run each), so the page quotes the earlier runs of 16 ranks on a quiet machine.
