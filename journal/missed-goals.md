@@ -143,9 +143,9 @@ Each page has the method and the ranges. Real figures are of three runs in turn 
 |---|---|---|
 | Modelled `karsvik` in 1,500 us | 1,648, of one seed. The halo's slots are assumed, and a first stepping out is not charged. | [modelled time](where-the-modelled-time-goes.md) |
 | `one-late`, `calm`, `slow-link` and private buffers in 1,450, 1,350, 1,450 and 1,900 | 1,574, 1,560, 1,792 and 2,005, of a few steps with a forced plan | [stepping out](stepping-out.md) |
-| 8 bytes in 0.75 of the best MPI's time on 4 x 8 and 8 x 4, and 4 KiB in 0.9 | 0.98 and 0.87; 0.95 and 1.18. The timed build had three changes that were dropped. | [short calls](short-scripts-by-default.md#times) |
-| No short call slower than at 90f3ae10 | In a sweep, 1.35 times as slow on 2 x 4, and up to 2.2 on 8 x 1 | the same |
-| MPI's time on 2 x 4 and 4 x 2 | 1.3 to 1.7 | the same |
+| 8 bytes in 0.75 of the best MPI's time on 4 x 8 and 8 x 4, and 4 KiB in 0.9 | 0.87 and 0.77 of MPICH 5's; 0.99 and 1.03, or 0.89 and 0.88 with a current libsodium | [short calls](short-calls-several-readers.md#times) |
+| No short call slower than at 90f3ae10 | In a sweep with Debian's libsodium, 4 KiB is 1.23 times as slow on 8 x 1 | the same |
+| MPI's time on 2 x 4 and 4 x 2 | 1.06 to 1.48 | the same |
 | The long step 2.0, 1.4 and 1.3 times as quick as MPI on 1, 4 and 16 nodes | 1.66, 1.27 and 0.94 from scripts, beside an MPICH that was not tuned again | [slowest rank](long-sums-slowest-rank.md) |
 | With a rank late, 3.0, 2.0 and 1.3 | 2.56, 1.84 and 0.85 | the same |
 | A halo in 1.5 times MPI's time | 1.8 to 3.6 from scripts | [halos](halo-script.md) |
