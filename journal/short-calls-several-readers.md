@@ -132,5 +132,3 @@ The time stamp counter was read along the path of the first witness, in earlier 
 5. **Nothing of the old short path was deleted.** The engine's long sums end with its agreement, and a straggler's small sums and the baselines use its values.
 6. The seeded faults have no new rows, since the scripts are the same. The pause test has several readers only where its jobs have a core for each rank.
 7. Since halos have made an engine serve every process, `ProgressEngine::stand_by` only awaits the first communicator, and its reading can go.
-
-The marks and switches are in 754ed264, on the branch `short-xp2`.
