@@ -40,7 +40,8 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What does an idle communicator cost?](idle-communicators.md) | About 100 KiB a rank, once it has given its pages back. Those in use do not share theirs. |
 | [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 | [What do scripts cost over slots?](replay.md) | About twice what the prototype did, by a replay of one real node. Most of it is cache lines that other cores hold. |
-| [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. The scripts are still slower than the engine over TCP, and miss their goals. |
+| [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. |
+| [What made it as quick as the engine?](long-sums-sending-while-staging.md) | Keeping the engine's thread away, and short pieces on slow links. Timed rings lose on a busy host. It still misses its goals. |
 | [How does TCP carry a script?](scripts-over-tcp.md) | Rank i writes to rank i, and on slow links the first rank sends for all. Level with the old path so far. |
 | [What did short scripts need to be the default?](short-scripts-by-default.md) | Frames from the first rank only, and ten repairs. A scalar takes about MPI's time on 32 ranks, and one reader is the largest cost left. |
 | [Who reads the datagrams of a short call?](short-calls-several-readers.md) | Several ranks of a node. Requests had woken the engine for every call. Cores that are shared unknowingly stay slow. |

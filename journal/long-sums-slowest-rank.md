@@ -3,6 +3,7 @@
 **Decision.** The slowest rank does only what no other can do for it. Once a member of its group has finished staging, it makes no more presums.
 With four other changes that took about a tenth off 4 nodes of 8, but the tree as it stands does not show that gain.
 **The scripts are slower than 90f3ae10 in every case that was timed, and miss all six goals.** So `LATECOMER_SCRIPTS=long` stays off.
+[A later page](long-sums-sending-while-staging.md) has what has been mended since.
 
 ## Where it stands at 876dce57
 
