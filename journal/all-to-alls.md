@@ -7,15 +7,27 @@ for uneven blocks, and at most its time for even ones. A prototype had reached t
 
 ## What was built
 
-[The six calls](../src/runtime/block_calls.cpp) only make the lists of a halo exchange, in which the type and the root are compared too. No engine knows of them. So they take [the halo's script](halo-script.md) where that is on, and otherwise the halo's old path.
+[The six calls](../src/runtime/block_calls.cpp) only make the lists of a halo exchange, in which the type and the root are compared too. No engine knows of them. So they take [the halo's script](halo-script.md).
 Empty blocks are left out, so a sparse all-to-all costs what a halo does.
 
-**Gathering by node was not built, and the goal is missed.** It belongs inside the exchange, whose script is one rank's, and which was being written at the same time. Two halos in a row, one within the node and one between nodes,
-would pay two agreements, and the middle rank would not know the sizes of uneven blocks.
+## Crates
+
+A rank's parcels for two or more ranks of one node leave as one [crate](../src/script/crate.hpp), if they average at most 64 KiB or it has over 64 peers. One of those ranks reads it, and shows it to the others in its [dock](../src/shm/dock.hpp).
+To their scripts a dock is one more carrier, so early, double and foreign parcels needed no new code. On 4 nodes of 8, a rank sends and reads 3 messages in place of 24.
+
+| Not chosen | Why, by reasoning alone |
+|---|---|
+| One message for several senders, as in the prototype | It would save two of a rank's three datagrams for the shortest blocks. But it waits for the node's other ranks, and a halo's senders are not known until all have come. |
+| Two halos in a row, within the node and between nodes | They pay two agreements, and the middle rank does not know the sizes of uneven blocks. |
+| Crates only in all-to-alls | Programs also build those from `lc_halo`, and would need a connection to every rank. |
+| A reader that is always rank *i* | It may be no peer, and then neither polls nor expects anything. |
+
+**The price.** The reader's process lands a crate before its rank has entered, but reads no datagram until then. So if that rank is late, a short crate reaches the others only when it is sent again, after up to about 0.1 s.
+Only local completion can notice that, and `LATECOMER_DISABLE=merged-messages` avoids it. The limit of 64 KiB was not tuned.
 
 ## Figures
 
-[`all_to_alls.c`](../benchmarks/interfaces/all_to_alls.c), beside Open MPI 4.1 at its defaults, in us. Three ranks on three nodes of a busy machine, one run, so these are rough:
+**Before crates.** [`all_to_alls.c`](../benchmarks/interfaces/all_to_alls.c), beside Open MPI 4.1 at its defaults, in us. Three ranks on three nodes of a busy machine, one run, so these are rough:
 
 | even blocks of | Open MPI | by default | with the halo's script |
 |--:|--:|--:|--:|
@@ -25,6 +37,6 @@ would pay two agreements, and the middle rank would not know the sizes of uneven
 
 ## What is left
 
-- Parcels by node. Until then the script gives each rank a connection to every other, which does not suit thousands of ranks.
+- At 8,192 ranks on 1,024 nodes, a rank has 1,023 crates each way, and by arithmetic about 3 MB of tables for each call in flight. No job of that size has made an all-to-all.
 - The shim and PyTorch do not use these calls, since they are slower than MPI's. `bench --sweep` does not time them.
 - The pause test and the client of `tests/faults` do not draw them, nor sums of terms. `checkpoints.InOtherCalls` kills a node within them.

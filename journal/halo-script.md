@@ -1,8 +1,8 @@
 # The halo as a script
 
-**Decision.** Under `LATECOMER_SCRIPTS=halo`, each rank sends one *parcel* to each of its peers, on its own sockets, and the usual empty agreement follows. The code is in
+**Decision.** In every halo, each rank sends one *parcel* to each of its peers, on its own sockets, and the usual empty agreement follows. Its parcels for several ranks of one node [go as one crate](all-to-alls.md#crates). The code is in
 [`exchange_script.hpp`](../src/script/exchange_script.hpp) and [`shm/exchange.hpp`](../src/shm/exchange.hpp). **Between nodes an agreed halo takes 0.4 to 0.95 of the engine's time, and it still misses
-both targets:** 1.5 times MPI's time when agreed, and MPI's time with local completion. It is off, for [these reasons](#before-it-can-be-the-default).
+both targets:** 1.5 times MPI's time when agreed, and MPI's time with local completion. The sections up to [Faults](#faults) are from when it was behind `LATECOMER_SCRIPTS=halo`.
 
 ## The problem
 
@@ -98,13 +98,31 @@ No run gave a wrong answer or a late error.
 
 Seed 301 first hung. The simulation told only a node's leader of a reset, and that had not joined yet, while another rank had sent a parcel. The library tells the process that has the connection, and now the simulation does.
 
-## Before it can be the default
+## Becoming the default
 
-1. **One limit for a node.** Each process paces its own parcels, where the engine had one pacer. No capped link was tried.
-2. **Connections.** A process has one for each peer on another node. That suits a halo, but an all-to-all on 8,192 ranks must first be gathered by node.
-3. **Queues.** `Membership::senders_on` takes rank *i* to hear only from rank *i*, so a node behind a long queue does not tell every sender of parcels. That may be a false alarm. It was found by reading.
-4. **libfabric.** Parcels go as frames of each process's own transport, and have no slots. That passes the tests, and was not timed.
-5. **A parcel for another node must be under 4 GiB,** or the communicator fails with a text that says so. The engine takes any length.
-6. **Speed.** Find the slow runs of 256 KiB. Long parcels pay a copy and a digest at each end, one after another. Cutting them into parts would overlap those with the sockets, and lift the limit above.
+c00de6df made it the library's only halo, for the baselines too. This is what it had lacked.
 
-The call for a receiver that gives capacities is in a8789b9d, in C only, with its tests. It stays out of the header until it can work without a setting.
+| Lack | What was done |
+|---|---|
+| The setting made every rank an engine's host. That turned off the I/O threads of long sums, and had the ranks drive idle engines in place of folding. | Every process is served, but a rank without a driver takes the engine's turns only while it has frames of a halo to read or write. |
+| A rank that slept in `lc_wait_local` was not woken when its thread had read a parcel. | The thread wakes it. This was found by reading. |
+| A napping thread could leave a frame unread for 20 ms, if the receiver's own parcels were short. | A rank that lacks a parcel polls the transport whenever its thread may be away. Likewise found by reading. |
+| The engine's thread hashed parcels that the rank had packed. `sealing.*` caught that. | The rank seals each message as it packs it. |
+| A node behind a long queue tells only rank *i* of other nodes, from its rank *i*. | A sender counts that answer for any peer on that node, since only the path is in question. |
+| A parcel had to be under 4 GiB. | A head's length has 64 bits. Parts were not built: with every core at work they overlap nothing. That is reasoning, and was not timed. |
+| A connection to each peer. | With over 64 peers, a rank sends only crates, and so connects to one rank of each node. |
+| Recordings had no halo messages. | Each parcel or crate is recorded. |
+| Local completion gave out [a local peer's blocks of another call](bugs/ready-blocks-of-another-call.md). | An outbox names its call. |
+| A plain baseline's commit could come between a player's commit and the engine's retiring of that script, which broke an invariant. | It retires the script first. That showed once, in `bench.Bench`, and has no test of its own. |
+
+**A wrong guess.** We first meant to send everything between the nodes' first ranks, which keeps one pacer and one connection for each pair of nodes. But one core then reads for all, and the table above shows what that costs from 16 KiB on.
+
+### What is left
+
+1. **One limit for a node.** Each process paces its own parcels. The fault tests with congestion and narrowed links pass, but no capped link was timed.
+2. **A gather's root** takes a connection from every rank whose parcel is long or lost. Its senders should gather by node.
+3. **libfabric.** Parcels are frames of each process's own transport, so every rank with a remote peer locks memory for slots. That was not timed.
+4. **The simulators still play the engine's halo** unless they are told otherwise, so `protocol/schedule/halo_exchange` and `engine/halo_bundles` stay. The rig can no longer measure its costs, and keeps the stored ones.
+5. **The seeded faults play no crates.** The pause test, `runtime.lost_crates` and the `bundled_*` scenarios do.
+6. **Speed.** On three lone ranks of a busy machine, a barrier took 39 us, and a ring's halo 66 us for 1 KiB and 108 for 16 KiB. So the agreement alone is most of MPI's time for the whole halo.
+   For each long parcel the transport also makes two system calls to measure its backlog, and two reads where one would do.
