@@ -47,7 +47,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [Who reads the datagrams of a short call?](short-calls-several-readers.md) | Several ranks of a node. Requests had woken the engine for every call. Cores that are shared unknowingly stay slow. |
 | [Do the promises hold under scripts?](scripts-under-faults.md) | In every fault test that was played. Reading found a hang. |
 | [How does a script exchange halos?](halo-script.md) | One parcel each way for every pair of peers, so that a mismatch needs no clock and no balance between nodes. |
-| [All-to-alls, gathers and scatters?](all-to-alls.md) | They are lists for a halo exchange. Without gathering by node they are slower than MPI's. |
+| [All-to-alls, gathers and scatters?](all-to-alls.md) | They are lists for a halo exchange, in which a rank sends one crate to each node. |
 
 ## Schedules
 

@@ -38,5 +38,5 @@ Only local completion can notice that, and `LATECOMER_DISABLE=merged-messages` a
 ## What is left
 
 - At 8,192 ranks on 1,024 nodes, a rank has 1,023 crates each way, and by arithmetic about 3 MB of tables for each call in flight. No job of that size has made an all-to-all.
-- The shim and PyTorch do not use these calls, since they are slower than MPI's. `bench --sweep` does not time them.
+- The shim and PyTorch do not use these calls, since they have not been shown to be as quick as MPI's.
 - The pause test and the client of `tests/faults` do not draw them, nor sums of terms. `checkpoints.InOtherCalls` kills a node within them.

@@ -123,6 +123,6 @@ c00de6df made it the library's only halo, for the baselines too. This is what it
 2. **A gather's root** takes a connection from every rank whose parcel is long or lost. Its senders should gather by node.
 3. **libfabric.** Parcels are frames of each process's own transport, so every rank with a remote peer locks memory for slots. That was not timed.
 4. **The simulators still play the engine's halo** unless they are told otherwise, so `protocol/schedule/halo_exchange` and `engine/halo_bundles` stay. The rig can no longer measure its costs, and keeps the stored ones.
-5. **The seeded faults play no crates.** The pause test, `runtime.lost_crates` and the `bundled_*` scenarios do.
+5. **The seeded faults play no crates.** The pause test, `runtime.lost_crates` and the `bundled_*` scenarios do. The first catches a planted bug that drops a crate at the commit.
 6. **Speed.** On three lone ranks of a busy machine, a barrier took 39 us, and a ring's halo 66 us for 1 KiB and 108 for 16 KiB. So the agreement alone is most of MPI's time for the whole halo.
    For each long parcel the transport also makes two system calls to measure its backlog, and two reads where one would do.

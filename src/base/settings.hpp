@@ -68,8 +68,7 @@ struct Settings {
   // LATECOMER_SCRIPTS: what else is played from scripts, as short calls between nodes always are.
   // Set it only to work on these. `long` takes a tenth off the modelled step, but is off because it
   // is 4 to 23% slower over TCP (journal/long-sums-slowest-rank.md). `late` lets a late node step
-  // out over TCP too, which has not been timed (journal/stepping-out.md). `halo` about halves the
-  // time of short halos, but lacks a node's one pacer and the slots (journal/halo-script.md).
+  // out over TCP too, which has not been timed (journal/stepping-out.md).
   std::string scripts;
   // LATECOMER_PATHS: where to record the path of every piece, which a report then shows. Off
   // because it writes a line for every message. Neither gain nor cost was measured, and it has no
