@@ -80,5 +80,5 @@ the queues' rows, the streams' trailers and cursors, and the board. The agreemen
 
 ## Ideas that are left
 
-- Watch fewer streams. In a profile of series 4's code, polling trailers and claiming cursors are about half of a job's own time.
+- Watch fewer streams. In a profile of one of those trials, polling trailers and claiming cursors are about half of a job's own time.
 - Put the receiver's row into the trailer, so that its line can be fetched while the seal is checked. Keep the slots in huge pages.

@@ -1,19 +1,19 @@
 # The agreement that closes a long sum
 
 **Decision.** Over a card, votes descend a lopsided forest and pass through a node as they came. The agreement's rows are timed apart from those of short calls, and idle ranks keep them warm.
-Modelled, the time from the last result to the commit fell from 121 us to 61. Its rules have not changed: a node reports only when it holds the verified result, and commits on all three votes.
+Modelled, the time from the last result to the commit fell from 121 us to 63. Its rules have not changed: a node reports only when it holds the verified result, and commits on all three votes.
 
 ## The problem
 
 The script was made for datagrams, where every rank sends. Over a card one rank does. So each level down cost two rows that only shared out the sending, and then 32 writes in a row.
-A trace of one step put 33 us on the way up to the votes, and 62 to 81 on the way down.
+A trace of one step put 34 us on the way up to the votes, and 81 on the way down to the last node.
 
 ## The shape
 
 Each node goes on writing until all know. If a hop takes as long as *h* writes, the nodes that know by the time *t* are *N*(*t*) = *N*(*t* - 1) + *N*(*t* - *h*), and a child that is told sooner gets a longer run of nodes.
 With *h* = 7, 1,024 nodes take 34 writes' time, where two even levels take 76. Every witness's vote carries the result, which saves the row that left it out. Only the first is used, as before.
 
-With the old table of costs this took `karsvik` from 1,652 us to 1,627. That is less than the 45 us which the last node gains, because **the step is set by the mean node's return:** the next late rank is anywhere.
+With the old table of costs this took `karsvik` from 1,652 us to 1,627. That is less than the 42 us which the last node gains, because **the step is set by the mean node's return:** the next late rank is anywhere.
 In the best tree nearly all nodes learn at the very end.
 
 | Not chosen | Why |
@@ -41,4 +41,4 @@ The first three were not timed apart, nor on an idle machine before the change. 
 | without warming, 140 steps | 4.04 (3.82 to 4.42) | 2.93 (2.63 to 3.14) | 4.83 (4.51 to 5.08) |
 | with it, 300 steps | 3.33 (2.59 to 3.95) | 2.66 (2.60 to 2.91) | 4.50 (4.14 to 4.64) |
 
-By arithmetic that is about 4 us of the step, which is little for its 45 lines. A warm take costs 1.5 us, so most of the cold is somewhere that the rehearsal does not reach.
+By arithmetic that is about 3 us of the step, which is little for its 45 lines. A warm take costs 1.5 us, so most of the cold is somewhere that the rehearsal does not reach.
