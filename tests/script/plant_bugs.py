@@ -34,7 +34,7 @@ BUGS = {
 def is_caught(name, build):
     with tempfile.TemporaryDirectory() as folder:
         program = link_planted(build, "tests/script_test", ("script/player.cpp", *BUGS[name]), folder)
-        run = subprocess.run([program, "--gtest_fail_fast", "--gtest_filter=TwoNodes.*:Player.SumsRightWho*"],
+        run = subprocess.run([program, "--gtest_fail_fast", "--gtest_filter=TwoNodes.*:Player.ANodeThatIsOut*:Player.SumsRightWho*"],
                              capture_output=True, check=False)
     print(f"{name}: {'caught' if run.returncode else 'NOT CAUGHT'}", flush=True)
     return run.returncode != 0

@@ -278,6 +278,44 @@ TEST(Player, WhoeverTakesTheLastAddendMakesTheSum) {
   EXPECT_EQ(sums, 8);
 }
 
+TEST(Player, ANodeThatIsOutEndsOnlyAfterTheAddendsThatItIsTaking) {
+  std::mt19937 random(7);
+  Operation operation = sum_of(64 * 4, 64);
+  operation.plan.straggler = protocol::Plan::kAnyStraggler;
+  Job job(layout_of({2, 1}), {operation}, random);
+  std::vector<Player> players;
+  for (Rank rank = 0; rank < 3; ++rank)
+    players.emplace_back(job.ledger(rank / 2), queue_of_rank(rank % 2));
+  const auto admit = [&](NodeId node) -> std::optional<Player::Admission> {
+    const std::optional<Job::Message> message = job.take_message(node, 0);
+    if (!message) return std::nullopt;
+    const Player::Admission admission = players[2 * node].admit(message->head);
+    if (admission.answer != Answer::kWanted) return std::nullopt;
+    copy_bytes(message->body, admission.room.data());
+    return admission;
+  };
+  const auto play_on = [&] {
+    for (uint32_t turn = 0; turn < 1000; ++turn) {
+      Player& player = players[2 * (turn % 2)];
+      player.play(Reach::kAllQueues);
+      if (const auto taken = admit(turn % 2)) player.finish(taken->claim, taken->outcome);
+    }
+  };
+  for (const Rank rank : {0, 2}) job.enter(rank, players[rank]);
+  for (int look = 0; look < 1000; ++look) players[2].play(Reach::kAllQueues);
+  const Player::Admission slow = admit(0).value();
+  play_on();
+  job.enter(1, players[1]);
+  play_on();
+  ASSERT_EQ(job.outs().size(), 1);
+  EXPECT_EQ(job.ledger(1).promises().acked, 1);
+  EXPECT_EQ(job.ledger(0).promises().acked, 0);
+  players[0].finish(slow.claim, slow.outcome);
+  play_on();
+  EXPECT_EQ(job.ledger(0).committed(), 1);
+  expect_right_results(job);
+}
+
 // Node 1 has played what it can of the first operation, and node 0 has a message of that.
 class TwoNodes : public testing::Test {
  protected:
