@@ -35,6 +35,27 @@ In a profile of the blocking sum, the library has 36% of the time, and the inter
 - **A start and a wait are not a blocking call.** Between nodes, the engine's thread naps only between blocking calls. So `lc_block_in_next_start` gives a start the blocking form's path, with a limit. Its gain was not timed by itself.
 - **It has no exceptions,** since Python's exit unwinds a daemon thread that asks for the GIL, and destructors would then touch objects without it.
 
+### Beside the other interfaces
+`benchmarks/interfaces/run.py` on 16 ranks: us after the last arrival, for one blocking sum. **One run, on a shared machine,** so differences of a tenth mean nothing.
+
+| | 1 node: 24 B | 1.4 kB | 40 kB | 4 nodes: 24 B | 1.4 kB | 40 kB |
+|---|--:|--:|--:|--:|--:|--:|
+| C | 4.8 | 13 | 36 | 46 | 66 | 251 |
+| C++ | 5.2 | 17 | 35 | 56 | 72 | 267 |
+| Fortran | 5.6 | 16 | 39 | 52 | 62 | 251 |
+| the shim | 7.4 | 17 | 37 | 53 | 70 | 248 |
+| Open MPI 4.1 | 4.5 | 10 | 125 | 47 | 45 | 171 |
+| Python | 11 | 21 | 41 | 54 | 74 | 270 |
+| mpi4py | 11 | 18 | 142 | 51 | 56 | 195 |
+
+Python adds 5 to 8 us to C's short calls, and mpi4py 4 to 11 to Open MPI's. Earlier tables had 32 to 54. **Where Python still misses mpi4py's time, C misses Open MPI's.**
+
+What is left in the interfaces:
+
+- C++'s blocking calls on arrays are a start and a wait, so the engine's thread does not nap between them. Calling the blocking forms is a few lines, but most of the runtime's tests would then take another path, and that was not tested.
+- PyTorch makes a second collective beside each, to compare the ranks' places, and never blocks in the library's sense.
+- Python's other calls, and halos of other types than `float64`, still go through ctypes.
+
 ## Arrays in the library's memory
 In C, a shared result dies with its communicator and a library buffer with the job. In Python, `total` is still in scope after the `with`
 block, and touching it must not crash.
