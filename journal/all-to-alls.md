@@ -39,4 +39,5 @@ Only local completion can notice that, and `LATECOMER_DISABLE=merged-messages` a
 
 - At 8,192 ranks on 1,024 nodes, a rank has 1,023 crates each way, and by arithmetic about 3 MB of tables for each call in flight. No job of that size has made an all-to-all.
 - The shim and PyTorch do not use these calls, since they have not been shown to be as quick as MPI's.
+  PyTorch's own versions are already one halo exchange of the same blocks, and so get crates too. These calls want one buffer without gaps, so a list of tensors would cost a copy.
 - The pause test and the client of `tests/faults` do not draw them, nor sums of terms. `checkpoints.InOtherCalls` kills a node within them.
