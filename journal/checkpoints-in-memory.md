@@ -35,7 +35,7 @@ Four bugs were planted by hand, and played at every 13th:
 | A restore keeps no second copies | yes: lost though a copy lived |
 | An unsealed attempt refutes nothing | **only by the unit test.** It takes one survivor that has sealed beside another that lacks its copy, which no trial hit. |
 
-Later, five more scenes were played: a pause in a save before a shrink and in a restore, and in network namespaces a cut in a save, one of a single direction, and one of the only keeper in a restore.
+Later, five more scenes were played, at every 13th point only: a pause in a save before a shrink and in a restore, and in network namespaces a cut in a save, one of a single direction, and one of the only keeper in a restore.
 The rank stops itself at its point, is cut off, and is resumed. They found nothing.
 
 ## What an independent reader (a model) found
