@@ -50,7 +50,7 @@ All are simulated.
 | Promises during the roll call | 0 | 0 |
 
 On real processes, 1,024 ranks on 32 nodes were stopped and resumed by the recorded stalls. 90f3ae10 and 02445980 ran in turn, three times, on an idle machine of 32 cores.
-Of the nodes that never stalled for over 1.3 s, 90f3ae10 lost 94, 160 and 160 ranks, and 02445980 none. No sum was wrong.
+Of the nodes that never stalled for over 1.3 s, 90f3ae10 lost 94, 160 and 160 ranks, and 02445980 none. No sum was wrong. 07ab1680 then lost none in ten runs in a row.
 
 ## What it costs, and what is left
 

@@ -23,12 +23,15 @@ They were measured only together.
 
 ## Numbers
 
-One run each, under `perf`, on three cores of a busy machine: 64 launchers of 32 ranks, each in a network namespace. The program makes one checked sum.
+64 launchers of 32 ranks, each in a network namespace, on an idle machine of 32 cores. The program makes one checked sum. Five runs each, in turn, with the scripts in `xp/` of 2424d736.
 
-| | Node 0 sent | A rank's processor time | Its page faults |
-|---|--:|--:|--:|
-| 90f1765d | 9.7 MB | 29.6 ms | 1,221 |
-| Now | 2.5 MB | 18.3 ms | 674 |
+| | Slowest rank's start and sum, s | Node 0 sent | A rank's processor time, ms | Its page faults |
+|---|--:|--:|--:|--:|
+| 90f3ae10 | 1.63 (1.60 to 2.01) | 9.4 MB | 21.4 (20.4 to 24.2) | 1,075 |
+| 07ab1680 | 1.24 (1.16 to 1.73) | 2.5 MB | 16.1 (15.3 to 19.3) | 664 |
+
+About 14 ms of that do not depend on the job's size. The slope of 8 us above was measured under `perf` on busy cores, between 256 and 2,048 ranks, and these runs suggest only about 4.
+So the processor explains less of the 12 to 19 s than we first reckoned. These runs do not show whether 8,192 ranks now start in 5 s, and no rejoin was timed.
 
 ## Not built
 
