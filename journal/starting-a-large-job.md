@@ -51,5 +51,6 @@ Wake-ups a second on a node of 32 ranks that wait for a late one, over 4 s, with
 |---|--:|--:|--:|
 | Before | 323, 16 ms | 338, 16 ms | 23, 2 ms |
 | A rank sleeps for four times as long as it has waited, up to 1 s | 41, 3 ms | 340, 15 ms | 22, 2 ms |
+| At 07ab1680, where halos from scripts give every rank an engine's thread | 41, 3 ms | 343, 19 ms | 336, 22 ms |
 
-The watchdogs' pulses [cannot come more rarely](watchdogs-in-step.md#what-remains). Where every rank has an engine's thread, as under `LATECOMER_SCRIPTS=long,halo`, those woke 580 times, for 23 ms. That is not mended.
+The watchdogs' pulses [cannot come more rarely](watchdogs-in-step.md#what-remains). **So a waiting machine now wakes as often as before.** An idle engine's thread still looks every 100 ms, and should sleep as the ranks do. One run each, on busy cores.
