@@ -35,6 +35,16 @@ Only local completion can notice that, and `LATECOMER_DISABLE=merged-messages` a
 | 4 KiB | 36 | 152 | 86 |
 | 32 KiB | 85 | 200 | 254 |
 
+**With crates,** at d55c7c3d on an idle virtual EPYC, as 4 nodes of 8 over loopback: the median of three runs, and their range. Every word was checked. Crates were not timed by themselves.
+
+| blocks of | even: Open MPI | ours | / MPI | uneven: Open MPI | ours | / MPI |
+|--:|--:|--:|--:|--:|--:|--:|
+| 64 B | 84 (82-86) | 135 (130-140) | 1.6 | 370 (349-405) | 139 (136-149) | 0.38 |
+| 512 B | 381 (369-417) | 184 (175-193) | 0.48 | 366 (363-418) | 160 (160-167) | 0.44 |
+| 4 KiB | 536 (478-547) | 405 (385-1,437) | 0.76 | 471 (417-517) | 357 (295-892) | 0.76 |
+
+That is against Open MPI's defaults only. **The goal names the best tuned MPI, and is not met:** beside the prototype, in another series, that took 48 to 134 us for even blocks and 243 to 290 for uneven ones. The slow run of 4 KiB was not traced.
+
 ## What is left
 
 - At 8,192 ranks on 1,024 nodes, a rank has 1,023 crates each way, and by arithmetic about 3 MB of tables for each call in flight. No job of that size has made an all-to-all.

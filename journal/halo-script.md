@@ -1,7 +1,7 @@
 # The halo as a script
 
 **Decision.** In every halo, each rank sends one *parcel* to each of its peers, on its own sockets, and the usual empty agreement follows. Its parcels for several ranks of one node [go as one crate](all-to-alls.md#crates). The code is in
-[`exchange_script.hpp`](../src/script/exchange_script.hpp) and [`shm/exchange.hpp`](../src/shm/exchange.hpp). **Between nodes an agreed halo takes 0.4 to 0.95 of the engine's time, and it still misses
+[`exchange_script.hpp`](../src/script/exchange_script.hpp) and [`shm/exchange.hpp`](../src/shm/exchange.hpp). **On 32 ranks an agreed halo takes about half of the engine's time, on lone ranks it can be slower, and it still misses
 both targets:** 1.5 times MPI's time when agreed, and MPI's time with local completion. The sections up to [Faults](#faults) are from when it was behind `LATECOMER_SCRIPTS=halo`.
 
 ## The problem
@@ -116,6 +116,19 @@ c00de6df made it the library's only halo, for the baselines too. This is what it
 | A plain baseline's commit could come between a player's commit and the engine's retiring of that script, which broke an invariant. | It retires the script first. That showed once, in `bench.Bench`, and has no test of its own. |
 
 **A wrong guess.** We first meant to send everything between the nodes' first ranks, which keeps one pacer and one connection for each pair of nodes. But one core then reads for all, and the table above shows what that costs from 16 KiB on.
+
+### Times
+
+d55c7c3d against 90f3ae10, by the method above, with every block checked. The lone ranks had spare cores. 256 KiB and a single node were not timed against 90f3ae10 again.
+
+| nodes x ranks | KiB | MPI | 90f3ae10, agreed | now, agreed | / MPI | 90f3ae10, local | now, local | / MPI |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 4x1 | 1 | 24 (24-26) | 98 (93-104) | 83 (80-95) | 3.4 | 88 (86-89) | 75 (69-84) | 3.1 |
+| | 16 | 37 (35-38) | 114 (113-118) | **129 (117-133)** | 3.5 | 103 (100-106) | **123 (121-132)** | 3.3 |
+| 4x8 | 1 | 60 (51-71) | 192 (185-193) | 111 (89-119) | 1.8 | 186 (184-187) | 126 (124-142) | 2.1 |
+| | 16 | 105 (97-114) | 436 (378-452) | 215 (208-226) | 2.1 | 386 (365-418) | 194 (187-207) | 1.8 |
+
+**16 KiB on lone ranks is 13 to 20% slower than it was,** for no traced reason. Back to back on four lone ranks, an agreed halo takes 2.7 to 3.0 times MPI's time for 1 and 16 KiB, and 1.6 to 1.7 times for 256 KiB.
 
 ### What is left
 
