@@ -78,12 +78,12 @@ The witnesses 0, *m* and 2*m* + 1 have no common divisor. Jobs of up to 27 nodes
 Its launcher kills and restarts it, but only when the others are about to give up, and if no other machine's rank is missing. Beside two spares, with a rejoin's limit of 20 s, the job went on after 16.6 s. It used to end.
 
 Two silent hosts at first still waited for three quarters of that limit, since the launcher could not know which two machines held the program's state. Now [the waiting ranks say what they hold](bugs/last-copy-killed-or-ousted.md).
-Under `--spares`, several silent and blamed hosts are replaced once the set of those away has stood for 1.6 s, if every part of the checkpoint is among the waiting ranks. Two hosts of six then cost 3.3 s, not 16.9.
+Under `--spares`, several silent and blamed hosts are replaced once the set of those away has stood for 1.6 s, if there is a checkpoint and every part of it is among the waiting ranks. Two hosts of six then cost 3.3 s, not 16.9.
 
 | Rule | Why not |
 |---|---|
 | Each rank works out from the verdict whether the blamed hold both copies | It misses a rank that was restarted after the verdict |
-| Be quick only if the program uses `lc_save` | The safest, but a program whose ranks all hold the same state would still wait 90 s |
+| Be quick also if the program has no checkpoint | It was in 4bd998d3, and passed the case of two lost hosts, whose program saves nothing. A second reader objected that a cut of 3 s could then destroy both copies that a program of 0.2.0 keeps by itself. We took it back, so **that case fails again,** and such a program waits as long as it did. |
 | The same for replacements that are started by hand | Programs of 0.2.0 that keep their own copies would have no way left to hold two places |
 
 **The price:** such a program under `--spares` can now lose its own copies to a cut of two machines for 3 s. The changelog says so. A job with a split stays slow, since a part of it may have saved alone.

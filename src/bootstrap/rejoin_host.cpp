@@ -282,7 +282,10 @@ bool RejoinHost::holds_a_place(const Selection& selection) const {
   };
   if (!is_settled || lost_.size() != claims_.size() || !std::ranges::all_of(claims_, seems_lost))
     return true;
-  return !can_do_without(selection.chosen, own_.has_spares != 0 ? claims_.size() : 1);
+  // A program without a checkpoint may keep copies of its own, on any two machines.
+  const bool may_lose_several =
+      own_.has_spares != 0 && losses_in(selection.chosen).left.knows_of_a_checkpoint;
+  return !can_do_without(selection.chosen, may_lose_several ? claims_.size() : 1);
 }
 
 // Its spare has time to be sent for, and to come.

@@ -82,6 +82,13 @@ class SparesAndState(JobWithSpares):
         self.assertEqual(self.await_line("restored"), ["5"])
         self.assert_next_world_has_spares()
 
+    def test_or_if_the_program_has_no_checkpoint_and_may_keep_its_own_copies(self) -> None:
+        self.begin("a,b,c,d,e,spare1,spare2")
+        cut = self.cut_off("b", "d")
+        time.sleep(3 + AWAY_S)
+        self.lab.heal(cut)
+        self.assert_next_world_has_spares()
+
     def test_a_host_that_is_blamed_a_third_time_loses_its_place(self) -> None:
         self.begin_saving("a,b,c,d,e,spare1")
         for ranks in (), (), (2,):
