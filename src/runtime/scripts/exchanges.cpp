@@ -79,7 +79,8 @@ bool Exchanges::land(const script::Head& head, shm::Address crate) {
 bool Exchanges::land(const script::Head& head, ByteView body, bool* is_new) {
   if (head.seq <= memory_.ledger().committed()) return true;
   if (!docks_.have_room_for(head.seq)) return false;
-  if (is_new != nullptr && !(*is_new = !docks_.hold(head))) return true;
+  if (is_new != nullptr) *is_new = !docks_.hold(head);
+  if (is_new != nullptr && !*is_new) return true;
   docks_.land(head, docks_.store(head, body));
   return true;
 }
