@@ -106,7 +106,7 @@ void list_lengths(Request& request, std::span<const lc_bounded_receive> specs) {
   request.received_bytes.assign(request.receives.size(), nullptr);
   for (const lc_bounded_receive& spec : specs) {
     if (spec.rank < 0) {
-      *spec.bytes = 0;
+      request.skipped_bytes.push_back(spec.bytes);
       continue;
     }
     const auto alike = std::ranges::equal_range(request.receives, address(spec), {}, address);

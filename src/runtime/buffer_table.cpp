@@ -99,6 +99,8 @@ void for_each_buffer(const Request& request, Access access, Visit visit) {
   } else {
     unless_empty(request.out, request.out_bytes);
     for (const lc_tagged_receive& block : request.receives) unless_empty(block.data, block.bytes);
+    for (const uint64_t* length : request.received_bytes) unless_empty(length, sizeof *length);
+    for (const uint64_t* length : request.skipped_bytes) unless_empty(length, sizeof *length);
   }
 }
 

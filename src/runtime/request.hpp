@@ -39,6 +39,7 @@ struct Request {
   std::vector<lc_tagged_send> sends;
   std::vector<lc_tagged_receive> receives;
   std::vector<uint64_t*> received_bytes;  // As BlockLists::lengths, in shm/outbox.hpp.
+  std::vector<uint64_t*> skipped_bytes;   // The lengths of blocks from no rank, which become 0.
   // A part of the previous call, or of making the communicator: it has no number of its own.
   bool internal = false;
   std::unique_ptr<Stages> stages;  // Null unless the call is made of others.

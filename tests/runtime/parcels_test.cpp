@@ -163,6 +163,25 @@ TEST_F(Parcels, GiveASkippedBlockNoLengthAndNeedAPlaceForEach) {
   EXPECT_EQ(lc_halo_bounded(comm.get(), nullptr, 0, &receive, 1), LC_ERR_ARGUMENT);
 }
 
+TEST_F(Parcels, WriteTheirLengthsInTheOrderOfIssue) {
+  const double sent = 1;
+  double received[2] = {};
+  uint64_t lengths[] = {100, 100};
+  int64_t before[2] = {};
+  int64_t after[2] = {};
+  const lc_tagged_send send{(rank + 1) % size, 0, &sent, sizeof sent};
+  const lc_bounded_receive receives[] = {
+      {(rank + size - 1) % size, 0, received, sizeof received, &lengths[0]},
+      {LC_NO_RANK, 0, nullptr, 0, &lengths[1]}};
+  lc_request* requests[3] = {};
+  ASSERT_EQ(lc_iallreduce(comm.get(), lengths, before, 2, LC_INT64, LC_SUM, &requests[0]), LC_OK);
+  ASSERT_EQ(lc_ihalo_bounded(comm.get(), &send, 1, receives, 2, &requests[1]), LC_OK);
+  ASSERT_EQ(lc_iallreduce(comm.get(), lengths, after, 2, LC_INT64, LC_SUM, &requests[2]), LC_OK);
+  for (lc_request*& request : requests) EXPECT_EQ(lc_wait(&request), LC_OK);
+  EXPECT_THAT(before, testing::Each(100 * size));
+  EXPECT_THAT(after, testing::ElementsAre(8 * size, 0));
+}
+
 // Only a rank that waits for the commit shows that the others' threads take up what was put off.
 TEST_F(Parcels, AreAgreedOnWhileRanksThatCompletedLocallyAreAway) {
   latecomer::Communicator other = comm.dup();
