@@ -103,3 +103,8 @@ Three quarters of the time is waiting, so the machines must coordinate different
 3. **Receive buffers** should hold what the script expects from that peer.
 4. **Sleeping ranks wake every 100 ms** to look for a failure, 470 times a second in all. A waiting machine should do nothing.
 5. Starting takes 12 to 19 s, in which the first machines each send 41 MB, and the median one is three quarters idle.
+
+## The third question, written before the run
+
+Halos now go from rank to rank, so every process has an engine's thread and connections of its own. Several ranks read a short call's datagrams, and a start sends a quarter of the bytes. None of that has run on 8,192 ranks.
+Does the job still start and hold together, and how long does the start take? Is the step slower than with b09776ae, on the same machines? We expect a start of 6 s, and a step that is a tenth slower, for the threads that wake.
