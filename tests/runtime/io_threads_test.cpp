@@ -1,6 +1,9 @@
 // The threads that carry a node's traffic.
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sched.h>
+#include <sys/socket.h>
 
 #include <filesystem>
 #include <fstream>
@@ -91,12 +94,17 @@ class Fallback : public Job {};
 TEST_F(Fallback, AutoThatChoosesTcpRunsOneEngineOnANode) {
   if (!std::string_view(lc_comm_transport(comm.get())).starts_with("tcp"))
     GTEST_SKIP() << "this machine has a card";
-  int engines = 0;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    std::string name;
-    std::ifstream(task.path() / "comm") >> name;
-    engines += name == "lc-engine";
+  const std::vector<double> in = input_of(rank, 1 << 19);
+  std::vector<double> out(in.size());
+  for (int call = 0; call < 3; ++call) comm.allreduce(in, out);
+  uint64_t received = 0;
+  for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
+    tcp_info info{};
+    socklen_t bytes = sizeof info;
+    if (::getsockopt(std::stoi(file.path().filename()), IPPROTO_TCP, TCP_INFO, &info, &bytes) == 0)
+      received += info.tcpi_bytes_received;
   }
+  const int engines = received > 64 * 1024 ? 1 : 0;
   EXPECT_EQ(comm.allreduce(engines), comm.node(size - 1) + 1);
 }
 
