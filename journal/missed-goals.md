@@ -169,3 +169,37 @@ Each page has the method and the ranges. Real figures are of three runs in turn 
 - **No second reader:** the `connect` hook in `hooks.c`, the test added to `busy_cores_test.py`, and the deleted tests of `tests/open` and `tests/launch`.
 - **Nobody else has tried to break** the stalls' rules, the scripted halo, slots, stepping out, the all-to-alls, or the fixes of the checkpoints and of the mismatch. The independent tester had a46cf568.
 - **No gain by itself is established** for the changes to long sums over TCP, or for the lifter. The figures of many machines are single runs, and none is beside 90f3ae10.
+
+## With halos from scripts (53826e07)
+
+Each page has the method and the ranges. Real figures are of three runs or more, in turn beside 90f3ae10 on an idle machine of 32 cores, unless they are called rough. No peer was tuned again, so the ratios flatter us.
+
+| We wanted | We got | Page |
+|---|---|---|
+| Modelled `karsvik` in 1,500 us, and 1,600 at the 99th percentile | 1,607, and 1,699 for the slowest of 102 steps; 1,759 with a newer processor's costs of bytes. That is from scripts, which are off. | [modelled time](where-the-modelled-time-goes.md) |
+| `one-late`, `calm` and `slow-link` in 1,450, 1,350 and 1,450 | 1,547, 1,516 and 1,525, of one seed | the same |
+| Private buffers and nodes of 64 in 1,900; 65,536 ranks in 1.05 times the time | 2,128 and 1,918; 1.36 | the same |
+| 8 bytes in 0.75 of MPI's time on 4 x 8 and 8 x 4, and 4 KiB in 0.9 | 0.87 and 0.77; 0.99 and 1.03 | [readers](short-calls-several-readers.md) |
+| 8 bytes in MPI's time on 2 x 4, 4 x 2 and 8 x 1 | 1.27, 1.06 and 1.29 | the same |
+| The long step 2.0, 1.4 and 1.3 times as quick as MPI on 1, 4 and 16 nodes | 1.98, 1.34 and 1.10 from scripts, by the median step of a build that had huge pages | [sending while staging](long-sums-sending-while-staging.md) |
+| With a rank late, 3.0, 2.0 and 1.3 | 3.08 (2.6 by the mean step), 2.05 and 1.03 | the same |
+| A halo in 1.5 times MPI's time | 1.9 to 2.0 on 4 x 8, and 3.5 among lone ranks | [halos](halo-script.md) |
+| All-to-alls in MPI's time, or half for uneven blocks | 0.48 to 1.6, and 0.38 to 0.76 | the same |
+| Python in mpi4py's time | Missed in four cases of six, rough | [Python](python.md) |
+| Twenty idle communicators in a tenth more memory than one | Met for their buffers, but a quarter more in all | |
+| Every error within 2 s on 256 small machines | Up to 4% are late | [faults](faults-on-machines-that-stall.md) |
+| Two silent hosts replaced as quickly as one | Only if the job has a checkpoint | [stalls](machines-that-stall.md) |
+| `src/` in 68,000 lines, and CI in 25 minutes | 82,000, and about 37 | |
+
+`docs/` is under its 30,000 words, mostly because fine print moved to the READMEs beside the code.
+
+### The checks
+
+The three deadline tests above are mended: [the exit](bugs/exiting-rank-gets-a-proxy.md), [the thousands](bugs/verdicts-of-many-communicators.md#the-communicator-in-use-goes-first) and [the free](bugs/every-rank-maps-every-input.md).
+
+- **Not traced:** `torch.MendedCallbacks` and `mpi.CurrentMpichErrors` each failed once in a CI run of 90f1765d, whose log did not keep their output. Twelve and five runs under load passed, as did 96 of the former's jobs under random pauses. CI now repeats a failure's output at its end.
+- **Less strict than they were,** by an independent reader: `takes_test` credits one process's engine with the ranks' bytes; the pause test lost the halo's 24 seeds of its own; `rig_test` no longer counts halos exactly; checkpoints and block calls each lost a layout;
+  `poster_test` no longer waits ten times its patience; `crowded_test` allows 1,450 ms for 1,100, and `courier_test` 70 ms more.
+- **No second reader:** the new count of engines in `runtime.fallback_to_tcp`. It fails with `LATECOMER_ENGINES=3`, as it should.
+- **Nobody else has tried to break** the crates, the several readers, Python's compiled calls, the trimming of idle memory, or the mends of the tester's seven finds. The tester had 90f1765d.
+- **A lead, by reading only:** `Arena::trim` may discard pages that a verbs card has registered.

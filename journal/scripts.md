@@ -86,3 +86,17 @@ Short calls between nodes and their agreement run from scripts by default. `LATE
 | 256 small machines | Seven times their limit, and the long scripts slower than the engine | Spare the slow machines | [real time](where-the-time-goes.md#what-stands-in-the-way) |
 
 a8789b9d and decd57f6 are in the history, but none of their changes is in the tree.
+
+## Where it stood at 53826e07
+
+Short calls, the agreement and **all halos** run from scripts by default, and so do all-to-alls, gathers and scatters. The runtime's halo on the engine is deleted. `LATECOMER_SCRIPTS=long` and `late` stay off, so **the engine still sums every vector of over 4 KiB, and cannot go.**
+
+| Part | State | Next | Page |
+|---|---|---|---|
+| Short calls | Quicker than 90f3ae10, but for 4 KiB on lone ranks in a sweep. 0.8 to 1.9 of MPI's time. | A current libsodium; 8 to 256 KiB as datagrams; cores that are shared unknowingly | [readers](short-calls-several-readers.md) |
+| Halos | Half of 90f3ae10's time on 4 x 8, and twice MPI's. 16 KiB among lone ranks is 13% slower than it was. | That loss; several senders in one message; idle engine threads, which wake 336 times a second on a node; the simulators still play the engine's halo | [halos](halo-script.md) |
+| Long calls over TCP, and within a node | Level with 90f3ae10. Slower in place, at 1 MiB on one node, and for wide data, which also breaks the bound on memory. | Any rank reads any socket; truncation; local completion; the baselines | [sending while staging](long-sums-sending-while-staging.md) |
+| libfabric | 13 to 100% slower than 90f3ae10 on real processes, though quicker in the model | No stepping out in a single row; predict the rig; the flip is in f97623b9 | [slots](slot-carrier.md) |
+| Simulator | Modelled `karsvik` takes 1,607 us | Pieces of 32 KiB again; one stream for all notices; 65,536 ranks | [modelled time](where-the-modelled-time-goes.md) |
+
+f97623b9, 597403e0, b56859c5, d8c67c9c and 2424d736 are in the history, but none of their changes is in the tree.

@@ -67,8 +67,9 @@ struct Settings {
   std::string disable;
   // LATECOMER_SCRIPTS: what else is played from scripts, as short calls between nodes always are.
   // Set it only to work on these. `long` takes a tenth off the modelled step, but is off because it
-  // is 4 to 23% slower over TCP (journal/long-sums-slowest-rank.md). `late` lets a late node step
-  // out over TCP too, which has not been timed (journal/stepping-out.md).
+  // only draws level over TCP, loses in place and for wide data, and loses over libfabric
+  // (journal/long-sums-sending-while-staging.md, journal/slot-carrier.md). `late` lets a late node
+  // step out over TCP too, which has shown no gain (journal/long-sums-slowest-rank.md).
   std::string scripts;
   // LATECOMER_PATHS: where to record the path of every piece, which a report then shows. Off
   // because it writes a line for every message. Neither gain nor cost was measured, and it has no
