@@ -106,6 +106,7 @@ void __wrap__ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_NS_
 void __tsan_init() {}
 void __tsan_vptr_update(void**, void*) {}
 void __tsan_atomic_thread_fence(int) { __atomic_thread_fence(__ATOMIC_SEQ_CST); }
+void __tsan_atomic_signal_fence(int) {}
 void __tsan_read_range(void* address, size_t) { before(address); }
 void __tsan_write_range(void* address, size_t) { before(address, true); }
 
