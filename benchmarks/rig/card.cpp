@@ -17,8 +17,9 @@ Card::~Card() {
     std::ofstream(setup().late_path, std::ios::app) << 1.0 * late_payloads_ / payloads_ << '\n';
 }
 
+// Under scripts every rank polls an endpoint, and most never use it.
 void Card::poll() {
-  if (!threads_.empty()) return;
+  if (!threads_.empty() || !inbox_.holds(inbox_.taken.load())) return;
   const std::span<const int> all = setup().card_cores;
   const size_t each = setup().in_slow_motion() ? all.size() : 1;
   for (size_t first = 0; first < all.size(); first += each) {
