@@ -63,6 +63,7 @@ add_library(latecomer SHARED
   sums_of_terms.cpp
   trace.cpp
   trace_folder.cpp
+  trimmer.cpp
   unacknowledged_sends.cpp
   failure_text.cpp)
 target_include_directories(latecomer PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

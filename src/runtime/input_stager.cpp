@@ -33,16 +33,16 @@ CachePath staging_route(const Operation& operation, uint32_t local_ranks) {
                                   local_ranks);
 }
 
-shm::BlockPool& made(std::unique_ptr<shm::BlockPool>& pool) {
-  if (!pool) pool = std::make_unique<shm::BlockPool>();
-  return *pool;
-}
-
 // Only an allreduce may read a library buffer in place: having a piece of its result proves that no
 // fold or refetch will read this piece of the input again.
 bool may_read_in_place(const shm::CommInfo& info, const Operation& operation) {
   return operation.is_bulk() && operation.call.kind == Kind::kAllreduce &&
          !engine::passes_through(*info.layout, info.node(), info.algorithm, operation);
+}
+
+// A card goes on reading the pages that it has registered, whatever the file holds by then.
+bool may_trim(const Process& process, const Group& group) {
+  return group.info.single_node() || process.settings().over_tcp();
 }
 
 }  // namespace
@@ -55,6 +55,7 @@ InputStager::InputStager(Process& process, const Group& group, shm::SmallExchang
       exchange_(exchange),
       reducer_(reducer),
       piece_stager_(group, std::move(play)),
+      trimming_(process.trimmer(), may_trim(process, group) ? &memory_ : nullptr),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
 bool InputStager::slot_free(size_t queued_requests) {
@@ -84,6 +85,7 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   if (exchanged_[seq % protocol::kWindow]) return exchange(request, operation, source, now);
   if (exchange_.in_use()) memory_.ledger().commit_through(exchange_.last_decided());
 
+  if (operation.bytes() >= Trimmer::kLeastBytes) trimming_.note_use(seq, now);
   Address input{Address::kHeap, local_index_, 0};
   if (!shm::fits_entry(operation) && !source.empty())
     input = place_input(seq, request, operation, source);
@@ -131,6 +133,11 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
     board_rows > 0 ? stage_for_script(ticket, source.data())
                    : stage_pieces(ticket, source.data(), given);
   return {seq, operation, &request, ticket};
+}
+
+shm::BlockPool& InputStager::made(shm::BlockPool*& pool) {
+  if (pool == nullptr) pool = &memory_.add_pool();
+  return *pool;
 }
 
 Address InputStager::place_input(Seq seq, Request& request, const Operation& operation,

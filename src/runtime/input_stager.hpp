@@ -29,6 +29,7 @@ class InputStager {
   // Up to which operation the engine, or it and every local rank, needs no memory any more.
   Seq over_for_engine() const;
   Seq over_for_all(Seq enough = UINT64_MAX) const;
+  shm::BlockPool& made(shm::BlockPool*& pool);
   // Where the others will find an input that does not fit its entry. It is yet to be staged if that
   // is a block.
   shm::Address place_input(Seq seq, Request& request, const protocol::Operation& operation,
@@ -60,6 +61,7 @@ class InputStager {
   shm::SmallExchange& exchange_;
   shm::LocalReducer& reducer_;
   PieceStager piece_stager_;
+  Trimmer::Client trimming_;
   uint32_t local_index_;
   Seq last_posted_ = 0;
   Seq direct_folds_resume_ = 0;
@@ -68,9 +70,9 @@ class InputStager {
   std::array<Seq, 2> latest_halos_{};                        // The newer first.
   Seq completed_by_all_ = 0;                                 // As last seen.
   std::bitset<protocol::kWindow> exchanged_;                 // By slot.
-  std::unique_ptr<shm::BlockPool> staging_;                  // All are made when first needed.
-  std::unique_ptr<shm::BlockPool> halo_staging_;
-  std::unique_ptr<shm::BlockPool> halo_tables_;
+  shm::BlockPool* staging_ = nullptr;                        // All are made when first needed.
+  shm::BlockPool* halo_staging_ = nullptr;
+  shm::BlockPool* halo_tables_ = nullptr;
 };
 
 }  // namespace lc::runtime

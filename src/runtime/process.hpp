@@ -11,6 +11,7 @@
 #include "runtime/progress_engine.hpp"
 #include "runtime/trace.hpp"
 #include "runtime/trace_folder.hpp"
+#include "runtime/trimmer.hpp"
 #include "shm/heap.hpp"
 #include "status/exit_summary.hpp"
 
@@ -41,6 +42,7 @@ class Process {
   Watchdog& watchdog() { return *watchdog_; }
   status::ExitSummary& summary() { return *summary_; }
   ProgressEngine& engine() { return *engine_; }
+  Trimmer& trimmer() { return trimmer_; }
 
   LocalFiles& local_files() { return local_files_; }
   // The file that holds the memory of the job's first communicator.
@@ -119,6 +121,7 @@ class Process {
   std::unique_ptr<net::DatagramSocket> control_socket_;
   std::unique_ptr<Watchdog> watchdog_;
   std::unique_ptr<ProgressEngine> engine_;
+  Trimmer trimmer_;
 };
 
 }  // namespace lc::runtime

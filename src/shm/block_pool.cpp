@@ -20,9 +20,7 @@ bool BlockPool::is_full(Seq over) const {
          std::ranges::none_of(blocks_, [&](const Block& block) { return block.is_free(over); });
 }
 
-BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq over,
-                                uint32_t holders) {
-  const uint64_t size = block_bytes(bytes);
+uint32_t BlockPool::find_free(uint64_t size, Seq over) const {
   const auto first_free = [&](auto suits) -> uint32_t {
     const auto is_free = [&](const Block& block) {
       return suits(block.bytes, size) && block.is_free(over);
@@ -35,15 +33,41 @@ BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq ove
   if (index == blocks_.size()) index = first_free(std::greater());
   if (index == blocks_.size()) index = first_free(std::less());
   if (index == blocks_.size()) throw Error(LC_ERR_RESOURCE, "too many shared blocks are in use");
+  return index;
+}
+
+// The lender names the borrower and then looks for holders. A trimmer becomes a holder and then
+// looks at the borrower. So one sees the other, and neither waits if that one is paused.
+BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq over,
+                                uint32_t holders) {
+  const uint64_t size = block_bytes(bytes);
+  uint32_t index = 0;
+  do {
+    index = find_free(size, over);
+    blocks_[index].borrower = seq;
+  } while (blocks_[index].holders != 0);
   Block& block = blocks_[index];
   if (block.bytes < size) {
     block.address = file.take(size);
     block.bytes = size;
-    count_ = std::max(count_, index + 1);
+    if (index == count_) count_ = index + 1;
   }
-  block.borrower = seq;
-  block.holders.store(holders);
+  block.has_pages = true;
+  if (holders > 0) block.holders += holders;
   return {index, block.address};
+}
+
+// A list that is nearly full is left alone: its lender may count on the one block that is free.
+void BlockPool::trim(const Region& file, Seq over) {
+  for (uint32_t index = 0; index < count_ && count_ <= blocks_.size() / 2; ++index) {
+    Block& block = blocks_[index];
+    uint32_t none = 0;
+    if (!block.has_pages || !block.is_free(over) || !block.holders.compare_exchange_strong(none, 1))
+      continue;
+    if (block.borrower <= over && block.has_pages.exchange(false))
+      file.discard(block.address.offset, block.bytes);
+    release(index);
+  }
 }
 
 }  // namespace lc::shm

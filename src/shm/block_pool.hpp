@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "shm/comm_file.hpp"
+#include "shm/region.hpp"
 
 namespace lc::shm {
 
@@ -30,18 +31,23 @@ class BlockPool {
   void extend(uint32_t block, Seq seq) { blocks_[block].borrower = seq; }
   // By each of a loan's holders, at any time.
   void release(uint32_t block) { blocks_[block].holders.fetch_sub(1); }
+  // Gives the system the pages of the blocks that are free. By anybody, at any time.
+  void trim(const Region& file, Seq over);
 
  private:
   struct Block {
     Address address;
     uint64_t bytes;
-    Seq borrower;
+    std::atomic<Seq> borrower;
     std::atomic<uint32_t> holders;
+    std::atomic<bool> has_pages;
 
     bool is_free(Seq over) const { return borrower <= over && holders.load() == 0; }
   };
 
-  uint32_t count_;
+  uint32_t find_free(uint64_t size, Seq over) const;
+
+  std::atomic<uint32_t> count_;
   Address next_;
   std::array<Block, 1024> blocks_;
 };

@@ -120,6 +120,24 @@ BlockPool& CommMemory::result_pool(Address address) {
   return *reinterpret_cast<BlockPool*>(at(address, sizeof(BlockPool)).data());
 }
 
+BlockPool& CommMemory::add_pool() {
+  const std::lock_guard lock(own_pools_mutex_);
+  return own_pools_.emplace_front();
+}
+
+// Boards keep their pages: a paused player relies on their stamps.
+bool CommMemory::trim_after(Seq seq) {
+  const Seq over = reusable(std::min(ledger().committed(), completed_by_all()));
+  if (over < seq) return false;
+  header_->results.trim(blocks_, over);
+  header_->partials.trim(blocks_, over);
+  std::unique_lock lock(own_pools_mutex_);
+  const std::ranges::subrange pools(own_pools_);
+  lock.unlock();
+  for (BlockPool& pool : pools) pool.trim(blocks_, over);
+  return true;
+}
+
 // In this order: a payload counts as unacknowledged before it counts as sent.
 Seq CommMemory::reusable(Seq done) const {
   Seq last = header_->ledger.reusable(done);

@@ -7,6 +7,7 @@
 // k - kWindow. Each rank that enters draws a ticket and fills in the entry of that number, so the
 // entries are in order of arrival. The first, the *opener*, also prepares the slot.
 
+#include <forward_list>
 #include <memory>
 #include <mutex>
 
@@ -220,6 +221,11 @@ class CommMemory {
   // As BlockPool::lend. A program may hold any number of results, so their pools form a chain.
   BlockPool::Loan lend_result(uint64_t bytes, Seq seq, Seq over, uint32_t holders);
   BlockPool& result_pool(Address address);
+  // For this process alone, and never for boards. It lasts as long as this object.
+  BlockPool& add_pool();
+  // Gives the system the pages of the blocks that are free, if the whole node is done with `seq`.
+  // Returns whether it is. By any thread.
+  bool trim_after(Seq seq);
 
   Slot& slot(Seq seq) { return *reinterpret_cast<Slot*>(entries(seq) + local_ranks()); }
   Entry& entry(Seq seq, uint32_t ticket) { return entries(seq)[ticket]; }
@@ -327,6 +333,8 @@ class CommMemory {
   uint64_t long_input_bytes_;
   uint32_t agreement_rows_;
   std::mutex engines_sum_;
+  std::mutex own_pools_mutex_;
+  std::forward_list<BlockPool> own_pools_;
 
   SharedHeader* header_;
   std::span<Team> teams_;

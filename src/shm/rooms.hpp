@@ -1,7 +1,6 @@
 #pragma once
 
 #include <bit>
-#include <memory>
 
 #include "shm/comm_memory.hpp"
 
@@ -26,7 +25,7 @@ class Rooms {
     Rest& rest = rests_[until % rests_.size()];
     bytes = round_up(bytes, kCacheLineBytes);
     if (rest.until != until || rest.bytes < bytes) {
-      if (!pool_) pool_ = std::make_unique<BlockPool>();
+      if (!pool_) pool_ = &memory_.add_pool();
       const uint64_t size = std::max(least_rooms_ * bytes, block_bytes_);
       const Seq over = memory_.ledger().committed();
       rest = {until, pool_->lend(memory_.file(), size, until, over).address, size};
@@ -46,7 +45,7 @@ class Rooms {
   CommMemory& memory_;
   uint64_t block_bytes_;
   uint32_t least_rooms_;
-  std::unique_ptr<BlockPool> pool_;
+  BlockPool* pool_ = nullptr;
   std::array<Rest, protocol::kWindow> rests_{};
 };
 

@@ -101,6 +101,25 @@ TEST_F(Resources, AShrinkGivesBackTheFailedCommunicatorsPages) {
   EXPECT_LT(bytes_a_rank() - before, one_generation / 2);
 }
 
+TEST_F(Resources, TwentyIdleCommunicatorsCostUnderATenthMoreThanOne) {
+  const std::vector<double> in = input_of(rank, 2 * kMiB);
+  const std::vector<double> total = total_of(size, in.size());
+  std::vector<double> out(in.size());
+  std::vector<latecomer::Communicator> all;
+  const auto sum_on = [&](latecomer::Communicator& one) {
+    one.allreduce(in, out);
+    EXPECT_TRUE(out == total);
+  };
+  const int64_t before = bytes_a_rank();
+  sum_on(all.emplace_back(comm.dup()));
+  const int64_t one = bytes_a_rank() - before;
+  while (all.size() < 20) sum_on(all.emplace_back(comm.dup()));
+  for (latecomer::Communicator& each : all) sum_on(each);
+  for (int look = 0; look < 300 && bytes_a_rank() - before >= one * 11 / 10; ++look)
+    std::this_thread::sleep_for(100ms);
+  EXPECT_LT(bytes_a_rank() - before, one * 11 / 10);
+}
+
 TEST_F(Resources, CommunicatorsLeaveNothingBehind) {
   // The watchdog opens two status files for a neighbour whenever that first lacks a core.
   const auto descriptors = [](bool of_status_files) {
