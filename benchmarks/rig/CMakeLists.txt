@@ -26,7 +26,8 @@ target_link_libraries(rig_contention PRIVATE lc_calibrate lc_engine)
 find_package(CLI11 REQUIRED)
 add_executable(rig_replay replay/link.cpp replay/meter.cpp replay/peers.cpp replay/rank.cpp
                replay/replay.cpp replay/scene.cpp
-               ${PROJECT_SOURCE_DIR}/src/runtime/scripts/slot_carrier.cpp)
+               ${PROJECT_SOURCE_DIR}/src/runtime/scripts/slot_carrier.cpp
+               ${PROJECT_SOURCE_DIR}/src/runtime/scripts/slot_carrier_notes.cpp)
 target_include_directories(rig_replay PRIVATE ${PROJECT_SOURCE_DIR}/benchmarks)
 target_link_libraries(rig_replay PRIVATE lc_net lc_shm lc_slots CLI11::CLI11)
 

@@ -58,6 +58,7 @@ add_library(latecomer SHARED
   scripts/piece_stager.cpp
   scripts/players.cpp
   scripts/slot_carrier.cpp
+  scripts/slot_carrier_notes.cpp
   stages.cpp
   staging_breaks.cpp
   sums_of_terms.cpp

@@ -146,7 +146,15 @@ void ProgressEngine::on_withdrawn(JobRank from, ByteView head) {
 }
 
 void ProgressEngine::on_damaged(JobRank from) {
-  for (CommDriver& driver : drivers_.all()) driver.handle_damage(from);
+  for (CommDriver& driver : drivers_.all()) {
+    if (!driver.group().info.scripted.long_sums) driver.handle_damage(from);
+  }
+  for (const auto& [id, group] : groups_) {
+    const auto sender = std::ranges::find(group->members, from);
+    if (group->info.scripted.long_sums && sender != group->members.end())
+      group->memory->header().damaged_by =
+          group->layout().node_of(sender - group->members.begin()) + 1;
+  }
 }
 
 void ProgressEngine::on_stalled(JobRank peer) {

@@ -76,7 +76,10 @@ Timing ShortBuffers::time_own_report(Time now) {
   protocol::Arrivals arrivals = memory_.arrivals(entries_.seq());
   arrivals.rank = info_.local_ranks()[arrivals.rank];
   const Time entered = entries_.at(memory_.local_ranks() - 1).entered;
-  return script::time_report(now, entered, arrivals, memory_.ledger());
+  Timing timing = script::time_report(now, entered, arrivals, memory_.ledger());
+  if (std::atomic<NodeId>& by = memory_.header().damaged_by; by.load() != 0)
+    timing.seen.damaged = {by.exchange(0) - 1, info_.node()};
+  return timing;
 }
 
 std::optional<uint64_t> ShortBuffers::place_for(script::RowId /*id*/, const Row& row,

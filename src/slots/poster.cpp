@@ -35,6 +35,12 @@ Poster::Peer& Poster::peer(NodeId node) {
   return *peers_[node];
 }
 
+std::shared_ptr<const Poster::Chart> Poster::chart_of(CommId comm,
+                                                      const protocol::Operation& operation,
+                                                      script::Topic topic) {
+  return charts_.get({operation, topic}, [&] { return Chart{keys_.tag_of(comm, operation)}; });
+}
+
 bool Poster::has_arrived(const Gist& gist) {
   return gist.seq + (gist.is_agreement() ? protocol::kWindow : 0) <= committed_ ||
          open_of(gist).seq > gist.seq;
@@ -77,8 +83,7 @@ bool Poster::collect_orders() {
       if (has_arrived(gist)) continue;
       if (Open& open = open_of(gist); open.seq != gist.seq) {
         const Call& call = order->call;
-        const auto build = [&] { return Chart{keys_.tag_of(call.comm, call.operation)}; };
-        open = {gist.seq, call, charts_.get({call.operation, gist.label.topic}, build)};
+        open = {gist.seq, call, chart_of(call.comm, call.operation, gist.label.topic)};
       }
       for (const script::Send& send : std::span(order->sends).first(order->send_count))
         enqueue({gist, order->place, send});
@@ -180,16 +185,28 @@ Poster::Fate Poster::post_one(Peer& to, const Letter& letter) {
 // It has no slots if the peer has no such stream.
 Poster::Lane& Poster::lane_for(const Open& open, NodeId to, script::Label label) {
   FlatMap<Lane>& lanes = open.chart->lanes;
-  const auto key_of = [to](uint8_t stage) { return to << 8 | stage; };
-  if (Lane* known = lanes.find(key_of(label.stage))) return *known;
+  if (Lane* known = lanes.find(key_of(to, label.stage))) return *known;
   const protocol::Operation& operation = open.call.operation;
-  for (const Stream& stream : streams_of(options_.script_of(to, operation, label.topic), operation,
-                                         area_.bytes_of(open.call.set))) {
-    if (!stream.has_sender(options_.node)) continue;
-    lanes.find_or_add(key_of(stream.stage),
-                      Lane{static_cast<uint32_t>(stream.offset), stream.slot_bytes, stream.slots});
+  if (open.call.set.is_long() && options_.ask_for_stream) {
+    options_.ask_for_stream(to, operation, label.stage);
+  } else {
+    for (const Stream& stream : streams_of(options_.script_of(to, operation, label.topic),
+                                           operation, area_.bytes_of(open.call.set))) {
+      if (stream.has_sender(options_.node)) add_lane(*open.chart, to, stream);
+    }
   }
-  return lanes.find_or_add(key_of(label.stage));
+  return lanes.find_or_add(key_of(to, label.stage));
+}
+
+// A lane that is known stays as it is: an operation may be filling it.
+void Poster::add_lane(const Chart& chart, NodeId to, const Stream& stream) {
+  if (Lane& lane = chart.lanes.find_or_add(key_of(to, stream.stage)); lane.slots == 0)
+    lane = {static_cast<uint32_t>(stream.offset), stream.slot_bytes, stream.slots};
+}
+
+void Poster::learn_stream(NodeId to, CommId comm, const protocol::Operation& operation,
+                          const Stream& stream) {
+  add_lane(*chart_of(comm, operation, script::Topic::kPieces), to, stream);
 }
 
 void Poster::on_written(NodeId to, uint32_t bytes) {

@@ -56,6 +56,10 @@ class Poster {
     Duration patience;
     // Another node's.
     std::function<script::Script(NodeId, const protocol::Operation&, script::Topic)> script_of;
+    // A script of pieces takes a millisecond to build, and a node that steps out would need
+    // hundreds. So, given this, the poster asks the peer where that stage's stream lies, and has no
+    // slots there until `learn_stream`.
+    std::function<void(NodeId, const protocol::Operation&, uint8_t stage)> ask_for_stream;
   };
 
   // All must outlive the poster.
@@ -66,6 +70,9 @@ class Poster {
   bool take_turn(Time now);
   // The card has finished with a write, which had so many bytes of a piece.
   void on_written(NodeId to, uint32_t bytes);
+  // That node's answer, about a script of pieces. It may come from within the question.
+  void learn_stream(NodeId to, CommId comm, const protocol::Operation& operation,
+                    const Stream& stream);
   // Writes to that node may have been lost.
   void on_failed(NodeId to);
 
@@ -116,7 +123,12 @@ class Poster {
   };
   enum class Fate : uint8_t { kGone, kNoRoom, kRefused };
 
+  static uint32_t key_of(NodeId to, uint8_t stage) { return to << 8 | stage; }
+  static void add_lane(const Chart& chart, NodeId to, const Stream& stream);
+
   Peer& peer(NodeId node);
+  std::shared_ptr<const Chart> chart_of(CommId comm, const protocol::Operation& operation,
+                                        script::Topic topic);
   Open& open_of(const Gist& gist) {
     return opens_[gist.is_agreement()][gist.seq % script::kAgreementsKept];
   }

@@ -66,8 +66,18 @@ void Reader::drop_ended() {
   }
   count_ = kept;
   std::erase_if(unfinished_, [&](const Unfinished& each) {
-    return has_ended(each.landed.head.seq, is_piece(each.landed.head));
+    const Landed& landed = each.landed;
+    if (!has_ended(landed.head.seq, is_piece(landed.head))) return false;
+    if (is_damaged(landed)) options_.on_damage(landed.from);
+    return true;
   });
+}
+
+// A later write may have taken the slot while this reader was paused.
+bool Reader::is_damaged(const Landed& landed) const {
+  return is_piece(landed.head) && !landed.body.empty() &&
+         digest_of(keys_.bodies, landed.body) != landed.head.content.digest &&
+         ledger_.promises().acked == landed.head.seq;
 }
 
 // ---- Finding ----
@@ -153,7 +163,7 @@ std::optional<Reader::Landed> Reader::claim_next(const Watched& watched, Watch& 
   prefetch(body.data(), std::min<size_t>(body.size(), 4 * kCacheLineBytes));
   move_to(watch.slot + 1);
   if (watch.end != nullptr) prefetch_lines<1>(watch.end - sizeof(Seq));
-  return Landed{gist.head_in(watched.call.comm, watched.call.operation), body};
+  return Landed{gist.head_in(watched.call.comm, watched.call.operation), body, gist.from};
 }
 
 // A piece is hashed where it lies, since each claim keeps other copies from the row and costs a

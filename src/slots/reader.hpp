@@ -22,6 +22,7 @@ class Reader {
   struct Landed {
     script::Head head;
     ByteView body;       // In its slot, where it may change at any time.
+    NodeId from = 0;     // Who wrote it.
     uint32_t tries = 0;  // That have found a wrong digest.
   };
   // A player asks for the first kind before it folds, and for the second if it has nothing else.
@@ -33,6 +34,8 @@ class Reader {
     uint32_t turns = 1;
     // How to copy a body of so many bytes.
     std::function<CachePath(uint64_t)> path_for = [](uint64_t) { return CachePath::kThroughCache; };
+    // A piece that this node wrote was still wrong when its operation ended.
+    std::function<void(NodeId)> on_damage = [](NodeId) {};
   };
 
   // All must outlive the reader.
@@ -81,6 +84,7 @@ class Reader {
 
   List list_for(Need need, uint32_t stream) const;
   void drop_ended();
+  bool is_damaged(const Landed& landed) const;
   bool has_ended(Seq seq, bool is_pieces) const;
   std::optional<Landed> find_in(Watched& watched, Haste haste);
   std::optional<Landed> find_in(Watched& watched, List list);

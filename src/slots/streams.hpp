@@ -2,7 +2,7 @@
 
 // Where a script's messages land. Those of one sender and stage form a *stream*, with a *slot* for
 // each. The sender fills its slots in turn, so a reader has only one place to watch for a stream.
-// This depends only on the script, so a sender works it out from its peer's.
+// This depends only on the script, so a sender works it out from its peer's, or asks once.
 
 #include "protocol/core/operation.hpp"
 #include "script/script.hpp"

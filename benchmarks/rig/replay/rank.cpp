@@ -19,12 +19,26 @@ void require(bool holds, const char* what) {
   if (!holds) throw Error(LC_ERR_FAILED, what);
 }
 
-// It carries only the cards' addresses, which the peers know already.
-struct NoFrames final : script::Carrier {
+// It carries only notes, and answers for the peers at once. They know the card's address already.
+struct OnlyNotes final : script::Carrier {
+  using SlotCarrier = runtime::SlotCarrier;
+
+  OnlyNotes(const runtime::Group& own, SlotCarrier& own_carrier)
+      : group(own), carrier(own_carrier) {}
+
   void send(const script::Head& head, const script::Body& /*body*/,
-            std::span<const script::Send> /*sends*/) override {
-    require(runtime::SlotCarrier::is_address(head), "a message has gone as a frame");
+            std::span<const script::Send> sends) override {
+    require(SlotCarrier::is_note(head), "a message has gone as a frame");
+    if (head.label.stage != SlotCarrier::kQuestion) return;
+    const NodeId peer = sends.front().to;
+    const script::Script script = SlotCarrier::script_of(
+        group.layout(), group.agreement_radix, peer, head.operation, script::Topic::kPieces);
+    const std::vector streams = slots::streams_of(script, head.operation, SlotCarrier::kSetBytes);
+    carrier.receive_note(SlotCarrier::answer_to(head, peer, streams), {});
   }
+
+  const runtime::Group& group;
+  SlotCarrier& carrier;
 };
 
 class RankPlay {
@@ -34,7 +48,7 @@ class RankPlay {
     if (index > 0) return;
     link_.emplace(scene, stage);
     for (const NodeId peer : link_->peers())
-      carrier_.receive_address({.label = {.origin = peer}}, {});
+      carrier_.receive_note({.label = {.origin = peer}}, {});
     for (int hop = 0; hop < 2; ++hop) carrier_.post({}), link_->let_peers_answer();
   }
 
@@ -202,7 +216,7 @@ class RankPlay {
   runtime::SlotFabric fabric_{.job_key = Scene::kJobKey,
                               .patience = std::chrono::hours(1),
                               .open_card = [this] { return link_->open_card(); }};
-  NoFrames frames_;
+  OnlyNotes frames_{group_, carrier_};
   shm::PathLog paths_{{}, 0};
   runtime::SlotCarrier carrier_{group_, fabric_, frames_, paths_};
   shm::RowSums sums_{memory_, group_.info};

@@ -292,7 +292,7 @@ script::Player::Admission CommPlayer::admit(const script::Head& head) {
 
 void CommPlayer::receive(const script::Head& head, ByteView body, Way way) noexcept {
   or_complain([&] {
-    if (slots_ && SlotCarrier::is_address(head)) return slots_->receive_address(head, body);
+    if (slots_ && SlotCarrier::is_note(head)) return slots_->receive_note(head, body);
     // Of two copies, the one that came first counts.
     receive_early();
     if (try_to_receive(head, body, way)) return;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/limits.hpp"
 #include "script/agreement_script.hpp"
 #include "script/grid_script.hpp"
 #include "shm/order_of_presums.hpp"
@@ -27,6 +28,16 @@ constexpr uint64_t kOverhangBytes = 32 * kKiB;
 
 static_assert(slots::kShortSlotBytes <= SlotEndpoint::kMostCopiedBytes);
 
+// Slots leave the frames all that those may lock. A lower limit than that does not bind this
+// process, or its transport would not have opened.
+uint32_t endpoints_within(uint64_t locked_bytes) {
+  constexpr uint64_t kForFramesBytes = 256 * kMiB;
+  constexpr uint64_t kForEndpointBytes = 128 * kMiB;
+  if (locked_bytes < kForFramesBytes) return SlotFabric::kMostEndpoints;
+  return std::min<uint64_t>((locked_bytes - kForFramesBytes) / kForEndpointBytes,
+                            SlotFabric::kMostEndpoints);
+}
+
 }  // namespace
 
 std::unique_ptr<SlotFabric> SlotFabric::of(const Settings& settings,
@@ -35,6 +46,7 @@ std::unique_ptr<SlotFabric> SlotFabric::of(const Settings& settings,
   auto fabric = std::make_unique<SlotFabric>();
   fabric->job_key = roster.key;
   fabric->patience = settings.timeout / kPatiencesPerTimeout;
+  fabric->most_endpoints = endpoints_within(locked_memory_limit_bytes());
   fabric->open_card = [&] { return net::open_card(settings, roster.rails); };
   return fabric;
 }
@@ -83,7 +95,8 @@ void SlotCarrier::attach() {
   const uint32_t readers = engine::spares_driver(ranks) ? ranks - 1 : ranks;
   reader_.emplace(
       *area_, *keys_, memory_.ledger(),
-      slots::Reader::Options{group_.info.node(), local_index_ % readers, readers, path_for});
+      slots::Reader::Options{group_.info.node(), local_index_ % readers, readers, path_for,
+                             [this](NodeId from) { memory_.header().damaged_by = from + 1; }});
   if (local_index_ != 0) return;
 
   const protocol::Layout& layout = group_.layout();
@@ -92,9 +105,10 @@ void SlotCarrier::attach() {
       *area_, *keys_, memory_.ledger(), static_cast<slots::Wire&>(*this),
       slots::Poster::Options{
           group_.info.node(), nodes, slots::Window::for_nodes(nodes), fabric_.patience,
-          std::bind_front(script_of, std::cref(layout), group_.agreement_radix)});
+          std::bind_front(script_of, std::cref(layout), group_.agreement_radix),
+          std::bind_front(&SlotCarrier::ask_for_stream, this)});
   ++fabric_.posters_made;
-  if (fabric_.endpoints < SlotFabric::kMostEndpoints) open_endpoint();
+  if (fabric_.endpoints < fabric_.most_endpoints) open_endpoint();
 }
 
 void SlotCarrier::open_endpoint() {
@@ -232,26 +246,6 @@ bool SlotCarrier::write_short(const slots::Parcel& parcel, const slots::Trailer&
 
 void SlotCarrier::send_reliably(const slots::Parcel& parcel) {
   reliable_.send(parcel.head, {body_of(parcel), parcel.place}, {&parcel.send, 1});
-}
-
-void SlotCarrier::tell_address(NodeId to) {
-  if (!endpoint_ || is_told_[to]) return;
-  is_told_[to] = true;
-  const script::Head head{.comm = group_.id(),
-                          .label = {.origin = group_.info.node(), .topic = Topic::kAgreement},
-                          .content = {own_address_bytes_}};
-  const script::Send send{to, script::Urgency::kControl};
-  reliable_.send(head, {memory_.at(own_address_, own_address_bytes_), shm::place_of(own_address_)},
-                 {&send, 1});
-}
-
-void SlotCarrier::receive_address(const script::Head& head, ByteView body) {
-  const NodeId from = head.label.origin;
-  if (from >= group_.layout().node_count() || from == group_.info.node()) return;
-  attach();
-  if (!endpoint_) return;
-  endpoint_->learn_address(from, body);
-  tell_address(from);
 }
 
 }  // namespace lc::runtime

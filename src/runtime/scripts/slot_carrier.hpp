@@ -5,9 +5,9 @@
 // and the poster. Nothing is set up before the first long operation, and from that one on the
 // agreements go this way too.
 //
-// Two posters tell each other their cards' addresses in a frame, when one first has a message for
-// the other. Until they are linked, and whenever the poster gives up on a write, messages go as
-// frames.
+// Posters send each other *notes*, as frames: their cards' addresses when one first has a message
+// for the other, and for each plan a question and an answer about where a stream lies. Until then,
+// and whenever the poster gives up on a write, messages go as frames too.
 //
 // Every method needs the mutex of the process's Players.
 
@@ -33,6 +33,7 @@ struct SlotFabric {
   net::JobKey job_key;
   Duration patience;
   std::function<std::unique_ptr<net::fabric::Card>()> open_card;
+  uint32_t most_endpoints = kMostEndpoints;  // Fewer where `ulimit -l` is low.
   std::atomic<uint32_t> endpoints = 0;
   std::atomic<uint32_t> posters_made = 0;
 };
@@ -75,9 +76,14 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   // A turn of the poster and its card, if this process has those. With a software provider, the
   // others' writes land only meanwhile. Returns whether anything happened.
   bool post(Time now);
-  // A card's address travels as a message of the operation zero, which no communicator has.
-  static bool is_address(const script::Head& head) { return head.seq == 0; }
-  void receive_address(const script::Head& head, ByteView body);
+
+  // A note is a message of the operation zero, which no communicator has. Its stage is its kind.
+  enum Note : uint8_t { kAddress, kQuestion, kAnswer };
+  static bool is_note(const script::Head& head) { return head.seq == 0; }
+  // From the node `self`, whose script for that operation has these streams.
+  static script::Head answer_to(const script::Head& question, NodeId self,
+                                std::span<const slots::Stream> streams);
+  void receive_note(const script::Head& head, ByteView body);
 
  private:
   static constexpr uint32_t kRowsInARun = 16;
@@ -85,6 +91,9 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   void attach();
   void open_endpoint();
   void tell_address(NodeId to);
+  void ask_for_stream(NodeId to, const protocol::Operation& operation, uint8_t stage);
+  void answer(const script::Head& question);
+  void send_note(NodeId to, const script::Head& head, const script::Body& body = {});
   bool read(script::Player& player, slots::Reader::Haste haste);
 
   Status write(const slots::Parcel& parcel, const slots::Trailer& trailer, uint64_t end) override;
@@ -114,6 +123,7 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   shm::Address own_address_{};  // Of the card's address, in the node's memory.
   uint32_t own_address_bytes_ = 0;
   std::vector<bool> is_told_;  // By node.
+  script::Cache<protocol::Operation, std::vector<slots::Stream>> own_streams_;
   // The latest short write, which the next may repeat to another node.
   std::pair<Seq, script::Label> veiled_message_{};
   std::array<std::byte, slots::kShortSlotBytes> veiled_{};
