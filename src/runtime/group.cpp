@@ -15,13 +15,15 @@ std::shared_ptr<const Group> make_group(const Process& process, CommId id,
   for (const JobRank member : members) nodes.push_back(roster.node_of[member]);
   const Rank rank = std::ranges::find(members, roster.self) - members.begin();
   const auto layout = std::make_shared<protocol::Layout>(nodes, roster.switches);
+  protocol::Tuning tuning = process.tuning();
+  tuning.scripted = tuning.scripted.on(*layout, algorithm);
   const shm::CommInfo info{id,
                            layout,
                            rank,
                            algorithm,
-                           protocol::engine_count(*layout, process.tuning()),
+                           protocol::engine_count(*layout, tuning),
                            process.core_budget().ranks_to_a_core,
-                           process.tuning().scripted.on(*layout, algorithm)};
+                           tuning.scripted};
 
   std::vector<std::shared_ptr<shm::LocalProcess>> local_processes;
   for (const Rank local : info.local_ranks())

@@ -87,6 +87,11 @@ protocol::Tuning tuning_from(const Settings& settings) {
   return tuning;
 }
 
+// Slots use one card, and only engines can share the work among several.
+bool takes_slots(const Settings& settings) {
+  return !settings.over_tcp() && settings.engines == 0 && settings.rails == 1;
+}
+
 }  // namespace
 
 Process::Process(const lc_config& config, Settings settings, Duration startup_timeout, bool rejoins,
@@ -174,6 +179,8 @@ std::unique_ptr<net::Transport> Process::open_transport(bootstrap::Discovery& di
   }
   settings_.transport = choice.name;
   tuning_.over_sockets = settings_.over_tcp();
+  if (takes_slots(settings_) && !tuning_.scripted.long_sums)
+    tuning_.scripted.long_sums = tuning_.scripted.long_sums_only_between_nodes = true;
   transport_text_ = choice.describe();
   return std::move(choice.transport);
 }

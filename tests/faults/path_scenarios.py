@@ -74,6 +74,7 @@ class PathScenarios(Choices):
     def striped_until_a_shrink(self):
         """The library chooses stripes itself, and must give them up once a node has too few ranks."""
         node, hosts = self._striped_job([self._random.choice([7, 8]) for _ in range(2)])
+        self.plan.settings["LATECOMER_RAILS"] = "2"  # With one, it chooses slots.
         ranks = [self._random.choice(hosts)]
         self._strike("stripes", node, self._random.choice([Kill(ranks), Pause(ranks, 3.0)]))
 

@@ -1,6 +1,7 @@
 # The compiler puts a call before each of these targets' accesses to memory, as for ThreadSanitizer.
 # But it is hooks.cpp that answers, and not the sanitizer's library.
-foreach(target latecomer lc_baselines lc_engine lc_net lc_protocol lc_recovery lc_script lc_shm lc_watchdog)
+foreach(target latecomer lc_baselines lc_engine lc_net lc_protocol lc_recovery lc_script lc_shm lc_slots
+               lc_watchdog)
   target_compile_options(${target} PRIVATE -fsanitize=thread -U__SANITIZE_THREAD__ -Wno-tsan
                                            --param=tsan-instrument-func-entry-exit=0)
 endforeach()
@@ -29,5 +30,7 @@ set_tests_properties(pauses.seeds pauses.stripes pauses.scripts pauses.halos pau
                      PROPERTIES LABELS pauses PROCESSORS 8)
 if(LIBFABRIC_FOUND)
   add_test(NAME pauses.slots COMMAND pause_test --slots --first 192 --seeds 96 --jobs 24)
-  set_tests_properties(pauses.slots PROPERTIES LABELS pauses PROCESSORS 8)
+  set_tests_properties(pauses.slots PROPERTIES ENVIRONMENT LATECOMER_ENGINES=1)
+  add_test(NAME pauses.scripts_over_slots COMMAND pause_test --slots --first 336 --seeds 24 --jobs 24)
+  set_tests_properties(pauses.slots pauses.scripts_over_slots PROPERTIES LABELS pauses PROCESSORS 8)
 endif()

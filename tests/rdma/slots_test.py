@@ -20,7 +20,7 @@ class Slots(ProgramTest):
     def setUp(self):
         super().setUp()
         # With this timeout, a busy machine does not use up the poster's patience.
-        self.set(LATECOMER_TRANSPORT=self.TRANSPORT, LATECOMER_SCRIPTS="long", LATECOMER_TIMEOUT="120")
+        self.set(LATECOMER_TRANSPORT=self.TRANSPORT, LATECOMER_TIMEOUT="120")
 
     def set(self, **variables):
         self.enterContext(mock.patch.dict(os.environ, variables))
@@ -64,7 +64,7 @@ class Faults(FabricTest):
     def setUp(self):
         super().setUp()
         self.paths = self.scratch / "paths"
-        self.enterContext(mock.patch.dict(os.environ, LATECOMER_SCRIPTS="long", LATECOMER_PATHS=str(self.paths)))
+        self.enterContext(mock.patch.dict(os.environ, LATECOMER_PATHS=str(self.paths)))
 
     def costs_only_time(self, mishap):
         """Rank 1 is a node of its own. By the last sums, its writes land in slots again."""

@@ -137,7 +137,7 @@ class Rig(ProgramTest):
         folder = self.workload("calm", "--ranks", 4, "--ranks-per-node", 2, "--steps", 6, "--vector-bytes", 2**19)
         ranks = [job.Rank(rank // 2, self.CORES) for rank in range(4)]
         paths = self.scratch / "paths"
-        variables = {"LATECOMER_SCRIPTS": "long", "LATECOMER_PATHS": paths, "LATECOMER_TIMEOUT": 120}
+        variables = {"LATECOMER_PATHS": paths, "LATECOMER_TIMEOUT": 120}
         summary = job.last_json(job.run(BUILD, ranks, [LATECOMER, "bench", folder, "--json"], variables))
         self.assertEqual(summary["wrong"], 0)
         self.assertIn(",slot,", (paths / "paths-0.csv").read_text())

@@ -59,7 +59,7 @@ job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LAT
 job_test(scattered_nodes 11 7 ${api} LATECOMER_ROW_NODES=2 LATECOMER_SWITCH=0=p.a,1=q.c,2=p.b,3=q.c,4=p.a,6=p.b)
 get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
-  job_test(stepping_out_over_slots 12 6 "SteppingOut.*" LATECOMER_SCRIPTS=long LATECOMER_ROW_NODES=3
+  job_test(stepping_out_over_slots 12 6 "SteppingOut.*" LATECOMER_ROW_NODES=3
            LATECOMER_PIECE_BYTES=32768 LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
   job_test(libfabric 7 3 ${api} LATECOMER_TRANSPORT=libfabric:net ASAN_OPTIONS=detect_leaks=0)
 
@@ -81,7 +81,7 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
                                                 GTest::gtest_main)
   set(program late_write_test)
   job_test(late_writes 4 4 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
-           ASAN_OPTIONS=detect_leaks=0)
+           LATECOMER_ENGINES=1 ASAN_OPTIONS=detect_leaks=0)
   job_test(late_writes_of_a_stripe 4 4 "*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
            LATECOMER_ENGINES=2 ASAN_OPTIONS=detect_leaks=0)
 
@@ -94,7 +94,7 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   foreach(case RanksAndNotEnginesVerifyASteadyStep DamageToAnAddend DamageToAResult DamageToAHalo
                AHolderPauses AHolderIsStopped AHolderDies)
     job_test(takes.${case} 4 2 Takes.${case} LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
-             LATECOMER_DISABLE=slow-link-packing,slow-relief ASAN_OPTIONS=detect_leaks=0)
+             LATECOMER_ENGINES=1 LATECOMER_DISABLE=slow-link-packing,slow-relief ASAN_OPTIONS=detect_leaks=0)
   endforeach()
   set(program runtime_test)
 endif()

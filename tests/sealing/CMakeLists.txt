@@ -16,7 +16,8 @@ makers_seal_test(tcp 6 3 LATECOMER_TRANSPORT=tcp)
 get_target_property(net_definitions lc_net INTERFACE_COMPILE_DEFINITIONS)
 if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   # Even a piece's widest sum then fits a slot.
-  set(fabric LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=16384 ASAN_OPTIONS=detect_leaks=0)
+  set(fabric LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=16384 LATECOMER_ENGINES=1
+             ASAN_OPTIONS=detect_leaks=0)
   makers_seal_test(libfabric 6 3 ${fabric})
   makers_seal_test(libfabric_lone_ranks 3 3 ${fabric})
 endif()

@@ -16,6 +16,7 @@ struct Scripted {
   // Nodes step out over sockets too, as they do over a card. It is off until it has been shown to
   // gain on a real network. Try it where single ranks are late: see journal/stepping-out.md.
   bool late_nodes = false;
+  bool long_sums_only_between_nodes = false;
 
   bool operator==(const Scripted&) const = default;
 
@@ -26,7 +27,9 @@ struct Scripted {
   // What is left of it for one communicator.
   Scripted on(const Layout& layout, Algorithm algorithm) const {
     if (!follows_arrivals(algorithm)) return {};
-    return {short_calls && layout.node_count() > 1, long_sums, halos, late_nodes};
+    const bool spans_nodes = layout.node_count() > 1;
+    return {short_calls && spans_nodes, long_sums && (spans_nodes || !long_sums_only_between_nodes),
+            halos, late_nodes};
   }
   bool covers(const Operation& operation) const {
     // Only the engine can send a straggler the others' sum ahead.
