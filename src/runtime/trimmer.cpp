@@ -19,8 +19,7 @@ constexpr int kPatienceGrowth = 4;
 
 }  // namespace
 
-Trimmer::Client::Client(Trimmer& trimmer, shm::CommMemory* memory)
-    : trimmer_(trimmer) {
+Trimmer::Client::Client(Trimmer& trimmer, shm::CommMemory* memory) : trimmer_(trimmer) {
   if (memory == nullptr) return;
   const std::lock_guard lock(trimmer_.mutex_);
   use_ = trimmer_.uses_.emplace(trimmer_.uses_.end());

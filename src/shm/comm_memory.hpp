@@ -57,8 +57,8 @@ struct SharedHeader {
   std::atomic<Seq> frames_through;  // Up to here, no script sends datagrams.
   // Zero, or one more than the node whose message came damaged. The next script's report takes it.
   std::atomic<NodeId> damaged_by;
-  std::atomic<Address> halo_area;   // Of all teams' bundles. Zero until a rank needs it.
-  std::atomic<Address> slot_area;   // Likewise: see slots/area.hpp.
+  std::atomic<Address> halo_area;  // Of all teams' bundles. Zero until a rank needs it.
+  std::atomic<Address> slot_area;  // Likewise: see slots/area.hpp.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;

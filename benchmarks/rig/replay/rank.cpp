@@ -47,8 +47,7 @@ class RankPlay {
       : scene_(scene), stage_(stage), index_(index), group_(scene.group_of(index)) {
     if (index > 0) return;
     link_.emplace(scene, stage);
-    for (const NodeId peer : link_->peers())
-      carrier_.receive_note({.label = {.origin = peer}}, {});
+    for (const NodeId peer : link_->peers()) carrier_.receive_note({.label = {.origin = peer}}, {});
     for (int hop = 0; hop < 2; ++hop) carrier_.post({}), link_->let_peers_answer();
   }
 

@@ -103,10 +103,10 @@ void SlotCarrier::attach() {
   const uint32_t nodes = layout.node_count();
   poster_ = std::make_unique<slots::Poster>(
       *area_, *keys_, memory_.ledger(), static_cast<slots::Wire&>(*this),
-      slots::Poster::Options{
-          group_.info.node(), nodes, slots::Window::for_nodes(nodes), fabric_.patience,
-          std::bind_front(script_of, std::cref(layout), group_.agreement_radix),
-          std::bind_front(&SlotCarrier::ask_for_stream, this)});
+      slots::Poster::Options{group_.info.node(), nodes, slots::Window::for_nodes(nodes),
+                             fabric_.patience,
+                             std::bind_front(script_of, std::cref(layout), group_.agreement_radix),
+                             std::bind_front(&SlotCarrier::ask_for_stream, this)});
   ++fabric_.posters_made;
   if (fabric_.endpoints < fabric_.most_endpoints) open_endpoint();
 }
