@@ -120,9 +120,12 @@ BlockPool& CommMemory::result_pool(Address address) {
   return *reinterpret_cast<BlockPool*>(at(address, sizeof(BlockPool)).data());
 }
 
+// In the file, where the part of its list that is never used takes no pages.
 BlockPool& CommMemory::add_pool() {
+  BlockPool& pool = result_pool(file_.take(sizeof(BlockPool)));
   const std::lock_guard lock(own_pools_mutex_);
-  return own_pools_.emplace_front();
+  own_pools_.push_front(&pool);
+  return pool;
 }
 
 // Boards keep their pages: a paused player relies on their stamps.
@@ -134,7 +137,7 @@ bool CommMemory::trim_after(Seq seq) {
   std::unique_lock lock(own_pools_mutex_);
   const std::ranges::subrange pools(own_pools_);
   lock.unlock();
-  for (BlockPool& pool : pools) pool.trim(blocks_, over);
+  for (BlockPool* pool : pools) pool->trim(blocks_, over);
   return true;
 }
 

@@ -336,7 +336,7 @@ class CommMemory {
   uint32_t agreement_rows_;
   std::mutex engines_sum_;
   std::mutex own_pools_mutex_;
-  std::forward_list<BlockPool> own_pools_;
+  std::forward_list<BlockPool*> own_pools_;
 
   SharedHeader* header_;
   std::span<Team> teams_;

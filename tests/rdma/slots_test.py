@@ -1,14 +1,15 @@
 """Long sums from scripts, whose pieces are remote writes into slots. Verbs runs under scripts/rdma-guest."""
 
+import json
 import os
 import signal
 import time
 import unittest
 from unittest import mock
 
-from fabric_jobs import FabricTest
+from fabric_jobs import FabricTest, within
 from open_bugs import promise
-from programs import BIN, LATECOMER, ProgramTest, run_job
+from programs import BIN, LATECOMER, ProgramTest, run, run_job
 
 PIECES = 32
 PIECE_BYTES = 16384
@@ -80,6 +81,16 @@ class Faults(FabricTest):
 
     def test_a_changed_bit_costs_only_time(self):
         self.costs_only_time("bit")
+
+    def test_status_names_the_link_of_a_changed_bit(self):
+        job = self.job(3, 3, "sums", 32768, 1000000, 20, mishap="bit")
+
+        def senders():
+            report = json.loads(self.output_of(run(LATECOMER, "status", job.pid(0), "--json")))
+            return [link["from"] for link in report["damaged_links"]]
+
+        self.assertTrue(within(30, senders), job)
+        self.assertEqual(senders(), [1])
 
     def test_a_lost_write_costs_only_time(self):
         self.costs_only_time("loss")

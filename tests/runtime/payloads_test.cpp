@@ -6,6 +6,7 @@
 
 #include <random>
 #include <set>
+#include <thread>
 
 #include "shm/payload_writer.hpp"
 #include "shm/rooms.hpp"
@@ -94,6 +95,34 @@ TEST_F(Payloads, OfManyLongReportsFitOnePool) {
     for (int report = 0; report < 99; ++report) places.insert(place_of(rooms.take(4200, until)));
   }
   EXPECT_EQ(places.size(), 99 * script::kAgreementsKept);
+}
+
+TEST_F(Payloads, AreTrimmedOnlyWhileTheyAreFree) {
+  constexpr Seq kLoans = 20'000;
+  CommMemory memory({file}, std::vector<std::shared_ptr<LocalProcess>>(1), 0, DigestKey());
+  BlockPool& pool = memory.add_pool();
+  const Region region(file->get());
+  std::atomic<Seq> over = 0;
+  const auto word_of = [&](BlockPool::Loan loan) -> volatile Seq& {
+    return *reinterpret_cast<Seq*>(memory.at(loan.address, sizeof(Seq)).data());
+  };
+  volatile Seq& held = word_of(pool.lend(memory.file(), kPageBytes, 1, 0, /*holders=*/1));
+  held = 1;
+  std::jthread trimmer([&] {
+    while (over < kLoans) pool.trim(region, over);
+  });
+  volatile Seq* word = nullptr;
+  int lost = 0;
+  for (Seq seq = 1; seq <= kLoans; over = seq++) {
+    word = &word_of(pool.lend(memory.file(), kPageBytes, seq, over));
+    *word = seq;
+    for (int look = 0; look < 1000; ++look) lost += *word != seq;
+  }
+  trimmer.join();
+  EXPECT_EQ(lost, 0);
+  pool.trim(region, over);
+  EXPECT_EQ(Seq{*word}, 0U);
+  EXPECT_EQ(Seq{held}, 1U);
 }
 
 }  // namespace
