@@ -68,8 +68,9 @@ void Card::run(std::span<const int> cores, const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "rig-card");
   while (!stop.stop_requested()) {
     if (carry_next()) continue;
-    // In slow motion a card shares its core, and has time to spare.
-    setup().in_slow_motion() ? std::this_thread::sleep_for(std::chrono::microseconds(50)) : relax();
+    // In slow motion a card has time to spare. Else it may share its core with that of the slots.
+    setup().in_slow_motion() ? std::this_thread::sleep_for(std::chrono::microseconds(50))
+                             : std::this_thread::yield();
   }
 }
 

@@ -128,7 +128,9 @@ def run(options):
 
     def play(folder, *arguments):
         command = [options.build / "bin/latecomer", "bench", folder, *arguments]
-        return job.run(options.build, ranks, command, {"RIG_WORKLOAD": folder, "RIG_LATE": late.name})
+        engines = 3 if options.ranks_per_node >= LEAST_RANKS_FOR_STRIPES else 1  # As in the prediction.
+        return job.run(options.build, ranks, command,
+                       {"RIG_WORKLOAD": folder, "RIG_LATE": late.name, "LATECOMER_ENGINES": engines})
 
     with tempfile.NamedTemporaryFile("r") as late:
         times = exposed_times(options, play)

@@ -1,6 +1,5 @@
 """Long sums from scripts, whose pieces are remote writes into slots. Verbs runs under scripts/rdma-guest."""
 
-import json
 import os
 import signal
 import time
@@ -86,8 +85,8 @@ class Faults(FabricTest):
         job = self.job(3, 3, "sums", 32768, 1000000, 20, mishap="bit")
 
         def senders():
-            report = json.loads(self.output_of(run(LATECOMER, "status", job.pid(0), "--json")))
-            return [link["from"] for link in report["damaged_links"]]
+            (found,) = self.summary_of(run(LATECOMER, "status", job.pid(0), "--json"))["jobs"]
+            return [link["from"]["node"] for link in found["communicators"][0]["damaged_links"]]
 
         self.assertTrue(within(30, senders), job)
         self.assertEqual(senders(), [1])
