@@ -37,6 +37,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What do scripts gain in the model?](scripts-in-the-simulator.md) | A sixth of a calm step, and nothing yet on `karsvik`, with a prototype's costs. Two sets of slots are too few. |
 | [How do scripts get round a late node?](stepping-out.md) | It steps out: its sum goes straight to the roots, and its row takes its duties. |
 | [Where does the modelled step's time go?](where-the-modelled-time-goes.md) | 1,648 us for a floor of 1,396. Half of the rest is the agreement. |
+| [What does an idle communicator cost?](idle-communicators.md) | About 100 KiB a rank, once it has given its pages back. Those in use do not share theirs. |
 | [How do remote writes carry a script?](slot-carrier.md) | A slot for each message, a sealed trailer, and one rule for all that goes wrong. |
 | [What do scripts cost over slots?](replay.md) | About twice what the prototype did, by a replay of one real node. Most of it is cache lines that other cores hold. |
 | [Where does a scripted long sum's time go?](long-sums-slowest-rank.md) | Into the slowest rank's own work. The scripts are still slower than the engine over TCP, and miss their goals. |
