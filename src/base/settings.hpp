@@ -58,7 +58,8 @@ struct Settings {
   // with a node of under seven ranks. Modelled over RDMA, three make a step 120 to 450 us shorter
   // than one. Off over TCP because they measured no better there than the I/O threads, and on small
   // nodes because no gain was measured. Try them if the engine's core limits the step. See
-  // journal/stripes.md, journal/cheap-messages.md and journal/fast-tcp.md.
+  // journal/stripes.md, journal/cheap-messages.md and journal/fast-tcp.md. Over libfabric, any
+  // number has engines run the long calls in place of scripts.
   uint64_t engines = 0;
   uint64_t tree_radix = 0;
   // LATECOMER_DISABLE: the mechanisms to do without. It shows what one is worth, and is not meant
