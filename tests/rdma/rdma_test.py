@@ -72,7 +72,7 @@ class Registrations(GuestTest):
 class LateWrites(GuestTest):
     def test_spoil_no_answer(self):
         self.set(LATECOMER_PIECE_BYTES="32768", LATECOMER_ENGINES="1")
-        self.passing(run_job(4, 4, PROGRAMS / "late_write_test", "--gtest_brief=1"))
+        self.passing(run_job(4, 4, PROGRAMS / "late_write_test", "--gtest_brief=1", "--gtest_filter=All/*"))
 
 
 class Failures(GuestTest):

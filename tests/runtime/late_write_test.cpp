@@ -12,6 +12,7 @@
 #include "net/fabric/domain.hpp"
 #include "net/fabric/wire.hpp"
 #include "runtime/job.hpp"
+#include "slots/trailer.hpp"
 
 namespace lc::test {
 namespace {
@@ -36,6 +37,8 @@ class Pause {
     resumed_ = false;
     state_ = State::kArmed;
   }
+  // A script's poster holds a mutex that the caller needs, so its whole process stops.
+  static void arm_for_slot() { stops_ = true; }
   // If not, it is called off.
   static bool happens_within(int milliseconds) {
     for (int i = 0; i < milliseconds && state_ == State::kArmed; ++i)
@@ -54,6 +57,12 @@ class Pause {
     return state_.compare_exchange_strong(armed, next);
   }
   static ssize_t write(fid_ep* endpoint, const fi_msg_rma* message, uint64_t flags) {
+    if (message->iov_count < 2) return write_(endpoint, message, flags);
+    // No frame's end is as short.
+    if (message->msg_iov[1].iov_len == sizeof(slots::Trailer) && stops_.exchange(false)) {
+      std::raise(SIGSTOP);
+      std::memset(message->msg_iov[0].iov_base, 0x7f, message->msg_iov[0].iov_len);
+    }
     // The caller's own thread must stay free, to get the error.
     const auto* trailer = static_cast<net::fabric::Header*>(message->msg_iov[1].iov_base);
     const bool pauses = ::gettid() != ::getpid() && trailer->content == kind_;
@@ -69,6 +78,7 @@ class Pause {
   static inline std::atomic<Kind> kind_;
   static inline std::atomic<State> state_ = State::kOff;
   static inline std::atomic<bool> resumed_ = false;
+  static inline std::atomic<bool> stops_ = false;
 };
 
 enum class After : uint8_t { kFailure, kShrink, kRejoin };
@@ -107,12 +117,12 @@ class LateWrite : public testing::TestWithParam<std::tuple<Kind, After>> {
   }
 
   // Every result is kept to the end, so a write that hits one is seen whenever it comes.
-  void sum_while_the_write_comes(Communicator& comm) const {
+  void sum_while_the_write_comes(Communicator& comm, int signal = SIGUSR1) const {
     const std::vector<double> input = input_of(comm.rank(), kCount);
     const std::vector<double> total = total_of(comm.size(), kCount);
     std::vector<const void*> results(30);
     for (const void*& result : results) {
-      if (&result == &results[10] && comm.rank() == 0) ::kill(sender_, SIGUSR1);
+      if (&result == &results[10] && comm.rank() == 0) ::kill(sender_, signal);
       EXPECT_EQ(lc_allreduce_shared(comm.get(), input.data(), &result, kCount, LC_FLOAT64, LC_SUM),
                 LC_OK);
       std::this_thread::sleep_for(1ms);
@@ -157,6 +167,26 @@ INSTANTIATE_TEST_SUITE_P(All, LateWrite,
                          testing::Combine(testing::Values(Kind::kFrame, Kind::kStretch),
                                           testing::Values(After::kFailure, After::kShrink,
                                                           After::kRejoin)));
+
+using LateWriteIntoASlot = LateWrite;
+
+TEST_F(LateWriteIntoASlot, SpoilsNoAnswerOfTheSurvivors) {
+  const std::vector<double> input = input_of(rank, kCount);
+  const std::vector<double> total = total_of(world->size(), kCount);
+  std::vector<double> output(kCount);
+  const latecomer::Failed failed = failure_of([&] {
+    for (int step = 0; step < 2000; ++step) {
+      if (step == 10 && rank == kSender) Pause::arm_for_slot();
+      world->allreduce(input, output);
+      EXPECT_TRUE(output == total);
+    }
+  });
+  EXPECT_THAT(failed.failure().ranks, testing::ElementsAre(kSender)) << failed.what();
+  if (rank == kSender) return;
+  Communicator survivors = world->shrink();
+  sum_while_the_write_comes(survivors, SIGCONT);
+  for (int more = 0; more < 3; ++more) sum_while_the_write_comes(survivors, 0);
+}
 
 }  // namespace
 }  // namespace lc::test

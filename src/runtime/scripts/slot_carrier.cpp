@@ -19,8 +19,8 @@ using script::Topic;
 using Haste = slots::Reader::Haste;
 using Reach = script::Player::Reach;
 
-// Together, a process's endpoints may register half as many sources as a node's transport.
-constexpr uint32_t kRegistryShares = 2 * SlotFabric::kMostEndpoints;
+// An endpoint may register a quarter as many sources as a node's transport.
+constexpr uint32_t kRegistryShares = 4;
 // 50 ms by default. Any sooner, and ranks that are merely late would often cause second copies.
 constexpr int kPatiencesPerTimeout = 40;
 constexpr uint64_t kStretchBytes = 512 * kKiB;
@@ -96,7 +96,7 @@ void SlotCarrier::attach() {
   reader_.emplace(
       *area_, *keys_, memory_.ledger(),
       slots::Reader::Options{group_.info.node(), local_index_ % readers, readers, path_for,
-                             [this](NodeId from) { memory_.header().damaged_by = from + 1; }});
+                             std::bind_front(&SlotCarrier::tell_of_damage, this)});
   if (local_index_ != 0) return;
 
   const protocol::Layout& layout = group_.layout();

@@ -25,7 +25,7 @@ namespace lc::runtime {
 struct SlotFabric {
   // Each costs the locked memory and the connections that docs/networks.md states. Further
   // communicators send frames.
-  static constexpr uint32_t kMostEndpoints = 2;
+  static constexpr uint32_t kMostEndpoints = 8;
 
   // Null unless the job's transport is libfabric. Both must outlive it.
   static std::unique_ptr<SlotFabric> of(const Settings& settings, const bootstrap::Roster& roster);
@@ -78,7 +78,7 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   bool post(Time now);
 
   // A note is a message of the operation zero, which no communicator has. Its stage is its kind.
-  enum Note : uint8_t { kAddress, kQuestion, kAnswer };
+  enum Note : uint8_t { kAddress, kQuestion, kAnswer, kDamage };
   static bool is_note(const script::Head& head) { return head.seq == 0; }
   // From the node `self`, whose script for that operation has these streams.
   static script::Head answer_to(const script::Head& question, NodeId self,
@@ -92,6 +92,7 @@ class SlotCarrier final : public script::Carrier, slots::Wire, net::fabric::Slot
   void open_endpoint();
   void tell_address(NodeId to);
   void ask_for_stream(NodeId to, const protocol::Operation& operation, uint8_t stage);
+  void tell_of_damage(NodeId from);
   void answer(const script::Head& question);
   void send_note(NodeId to, const script::Head& head, const script::Body& body = {});
   bool read(script::Player& player, slots::Reader::Haste haste);

@@ -53,6 +53,12 @@ void SlotCarrier::ask_for_stream(NodeId to, const protocol::Operation& operation
                  .label = label_of(kQuestion, group_.info.node(), stage)});
 }
 
+// Or a link that always damages would cost every operation the poster's whole patience.
+void SlotCarrier::tell_of_damage(NodeId from) {
+  memory_.header().damaged_by = from + 1;
+  send_note(from, {.comm = group_.id(), .label = label_of(kDamage, group_.info.node())});
+}
+
 Head SlotCarrier::answer_to(const Head& question, NodeId self,
                             std::span<const slots::Stream> streams) {
   const uint8_t stage = question.label.piece;
@@ -84,6 +90,7 @@ void SlotCarrier::receive_note(const Head& head, ByteView body) {
   attach();
   if (!endpoint_) return;
   if (head.label.stage == kQuestion) return answer(head);
+  if (head.label.stage == kDamage) return poster_->on_failed(from);
   if (head.label.stage == kAnswer)
     return poster_->learn_stream(from, head.comm, head.operation, stream_in(head));
   endpoint_->learn_address(from, body);
