@@ -103,7 +103,7 @@ void SlotCarrier::attach() {
   const uint32_t nodes = layout.node_count();
   poster_ = std::make_unique<slots::Poster>(
       *area_, *keys_, memory_.ledger(), static_cast<slots::Wire&>(*this),
-      slots::Poster::Options{group_.info.node(), nodes, slots::Window::for_nodes(nodes),
+      slots::Poster::Options{group_.info.node(), nodes, (::getenv("XP_WPP") ? slots::Window{uint32_t(atoi(::getenv("XP_WPP"))), atoi(::getenv("XP_WIN")) * kKiB} : slots::Window::for_nodes(nodes)),
                              fabric_.patience,
                              std::bind_front(script_of, std::cref(layout), group_.agreement_radix),
                              std::bind_front(&SlotCarrier::ask_for_stream, this)});
