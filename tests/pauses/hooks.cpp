@@ -7,10 +7,12 @@
 #include <sys/resource.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "base/digest.hpp"
 #include "pauses/pauses.hpp"
 #include "shm/slot_memory.hpp"
+#include "slots/area.hpp"
 
 namespace lc::pauses {
 
@@ -25,6 +27,11 @@ constexpr uintptr_t kSlotsStart = kSharedStart + kSharedBytes / 2;
 std::atomic<uintptr_t> next_slots = kSlotsStart;
 std::atomic<bool> has_own_slots = false;
 
+// Those of scripts lie among a communicator's blocks, and are damaged where they are.
+std::array<std::atomic<uintptr_t>, 1024> areas;  // Where each begins.
+std::atomic<size_t> area_count = 0;
+std::atomic<uint64_t> area_bytes = 0;
+
 uint64_t pretended_address_space_bytes = 0;
 int pretended_cores = 0;
 
@@ -37,10 +44,18 @@ bool is_shared(const volatile void* address) {
                      : before_private_access();
 }
 
+bool is_in_long_sets(uintptr_t address) {
+  const auto holds = [&](uintptr_t start) { return address - start < area_bytes; };
+  return std::ranges::any_of(areas | std::views::take(area_count.load()), holds);
+}
+
 // The result must live until the bytes have been read.
 [[gnu::always_inline]] inline SlotRead before_copy(ByteView from, const void* to) {
   before(is_shared(to) ? to : from.data(), is_shared(to));
   const auto address = reinterpret_cast<uintptr_t>(from.data());
+  if (is_shared(from.data()) && is_in_long_sets(address))
+    return {
+        {reinterpret_cast<std::byte*>(address), from.size()}, false, __builtin_return_address(0)};
   const bool is_slot = address - kSlotsStart < kSharedBytes / 2;
   return {{reinterpret_cast<std::byte*>(address + kSharedBytes), is_slot ? from.size() : 0},
           has_own_slots,
@@ -90,6 +105,14 @@ void* __wrap_memmove(void* to, const void* from, size_t bytes) {
 }
 [[gnu::alias("__wrap_memmove")]] void* __wrap_memcpy(void* to, const void* from, size_t bytes);
 
+// The constructor of lc::slots::Area.
+void __wrap__ZN2lc5slots4AreaC1ESt4spanISt4byteLm18446744073709551615EEjm(
+    slots::Area* area, std::span<std::byte> memory, uint32_t ranks, uint64_t set_bytes) {
+  std::construct_at(area, memory, ranks, set_bytes);
+  area_bytes = slots::kLongSets * set_bytes;
+  areas[area_count++ % areas.size()] = reinterpret_cast<uintptr_t>(area->sets().data());
+}
+
 // lc::copy_and_digest and lc::Digester::copy.
 Checksum
 __wrap__ZN2lc15copy_and_digestERKNS_9DigestKeyESt4spanIKSt4byteLm18446744073709551615EEPS4_NS_9CachePathE(
@@ -106,6 +129,7 @@ void __wrap__ZN2lc8Digester4copyESt4spanIKSt4byteLm18446744073709551615EEPS2_NS_
 void __tsan_init() {}
 void __tsan_vptr_update(void**, void*) {}
 void __tsan_atomic_thread_fence(int) { __atomic_thread_fence(__ATOMIC_SEQ_CST); }
+void __tsan_atomic_signal_fence(int) {}
 void __tsan_read_range(void* address, size_t) { before(address); }
 void __tsan_write_range(void* address, size_t) { before(address, true); }
 

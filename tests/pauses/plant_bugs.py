@@ -61,6 +61,14 @@ SLOT_BUGS = {
     "a damaged body counts as sound": (
         WRONG_VALUE, "net/fabric/link_keeping.cpp", "of_copy != entry.body_digest", "false"),
 }
+# The same rules, in the slots that scripts have.
+READER_BUGS = {
+    "a script's slot is hashed, and not the copy": (
+        WRONG_VALUE, "slots/reader.cpp", "copy_and_digest(keys_.bodies, landed.body, admission.room.data(), path)",
+        "(copy_bytes(landed.body, admission.room.data()), digest_of(keys_.bodies, landed.body))"),
+    "a damaged piece fills its row": (
+        WRONG_VALUE, "slots/reader.cpp", "copy() != landed.head.content.digest", "(copy(), false)"),
+}
 # These are hunted with LATECOMER_SCRIPTS set, and so also show that its jobs reach the scripts.
 SCRIPT_BUGS = {
     "a row's piece may be copied out before it is made": (
@@ -82,15 +90,15 @@ RARE_BUGS = {
 
 def hunt(name, options):
     """A race may also crash a job, but so may a broken set-up: only the failure that is named for it is a catch."""
-    symptom, *change = (BUGS | SLOT_BUGS | SCRIPT_BUGS | RARE_BUGS)[name]
+    symptom, *change = (BUGS | SLOT_BUGS | READER_BUGS | SCRIPT_BUGS | RARE_BUGS)[name]
     command = [options.build / "tests/pause_test", "--seeds", str(options.seeds), "--jobs", "6", "--most-failures", "100"]
-    if name in SLOT_BUGS:
+    if name in SLOT_BUGS | READER_BUGS:
         command.append("--slots")
     library = (options.build / "lib/liblatecomer.so").resolve()
     caught, others = None, []
     with tempfile.TemporaryDirectory() as folder:
         environment = {**os.environ, "LD_PRELOAD": link_planted(options.build, f"lib/{library.name}", change, folder)}
-        if name in SCRIPT_BUGS:
+        if name in SCRIPT_BUGS | READER_BUGS:
             environment["LATECOMER_SCRIPTS"] = "short,long"
         start = time.monotonic()
         with subprocess.Popen(command, env=environment, text=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
@@ -110,7 +118,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=1000, help="how long to look")
     parser.add_argument("--rare", action="store_true", help="plant the bugs that take long to find")
     options = parser.parse_args()
-    names = RARE_BUGS if options.rare else SLOT_BUGS | SCRIPT_BUGS | BUGS
+    names = RARE_BUGS if options.rare else SLOT_BUGS | READER_BUGS | SCRIPT_BUGS | BUGS
     with ThreadPoolExecutor(4) as pool:
         sys.exit(not all(list(pool.map(lambda name: hunt(name, options), names))))
 
