@@ -59,6 +59,7 @@ add_library(latecomer SHARED
   scripts/players.cpp
   scripts/slot_carrier.cpp
   scripts/slot_carrier_notes.cpp
+  scripts/staging_turns.cpp
   stages.cpp
   staging_breaks.cpp
   sums_of_terms.cpp

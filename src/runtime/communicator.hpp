@@ -142,6 +142,7 @@ class Communicator {
   bool carries_parcels() const;         // Likewise.
   bool awaits_frames(const Posted& posted) const;
   void send_parcels();
+  bool drive_engine(Time now, bool is_spared);
 
   // Each of these needs the mutex, and returns whether it achieved anything.
   bool progress(Time now, WorkScope scope);

@@ -47,13 +47,13 @@ bool may_trim(const Process& process, const Group& group) {
 }  // namespace
 
 InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
-                         shm::LocalReducer& reducer, PieceStager::Play play)
+                         shm::LocalReducer& reducer, PieceStager::CopyOut copy_out)
     : process_(process),
       group_(group),
       memory_(*group.memory),
       exchange_(exchange),
       reducer_(reducer),
-      piece_stager_(group, std::move(play)),
+      piece_stager_(process, group, std::move(copy_out)),
       trimming_(process.trimmer(), may_trim(process, group) ? &memory_ : nullptr),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
@@ -138,7 +138,9 @@ Address InputStager::place_input(Seq seq, Request& request, const Operation& ope
     }
   }
   if (staging_ == nullptr) staging_ = &memory_.add_pool();
-  return staging_->lend(memory_.file(), input.size(), seq, over_for_engine()).address;
+  const auto loan = staging_->lend(memory_.file(), input.size(), seq, over_for_engine());
+  if (group_.info.scripted.covers(operation)) memory_.use_huge_pages(loan, input.size());
+  return loan.address;
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,
@@ -229,6 +231,8 @@ void InputStager::lend_result(Seq seq, const Operation& operation) {
     const uint64_t bytes = shared ? operation.call.count * size : operation.bytes();
     slot.result_loan =
         memory_.lend_result(bytes, seq, over_for_all(), shared ? memory_.local_ranks() : 0);
+    if (group_.info.scripted.covers(operation))
+      memory_.use_huge_pages(slot.result_loan, operation.bytes());
   }
   slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);
 }
@@ -272,8 +276,6 @@ void InputStager::await_opener(Seq seq) {
 
 void InputStager::stage_for_script(uint32_t ticket, const std::byte* source) {
   const Operation& operation = memory_.entry(last_posted_, ticket).operation;
-  if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
-    process_.engine().hand_back();
   piece_stager_.stage(last_posted_, ticket, source, staging_route(operation, memory_.local_ranks()),
                       [&] { announce(operation); });
 }

@@ -64,6 +64,9 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool take_turn(Time now) override { return take_turns(now, /*is_spared=*/false); }
   // The same. A rank that is spared other work stays for more turns while a card keeps it busy.
   bool take_turns(Time now, bool is_spared);
+  // Only sends what the players have made, for a rank that has more to do before any read.
+  bool send_rows(Time now);
+  bool has_pieces_to_send() const { return pieces_are_attended() && players_.has_unsent(); }
   // One of the reads and writes that turns have left to whichever core is free, if any.
   bool run_io() override { return io_board_.run_next(); }
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.
@@ -122,6 +125,9 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool is_driver() const override { return driver_.load() == std::this_thread::get_id(); }
   bool is_unattended(Time now) const override;
   bool is_leased(Time now) const;
+  bool pieces_are_attended() const { return over_tcp_ && players_.pieces_are_attended(); }
+  template <typename Work>
+  bool drive(Time now, Work work);
   bool post_io();
 
   void submit(Command command);

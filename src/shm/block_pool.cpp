@@ -47,14 +47,15 @@ BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq ove
     blocks_[index].borrower = seq;
   } while (blocks_[index].holders != 0);
   Block& block = blocks_[index];
-  if (block.bytes < size) {
+  const bool is_new = block.bytes < size;
+  if (is_new) {
     block.address = file.take(size);
     block.bytes = size;
     if (index == count_) count_ = index + 1;
   }
-  block.has_pages = true;
+  const bool had_pages = block.has_pages.exchange(true) && !is_new;
   if (holders > 0) block.holders += holders;
-  return {index, block.address};
+  return {.block = index, .address = block.address, .lacks_pages = !had_pages};
 }
 
 // A list that is nearly full is left alone: its lender may count on the one block that is free.

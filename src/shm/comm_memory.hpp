@@ -299,6 +299,9 @@ class CommMemory {
     if (address.area != Address::kControl && local_ranks() >= kLeastMappingRanks)
       region_of(address).map_pages(address.offset, bytes, nearby);
   }
+  void use_huge_pages(const BlockPool::Loan& loan, uint64_t bytes) {
+    if (loan.lacks_pages) blocks_.use_huge_pages(loan.address.offset, bytes);
+  }
   // Of a block. It does not fail for lack of address space.
   void read(Address block, std::span<std::byte> out);
   void read_unmapped(Address address, std::span<std::byte> out) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/plan/shape_rule.hpp"
+
 namespace lc::protocol {
 namespace {
 
@@ -38,6 +40,24 @@ TEST(Planner, AScriptsFirstSumHasAPieceForEveryNodeAndThenForEveryRank) {
   EXPECT_EQ(scripted_pieces(4, 8, kMiB), 4 * 8);
   EXPECT_EQ(scripted_pieces(16, 2, 4 * kMiB), 16 * 2);
   EXPECT_EQ(scripted_pieces(3, 2, 3 * kMiB), 4 * 3 * 2);
+}
+
+TEST(Planner, AScriptOnOneNodeHasPiecesThatFitACache) {
+  EXPECT_EQ(scripted_pieces(1, 32, 4 * kMiB), 4 * kMiB / (32 * kKiB));
+}
+
+TEST(Planner, AScriptsPiecesAreShortOnlyOnASlowLink) {
+  using namespace std::chrono_literals;
+  const std::vector<uint32_t> labels{0, 0, 1, 1, 2, 2, 3, 3};
+  const Tuning tuning{.scripted = {.long_sums = true}};
+  const Call call{4 * kMiB / sizeof(double), 0, Kind::kAllreduce, LC_FLOAT64, LC_SUM};
+  const auto piece_bytes = [&](Duration exposed) {
+    Shapes shapes{};
+    shapes[size_class(4 * kMiB)] = choose_shape(4 * kMiB, {50us, exposed, true}, {}, 4, tuning);
+    return 4 * kMiB / plan_operation(call, 0, Layout(labels), tuning, {}, shapes).piece_count();
+  };
+  EXPECT_EQ(piece_bytes(10ms), 128 * kKiB);
+  EXPECT_EQ(piece_bytes(150ms), 32 * kKiB);
 }
 
 }  // namespace

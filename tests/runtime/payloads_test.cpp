@@ -40,6 +40,20 @@ class Payloads : public testing::Test {
   const std::shared_ptr<Fd> file = std::make_shared<Fd>(create_shared_file("test"));
 };
 
+TEST_F(Payloads, HugePagesKeepTheBytesAndStayWithinTheirBlock) {
+  CommFile blocks(file->get(), 0);
+  Region region(file->get());
+  const uint64_t bytes = 2 * kHugePageBytes + kMiB;
+  const uint64_t offset = blocks.take(bytes).offset;
+  const std::span block = region.at(offset, bytes);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(block.data()) % kHugePageBytes, 0);
+  block[kMiB] = std::byte{7};
+  const uint64_t used_before = used_bytes();
+  region.use_huge_pages(offset, bytes);
+  EXPECT_EQ(block[kMiB], std::byte{7});
+  EXPECT_LT(used_bytes() - used_before, 2 * kHugePageBytes);
+}
+
 TEST_F(Payloads, OneAmongManyMapsItsWholeMegabyte) {
   Region region(file->get());
   region.map_pages(kMiB + 5 * kPieceBytes, kPieceBytes, Nearby::kMorePayloads);

@@ -1,5 +1,7 @@
 // Shows which calls reach the scripts. The first test needs several nodes.
 
+#include <sched.h>
+
 #include <filesystem>
 #include <fstream>
 #include <thread>
@@ -84,6 +86,7 @@ TEST_F(Scripts, PlayHalos) {
 
 // Long enough for rings, where each rank has a core. In the last step nobody is late.
 TEST_F(Scripts, SumLongVectorsWhicheverRankIsLate) {
+  const testing::ScopedEnvironment one_cache{{"HWLOC_SYNTHETIC", "l3:1 pu:1024"}};
   constexpr size_t kCount = 300'001;
   const int nodes = comm.node(size - 1) + 1;
   const std::vector<double> total = total_of(size, kCount);
@@ -98,6 +101,28 @@ TEST_F(Scripts, SumLongVectorsWhicheverRankIsLate) {
   };
   // One node plays no barriers.
   EXPECT_EQ(count_played("long", 2 * (size + 1), sums), (size + 1) * (nodes == 1 ? 1 : 2 * nodes));
+}
+
+// On one core each, and on a link that needs them all, ranks send while they stage.
+TEST_F(Scripts, GoOnWithoutARankThatHasSentWhileItStaged) {
+  cpu_set_t allowed{};
+  cpu_set_t own{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  CPU_SET(::sched_getcpu(), &own);
+  ::sched_setaffinity(0, sizeof own, &own);
+  const testing::ScopedEnvironment environment{{"LATECOMER_SCRIPTS", "long"},
+                                               {"LATECOMER_PACING", "off"}};
+  latecomer::Communicator job = latecomer::Communicator::init();
+  for (int step = 0; step < 2 * size; ++step) {
+    const bool leaves = rank == step % size;
+    std::vector<double> vector = input_of(rank, step < size ? 300'001 : 900'001);
+    latecomer::Request request = job.iallreduce(vector, vector);
+    if (leaves) comm.barrier();
+    request.wait();
+    if (!leaves) comm.barrier();
+    EXPECT_TRUE(vector == total_of(size, vector.size())) << "in step " << step;
+  }
+  ::sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
 using SteppingOut = Job;

@@ -2,15 +2,17 @@
 
 #include "base/clock.hpp"
 #include "runtime/domains.hpp"
+#include "runtime/scripts/staging_turns.hpp"
 
 namespace lc::runtime {
 
 using Kind = script::Staging::Step::Kind;
 
-PieceStager::PieceStager(const Group& group, Play play)
-    : group_(group),
+PieceStager::PieceStager(Process& process, const Group& group, CopyOut copy_out)
+    : process_(process),
+      group_(group),
       memory_(*group.memory),
-      play_(std::move(play)),
+      copy_out_(std::move(copy_out)),
       sums_(memory_, group.info),
       rooms_(memory_, shm::Rooms::kPieceBlockBytes) {}
 
@@ -53,37 +55,56 @@ void PieceStager::stage(Seq seq, uint32_t ticket, const std::byte* input, CacheP
   const protocol::PieceOrder order(operation, group_.layout().node_count(), group_.info.node());
   script::Staging staging(entry.giver, operation.piece_count(), ring_ != shm::Address{},
                           script::Staging::patience(operation.bytes()));
+  StagingTurns turns(process_, group_, operation);
   shm::Entries entries(memory_, seq);
   std::optional<shm::Folds> folds;
-  for (;;) {
+  for (;; turns.serve_link()) {
     if (!folds && entry.giver.passed.load() < operation.piece_count() && entries.count() > ticket)
       folds.emplace(memory_, group_.info, seq, sums_, rooms_);
     const Time now = monotonic_now();
     const script::Staging::Step step = staging.next(folds ? &folds->presums() : nullptr, now);
     if (step.kind == Kind::kEnd) return;
     if (step.kind == Kind::kWait) {
-      if (!play_(now)) relax();
+      const bool has_played = turns.play(now);
+      if (!copy_out_beside_ring(operation) && !has_played) relax();
       continue;
     }
     if (step.kind == Kind::kPresum) {
       folds->make_presum({*folds->presums().own_group(), step.position}, input);
-      play_(now);  // Its row may be ready, and other nodes wait for that.
+      turns.play(now);  // Its row may be ready, and other nodes wait for that.
+      copy_out_beside_ring(operation);
     } else {
-      const protocol::ElementRange part =
-          operation.piece(order.piece_at(step.position)) & entry.given;
-      const uint64_t offset =
-          part.count == 0 ? 0 : (part.first - entry.given.first) * operation.element_bytes();
-      const ByteView bytes(input + offset, part.count * operation.element_bytes());
-      const bool in_ring = step.kind == Kind::kStageInRing;
-      const shm::Address place =
-          in_ring ? ring_ + shm::offset_of_piece(operation, step.ring_slot) : entry.input + offset;
-      const sum::WorkTimer timer(sum::TimedWork::kStage, bytes.size());
-      copy_lines(memory_.at(place, bytes.size()).data(), bytes,
-                 in_ring ? CachePath::kThroughCache : cache_path);
+      copy_piece(entry, order.piece_at(step.position), step, input, cache_path);
       staging.publish(step);
     }
     announce();
   }
+}
+
+void PieceStager::copy_piece(const shm::Entry& entry, uint32_t piece,
+                             const script::Staging::Step& step, const std::byte* input,
+                             CachePath cache_path) {
+  const protocol::Operation& operation = entry.operation;
+  const protocol::ElementRange part = operation.piece(piece) & entry.given;
+  const uint64_t offset =
+      part.count == 0 ? 0 : (part.first - entry.given.first) * operation.element_bytes();
+  const ByteView bytes(input + offset, part.count * operation.element_bytes());
+  const bool in_ring = step.kind == Kind::kStageInRing;
+  const shm::Address place =
+      in_ring ? ring_ + shm::offset_of_piece(operation, step.ring_slot) : entry.input + offset;
+  const sum::WorkTimer timer(sum::TimedWork::kStage, bytes.size());
+  copy_lines(memory_.at(place, bytes.size()).data(), bytes,
+             in_ring ? CachePath::kThroughCache : cache_path);
+}
+
+// A ring leaves the way to memory free for the output. That may be the input too, but in an
+// allreduce a piece of the result proves that its place there has been read.
+bool PieceStager::copy_out_beside_ring(const protocol::Operation& operation) {
+  if (ring_ == shm::Address{} || operation.call.kind != protocol::Kind::kAllreduce) return false;
+  constexpr int kPiecesOfRound = 8;
+  int pieces = 0;
+  while (pieces < kPiecesOfRound && copy_out_()) ++pieces;
+  return pieces > 0;
 }
 
 }  // namespace lc::runtime

@@ -12,10 +12,10 @@ namespace lc::runtime {
 
 class PieceStager {
  public:
-  // Takes a turn of the process's players, and returns whether anything happened. It cannot throw.
-  using Play = std::function<bool(Time)>;
+  // Copies a piece of a result to the rank's output, and returns whether one was there.
+  using CopyOut = std::function<bool()>;
 
-  PieceStager(const Group& group, Play play);
+  PieceStager(Process& process, const Group& group, CopyOut copy_out);
 
   // Before the rank draws its ticket, since it may throw. Operations up to `over` have committed.
   void prepare(Seq seq, const protocol::Operation& operation, bool is_private, Seq over);
@@ -27,10 +27,14 @@ class PieceStager {
 
  private:
   script::Neighbours neighbours_for(const protocol::Operation& operation) const;
+  void copy_piece(const shm::Entry& entry, uint32_t piece, const script::Staging::Step& step,
+                  const std::byte* input, CachePath cache_path);
+  bool copy_out_beside_ring(const protocol::Operation& operation);
 
+  Process& process_;
   const Group& group_;
   shm::CommMemory& memory_;
-  Play play_;
+  CopyOut copy_out_;
   shm::Address ring_{};  // Of the latest operation, if it has one.
   std::unique_ptr<shm::BlockPool> rings_;
   shm::RowSums sums_;
