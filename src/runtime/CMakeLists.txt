@@ -50,6 +50,7 @@ add_library(latecomer SHARED
   rejoin.cpp
   request.cpp
   result_copier.cpp
+  scripts/cache_probes.cpp
   scripts/comm_player.cpp
   scripts/datagram_carrier.cpp
   scripts/exchanges.cpp
@@ -58,6 +59,7 @@ add_library(latecomer SHARED
   scripts/piece_stager.cpp
   scripts/players.cpp
   scripts/slot_carrier.cpp
+  scripts/staging_turns.cpp
   stages.cpp
   staging_breaks.cpp
   sums_of_terms.cpp

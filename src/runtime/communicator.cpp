@@ -8,6 +8,7 @@
 #include "engine/rules.hpp"
 #include "runtime/buffer_table.hpp"
 #include "runtime/failure_text.hpp"
+#include "runtime/scripts/staging_turns.hpp"
 #include "shm/memory_budget.hpp"
 #include "sum/work_timer.hpp"
 
@@ -31,7 +32,7 @@ Communicator::Communicator(std::shared_ptr<Process> process,
           shm::most_bytes_in_flight(memory_.local_ranks(), memory_.file().capacity_bytes())),
       exchange_(memory_, group_->info),
       reducer_(memory_, group_->info, process_->paths()),
-      stager_(*process_, *group_, exchange_, reducer_, [this](Time now) { return play(now); }),
+      stager_(*process_, *group_, exchange_, reducer_, [this] { return copy_ahead(); }),
       copier_(*group_, exchange_) {
   keep_memory_reserve();
   monitor_->begin(starting);
@@ -279,17 +280,20 @@ bool Communicator::post_next(Time now) {
     process_->engine().note_call(request.blocks && !needs_engine &&
                                  (!operation.is_bulk() || operation.is_butterfly()));
   }
-  // Once it is posted the others may succeed, so there must be room to remember it.
-  Posted& posted = in_flight_.emplace_back();
+  // Once it is posted the others may succeed, so there must be room to remember it. Pieces of its
+  // result may be copied out even while it is staged.
+  Posted& posted = in_flight_.emplace_back(Posted{stager_.last_posted() + 1, operation, &request});
   try {
-    posted = post(request, operation, now);
+    Posted made = post(request, operation, now);
+    made.copied_pieces = posted.copied_pieces;
+    posted = made;
   } catch (const std::exception&) {
     in_flight_.pop_back();
     throw;
   }
   bytes_in_flight_ += operation.bytes();
   if (!request.blocks && !group_->info.single_node() && group_->info.scripted.covers(operation)) {
-    process_->engine().leave_plays();
+    process_->engine().leave_plays(sends_while_staging(*process_, *group_, operation));
     memory_.wake_engine(0);
   }
   if (!request.internal && request.number <= awaited_locally_)

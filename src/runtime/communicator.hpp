@@ -137,6 +137,7 @@ class Communicator {
   bool may_put_off_agreements() const;  // Needs the mutex.
   bool awaits_parcels() const;          // Likewise.
   void send_parcels();
+  bool drive_engine(Time now, bool is_spared);
 
   // Each of these needs the mutex, and returns whether it achieved anything.
   bool progress(Time now, WorkScope scope);

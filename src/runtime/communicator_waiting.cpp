@@ -218,8 +218,7 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
     const bool has_turns = !(may_spin && watch_agreement(spinner)) && drives;
     const Time now = monotonic_now();
     const bool is_spared = scope != WorkScope::kWholeNode;
-    engine_idle = !has_turns ||
-                  !(process_->engine().take_turns(now, is_spared) || process_->engine().run_io());
+    engine_idle = !has_turns || !drive_engine(now, is_spared);
     if (!engine_idle) spinner.note_progress();
     work_may_be_left = step(now);
     const Lent lent = loan && !finished
@@ -242,6 +241,14 @@ void Communicator::work_until(Done done, bool may_spin, Time limit) {
   } else if (work_may_be_left && !finished) {
     memory_.header().wait_queue.wake();
   }
+}
+
+// Other nodes wait for a piece that has just been made, and more rows may be ready. Reading would
+// put those off by milliseconds.
+bool Communicator::drive_engine(Time now, bool is_spared) {
+  ProgressEngine& engine = process_->engine();
+  if (engine.has_pieces_to_send() && engine.send_rows(now)) return true;
+  return engine.take_turns(now, is_spared) || engine.run_io();
 }
 
 Spinner Communicator::make_spinner() const {

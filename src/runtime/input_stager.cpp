@@ -48,13 +48,13 @@ bool may_read_in_place(const shm::CommInfo& info, const Operation& operation) {
 }  // namespace
 
 InputStager::InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
-                         shm::LocalReducer& reducer, PieceStager::Play play)
+                         shm::LocalReducer& reducer, PieceStager::CopyOut copy_out)
     : process_(process),
       group_(group),
       memory_(*group.memory),
       exchange_(exchange),
       reducer_(reducer),
-      piece_stager_(group, std::move(play)),
+      piece_stager_(process, group, std::move(copy_out)),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
 bool InputStager::slot_free(size_t queued_requests) {
@@ -119,7 +119,7 @@ Posted InputStager::post(Request& request, const Operation& operation, size_t bo
   entry.excused = excused;
   entry.ready_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
   entry.passed_pieces.store(staged ? 0 : operation.piece_count(), std::memory_order_relaxed);
-  if (board_rows > 0) piece_stager_.describe_input(entry, staged, now);
+  if (board_rows > 0) piece_stager_.describe_input(seq, entry, staged, now);
   if (exchange_.in_use()) exchange_.post(seq, call, {}, now - excused, stride - excused);
   entry.seq.store(seq);
   last_posted_ = seq;
@@ -141,7 +141,9 @@ Address InputStager::place_input(Seq seq, Request& request, const Operation& ope
       return {Address::kHeap, local_index_, *offset + (input.data() - request.in)};
     }
   }
-  return made(staging_).lend(memory_.file(), input.size(), seq, over_for_engine()).address;
+  const auto loan = made(staging_).lend(memory_.file(), input.size(), seq, over_for_engine());
+  if (group_.info.scripted.covers(operation)) memory_.use_huge_pages(loan, input.size());
+  return loan.address;
 }
 
 Posted InputStager::exchange(Request& request, const Operation& operation, ByteView input,
@@ -235,6 +237,8 @@ void InputStager::lend_result(Seq seq, const Operation& operation) {
     const uint64_t bytes = shared ? operation.call.count * size : operation.bytes();
     slot.result_loan =
         memory_.lend_result(bytes, seq, over_for_all(), shared ? memory_.local_ranks() : 0);
+    if (group_.info.scripted.covers(operation))
+      memory_.use_huge_pages(slot.result_loan, operation.bytes());
   }
   slot.result = slot.result_loan.address + (shared ? operation.first * size : 0);
 }
@@ -293,8 +297,6 @@ std::pair<Address, uint64_t> InputStager::stage_halo(Seq seq, const Request& req
 
 void InputStager::stage_for_script(uint32_t ticket, const std::byte* source) {
   const Operation& operation = memory_.entry(last_posted_, ticket).operation;
-  if (group_.runs_engine() && engine::hands_back_to_stage(operation.bytes()))
-    process_.engine().hand_back();
   piece_stager_.stage(last_posted_, ticket, source, staging_route(operation, memory_.local_ranks()),
                       [&] { announce(operation); });
 }

@@ -17,7 +17,7 @@ namespace lc::runtime {
 class InputStager {
  public:
   InputStager(Process& process, const Group& group, shm::SmallExchange& exchange,
-              shm::LocalReducer& reducer, PieceStager::Play play);
+              shm::LocalReducer& reducer, PieceStager::CopyOut copy_out);
 
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.

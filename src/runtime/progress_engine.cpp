@@ -128,8 +128,10 @@ void ProgressEngine::run() {
       lease_given_back_.sleep_unless([&] { return !lease_.allows_nap(now); },
                                      engine::DriverLease::kNap);
     } else if (leased) {
-      lease_given_back_.sleep_unless([&] { return !is_leased(now); },
-                                     lease_.time_to_next_look(now));
+      const bool attended = pieces_are_attended();
+      lease_given_back_.sleep_unless(
+          [&] { return !is_leased(now) || attended != pieces_are_attended(); },
+          attended ? kLongestWork : lease_.time_to_next_look(now));
     }
   }
   try {
@@ -160,7 +162,8 @@ bool ProgressEngine::take_threads_turn(bool may_sleep) {
   return progressed;
 }
 
-bool ProgressEngine::take_turns(Time now, bool is_spared) {
+template <typename Work>
+bool ProgressEngine::drive(Time now, Work work) {
   // The caller's wait may have a limit, so it leaves a quarantine to the engine's own thread.
   if (deps_.watchdog.is_in_quarantine(now)) return false;
   lease_.renew(now);
@@ -173,15 +176,29 @@ bool ProgressEngine::take_turns(Time now, bool is_spared) {
     if (failure_) return run_commands(), false;
     is_driven_ = true;
     if (!is_driver()) driver_ = std::this_thread::get_id();
+    return work();
+  } catch (const std::exception& error) {
+    abort_all(error);
+    return false;
+  }
+}
+
+bool ProgressEngine::take_turns(Time now, bool is_spared) {
+  return drive(now, [&] {
     transport_->defer_io(io_threads_at_work_ > 0);
     const bool progressed = run_turn(now, /*may_sleep=*/false);
     int more = progressed && is_spared && !over_tcp_ ? kMostTurnsInARow : 1;
     while (--more > 0 && run_turn(monotonic_now(), /*may_sleep=*/false)) lease_.extend(now_);
     return post_io() || progressed;
-  } catch (const std::exception& error) {
-    abort_all(error);
-    return false;
-  }
+  });
+}
+
+bool ProgressEngine::send_rows(Time now) {
+  return drive(now, [&] {
+    now_ = now;
+    const bool had_rows = players_.has_unsent() && players_.hand_over(pacer_);
+    return send_envelopes() || had_rows;
+  });
 }
 
 // No more than the cores will soon take, since each keeps its connection from any other use.
@@ -202,7 +219,8 @@ bool ProgressEngine::is_unattended(Time now) const {
 
 // With all cores at long sums or writes, the thread would only get in their way.
 bool ProgressEngine::is_leased(Time now) const {
-  return lease_.is_held(io_threads_at_work_ > 0 ? now - kLongestWork : now);
+  return lease_.is_held(io_threads_at_work_ > 0 || pieces_are_attended() ? now - kLongestWork
+                                                                         : now);
 }
 
 bool ProgressEngine::start_io_threads(const Group& group) {
@@ -252,9 +270,9 @@ void ProgressEngine::hand_back() {
   lease_given_back_.wake();
 }
 
-void ProgressEngine::leave_plays() {
+void ProgressEngine::leave_plays(bool keeps_lease) {
   if (!players_.needs_thread() || lets_plays_wait()) return;
-  hand_back();
+  keeps_lease ? lease_given_back_.wake() : hand_back();
   wake();
 }
 

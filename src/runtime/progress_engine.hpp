@@ -65,6 +65,9 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool take_turn(Time now) override { return take_turns(now, /*is_spared=*/false); }
   // The same. A rank that is spared other work stays for more turns while a card keeps it busy.
   bool take_turns(Time now, bool is_spared);
+  // Only sends what the players have made, for a rank that has more to do before any read.
+  bool send_rows(Time now);
+  bool has_pieces_to_send() const { return pieces_are_attended() && players_.has_unsent(); }
   // One of the reads and writes that turns have left to whichever core is free, if any.
   bool run_io() override { return io_board_.run_next(); }
   // The thread resumes by itself soon after the last such turn. This makes it resume at once.
@@ -72,7 +75,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   // Ends the thread's wait for the network.
   void wake() { deps_.self.wake_engine(); }
   // For a rank that leaves or sleeps. The thread goes on with the plays that need this process.
-  void leave_plays();
+  // With `keeps_lease`, it does so only once that has ended, since the rank may soon be back.
+  void leave_plays(bool keeps_lease = false);
   Players& players() { return players_; }
   // Before a rank of this process posts an operation: see DriverLease.
   void note_call(bool brief);
@@ -118,6 +122,9 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool is_driver() const override { return driver_.load() == std::this_thread::get_id(); }
   bool is_unattended(Time now) const override;
   bool is_leased(Time now) const;
+  bool pieces_are_attended() const { return over_tcp_ && players_.pieces_are_attended(); }
+  template <typename Work>
+  bool drive(Time now, Work work);
   bool post_io();
 
   void submit(Command command);

@@ -36,14 +36,15 @@ BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq ove
   if (index == blocks_.size()) index = first_free(std::less());
   if (index == blocks_.size()) throw Error(LC_ERR_RESOURCE, "too many shared blocks are in use");
   Block& block = blocks_[index];
-  if (block.bytes < size) {
+  const bool is_new = block.bytes < size;
+  if (is_new) {
     block.address = file.take(size);
     block.bytes = size;
     count_ = std::max(count_, index + 1);
   }
   block.borrower = seq;
   block.holders.store(holders);
-  return {index, block.address};
+  return {.block = index, .address = block.address, .lacks_pages = is_new};
 }
 
 }  // namespace lc::shm

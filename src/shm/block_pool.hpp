@@ -17,6 +17,7 @@ class BlockPool {
     uint32_t block;
     Address address;
     Address pool;  // For a result, unless it is from the first: see CommMemory::lend_result.
+    bool lacks_pages = false;
   };
 
   // The size of the block that is lent for so many bytes.

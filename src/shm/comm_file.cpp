@@ -53,11 +53,14 @@ Address CommFile::take(uint64_t bytes) {
   const uint64_t room_bytes = capacity_bytes_ - sizeof(Index);
   if (bytes > room_bytes) throw_full();
   const uint64_t length = round_up(bytes, kPageBytes);
+  const bool aligns = length >= kHugePageBytes && capacity_bytes_ == kLargestFileBytes;
   uint64_t taken = index().taken_bytes.load();
+  uint64_t first = 0;
   do {
-    if (taken + length > room_bytes) throw_full();
-  } while (!index().taken_bytes.compare_exchange_weak(taken, taken + length));
-  return {Address::kBlocks, 0, sizeof(Index) + taken};
+    first = round_up(sizeof(Index) + taken, aligns ? kHugePageBytes : 1) - sizeof(Index);
+    if (first + length > room_bytes) throw_full();
+  } while (!index().taken_bytes.compare_exchange_weak(taken, first + length));
+  return {Address::kBlocks, 0, sizeof(Index) + first};
 }
 
 uint64_t CommFile::control_offset(uint64_t bytes) {

@@ -39,7 +39,7 @@ class CommFile {
   ~CommFile();
 
   uint64_t capacity_bytes() const { return capacity_bytes_; }
-  // Zeros that nobody else has been given. Starts on a page.
+  // Zeros that nobody else has been given. Starts on a page, and a long range on a huge one.
   Address take(uint64_t bytes);
   // The same for all who ask in this generation, and for the same size.
   uint64_t control_offset(uint64_t bytes);

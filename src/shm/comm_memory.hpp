@@ -56,6 +56,7 @@ struct SharedHeader {
   std::atomic<Seq> frames_through;  // Up to here, no script sends datagrams.
   std::atomic<Address> halo_area;   // Of all teams' bundles. Zero until a rank needs it.
   std::atomic<Address> slot_area;   // Likewise: see slots/area.hpp.
+  std::atomic<Address> probe_area;  // Likewise: see runtime/scripts/cache_probes.hpp.
   // By engine: zero, or a baseline's oldest operation whose payloads may have to be sent again.
   alignas(
       kCacheLineBytes) std::array<std::atomic<Seq>, protocol::kMostEngines> oldest_unacknowledged;
@@ -285,6 +286,9 @@ class CommMemory {
   void map_pages(Address address, uint64_t bytes, Nearby nearby = Nearby::kUnused) {
     if (address.area != Address::kControl && local_ranks() >= kLeastMappingRanks)
       region_of(address).map_pages(address.offset, bytes, nearby);
+  }
+  void use_huge_pages(const BlockPool::Loan& loan, uint64_t bytes) {
+    if (loan.lacks_pages) blocks_.use_huge_pages(loan.address.offset, bytes);
   }
   // Of a block. It does not fail for lack of address space.
   void read(Address block, std::span<std::byte> out);

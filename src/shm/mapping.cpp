@@ -74,6 +74,18 @@ Mapping::Mapping(int fd, uint64_t offset, uint64_t bytes, Access access) {
   bytes_ = {map_shared(nullptr, fd, offset - lead, lead + bytes, access) + lead, bytes};
 }
 
+// The kernel would align it only if all shared memory were meant to have huge pages.
+Mapping Mapping::closed(int fd, uint64_t offset, uint64_t bytes) {
+  if (address_space_limit_bytes() != kUnlimited) return {fd, offset, bytes, Access::kNone};
+  Mapping mapping(fd, offset, bytes + kHugePageBytes, Access::kNone);
+  const uint64_t lead = -reinterpret_cast<uintptr_t>(mapping.data()) % kHugePageBytes;
+  std::byte* const first = map_shared(mapping.data() + lead, fd, offset, bytes, Access::kNone);
+  if (lead > 0) ::munmap(mapping.data(), lead);
+  ::munmap(first + bytes, kHugePageBytes - lead);
+  mapping.bytes_ = {first, bytes};
+  return mapping;
+}
+
 // Not by mprotect, which a policy may forbid to grant access.
 void Mapping::open(uint64_t first, uint64_t end, int fd, uint64_t offset, Access access) const {
   map_shared(data() + first, fd, offset + first, end - first, access);

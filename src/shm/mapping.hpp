@@ -7,6 +7,7 @@
 namespace lc::shm {
 
 inline constexpr uint64_t kPageBytes = 4 * kKiB;
+inline constexpr uint64_t kHugePageBytes = 2 * kMiB;
 
 // The whole pages of the system's size in which `bytes` lie.
 std::span<std::byte> pages_of(ByteView bytes);
@@ -23,6 +24,8 @@ class Mapping {
   Mapping() = default;
   // `offset` need not be that of a page.
   Mapping(int fd, uint64_t offset, uint64_t bytes, Access access = Access::kReadWrite);
+  // Without any access. It starts on a huge page unless address space is limited.
+  static Mapping closed(int fd, uint64_t offset, uint64_t bytes);
   // Zeros that are shared with nobody. Empty if there is no room.
   static Mapping anonymous(uint64_t bytes);
   Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}

@@ -24,6 +24,7 @@ constexpr uint64_t kOpeningBytes = 16 * kMiB;
 // A system call costs about as much as a fault.
 constexpr uint64_t kLeastMappedBytes = 2 * kPageBytes;
 constexpr int kPopulateRead = 22;  // Older headers lack MADV_POPULATE_READ.
+constexpr int kCollapse = 25;      // And MADV_COLLAPSE, of Linux 6.1.
 }  // namespace
 
 Fd create_shared_file(const char* name) {
@@ -54,7 +55,7 @@ const Region::Window* Region::map(uint64_t offset, uint64_t bytes) {
   if (window == windows_.end()) {
     const uint64_t first = offset - offset % window_bytes();
     const uint64_t length = round_up(offset + bytes + 1 - first, window_bytes()) + kOverlapBytes;
-    windows_.emplace_front(first, Mapping(fd_, first, length, Mapping::Access::kNone));
+    windows_.emplace_front(first, Mapping::closed(fd_, first, length));
     window = windows_.begin();
   }
   const uint64_t wanted_bytes = std::min(
@@ -85,6 +86,17 @@ void Region::map_pages(uint64_t offset, uint64_t bytes, Nearby nearby) {
     mapped.fetch_or(parts, std::memory_order_relaxed);
     // Pages of a shared file that are mapped for reading can be written without another fault.
     ::madvise(window.mapping.data() + (at - window.offset), length, kPopulateRead);
+  }
+}
+
+// Unlike MADV_HUGEPAGE, this needs no setting of the system's, but one small page must be there.
+void Region::use_huge_pages(uint64_t offset, uint64_t bytes) {
+  if (address_space_limit_bytes() != kUnlimited) return;
+  for (uint64_t first = round_up(offset, kHugePageBytes); first + kHugePageBytes <= offset + bytes;
+       first += kHugePageBytes) {
+    std::byte* const page = at(first, kHugePageBytes).data();
+    ::madvise(page, kPageBytes, kPopulateRead);
+    if (::madvise(page, kHugePageBytes, kCollapse) != 0 && errno != EAGAIN) return;
   }
 }
 

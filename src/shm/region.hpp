@@ -41,6 +41,9 @@ class Region {
   // fault each. This maps the pages of payloads, and those `nearby`, unless it has done so before.
   // It also makes them exist. Only time is lost if the system declines.
   void map_pages(uint64_t offset, uint64_t bytes, Nearby nearby);
+  // Puts a huge page wherever one fits within these bytes. Only time is lost if the system
+  // declines.
+  void use_huge_pages(uint64_t offset, uint64_t bytes);
   // Copies without a mapping, and so needs no address space.
   void read(uint64_t offset, std::span<std::byte> out) const;
   // Gives the whole pages among these bytes back to the system. All read as zeros afterwards.

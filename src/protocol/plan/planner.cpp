@@ -37,17 +37,21 @@ uint64_t network_pieces(uint64_t bytes, uint32_t row, const Tuning& tuning) {
 }
 
 // A script's ranks each take their own pieces from socket to sum to socket. So every node gets a
-// piece, even of a short vector, and then every rank, and only then do pieces grow.
-uint64_t scripted_pieces(const Operation& operation, const Layout& layout) {
+// piece, even of a short vector, and then every rank, and only then do pieces grow, as far as
+// the link likes.
+uint64_t scripted_pieces(const Operation& operation, const Layout& layout, Shape shape) {
   constexpr uint64_t kLeastBytesOfNode = 2 * kKiB;
   constexpr uint64_t kLeastBytesOfRank = 32 * kKiB;
   constexpr uint64_t kMostBytes = 128 * kKiB;
+  const uint64_t most_bytes =
+      shape.piece_kib == 0 ? kMostBytes
+                           : std::clamp(shape.piece_kib * kKiB, kLeastBytesOfRank, kMostBytes);
   const uint64_t bytes = operation.bytes();
   const uint64_t row = operation.plan.row_nodes;
   const uint64_t all = row * layout.fewest_ranks();
   if (bytes < row * kLeastBytesOfNode) return ceil_div(bytes, kLeastBytesOfNode);
   if (bytes < all * kLeastBytesOfRank) return round_up(ceil_div(bytes, kLeastBytesOfRank), row);
-  return round_up(ceil_div(bytes, kMostBytes), all);
+  return round_up(ceil_div(bytes, most_bytes), all);
 }
 
 // One core sends for a node in any case, but all can fold and sum.
@@ -206,12 +210,12 @@ Operation plan_operation(const Call& call, uint64_t first, const Layout& layout,
   if (is_scripted && call.kind == Kind::kAllreduce && !operation.is_butterfly() &&
       may_step_out(layout, tuning))
     plan.straggler = Plan::kAnyStraggler;
-  const uint64_t pieces = operation.is_butterfly() && is_scripted
-                              ? scripted_butterfly_pieces(operation, layout)
-                          : operation.is_butterfly() ? butterfly_pieces(operation, layout, start)
-                          : is_scripted && tuning.over_sockets && !tuning.piece_forced
-                              ? scripted_pieces(operation, layout)
-                              : pieces_of(operation, layout, tuning, algorithm.routing_of(call));
+  const uint64_t pieces =
+      operation.is_butterfly() && is_scripted ? scripted_butterfly_pieces(operation, layout)
+      : operation.is_butterfly()              ? butterfly_pieces(operation, layout, start)
+      : is_scripted && tuning.over_sockets && !tuning.piece_forced && layout.node_count() > 1
+          ? scripted_pieces(operation, layout, shape)
+          : pieces_of(operation, layout, tuning, algorithm.routing_of(call));
   const uint64_t elements = ceil_div(operation.count, std::min<uint64_t>(pieces, kMaxPieces));
   plan.piece_elements =
       round_up(elements, elements > 8 * kLargePieceUnitElements ? kLargePieceUnitElements

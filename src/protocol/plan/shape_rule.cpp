@@ -98,6 +98,13 @@ double ideal_piece_bytes(uint64_t call_bytes, const Conditions& conditions, bool
   return std::clamp<double>(bytes, least, over_sockets ? kLargestPieceBytes : kPieceBytesOnCard);
 }
 
+// So slow that the cores idle, however short the pieces are. Until a call has been timed, it is
+// not.
+bool link_is_slow(uint64_t call_bytes, const Conditions& conditions) {
+  constexpr double kBytesPerNanosecond = 0.15;
+  return kPasses * call_bytes < kBytesPerNanosecond * conditions.exposed.count();
+}
+
 double bounded_in_tunnel(double piece_bytes, uint64_t call_bytes, const Conditions& conditions,
                          uint32_t node_count) {
   // Every rank handles every piece. If many do so on the cores that also carry the packets, calls
@@ -161,6 +168,8 @@ Shape choose_shape(uint64_t call_bytes, const Conditions& conditions, Shape curr
   const bool tunnelled = tuning.over_sockets && in_tunnel(conditions.round_trip);
   double ideal_bytes = ideal_piece_bytes(call_bytes, conditions, tuning.over_sockets, node_count);
   if (tunnelled) ideal_bytes = bounded_in_tunnel(ideal_bytes, call_bytes, conditions, node_count);
+  if (tuning.scripted.long_sums && !tunnelled && !link_is_slow(call_bytes, conditions))
+    ideal_bytes = kLargestPieceBytes;
   Shape shape{piece_kib_for(ideal_bytes, current.piece_kib)};
   const uint64_t pieces =
       call_bytes /

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "runtime/group.hpp"
+#include "runtime/scripts/cache_probes.hpp"
 #include "script/staging.hpp"
 #include "shm/folds.hpp"
 
@@ -12,26 +13,34 @@ namespace lc::runtime {
 
 class PieceStager {
  public:
-  // Takes a turn of the process's players, and returns whether anything happened. It cannot throw.
-  using Play = std::function<bool(Time)>;
+  // Copies a piece of a result to the rank's output, and returns whether one was there.
+  using CopyOut = std::function<bool()>;
 
-  PieceStager(const Group& group, Play play);
+  PieceStager(Process& process, const Group& group, CopyOut copy_out);
 
   // Before the rank draws its ticket, since it may throw. Operations up to `over` have committed.
   void prepare(Seq seq, const protocol::Operation& operation, bool is_private, Seq over);
   // Before the entry is published.
-  void describe_input(shm::Entry& entry, bool is_private, Time now) const;
+  void describe_input(Seq seq, shm::Entry& entry, bool is_private, Time now) const;
   // `announce` wakes those who may have work after a step. If this throws, nobody can succeed.
   void stage(Seq seq, uint32_t ticket, const std::byte* input, CachePath cache_path,
              const std::function<void()>& announce);
 
  private:
-  script::Neighbours neighbours_for(const protocol::Operation& operation) const;
+  bool suits_groups(const protocol::Operation& operation) const;
+  script::Neighbours known_neighbours() const;
+  void copy_piece(const shm::Entry& entry, uint32_t piece, const script::Staging::Step& step,
+                  const std::byte* input, CachePath cache_path);
+  bool copy_out_beside_ring(const protocol::Operation& operation);
 
+  Process& process_;
   const Group& group_;
   shm::CommMemory& memory_;
-  Play play_;
-  shm::Address ring_{};  // Of the latest operation, if it has one.
+  CopyOut copy_out_;
+  CacheProbes probes_;
+  // These two are of the latest operation.
+  bool has_probed_ = false;
+  shm::Address ring_{};  // If it has one.
   std::unique_ptr<shm::BlockPool> rings_;
   shm::RowSums sums_;
   shm::Rooms rooms_;

@@ -46,6 +46,8 @@ class Players {
   bool has_unsent() const { return frames_.has_unsent(); }
   // For a thread of the rank, when it begins and ceases to take turns.
   void note_waiting(bool waits) { waiting_ += waits ? 1 : -1; }
+  // Whether the rank stays with a long operation, however long its next turn is in coming.
+  bool pieces_are_attended() const { return has_pieces_.load() && waiting_.load() > 0; }
   // Whether something would stand still without the engine's thread.
   bool needs_thread() const { return has_unsent() || (is_needed_.load() && waiting_.load() == 0); }
   // Whether the calling thread has put off all that is in flight: see Exchanges::PutOff.
