@@ -187,6 +187,7 @@ Each page has the method and the ranges. Real figures are of three runs or more,
 | All-to-alls in MPI's time, or half for uneven blocks | 0.48 to 1.6, and 0.38 to 0.76 | the same |
 | Python in mpi4py's time | Missed in four cases of six, rough | [Python](python.md) |
 | Twenty idle communicators in a tenth more memory than one | Met for their buffers, but a quarter more in all | |
+| 8,192 real ranks within twice their limit, and started in 5 s | Five times, and **twice as slow as at b09776ae;** 4.4 and 8.4 s. Single runs. | [real time](where-the-time-goes.md#the-third-answer) |
 | Every error within 2 s on 256 small machines | Up to 4% are late | [faults](faults-on-machines-that-stall.md) |
 | Two silent hosts replaced as quickly as one | Only if the job has a checkpoint | [stalls](machines-that-stall.md) |
 | `src/` in 68,000 lines, and CI in 25 minutes | 82,000, and about 37 | |
@@ -200,6 +201,6 @@ The three deadline tests above are mended: [the exit](bugs/exiting-rank-gets-a-p
 - **Not traced:** `torch.MendedCallbacks` and `mpi.CurrentMpichErrors` each failed once in a CI run of 90f1765d, whose log did not keep their output. Twelve and five runs under load passed, as did 96 of the former's jobs under random pauses. CI now repeats a failure's output at its end.
 - **Less strict than they were,** by an independent reader: `takes_test` credits one process's engine with the ranks' bytes; the pause test lost the halo's 24 seeds of its own; `rig_test` no longer counts halos exactly; checkpoints and block calls each lost a layout;
   `poster_test` no longer waits ten times its patience; `crowded_test` allows 1,450 ms for 1,100, and `courier_test` 70 ms more.
-- **No second reader:** the new count of engines in `runtime.fallback_to_tcp`. It fails with `LATECOMER_ENGINES=3`, as it should.
+- **No second reader:** the new count of engines in `runtime.fallback_to_tcp`. It fails with `LATECOMER_ENGINES=3`, as it should. Nor has the planted bug of two openers, which had left an `if` without its body and so hung its jobs.
 - **Nobody else has tried to break** the crates, the several readers, Python's compiled calls, the trimming of idle memory, or the mends of the tester's seven finds. The tester had 90f1765d.
 - **A lead, by reading only:** `Arena::trim` may discard pages that a verbs card has registered.

@@ -108,3 +108,19 @@ Three quarters of the time is waiting, so the machines must coordinate different
 
 Halos now go from rank to rank, so every process has an engine's thread and connections of its own. Several ranks read a short call's datagrams, and a start sends a quarter of the bytes. None of that has run on 8,192 ranks.
 Does the job still start and hold together, and how long does the start take? Is the step slower than with b09776ae, on the same machines? We expect a start of 6 s, and a step that is a tenth slower, for the threads that wake.
+
+## The third answer
+
+**The job holds together, but the step has become twice as slow: 2.6 s against 1.4, for a limit of 0.5.** The guess of a tenth was far out. This is our regression, on the default path, wherever 32 ranks share a core.
+The limit is 60 ms of compute and the slowest machine's swap of 439 ms. One run each of 6 steps after 2 of warm-up, in this order, on the same 256 machines, with the default timeout and no wrong result. "Now" is 53826e07 with three mends, which the records call 2fe40095.
+
+| ms | Mean step | Slowest | Computed: half, 90%, last | Halo | Vector | Cores, %: user, kernel, host, idle | The ranks' processor time, median machine | Start, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| now | 2,622 | 3,750 | 103, 178, 767 | 1,061, 1,074, 1,472 | 2,733, 2,758, 3,144 | 11, 19, 8, 63 | 299 | 8.4 |
+| b09776ae | 1,356 | 2,018 | 70, 123, 361 | 684, 699, 865 | 1,380, 1,407, 1,623 | 12, 20, 7, 60 | 143 | 8.0 |
+| now, with long scripts | 2,094 | 3,467 | 101, 155, 830 | 1,343, 1,402, 1,654 | 2,235, 2,255, 2,651 | 14, 22, 8, 56 | 347 | 4.4 |
+
+No time went to disks. The idle time was spent awaiting the halo (19 of the 63 points) and the vector (43). The last were again the same few machines, which were busy for 0.8 to 1.3 s of a step and lost as much to their hosts. They sent no more than the others.
+
+**The ranks use twice the processor time,** and the slow machines set the pace. We did not trace it. The first suspect is the halo of c00de6df: each process now has a thread and connections of its own, and the threads wake 336 times a second on an idle node.
+The second is the several readers of d18d0bb9. The first run of a set may also be slower, as its start was. Trace it on one machine, with 32 ranks to a core. The machines were held for 7 minutes, or 30 core-hours.

@@ -31,7 +31,7 @@ BUGS = {
         "  ? memory_.slot(seq - 1).result + memory_.entry(seq - 1, 0).operation.bytes() : slot.result_loan.address;"),
     "a result's block is lent again before every rank has copied it": (
         WRONG_VECTOR, "runtime/input_stager.cpp", "bytes, seq, over_for_all(), shared", "bytes, seq, over_for_engine(), shared"),
-    "two openers lend blocks at once": (WRONG_VECTOR, "runtime/input_stager.cpp", "await_earlier_openers(seq);", ""),
+    "two openers lend blocks at once": (WRONG_VECTOR, "runtime/input_stager.cpp", "await_earlier_openers(seq);", "{}"),
     "an entry is published before its input is named": (
         WRONG_VALUE, "runtime/input_stager.cpp", "entry.input = input;", "entry.seq.store(seq); entry.input = input;"),
     "an outbox is lent again before its peers have read it": (
