@@ -65,11 +65,10 @@ struct Settings {
   // to gain time. Empty because each was kept for a gain, mostly modelled (docs/algorithms.md). Set
   // it to measure one, or to rule one out as the cause of a fault. See journal/what-pays.md.
   std::string disable;
-  // LATECOMER_SCRIPTS: what else is played from scripts, as short calls between nodes always are.
-  // Set it only to work on these. `long` takes a tenth off the modelled step, but is off because it
-  // only draws level over TCP, loses in place and for wide data, and loses over libfabric
-  // (journal/long-sums-sending-while-staging.md, journal/slot-carrier.md). `late` lets a late node
-  // step out over TCP too, which has shown no gain (journal/long-sums-slowest-rank.md).
+  // LATECOMER_SCRIPTS: what else is played from scripts. Set it only to work on these. `long` takes
+  // an eighth off the modelled step, but is off: real runs are level over TCP, and slower in place
+  // or over libfabric (journal/long-sums-sending-while-staging.md, journal/slot-carrier.md). `late`
+  // lets a late node step out over TCP too, and showed no gain (journal/long-sums-slowest-rank.md).
   std::string scripts;
   // LATECOMER_PATHS: where to record the path of every piece, which a report then shows. Off
   // because it writes a line for every message. Neither gain nor cost was measured, and it has no
