@@ -65,6 +65,7 @@ struct Settings {
   // to gain time. Empty because each was kept for a gain, mostly modelled (docs/algorithms.md). Set
   // it to measure one, or to rule one out as the cause of a fault. See journal/what-pays.md.
   std::string disable;
+  // Short calls between nodes, and halos, are always played from scripts.
   // LATECOMER_SCRIPTS: what else is played from scripts. Set it only to work on these. `long` takes
   // an eighth off the modelled step, but is off: real runs are level over TCP, and slower in place
   // or over libfabric (journal/long-sums-sending-while-staging.md, journal/slot-carrier.md). `late`
