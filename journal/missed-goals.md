@@ -204,3 +204,7 @@ The three deadline tests above are mended: [the exit](bugs/exiting-rank-gets-a-p
 - **No second reader:** the new count of engines in `runtime.fallback_to_tcp`. It fails with `LATECOMER_ENGINES=3`, as it should. Nor has the planted bug of two openers, which had left an `if` without its body and so hung its jobs.
 - **Nobody else has tried to break** the crates, the several readers, Python's compiled calls, the trimming of idle memory, or the mends of the tester's seven finds. The tester had 90f1765d.
 - **A lead, by reading only:** `Arena::trim` may discard pages that a verbs card has registered.
+
+A whole CI of a200d160 found two more. The fuzzer showed that a flag in a rejoin's message could be any byte, where each message must have one encoding. The decoder now refuses all but 0 and 1.
+And `runtime.straggler_claims` failed under ThreadSanitizer, as it had before under load. A node claims only if it is late by three quarters of the call's time, and we infer that calls there took over 67 ms.
+On four busy cores it failed one run of two with its 50 ms of lateness, and none of two with 250. It now has 250 under that sanitizer alone, with the same assertions. Nobody else has read either change.

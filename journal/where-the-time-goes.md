@@ -111,7 +111,7 @@ Does the job still start and hold together, and how long does the start take? Is
 
 ## The third answer
 
-**The job holds together, but the step has become twice as slow: 2.6 s against 1.4, for a limit of 0.5.** The guess of a tenth was far out. This is our regression, on the default path, wherever 32 ranks share a core.
+**The job holds together, but the step has become twice as slow: 2.6 s against 1.4, for a limit of 0.5.** The guess of a tenth was far out. This is our regression, on the default path.
 The limit is 60 ms of compute and the slowest machine's swap of 439 ms. One run each of 6 steps after 2 of warm-up, in this order, on the same 256 machines, with the default timeout and no wrong result. "Now" is 53826e07 with three mends, which the records call 2fe40095.
 
 | ms | Mean step | Slowest | Computed: half, 90%, last | Halo | Vector | Cores, %: user, kernel, host, idle | The ranks' processor time, median machine | Start, s |
@@ -123,4 +123,15 @@ The limit is 60 ms of compute and the slowest machine's swap of 439 ms. One run 
 No time went to disks. The idle time was spent awaiting the halo (19 of the 63 points) and the vector (43). The last were again the same few machines, which were busy for 0.8 to 1.3 s of a step and lost as much to their hosts. They sent no more than the others.
 
 **The ranks use twice the processor time,** and the slow machines set the pace. We did not trace it. The first suspect is the halo of c00de6df: each process now has a thread and connections of its own, and the threads wake 336 times a second on an idle node.
-The second is the several readers of d18d0bb9. The first run of a set may also be slower, as its start was. Trace it on one machine, with 32 ranks to a core. The machines were held for 7 minutes, or 30 core-hours.
+The second is the several readers of d18d0bb9. The first run of a set may also be slower, as its start was. The machines were held for 7 minutes, or 30 core-hours.
+
+**One machine does not show it.** 90f3ae10 and a200d160 ran in turn, three times, on an idle machine of 32 cores, with one rank late, private buffers, emulated nodes and no wrong result. Mean exposed ms, as the median run and the range:
+
+| | 90f3ae10 | a200d160 |
+|---|--:|--:|
+| 32 ranks on 1 node | 6.1 (6.0 to 6.1) | 6.1 (6.1 to 6.5) |
+| on 4 | 9.6 (9.4 to 9.8) | 9.6 (9.0 to 10.2) |
+| on 16 | 14.8 (14.7 to 15.5) | 15.0 (14.7 to 15.7) |
+| 512 ranks on 16 nodes and 16 cores | 71 (62 to 74) | 70 (67 to 79) |
+
+So the default step is no quicker than the release's, and the loss on many machines needs their costly wake-ups, or their number.

@@ -64,7 +64,9 @@ void get_field(WireReader& reader, T& field) {
     if (!decoded) return reader.fail();
     field = std::move(*decoded);
   } else if constexpr (std::is_same_v<T, bool>) {
-    field = reader.get<uint8_t>() != 0;
+    const auto byte = reader.get<uint8_t>();
+    if (byte > 1) return reader.fail();
+    field = byte != 0;
   } else if constexpr (!List<T>) {
     reader.get_into(field);
   } else if constexpr (sizeof(typename T::value_type) == 1) {

@@ -17,6 +17,12 @@ constexpr int kSteps = 40;
 // A step has a small sum and then a vector, and the first operation is lc_init's barrier.
 constexpr int kOperationsInAStep = 2;
 constexpr int kFirstVector = 3;
+// A node becomes the straggler only if it is late by about as long as the call then takes.
+#ifdef __SANITIZE_THREAD__
+constexpr auto kLateness = 250ms;
+#else
+constexpr auto kLateness = 50ms;
+#endif
 
 enum Buffers { kPrivate, kPrivateInPlace, kLibraryInPlace, kSharedResult, kKindsOfBuffers };
 
@@ -36,7 +42,7 @@ class Straggler : public Job, public ::testing::WithParamInterface</*local=*/boo
     for (size_t i = 0; i < kCount; ++i) in[i] = value_of(rank, i + step);
     const auto expected = tabulate(kCount, [&](size_t i) { return sum_of(size, i + step); });
     double energy = value_of(rank, step);
-    if (rank == late_rank(step)) std::this_thread::sleep_for(50ms);
+    if (rank == late_rank(step)) std::this_thread::sleep_for(kLateness);
 
     latecomer::Request small = traced.iallreduce({&energy, 1}, std::span(&energy, 1));
     const auto check = [&](std::span<const double> total) {
