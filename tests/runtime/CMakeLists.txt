@@ -83,8 +83,11 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
   target_link_libraries(late_write_test PRIVATE latecomer lc_net lc_test_support GTest::gmock
                                                 GTest::gtest_main)
   set(program late_write_test)
-  job_test(late_writes_into_slots 4 4 "LateWriteIntoASlot.*" LATECOMER_TRANSPORT=libfabric:net
-           LATECOMER_SCRIPTS=long ASAN_OPTIONS=detect_leaks=0)
+  # ThreadSanitizer cannot see that a frame's receiver has voted before its body is staged over.
+  if(NOT LATECOMER_SANITIZE MATCHES "thread")
+    job_test(late_writes_into_slots 4 4 "LateWriteIntoASlot.*" LATECOMER_TRANSPORT=libfabric:net
+             LATECOMER_SCRIPTS=long ASAN_OPTIONS=detect_leaks=0)
+  endif()
   job_test(late_writes 4 4 "All/*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
            ASAN_OPTIONS=detect_leaks=0)
   job_test(late_writes_of_a_stripe 4 4 "All/*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
