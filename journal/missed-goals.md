@@ -212,3 +212,8 @@ On four busy cores it failed one run of two with its 50 ms of lateness, and none
 In that run ThreadSanitizer also reported a race in the new `runtime.late_writes_into_slots`, which sets `LATECOMER_SCRIPTS=long`: the engine's thread had sent a staged piece over libfabric, and the rank staged a later input there.
 We read that as ordered through the receiver's vote, which the sanitizer cannot see. No value was wrong, and eight more runs showed nothing, so no annotation could be checked.
 **That test is now left out under ThreadSanitizer, and a real race is not ruled out.** Settle it before long scripts become the default.
+
+- **No whole CI has passed on the commit that holds these last changes.** The run of a200d160 passed every stage but the pool, where the three tests above failed.
+- **Deleted tests.** Of those that left `tests/open` and `tests/launch` since 90f3ae10, a second reader saw only the last three commits' worth. b08c2d51 deleted the test of the cut recording, whose bug is still open. The test of a commit that is cut off still has no replacement.
+- **The promises' text** was compared with that of 90f1765d, and not with 90f3ae10's.
+- **Not run:** the independent check of the promises, the soak, most of the lists of cases, a tuned Open MPI or 90f3ae10 on many machines, timings of real programs and PyTorch, and a newcomer's trial of the manual.
