@@ -135,3 +135,8 @@ The second is the several readers of d18d0bb9. The first run of a set may also b
 | 512 ranks on 16 nodes and 16 cores | 71 (62 to 74) | 70 (67 to 79) |
 
 So the default step is no quicker than the release's, and the loss on many machines needs their costly wake-ups, or their number.
+
+## The fourth question, written before the run
+
+Was the doubling ours, or the order of three single runs? One machine cannot say, as it does not show the loss. So dd2af8ce, b09776ae, 90f3ae10 and a tuned Open MPI run in turn, three times, on 256 such machines, the fewest that carry 8,192 ranks.
+We expect dd2af8ce to be a third slower than b09776ae and level with 90f3ae10, and Open MPI to take twice our time, since all 32 ranks of a machine poll its one core and send through its tunnel.
