@@ -209,7 +209,6 @@ void Session::stop() {
   CallCounts* counts = Process::instance().call_counts();
   if (counts && !LossAlarm::instance().has_sounded()) print_summary(*counts, transport);
   wait_outside_the_launcher(own_comm_);
-  LC_REAL(Comm_free)(&own_comm_);
 }
 
 void Session::print_summary(CallCounts& counts, const std::string& transport) {

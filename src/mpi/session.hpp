@@ -45,7 +45,8 @@ class Session {
   static inline Session* running = nullptr;
 
   Duration deadline_{0};
-  // Carries only letters, so a probe of it for another tag always polls.
+  // Carries only letters, so a probe of it for another tag always polls. It is never freed: a
+  // meeting that was given up leaves letters unread, and MPICH 5 then makes the free an error.
   MPI_Comm own_comm_ = MPI_COMM_NULL;
   std::optional<Mailbox> mailbox_;
   std::shared_ptr<CommPool> pool_;

@@ -293,6 +293,20 @@ static int save_after_an_error(int rank, const char* call) {
   return MPI_Finalize();
 }
 
+/* Nobody stops. Rank 1 never comes to a sum, so it never reads what rank 0 has sent it for that. */
+static int finalize_after_a_skipped_sum(int rank) {
+  double value = 0;
+  MPI_Comm_set_errhandler(side, MPI_ERRORS_RETURN);
+  if (rank == 0) {
+    if (MPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_DOUBLE, MPI_SUM, side) != MPI_SUCCESS)
+      puts("gave up");
+    MPI_Send(&value, 1, MPI_DOUBLE, 1, 0, MPI_COMM_WORLD);
+  } else {
+    MPI_Recv(&value, 1, MPI_DOUBLE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  }
+  return MPI_Finalize();
+}
+
 int main(int argc, char** argv) {
   int rank, level;
   if (strstr(argv[2], "threads")) {
@@ -314,6 +328,7 @@ int main(int argc, char** argv) {
   MPI_Barrier(MPI_COMM_WORLD);
   reports_fences = 1;
   if (strstr(call, "save_after")) return save_after_an_error(rank, call);
+  if (!strcmp(call, "skipped_first_sum")) return finalize_after_a_skipped_sum(rank);
   double values[2] = {0};
   if (strstr(call, "after_a_mismatch"))
     MPI_Allreduce(MPI_IN_PLACE, values, 1 + !rank, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);

@@ -161,6 +161,11 @@ class Errors(FrozenJob):
             self.assertIn("saved", self.output_of(finished))
             self.assertIn("counted over all 2 ranks", finished.stderr)
 
+    def test_a_job_finalizes_though_a_rank_has_skipped_the_sum_that_sets_a_communicator_up(self):
+        finished = run(LAUNCH, self.mpi, 2, 2, "LATECOMER_DEADLINE=2s", BIN.parent / "tests" / f"blocked_{self.mpi}",
+                       "fatal", "skipped_first_sum", -1)
+        self.assertIn("gave up", self.output_of(finished))
+
     def test_loops_over_a_probe_or_a_test_beside_a_sum_return_the_error(self):
         stopped_at = self.freeze(3, 3, "return", "testall,iprobe", [2])
         for _, found in self.await_lines(r"returned \d (\S+) (.*)", 2):
