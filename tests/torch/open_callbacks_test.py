@@ -38,14 +38,45 @@ class CallbacksTest(ProgramTest):
 
 
 class MendedCallbacks(CallbacksTest):
-    def test_a_slow_callback_on_another_thread_is_not_passed(self):
-        self.promise_no_wrong_sum("""
+    def beside_a_slow_callback(self, delay):
+        return f"""
             has_started = threading.Event()
-            first = add(lambda: has_started.set() or rank and (time.sleep(0.1), total(1)))
-            threading.Thread(target=first[0].set_result, args=[None], daemon=True).start()
+            first = add(lambda: has_started.set() or rank and ({delay}, total(1)))
+            (thread := threading.Thread(target=first[0].set_result, args=[None])).start()
             (has_started if rank else first[1]).wait()
             cause, future = add(lambda: total([1, 10][rank]))
-            cause.set_result(None), show(future.wait)""")
+            cause.set_result(None), show(future.wait), thread.join()"""
+
+    def test_a_slow_callback_on_another_thread_is_not_passed(self):
+        self.promise_no_wrong_sum(self.beside_a_slow_callback("time.sleep(0.1)"))
+
+    def test_nor_if_it_loses_its_core_just_before_its_collective_has_a_turn(self):
+        self.promise_no_wrong_sum("""
+            from latecomer.torch._group import Group
+            def slow_origin(group, origin=Group.origin):
+                return origin(group), threading.current_thread() is thread and time.sleep(0.1)
+            Group.origin = lambda group: slow_origin(group)[0]""" + self.beside_a_slow_callback("None"))
+
+    def test_nor_if_its_whole_process_stalls(self):
+        self.promise_no_wrong_sum("""
+            import ctypes
+            def stall():  # A call through PyDLL keeps the GIL.
+                time.sleep(0.05), ctypes.PyDLL(None).usleep(1_100_000), time.sleep(0.05)"""
+                                  + self.beside_a_slow_callback("stall()"))
+
+    def test_nor_if_it_starts_just_as_the_later_one_looks_for_it(self):
+        self.promise_no_wrong_sum("""
+            from latecomer.torch._futures import _Name
+            has_started = threading.Event()
+            first = add(lambda: has_started.set() or rank and (time.sleep(0.1), total(1)))
+            thread = threading.Thread(target=first[0].set_result, args=[None])
+            def start_and_look(name, look=_Name.passes_another):
+                has_started.is_set() or (thread.start(), has_started.wait())
+                return look(name)
+            _Name.passes_another = start_and_look
+            rank or (thread.start(), thread.join())
+            cause, future = add(lambda: total([1, 10][rank]))
+            cause.set_result(None), show(future.wait), thread.join()""")
 
     def test_a_callback_that_fails_after_a_wait_is_noticed(self):
         self.promise_no_wrong_sum("""

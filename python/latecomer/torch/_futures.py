@@ -38,6 +38,7 @@ _plain_get_future = torch.distributed.Work.get_future
 _POLL_S = 0.001
 _LOOK_FOR_DEADLOCK_S = 0.005
 _PATIENCE_S = 1
+_LONGEST_LOOK_S = 0.02  # A stall of the whole process is not held against a callback.
 
 
 def _hash(*parts: object) -> str:
@@ -78,14 +79,22 @@ class _Name:
             name = name._parent
         return False
 
-    def wait_for_earlier(self, gate: Gate) -> None:
-        """One of its function that runs on another thread may be about to issue there, or may issue nothing."""
-        limit_s = time.monotonic() + _PATIENCE_S
-        while self._parent and gate.birth_ns not in self._issued and time.monotonic() < limit_s and any(
-                each.function == self.function and each._count < self._count and not each._has_failed
-                and each._thread != self._thread and gate.birth_ns not in each._issued
-                for each in list(self._parent._unreturned)):
+    def _runs_beside_an_earlier_one(self) -> bool:
+        return bool(self._parent) and any(
+            each.function == self.function and each._count < self._count and not each._has_failed
+            and each._thread != self._thread for each in list(self._parent._unreturned))
+
+    def wait_for_earlier(self, gate: Gate) -> bool:
+        """One of its function that runs on another thread may be about to issue there, or may issue nothing.
+        Only its return tells, since it counts a collective before that has a turn. Returns `passes_another`."""
+        waited_s = 0.0
+        while True:
+            passes = self.passes_another()  # First, or one that starts between the two looks would escape both.
+            if gate.birth_ns in self._issued or waited_s >= _PATIENCE_S or not self._runs_beside_an_earlier_one():
+                return passes
+            before_s = time.monotonic()
             time.sleep(_POLL_S)
+            waited_s += min(time.monotonic() - before_s, _LONGEST_LOOK_S)
 
     def note_start(self) -> None:
         self._thread = threading.get_ident()
@@ -155,15 +164,15 @@ def origin_in_running_callback(gate: Gate) -> tuple[str | None, str, bool, bool]
     """Of a collective that this thread is about to issue there: its label, and the rest as in native/place.hpp."""
     origin = _thread.origin
     is_at_home = origin.gate is gate
-    label = None if is_at_home else _label_away_from_home(origin, gate)
+    passes = origin.gate is None and origin.name.wait_for_earlier(gate)
+    label = None if is_at_home else _label_away_from_home(origin)
     # On another rank, a callback that is older than the group may have failed before there was one to tell.
     return (label, (origin.name_in_group if is_at_home else origin.name).next_place(gate),
-            origin.birth_ns < gate.birth_ns, origin.gate is None and origin.name.passes_another())
+            origin.birth_ns < gate.birth_ns, passes)
 
 
-def _label_away_from_home(origin: _Origin, gate: Gate) -> str:
+def _label_away_from_home(origin: _Origin) -> str:
     if origin.gate is None:
-        origin.name.wait_for_earlier(gate)
         return origin.label
     while origin.is_inline and any(each.gate and each.number < origin.number for each in list(_waiting.values())):
         time.sleep(_POLL_S)
