@@ -249,6 +249,11 @@ static int block_on(int victim, const char* call) {
     return MPI_Reduce(NULL, &one, 1, MPI_DOUBLE, MPI_SUM, MPI_ROOT, bridge);
   if (!strcmp(call, "intercomm_sum") || !strcmp(call, "sum_of_a_pair"))
     return MPI_Reduce(&one, NULL, 1, MPI_DOUBLE, MPI_SUM, 0, bridge);
+  if (!strcmp(call, "nonblocking_sum_of_a_pair")) {
+    MPI_Request sum;
+    MPI_Ireduce(&one, NULL, 1, MPI_DOUBLE, MPI_SUM, 0, bridge, &sum);
+    return MPI_Wait(&sum, &status);
+  }
   if (!strcmp(call, "fence")) return MPI_Win_fence(0, window);
   if (!strcmp(call, "file")) return MPI_File_set_size(file, 8);
   if (!strcmp(call, "checkpoint")) return write_checkpoint(victim);

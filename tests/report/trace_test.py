@@ -5,17 +5,23 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import threading
 import tomllib
 import unittest
 from pathlib import Path
 
-from open_bugs import promise
+from open_bugs import expected_to_fail, promise
 from programs import BIN, LATECOMER, ProgramTest, run
 
 SHIM = BIN.parent / "lib/liblatecomer-openmpi.so"
 LATE_US = 1_000_000
 STORED = Path(__file__).with_name("recordings")
+
+
+def record_on_a_small_disk(folder, blocks, *program):
+    mount = f'mkdir t && mount -t tmpfs -o nr_blocks={blocks} none t && exec "$@"'
+    return run("env", "-C", folder, "LATECOMER_TRACE=t", "unshare", "--mount", "sh", "-c", mount, "sh", *program)
 
 
 class Trace(ProgramTest):
@@ -213,12 +219,29 @@ class CutRecordings(ProgramTest):
 
     @unittest.skipUnless(os.geteuid() == 0, "needs root")
     def test_a_full_disk_gives_an_error_code_without_our_launcher(self):
-        mount = "mkdir t && mount -t tmpfs -o nr_blocks=2 none t && exec $@"
-        job = run("env", "-C", self.scratch, "LATECOMER_TRACE=t", "unshare", "--mount", "sh", "-c", mount, "sh",
-                  BIN / "example-md", "--lattice", 4, "--steps", 300)
+        job = record_on_a_small_disk(self.scratch, 2, BIN / "example-md", "--lattice", 4, "--steps", 300)
         self.assertIn("final state", job.stdout)
         self.assertIn("cut short", job.stderr)
         self.assertEqual(job.returncode, 1)
+
+
+@unittest.skipUnless(os.geteuid() == 0, "needs root")
+class OpenBugs(ProgramTest):
+    def promise_an_error_code(self, *program):
+        job = record_on_a_small_disk(self.scratch, 4, *program)
+        self.assertIn("cut short", job.stderr)
+        promise(job.returncode != 0, "there was only a message")
+
+    @expected_to_fail
+    def test_a_recording_that_is_cut_short_gives_an_error_code_in_python(self):
+        self.promise_an_error_code("env", f"PYTHONPATH={BIN.parent}/python", sys.executable, "-B", "-c",
+                                   "import latecomer\ncomm = latecomer.init()\nfor _ in range(2000): comm.allreduce(1.0)")
+
+    @expected_to_fail
+    @unittest.skipUnless(SHIM.exists(), "needs Open MPI")
+    def test_a_recording_that_is_cut_short_gives_an_error_code_under_the_shim(self):
+        self.promise_an_error_code(Path(__file__).parents[1] / "mpi/launch", "openmpi", 2, 1, f"LD_PRELOAD={SHIM}",
+                                   BIN / "example-mpi-md-loop-openmpi", 0, 0, 300)
 
 
 class StalledDisk(ProgramTest):
