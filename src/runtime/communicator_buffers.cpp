@@ -30,7 +30,9 @@ void Communicator::take_buffers(Request& request) {
 }
 
 bool Communicator::is_left_in_private_memory(const Request& request) const {
-  return request.input_may_go || (!request.blocks && !process_->heap().offset_of(request.input()));
+  const bool outlasts_its_call = !request.blocks || request.may_be_left;
+  return request.input_may_go ||
+         (outlasts_its_call && !process_->heap().offset_of(request.input()));
 }
 
 // Whatever this rank may do next, what it gives is the input that the start was given. The

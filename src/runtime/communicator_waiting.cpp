@@ -41,7 +41,7 @@ void Communicator::run(Request& request) {
 }
 
 void Communicator::run_for(Request& request, Duration patience) {
-  request.blocks = true;
+  request.blocks = request.may_be_left = true;
   request.keeper = keeper_;
   std::unique_lock lock(mutex_);
   enqueue(request);

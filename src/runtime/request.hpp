@@ -48,6 +48,7 @@ struct Request {
   Communicator* comm = nullptr;
   std::weak_ptr<Keeper> keeper;  // Unless it blocks.
   bool blocks = false;           // Its caller waits for it at once.
+  bool may_be_left = false;      // But not for ever: see Communicator::run_for.
   bool held = false;             // It has its place in the order, but may not be posted yet.
   uint64_t number = 0;
   uint64_t next_element = 0;  // The first that no posted operation covers.

@@ -372,6 +372,18 @@ class CtrlC(ProgramTest):
                 "print('sum', request.wait())", "print('sum', comm.allreduce(2))")
             self.assertEqual(output.count("sum 3"), 2, wait)
 
+    def test_a_blocking_call_that_goes_on_sums_no_later_input(self):
+        def output_if_filled_with(value):
+            return self.run_interrupted(
+                "import numpy; comm = latecomer.init(); x = numpy.ones(4_000_000); comm.barrier(); "
+                f"signal.signal(signal.SIGINT, lambda *how: x.fill({value}) or signal.default_int_handler(*how))",
+                "comm.allreduce(x)", "comm.barrier()", "print('sum', comm.allreduce(x)[-1]); comm.barrier()")
+
+        self.assertIn("sum 2.0", output_if_filled_with(1))
+        output = output_if_filled_with(1000)
+        self.assertNotIn("sum 1001", output)
+        self.assertIn("was changed or freed", output)
+
     def test_a_call_that_is_still_preparing_its_input_is_not_replaced_by_the_next(self):
         output = self.run_interrupted(
             "comm = latecomer.init(); Slow = type('Slow', (), {'__array__': lambda *_: time.sleep(60)})",
