@@ -111,7 +111,7 @@ Does the job still start and hold together, and how long does the start take? Is
 
 ## The third answer
 
-**The job holds together, but the step has become twice as slow: 2.6 s against 1.4, for a limit of 0.5.** The guess of a tenth was far out. This is our regression, on the default path.
+**The job holds together, but the step took twice as long: 2.6 s against 1.4, for a limit of 0.5.** We took that for a regression of ours. [It was the order of the runs](#the-fourth-answer).
 The limit is 60 ms of compute and the slowest machine's swap of 439 ms. One run each of 6 steps after 2 of warm-up, in this order, on the same 256 machines, with the default timeout and no wrong result. "Now" is 53826e07 with three mends, which the records call 2fe40095.
 
 | ms | Mean step | Slowest | Computed: half, 90%, last | Halo | Vector | Cores, %: user, kernel, host, idle | The ranks' processor time, median machine | Start, s |
@@ -140,3 +140,31 @@ So the default step is no quicker than the release's, and the loss on many machi
 
 Was the doubling ours, or the order of three single runs? One machine cannot say, as it does not show the loss. So dd2af8ce, b09776ae, 90f3ae10 and a tuned Open MPI run in turn, three times, on 256 such machines, the fewest that carry 8,192 ranks.
 We expect dd2af8ce to be a third slower than b09776ae and level with 90f3ae10, and Open MPI to take twice our time, since all 32 ranks of a machine poll its one core and send through its tunnel.
+
+## The fourth answer
+
+**It was the order. The first run on fresh machines takes twice as long, whichever build it is.** The three builds are level, and Open MPI is much nearer than we guessed.
+
+256 other machines, whose slowest swapped in 628 ms and whose median one in 171. So the limit is 688 ms, or 231 if all were like the median. Runs of 6 steps after 2 of warm-up, without the sampler, row after row and from left to right, with no wrong result ([raw](../benchmarks/results/machines/in-turn-256.jsonl)).
+
+| Mean step, ms (slowest step) | b09776ae | dd2af8ce | 90f3ae10 |
+|---|--:|--:|--:|
+| first round | 1,837 (2,502) | 1,450 (2,815) | 898 (1,012) |
+| second | 961 (1,169) | 931 (1,506) | 1,168 (1,718) |
+| third | 794 (1,038) | 895 (1,298) | 870 (1,112) |
+| The ranks' processor time on a node, s | 1.32 to 1.60 | 1.82 to 2.36 | 1.39 to 1.49 |
+| TCP sockets of the median machine | 107 | 205 | 110 |
+| Start, s | 6.8 to 7.9 | 3.3 to 3.8 | 7.1 to 8.0 |
+
+Why the first runs are slow we did not trace. Memory that the host has yet to give the machine would fit, as would paths that have yet to open.
+What is ours is a third more processor time, twice the sockets, and probably a longer slowest step. The start is twice as quick, and within its aim of 5 s.
+
+Open MPI 4.1 then ran once in each of three settings, for 4 steps, all with large eager messages and a `malloc` that keeps its memory:
+
+| | Mean step, ms | Start, s |
+|---|--:|--:|
+| nonblocking, yielding | 1,079 | 36 |
+| nonblocking, made to sleep | 1,418 | 40 |
+| blocking `han`, unsegmented, made to sleep | 2,288 | 44 |
+
+We had expected twice our time. Where a few slow machines set the pace, both libraries wait for those. The machines were held for 11 minutes, or 49 core-hours.
