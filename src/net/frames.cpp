@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "base/wire.hpp"
 #include "net/auth.hpp"
+#include "net/stale_reads.hpp"
 
 namespace lc::net {
 namespace {
@@ -180,7 +181,7 @@ void FrameQueue::rewind(uint64_t kept_bytes) {
     frame.first_byte = kept_bytes < body.size() && body.size() > kPartBytes ? kept_bytes : 0;
     kept_bytes = 0;
     if (!body.empty() && frame.first_byte == 0 &&
-        digest_of(body_key_, body) != prefix.body_checksum)
+        allowing_stale_reads([&] { return digest_of(body_key_, body); }) != prefix.body_checksum)
       withdraw(prefix, frame.body);
     prefix.in_parts = frame.body.bytes.size() > kPartBytes;
     frame.part_checksums.assign(prefix.in_parts ? parts_in(body.size() - frame.first_byte) : 0,

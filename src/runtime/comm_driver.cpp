@@ -83,7 +83,7 @@ Ref<SharedBlock> CommDriver::place(const Message& message, uint64_t bytes) {
 void CommDriver::handle_withdrawn(JobRank from, Seq seq) {
   const NodeId* sender = node_of_engine_.find(from);
   if (!sender || memory_.ledger().frozen()) return;
-  if (seq <= memory_.ledger().committed()) return;
+  if (seq <= memory_.ledger().promises().acked) return;
   engine_.complain({LC_CAUSE_LOST,
                     {group_->layout().ranks_on(*sender).front()},
                     "its node changed a buffer that was still being sent"});

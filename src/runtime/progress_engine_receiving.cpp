@@ -125,13 +125,14 @@ Landings& ProgressEngine::keeper_of(net::Landing landing) {
   return (*keeper).landings();
 }
 
-// That is harmless once the operation has ended or failed. Otherwise it could never end.
+// That is harmless once the operation has failed, or this node has acknowledged it: the sender may
+// then have committed, and used its memory again. Otherwise the operation could never end.
 void ProgressEngine::on_row_withdrawn(JobRank from, const script::Head& head) {
   const Group* group = find_group(head.comm);
   if (group == nullptr) return;
-  const protocol::Ledger& ledger = group->memory->ledger();
+  const protocol::Ledger::Promises promises = group->memory->ledger().promises();
   const auto sender = std::ranges::find(group->members, from);
-  if (ledger.frozen() || head.seq <= ledger.committed() || sender == group->members.end()) return;
+  if (promises.frozen || head.seq <= promises.acked || sender == group->members.end()) return;
   deps_.watchdog.raise(head.comm, {LC_CAUSE_LOST,
                                    {static_cast<Rank>(sender - group->members.begin())},
                                    "its node changed a buffer that was still being sent"});

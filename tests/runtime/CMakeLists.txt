@@ -78,15 +78,17 @@ if(LATECOMER_HAS_LIBFABRIC IN_LIST net_definitions)
              TSAN_OPTIONS=history_size=7)
   endif()
 
-  add_executable(late_write_test late_write_test.cpp)
+  add_executable(late_write_test late_write_test.cpp second_copy_test.cpp)
   set_target_properties(late_write_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(late_write_test PRIVATE latecomer lc_net lc_test_support GTest::gmock
                                                 GTest::gtest_main)
   set(program late_write_test)
-  # ThreadSanitizer cannot see that a frame's receiver has voted before its body is staged over.
+  # These make stale reads, and no run has shown that net/stale_reads.hpp hides them all.
   if(NOT LATECOMER_SANITIZE MATCHES "thread")
     job_test(late_writes_into_slots 4 4 "LateWriteIntoASlot.*" LATECOMER_TRANSPORT=libfabric:net
              LATECOMER_SCRIPTS=long ASAN_OPTIONS=detect_leaks=0)
+    job_test(second_copies 4 4 "SecondCopy.*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_SCRIPTS=long
+             LATECOMER_TIMEOUT=8 ASAN_OPTIONS=detect_leaks=0)
   endif()
   job_test(late_writes 4 4 "All/*" LATECOMER_TRANSPORT=libfabric:net LATECOMER_PIECE_BYTES=32768
            ASAN_OPTIONS=detect_leaks=0)

@@ -1,11 +1,7 @@
 #include "net/fabric/detour.hpp"
 
+#include "net/stale_reads.hpp"
 #include "net/tcp_transport.hpp"
-
-#ifdef __SANITIZE_THREAD__
-extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
-extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
-#endif
 
 namespace lc::net::fabric {
 namespace {
@@ -14,18 +10,6 @@ namespace {
 constexpr uint32_t kTicksInUse = 100;
 
 Lane lane_of(FrameId id) { return has_body(id) ? Lane::kBulk : Lane::kControl; }
-
-// Its memory may be in use again. That is what the checksum is to find out, and so no race.
-Checksum checksum_of_sent(ByteView body, const Seals& seals) {
-#ifdef __SANITIZE_THREAD__
-  AnnotateIgnoreReadsBegin(__FILE__, __LINE__);
-#endif
-  const Checksum checksum = seals.checksum(body);
-#ifdef __SANITIZE_THREAD__
-  AnnotateIgnoreReadsEnd(__FILE__, __LINE__);
-#endif
-  return checksum;
-}
 
 }  // namespace
 
@@ -61,7 +45,7 @@ void Detour::send_oldest(JobRank to, Outbox& outbox, const Seals& seals) {
   kept->owner = frame.owner;
   const bool is_long = !frame.long_body.empty();
   const std::span<std::byte> bytes = is_long ? frame.long_body : kept->copied;
-  kept->checksum = checksum_of_sent(bytes, seals);
+  kept->checksum = allowing_stale_reads([&] { return seals.checksum(bytes); });
   const Lane lane = lane_of(frame.id);
   if (is_long && kept->checksum != frame.checksum)
     return send_labelled(to, lane, {Kind::kWithdrawn, frame.id}, head, {});

@@ -15,6 +15,7 @@
 #include "net/fabric/operations.hpp"
 #include "net/fabric/wire.hpp"
 #include "net/poller.hpp"
+#include "net/stale_reads.hpp"
 
 namespace lc::net::fabric {
 namespace {
@@ -256,7 +257,8 @@ ssize_t Port::post_write(WriteOperation& operation, Source first, Source second,
   const uint64_t flags =
       (data_of(operation) == DataGoes::kWithIt ? FI_REMOTE_CQ_DATA : 0) |
       (data_of(operation) == DataGoes::kOnceDelivered ? FI_DELIVERY_COMPLETE : 0);
-  return fi_writemsg(domain_.sender(), &message, flags | FI_COMPLETION);
+  return allowing_stale_reads(
+      [&] { return fi_writemsg(domain_.sender(), &message, flags | FI_COMPLETION); });
 }
 
 // False means: try again later.
@@ -312,7 +314,9 @@ bool Port::progress() {
     std::erase_if(unposted_writes_, [&](const SecondWrite& each) { return post_second(each); });
   if (!unsent_data_.empty()) send_unsent_data();
   std::array<fi_cq_data_entry, kCompletionsPerProgress> entries;
-  const ssize_t count = fi_cq_read(domain_.completions(), entries.data(), entries.size());
+  // A software provider goes on with its writes meanwhile.
+  const ssize_t count = allowing_stale_reads(
+      [&] { return fi_cq_read(domain_.completions(), entries.data(), entries.size()); });
   if (count == -FI_EAGAIN || count == 0) return false;
   wakes_since_completion_ = 0;
   if (count == -FI_EAVAIL) {
@@ -375,7 +379,8 @@ bool Port::sleep(Duration timeout, int other_fd) {
       !unposted_writes_.empty() || wakes_since_completion_ >= kMaxWakesWithoutCompletion) {
     timeout = std::min(timeout, kBlindSleep);
   } else {
-    if (fi_trywait(domain_.fabric(), &queue, 1) == -FI_EAGAIN) timeout = Duration::zero();
+    if (allowing_stale_reads([&] { return fi_trywait(domain_.fabric(), &queue, 1); }) == -FI_EAGAIN)
+      timeout = Duration::zero();
     watched[1].fd = domain_.wait_fd();
   }
   const timespec span = to_timespec(timeout);
