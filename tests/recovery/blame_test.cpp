@@ -173,6 +173,19 @@ TEST(Blame, ARackGoesAtOnceThoughNotAllItsLinksAreKept) {
   EXPECT_THAT(roll.blamed(), ElementsAreArray(range(180, 200)));
 }
 
+TEST(Blame, SoDoesOneWhoseLinksAllWeighTheSame) {
+  for (const auto& [nodes, first, end] :
+       {std::array{16U, 8U, 16U}, {12U, 0U, 5U}, {20U, 5U, 13U}}) {
+    Roll roll(nodes);
+    std::vector<NodeId> rest = range(0, nodes);
+    rest.erase(rest.begin() + first, rest.begin() + end);
+    roll.alarm(kCut, first, rest.front());
+    for (const NodeId node : range(first, end)) roll.observe(node, rest, {});
+    for (const NodeId node : rest) roll.observe(node, range(first, end), {});
+    EXPECT_THAT(roll.blamed(), ElementsAreArray(range(2 * first, 2 * end))) << nodes;
+  }
+}
+
 // Data goes through the witnesses, so most of the links that are kept end at one of those.
 TEST(Blame, AWitnessIsNotBlamedForItsManyLinksToARack) {
   for (const uint32_t nodes : {12, 24, 100}) {

@@ -14,10 +14,11 @@ using Standing = BrokenLink::Standing;
 
 constexpr int kStandings = static_cast<int>(Standing::kBeset) + 1;
 
-// A total order, so that merging is commutative.
+// A total order, so that merging is commutative. No two links of a node have the same `from ^ to`,
+// so among equals the nodes take turns, and those that are kept tell of as many as they can.
 bool weighs_more(const BrokenLink& a, const BrokenLink& b) {
-  return std::tie(a.sign, b.standing, b.reporters_total, a.from, a.to) <
-         std::tie(b.sign, a.standing, a.reporters_total, b.from, b.to);
+  return std::tuple(a.sign, b.standing, b.reporters_total, a.from ^ a.to, a.from) <
+         std::tuple(b.sign, a.standing, a.reporters_total, b.from ^ b.to, b.from);
 }
 
 bool ends_at(const BrokenLink& link, NodeId node) { return link.from == node || link.to == node; }
