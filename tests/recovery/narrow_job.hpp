@@ -61,6 +61,7 @@ class NarrowJob {
   }
 
   const Outcome& outcome_at(JobRank rank) const { return processes_[rank].outcomes.at(mix(0)); }
+  Time now() const { return now_; }
   Supervisor& at(JobRank rank) { return processes_[rank].supervisor; }
   Ledger& ledger_of(JobRank rank, size_t comm = 0) {
     return memories_[comm * members_.size() + rank].ledger();

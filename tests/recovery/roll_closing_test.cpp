@@ -40,6 +40,22 @@ TEST(RollClosing, AQuorumThatIsPausedMeanwhileSharesTheirError) {
   for (JobRank rank = 0; rank < 9; ++rank) EXPECT_FALSE(job.outcome_at(rank).agreed);
 }
 
+// Nodes 4 and 5 of seven have lost TCP. The first to give up is 4, on its link to 1.
+TEST(RollClosing, AStalledNodeIsNotBlamedForTheComplaintOfOneThatIsCutOff) {
+  NarrowJob job(7, 1);
+  for (int report = 0; report < 9; ++report) {
+    job.run(report == 0 ? 200ms : 100ms);
+    for (const JobRank cut_off : {4, 5}) {
+      for (const JobRank peer : {0, 1, 2, 3, 6}) job.at(cut_off).handle_stalled(peer, job.now());
+    }
+  }
+  job.stopped = {1};
+  job.at(4).handle_lost(1, "datagrams pass, but TCP does not", job.now(), Culprit::kPeersNode);
+  job.run(900ms);
+  EXPECT_TRUE(job.outcome_at(0).agreed);
+  EXPECT_THAT(job.outcome_at(0).complaint.blamed, testing::ElementsAre(4, 5));
+}
+
 TEST(RollClosing, NobodyIsBlamedWhileAnswersKeepComing) {
   constexpr uint32_t kNodes = 20;
   constexpr Seats kAll = (1 << kNodes) - 1;

@@ -86,9 +86,17 @@ bool links_contradict_complaint(const RecoveryState& known, const Membership& me
   return nodes && *nodes != std::vector{member.layout->node_of(known.complaint.blamed.front())};
 }
 
-std::set<NodeId> struck_nodes(const RecoveryState& known, const Layout& layout) {
+std::span<const Rank> suspects(const RecoveryState& known, const Membership& member) {
+  const std::vector<Rank>& named = known.complaint.blamed;
+  const auto nodes = known.links.has_cut() ? nodes_at_fault(known, member) : std::nullopt;
+  if (nodes && std::ranges::count(*nodes, member.layout->node_of(named.front())) == 0) return {};
+  return named;
+}
+
+std::set<NodeId> struck_nodes(const RecoveryState& known, const Membership& member) {
+  const Layout& layout = *member.layout;
   std::set<NodeId> nodes;
-  for (const Rank rank : known.complaint.blamed) nodes.insert(layout.node_of(rank));
+  for (const Rank rank : suspects(known, member)) nodes.insert(layout.node_of(rank));
   for (const Rank rank : known.gone.ascending()) nodes.insert(layout.node_of(rank));
   return nodes;
 }

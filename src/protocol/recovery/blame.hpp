@@ -18,8 +18,12 @@ Complaint assign_blame(const RecoveryState& known, const Membership& member);
 // their answers are worth waiting for.
 bool links_contradict_complaint(const RecoveryState& known, const Membership& member);
 
+// Whom the complaint names, ascending. But a node that is cut off complains of a healthy one, so it
+// is nobody if the cut links are explained without that one.
+std::span<const Rank> suspects(const RecoveryState& known, const Membership& member);
+
 // Those with a rank that is suspected or gone.
-std::set<NodeId> struck_nodes(const RecoveryState& known, const Layout& layout);
+std::set<NodeId> struck_nodes(const RecoveryState& known, const Membership& member);
 
 // The number of a communicator's last success, if its verdict lets all of its ranks try again.
 std::optional<Seq> retried_after(const RecoveryState& known);

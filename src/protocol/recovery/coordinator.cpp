@@ -16,11 +16,10 @@ bool needs_roll_call(const RecoveryState& known) {
 // Whether all ranks that have not answered are suspects already, so that waiting longer would
 // change nothing.
 bool only_suspects_absent(const RecoveryState& known, const Membership& member) {
-  const std::vector<Rank>& suspects = known.complaint.blamed;
+  const std::vector<Rank>& named = known.complaint.blamed;
   const auto absent_suspects = std::ranges::count_if(
-      suspects, [&](Rank rank) { return !known.present.contains(place_of(rank, *member.layout)); });
-  return !suspects.empty() &&
-         known.present.size() + absent_suspects == member.layout->rank_count() &&
+      named, [&](Rank rank) { return !known.present.contains(place_of(rank, *member.layout)); });
+  return !named.empty() && known.present.size() + absent_suspects == member.layout->rank_count() &&
          (absent_suspects == 0 || !links_contradict_complaint(known, member));
 }
 
@@ -44,9 +43,10 @@ bool only_singled_out_absent(const RecoveryState& known, const Layout& layout) {
 
 // Whether all that are absent share a node with a rank that is suspected or gone, and so are no
 // bystanders.
-bool only_struck_nodes_absent(const RecoveryState& known, const Layout& layout) {
+bool only_struck_nodes_absent(const RecoveryState& known, const Membership& member) {
+  const Layout& layout = *member.layout;
   RankSet accounted = known.present;
-  for (const NodeId node : struck_nodes(known, layout)) {
+  for (const NodeId node : struck_nodes(known, member)) {
     for (const Rank rank : layout.ranks_on(node)) accounted.insert(place_of(rank, layout));
   }
   return accounted.size() == layout.rank_count();
@@ -142,7 +142,7 @@ bool Coordinator::ready(const RecoveryState& known, Time now, Time deadline,
   const Duration lull = known.abandoned() && !time_is_short ? timing_.silence : timing_.heartbeat;
   return roll_is_complete(known) ||
          (now - roll_call_timed_from_.value_or(now) >= lasts && longest_lull_ >= lull &&
-          (now >= stalls_end || only_struck_nodes_absent(known, *member_.layout)));
+          (now >= stalls_end || only_struck_nodes_absent(known, member_)));
 }
 
 // Promises and acceptances reach everyone, so a new ballot helps only when the owner of the last

@@ -27,9 +27,7 @@ bool Recovery::takes_alibis(Time now) const {
              now - timing_.heartbeat - board_.link().for_verdict.load();
 }
 
-bool Recovery::is_struck(NodeId node) const {
-  return struck_nodes(known_, *member_.layout).contains(node);
-}
+bool Recovery::is_struck(NodeId node) const { return struck_nodes(known_, member_).contains(node); }
 
 void Recovery::judge_partner(Rank partner, Time heard_at, Time whole_at, Time now) {
   if (!takes_alibis(now)) return;
@@ -53,7 +51,7 @@ void Recovery::judge_local_pulses(Time now) {
       continue;
     const Time pulse = board_.pulse(index);
     if (pulse > alibis_from && takes_alibis(now)) {
-      if (!std::ranges::binary_search(known_.complaint.blamed, rank)) stalled_.insert(rank);
+      if (!std::ranges::binary_search(suspects(known_, member_), rank)) stalled_.insert(rank);
     } else if (clock_.ran_since(pulse) >= std::max(patience(), timing_.silence) &&
                !is_running_(member_.members[rank])) {
       note_gone(rank);
