@@ -36,7 +36,8 @@ def read_turns(path, steps, vectors_per_step=1):
     with open(path) as file:
         names = file.readline().strip().split(",")
         rows = np.loadtxt(file, delimiter=",")
-    ends = np.flatnonzero(rows[:, names.index("vector_commit")])
+    # A turn may commit several vectors, and then stands here as often.
+    ends = np.repeat(np.arange(len(rows)), rows[:, names.index("vector_commit")].astype(int))
     return dict(zip(names, rows[ends[-1 - steps * vectors_per_step] + 1:ends[-1] + 1].T))
 
 

@@ -2,6 +2,7 @@
 
 import os
 import sys
+import tempfile
 import tomllib
 import unittest
 from pathlib import Path
@@ -48,6 +49,11 @@ class Fit(unittest.TestCase):
         turns["own_ns"][1::50] += 9000
         turns["gap_ns"][2::20] = 30_000
         self.assert_finds_what_was_planted(turns)
+
+    def test_the_last_steps_are_counted_in_commits_and_not_in_turns(self) -> None:
+        with tempfile.NamedTemporaryFile("w") as file:
+            print("turn,vector_commit", "0,1", "1,1", "2,0", "3,2", "4,0", "5,1", "6,1", "7,2", "8,0", sep="\n", file=file, flush=True)
+            self.assertEqual(fit.read_turns(file.name, steps=2, vectors_per_step=2)["turn"].tolist(), [4, 5, 6, 7])
 
     def test_a_turn_is_stale_only_if_slow_motion_has_aged_it(self):
         end_us = np.array([0, 50, 8000, 8010, 16_000, 200_000])
@@ -155,6 +161,7 @@ class Rig(ProgramTest):
                   mock.patch("fit.costs_of", wraps=fit.costs_of) as fitting):
                 engine_costs.measure(engine_costs.parse_options(), algorithm, 1, self.scratch)
             turns, vectors_per_step = fitting.call_args.args
+            self.assertEqual(turns["halo_rank"].sum(), 0, f"{algorithm}: no halo reaches the engine")
             self.assertEqual(turns["vector_entry"].sum(), 2 * vectors_per_step, algorithm)
             self.assertEqual(turns["vector_commit"].sum(), 2 * vectors_per_step, algorithm)
 
