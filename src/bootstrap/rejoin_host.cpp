@@ -58,12 +58,7 @@ RejoinHost::~RejoinHost() {
 
 std::optional<JoinResult> RejoinHost::run(WaitingRanks& ranks) {
   for (Time due_at{};; listen_until(monotonic_now() + kRejoinPollPeriod)) {
-    std::optional<std::vector<JobRank>> waiting = ranks.poll();
-    if (!waiting) return std::nullopt;
-    own_.waiting = std::move(*waiting);
-    own_.blamed = ranks.blamed();
-    own_.in_a_hurry = ranks.in_a_hurry();
-    own_.stock = ranks.stock();
+    if (!ranks.poll_into(own_)) return std::nullopt;
     if (!has_come(&own_) && monotonic_now() >= vacancies_.claimed_until) return std::nullopt;
     Selection selection = select();
     const std::vector<uint32_t> vacant = note_vacancies(selection);

@@ -61,6 +61,16 @@ auto urgent_news(const Presence& own) {
 
 }  // namespace
 
+bool WaitingRanks::poll_into(Presence& own) {
+  std::optional<std::vector<JobRank>> waiting = poll();
+  if (!waiting) return false;
+  own.waiting = std::move(*waiting);
+  own.blamed = blamed();
+  own.in_a_hurry = in_a_hurry();
+  own.stock = stock();
+  return true;
+}
+
 RejoinRendezvous::RejoinRendezvous(Rendezvous rendezvous, Settings settings, Role role,
                                    std::span<const std::string> command,
                                    std::function<void(Reach)> note)
@@ -265,12 +275,7 @@ std::optional<RejoinRendezvous::Answer> RejoinRendezvous::await_answer(Link& hos
   while (host.state() == Link::State::kOpen &&
          monotonic_now() - heard_at < longest_silence(rendezvous_.members, settings_)) {
     const auto told = urgent_news(own_);
-    std::optional<std::vector<JobRank>> waiting = ranks.poll();
-    if (!waiting) return std::nullopt;
-    own_.waiting = std::move(*waiting);
-    own_.blamed = ranks.blamed();
-    own_.in_a_hurry = ranks.in_a_hurry();
-    own_.stock = ranks.stock();
+    if (!ranks.poll_into(own_)) return std::nullopt;
     ranks.note(Reach::kMet, {});
     if (monotonic_now() >= due_at || urgent_news(own_) != told) {
       host.send(own_);

@@ -47,6 +47,9 @@ class WaitingRanks {
   // The ranks that their verdicts have blamed, ascending.
   virtual std::vector<JobRank> blamed() const { return {}; }
   virtual Stock stock() const { return {}; }
+
+  // Updates what `own` says of these ranks. Returns false if the launcher should leave.
+  bool poll_into(Presence& own);
 };
 
 // The job will never admit this launcher.
