@@ -21,9 +21,11 @@ add_test(NAME pauses.stripes COMMAND pause_test --first 140 --seeds 48 --jobs 24
 set_tests_properties(pauses.stripes PROPERTIES ENVIRONMENT LATECOMER_ENGINES=3)
 add_test(NAME pauses.scripts COMMAND pause_test --first 288 --seeds 24 --jobs 24)
 set_tests_properties(pauses.scripts PROPERTIES ENVIRONMENT LATECOMER_SCRIPTS=short,long)
+add_test(NAME pauses.halos COMMAND pause_test --first 312 --seeds 24 --jobs 24)
+add_test(NAME pauses.further_calls COMMAND pause_test --further-calls --first 336 --seeds 24 --jobs 24)
 add_test(NAME pauses.planted_bugs
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/plant_bugs.py --build ${PROJECT_BINARY_DIR})
-set_tests_properties(pauses.seeds pauses.stripes pauses.scripts pauses.planted_bugs
+set_tests_properties(pauses.seeds pauses.stripes pauses.scripts pauses.halos pauses.further_calls pauses.planted_bugs
                      PROPERTIES LABELS pauses PROCESSORS 8)
 if(LIBFABRIC_FOUND)
   add_test(NAME pauses.slots COMMAND pause_test --slots --first 192 --seeds 96 --jobs 24)

@@ -13,6 +13,7 @@ namespace lc::pauses {
 namespace {
 
 constexpr uint64_t kOperationWords = protocol::kOperationBytes / 8;
+constexpr uint64_t kWordsForASumOfTerms = 64;  // Each travels in a long form.
 constexpr std::array kNeighbours{1, 1, 0, 2};  // How many ranks further on.
 // A double of the same size as the others, so that a sum which takes it in still looks sound.
 constexpr uint64_t kRubbish = std::bit_cast<uint64_t>(12345.0);
@@ -27,7 +28,13 @@ uint64_t draw_words(Dice& dice) {
 
 }  // namespace
 
-Shape Shape::draw(Dice& dice, bool exact) {
+Shape Shape::draw(Dice& dice, Repertoire repertoire) {
+  if (repertoire == Repertoire::kFurther && dice.percent(75)) {
+    const auto kind = static_cast<Kind>(dice.between(kBoundedHalo, kSumOfTerms));
+    const auto data = static_cast<Data>(dice.between(kWhole, kCancelling));
+    return {kind, kind == kSumOfTerms ? data : kBits, draw_words(dice)};
+  }
+  const bool exact = repertoire != Repertoire::kBaseline;
   const Kind kind = dice.percent(50) ? dice.one_of({kAllreduce, kShared})
                                      : static_cast<Kind>(dice.between(kAllreduce, kHalo));
   const auto data = static_cast<Data>(dice.between(kBits, exact ? kCancelling : kSparse));
@@ -40,7 +47,14 @@ Call::Call(lc_comm* comm, Shape shape, uint64_t salt, Dice& own)
       salt_(salt),
       rank_(lc_comm_rank(comm)),
       size_(lc_comm_size(comm)) {
-  shape.kind == Shape::kHalo ? plan_halo() : plan_vector();
+  if (is_halo())
+    plan_halo();
+  else if (is_of_blocks())
+    plan_blocks();
+  else if (shape.kind == Shape::kSumOfTerms)
+    plan_terms();
+  else
+    plan_vector();
   place_buffers(own);
 }
 
@@ -73,7 +87,7 @@ uint64_t Call::reduced(uint64_t index) const {
 }
 
 uint64_t Call::words_from(int rank) const {
-  const uint64_t block = ceil_div(shape_.words, size_);
+  const uint64_t block = block_words();
   switch (shape_.kind) {
     case Shape::kReduceScatter:
       return block * size_;
@@ -115,6 +129,36 @@ void Call::plan_halo() {
     const int from = (rank_ + 2 * size_ - kNeighbours[way]) % size_;
     sends_.push_back({to, nullptr, append_block(rank_, input_)});
     receives_.push_back({from, nullptr, append_block(from, answer_)});
+    // A word of room that must stay as it is, and the place for the block's length.
+    if (is_bounded()) answer_.insert(answer_.end(), {kRubbish, receives_.back().bytes});
+  }
+}
+
+uint64_t Call::words_between(int from, int to) const {
+  if (shape_.kind != Shape::kAlltoall && (shape_.kind == Shape::kGather ? to : from) != root())
+    return 0;
+  return block_words() * (has_equal_blocks() ? 1 : mix(salt_, from, to) % 3);
+}
+
+void Call::plan_blocks() {
+  const auto append_block = [&](int from, int to, std::vector<uint64_t>& words) {
+    for (uint64_t i = 0; i < words_between(from, to); ++i)
+      words.push_back(word(from, uint64_t(to) << 32 | i));
+  };
+  for (int other = 0; other < size_; ++other) {
+    append_block(rank_, other, input_);
+    append_block(other, rank_, answer_);
+  }
+}
+
+// A rank's further terms cancel in pairs, between which a plain sum would lose its word.
+void Call::plan_terms() {
+  for (uint64_t sum = 0; sum < ceil_div(shape_.words, kWordsForASumOfTerms); ++sum) {
+    const uint64_t pairs = terms_of_each_sum() / 2;
+    input_.insert(input_.end(), pairs, std::bit_cast<uint64_t>(0x1p90));
+    input_.push_back(word(rank_, sum));
+    input_.insert(input_.end(), pairs, std::bit_cast<uint64_t>(-0x1p90));
+    answer_.push_back(reduced(sum));
   }
 }
 
@@ -132,11 +176,11 @@ void Call::place_buffers(Dice& own) {
 
   out_ = buffer_.data();
   in_ = out_ + answer_.size();
-  if (shape_.kind == Shape::kBroadcast || (shape_.kind != Shape::kHalo && own.percent(40))) {
+  if (shape_.kind == Shape::kBroadcast || (!is_halo() && own.percent(40))) {
     in_ = out_;
     if (shape_.kind == Shape::kReduceScatter && own.percent(50)) out_ += rank_ * answer_.size();
-    for (int rank = 0; shape_.kind >= Shape::kAllgather && rank < rank_; ++rank)
-      in_ += words_from(rank);
+    const bool gathers_all = shape_.kind == Shape::kAllgather || shape_.kind == Shape::kAllgatherv;
+    for (int rank = 0; gathers_all && rank < rank_; ++rank) in_ += words_from(rank);
   }
   std::ranges::copy(input_, in_);
 }
@@ -168,9 +212,52 @@ lc_status Call::issue(lc_request** request) {
       return LC_ISSUE(allgatherv, in_, out_, counts.data(), type);
     case Shape::kBarrier:
       return LC_ISSUE(barrier);
-    default:
+    case Shape::kHalo:
       return issue_halo(request);
+    case Shape::kBoundedHalo:
+      return issue_bounded_halo(request);
+    case Shape::kSumOfTerms:
+      return LC_ISSUE(sum_terms, in_, terms_of_each_sum(), out_, answer_.size(), type);
+    default:
+      return issue_blocks(request);
   }
+}
+
+lc_status Call::issue_blocks(lc_request** request) {
+  std::vector<uint64_t> sent;
+  std::vector<uint64_t> received;
+  for (int other = 0; other < size_; ++other) {
+    sent.push_back(words_between(rank_, other));
+    received.push_back(words_between(other, rank_));
+  }
+  const bool equal = has_equal_blocks();
+  switch (shape_.kind) {
+    case Shape::kAlltoall:
+      return equal ? LC_ISSUE(alltoall, in_, out_, block_words(), LC_UINT64)
+                   : LC_ISSUE(alltoallv, in_, sent.data(), out_, received.data(), LC_UINT64);
+    case Shape::kGather:
+      return equal
+                 ? LC_ISSUE(gather, in_, out_, block_words(), LC_UINT64, root())
+                 : LC_ISSUE(gatherv, in_, input_.size(), out_, received.data(), LC_UINT64, root());
+    default:
+      return equal ? LC_ISSUE(scatter, in_, out_, block_words(), LC_UINT64, root())
+                   : LC_ISSUE(scatterv, in_, sent.data(), out_, answer_.size(), LC_UINT64, root());
+  }
+}
+
+lc_status Call::issue_bounded_halo(lc_request** request) {
+  std::vector<lc_tagged_send> sends;
+  std::vector<lc_bounded_receive> receives;
+  uint64_t* in = in_;
+  uint64_t* out = out_;
+  for (int way = 0; way < std::ssize(kNeighbours); ++way) {
+    const uint64_t room = receives_[way].bytes / 8 + 1;
+    sends.push_back({sends_[way].rank, way, in, sends_[way].bytes});
+    receives.push_back({receives_[way].rank, way, out, 8 * room, out + room});
+    in += sends_[way].bytes / 8;
+    out += room + 1;
+  }
+  return LC_ISSUE(halo_bounded, sends.data(), sends.size(), receives.data(), receives.size());
 }
 
 lc_status Call::issue_halo(lc_request** request) {

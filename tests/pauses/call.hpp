@@ -15,6 +15,13 @@ struct Violation : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Which calls are drawn.
+enum class Repertoire {
+  kBaseline,  // As kBasic, but no sum needs rounding.
+  kBasic,     // The kinds up to kHalo.
+  kFurther,   // Mostly those after it.
+};
+
 // What all ranks must pass alike. Every element is a word of 64 bits.
 struct Shape {
   enum Kind {
@@ -26,7 +33,12 @@ struct Shape {
     kAllgather,
     kAllgatherv,
     kBarrier,
-    kHalo
+    kHalo,
+    kBoundedHalo,
+    kAlltoall,  // These three have blocks of unequal length in half of the calls.
+    kGather,
+    kScatter,
+    kSumOfTerms
   };
   enum Data {
     kBits,        // Combined by exclusive or. The rest are doubles, and are summed.
@@ -36,8 +48,7 @@ struct Shape {
     kCancelling,  // Two huge terms cancel, so that truncated sums are fetched again.
   };
 
-  // Unless the communicator is `exact`, no sum needs rounding.
-  static Shape draw(Dice& dice, bool exact);
+  static Shape draw(Dice& dice, Repertoire repertoire);
 
   Kind kind;
   Data data;
@@ -65,10 +76,23 @@ class Call {
   uint64_t reduced(uint64_t index) const;
   uint64_t words_from(int rank) const;
   int root() const { return mix(salt_) % size_; }
+  bool is_halo() const { return shape_.kind == Shape::kHalo || is_bounded(); }
+  bool is_bounded() const { return shape_.kind == Shape::kBoundedHalo; }
+  bool is_of_blocks() const {
+    return shape_.kind >= Shape::kAlltoall && shape_.kind <= Shape::kScatter;
+  }
+  bool has_equal_blocks() const { return mix(salt_, 1) % 2 == 0; }
+  uint64_t block_words() const { return ceil_div(shape_.words, size_); }
+  uint64_t words_between(int from, int to) const;
+  uint64_t terms_of_each_sum() const { return 1 + 2 * ((rank_ + root()) % 3); }
   void plan_vector();
   void plan_halo();
+  void plan_blocks();
+  void plan_terms();
   void place_buffers(Dice& own);
   lc_status issue_halo(lc_request** request);
+  lc_status issue_bounded_halo(lc_request** request);
+  lc_status issue_blocks(lc_request** request);
 
   lc_comm* comm_;
   Shape shape_;

@@ -93,7 +93,7 @@ void keep_to_cores(int cores, uint64_t seed) {
   ::sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
-int run_rank(const Setup& setup, uint64_t seed, Member member) {
+int run_rank(const Setup& setup, uint64_t seed, Repertoire repertoire, Member member) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   keep_to_cores(setup.cores, seed);
   pretend_address_space(setup.address_space_bytes);
@@ -114,7 +114,7 @@ int run_rank(const Setup& setup, uint64_t seed, Member member) {
   try {
     lc_comm* world = nullptr;
     if (lc_init(&config, &world) != LC_OK) throw Violation(lc_last_error());
-    run_program(world, seed);
+    run_program(world, seed, repertoire);
     if (lc_comm_free(world) != LC_OK) throw Violation(lc_last_error());
     return 0;
   } catch (const Violation& violation) {
@@ -146,9 +146,9 @@ bool await_ranks(uint64_t seed, std::map<pid_t, int>& running, const JobPauses& 
 
 }  // namespace
 
-bool run_job(uint64_t seed, bool through_slots, Coverage& coverage) {
+bool run_job(uint64_t seed, Variant variant, Coverage& coverage) {
   Setup setup = Setup::draw(seed);
-  if (through_slots) {
+  if (variant.through_slots) {
     if (setup.node_of.back() == 0) setup.node_of = {0, 0, 0, 1, 1, 1};  // One node has no slots.
     setup.transport = "libfabric:net";
     setup.piece_bytes = 2 * net::fabric::kMostCopiedBytes;
@@ -164,7 +164,7 @@ bool run_job(uint64_t seed, bool through_slots, Coverage& coverage) {
     if (pid < 0) return false;
     if (pid == 0) {
       start_pausing(seed / kLayouts.size(), rank, pauses, coverage);
-      ::_exit(run_rank(setup, seed, {meeting, rank, size}));
+      ::_exit(run_rank(setup, seed, variant.repertoire, {meeting, rank, size}));
     }
     running[pid] = rank;
   }

@@ -4,6 +4,7 @@
 
 #include <new>
 
+#include "pauses/call.hpp"
 #include "pauses/pauses.hpp"
 
 namespace lc::pauses {
@@ -17,9 +18,14 @@ T& make_inherited() {
   return *static_cast<T*>(memory);
 }
 
+// What a job's seed does not decide.
+struct Variant {
+  bool through_slots = false;  // It uses libfabric, and pieces that are too long for its packets.
+  Repertoire repertoire = Repertoire::kBasic;
+};
+
 // Forks the ranks of the job that `seed` describes, and waits for them. If one of them finds a
-// violation, crashes or hangs, prints that and returns false. With `through_slots`, the job uses
-// libfabric, and pieces that are too long for its packets.
-bool run_job(uint64_t seed, bool through_slots, Coverage& coverage);
+// violation, crashes or hangs, prints that and returns false.
+bool run_job(uint64_t seed, Variant variant, Coverage& coverage);
 
 }  // namespace lc::pauses

@@ -23,11 +23,11 @@ void require(lc_status status) {
 }
 
 struct Phase {
-  static Phase draw(Dice& dice, int ranks, bool exact) {
+  static Phase draw(Dice& dice, int ranks, Repertoire repertoire) {
     Phase phase{.salt = dice.between(0, UINT32_MAX)};
     for (uint32_t i = dice.between(1, 4); i > 0; --i) {
       // Short calls overtake the slots of long ones only if several come in a row.
-      const Shape shape = Shape::draw(dice, exact);
+      const Shape shape = Shape::draw(dice, repertoire);
       phase.step.insert(phase.step.end(), shape.words <= 32 ? dice.between(1, 5) : 1, shape);
     }
     phase.calls = dice.one_of({10, 30, 80});
@@ -162,15 +162,15 @@ class Player {
 };
 
 // Returns the calls made.
-uint32_t play_phase(lc_comm* comm, Dice dice, bool exact = true) {
-  const Phase phase = Phase::draw(dice, lc_comm_size(comm), exact);
+uint32_t play_phase(lc_comm* comm, Dice dice, Repertoire repertoire) {
+  const Phase phase = Phase::draw(dice, lc_comm_size(comm), repertoire);
   return Player(comm, phase).play();
 }
 
-void play_until_abort(lc_comm* world, Dice dice) {
+void play_until_abort(lc_comm* world, Dice dice, Repertoire repertoire) {
   lc_comm* doomed = nullptr;
   require(lc_comm_dup(world, &doomed));
-  Phase phase = Phase::draw(dice, lc_comm_size(world), true);
+  Phase phase = Phase::draw(dice, lc_comm_size(world), repertoire);
   phase.calls = dice.between(1, 20);
   phase.aborter = dice.below(lc_comm_size(world));
   const auto successes = static_cast<int>(Player(doomed, phase).play());
@@ -188,17 +188,17 @@ void play_until_abort(lc_comm* world, Dice dice) {
   if (dice.percent(25) && phase.aborter != lc_comm_rank(world)) {
     lc_comm* survivors = nullptr;
     require(lc_comm_shrink(doomed, &survivors));
-    play_phase(survivors, dice);
+    play_phase(survivors, dice, repertoire);
     require(lc_comm_free(survivors));
   }
   lc_comm_free(doomed);
 }
 
-void play_on_a_part(lc_comm* world, Dice dice) {
+void play_on_a_part(lc_comm* world, Dice dice, Repertoire repertoire) {
   const uint64_t order = mix(dice.below(1000), lc_comm_rank(world));
   lc_comm* part = nullptr;
   require(lc_comm_split(world, order % 4 == 0, order % 1000, &part));
-  play_phase(part, dice);
+  play_phase(part, dice, repertoire);
   require(lc_comm_free(part));
 }
 
@@ -206,20 +206,20 @@ void play_on_a_baseline(lc_comm* world, Dice dice) {
   const char* schedule = dice.one_of({"binomial", "doubling", "halving", "grid", "grid-agreed"});
   lc_comm* baseline = nullptr;
   require(baselines::dup(world, schedule, &baseline));
-  play_phase(baseline, dice, false);
+  play_phase(baseline, dice, Repertoire::kBaseline);
   require(lc_comm_free(baseline));
 }
 
 }  // namespace
 
-void run_program(lc_comm* world, uint64_t seed) {
+void run_program(lc_comm* world, uint64_t seed, Repertoire repertoire) {
   for (uint32_t number = 0, calls = 0; calls < kCallsInJob; ++number) {
     Dice dice(mix(seed, number));
     const uint32_t choice = dice.below(10);
     try {
-      if (choice < 5) calls += play_phase(world, dice);
-      if (choice >= 5 && choice < 8) play_until_abort(world, dice);
-      if (choice == 8) play_on_a_part(world, dice);
+      if (choice < 5) calls += play_phase(world, dice, repertoire);
+      if (choice >= 5 && choice < 8) play_until_abort(world, dice, repertoire);
+      if (choice == 8) play_on_a_part(world, dice, repertoire);
       if (choice == 9) play_on_a_baseline(world, dice);
     } catch (const Violation& violation) {
       throw Violation(fmt::format("phase {} ({}): {}", number, choice, violation.what()));

@@ -11,6 +11,6 @@ namespace lc::pauses {
 //
 // Throws a Violation at a wrong value, at an error without an abort, or if ranks differ on which
 // calls succeeded.
-void run_program(lc_comm* world, uint64_t seed);
+void run_program(lc_comm* world, uint64_t seed, Repertoire repertoire);
 
 }  // namespace lc::pauses
