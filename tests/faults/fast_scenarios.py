@@ -127,3 +127,29 @@ class FastScenarios(Choices):
         after_s = self._observed()
         self._bad_packets(after_s)
         self._add(self._any_fault(self._random.choice(self._nodes)), after_s + choose([0.1, 1]))
+
+    def _further_calls(self) -> None:
+        """Bounded halos, all-to-alls, gathers, scatters and sums of terms. Several ranks share a node, so crates go."""
+        choose = self._random.choice
+        self._set_sizes([choose([2, 3]) if self.plan.in_lab else 2 for _ in range(choose([3, 4]))])
+        self._set_load("--load", "further", "--shrink", "--keep", 2048, "--order", choose(["blocking", "overlapped"]),
+                       "--completion", choose(["agreed", "local"]), "--late-us", choose([0, 400]))
+
+    def further_calls_and_a_kill(self) -> None:
+        self._further_calls()
+        self._add(Kill(self._one_rank()))
+
+    def further_calls_and_a_pause(self) -> None:
+        """First a brief one, in which a crate's reader holds up its node."""
+        self._further_calls()
+        brief = self._add(Pause(self._one_rank(), 0.1))
+        self._add(Pause(self._one_rank(), 3.0), brief.after_s + 0.7)
+
+    def further_calls_and_a_cut(self) -> None:
+        self._further_calls()
+        nodes = self._some_nodes(1)
+        self._add(Cut(nodes, self._rest(nodes), 3.0))
+
+    def further_calls_and_bad_packets(self) -> None:
+        self._further_calls()
+        self._bad_packets(self._instant())

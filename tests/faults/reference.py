@@ -101,6 +101,11 @@ class Reference:
                 return self._blocks(number, [(root, 0)])
             case "allgather":
                 return self._gathered(number)
+            case "gather" if rank == root:
+                return self._gathered(number)
+            case "alltoall" | "scatter":
+                givers = range(self._size) if kind == "alltoall" else [root]
+                return self._blocks(number, [(giver, 8 * self._size * rank) for giver in givers])
             case "allgatherv":
                 return self._blocks(number, [(giver, 0) for giver in range(self._size)
                                              if (giver + number) % 3])

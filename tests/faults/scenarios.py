@@ -89,7 +89,7 @@ ON_REQUEST = ["paused_quorum", "during_create", "bypassed_link", "bypassed_wide_
               *(name for name in SCENARIOS
                 if name.startswith(("quitter", "false_accusers", "frozen_quorum", "late_quorum"))),
               *(name for name in SCENARIOS if name.startswith(("narrowed_", "tcp_", "mixed_", "rejoin_"))),
-              *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "stopped_"))),
+              *(name for name in SCENARIOS if name.startswith(("quick_", "lent_", "training_", "further_", "stopped_"))),
               *(name for name in SCENARIOS if name.startswith(("link_", "verbs_", "rail_", "switched_"))),
               *(name for name in SCENARIOS if name.startswith(("striped_", "relayed_", "claimed_", "bundled_"))),
               *COMPLETING_LOCALLY, *ON_SLOW_LINKS, *ON_COLD_PATHS]

@@ -50,7 +50,20 @@ Call::Call(lc_comm* comm, const Payload& payload, Shape shape)
       if (shape.kind == Kind::kSumInLibraryBuffer) sums_ = terms_;
       break;
     }
+    case Kind::kSumOfTerms:
+      own_terms_.resize(words * terms_of_each_sum());
+      terms_ = own_terms_;
+      own_sums_.resize(words);
+      sums_ = own_sums_;
+      break;
+    case Kind::kAlltoall:
+    case Kind::kGather:
+    case Kind::kScatter:
+      sent_.resize(shape.kind == Kind::kGather ? words : words * size_);
+      received_.resize(shape.kind == Kind::kScatter ? words : words * size_);
+      break;
     case Kind::kHalo:
+    case Kind::kBoundedHalo:
       sent_.resize(kNeighbours * (words + kNeighbours));
       received_.resize(sent_.size());
       break;
@@ -95,15 +108,57 @@ void Call::prepare(uint32_t number, bool vote) {
   release();
   sealed_ = false;
   number_ = number;
-  payload_.write_terms(number, rank_, terms_);
+  kind() == Kind::kSumOfTerms ? write_terms_of_sums() : payload_.write_terms(number, rank_, terms_);
   if (kind() == Kind::kVote) sent_[0] = vote;
   if (is_of_halves()) payload_.write_halves(number, rank_, sent_);
-  if (kind() == Kind::kAllgather || kind() == Kind::kAllgatherv)
+  if (kind() == Kind::kAllgather || kind() == Kind::kAllgatherv || kind() == Kind::kGather)
     payload_.write_block(number, rank_, 0, sent_);
   if (kind() == Kind::kBroadcast) payload_.write_block(number, rank_, 0, received_);
-  for (int direction = 0; kind() == Kind::kHalo && direction < kNeighbours; ++direction) {
+  if (kind() == Kind::kAlltoall || kind() == Kind::kScatter) write_blocks_for_all();
+  for (int direction = 0; is_halo() && direction < kNeighbours; ++direction) {
     payload_.write_block(number, rank_, direction, halo_block(sent_, direction));
   }
+  lengths_ = {};
+}
+
+void Call::write_blocks_for_all() {
+  for (int to = 0; to < size_; ++to) {
+    payload_.write_block(number_, rank_, 8 * size_ * to,
+                         std::span(sent_).subspan(to * shape_.words, shape_.words));
+  }
+}
+
+// A plain sum would lose the rank's term between the two that cancel.
+void Call::write_terms_of_sums() {
+  std::vector<double> own(shape_.words);
+  payload_.write_terms(number_, rank_, own);
+  auto next = terms_.begin();
+  for (const double term : own) {
+    if (terms_of_each_sum() > 1) *next++ = term * 0x1p60;
+    *next++ = term;
+    if (terms_of_each_sum() > 1) *next++ = term * -0x1p60;
+  }
+}
+
+lc_status Call::issue_bounded_halo(lc_request** request) {
+  std::array<lc_tagged_send, kNeighbours> sends;
+  std::array<lc_bounded_receive, kNeighbours> receives;
+  for (int direction = 0; direction < kNeighbours; ++direction) {
+    const auto out = halo_block(sent_, direction);
+    sends[direction] = {neighbour(direction), direction, out.data(), out.size_bytes()};
+    receives[direction] = {neighbour(direction ^ 1), direction,
+                           halo_block(received_, direction).data(),
+                           8 * (shape_.words + kNeighbours), &lengths_[direction]};
+  }
+  return either(lc_halo_bounded, lc_ihalo_bounded, request, comm_, sends.data(), sends.size(),
+                receives.data(), receives.size());
+}
+
+bool Call::has_right_lengths() {
+  for (int direction = 0; direction < kNeighbours; ++direction) {
+    if (lengths_[direction] != halo_block(received_, direction).size_bytes()) return false;
+  }
+  return true;
 }
 
 lc_status Call::issue_halo(lc_request** request) {
@@ -160,6 +215,20 @@ lc_status Call::issue(lc_request** request) {
                     sums_.data(), words, LC_FLOAT64, LC_SUM);
     case Kind::kHalo:
       return issue_halo(request);
+    case Kind::kBoundedHalo:
+      return issue_bounded_halo(request);
+    case Kind::kAlltoall:
+      return either(lc_alltoall, lc_ialltoall, request, comm_, sent_.data(), received_.data(),
+                    words, LC_UINT64);
+    case Kind::kGather:
+      return either(lc_gather, lc_igather, request, comm_, sent_.data(), received_.data(), words,
+                    LC_UINT64, root());
+    case Kind::kScatter:
+      return either(lc_scatter, lc_iscatter, request, comm_, sent_.data(), received_.data(), words,
+                    LC_UINT64, root());
+    case Kind::kSumOfTerms:
+      return either(lc_sum_terms, lc_isum_terms, request, comm_, terms_.data(), terms_of_each_sum(),
+                    sums_.data(), words, LC_FLOAT64);
     case Kind::kBroadcast:
       return either(lc_broadcast, lc_ibroadcast, request, comm_, received_.data(), words, LC_UINT64,
                     root());
@@ -190,7 +259,13 @@ uint32_t Call::digest(uint32_t so_far) {
       return digest_word(so_far, digest_halves(0, received_));
     case Kind::kAllgatherv:
       return digest_word(so_far, digest_unequal_blocks());
+    case Kind::kBoundedHalo:
+      return digest_word(so_far, has_right_lengths() ? digest_blocks() : 0);
+    case Kind::kGather:
+      return rank_ == root() ? digest_word(so_far, digest_blocks()) : so_far;
     case Kind::kHalo:
+    case Kind::kAlltoall:
+    case Kind::kScatter:
     case Kind::kBroadcast:
     case Kind::kAllgather:
       return digest_word(so_far, digest_blocks());
@@ -212,11 +287,11 @@ uint32_t Call::digest_unequal_blocks() const {
 
 uint32_t Call::digest_blocks() {
   uint32_t digest = 0;
-  const size_t blocks = kind() == Kind::kHalo ? kNeighbours : received_.size() / shape_.words;
+  const size_t blocks = is_halo() ? kNeighbours : received_.size() / shape_.words;
   for (size_t block = 0; block < blocks; ++block) {
-    digest = digest_block(digest, kind() == Kind::kHalo ? halo_block(received_, block)
-                                                        : std::span(received_).subspan(
-                                                              block * shape_.words, shape_.words));
+    digest = digest_block(
+        digest, is_halo() ? halo_block(received_, block)
+                          : std::span(received_).subspan(block * shape_.words, shape_.words));
   }
   return digest;
 }

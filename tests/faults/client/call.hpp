@@ -41,7 +41,13 @@ class Call {
   int neighbour(int direction) const;
   // Blocks differ in size, so that one in the wrong place shows.
   std::span<uint64_t> halo_block(std::vector<uint64_t>& words, int direction) const;
+  bool is_halo() const { return kind() == Kind::kHalo || kind() == Kind::kBoundedHalo; }
   lc_status issue_halo(lc_request** request);
+  lc_status issue_bounded_halo(lc_request** request);
+  bool has_right_lengths();
+  void write_blocks_for_all();
+  uint64_t terms_of_each_sum() const { return rank_ % 2 == 0 ? 1 : 3; }
+  void write_terms_of_sums();
   bool has_library_buffer() const {
     return kind() == Kind::kSumShared || kind() == Kind::kSumInLibraryBuffer;
   }
@@ -69,6 +75,7 @@ class Call {
   std::span<double> sums_;  // own_sums_, or the same library buffer.
   std::vector<uint64_t> sent_;
   std::vector<uint64_t> received_;
+  std::array<uint64_t, kNeighbours> lengths_{};  // Of a bounded halo's blocks.
   const void* shared_result_ = nullptr;
   uint32_t shared_digest_ = 0;
   bool sealed_ = false;

@@ -5,9 +5,11 @@ namespace {
 
 // In the order of Kind.
 constexpr const char* kKindNames[] = {
-    "sum",        "sum",     "sum",  "reduce", "reduce_scatter", "halo",        "broadcast",
-    "allgather",  "barrier", "vote", "split",  "average",        "sum_float16", "average_bfloat16",
-    "allgatherv", "sum"};
+    "sum",   "sum",       "sum",         "reduce",           "reduce_scatter",
+    "halo",  "broadcast", "allgather",   "barrier",          "vote",
+    "split", "average",   "sum_float16", "average_bfloat16", "allgatherv",
+    "sum",   "halo",      "alltoall",    "gather",           "scatter",
+    "sum"};
 
 Kind sum_on(const std::string& buffers) {
   if (buffers == "shared") return Kind::kSumShared;
@@ -40,6 +42,17 @@ std::vector<Shape> training_collectives() {
   return shapes;
 }
 
+// Blocks that are short parcels, long ones, and short ones that may add up to a long crate.
+std::vector<Shape> further_collectives() {
+  std::vector<Shape> shapes;
+  for (const uint64_t words : {1, 301, 5'001}) {
+    for (const Kind kind :
+         {Kind::kBoundedHalo, Kind::kAlltoall, Kind::kGather, Kind::kScatter, Kind::kSumOfTerms})
+      shapes.push_back({kind, words});
+  }
+  return shapes;
+}
+
 // On both sides of each size at which a sum changes its way, and more than are ever in flight.
 std::vector<Shape> sums_of_many_sizes() {
   std::vector<Shape> shapes;
@@ -64,6 +77,7 @@ Load make_load(const std::string& name, const Options& options) {
   if (name == "shared") return repeat(std::vector<Shape>(6, {Kind::kSumShared, 1}), 8, options);
   if (name == "others") return repeat(other_collectives(), 2, options);
   if (name == "training") return repeat(training_collectives(), 1, options);
+  if (name == "further") return repeat(further_collectives(), 1, options);
   if (name == "sizes") return repeat(sums_of_many_sizes(), 1, options);
   if (name == "splits") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}}}};
   if (name == "creates") return {.batches = {{{Kind::kSum, 1}}, {{Kind::kSplit}, {Kind::kSplit}}}};

@@ -29,6 +29,11 @@ enum class Kind {
   kAverageBfloat16,
   kAllgatherv,          // Each rank gives no words, or `words`, or twice as many.
   kSumInLibraryBuffer,  // In place, as on memory from MPI_Alloc_mem.
+  kBoundedHalo,
+  kAlltoall,
+  kGather,
+  kScatter,
+  kSumOfTerms,  // Odd ranks give each sum two more terms, which cancel.
 };
 
 struct Shape {

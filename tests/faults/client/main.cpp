@@ -16,9 +16,10 @@ void add_load_options(CLI::App& app, Options& options) {
                  "step: the MD step; small: 8-byte sums; others: the other collectives; splits: "
                  "short-lived communicators; creates: the same by lc_comm_create; threads: three "
                  "communicators at once; sizes: sums of many sizes; shared: sums with one "
-                 "result for each node; training: averages, 16-bit floats and allgatherv")
+                 "result for each node; training: averages, 16-bit floats and allgatherv; "
+                 "further: bounded halos, all-to-alls, gathers, scatters and sums of terms")
       ->check(CLI::IsMember({"step", "small", "others", "splits", "creates", "threads", "sizes",
-                             "shared", "training"}));
+                             "shared", "training", "further"}));
   app.add_option("--order", options.order)->check(CLI::IsMember({"overlapped", "blocking"}));
   app.add_option("--completion", options.completion, "local: confirm a batch before the next")
       ->check(CLI::IsMember({"agreed", "local"}));

@@ -1,4 +1,4 @@
-"""Open bugs that follow from the design: silence may or may not be a loss."""
+"""Limits and open bugs that follow from the design: a last message can be lost, and silence may or may not be a loss."""
 
 import os
 import unittest
@@ -6,11 +6,28 @@ from time import monotonic, sleep
 
 from long_fork_test import map_page_tables
 from open_bugs import expected_to_fail, promise
-from rank import lc
+from rank import LC_ERR_FAILED, Rank, lc
 from wired_job import Job, promise_blame, wait_until
 
 
 class Inherent(unittest.TestCase):
+    def test_a_node_whose_commit_is_cut_off_fails_in_time_and_in_doubt(self) -> None:
+        def program(me: Rank) -> None:
+            me.sums(steps=20)
+            me.say("ready")
+            me.await_go()
+            me.sums(steps=1)
+
+        with Job([1] * 4, program) as job:
+            job.start()
+            job.await_set_up(lambda: job.all_have("ready", job.ranks()))
+            job.network.drop([0, 1, 2], [3])
+            started_at = job.go()
+            [error] = job.promise_errors([3], started_at)
+            self.assertTrue(job.all_have("step", [0, 1, 2], started_at), "the others have not committed")
+            promise(error.status == LC_ERR_FAILED and error.in_doubt and not error.agreed,
+                    f"it denies the others' success: {error}")
+
     @expected_to_fail
     def test_node_1_of_two_goes_on_after_a_kill_of_node_0(self):
         def program(me):

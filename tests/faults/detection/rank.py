@@ -45,7 +45,8 @@ class Rank:
             if comm:
                 lc.lc_comm_failure(comm, ctypes.byref(failure))
             self.say("error", at=at, status=status, text=text, sequence=failure.sequence,
-                     agreed=bool(failure.agreed), blamed=failure.ranks[:failure.count])
+                     agreed=bool(failure.agreed), in_doubt=bool(failure.in_doubt),
+                     blamed=failure.ranks[:failure.count])
         return status == 0
 
     def init(self):
