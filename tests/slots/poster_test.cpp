@@ -103,6 +103,17 @@ TEST_F(PosterTest, LeavesASetAloneUntilItsLastOperationHasCommitted) {
   EXPECT_THAT(reliable, IsEmpty());
 }
 
+TEST_F(PosterTest, NoLengthOfWaitingFreesASet) {
+  for (const NodeId to : {1, 2, 3}) order(to, Urgency::kFanOut, to);
+  EXPECT_THAT(turn(), ElementsAre(1, 2));
+  finish(1);
+  finish(2);
+  EXPECT_THAT(turn(10 * kPatience), IsEmpty());
+  ledger->commit(1);
+  EXPECT_THAT(turn(), ElementsAre(3));
+  EXPECT_THAT(reliable, ElementsAre(1, 2)) << "only what was written is repeated";
+}
+
 TEST_F(PosterTest, OperationsWithoutPiecesHoldNoSet) {
   order(1, Urgency::kFanOut, 3);
   order(2, Urgency::kFanOut, 6);
