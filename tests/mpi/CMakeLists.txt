@@ -17,6 +17,12 @@ function(mpi_python_tests file)
   set_property(TEST ${ARGN} APPEND PROPERTY ENVIRONMENT ASAN_OPTIONS=detect_leaks=0 ${mpi_environment})
 endfunction()
 
+# judge_deadlines(NAME...). Their ranks spin in MPI, and have as little as 0.2 s to spare.
+function(judge_deadlines)
+  list(TRANSFORM ARGN PREPEND mpi.)
+  set_property(TEST ${ARGN} APPEND PROPERTY LABELS own-cores)
+endfunction()
+
 # Compiled by the MPI's own wrapper, since the project itself has no Fortran.
 function(fortran_tests mpi)
   find_program(mpif90_${mpi} mpif90.${mpi})
@@ -65,6 +71,7 @@ function(shim_tests name mpi)
   # Above, the rank that stops is alone on its node.
   mpi_test(${name}_lost_rank_not_waited_for ${launch} ${mpi} 4 2 LATECOMER_WAIT_FOR_STOPPED=0 ${program}
            --gtest_filter=LostRank.*)
+  judge_deadlines(${name}_lost_rank ${name}_lost_rank_by_default ${name}_lost_rank_not_waited_for)
   foreach(nodes 1 2)
     mpi_test(${name}_stopped_rank_on_${nodes} ${launch} ${mpi} 4 ${nodes} ${program}
              --gtest_filter=StoppedRank.*)
@@ -103,7 +110,7 @@ function(current_tests mpi class)
   list(APPEND mpi_environment MPI_LIBRARY_PATH=${CMAKE_CURRENT_BINARY_DIR}:${prefix}/lib)
   shim_tests(current_${mpi} ${mpi})
   mpi_python_tests(whole_step_test.py Current${class}Errors)
-  set_tests_properties(mpi.Current${class}Errors PROPERTIES PROCESSORS 2)
+  judge_deadlines(Current${class}Errors)
 endfunction()
 
 include(sums.cmake)
@@ -117,7 +124,7 @@ foreach(mpi class IN ZIP_LISTS mpis classes)
   shim_programs(${mpi})
   shim_tests(${mpi} ${mpi})
   mpi_python_tests(whole_step_test.py ${class}Errors ${class}Guide)
-  set_tests_properties(mpi.${class}Errors PROPERTIES PROCESSORS 2)  # It mostly waits.
+  judge_deadlines(${class}Errors)
   mpi_python_tests(traffic_test.py ${class}Traffic)
   # A sanitized library cannot be preloaded into a program that is not.
   if(NOT LATECOMER_SANITIZE)

@@ -24,6 +24,8 @@ static double now_s(void) {
   return now.tv_sec + 1e-9 * now.tv_nsec;
 }
 
+static int is_victim;
+
 /* What some of the calls need, made while every rank still runs. */
 static MPI_Comm side, bridge;
 static MPI_Win window;
@@ -36,7 +38,7 @@ static MPI_Request wide_sum;
 static MPI_Request partitioned;
 #endif
 
-static void prepare(int rank, int victim, int is_victim, const char* calls) {
+static void prepare(int rank, int victim, const char* calls) {
   const MPI_Comm world = MPI_COMM_WORLD;
   if (strstr(calls, "intercomm")) {
     MPI_Comm_split(world, rank == victim, 0, &side);
@@ -193,7 +195,7 @@ static int lose_another(int victim, const char* call) {
     pause();
   }
   if (strstr(call, "fence")) {
-    if (rank == victim) pause(); /* It has no window, and a launcher wakes it before ending it. */
+    if (is_victim) pause(); /* It has no window, and a launcher wakes it before ending it. */
     return MPI_Win_fence(0, window);
   }
   int code = probe_until_error(1);
@@ -321,9 +323,8 @@ int main(int argc, char** argv) {
   }
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   if (!strcmp(argv[1], "return")) MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  int is_victim = 0;
   for (int i = 3; i < argc; ++i) is_victim |= rank == atoi(argv[i]);
-  prepare(rank, atoi(argv[3]), is_victim, argv[2]);
+  prepare(rank, atoi(argv[3]), argv[2]);
   /* CALL is a list, of which each rank takes one. */
   const char* call = strtok(argv[2], ",");
   for (int i = 0; i < rank; ++i) {

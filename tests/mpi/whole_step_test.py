@@ -100,7 +100,7 @@ class Errors(FrozenJob):
             self.doCleanups()
 
     def test_a_collective_that_cannot_return_ends_the_job(self):
-        self.assert_job_ends(self.freeze(3, 3, "return", "scatter", [2]), "rank 2 .*cannot be interrupted")
+        self.assert_job_ends(self.freeze(3, 3, "return", "scatter,scatter,nothing", [2]), "rank 2 .*cannot be interrupted")
 
     def test_even_while_another_threads_calls_do_return(self):
         self.assert_job_ends(self.freeze(3, 3, "return", "scatter_with_threads,nothing", [2]), "rank 2 ")
