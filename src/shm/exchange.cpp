@@ -126,6 +126,11 @@ void Exchange::plan_shipments_to_node(std::span<const uint32_t> remotes) {
   }
 }
 
+bool Exchange::has_short_shipments() const {
+  return std::ranges::any_of(
+      cargoes_, [](const Cargo& cargo) { return cargo.place.bytes <= script::kShortParcelBytes; });
+}
+
 // It is sealed while this core has it in its cache.
 void Exchange::pack(Cargo& cargo, std::span<const uint32_t> remotes) {
   const std::span<std::byte> bytes = memory_.at(cargo.place.address, cargo.place.bytes);

@@ -57,6 +57,8 @@ class Exchange final : public script::Buffers {
   bool has_rows_left() const { return script_ && !board().is_done(script_->last_row()); }
   bool is_copied() const { return std::ranges::none_of(incoming_, &Incoming::is_needed); }
   bool expects_frames() const { return longest_remote_bytes_ > script::kShortParcelBytes; }
+  // Whether it sends anything that may be lost.
+  bool has_short_shipments() const;
 
   // ---- For the player ----
 

@@ -57,13 +57,13 @@ void Exchanges::join(shm::Exchange* exchange, script::Play play, script::Player&
     play.buffers = exchange;
     open_.push_back(exchange);
     player.join(play);
-    last_with_script_ = play.seq;
   }
   last_joined_ = play.seq;
   landings_seen_ = 0;
   Joined& joined = joined_[play.seq % joined_.size()];
   joined.play = std::move(play);
-  joined.is_sent_again = false;
+  joined.may_be_lost = exchange != nullptr && exchange->has_short_shipments();
+  if (joined.may_be_lost) last_with_short_ = last_joined_;
   joined.seen.clear();
 }
 
@@ -145,16 +145,18 @@ bool Exchanges::answers_stranger(const script::Head& head, script::Carrier& carr
 // A commit shows that all parcels have arrived. An open exchange stays while the mutex is held.
 bool Exchanges::look_for_losses(script::Carrier& reliable) {
   const Seq oldest = memory_.ledger().committed() + 1;
-  if (last_with_script_ < oldest) return false;
+  if (last_with_short_ < oldest) return false;
   if (std::exchange(at_last_look_, oldest) != oldest) return true;
   ShortParcelsOnly carrier(reliable);
-  for (Seq seq = oldest; seq <= last_with_script_; ++seq) {
-    auto& [play, is_sent_again, seen] = joined_[seq % joined_.size()];
-    const bool has_sent =
-        play.seq == seq && play.script && play.board.is_done(incoming_row(*play.script, 0) - 1);
-    if (has_sent && !std::exchange(is_sent_again, true)) script::send_again(play, carrier);
+  bool any = false;
+  for (Seq seq = oldest; seq <= last_with_short_; ++seq) {
+    auto& [play, may_be_lost, seen] = joined_[seq % joined_.size()];
+    if (play.seq != seq || !may_be_lost) continue;
+    any = true;
+    may_be_lost = !play.board.is_done(incoming_row(*play.script, 0) - 1);
+    if (!may_be_lost) script::send_again(play, carrier);
   }
-  return true;
+  return any;
 }
 
 // As with calls that differ, it waits until all local ranks agree.

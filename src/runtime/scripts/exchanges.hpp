@@ -66,7 +66,7 @@ class Exchanges {
   // For a parcel of the call that this rank is in. If that is from a stranger, it answers.
   bool answers_stranger(const script::Head& head, script::Carrier& carrier);
   // If nothing has committed since the last look, it sends the open operations' short parcels once
-  // more. Returns whether there is any to look at.
+  // more. Returns whether any is left to look at.
   bool look_for_losses(script::Carrier& reliable);
   // About the oldest operation that has not committed, so that those before it succeed.
   std::optional<protocol::Complaint> find_complaint();
@@ -74,7 +74,7 @@ class Exchanges {
  private:
   struct Joined {
     script::Play play;  // It may have no script.
-    bool is_sent_again = false;
+    bool may_be_lost = false;  // It has short parcels that have not been sent again.
     shm::Docks::Seen seen;
   };
   struct Mismatch {
@@ -97,7 +97,7 @@ class Exchanges {
   std::vector<shm::Exchange*> open_;
   size_t unfinished_ = 0;  // With those that have not been joined.
   Seq last_joined_ = 0;
-  Seq last_with_script_ = 0;
+  Seq last_with_short_ = 0;
   shm::Docks docks_{memory_, group_.info};
   uint64_t landings_seen_ = 0;
   std::vector<shm::Docks::Parcel> collected_;
