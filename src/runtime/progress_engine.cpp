@@ -386,6 +386,7 @@ void ProgressEngine::run_commands() {
       });
     }
   }
+  has_drivers_ = drivers_.size() > 0;
   const size_t served = std::max(drivers_.size(), groups_.size());
   transport_->leave_time_for_verdicts(deps_.watchdog.timing().time_for_work(served));
 }

@@ -135,6 +135,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   void stand_by();
   void run();
   bool work(Spinner& spinner);
+  bool is_bystander() const;
   bool has_work() const;
   bool has_unsent() const;
   bool lets_plays_wait();
@@ -181,6 +182,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   std::atomic<bool> commands_waiting_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> has_backlog_ = false;
+  std::atomic<bool> has_drivers_ = false;
   std::atomic<uint64_t> flushes_wanted_ = 0;
   std::atomic<uint64_t> flushes_done_ = 0;
   BackgroundThread thread_;

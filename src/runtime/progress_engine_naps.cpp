@@ -25,11 +25,18 @@ void ProgressEngine::stand_by() {
   deps_.self.set_engine_asleep(false);
 }
 
+// Whether the thread only serves its own rank's halos, on a core that others want. A node may have
+// dozens of those.
+bool ProgressEngine::is_bystander() const {
+  return !deps_.core_budget.own_core && !has_drivers_ && over_tcp_ &&
+         !deps_.tuning.scripted.long_sums;
+}
+
 // Returns whether the thread may nap.
 bool ProgressEngine::work(Spinner& spinner) {
   // Without the lock: a rank that is given the core may keep it for milliseconds, and meanwhile
   // come to drive.
-  const bool has_spun = !spinner.spin(monotonic_now());
+  const bool has_spun = is_bystander() || !spinner.spin(monotonic_now());
   const Time now = monotonic_now();
   if (is_leased(now)) return false;
   const std::lock_guard lock(turn_mutex_);
