@@ -321,6 +321,7 @@ Posted Communicator::post(Request& request, const Operation& operation, Time now
   if (operation.call.kind == Kind::kHalo) {
     next_input(request, operation);
     parcels = &player_->exchanges().open(seq, operation.call, request.lists());
+    if (parcels->has_short_shipments()) process_->engine().note_short_parcel();
   }
   size_t rows = 0;
   if (is_scripted && !exchange_.carries(operation)) {

@@ -308,8 +308,9 @@ struct ProgressEngine::TurnHost {
     const bool sleeps = may_sleep && idle && !self.stopping_ && !self.is_leased(now);
     if (sleeps) self.players_.prepare_to_sleep();
     if (!sleeps) return self.receive(0ns);
-    const Duration longest = self.players_.watches_slots() ? kSlotCheckPeriod : kLongestSleep;
-    return self.receive(std::min(longest, self.time_to_sleep(now)));
+    const Duration longest = self.time_to_sleep(now);
+    return self.receive(self.players_.watches_slots() ? std::min(kSlotCheckPeriod, longest)
+                                                      : longest);
   }
 
   ProgressEngine& self;
@@ -358,9 +359,10 @@ bool ProgressEngine::receive(Duration timeout) {
   return activity.progressed;
 }
 
-Duration ProgressEngine::time_to_sleep(Time now) const {
+Duration ProgressEngine::time_to_sleep(Time now) {
   const bool awaits_room = pacer_.awaits_backlog() || players_.has_unsent();
-  Time wake = now + (awaits_room ? kLinkCheckPeriod : kLongestSleep);
+  const bool is_idle = is_bystander() && !sends_short_parcels_ && !players_.has_open_exchanges();
+  Time wake = now + (awaits_room ? kLinkCheckPeriod : is_idle ? kLongestIdleSleep : kLongestSleep);
   wake = std::min({wake, pacer_.poll_timeout(), players_.poll_timeout()});
   for (CommDriver& driver : drivers_.awake())
     wake = std::min({wake, driver.engine().poll_timeout(), driver.landings().poll_timeout()});

@@ -83,6 +83,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool has_backlog() const { return has_backlog_.load(std::memory_order_relaxed); }
   // Before a rank of this process posts an operation: see DriverLease.
   void note_call(bool brief);
+  // Before it sends a parcel that may be lost. From then on, the thread wakes often enough to look.
+  void note_short_parcel();
   // After a call that has blocked.
   void note_return();
   // Makes sure of an I/O thread for each of the group's ranks that may lend its core. Returns false
@@ -92,6 +94,8 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
  private:
   // In case a rank was paused just before it rang the doorbell.
   static constexpr Duration kLongestSleep = std::chrono::milliseconds(100);
+  // For a bystander with no exchange open. Its connections owe an acknowledgement at most.
+  static constexpr Duration kLongestIdleSleep = std::chrono::seconds(1);
 
   struct Command {
     CommId id;
@@ -166,7 +170,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   void send(protocol::Envelope& envelope, net::Lane for_control);
   net::Body take_body(protocol::Envelope& envelope, CommDriver* driver);
   net::Lane bulk_lane_for(const protocol::Envelope& envelope, const CommDriver& driver);
-  Duration time_to_sleep(Time now) const;
+  Duration time_to_sleep(Time now);
   void drain();
   void enlist_for_exit();
   void delist_for_exit();
@@ -183,6 +187,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> has_backlog_ = false;
   std::atomic<bool> has_drivers_ = false;
+  std::atomic<bool> sends_short_parcels_ = false;
   std::atomic<uint64_t> flushes_wanted_ = 0;
   std::atomic<uint64_t> flushes_done_ = 0;
   BackgroundThread thread_;

@@ -85,6 +85,10 @@ void ProgressEngine::note_call(bool brief) {
   if (lease_.note_call(brief && over_tcp_)) lease_given_back_.wake();
 }
 
+void ProgressEngine::note_short_parcel() {
+  if (!sends_short_parcels_.load() && !sends_short_parcels_.exchange(true)) wake();
+}
+
 // Another node may wait for a commit that this one has yet to pass on.
 void ProgressEngine::note_return() {
   if (!lease_.has_only_brief_calls()) return;

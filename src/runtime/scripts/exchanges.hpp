@@ -52,6 +52,7 @@ class Exchanges {
   // Whether the node cannot report without this process, because of one that has been posted.
   void note_posted() { ++unfinished_; }
   bool are_open() const { return unfinished_ > 0; }
+  bool have_mismatch() const { return mismatch_.has_value(); }
   // Compares the parcels of those that have no row left. Returns whether there were any.
   bool finish(script::Player& player);
   // These two return false if the crate is too early. `is_new` tells that no copy has come before.

@@ -86,6 +86,13 @@ bool Players::are_put_off() {
   return !busy_.empty() && std::ranges::all_of(busy_, is_put_off);
 }
 
+bool Players::has_open_exchanges() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(busy_, [](CommPlayer* player) {
+    return player->exchanges().are_open() || player->exchanges().have_mismatch();
+  });
+}
+
 void Players::drop_idle() {
   const auto goes = [](CommPlayer* player) {
     if (player->is_busy()) return false;

@@ -55,6 +55,7 @@ class Players {
   bool needs_reader() const { return reads_.load() && waiting_.load() == 0; }
   // Whether the calling thread has put off all that is in flight: see Exchanges::PutOff.
   bool are_put_off();
+  bool has_open_exchanges();
   // Whether this process is the first of its node in some communicator that uses datagrams, or was.
   bool looks_for_losses() const { return looks_for_losses_.load(); }
   // Readable when the engine's thread is to wake up.
