@@ -41,6 +41,9 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
   // With the node's other engines, which have a process and so a pacer each.
   bool shares_link() const { return role_.count > 1 && role_.count <= memory_.local_ranks(); }
 
+  // Whether the node's other ranks have left it something to send: see scripts/handover.hpp.
+  bool has_letters() const { return role_.is_main() && memory_.header().link.has_letters.load(); }
+
   // Where the payload of `message` should land.
   Ref<SharedBlock> place(const protocol::Message& message, uint64_t bytes);
   // Null unless this is a baseline without the agreement.
@@ -61,7 +64,8 @@ class CommDriver final : engine::NodeMemory, engine::NodeCores, engine::NodeLink
 
   // These two are for Served. An idle one has nothing to do until a rank or a message comes.
   bool is_idle() const {
-    return !engine_.busy() && landings_.empty() && engine_.poll_timeout() == kNever;
+    return !engine_.busy() && landings_.empty() && engine_.poll_timeout() == kNever &&
+           !has_letters();
   }
   void set_bell(std::optional<uint32_t> bell);
   void trim_memory() { arena_->trim(); }

@@ -193,7 +193,7 @@ bool ProgressEngine::take_turns(Time now, bool is_spared) {
 bool ProgressEngine::send_rows(Time now) {
   return drive(now, [&] {
     now_ = now;
-    const bool had_rows = players_.has_unsent() && players_.hand_over(pacer_);
+    const bool had_rows = players_.has_unsent() && pace_rows();
     return send_envelopes() || had_rows;
   });
 }
@@ -286,7 +286,7 @@ struct ProgressEngine::TurnHost {
   bool poll_engines() const { return self.poll_engines(); }
   bool send_envelopes() const {
     const bool had_writes = self.players_.post_writes(self.now_);
-    const bool had_rows = self.players_.hand_over(self.pacer_) || had_writes;
+    const bool had_rows = self.pace_rows() || had_writes;
     const bool sent = self.send_envelopes();
     self.publish_backlog();
     return had_rows || sent;
@@ -459,7 +459,7 @@ void ProgressEngine::drain() {
   while (run_io()) continue;
   const Time limit = monotonic_now() + deps_.settings.timeout / 16;
   deps_.self.drain_doorbell();
-  players_.hand_over(pacer_);
+  pace_rows();
   send_envelopes();
   while (!transport_->drained() && monotonic_now() < limit) transport_->poll(*this, 1ms);
 }

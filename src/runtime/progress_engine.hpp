@@ -166,6 +166,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   bool on_row(JobRank from, ByteView head, const net::Body& body);
   void on_row_withdrawn(JobRank from, const script::Head& head);
   const Group* find_group(CommId id) const;
+  bool pace_rows();
   bool send_envelopes();
   void send(protocol::Envelope& envelope, net::Lane for_control);
   net::Body take_body(protocol::Envelope& envelope, CommDriver* driver);

@@ -63,7 +63,7 @@ void ProgressEngine::flush() {
 void ProgressEngine::flush_in_turn() {
   const uint64_t wanted = flushes_wanted_;
   players_.send_again();
-  players_.hand_over(pacer_);
+  pace_rows();
   send_envelopes();
   if (!transport_->drained()) transport_->flush();
   flushes_done_ = wanted;

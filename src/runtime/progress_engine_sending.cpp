@@ -57,6 +57,14 @@ void ProgressEngine::prefetch_for_next_envelope() {
   transport_->prefetch_path(next->to, payload != nullptr);
 }
 
+bool ProgressEngine::pace_rows() {
+  bool any = players_.hand_over(pacer_);
+  for (const CommDriver& driver : drivers_.awake()) {
+    if (driver.has_letters()) any |= players_.collect_letters(driver.group().id(), pacer_);
+  }
+  return any;
+}
+
 bool ProgressEngine::send_envelopes() {
   if (!pacer_.has_envelopes() && now_ < pacer_.poll_timeout()) return false;
   prefetch_for_next_envelope();

@@ -9,8 +9,9 @@
 // lists, and any mismatch shows at a rank whose node has not acknowledged. That needs no clock, and
 // nothing of the agreement.
 //
-// Its parcels for several ranks of one node may travel as one crate (crate.hpp). One of those ranks
-// reads it for all (shm/dock.hpp). Only the sender chooses, and waits for no other rank to do so.
+// Its parcels for several ranks of one node may travel as one crate (crate.hpp). One of those
+// ranks, or the node's first, reads it for all (shm/dock.hpp). Only the sender chooses, and waits
+// for no other rank to do so.
 //
 // Peers on the rank's own node read each other's parcels where they lie, and have no rows.
 // journal/halo-script.md has the reasons.

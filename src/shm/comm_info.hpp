@@ -21,6 +21,8 @@ struct CommInfo {
   bool is_local(Rank other) const { return layout->node_of(other) == node(); }
   // A communicator on a single node has no engine: its ranks finish and commit by themselves.
   bool single_node() const { return layout->node_count() == 1; }
+  // Whether the node has several ranks, and fewer cores.
+  bool is_crowded() const { return ranks_to_a_core > 1 && local_ranks().size() > 1; }
 
   // How many of the node's engines are at work on it.
   uint32_t engines_for(const protocol::Operation& operation) const {

@@ -18,8 +18,9 @@ Docks::Docks(CommMemory& memory, const CommInfo& info)
     : memory_(memory),
       info_(info),
       self_(info.layout->local_index(info.rank)),
-      rooms_(memory, kBlockBytes,
-             ceil_div(info.layout->rank_count(), kMostBlocks * memory.local_ranks())) {}
+      crates_(memory, kBlockBytes,
+              ceil_div(info.layout->rank_count(), kMostBlocks * memory.local_ranks())),
+      landings_(memory, kPageBytes, ceil_div(info.layout->rank_count(), kMostBlocks)) {}
 
 Address Docks::newest_of(uint32_t local_index, Seq seq) const {
   const RankState::Dock& dock = dock_of(local_index, seq);
@@ -44,12 +45,12 @@ bool Docks::hold(const script::Head& head) {
   return false;
 }
 
-Address Docks::take(uint64_t bytes, Seq seq) {
-  return rooms_.take(bytes, seq, [&] { return memory_.completed_by_all(seq - 1); });
+Address Docks::take(Rooms& rooms, uint64_t bytes, Seq seq) {
+  return rooms.take(bytes, seq, [&] { return memory_.completed_by_all(seq - 1); });
 }
 
 Address Docks::store(const script::Head& head, ByteView body) {
-  const Address crate = take(body.size(), head.seq);
+  const Address crate = take(crates_, body.size(), head.seq);
   copy_bytes(body, memory_.at(crate, body.size()).data());
   return crate;
 }
@@ -61,14 +62,15 @@ void Docks::land(const script::Head& head, Address crate) {
     throw Error(LC_ERR_FAILED, "a crate names no rank as its sender");
   RankState::Dock& dock = dock_of(self_, head.seq);
   LC_CHECK(dock.seq.load() <= head.seq);
-  const Address landing = take(sizeof(Landing), head.seq);
+  const Address landing = take(landings_, sizeof(Landing), head.seq);
   landing_at(landing) = {head, crate, newest_of(self_, head.seq)};
   dock.newest = landing;
   dock.seq = head.seq;
   ++memory_.header().crates_landed;
+  const ByteView bytes = memory_.at(crate, head.content.bytes);
   for (uint32_t index = 0; index < memory_.local_ranks(); ++index) {
     std::atomic<bool>& wants_bell = memory_.rank_state(index).wants_bell;
-    if (wants_bell.load() && wants_bell.exchange(false))
+    if (wants_bell.load() && script::find_in_crate(bytes, index) && wants_bell.exchange(false))
       memory_.local_process(index)->wake_engine();
   }
 }

@@ -37,7 +37,8 @@ class Docks {
   uint64_t landings() const { return memory_.header().crates_landed.load(); }
   // Adds this rank's parcels of the crates that have landed since it last looked.
   void collect(Seq seq, Seen& seen, std::vector<Parcel>& parcels);
-  // The next crate wakes this process's engine, which must look once more before it sleeps.
+  // The next crate with a parcel for this rank wakes its engine, which must look once more before
+  // it sleeps.
   void ask_for_bell();
 
  private:
@@ -52,12 +53,13 @@ class Docks {
   }
   Address newest_of(uint32_t local_index, Seq seq) const;
   Landing& landing_at(Address address);
-  Address take(uint64_t bytes, Seq seq);
+  Address take(Rooms& rooms, uint64_t bytes, Seq seq);
 
   CommMemory& memory_;
   const CommInfo& info_;
   const uint32_t self_;
-  Rooms rooms_;
+  Rooms crates_;
+  Rooms landings_;  // A first rank may read a long crate from every rank of the job.
 };
 
 }  // namespace lc::shm

@@ -103,17 +103,23 @@ uint64_t Exchange::plan_shipments() {
   return bytes;
 }
 
-// In an all-to-all, rank i reads the crates of rank i, so all read as much.
+// In an all-to-all, rank i reads the crates of rank i, so all read as much. But ranks that share
+// cores gain nothing by connections of their own, so their long parcels go to the first rank.
 void Exchange::plan_shipments_to_node(std::span<const uint32_t> remotes) {
   const uint32_t count = remotes.size();
   uint64_t sent = 0;
   for (const uint32_t remote : remotes) sent += parcel_to(remote).bytes;
+  const protocol::Layout& layout = *info_.layout;
+  const bool has_many_peers = remotes_.size() > kMostDirectPeers;
+  const bool is_for_first =
+      info_.is_crowded() && !has_many_peers && sent > script::kShortParcelBytes;
   const bool is_crated =
-      count > 1 && (sent <= count * kMostCratedParcelBytes || remotes_.size() > kMostDirectPeers) &&
+      (count > 1 || is_for_first) && (sent <= count * kMostCratedParcelBytes || has_many_peers) &&
       memory_.ledger().mechanisms().try_use(protocol::Mechanism::kMergedMessages);
   if (is_crated) {
-    const uint32_t reader = remotes[info_.layout->local_index(info_.rank) % count];
-    routes_.shipments.push_back({routes_.peers[reader], true});
+    const Rank peer = routes_.peers[remotes[layout.local_index(info_.rank) % count]];
+    const Rank reader = is_for_first ? layout.ranks_on(layout.node_of(peer)).front() : peer;
+    routes_.shipments.push_back({reader, true});
     cargoes_.push_back({count, {.bytes = script::offset_of_entry(count) + sent}});
   }
   for (const uint32_t remote : remotes) {
@@ -132,13 +138,13 @@ bool Exchange::has_short_shipments() const {
 }
 
 // It is sealed while this core has it in its cache.
-void Exchange::pack(Cargo& cargo, std::span<const uint32_t> remotes) {
+void Exchange::pack(Cargo& cargo, bool is_crate, std::span<const uint32_t> remotes) {
   const std::span<std::byte> bytes = memory_.at(cargo.place.address, cargo.place.bytes);
   const auto write = [&](uint64_t offset, script::CrateEntry entry) {
-    if (remotes.size() > 1) std::memcpy(&bytes[offset], &entry, sizeof entry);
+    if (is_crate) std::memcpy(&bytes[offset], &entry, sizeof entry);
   };
   write(0, {.bytes = remotes.size()});
-  uint64_t offset = remotes.size() > 1 ? script::offset_of_entry(remotes.size()) : 0;
+  uint64_t offset = is_crate ? script::offset_of_entry(remotes.size()) : 0;
   for (size_t index = 0; index < remotes.size(); ++index) {
     const uint32_t remote = remotes[index];
     ParcelPlace& parcel = parcel_to(remote);
@@ -170,9 +176,11 @@ void Exchange::open(BlockLists lists, Address block, std::shared_ptr<const scrip
   }
   // These come last, since this very core is about to send them.
   std::span<const uint32_t> unpacked = sending_order_;
-  for (Cargo& cargo : cargoes_) {
+  for (size_t index = 0; index < cargoes_.size(); ++index) {
+    Cargo& cargo = cargoes_[index];
     cut(cargo.place);
-    pack(cargo, std::exchange(unpacked, unpacked.subspan(cargo.parcels)).first(cargo.parcels));
+    pack(cargo, routes_.shipments[index].is_crate,
+         std::exchange(unpacked, unpacked.subspan(cargo.parcels)).first(cargo.parcels));
   }
   for (Remote& remote : remotes_) cut(remote.room);
   Outbox::publish(memory_, info_.layout->local_index(info_.rank), seq_, call_, block, outgoing_);

@@ -102,7 +102,7 @@ class Exchange final : public script::Buffers {
 
   uint64_t plan_shipments();
   void plan_shipments_to_node(std::span<const uint32_t> remotes);
-  void pack(Cargo& cargo, std::span<const uint32_t> remotes);
+  void pack(Cargo& cargo, bool is_crate, std::span<const uint32_t> remotes);
   ParcelPlace& parcel_to(size_t remote) { return outgoing_[remotes_[remote].peer].parcel; }
   void settle_with_local_peers();
   std::optional<ParcelPlace> find_parcel(size_t peer) const;

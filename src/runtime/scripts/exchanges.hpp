@@ -74,7 +74,7 @@ class Exchanges {
 
  private:
   struct Joined {
-    script::Play play;  // It may have no script.
+    script::Play play;         // It may have no script.
     bool may_be_lost = false;  // It has short parcels that have not been sent again.
     shm::Docks::Seen seen;
   };

@@ -24,8 +24,13 @@ JobRank reader_on(NodeId node, const Group& group, const Head& head) {
   return group.members[ranks[group.local_index() % ranks.size()]];
 }
 
-// The first rank looks for letters only until it commits, and the agreement's may come later.
+// A letter's body lasts only until the node commits. So it must be one that the commit needs, and
+// no message of the agreement or second copy.
 bool goes_by_first_rank(const Head& head, const Group& group) {
+  if (is_crate(head)) {
+    return group.info.is_crowded() && group.local_index() > 0 && has_own_body(head) &&
+           script::receiver_of(head.label) == 0;
+  }
   const uint32_t senders = group.memory->header().link.all_ranks_send.load()
                                ? FrameCarrier::kMostSendersToARank * group.layout().fewest_ranks()
                                : 1;
@@ -62,7 +67,7 @@ void FrameCarrier::send(CommPlayer& from, const Head& head, const script::Body& 
   has_unsent_ = !departures_.empty() || !delayed_.empty();
 }
 
-bool FrameCarrier::take_turn(std::span<CommPlayer* const> busy, protocol::Pacer& pacer) {
+bool FrameCarrier::take_turn(protocol::Pacer& pacer) {
   bool progressed = offer_early() || !departures_.empty();
   for (const auto& [letter, reader, arena] : departures_) pace(letter, reader, *arena, pacer);
   departures_.clear();
@@ -72,17 +77,20 @@ bool FrameCarrier::take_turn(std::span<CommPlayer* const> busy, protocol::Pacer&
   };
   progressed |= std::erase_if(delayed_, is_done_with) > 0;
   has_unsent_ = !delayed_.empty();
-
-  for (const CommPlayer* player : busy) {
-    const Group& group = player->group();
-    if (group.local_index() > 0) continue;
-    Handover(*group.memory, 0).collect([&](const Letter& letter) {
-      shm::show_order_of_presums(*group.memory, letter.head.seq, letter.head.operation);
-      pace(letter, reader_on(letter.send.to, group, letter.head), *player->arena(), pacer);
-      progressed = true;
-    });
-  }
   return progressed;
+}
+
+bool FrameCarrier::collect_letters(const CommPlayer& player, protocol::Pacer& pacer) {
+  const Group& group = player.group();
+  bool any = false;
+  Handover(*group.memory, 0).collect([&](const Letter& letter) {
+    if (group.memory->ledger().frozen()) return;
+    if (!is_parcel(letter.head))
+      shm::show_order_of_presums(*group.memory, letter.head.seq, letter.head.operation);
+    pace(letter, reader_on(letter.send.to, group, letter.head), *player.arena(), pacer);
+    any = true;
+  });
+  return any;
 }
 
 // To the pacer, a head is a message's value, and a piece its payload.

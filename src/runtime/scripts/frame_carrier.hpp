@@ -10,7 +10,8 @@
 // piece that could leave waits for a rank that is late or computes.
 //
 // That is for links that one core cannot fill. On any other, and on shared cores, the ranks hand
-// their pieces to the first (handover.hpp), whose pacer then is the node's one limit.
+// their pieces to the first (handover.hpp), whose pacer then is the node's one limit. On shared
+// cores they do so with their long crates too.
 //
 // So a process exchanges pieces with one process of each neighbour in the grid, and with at most
 // kMostSendersToARank of a larger node. See journal/scripts-over-tcp.md.
@@ -40,9 +41,11 @@ class FrameCarrier final : public ProcessCarrier {
             std::span<const script::Send> sends) override;
   // Any thread may ask.
   bool has_unsent() const { return has_unsent_.load(); }
-  // Gives `pacer` what this process is to send, and the players the bodies that came early. `busy`
-  // are those with an operation in flight. Returns whether anything happened.
-  bool take_turn(std::span<CommPlayer* const> busy, protocol::Pacer& pacer);
+  // Gives `pacer` what this process is to send, and the players the bodies that came early. Returns
+  // whether anything happened.
+  bool take_turn(protocol::Pacer& pacer);
+  // Likewise with what the other ranks have handed to a node's first, which need not have entered.
+  bool collect_letters(const CommPlayer& player, protocol::Pacer& pacer);
 
   // These two are as in net::Receiver.
   net::Body place_body(const std::shared_ptr<CommPlayer>& to, const script::Head& head);

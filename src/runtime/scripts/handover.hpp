@@ -1,8 +1,9 @@
 #pragma once
 
-// How a rank has its node's first rank send a piece for it, so that one pacer sees all of a slow
-// link's traffic (frame_carrier.hpp). Each rank has a ring in the node's memory, which only its own
-// process fills, and only the first rank's empties. So a paused rank holds up no other.
+// How a rank has its node's first rank send a piece or a crate for it, so that one pacer sees all
+// of a slow link's traffic (frame_carrier.hpp). Each rank has a ring in the node's memory, which
+// only its own process fills, and only the first rank's empties. So a paused rank holds up no
+// other.
 
 #include "shm/comm_memory.hpp"
 

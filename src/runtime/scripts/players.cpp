@@ -216,7 +216,13 @@ bool Players::watches_slots() {
 bool Players::hand_over(protocol::Pacer& pacer) {
   if (!is_busy() && !has_unsent()) return false;
   const std::lock_guard lock(mutex_);
-  return frames_.take_turn(busy_, pacer);
+  return frames_.take_turn(pacer);
+}
+
+bool Players::collect_letters(CommId id, protocol::Pacer& pacer) {
+  const std::lock_guard lock(mutex_);
+  const auto found = all_.find(id);
+  return found != all_.end() && frames_.collect_letters(*found->second, pacer);
 }
 
 void Players::forget_frames(CommId id) {

@@ -78,6 +78,7 @@ class Players {
   // If so, the thread may sleep only briefly.
   bool watches_slots();
   bool hand_over(protocol::Pacer& pacer);
+  bool collect_letters(CommId id, protocol::Pacer& pacer);
   void forget_frames(CommId id);
   std::optional<net::Body> place_body(ByteView head, uint64_t body_bytes);
   bool on_frame(ByteView head, const net::Body& body);
