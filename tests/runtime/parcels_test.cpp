@@ -214,6 +214,32 @@ TEST_F(Parcels, InACrateComeThoughAnotherOfItsReceiversHasNotEntered) {
   }
 }
 
+// The crate comes while its reader has yet to complete the call that had the same slot.
+TEST_F(Parcels, InACrateComeThoughItWasAWindowAheadOfItsReader) {
+  constexpr int kWindow = 16;
+  latecomer::Communicator other = comm.dup();
+  for (const uint64_t bytes : {64, 20'000}) {
+    const std::vector<Block> blocks{{0, size - 2, 0, bytes, bytes, 1},
+                                    {0, size - 1, 0, bytes, bytes, 2}};
+    const bool is_reader = rank == size - 2;
+    std::deque<Halo> halos;
+    for (int call = 0; call <= kWindow; ++call) {
+      const std::vector<Block> some = call == kWindow ? blocks : std::vector<Block>();
+      Halo& halo = halos.emplace_back(rank, some, some, true);
+      halo.start(comm.get());
+      if (call > 0) continue;
+      if (is_reader) std::this_thread::sleep_for(300ms);
+      EXPECT_EQ(lc_wait(&halo.request), LC_OK);
+      halos.clear();
+      if (is_reader) other.barrier();
+    }
+    EXPECT_EQ(lc_wait_local(halos.back().request), LC_READY);
+    halos.back().check();
+    if (!is_reader) other.barrier();
+    for (Halo& halo : halos) EXPECT_EQ(lc_wait(&halo.request), LC_OK);
+  }
+}
+
 // Whichever of the two reads the crate, the other may have nothing else to wait for.
 TEST_F(Parcels, InACrateThatOneReceiverDoesNotWantFailEverywhere) {
   for (int round = 0; round < 4; ++round) {

@@ -268,7 +268,11 @@ void CommPlayer::look_for_mismatch() noexcept {
 // Once the ledger is frozen, the verdict tells every node what it needs.
 bool CommPlayer::look_for_losses() noexcept {
   if (memory_.ledger().frozen()) return false;
-  or_complain([&] { take_from_crates(); });
+  // A crate may have waited for room in the dock, and other ranks for it.
+  or_complain([&] {
+    receive_early();
+    take_from_crates();
+  });
   if (!services_.datagrams) return false;
   bool has_parcels = false;
   or_complain([&] { has_parcels = exchanges_.look_for_losses(reliably_); });

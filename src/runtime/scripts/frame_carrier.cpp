@@ -143,6 +143,10 @@ void FrameCarrier::on_body(const net::Body& body) {
   }
 }
 
+bool FrameCarrier::has_early_crates() const {
+  return std::ranges::any_of(early_, [](const Arrival& early) { return is_crate(early.head); });
+}
+
 bool FrameCarrier::offer_early() {
   std::erase_if(in_use_, [](const Arrival& used) {
     const Seq seq = used.head.seq;

@@ -41,6 +41,8 @@ class FrameCarrier final : public ProcessCarrier {
             std::span<const script::Send> sends) override;
   // Any thread may ask.
   bool has_unsent() const { return has_unsent_.load(); }
+  // Other ranks may wait for those, while this one has nothing in flight. It needs no mutex.
+  bool has_early_crates() const;
   // Gives `pacer` what this process is to send, and the players the bodies that came early. Returns
   // whether anything happened.
   bool take_turn(protocol::Pacer& pacer);

@@ -214,7 +214,7 @@ bool Players::watches_slots() {
 // ---- Frames ----
 
 bool Players::hand_over(protocol::Pacer& pacer) {
-  if (!is_busy() && !has_unsent()) return false;
+  if (!is_busy() && !has_unsent() && !frames_.has_early_crates()) return false;
   const std::lock_guard lock(mutex_);
   return frames_.take_turn(pacer);
 }
