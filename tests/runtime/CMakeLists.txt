@@ -18,21 +18,25 @@ lc_test(served SOURCES served_test.cpp LINKS lc_shm)
 lc_test(driver_lease SOURCES driver_lease_test.cpp
         LINKS lc_shm)
 
-# job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...]) runs ${program}.
+# job_test(NAME RANKS NODES FILTER [SETTING=VALUE ...]) runs ${program}. If NAME begins with
+# `crowded`, all ranks share one core.
 set(program runtime_test)
 function(job_test name ranks nodes filter)
-  add_test(NAME runtime.${name}
-           COMMAND latecomer_cli run -n ${ranks} --emulate-nodes ${nodes} --
-                   $<TARGET_FILE:${program}> --gtest_brief=1 --gtest_filter=${filter})
   set(cores ${ranks})
-  # With more ranks than CI has cores, they sleep where they would spin.
-  if(ranks GREATER 32)
+  set(wrapper)
+  if(name MATCHES "^crowded")
+    set(cores 2)
+    set(wrapper ${CMAKE_CURRENT_SOURCE_DIR}/on_one_core.sh)
+  elseif(ranks GREATER 32)  # With more ranks than CI has cores, they sleep where they would spin.
     set(cores 6)
   elseif(name MATCHES "^(deadline|straggler)")  # They mostly wait for a late rank.
     set(cores 2)
   elseif(ranks GREATER 8 AND filter STREQUAL api)  # At any time, most wait for the others.
     set(cores 8)
   endif()
+  add_test(NAME runtime.${name}
+           COMMAND ${wrapper} $<TARGET_FILE:latecomer_cli> run -n ${ranks} --emulate-nodes ${nodes} --
+                   $<TARGET_FILE:${program}> --gtest_brief=1 --gtest_filter=${filter})
   set_tests_properties(runtime.${name} PROPERTIES ENVIRONMENT "${ARGN}" LABELS runtime TIMEOUT 600
                                                   PROCESSORS ${cores})
 endfunction()
@@ -50,6 +54,7 @@ job_test(scripted_api 7 3 ${api} LATECOMER_SCRIPTS=short,long)
 job_test(stepping_out 12 6 "SteppingOut.*" LATECOMER_SCRIPTS=late LATECOMER_ROW_NODES=3 LATECOMER_PIECE_BYTES=32768)
 target_sources(runtime_test PRIVATE parcels_test.cpp)
 job_test(parcels 7 3 "Parcels.*")
+job_test(crowded_parcels 7 3 "Parcels.*" LATECOMER_TIMEOUT=30)
 job_test(parcels_on_one_node 3 1 "Parcels.*")
 job_test(scripts_on_one_node 4 1 "Scripts.SumLong*")
 job_test(scripted_api_on_one_node 4 1 ${api} LATECOMER_SCRIPTS=long)
@@ -57,6 +62,7 @@ job_test(brief_calls 4 4 "BriefCalls.*")
 job_test(brief_calls_in_pairs 4 2 "BriefCalls.*")
 target_sources(runtime_test PRIVATE long_wait_test.cpp)
 job_test(straggler_is_awaited_asleep 6 2 "LongWait.*")
+job_test(crowded_wait 6 2 "CrowdedWait.*" LATECOMER_TRANSPORT=tcp LATECOMER_TIMEOUT=30)
 job_test(several_teams 37 2 ${halos})
 job_test(deep_grid 13 11 ${api} LATECOMER_ROW_NODES=3 LATECOMER_TREE_RADIX=2 LATECOMER_PIECE_BYTES=8192)
 job_test(scattered_nodes 11 7 ${api} LATECOMER_ROW_NODES=2 LATECOMER_SWITCH=0=p.a,1=q.c,2=p.b,3=q.c,4=p.a,6=p.b)
@@ -196,6 +202,7 @@ if(NOT LATECOMER_SANITIZE)
   set(program reconnect_test)
   job_test(baselines_reconnect 4 2 "*/Reconnect.*")
   job_test(baselines_reconnect_lone_ranks 2 2 "*/Reconnect.*")
+  job_test(crowded_connections 6 3 "CrowdedHalos.*" LATECOMER_TRANSPORT=tcp LATECOMER_TIMEOUT=30)
   set(all_send LATECOMER_SCRIPTS=long LATECOMER_PACING=off)
   set(first_sends LATECOMER_SCRIPTS=long LATECOMER_PACING=64K)
   job_test(scripted_connections_of_all 6 3 "*/ScriptedSums.Every*" ${all_send})
@@ -219,6 +226,7 @@ if(NOT LATECOMER_SANITIZE)
   job_test(readers 6 3 "Readers.*" LATECOMER_TRANSPORT=tcp)
   job_test(lost_parcels 5 3 "LostParcels.*" LATECOMER_DISABLE=merged-messages LATECOMER_TRANSPORT=tcp)
   job_test(lost_crates 5 3 "LostCrates.*" LATECOMER_TRANSPORT=tcp)
+  job_test(crowded_lost_crates 5 3 "LostCrates.*" LATECOMER_TRANSPORT=tcp LATECOMER_TIMEOUT=30)
   job_test(lost_vote 2 2 "LostVote.*" LATECOMER_TRANSPORT=tcp)
 
   # The sanitizers' own locks do not outlast a fork beside other threads.

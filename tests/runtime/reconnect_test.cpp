@@ -164,6 +164,41 @@ TEST_P(ScriptedSums, OutliveResetsOfTheFirstRank) { sum_through_resets(kLongCoun
 
 TEST_P(ScriptedSums, OutliveResetsOfAnotherRank) { sum_through_resets(kLongCount, 1); }
 
+// These need ranks that share a core.
+class CrowdedHalos : public Job {
+ protected:
+  void shift(int by, double factor) {
+    constexpr size_t kBlockCount = 2000;
+    const auto block_of = [&](int sender) {
+      return tabulate(kBlockCount, [&](size_t i) { return factor * value_of(sender, i); });
+    };
+    const int from = (rank + size - by) % size;
+    const std::vector<double> own = block_of(rank);
+    std::vector<double> ghost(kBlockCount);
+    comm.halo(std::array{latecomer::send_to((rank + by) % size, own)},
+              std::array{latecomer::receive_from(from, ghost)});
+    EXPECT_TRUE(ghost == block_of(from));
+  }
+};
+
+TEST_F(CrowdedHalos, AreWrittenOnlyByFirstRanks) {
+  for (int call = 0; call < 20; ++call) {
+    dawdle();
+    shift(call % size, call + 1);
+  }
+  const std::lock_guard lock(payload_mutex);
+  EXPECT_EQ(payload_sockets.empty(), rank > 0 && comm.node(rank - 1) == comm.node(rank));
+}
+
+TEST_F(CrowdedHalos, OutliveResetsOfTheFirstRank) {
+  for (int round = 0; round < 4; ++round) {
+    if (rank == 0) swallowing = kNextWithAPayload;
+    const std::jthread fault(rank == 0 ? swallow_and_reset : [] {});
+    for (int call = 1; comm.allreduce(int{swallowing != kNone}) > 0; ++call)
+      shift(size / 2, 100 * round + call);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Each, ScriptedSums, ::testing::Values("latecomer"));
 
 const auto kBaselines = ::testing::Values("doubling", "halving", "binomial", "grid", "grid-agreed");
