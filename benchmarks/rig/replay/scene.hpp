@@ -17,7 +17,7 @@ struct Options {
   uint32_t steps = 300;
   uint32_t warm_up_steps = 40;
   uint32_t vector_bytes = 4 * kMiB;  // Less what would be a short last piece.
-  uint32_t piece_bytes = 22 * kKiB;  // As the library chooses.
+  uint32_t piece_bytes = 32 * kKiB;  // As the library chooses.
   uint16_t row_nodes = 16;
   bool is_fixed_grid = false;  // Otherwise the script lets nodes step out, though none does.
   double link_bytes_per_ns = 24.6;

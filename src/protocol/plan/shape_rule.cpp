@@ -38,7 +38,7 @@ constexpr uint64_t kLeastPieceBytesOnSocket = 32 * kKiB;
 // Smaller ones are more than engines can keep up with, and the sum of a larger one fits no slot.
 constexpr uint64_t kPieceBytesOnCard = 64 * kKiB;
 // Shorter ones cost the cores more than they save: see journal/where-the-modelled-time-goes.md.
-constexpr uint16_t kScriptedPieceKibOnCard = 22;
+constexpr uint16_t kScriptedPieceKibOnCard = 32;
 constexpr uint64_t kLargestPieceBytes = 256 * kKiB;
 // Less than this is not worth a message in a tunnel, even to spread the load.
 constexpr double kLeastShareBytes = 4 * kKiB;
