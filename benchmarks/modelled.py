@@ -4,7 +4,7 @@
     benchmarks/modelled.py run [SUITE...]     simulates into benchmarks/results/modelled-SUITE.csv (hours of CPU)
     benchmarks/modelled.py table [SUITE...]   prints the tables from those files
 
-`run targets ideal programs` gives the headline. `steps` has more workloads, with local completion
+`run goals programs` gives the headline. `targets` and `steps` have more workloads, with local completion
 and the fixed grid with our sums and commit. For a quick look, add `--ranks 1024 --results DIR`.
 """
 
@@ -37,6 +37,7 @@ TUNING_SEED = 230
 COLUMNS = ("case", "side", "seed", "workload", "options", "mean_step_us", "p50_step_us", "p99_step_us",
            "exposed_us", "floor_step_us", "p99_victim_us", "plan_piece_bytes", "plan_row_nodes", "wrong")
 KIB = 1024
+SCRIPTS = "--scripts short,long,halo"
 
 
 def plan(piece_kib, row):
@@ -88,6 +89,28 @@ def targets():
         yield case, "library", seed, workload, f"-w 12 {machine}"
     for (case, seed, workload, machine), fixed in itertools.product(runs, BEST_FIXED):
         yield case, "fixed", seed, workload, f"-w 2 {fixed} {machine}"
+
+
+def goals() -> Iterator[tuple[str, str, int, str, str]]:
+    """The headline: by default, from scripts, and on the best plan of `targets`. A plan is learnt within seven steps."""
+    cases = {"karsvik": ("karsvik --steps 10", ""),
+             "karsvik, family 26": ("karsvik --steps 10", "--engine-costs machines/costs/engine-family-26.toml"),
+             "karsvik, private buffers": ("karsvik --steps 10", "--buffers private"),
+             "karsvik, nodes of 64": ("karsvik --ranks-per-node 64 --steps 10", "ranks_per_node=64"),
+             "one-late": ("one-late --steps 4", ""), "calm": ("calm --steps 4", ""),
+             "slow-link": ("slow-link --steps 10", "")}
+    sides = {"library": "-w 12", "scripts": f"-w 8 {SCRIPTS}", "fixed": f"-w 2 {grid(64, 8)}"}
+    for (case, (workload, options)), (side, own) in itertools.product(cases.items(), sides.items()):
+        for seed in SEEDS if case == "karsvik" else SEEDS[:1]:
+            yield case, side, seed, workload, f"{own} {options}"
+    for side, options in (("library, with short scripts", "-w 12 --scripts short,halo"),
+                          ("grid-agreed", f"-w 2 --baseline grid-agreed {plan(64, 8)}"),
+                          ("scripted grid", f"-w 2 {SCRIPTS} {plan(32, 16)} --disable stepping-out")):
+        yield "karsvik", side, SEEDS[0], "karsvik --steps 10", options
+    for side, forced in (("library", plan(64, 8)), ("scripts", f"{SCRIPTS} {plan(32, 16)}")):
+        yield "karsvik, 200 steps", side, SEEDS[0], "karsvik --steps 200", sides[side]
+        for ranks in (8192, 65536):
+            yield f"{ranks:,} ranks", side, SEEDS[0], f"karsvik --ranks {ranks} --steps 3", f"-w 2 {forced}"
 
 
 def ideal() -> Iterator[tuple[str, str, int, str, str]]:
@@ -188,7 +211,7 @@ def pacing():
                f"-w 3 {plan(64, 4)} --victim-us 100 --pacing {window} {link}")
 
 
-SUITES = {suite.__name__: suite for suite in (rivals, targets, ideal, steps, programs, congestion, plans, variants, sizes, short, traces, pacing)}
+SUITES = {suite.__name__: suite for suite in (goals, rivals, targets, ideal, steps, programs, congestion, plans, variants, sizes, short, traces, pacing)}
 
 
 def results_of(arguments, suite):
@@ -256,7 +279,8 @@ def table(arguments):
     for suite in arguments.suites:
         best = best_by_case(read(arguments, suite))
         cases, sides = (dict.fromkeys(names) for names in zip(*best))
-        columns = {"steps": ("mean_step_us", "p99_step_us"), "programs": ("mean_step_us",),
+        columns = {"goals": ("mean_step_us", "p99_step_us"),
+                   "steps": ("mean_step_us", "p99_step_us"), "programs": ("mean_step_us",),
                    "targets": ("mean_step_us", "p99_step_us"), "congestion": ("mean_step_us",),
                    "variants": ("mean_step_us",), "ideal": ("mean_step_us",),
                    "pacing": ("mean_step_us", "p99_victim_us")}.get(suite, ("exposed_us",))
