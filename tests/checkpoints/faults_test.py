@@ -225,6 +225,15 @@ class LeftOut(Faults):
         self.assertEqual(sum(line[3] == "lost" for line in log), 4)
         self.assertEqual([line[4:] for line in log if line[3] == "doubted"], [["4", "LC_ERR_CHECKPOINT_LOST"]] * 4)
 
+    def test_one_that_missed_the_first_save_cannot_vouch_that_there_was_none(self) -> None:
+        kills = [f"{rank}:2:{AT_RETURN}:kill" for rank in range(3)]
+        log = self.play(4, 4, "either", "blocking", "3:1:0:stop", *kills, may_lose=True)
+        self.assertEqual(sum(line[3] == "lost" for line in log), 4)
+
+    def test_nor_can_a_restarted_one_that_goes_on_alone(self) -> None:
+        log = self.play(2, 2, "either", "blocking", f"0:2:{AT_RETURN}:kill", "1:r:0:stop", may_lose=True)
+        self.assertEqual([line[1:3] for line in log if line[3] == "lost"], [["1", "0"]])
+
     def test_survivors_can_if_a_verdict_has_blamed_the_rest(self) -> None:
         log = self.play(5, 5, "rejoin", "blocking", f"1:2:{AT_RETURN}:kill", f"3:2:{AT_RETURN}:kill", may_lose=True)
         has_verdict = any(line[3:] == ["failed", "true"] for line in log)

@@ -83,6 +83,7 @@ class CheckpointCall : public Stages {
   void finish() noexcept override {
     std::vector<Record>& records = store_->records;
     if (choice_.attempt) records.erase(records.begin(), records.end() - 1);
+    if (choice_.problem.empty()) store_->last_informed = records.back().generation;
     if (purpose_ == Purpose::kSave || !choice_.problem.empty()) return;
     store_->restored = std::move(restored_);
     if (choice_.attempt) return;
@@ -107,6 +108,7 @@ class CheckpointCall : public Stages {
     Attempt earliest;
     Attempt latest;
     uint64_t size;  // The bytes of the rank's part, or the lines of its inventory.
+    uint64_t is_new;
   };
 
   // Of the part of a route, from or to this rank.
@@ -143,26 +145,50 @@ class CheckpointCall : public Stages {
     const std::vector<Record>& records = store_->records;
     const Head own{records.empty() ? Attempt{} : records.front().attempt,
                    records.empty() ? Attempt{} : records.back().attempt,
-                   purpose_ == Purpose::kSave ? own_.label.bytes : inventory().size()};
+                   purpose_ == Purpose::kSave ? own_.label.bytes : inventory().size(), is_new()};
     gather<Head>(request, {&own, 1}, heads_);
   }
 
-  bool vouches_for(const Record& record) const {
+  // It has been restarted, and knows nothing yet of what was saved.
+  bool is_new() const { return bootstrap::was_restarted() && !store_->last_informed; }
+
+  // Whether any of `members`, or of the job if that is empty, could have saved since `generation`
+  // without a rank that `was_there`.
+  bool others_could_have_saved(std::span<const JobRank> members, uint32_t generation,
+                               std::predicate<Head> auto was_there) const {
     Process& process = *comm_.process();
     const std::vector<uint32_t>& node_of = process.roster().node_of;
-    std::set<JobRank> unheard(record.members.begin(), record.members.end());
-    for (JobRank rank = 0; record.members.empty() && rank < node_of.size(); ++rank)
-      unheard.insert(rank);
+    std::set<JobRank> unheard(members.begin(), members.end());
+    for (JobRank rank = 0; members.empty() && rank < node_of.size(); ++rank) unheard.insert(rank);
     for (Rank rank = 0; rank < heads_.size(); ++rank) {
-      const Attempt& earliest = heads_[rank].earliest;
-      if (earliest.line == record.attempt.line && earliest.number <= record.attempt.number)
-        unheard.erase(group_.members[rank]);
+      if (was_there(heads_[rank])) unheard.erase(group_.members[rank]);
     }
-    return std::ranges::none_of(process.generation().rejoins, [&](const auto& rejoin) {
-      return rejoin.first > record.generation &&
+    return std::ranges::any_of(process.generation().rejoins, [&](const auto& rejoin) {
+      return rejoin.first > generation &&
              could_have_saved({unheard.begin(), unheard.end()}, rejoin.second, node_of,
                               bootstrap::takes_replacements());
     });
+  }
+
+  bool vouches_for(const Record& record) const {
+    return !others_could_have_saved(record.members, record.generation, [&](const Head& head) {
+      return head.earliest.line == record.attempt.line &&
+             head.earliest.number <= record.attempt.number;
+    });
+  }
+
+  // A job whose ranks have all been restarted begins anew.
+  bool vouches_for_none() const {
+    if (is_new()) {
+      return std::ranges::all_of(heads_, &Head::is_new) &&
+             (group_.branch != 0 || heads_.size() == comm_.process()->roster().node_of.size());
+    }
+    return !others_could_have_saved(members_if_split(), store_->last_informed.value_or(0),
+                                    [](const Head& head) { return head.is_new == 0; });
+  }
+
+  std::vector<JobRank> members_if_split() const {
+    return group_.branch == 0 ? std::vector<JobRank>() : group_.members;
   }
 
   std::vector<Holding> inventory() const {
@@ -181,6 +207,8 @@ class CheckpointCall : public Stages {
   void gather_inventories(Request& request) {
     std::vector<Holding> own = inventory();
     own.resize(std::max<uint64_t>(1, std::ranges::max(heads_, {}, &Head::size).size));
+    const bool doubts_none = !vouches_for_none();
+    for (Holding& line : own) line.doubts_none = doubts_none;
     gather<Holding>(request, own, census_);
   }
 
@@ -203,8 +231,7 @@ class CheckpointCall : public Stages {
       if (choice_.attempt) attempt.line = choice_.attempt->line;
     }
     plan_transfers();
-    store_->records.push_back({attempt, comm_.process()->generation().own,
-                               group_.branch == 0 ? std::vector<JobRank>() : group_.members});
+    store_->records.push_back({attempt, comm_.process()->generation().own, members_if_split()});
   }
 
   Forebears forebears_of(const Attempt& save) const {

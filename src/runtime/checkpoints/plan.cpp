@@ -111,7 +111,12 @@ void add_forebear(Forebears& forebears, uint64_t branch, uint64_t end) {
 
 Choice choose(std::span<const Holding> census, std::span<const JobRank> members) {
   const std::vector<Attempt> attempts = sealed_attempts(census);
-  if (attempts.empty()) return {};
+  if (attempts.empty()) {
+    if (!std::ranges::all_of(census, &Holding::doubts_none)) return {};
+    return {.problem =
+                "no rank here holds a checkpoint, but those that are lost or were restarted may "
+                "have saved one. Go back to one on disk, or to the start"};
+  }
   Attempt newest = std::ranges::max(attempts, {}, &Attempt::number);
   Forebears forebears;
   for (const Holding& holding : census) {

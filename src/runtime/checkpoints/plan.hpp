@@ -10,7 +10,7 @@
 // A rank that was left out of a shrink knows nothing of the saves that followed, and comes back by
 // a rejoin. So a rank *vouches* for its attempt unless it has rejoined since, and the ranks that
 // are absent or have been restarted could have gone on and saved by themselves. If nobody vouches
-// for the newest, that is *in doubt*.
+// for the newest, that is *in doubt*. That nothing was saved needs a rank to vouch for it too.
 
 #include <map>
 #include <optional>
@@ -51,6 +51,7 @@ struct Holding {
   Label label;
   uint64_t forebear = 0;
   uint64_t end_of_forebear = 0;  // 0 if the line has none.
+  uint64_t doubts_none = 0;      // The rank does not vouch that nothing was saved.
 };
 
 // For each rank, the one that keeps the second copy of its parts. That is under another switch, on

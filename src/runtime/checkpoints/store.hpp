@@ -39,6 +39,7 @@ struct Store {
   const Request* user = nullptr;
   std::vector<Record> records;  // By number, from the latest attempt that has succeeded here.
   std::optional<Restored> restored;
+  std::optional<uint32_t> last_informed;  // The generation of its last save or restore.
 };
 
 }  // namespace lc::runtime::checkpoints
