@@ -11,7 +11,8 @@ set(environment LC_TEST_WIRE=$<TARGET_FILE:wire> LC_TEST_LIBRARY=$<TARGET_FILE:l
 
 # CI runs the tests with the label `lane` side by side: see .ci/test. These would disturb the other
 # lanes, by keeping the kernel's own threads from a core, or its lock on network devices for long.
-set(reaching_beyond_a_lane "^busy_cores_test|without_a_core|leaves_two_.*_gaps")
+# A killed rank's page tables may be freed at the top priority: journal/bugs/lifter-frees-a-dead-rank.md.
+set(reaching_beyond_a_lane "^busy_cores_test|without_a_core|leaves_two_.*_gaps|/a_long_fork_")
 
 # A CTest test for each method of `file`, with any further properties. They judge deadlines, so one
 # that loses its mark joins the serial tests.
