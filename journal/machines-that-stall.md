@@ -93,6 +93,27 @@ A machine that is blamed a third time in an hour gives way to a spare. The comma
 The longer patience had left a spare for node 0 only 40 to 80 ms of its 3.5 s, and `launch.SparesInTime` failed once beside a build. A busy launcher now looks in 0.1 s more often, so a place is vacant that much sooner, with the same allowance for a lost packet.
 In that run, `two_narrow_gaps` and `half_of_a_large_job_goes_on` also lacked their verdicts. On idle cores they passed three times of three. Their margin is smaller than it was.
 
+## Tests that had failed only under load
+
+We played them again on eight cores of a machine whose load was 100 to 230, most of them at a raised priority and several at a time.
+
+| Test | Passed | |
+|---|--:|---|
+| `half_of_a_large_job_goes_on` | | [Two faults, and what is left](bugs/stalled-node-blamed-for-a-rack.md) |
+| `two_narrow_gaps` and `two_wide_gaps` | 11 of 12 beside the seeded faults, and 12 of 12 at a raised priority | See below |
+| `AKillDuringTheTrial`, under AddressSanitizer | 8 of 8 | |
+| `faults.links` | 5 of 5 | |
+| `faults.real_processes`, and its `rank_zero` 74 alone | 1 of 1, and 12 of 12 | The job that once never finished is not explained |
+| All tests of the lanes, five at a time | 140 of 140 | |
+| 24 of them, most with little time to spare, seven at a time | 168 of 168 | The least was 0.12 s of a timeout of 0.5 s, and 0.15 s of 2 s |
+| The other wide lanes, two at a time | 23 of 23 | |
+
+In the tests of gaps, the first verdict came 1.46 to 1.70 s after the trouble began, of the 1.85 s that it has. That is the design: a dead node to which no survivor had a connection must be silent for 1.42 s.
+In the run that failed, at least 32 of the 39 survivors had been kept from their cores for over 0.2 s, and the trouble counted from about 0.45 s before the first alarm. So 17 of the 25 dead had been seen late enough for an alibi, and took a second shrink.
+That is a second loss during a recovery, which the test takes for a spoiled set-up. CI plays it alone.
+
+The beats that we kept beside these runs showed [a stall that we do cause](bugs/lifter-frees-a-dead-rank.md).
+
 ## A node that turns deaf in its pause
 
 Seed 139228 was 0.33 s late, and so were 86 of 200 other interleavings of its job. A node was paused for 1.35 s and cut off from receiving meanwhile. When it resumed, its heartbeats got out, which ended its silence.
