@@ -23,8 +23,6 @@ std::atomic<uint64_t> verified_by_engine_bytes = 0;
 std::atomic<uint64_t> verified_by_rank_bytes = 0;
 // On a busy machine, ranks must not give their cores away, and an engine must.
 std::atomic<bool> ranks_come_first = false;
-// A rank whose process has no engine takes turns only for its own halo.
-std::atomic<bool> turns_are_the_ranks = false;
 std::function<void()> while_holding_a_take;  // For the rank's own thread, once.
 
 }  // namespace
@@ -38,10 +36,8 @@ void lc_turn_ends(const lc::engine::Tally* /*tally*/) {
 }
 void lc_work_ends(const lc::sum::TimedWork* work) {
   if (work->kind != lc::sum::TimedWork::kTake) return;
-  const bool is_ranks_thread = ::gettid() == ::getpid();
-  const bool by_rank = !in_turn || (is_ranks_thread && turns_are_the_ranks);
-  (by_rank ? verified_by_rank_bytes : verified_by_engine_bytes) += work->bytes;
-  if (!in_turn && is_ranks_thread && while_holding_a_take)
+  (in_turn ? verified_by_engine_bytes : verified_by_rank_bytes) += work->bytes;
+  if (!in_turn && ::gettid() == ::getpid() && while_holding_a_take)
     std::exchange(while_holding_a_take, nullptr)();
 }
 
@@ -179,12 +175,13 @@ class Takes : public Job {
 TEST_F(Takes, RanksAndNotEnginesVerifyASteadyStep) {
   latecomer::Communicator node = *comm.split(rank / 2, rank);
   ranks_come_first = true;
-  turns_are_the_ranks = rank % 2 == kHolder;
   // On a slow machine an engine always has to help, and its own rank's halo is left to it. But it
   // fails if it also verifies the addends, the results or the other rank's longer halo.
   for (const size_t halo_count : {kHaloCount, 10 * kHaloCount}) {
     bool seen = false;
     const auto ranks_did_most = [&] {
+      // That process has no engine, and takes turns only for its own halo.
+      if (rank % 2 == kHolder) verified_by_rank_bytes += verified_by_engine_bytes.exchange(0);
       const uint64_t by_ranks = node.allreduce(verified_by_rank_bytes.exchange(0));
       const uint64_t by_engines = node.allreduce(verified_by_engine_bytes.exchange(0));
       return seen |= by_ranks > 2 * by_engines;
