@@ -151,6 +151,7 @@ class Communicator:
         """
         self._handle.settle_requests()
         self._handle.call(lib.lc_comm_agree)
+        self._handle.tell(self._handle.untold)
 
     def abort(self) -> None:
         """Fails the communicator on every rank, blaming this one. Not collective."""

@@ -77,6 +77,7 @@ class Handle:
         self.is_open = True  # The program may start new calls.
         self.stays = False  # It is closed, but will be freed later.
         self.has_told_of_failure = False
+        self.untold: Error | None = None  # Of a restore, which the library no longer knows of once it is collected.
         self.outlasts_main_thread = False  # An uncaught exception aborts it only once all threads have ended.
         self.is_aborted_at_exit = False  # So the exit waits for no other rank.
         self.global_ranks: Sequence[int] = ()  # Of its members, if the program knows them by other numbers.
@@ -139,6 +140,8 @@ class Handle:
     def tell(self, error: Error | None) -> None:
         """Raises it for the program, if there is one."""
         if error:
+            if error is self.untold:
+                self.untold = None
             self.has_told_of_failure |= error.status == "failed"
             raise error
 
@@ -177,6 +180,8 @@ class Handle:
             self.use_if_there(lib.lc_comm_abort)
 
     def forget(self, request: Request[Any]) -> None:
+        if request._error and request._error.status == "checkpoint_lost":
+            self.untold = request._error
         self._requests.pop(request, None)
 
     def settle_requests(self) -> None:

@@ -2,6 +2,7 @@
 
 #include "base/clock.hpp"
 #include "latecomer/extension.h"
+#include "runtime/checkpoints/calls.hpp"
 #include "runtime/issue.hpp"
 #include "runtime/lifecycle.hpp"
 #include "runtime/sums_of_terms.hpp"
@@ -167,6 +168,7 @@ lc_status lc_comm_agree(lc_comm* comm) {
   return guarded(__func__, comm, [&] {
     const Trace::InLibrary in_library(unwrap(comm).process()->trace());
     unwrap(comm).agree();
+    checkpoints::check_open_restore(unwrap(comm));
   });
 }
 

@@ -62,6 +62,12 @@ class Collectives(unittest.TestCase):
                 with self.assertRaises(latecomer.Error) as caught:
                     alone.restore()
                 self.assertEqual(caught.exception.status, "checkpoint_lost")
+                for later_calls in 0, 100:
+                    alone.irestore()
+                    for _ in range(later_calls):
+                        alone.ibarrier()
+                    self.assertRaisesRegex(latecomer.Error, "no rank here has a copy", alone.agree)
+                    alone.agree()
             alone.barrier()
 
     def test_alltoalls_gathers_and_scatters(self):

@@ -78,6 +78,11 @@ TEST_F(Checkpoints, AMissingPartIsAnErrorThatLosesNothing) {
   latecomer::Communicator alone = *comm.split(rank, 0);
   EXPECT_EQ(lc_restore(alone.get()), LC_ERR_CHECKPOINT_LOST);
   EXPECT_THAT(lc_last_error(), HasSubstr("no rank here has a copy"));
+  lc_request* request = nullptr;
+  ASSERT_EQ(lc_irestore(alone.get(), &request), LC_OK);
+  EXPECT_EQ(lc_comm_agree(alone.get()), LC_ERR_CHECKPOINT_LOST);
+  EXPECT_EQ(lc_wait(&request), LC_ERR_CHECKPOINT_LOST);
+  EXPECT_EQ(lc_comm_agree(alone.get()), LC_OK);
   EXPECT_THROW(std::ignore = alone.restored(), latecomer::Error);
   EXPECT_EQ(lc_save(alone.get(), &rank, sizeof rank), LC_ERR_ARGUMENT);
   EXPECT_THAT(lc_last_error(), HasSubstr("only one of the job's nodes"));

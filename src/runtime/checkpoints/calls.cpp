@@ -9,6 +9,7 @@
 #include "base/small_limits.hpp"
 #include "bootstrap/rejoin_request.hpp"
 #include "runtime/api_support.hpp"
+#include "runtime/lifecycle.hpp"
 
 namespace lc::runtime::checkpoints {
 
@@ -351,6 +352,13 @@ void prepare_save(Request& request, const Communicator& comm, const void* data, 
 
 void prepare_restore(Request& request, const Communicator& comm) {
   prepare_call(Purpose::kRestore, request, comm, {});
+}
+
+void check_open_restore(const Communicator& comm) {
+  Store& store = store_of(comm);
+  const std::lock_guard lock(store.mutex);
+  const Request* const user = store.user;
+  if (user != nullptr && !user->pending() && user->comm == &comm) runtime::check(*user);
 }
 
 lc_checkpoint restored_to(const Communicator& comm) {

@@ -9,4 +9,7 @@ void prepare_save(Request& request, const Communicator& comm, const void* data, 
 void prepare_restore(Request& request, const Communicator& comm);
 lc_checkpoint restored_to(const Communicator& comm);
 
+// Throws the error of a restore on `comm` that has ended, and whose request is still open.
+void check_open_restore(const Communicator& comm);
+
 }  // namespace lc::runtime::checkpoints
