@@ -168,3 +168,9 @@ Open MPI 4.1 then ran once in each of three settings, for 4 steps, all with larg
 | blocking `han`, unsegmented, made to sleep | 2,288 | 44 |
 
 We had expected twice our time. Where a few slow machines set the pace, both libraries wait for those. The machines were held for 11 minutes, or 49 core-hours.
+
+## The fifth question, written before the run
+
+Ranks that share a core no longer open connections of their own for halos, and their threads sleep. On one machine that brought the counts of switches and system calls back to b09776ae's. Does it show on 256, and where does the finished code stand beside 90f3ae10 and Open MPI's best setting, in turn?
+And does it keep [the promises through faults](faults-on-machines-that-stall.md)? That has not been asked since halos run from scripts. Only such machines have the costly wake-ups and the slow tenth.
+We expect, after a first run that is set aside, steps of 0.9 s for both builds and 1.1 for Open MPI, the release's processor time, and again a few percent of late errors.
