@@ -13,6 +13,6 @@ One round of 150 summed two different collectives. The program is wrong on any b
 Telling Python when a turn has been taken would keep more overlap, but needs the GIL again in the middle of each such call.
 
 **Tests.** The three that begin with `test_nor_if` in `torch.MendedCallbacks`. Each makes one interleaving certain, and gave the wrong sum before the fix.
-The test before them now joins its thread, which could otherwise still be in C++ as Python exits.
+The test before them now joins its thread, which could otherwise still be in C++ as Python exits. The loop above then gave no sum in 900 rounds, under a like load.
 
 **Cost.** Callbacks of one function that run on different threads, and issue collectives, now overlap only after 1 s. That concerns futures of the program's own or of another back end. It was not timed.
