@@ -76,6 +76,12 @@ TEST(CheckpointChoice, KeepsToARestoreWhateverARankThatWasAwayKnows) {
   }
 }
 
+TEST(CheckpointChoice, IsNoNewerForRestoresOnASplit) {
+  std::vector census{sealed(3, 10, 0), sealed(3, 10, 1), sealed(2, 20, 0), sealed(2, 20, 1)};
+  census[0].attempt.inherited_order = census[1].attempt.inherited_order = 1;
+  EXPECT_EQ(choose_on_two(census).attempt.value_or(Attempt{}).checkpoint, 20);
+}
+
 TEST(CheckpointChoice, IsRefusedBetweenCheckpointsThatWereSavedApart) {
   for (const Holding& rival : {sealed(1, 20, 0, 2), sealed(3, 20, 0)}) {
     EXPECT_THAT(choose_on_two({sealed(3, 10, 0), sealed(3, 10, 1), rival, {}}).problem,

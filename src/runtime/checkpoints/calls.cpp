@@ -174,7 +174,7 @@ class CheckpointCall : public Stages {
   bool vouches_for(const Record& record) const {
     return !others_could_have_saved(record.members, record.generation, [&](const Head& head) {
       return head.earliest.line == record.attempt.line &&
-             head.earliest.number <= record.attempt.number;
+             head.earliest.order() <= record.attempt.order();
     });
   }
 
@@ -242,7 +242,8 @@ class CheckpointCall : public Stages {
       if (before.sealed == 0 || before.line != save.line) continue;
       if (before.branch != save.branch && !record.is_restore && save.branch != 0) continue;
       for (const auto& [branch, end] : record.forebears) add_forebear(forebears, branch, end);
-      if (before.branch != save.branch) add_forebear(forebears, before.branch, save.number);
+      const uint64_t end = before.inherited_order != 0 ? before.order() + 1 : save.number;
+      if (before.branch != save.branch) add_forebear(forebears, before.branch, end);
     }
     return forebears;
   }
@@ -308,6 +309,9 @@ class CheckpointCall : public Stages {
     record.attempt.part_count = choice_.attempt->part_count;
     record.attempt.branch = choice_.attempt->branch;
     record.attempt.in_doubt = choice_.attempt->in_doubt;
+    if (record.attempt.branch != group_.branch)
+      record.attempt.inherited_order = choice_.attempt->order();
+    if (record.attempt.branch == 0) record.members.clear();
     record.attempt.sealed = 1;
     record.copies = std::move(kept_);
     record.forebears = std::move(choice_.forebears);

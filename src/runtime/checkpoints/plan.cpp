@@ -117,7 +117,8 @@ Choice choose(std::span<const Holding> census, std::span<const JobRank> members)
                 "no rank here holds a checkpoint, but those that are lost or were restarted may "
                 "have saved one. Go back to one on disk, or to the start"};
   }
-  Attempt newest = std::ranges::max(attempts, {}, &Attempt::number);
+  Attempt newest = std::ranges::max(
+      attempts, {}, [](const Attempt& each) { return std::pair(each.order(), each.number); });
   Forebears forebears;
   for (const Holding& holding : census) {
     if (holding.attempt.checkpoint == newest.checkpoint)
@@ -125,9 +126,9 @@ Choice choose(std::span<const Holding> census, std::span<const JobRank> members)
   }
   const auto is_rival = [&](const Attempt& other) {
     const bool is_forebear =
-        forebears.contains(other.branch) && other.number < forebears[other.branch];
+        forebears.contains(other.branch) && other.order() < forebears[other.branch];
     return other.line != newest.line || (other.branch != newest.branch && !is_forebear) ||
-           (other.number == newest.number && other.checkpoint != newest.checkpoint);
+           (other.order() == newest.order() && other.checkpoint != newest.checkpoint);
   };
   if (std::ranges::any_of(attempts, is_rival)) {
     return {.problem =
@@ -145,7 +146,7 @@ Choice choose(std::span<const Holding> census, std::span<const JobRank> members)
   }
   name_heirs(routes, members);
   const auto vouches = [&](const Attempt& known) {
-    return known.number == newest.number && known.may_be_outdated == 0;
+    return known.order() == newest.order() && known.may_be_outdated == 0;
   };
   if (std::ranges::none_of(attempts, vouches)) newest.in_doubt = 1;
   return {newest, std::move(routes), {}, std::move(forebears)};

@@ -30,6 +30,11 @@ struct Attempt {
   uint8_t in_doubt = 0;          // A restore hands that on, until the next save.
   uint16_t may_be_outdated = 0;  // This rank does not vouch for it.
   uint64_t branch = 0;  // Of the communicator that saved it. Each branch counts on by itself.
+  // A restore on another branch cannot know what has been saved on that one meanwhile. So it makes
+  // its checkpoint no newer, and has here the place in the order of the attempt that it chose.
+  uint64_t inherited_order = 0;
+
+  uint64_t order() const { return inherited_order != 0 ? inherited_order : number; }
 };
 
 struct Label {
