@@ -78,6 +78,8 @@ bool is_restartable() { return environment_value(kRestartableVariable).has_value
 
 bool was_restarted() { return environment_value(kAfterAWorldVariable).value_or("0") != "0"; }
 
+bool has_a_predecessor() { return environment_value(kRestartCountVariable).value_or("0") != "0"; }
+
 bool takes_replacements() { return environment_value(kRestartableVariable).value_or("1") != "1"; }
 
 RejoinTry await_all_ranks(uint32_t slow_tries, Time deadline, const Settings& settings,

@@ -16,11 +16,14 @@ inline constexpr const char* kRejoinFdVariable = "LATECOMER_INTERNAL_REJOIN_FD";
 inline constexpr const char* kRestartableVariable = "LATECOMER_INTERNAL_RESTARTABLE";
 // 1 if the rank had been in a world before the launcher last started it, or else 0.
 inline constexpr const char* kAfterAWorldVariable = "LATECOMER_INTERNAL_AFTER_A_WORLD";
+inline constexpr const char* kRestartCountVariable = "LATECOMER_RESTART_COUNT";
 
 bool can_rejoin();
 bool is_restartable();
 // A restart before the rank's first world does not count.
 bool was_restarted();
+// Whether another process has had this rank's place, on this machine or on one that it replaces.
+bool has_a_predecessor();
 // If so, the job may go on with other machines in the places of any that seem lost.
 bool takes_replacements();
 

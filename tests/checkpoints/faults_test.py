@@ -20,7 +20,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from programs import BIN, LATECOMER, ProgramTest
+from programs import BIN, LATECOMER, ProgramTest, run
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
 
@@ -233,6 +233,27 @@ class LeftOut(Faults):
     def test_nor_can_a_restarted_one_that_goes_on_alone(self) -> None:
         log = self.play(2, 2, "either", "blocking", f"0:2:{AT_RETURN}:kill", "1:r:0:stop", may_lose=True)
         self.assertEqual([line[1:3] for line in log if line[3] == "lost"], [["1", "0"]])
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root")
+    def test_nor_can_one_on_a_machine_that_has_replaced_another(self) -> None:
+        """Rank 0 is restarted, and node 1 replaced. Rank 2 alone knows of the save, and stops in the restore."""
+        script = f"""
+            export LATECOMER_JOB={secrets.token_hex(8)} LATECOMER_SECRET=ours LATECOMER_STAGE=ours
+            ip link set lo up; client=$1 folder=$2
+            machine() {{
+                RECOVERY=$2 THEN=$3 "$0" run -n 1 --node $1 --nodes 3 --rendezvous 127.0.0.1:29500 --max-restarts 1 \\
+                    --grace 600 --bind none $4 -- sh -c '"$0" "$1" $RECOVERY blocking $2 || eval "$THEN"' \\
+                    "$client" "$folder" "0:2:{AT_RETURN}:kill 1:2:{AT_RETURN}:kill 2:r:0:stop"
+            }}
+            machine 0 either false & machine 2 rejoin false &
+            machine 1 either 'kill -9 $PPID'
+            machine 1 either false --replacement &
+            until [ "$(grep -Ec '^[^ ]+ 2 [01] (lost|restored)' "$folder/log")" -ge 2 ]; do sleep 0.05; done"""
+        self.output_of(run("unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", script,
+                           LATECOMER, CLIENT, self.scratch, timeout_s=100))
+        log = [line.split() for line in (self.scratch / "log").read_text().splitlines()]
+        self.judge(log, may_lose=True)
+        self.assertEqual(sorted(line[2] for line in log if line[3] == "lost"), ["0", "1"])
 
     def test_survivors_can_if_a_verdict_has_blamed_the_rest(self) -> None:
         log = self.play(5, 5, "rejoin", "blocking", f"1:2:{AT_RETURN}:kill", f"3:2:{AT_RETURN}:kill", may_lose=True)

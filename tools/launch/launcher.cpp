@@ -150,7 +150,7 @@ class Launcher {
     spec.variables[LogLosses::kVariable] = log_losses_.address();
     spec.inherited_fds.push_back(log_losses_.ranks_fd());
     const uint32_t earlier_starts = first_restart_count() + slot.restarts;
-    spec.variables["LATECOMER_RESTART_COUNT"] = std::to_string(earlier_starts);
+    spec.variables[bootstrap::kRestartCountVariable] = std::to_string(earlier_starts);
     slot.was_in_a_world |= slot.stages && bootstrap::has_joined_a_stage(slot.stages);
     const Fd& stages = slot.stages = bootstrap::create_stages_file();
     spec.inherited_fds.push_back(stages.get());

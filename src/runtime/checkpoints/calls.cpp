@@ -150,8 +150,8 @@ class CheckpointCall : public Stages {
     gather<Head>(request, {&own, 1}, heads_);
   }
 
-  // It has been restarted, and knows nothing yet of what was saved.
-  bool is_new() const { return bootstrap::was_restarted() && !store_->last_informed; }
+  // It has been restarted or replaced, and knows nothing yet of what was saved.
+  bool is_new() const { return bootstrap::has_a_predecessor() && !store_->last_informed; }
 
   // Whether any of `members`, or of the job if that is empty, could have saved since `generation`
   // without a rank that `was_there`.
