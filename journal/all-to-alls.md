@@ -12,7 +12,7 @@ Empty blocks are left out, so a sparse all-to-all costs what a halo does.
 
 ## Crates
 
-A rank's parcels for two or more ranks of one node leave as one [crate](../src/script/crate.hpp), if they average at most 64 KiB or it has over 64 peers. One of those ranks reads it, and shows it to the others in its [dock](../src/shm/dock.hpp).
+A rank's parcels for two or more ranks of one node leave as one [crate](../src/script/crate.hpp), if they average at most 64 KiB or it has over 64 peers. One of those ranks reads it, or [on shared cores](halo-script.md#ranks-that-share-cores) the node's first, and shows it to the others in its [dock](../src/shm/dock.hpp).
 To their scripts a dock is one more carrier, so early, double and foreign parcels needed no new code. On 4 nodes of 8, a rank sends and reads 3 messages in place of 24.
 
 | Not chosen | Why, by reasoning alone |

@@ -130,9 +130,48 @@ d55c7c3d against 90f3ae10, by the method above, with every block checked. The lo
 
 **16 KiB on lone ranks is 13 to 20% slower than it was,** for no traced reason. Back to back on four lone ranks, an agreed halo takes 2.7 to 3.0 times MPI's time for 1 and 16 KiB, and 1.6 to 1.7 times for 256 KiB.
 
-### What is left
+## Ranks that share cores
 
-1. **One limit for a node.** Each process paces its own parcels. The fault tests with congestion and narrowed links pass, but no capped link was timed.
+On 256 machines of one core and 32 ranks, the ranks used 30% more processor time than at b09776ae, and a machine had 205 sockets against 110. The step's doubling, which began this search, was [only the first run on fresh machines](where-the-time-goes.md#the-fourth-answer).
+
+One machine shows the waste if it is counted and not timed. These are 8 nodes of 32 ranks on 4 cores, in a network namespace of their own, with blocks of 16 KiB and one rank 0.9 s late, so that all wait as they do for a slow machine.
+Each figure is for one node and one step: what `perf stat` and `/proc/net/snmp` counted in a job of ten steps, less one of two. It is the median of three runs in turn, with no wrong result. The machine was busy, so **the processor times are rough.** Each row adds one change to the row above.
+
+| | Processor ms | Switches | System calls | TCP segments | Datagrams | Connections dialled in two steps |
+|---|--:|--:|--:|--:|--:|--:|
+| b09776ae | 138 (133-155) | 909 | 6,355 | 383 | 34 | 12 |
+| dd2af8ce | 229 (228-234) | 3,409 | 12,609 | 470 | 111 | 64 |
+| It looks for losses only while a short parcel may be lost | 178 (170-199) | 1,819 | 10,572 | 464 | 92 | 75 |
+| A thread that only serves halos does not spin | 176 (161-180) | 1,485 | 9,280 | 483 | 98 | 74 |
+| When idle it sleeps for 1 s, and not 0.1 | 167 (157-170) | 1,239 | 8,525 | 466 | 101 | 77 |
+| Long parcels go between first ranks, and a crate wakes only its receivers | 145 (141-161) | 888 | 7,247 | 377 | 42 | 13 |
+
+Page faults were 600 to 700 a step in all. **The step's time did not differ,** since the late rank sets it, and these changes were not timed for large blocks or all-to-alls.
+
+- **A wrong guess.** The idle threads' 310 wake-ups a second were the known suspect, and were a tenth of the switches too many. Two thirds were the look for lost datagrams: every process made it 50 times a second until its halo had committed, though all its parcels had gone by TCP.
+- The further datagrams went with the connections. We take them for receipts, which each one-way connection asks for by itself.
+- Only the first change, and a crate's waking, apply to ranks with their own cores. A process that has ever sent a short parcel keeps its 0.1 s, since no call wakes the thread to look for a loss.
+- The last change is the wrong guess above, for the case in which it is right: with one core, a single reader costs nothing. It needed no new carrier. The parcel becomes a crate for the other node's first rank, and its sender hands it to its own first rank as it would a piece.
+  That rank's thread now takes letters whether or not its rank has entered. Short parcels, blocks of over 64 KiB, and ranks with over 64 peers go as before. `LATECOMER_DISABLE=merged-messages` turns it off.
+- Reading for it found [a hang](bugs/crate-a-window-ahead.md).
+
+It passed 96 seeds of the pause test, the halo jobs under both sanitizers, and 38 faults of twelve scenarios on 4 cores. Over 600 repeats of the halo jobs beside each other had no failure.
+
+## Lone ranks, again
+
+**The loss at 16 KiB is not mended.** On a busy machine, against the engine's halo at b09776ae, four lone ranks without spare cores were mostly quicker. Two with spare cores were level within the noise when agreed, and slower with local completion. These us are rough, from four runs in turn:
+
+| 2x1 with spare cores | b09776ae | now | now, but putting off there too |
+|---|--:|--:|--:|
+| agreed | 47 to 58 | 51 to 64 | 44 to 78 |
+| local | 65 to 88 | 84 to 95 | 32 to 50 |
+
+We suspect that the start wakes the thread, which then fights the waiting rank for the players' mutex: a job of 2,800 such calls made 20,000 futex calls. The last column only drops `!budget.spare_cores` from `may_put_off_agreements`.
+It was not kept. A program that computes between the start and `lc_wait` has its whole halo hidden by the spare core today, and would lose that. Nobody has timed that case. Putting off only after a halo that was awaited locally and at once may serve both.
+
+## What is left
+
+1. **One limit for a node.** With cores of their own, each process paces its own parcels. The fault tests with congestion and narrowed links pass, but no capped link was timed.
 2. **A gather's root** takes a connection from every rank whose parcel is long or lost. Its senders should gather by node.
 3. **libfabric.** Parcels are frames of each process's own transport, so every rank with a remote peer locks memory for slots. That was not timed.
 4. **The simulators still play the engine's halo** unless they are told otherwise, so `protocol/schedule/halo_exchange` and `engine/halo_bundles` stay. The rig can no longer measure its costs, and keeps the stored ones.

@@ -99,4 +99,6 @@ Short calls, the agreement and **all halos** run from scripts by default, and so
 | libfabric | 13 to 100% slower than 90f3ae10 on real processes, though quicker in the model | No stepping out in a single row; predict the rig; the flip is in f97623b9 | [slots](slot-carrier.md) |
 | Simulator | Modelled `karsvik` takes 1,607 us | Pieces of 32 KiB again; one stream for all notices; 65,536 ranks | [modelled time](where-the-modelled-time-goes.md) |
 
+Since then, that doubling has proved to be [the order of the runs](where-the-time-goes.md#the-fourth-answer). The halo's waste on shared cores [is gone](halo-script.md#ranks-that-share-cores), and its loss among lone ranks [is not](halo-script.md#lone-ranks-again).
+
 f97623b9, 597403e0, b56859c5, d8c67c9c and 2424d736 are in the history, but none of their changes is in the tree.
