@@ -36,7 +36,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [How does the agreement travel?](agreement-over-datagrams.md) | As datagrams that the waiting ranks send and read themselves. What is lost goes again from the boards. |
 | [What do scripts gain in the model?](scripts-in-the-simulator.md) | A sixth of a calm step, and nothing yet on `karsvik`, with a prototype's costs. Two sets of slots are too few. |
 | [How do scripts get round a late node?](stepping-out.md) | It steps out: its sum goes straight to the roots, and its row takes its duties. |
-| [Where does the modelled step's time go?](where-the-modelled-time-goes.md) | 1,607 us for a floor of 1,393. Shorter pieces would help, but their rows cost too much. |
+| [Where does the modelled step's time go?](where-the-modelled-time-goes.md) | 1,843 us by default and 1,637 from scripts, for a floor of 1,393. Shorter pieces would help, but their rows cost too much. |
 | [Why was a long sum's agreement slow?](the-closing-agreement.md) | One rank made all the sends, and its code was cold. It now takes half as long. |
 | [What would a run take on MPI?](hours-and-mpi.md) | `latecomer hours` says. Its MPI is from 38% too quick to 17% too slow. |
 | [What does an idle communicator cost?](idle-communicators.md) | About 100 KiB a rank, once it has given its pages back. Those in use do not share theirs. |

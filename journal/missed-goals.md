@@ -203,7 +203,7 @@ The three deadline tests above are mended: [the exit](bugs/exiting-rank-gets-a-p
   `poster_test` no longer waits ten times its patience; `crowded_test` allows 1,450 ms for 1,100, and `courier_test` 70 ms more.
 - **No second reader:** the new count of engines in `runtime.fallback_to_tcp`. It fails with `LATECOMER_ENGINES=3`, as it should. Nor has the planted bug of two openers, which had left an `if` without its body and so hung its jobs.
 - **Nobody else has tried to break** the crates, the several readers, Python's compiled calls, the trimming of idle memory, or the mends of the tester's seven finds. The tester had 90f1765d.
-- **A lead, by reading only:** `Arena::trim` may discard pages that a verbs card has registered.
+- **A lead that was wrong:** that `Arena::trim` may discard pages that a verbs card has registered. Its one caller runs only if the transport is TCP, and the trimmer only then or on a single node. That is by reading, and no test guards it.
 
 A whole CI of a200d160 found two more. The fuzzer showed that a flag in a rejoin's message could be any byte, where each message must have one encoding. The decoder now refuses all but 0 and 1.
 And `runtime.straggler_claims` failed under ThreadSanitizer, as it had before under load. A node claims only if it is late by three quarters of the call's time, and we infer that calls there took over 67 ms.
@@ -211,7 +211,7 @@ On four busy cores it failed one run of two with its 50 ms of lateness, and none
 
 In that run ThreadSanitizer also reported a race in the new `runtime.late_writes_into_slots`, which sets `LATECOMER_SCRIPTS=long`: the engine's thread had sent a staged piece over libfabric, and the rank staged a later input there.
 We read that as ordered through the receiver's vote, which the sanitizer cannot see. No value was wrong, and eight more runs showed nothing, so no annotation could be checked.
-**That test is now left out under ThreadSanitizer, and a real race is not ruled out.** Settle it before long scripts become the default.
+**That test is left out under ThreadSanitizer.** The reading was only half right: [the race is real, spoils no answer, and hid a false failure](bugs/second-copy-withdrawn-before-the-commit.md).
 
 - **No whole CI has passed on the commit that holds these last changes.** The run of a200d160 passed every stage but the pool, where the three tests above failed.
 - **Deleted tests.** Of those that left `tests/open` and `tests/launch` since 90f3ae10, a second reader saw only the last three commits' worth. b08c2d51 deleted the test of the cut recording, whose bug is still open. The test of a commit that is cut off still has no replacement.

@@ -38,7 +38,7 @@ All ran on a virtual AMD EPYC (family 25, model 1), and every write and result w
 | | **2,399** | **2.43** | **6.25** | **1.62** | **2.93** | **1.71** | **2.27** | **0.97** | **1.02** | **0.43** |
 | | 2,181 | 2.13 | 4.98 | 1.39 | 2.48 | 1.55 | 2.43 | 0.62 | 0.81 | 0.37 |
 
-Series 4 is the table in use. It has pieces of 22 KiB, not 16, a poster that folds, and keys of their own for [the agreement that closes a long sum](the-closing-agreement.md). So "control" now means only the scalar's, which is cold.
+Series 4 has pieces of 22 KiB, not 16, a poster that folds, and keys of their own for [the agreement that closes a long sum](the-closing-agreement.md). So "control" now means only the scalar's, which is cold.
 Series 3's code ran in turn with it, and took 2,351 to 2,531 us a step for a third more pieces: 2.3 to 2.6 to reduce, 1.7 to 2.0 for an addend, and 2.3 to 2.5 for a result.
 
 | own time a step | reduce | of control | forward | take: control | addend | result | post: control | addend | result | end | closing: report | sum | forward | first take | take | post |
@@ -51,6 +51,23 @@ Series 3's code ran in turn with it, and took 2,351 to 2,531 us a step for a thi
 
 It was run just before posters began to ask their peers for streams, which a steady step does not do. Three short trials of the same code came before it, of 120 steps. To reduce, take an addend and take a result,
 they gave 2.2, 2.0 and 2.1 us and 2.1, 2.0 and 2.0 with pieces of 16 KiB, and 3.1, 2.4 and 2.0 with 32. So a row's own time grows with its piece.
+
+**Series 5, of dd2af8ce, has the table in use:** the median one with 32 KiB. Both lengths ran in turn, five times, on one idle machine. The columns are as above.
+
+| KiB | own time a step | reduce | of control | forward | take: control | addend | result | post: control | addend | result | end | closing: report | sum | forward | first take | take | post |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **22** | **1,966** | **2.95** | **10.73** | **6.16** | **3.70** | **2.09** | **2.37** | **1.33** | **0.79** | **0.53** | **4.17** | **2.95** | **4.98** | **2.42** | **3.38** | **1.71** | **1.00** |
+| 22 | 2,016 | 3.00 | 10.87 | 6.52 | 4.12 | 2.18 | 2.44 | 1.36 | 0.78 | 0.50 | 4.44 | 3.00 | 5.28 | 2.18 | 3.70 | 1.75 | 0.94 |
+| 22 | 1,935 | 2.90 | 10.24 | 5.15 | 3.77 | 2.22 | 2.42 | 1.25 | 0.66 | 0.38 | 4.26 | 3.13 | 5.15 | 2.06 | 3.78 | 1.71 | 0.76 |
+| 22 | 2,024 | 3.09 | 11.41 | 7.50 | 3.88 | 2.19 | 2.40 | 1.53 | 0.80 | 0.48 | 4.19 | 2.82 | 5.47 | 2.07 | 3.86 | 1.71 | 0.99 |
+| 22 | 1,849 | 2.72 | 9.22 | 4.91 | 3.31 | 2.06 | 2.31 | 1.30 | 0.72 | 0.47 | 3.91 | 2.87 | 5.03 | 2.16 | 3.14 | 1.58 | 0.87 |
+| 32 | 1,442 | 3.34 | 9.60 | 5.78 | 3.75 | 2.28 | 2.22 | 2.11 | 0.75 | 0.45 | 4.01 | 3.15 | 5.24 | 1.89 | 2.51 | 1.46 | 0.92 |
+| **32** | **1,482** | **3.39** | **10.06** | **6.18** | **3.93** | **2.40** | **2.26** | **2.38** | **0.75** | **0.47** | **4.06** | **3.22** | **5.27** | **2.00** | **2.66** | **1.49** | **0.86** |
+| 32 | 1,622 | 3.83 | 10.44 | 7.03 | 3.70 | 2.51 | 2.43 | 2.54 | 0.96 | 0.56 | 4.30 | 3.00 | 5.64 | 2.16 | 2.86 | 1.63 | 1.15 |
+| 32 | 1,703 | 4.22 | 10.79 | 7.56 | 3.77 | 2.58 | 2.54 | 2.28 | 0.92 | 0.57 | 4.49 | 2.91 | 5.52 | 2.02 | 3.24 | 1.69 | 1.09 |
+| 32 | 1,230 | 2.71 | 7.96 | 4.70 | 2.82 | 2.05 | 1.91 | 2.03 | 0.69 | 0.43 | 3.75 | 2.90 | 4.59 | 1.96 | 2.09 | 1.29 | 0.80 |
+
+With 22 KiB its median is 6% over series 4's, on another machine, and their ranges barely overlap. To post a control message costs nearly twice as much with 32 KiB, in every run. The replay then plays node 96 and not 160, and we have not found out which of the two changes does that.
 
 **The design's 0.3 us for a write is nearly met for results, and its 1 us for a take is missed twice over.** The prototype ran on a newer processor, and the two were not timed side by side.
 

@@ -97,7 +97,7 @@ Short calls, the agreement and **all halos** run from scripts by default, and so
 | Halos | Half of 90f3ae10's time on 4 x 8, and twice MPI's. 16 KiB among lone ranks is 13% slower than it was. | **First: the step of 8,192 ranks, 32 to a core, [has become twice as slow](where-the-time-goes.md#the-third-answer).** Then that loss; several senders in one message; idle engine threads, which wake 336 times a second on a node; the simulators still play the engine's halo | [halos](halo-script.md) |
 | Long calls over TCP, and within a node | Level with 90f3ae10. Slower in place, at 1 MiB on one node, and for wide data, which also breaks the bound on memory. | Any rank reads any socket; truncation; local completion; the baselines | [sending while staging](long-sums-sending-while-staging.md) |
 | libfabric | 13 to 100% slower than 90f3ae10 on real processes, though quicker in the model | No stepping out in a single row; predict the rig; the flip is in f97623b9 | [slots](slot-carrier.md) |
-| Simulator | Modelled `karsvik` takes 1,607 us | Pieces of 32 KiB again; one stream for all notices; 65,536 ranks | [modelled time](where-the-modelled-time-goes.md) |
+| Simulator | Modelled `karsvik` takes 1,607 us. Since then, with 32 KiB and a dearer table, [1,637](where-the-modelled-time-goes.md#the-last-figures). | One stream for all notices; 65,536 ranks | [modelled time](where-the-modelled-time-goes.md) |
 
 Since then, that doubling has proved to be [the order of the runs](where-the-time-goes.md#the-fourth-answer). The halo's waste on shared cores [is gone](halo-script.md#ranks-that-share-cores), and its loss among lone ranks [is not](halo-script.md#lone-ranks-again).
 

@@ -1,7 +1,9 @@
 # Where the modelled step's time goes
 
-**Modelled, `karsvik` takes 1,607 us on 8,192 ranks from scripts. The goal of 1,500 is missed, and the hardware needs about 1,393.** With a newer processor's costs of bytes it takes 1,759.
-Scripts are not libfabric's default, since [real runs are slower from them](slot-carrier.md). The engine took 1,846.
+**Modelled, `karsvik` takes 1,843 us on 8,192 ranks by default, and 1,637 from scripts. The goal of 1,500 is missed, and the hardware needs about 1,393.** With a newer processor's costs of bytes they take 1,962 and 1,783.
+Scripts are not libfabric's default, since [real runs are slower from them](slot-carrier.md).
+
+[The last section](#the-last-figures) has those runs. **Those before it are of 4ca42234,** with pieces of 22 KiB and a cheaper table, where scripts took 1,607 us:
 
     latecomer workload karsvik w --steps 200 --seed 8101
     latecomer sim w --machine karsvik --scripts short,long,halo -w 6 --steps 34 --phases
@@ -65,7 +67,7 @@ Seed 9301, over three or four steps, with pieces of 32 KiB and the third series.
 | All four of those, with 22 KiB | -103, to 1,504 |
 
 **A wrong choice: pieces of 22 KiB.** With a trial table of the replay they gained 23 us on seed 9301, and went in. With the series that counts and seed 8101 they gain 3, and cost private buffers 69.
-Real runs prefer longer ones too. The figures for 32 KiB rest on one trial of the replay, so run a series with `--piece-bytes 32768` and go back.
+Real runs prefer longer ones too. So [we went back](#pieces-of-32-kib).
 
 ## The issue's table
 
@@ -105,9 +107,55 @@ Scripts have only the fixed window above. On the engine, the online pace gains n
 - The replay has no late node, so stand-ins and late addends cost what other rows do. Calls cost what they did on the engine.
 - **The model has not been checked against real runs of scripts.** On the rig they are slower than the engine, where the model has them quicker.
 
-## Next
+## The last figures
 
-1. Pieces of 32 KiB again, and no stepping out in a single row, where [it loses on the rig](slot-carrier.md).
-2. Predict the rig's runs of scripts, and find why they are slow.
-3. Time a call on this path. It is 20 us of the step, and nothing has measured it.
-4. One stream for all notices, and one for all late addends. That would shorten every look, and mend the largest jobs.
+    benchmarks/modelled.py run goals
+
+[The rows](../benchmarks/results/modelled-goals.csv) are of dd2af8ce, and those of long scripts with 32 KiB and [the fifth series](replay.md). On 512 ranks, de78814a gave the same times to the nanosecond, for the default, scripts and the fixed grid.
+The seeds are 61401 to 61403 for the first row, and 61401 for the others. Nothing was tuned to them, and no result was wrong.
+
+| us | default | scripts | the goal | plain grid |
+|---|--:|--:|--:|--:|
+| `karsvik` | 1,843 | 1,637 | 1,500 | 1,801 |
+| with `engine-family-26.toml` | 1,962 | 1,783 | | 1,885 |
+| over 200 steps: the mean; the 99th percentile; the slowest | 1,853; 2,103; 2,322 | 1,638; 1,772; 1,833 | 1,600 for the second | |
+| `one-late` | 1,822 | 1,623 | 1,450 | 1,795 |
+| `calm` | 1,793 | 1,545 | 1,350 | 1,560 |
+| `slow-link` | 1,895 | 1,594 | 1,450 | 1,687 |
+| private buffers | 2,227 | 2,109 | 1,900 | 2,021 |
+| nodes of 64 | 2,183 | 1,967 | 1,900 | 2,171 |
+| ahead of the exact, agreed grid on the same transport | **191**, met | **141**, met | 90 | |
+| 65,536 ranks over 8,192, three steps with one plan | 1.08 | 1.16 | 1.05 | |
+
+**Every other goal is missed.** Each grid had one plan and was not tuned again, which flatters those two leads. The plain grid's had been the best of three in all of these cases but the second, which is new.
+The default's column still has the engine's halo and scalar, which the library has no longer. With both as scripts over slots, seed 61401 takes 1,831 us for 1,839.
+
+### Pieces of 32 KiB
+
+Seed 9301, in rows of 16, over five steps of `karsvik` and three of `one-late`:
+
+| Pieces | Table | `karsvik` | `one-late` |
+|---|---|--:|--:|
+| 22 KiB | series 5, of 22 KiB | 1,666 | 1,652 |
+| 32 KiB | series 5, of 32 KiB | **1,631** | **1,621** |
+| 32 KiB | that, but a control message is posted in series 4's 1.23 us, and not 2.38 | | 1,557 |
+| 32 KiB | series 4, which is of 22 KiB and so too kind | | 1,510 |
+
+**So the longer pieces gain 31 to 35 us, and yet the published step rose from 1,607 to 1,637.** The new series is dearer, and by its rule the last one counts. With it, the old pieces would have read about 1,670.
+The model is that sensitive: two tables of one processor put `one-late` 110 us apart. Over half of that is the posting of control messages, of which a node that steps out sends 78 notices.
+
+### Wrong guesses
+
+- **That six steps are warm-up enough.** A job begins with rows of 32, and has its own plan from the eighth step. With two steps of warm-up, both lengths were really 32 KiB, and the shorter seemed 39 us quicker by its table alone.
+  The command at the top of this page has six, so we infer that 1,607 and its slowest step included one such step in each run.
+- **That the notices' posting is what 65,536 ranks pay for.** A late node sends 526 there. But with control messages posted for nothing, the step takes 1,916 us for 1,922, and on 8,192 ranks 1,627 for 1,657.
+  Of the 265 us that the larger job loses, the critical path has 202 more in cores that send or receive, and 94 more in control messages. A root there has over 1,000 streams for the 512 that get slots, so frames remain the suspect. That is not shown.
+  The ratio fell from 1.36, but the seed, the pieces and the table all changed, and three steps are few.
+
+### Not done
+
+1. One stream for all notices, and one for all late addends. Several senders would share a stream, so it needs its own model check.
+2. Cheaper notices: the late node could tell its row alone, whose members tell the other rows already.
+3. Predict the rig's runs of scripts, and find why they are slow. No stepping out in a single row, where [it loses there](slot-carrier.md).
+4. Time a call on this path. It is 20 us of the step, and nothing has measured it.
+5. Play the library's halo in the simulators, as it goes by default.
