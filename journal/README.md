@@ -166,6 +166,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [And once a shrink waits for its verdict?](independent-check-10.md) | A client written for 0.1.0 went on with the wrong members in 8 jobs of 240. Nothing else broke a promise. Two weaker tests were mended. |
 | [And with every new mechanism under faults?](independent-check-11.md) | No wrong result in 1,425 jobs. The check still failed: it flagged two, whose records showed no bug of the library. |
 | [And after the last fixes?](independent-check-12.md) | No broken promise in two runs of 206 jobs. The first still failed: with its seed, one planted lie is never told. |
+| [What has become looser since the release?](reading-since-the-release.md) | Four tests still are. The changelog hid its upgrade steps, and eight bugs had become rules of use. |
 | [And once ranks play scripts?](independent-check-13.md) | No broken promise in 703 jobs, with the new calls. Of 254 cases of earlier bugs six fail, none with a wrong result. Unbound ranks can be slower than they were. |
 | [Do all fault scenarios pass on new seeds?](all-scenarios-again.md) | No result was wrong. Four jobs of 466, the soak and 16 simulated runs failed, by known issues or the tests' own faults. |
 | [Were whole kinds of fault fixed, or only the listed cases?](both-lists-of-cases.md) | 133 cases of 138 pass. Variations of them found three more bugs, which were fixed. |
