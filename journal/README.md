@@ -188,6 +188,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What do current MPIs need of it?](current-mpis.md) | A third shim, and under ULFM a silent alarm and a revocation that reaches the library. |
 | [How is it installed without root?](installing.md) | By one script, in an environment inside the prefix, against the site's MPI. |
 | [Does it work for a new user?](a-new-user.md) | On a plain Debian it does, also without root, once a test and three lines of the manual were mended. The page also traces three tests that failed by chance. |
+| [Can a newcomer follow the README, LAMMPS and pip?](a-newcomers-trial.md) | Yes. The manual did not say what pip needs, nor that four ranks show no speed-up. |
 | [How does a user learn what there is to gain?](what-would-i-gain.md) | From the shim's shares of time and bytes. A recording says what it leaves out. |
 | [Which MPI calls should it take?](shim-default-choice.md) | Floating-point sums always, and others only where MPI is no faster. |
 | [And the sums that it cannot take?](carried-sums.md) | MPI reduces exact partial sums, in rounds. A persistent sum gets an order of its own. |

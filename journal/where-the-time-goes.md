@@ -15,7 +15,7 @@ One machine cannot answer. It has no tunnels, no unequal processors and no host 
 **The step took 7.7 s, six times its limit, and the machines mostly waited for a slow tenth of them.** The guess was wrong by a factor of 13, and the scripts were much slower than the engine.
 
 256 virtual machines of one EPYC core, joined by tunnels that use that core. 8,192 ranks, private buffers, 60 ms of compute, one rank 96 ms late, and a timeout of 30 s so that nobody is evicted.
-The brief's 1,024 nodes of 8 cores are four times as many cores as we can borrow. One run of 8 steps after 3 of warm-up, with no wrong result ([raw](../benchmarks/results/machines/watched.jsonl), [method](../benchmarks/README.md#where-the-time-goes)).
+The modelled cluster's 1,024 nodes of 8 cores are four times as many cores as we can borrow. One run of 8 steps after 3 of warm-up, with no wrong result ([raw](../benchmarks/results/machines/watched.jsonl), [method](../benchmarks/README.md#where-the-time-goes)).
 
 | | ms | How it was counted |
 |---|--:|---|
