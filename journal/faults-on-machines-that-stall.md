@@ -48,3 +48,25 @@ We infer that ranks which have their error already take the core from the rest, 
 ### The checker
 
 It took 40 s for each record. Only its check of refused shrinks grew faster than the ranks, with their cube at worst. That now finds the latest news by bisection, and gave the same findings for the shrinking job.
+
+## Again, at ad519714
+
+**With halos from scripts nothing is worse, and errors are still late.** None of 1.2 million results was wrong. One run of each plan on 256 other machines, with faults 20 and 30 s apart ([the question](where-the-time-goes.md#the-fifth-question-written-before-the-run); the last two lines of the same raw file).
+
+| Fault | Error after, s: median | 99% | last | Blamed | Then |
+|---|--:|--:|--:|--:|---|
+| A rank is killed | 0.59 | 0.96 | 1.18 | 1 | 8,191 shrink, within 0.9 s |
+| A witness is paused for 4 s | 1.65 | 2.23 | **2.40** | 32 | 8,159 shrink, within 1.2 s |
+| A machine is cut off for 6 s | 1.68 | 2.23 | **2.51** | 32 | 8,127 shrink, within 1.2 s |
+| A rank is killed | 0.65 | 1.02 | 1.67 | 1 | all rejoin, after 6.7 s |
+| A witness is paused for 4 s | the job was rejoining | | | | |
+| A machine is cut off for 6 s | 1.59 | 1.98 | **2.37** | 32 | all rejoin, 3.6 s after the cut's end |
+
+Every broken promise, of which the checker lists three cases of a kind for each communicator:
+
+- **Late errors** after the pause and both cuts. Nine ranks in ten had theirs within 1.81 s. We did not count the late ones.
+- **Late frees** in the run that rejoins, of up to 3.9 s among those listed.
+- **One eviction without a planned fault,** of 30 ranks of machine 57. All its watchers missed its beats for 2.5 s, so that is a stall beyond the allowance. It came 3.5 s before the planned pause, and the checker judged it as that pause's: the wrong ranks blamed, and a false alarm.
+- **No verdict** for at least three ranks after that eviction. All rejoined.
+
+The 2 s do not hold here, so we did not ask for 1,000 machines.

@@ -174,3 +174,35 @@ We had expected twice our time. Where a few slow machines set the pace, both lib
 Ranks that share a core no longer open connections of their own for halos, and their threads sleep. On one machine that brought the counts of switches and system calls back to b09776ae's. Does it show on 256, and where does the finished code stand beside 90f3ae10 and Open MPI's best setting, in turn?
 And does it keep [the promises through faults](faults-on-machines-that-stall.md)? That has not been asked since halos run from scripts. Only such machines have the costly wake-ups and the slow tenth.
 We expect, after a first run that is set aside, steps of 0.9 s for both builds and 1.1 for Open MPI, the release's processor time, and again a few percent of late errors.
+
+## The fifth answer
+
+**The processor time and the sockets are back where they were. The step is no quicker than the release's, and on these machines Open MPI was quicker than both.** We had guessed the opposite order.
+
+256 other machines, whose slowest swapped in 284 ms, so the limit is 344 ms. ad519714, 90f3ae10 and Open MPI's best setting ran in turn, three times, after a first run of ours that was set aside beforehand (it took 1,431).
+Ours had 6 steps and Open MPI 4, after 2 of warm-up. No result was wrong ([raw](../benchmarks/results/machines/in-turn-256.jsonl)).
+
+| | ad519714 | 90f3ae10 | Open MPI 4.1 |
+|---|--:|--:|--:|
+| Mean step, ms, in each round | 2,247, 1,403, 1,575 | 2,547, 1,865, 847 | 1,231, 1,122, 1,317 |
+| Slowest step | 4,973, 2,164, 2,366 | 6,306, 3,869, 1,161 | 1,471, 1,452, 2,072 |
+| The ranks' processor time on a node, s | 1.54 to 1.65 | 1.29 to 2.52 | 3.27 to 4.02 |
+| TCP sockets of the median machine | 105 | 110 | 575 |
+| Start, s | 4.2 to 5.3 | 8.2 to 10.3 | 35 to 37 |
+
+Here the first run was not the slowest, so the fourth answer's "first run" may only have been the hosts' load, which changes the step threefold within minutes. Either way the build was not the cause.
+**Open MPI's step varies much less than ours.** We did not trace that. One guess is that its ranks never sleep, so that a busy host does not take their core away and hand it back late.
+
+One more run with the sampler took 1,606 ms, or 4.7 times the limit. One with long scripts took 2,355.
+
+| Phase, ms after the step's start | Half of the machines | 90% | The last | The tail |
+|---|--:|--:|--:|--:|
+| have computed | 70 | 110 | 459 | 349 |
+| have the halo and the scalar | 755 | 778 | 912 | 134 |
+| have the vector | 1,663 | 1,681 | 1,956 | 275 |
+
+Up to the 90%, the cores spent 9% of their time in programs, 15% in the kernel and none on disks. The hosts took 7%, and they were idle for 69%: 28 points awaiting the halo, and 40 the vector.
+The last machines had no more work than the rest, and no fault. Most had lost 600 to 760 ms of the step to their hosts.
+
+So [what stands in the way](#what-stands-in-the-way) is still its first point: a machine that is held up is waited for at every hop. The cure is to let it step out over TCP, which the long scripts can do only behind their switch.
+With [the faults](faults-on-machines-that-stall.md#again-at-ad519714), the machines were held for 16 minutes, or 70 core-hours.
