@@ -212,6 +212,7 @@ Start with [exact sums](exact-sums.md), [large vectors](large-vectors.md), [a la
 | [What did earlier versions measure?](earlier-figures.md) | Every run and goal up to ea5763c, with the only figures on 256 machines and more. |
 | [Which goals were missed?](missed-goals.md) | Every numeric goal of the new data path, with its result, and those that were missed before it. |
 | [What does the final code measure?](the-final-figures.md) | It leads on 1 and 4 nodes, but not on 16, where we had left out the best peer. Slow links and shared cores have lost nothing. |
+| [And with scripts, beside peers that were tuned again?](beside-tuned-peers.md) | Short sums and halos take as little as half of 0.2.0's time. The step is level with it, and nearly every target is missed. |
 | [What does the simulator model?](simulator.md) | Only cores, memory, cards and switches. The protocol is the real one. |
 | [What does our own code cost?](engine-costs.md) | Each turn of the running engine is timed, and the model charges what is fitted to its counts. |
 | [And its bytes, and the ranks?](costs-of-bytes-and-ranks.md) | Timers in the running job measure them against memcpy, and whoever does the work pays. |
