@@ -217,3 +217,33 @@ We read that as ordered through the receiver's vote, which the sanitizer cannot 
 - **Deleted tests.** Of those that left `tests/open` and `tests/launch` since 90f3ae10, a second reader saw only the last three commits' worth. b08c2d51 deleted the test of the cut recording, whose bug is still open. The test of a commit that is cut off still has no replacement.
 - **The promises' text** was compared with that of 90f1765d, and not with 90f3ae10's.
 - **Not run:** the independent check of the promises, the soak, most of the lists of cases, a tuned Open MPI or 90f3ae10 on many machines, timings of real programs and PyTorch, and a newcomer's trial of the manual.
+
+## At the end of the redesign (d1c60efa)
+
+**The goal of speed is missed.** Short sums and most halos take about half of 90f3ae10's time, but the step is level with it. The peers were tuned again, and have become harder to beat.
+
+| We wanted | We got | Page |
+|---|---|---|
+| Modelled `karsvik` in 1,500 us, and 1,600 at the 99th percentile | 1,843 and 2,103 by default; 1,637 and 1,772 from long scripts, which are off. With a newer processor's costs of bytes, 1,962 and 1,783. | [modelled time](where-the-modelled-time-goes.md#the-last-figures) |
+| The step 2.0, 1.4 and 1.3 times as quick as the best peer on 1, 4 and 16 nodes | 1.71, 1.31 and 1.00 | [tuned peers](beside-tuned-peers.md) |
+| With a rank late, 3.0, 2.0 and 1.3 | 2.33, 1.58 and 1.00 | the same |
+| 8 bytes in 0.75 of MPI's time on 4 x 8 and 8 x 4 | 0.93 and 0.84. Two of the 20 ratios for sums are met. | the same |
+| A halo in 1.5 times MPI's time | 1.7 to 4.2 between nodes | the same |
+| No program over 2% slower, and the rigid bodies 15% quicker on 4 nodes | Up to 18% slower, which is the rigid bodies | the same |
+| Nothing slower than at 90f3ae10 | 256 KiB on 4 x 8 by 13%; a late rank's step by 6 to 14%, within the ranges; unbound ranks' short calls, untraced | the same |
+| 8,192 real ranks within twice their limit | 4.6 times. Open MPI takes 1.2 s for our 1.6. | [real time](where-the-time-goes.md#the-fifth-answer) |
+| Their start in 5 s | 3.3 to 5.3 s; it was 7 to 10 | the same |
+| Every error within 2 s on 256 small machines | After a pause or a cut, the last takes 2.5 s, and a free 3.9 | [faults](faults-on-machines-that-stall.md#again-at-ad519714) |
+| A run on 1,000 machines | Not asked for, since the 2 s did not hold on 256 | |
+| One data path; `src/` in 68,000 lines; CI in 25 minutes | Two; over 81,000; about 38 | [scripts](scripts.md#where-it-stood-at-d1c60efa) |
+| The MD example's recovery in ten lines; the shim and PyTorch on our all-to-alls | About 25 lines; they use MPI's and their own | |
+
+### The checks
+
+- **The failures by chance.** The abort under MPICH 5 was the shim's freeing of a communicator with unread messages, and is mended. `torch.MendedCallbacks` probably showed a real race between callbacks, which is mended too.
+  The failure of `half_of_a_large_job_goes_on` was not reproduced, but [two faults beside it were](bugs/stalled-node-blamed-for-a-rack.md). The shim's deadline tests and the long forks now run on cores of their own, with the same limits.
+- **The two leads above are settled.** Nothing trims memory beside a verbs card. The race that ThreadSanitizer saw was real, changed no answer, and hid a false blame, which is mended.
+- **An independent tester** found a [wrong sum in Python](bugs/interrupted-blocking-call-reads-a-later-input.md), and three ways to be given [no checkpoint](bugs/restore-finds-none-after-a-save.md) or [an old](bugs/agree-hides-a-lost-checkpoint.md) [one](bugs/restores-on-a-split-outnumber-a-save.md) without an error. All are mended. So many finds in an hour suggest that checkpoints have more.
+- **[The promises held](independent-check-13.md)** in every job of the outside check, and through the soak.
+- **[What is still looser](reading-since-the-release.md)** than at 90f3ae10: four tests, and eight open bugs that became rules of use. Three of those can lose a script's data with exit code 0. The seeded faults play no crates.
+- **Not measured again:** shaped links, a wire of 25 us, 32 real machines, and the rig's scripts against their prediction.

@@ -102,3 +102,16 @@ Short calls, the agreement and **all halos** run from scripts by default, and so
 Since then, that doubling has proved to be [the order of the runs](where-the-time-goes.md#the-fourth-answer). The halo's waste on shared cores [is gone](halo-script.md#ranks-that-share-cores), and its loss among lone ranks [is not](halo-script.md#lone-ranks-again).
 
 f97623b9, 597403e0, b56859c5, d8c67c9c and 2424d736 are in the history, but none of their changes is in the tree.
+
+## Where it stood at d1c60efa
+
+The default is as above: short calls, the agreement, halos, all-to-alls, gathers and scatters. **Long scripts stay off, and the engine stays.** Beside [peers that were tuned again](beside-tuned-peers.md), they are level with the engine over TCP, and lose on one node from 3 to 32 KiB.
+The doubled step on 256 machines [was not the halo's doing](where-the-time-goes.md#the-fourth-answer), though what it wasted on shared cores is mended.
+
+What is left to try, by what the measurements promise:
+
+1. **Sums of 8 to 256 KiB as datagrams, or in one hop.** They take 1.3 to 2.7 times MPI's time between nodes, are 5 to 20% slower than at 90f3ae10, and are why LAMMPS's rigid bodies lose.
+2. **Stepping out over TCP by default.** On 256 machines seven tenths of the step are spent waiting for a few, and Open MPI is quicker.
+3. **The one step in a hundred that is 10 ms longer,** which decides our 99th percentile, and unbound ranks' short calls, which can be ten times as slow. Neither is traced.
+4. **Halos of 16 KiB,** at three to four times MPI's time, and a current libsodium for 4 KiB.
+5. [The model's own list](where-the-modelled-time-goes.md#not-done), and why libfabric's scripts are slow on real processes.
