@@ -1,6 +1,6 @@
 # What do the scripts measure, beside peers that were tuned again?
 
-**Outcome.** On 32 ranks, sums of up to 4 KiB and most halos take about half of 90f3ae10's time. The step is level with 90f3ae10, with long scripts or without, and sums of 32 to 256 KiB on 32 ranks are 5 to 20% slower.
+**Outcome.** On 32 ranks, sums of up to 4 KiB and most halos take about half of 90f3ae10's time. The step is level with 90f3ae10, with long scripts or without, and sums of 32 to 256 KiB on 32 ranks are 5 to 20% slower. PyTorch's shortest sum among lone ranks takes nearly twice as long.
 **All six required ratios of the step are missed, as are 18 of the 20 for sums, and most for halos and programs.** No run gave a wrong answer.
 
 ## Method
@@ -14,6 +14,7 @@ The best peer is the one with the lowest median in that cell.
 | 2 | dd2af8ce | tuning the step again; sums; the step | 5 of 338 |
 | 3 | 61ee0712 | programs, interfaces, PyTorch | 0 of 250 |
 | 4, published | d1c60efa | the step, sums, halos, all-to-alls | 15 of 383 |
+| 5 | d1c60efa | interfaces and PyTorch's sums, beside 90f3ae10 | 0 of 18 |
 
 In series 1 the host took our cores away for 1,375 s in all, and a peer's step took up to 253 ms, so its tuning of the step was useless.
 From then on, a run from which the host had stolen over a fifth of a core was taken again, twice at most, whoever had run and whatever its figure. The least disturbed counted. Six runs of series 4 were disturbed even so.
@@ -182,7 +183,7 @@ Seconds, of five runs; GROMACS has four, and the 2 MB sum three. All energies ag
 The rigid bodies were to be 15% quicker on 4 nodes, and are 18% slower. They sum 38 kB in each step, which is beyond what a datagram carries.
 
 The interfaces' runs are in the raw file. For 24 bytes Python now takes 7.8 us on one node and 49 on four, where mpi4py takes 8.6 and 57. For 1.4 kB it takes 1.05 to 1.25 times mpi4py's, and for 40 kB on four nodes 1.4.
-90f3ae10's interfaces did not run, since its script lacks an option that our driver gave.
+In series 5, Python's 24 bytes took 11 and 55 us, where 90f3ae10 took 48 and 124. **PyTorch on four nodes is slower than it was:** 418 us (402-423) against 360 (353-383) for 40 kB, and 1,250 (1,220-1,268) against 1,043 (1,034-1,065) for 728 kB.
 
 ## PyTorch
 
@@ -196,6 +197,17 @@ The interfaces' runs are in the raw file. For 24 bytes Python now takes 7.8 us o
 | sum of 4 bytes, 16 cores, us | 917 (904-956) | 78 (50-79) | 940 (905-948) | 271 (213-276) |
 | of 64 KiB, us | 15,074 (14,209-15,409) | 86 (65-90) | 15,309 (13,983-15,344) | 641 (609-658) |
 | of 25 MiB, ms | 58 (54-60) | 32 (24-33) | 57 (56-59) | 57 (52-65) |
+
+The 32 ms for 25 MiB had been 13 in an older build, so we suspected a new loss. Series 5 timed both builds in turn, without Gloo. Each cell lists three jobs.
+
+| | one node: 90f3ae10 | d1c60efa | 8 emulated nodes: 90f3ae10 | d1c60efa |
+|---|--:|--:|--:|--:|
+| 4 bytes, us | 35, 24, 24 | 51, 25, 45 | 176, 167, 155 | **317, 276, 335** |
+| the same, with `async_op` | 76, 97, 75 | 97, 96, 97 | 215, 210, 248 | 294, 239, 344 |
+| 64 KiB, us | 57, 49, 53 | 78, 51, 83 | 533, 527, 392 | 485, 518, 534 |
+| 25 MiB, ms | 20, 19, 22 | 22, 16, 19 | 58, 52, 49 | 46, 47, 48 |
+
+The guess was wrong: 25 MiB is level with 90f3ae10. But **a 4-byte sum among eight lone ranks with spare cores takes nearly twice as long.** That was not traced.
 
 ## Not measured
 
