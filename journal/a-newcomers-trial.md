@@ -20,5 +20,5 @@ It had four cores of a busy machine, so all times are rough, and Open MPI was to
 
 ## The cut
 
-`docs/` went from 29,800 words to about 28,600. Most of what went stood a second time in a component's own page, to which the manual now links. Fortran's requests became one rule in place of a column.
+`docs/` went from 29,800 words to about 28,500. Most of what went stood a second time in a component's own page, to which the manual now links. Fortran's requests became one rule in place of a column.
 *Script* has two meanings, a table of messages and a shell script. A setting and many files bear the first, so we kept both, and the glossary tells them apart.
