@@ -25,6 +25,10 @@ _OPEN_MPI = [["nonblocking ring", "large eager"], ["nonblocking rabenseifner", "
              ["blocking han, unsegmented", "large eager"], ["blocking"]]
 _ALWAYS = ["in place", "malloc keeps memory"]
 _UCC = {"OMPI_MCA_coll_ucc_enable": "1", "OMPI_MCA_coll_ucc_priority": "100"}
+_RADIX_8 = {"UCC_TL_UCP_TUNE": "allreduce:4k-inf:@sra_knomial", "UCC_TL_UCP_ALLREDUCE_SRA_KN_RADIX": "8"}
+_SPLIT_RAIL = {"UCC_CLS": "basic,hier", "OMPI_MCA_coll_ucc_cls": "basic,hier",
+               "UCC_CL_HIER_TUNE": "allreduce:4k-inf:@split_rail:inf"}
+_UCC_SETTINGS = {"": {}, "radix 8": _RADIX_8, "split rail, radix 8": _SPLIT_RAIL | _RADIX_8}
 _FLAT = {"MPIR_CVAR_DEVICE_COLLECTIVES": "none",
          "MPIR_CVAR_ALLREDUCE_INTRA_ALGORITHM": "reduce_scatter_allgather",
          "MPIR_CVAR_IALLREDUCE_INTRA_ALGORITHM": "sched_reduce_scatter_allgather"}
@@ -56,7 +60,8 @@ def field(blocking: bool) -> list[Contender]:
         env = {"LD_LIBRARY_PATH": f"{prefix}/lib", "OMPI_MCA_btl": "self,sm,tcp"}
         mpirun = prefix / "bin/mpirun"
         peers += peer("Open MPI 5", "openmpi", _OPEN_MPI, Setting("", env=env), mpirun)
-        peers += peer("UCC", "openmpi", orders, Setting("", env={**env, **_UCC}), mpirun)
+        for name, tuning in _UCC_SETTINGS.items():
+            peers += peer("UCC", "openmpi", orders, Setting(name, env={**env, **_UCC, **tuning}), mpirun)
     if prefix := _prefix("mpich"):
         env = {"LD_PRELOAD": f"{prefix}/lib/libmpi.so.12"}
         peers += peer("MPICH 5", "mpich", orders, Setting("", env=env))

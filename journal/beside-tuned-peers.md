@@ -26,7 +26,7 @@ It makes blocking calls with 200 us of compute that walks through 2 MiB, has ful
 
 For the step we tried 31 settings of Open MPI 4.1 and 5, UCC and MPICH 5, and added two in series 4, where three for each count of nodes ran in every round. Sums had 17 settings between nodes and 13 within one, of which three or four went on.
 
-**We had guessed that the peers were as good as tuned.** But UCC's own variables had never been tried, and they win four of the six rows. `current_peers.py` does not have these settings yet, so `compare.py fast` alone shows a slightly weaker field.
+**We had guessed that the peers were as good as tuned.** But UCC's own variables had never been tried, and they win four of the six rows. `current_peers.py` has since got the first two, so `compare.py fast` plays them.
 
 | name | beyond `current_peers.py` | best in |
 |---|---|---|

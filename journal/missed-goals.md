@@ -230,7 +230,7 @@ We read that as ordered through the receiver's vote, which the sanitizer cannot 
 | 8 bytes in 0.75 of MPI's time on 4 x 8 and 8 x 4 | 0.93 and 0.84. Two of the 20 ratios for sums are met. | the same |
 | A halo in 1.5 times MPI's time | 1.7 to 4.2 between nodes | the same |
 | No program over 2% slower, and the rigid bodies 15% quicker on 4 nodes | Up to 18% slower, which is the rigid bodies | the same |
-| Nothing slower than at 90f3ae10 | 256 KiB on 4 x 8 by 13%; a late rank's step by 6 to 14%, within the ranges; unbound ranks' short calls, untraced | the same |
+| Nothing slower than at 90f3ae10 | 256 KiB on 4 x 8 by 13%; a late rank's step by 6 to 14%, within the ranges; PyTorch's 4 bytes among lone ranks, nearly twice; unbound ranks' short calls. None is traced. | the same |
 | 8,192 real ranks within twice their limit | 4.6 times. Open MPI takes 1.2 s for our 1.6. | [real time](where-the-time-goes.md#the-fifth-answer) |
 | Their start in 5 s | 3.3 to 5.3 s; it was 7 to 10 | the same |
 | Every error within 2 s on 256 small machines | After a pause or a cut, the last takes 2.5 s, and a free 3.9 | [faults](faults-on-machines-that-stall.md#again-at-ad519714) |
