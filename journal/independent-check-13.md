@@ -1,6 +1,7 @@
 # The scripts, checked from outside
 
 Whoever played [the check](independent-check-4.md) had written none of the code. **No result was wrong, and none of 703 jobs broke a promise.** The soak passed.
+[The whole check on the final code](#the-whole-check-at-d1c60efa) had no wrong result either, and one late error in 1,479 jobs.
 Six of 254 cases of earlier bugs fail: one eviction that was known, and five of speed or waiting. One of those five is a step back from 90f3ae10.
 
 | | Commit | Seed | Jobs | Faults | Results | Flagged | Lies caught |
@@ -65,7 +66,18 @@ Three cases gave no verdict. The rare eviction behind a queue of 1 s had not sho
 [The list of promises](../tests/promises.md) had the new calls' results already. It gained five promises, of checkpoints, bounded halos and local completion, and four cases in which all must hold.
 No scenario of `tests/faults` plays long calls from scripts, or a node that steps out. Nothing tests how long a late reader of crates may delay its neighbours.
 
+## The whole check at d1c60efa
+
+That is the last change to the library. Seed 33000000 played all of the full check in four shards, on an otherwise idle machine of 32 cores: 1,479 jobs, 2,836 faults and 19 million results. **None was wrong,** and all 15 lies were caught.
+
+**One job broke a promise, and did so again in five replays of five:** `chaos+small-33001001`. A rank is killed on node 0, and 1.16 s later node 1 is cut off. Node 1's errors come 2.8 s after the kill.
+That is the open bug of a node that is cut off before it has heard of the first fault. But here nobody had noticed the death, which took 1.42 s of silence. Of 22 other kills that we looked at, three were also noticed only so.
+We did not trace why the end of a process is sometimes missed. A lone silence was reported after 0.75 s at 90f3ae10, so the window for this bug has probably doubled.
+
+**The replay of real machines' stalls** passed twice on 32 cores, with 1,024 ranks. **On 16 cores it failed four runs of four,** and one at dd2af8ce: one node was lost whose stalls were all under 1.3 s. No sum was wrong.
+There each node has twice as many stalls, and one has 1.2 s just after the first shrink. So [the stall's inherited age](bugs/stalled-node-blamed-for-a-rack.md#what-is-left) is our suspect. It was not traced.
+
 ## Not covered
 
-The whole of the full check, and anything after 6fa9e183, such as three later fixes of checkpoints. Checkpoints on splits or with replaced machines, parts of over 1 MiB, and mismatches in the new calls.
+Checkpoints on splits or with replaced machines, parts of over 1 MiB, and mismatches in the new calls.
 The 128 jobs that [an earlier check](independent-check-11.md) added, for rails, splices and other mechanisms. Verbs, several machines, and jobs of over 28 ranks. The MPI shim, PyTorch and `--hosts` were played only by the cases. We did not review the changed tests.

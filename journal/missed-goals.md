@@ -244,6 +244,6 @@ We read that as ordered through the receiver's vote, which the sanitizer cannot 
   The failure of `half_of_a_large_job_goes_on` was not reproduced, but [two faults beside it were](bugs/stalled-node-blamed-for-a-rack.md). The shim's deadline tests and the long forks now run on cores of their own, with the same limits.
 - **The two leads above are settled.** Nothing trims memory beside a verbs card. The race that ThreadSanitizer saw was real, changed no answer, and hid a false blame, which is mended.
 - **An independent tester** found a [wrong sum in Python](bugs/interrupted-blocking-call-reads-a-later-input.md), and three ways to be given [no checkpoint](bugs/restore-finds-none-after-a-save.md) or [an old](bugs/agree-hides-a-lost-checkpoint.md) [one](bugs/restores-on-a-split-outnumber-a-save.md) without an error. All are mended. So many finds in an hour suggest that checkpoints have more.
-- **[The promises held](independent-check-13.md)** in every job of the outside check, and through the soak.
+- **[The outside check](independent-check-13.md#the-whole-check-at-d1c60efa)** had no wrong result, and one job of 1,479 with a late error. The soak passed. The replay of real stalls passes on 32 nodes, but loses a healthy node on 16.
 - **[What is still looser](reading-since-the-release.md)** than at 90f3ae10: four tests, and eight open bugs that became rules of use. Three of those can lose a script's data with exit code 0. The seeded faults play no crates.
 - **Not measured again:** shaped links, a wire of 25 us, 32 real machines, and the rig's scripts against their prediction.
