@@ -12,6 +12,7 @@ lc_test(arena SOURCES arena_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/arena.cpp
 lc_test(datagram_carrier LINKS lc_net lc_script
         SOURCES datagram_carrier_test.cpp readers_test.cpp
                 ${PROJECT_SOURCE_DIR}/src/runtime/scripts/datagram_carrier.cpp)
+lc_test(docks SOURCES docks_test.cpp ${PROJECT_SOURCE_DIR}/src/runtime/scripts/exchanges.cpp LINKS lc_shm)
 lc_test(shm SOURCES payloads_test.cpp LINKS lc_shm)
 lc_test(domains SOURCES domains_test.cpp LINKS lc_domains lc_test_support)
 lc_test(served SOURCES served_test.cpp LINKS lc_shm)

@@ -69,15 +69,21 @@ void Exchanges::join(shm::Exchange* exchange, script::Play play, script::Player&
 
 // ---- Crates ----
 
+// A call that succeeds by the verdict never commits, and its dock may serve again. But the node had
+// acknowledged it, and so had all its parcels.
+bool Exchanges::is_over(Seq seq) const {
+  return seq <= memory_.ledger().committed() || memory_.ledger().frozen();
+}
+
 bool Exchanges::land(const script::Head& head, shm::Address crate) {
-  if (head.seq <= memory_.ledger().committed()) return true;
+  if (is_over(head.seq)) return true;
   if (!docks_.have_room_for(head.seq)) return false;
   docks_.land(head, crate);
   return true;
 }
 
 bool Exchanges::land(const script::Head& head, ByteView body, bool* is_new) {
-  if (head.seq <= memory_.ledger().committed()) return true;
+  if (is_over(head.seq)) return true;
   if (!docks_.have_room_for(head.seq)) return false;
   if (is_new != nullptr) *is_new = !docks_.hold(head);
   if (is_new != nullptr && !*is_new) return true;
@@ -87,12 +93,11 @@ bool Exchanges::land(const script::Head& head, ByteView body, bool* is_new) {
 
 // A stranger's parcel may come after the exchange has finished.
 std::span<const shm::Docks::Parcel> Exchanges::collect() {
-  const Seq committed = memory_.ledger().committed();
-  if (last_joined_ <= committed) return {};
+  if (is_over(last_joined_)) return {};
   const uint64_t landings = docks_.landings();
   if (std::exchange(landings_seen_, landings) == landings) return {};
   collected_.clear();
-  for (Seq seq = committed + 1; seq <= last_joined_; ++seq) {
+  for (Seq seq = memory_.ledger().committed() + 1; seq <= last_joined_; ++seq) {
     Joined& joined = joined_[seq % joined_.size()];
     if (joined.play.seq == seq) docks_.collect(seq, joined.seen, collected_);
   }

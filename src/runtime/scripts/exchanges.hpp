@@ -84,6 +84,7 @@ class Exchanges {
   };
 
   shm::Address lend(Seq seq, uint64_t bytes);
+  bool is_over(Seq seq) const;
 
   const Group& group_;
   shm::CommMemory& memory_;
