@@ -86,8 +86,8 @@ if(NOT LATECOMER_SANITIZE)
   set_tests_properties(launch.StoppedRanks PROPERTIES PROCESSORS 1)  # It mostly waits.
   lc_program_tests(launch limits_test.py Limits)
   lc_program_tests(launch tickets_test.py Tickets)
-  lc_program_tests(launch input_test.py RestartsAndInput)
+  lc_program_tests(launch input_test.py RestartsAndInput InputOpenBugs)
   lc_program_tests(launch split_jobs_test.py MpiForPmix OpenMpi5 Mpich5 OpenMpi4 MpirunInARank)
   set_property(TEST launch.ResetOpenBugs launch.StageOpenBugs launch.MpirunInARank
-               launch.RemainsOpenBugs APPEND PROPERTY LABELS open-bugs)
+               launch.RemainsOpenBugs launch.InputOpenBugs APPEND PROPERTY LABELS open-bugs)
 endif()

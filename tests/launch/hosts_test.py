@@ -4,6 +4,7 @@ import hashlib
 import os
 import pty
 import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -19,6 +20,7 @@ ROOT = Path(__file__).resolve().parents[2]
 TESTS = BIN.parent / "tests"
 MPICH = TESTS / "mpi_program_mpich"
 OPEN_MPI = TESTS / "mpi_program_openmpi"
+RESTARTS = ("--label", "none", "--max-restarts", 1, "--", "sh", "-c", "cat; [ $LATECOMER_RESTART_COUNT = 1 ] && echo again")
 WHERE = ("sh", "-c", '"$0" >/dev/null && echo $RANK/$WORLD_SIZE $(hostname)', TESTS / "meet")
 # Each rank leaves a process in a session of its own.
 STUBBORN = ("sh", "-c", "trap '' INT TERM; setsid sleep 600 & echo up; sleep 600")
@@ -204,6 +206,11 @@ class HostsBySsh(SshCluster):
         self.assertTrue(finished.stdout == data)
         self.assertEqual(finished.stderr.decode(), f"[1] {hashlib.sha256().hexdigest()}  -\n")
 
+    def test_ranks_are_restarted_below_ssh(self):
+        self.assertEqual(self.output_of(self.job("--hosts", "a,b", *RESTARTS)), "again\n" * 2)
+        by_hand = self.start("ssh", "a", shlex.join(map(str, (LATECOMER, "run", "-n", 1, *RESTARTS))), stdin=subprocess.PIPE)
+        self.assertEqual(self.output_of(self.finish(by_hand, "input\n")), "input\ninput\nagain\n")
+
     def test_the_name_and_the_secret_are_new_and_in_no_command_line(self):
         script = "echo $LATECOMER_JOB $LATECOMER_SECRET; sleep 600"
         jobs = [self.start_job("--hosts", "a,b", "--label", "none", "--", "sh", "-c", script) for _ in range(2)]
@@ -294,6 +301,13 @@ class HostsOfSlurm(SlurmCluster):
         finished = self.finish(self.allocate("--", "cat", stdin=subprocess.PIPE, text=False), data)
         self.assertEqual(finished.returncode, 0, finished.stderr)
         self.assertTrue(finished.stdout == data)
+
+    def test_ranks_are_restarted_below_slurm(self):
+        self.assertEqual(self.output_of(self.finish(self.allocate(*RESTARTS[2:]))), "again\n" * 3)
+        job = (LATECOMER, "run", "-n", 1, *RESTARTS)
+        for mpi in ("none", "pmi2"):
+            self.assertEqual(self.output_of(self.finish(self.start("srun", "--quiet", f"--mpi={mpi}", *job))), "again\n")
+        self.output_of(self.finish(self.start("sbatch", "--wait", "--output=out", "--wrap", shlex.join(map(str, job)))))
 
     def test_a_step_that_gets_no_input_is_started_again(self):
         (self.scratch / "srun").write_text(

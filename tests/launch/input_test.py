@@ -7,6 +7,7 @@ import socket
 import subprocess
 import unittest
 
+from open_bugs import expected_to_fail, promise
 from programs import LATECOMER, ProgramTest, run
 
 KEPT_BYTES = 64 << 20
@@ -169,6 +170,93 @@ class RestartsAndInput(ProgramTest):
         job = self.play("seq 3 >in; exec 3<in; rm in; read -u 3; job",
                         "read -u 3 line; echo $line; [ $LATECOMER_RESTART_COUNT = 2 ]")
         self.assertEqual(self.output_of(job), "2\n" * 3)
+
+    def test_a_pipe_that_the_job_has_inherited_both_ways_allows_none_once_it_has_been_read(self):
+        job = "mkfifo in; exec 3<>in; seq 3 >&3; job $PWD/in; code=$?; rm in; exit $code"
+        for reads in ("read line <$0", "read -u 3 line"):
+            with self.subTest(reads):
+                ended = self.play(job, f"{reads}; {FIRST} && exit 7; echo $line")
+                self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+        self.assertEqual(self.output_of(self.play(job, f"! {FIRST} && head -n 1 $0")), "1\n")
+
+    def test_nor_does_one_that_it_has_inherited_for_writing_and_opens_again(self):
+        ended = self.play("mkfifo in; exec 3<>in 4>in; seq 3 >&4; job $PWD/in 3>&-", f"read line <$0; {FIRST} && exit 7; echo $line")
+        self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+
+    def test_nor_one_that_is_the_standard_input_but_is_opened_again(self):
+        ended = self.play("mkfifo in; exec 3<>in; seq 3 >&3; job <in 3>&-",
+                          f"exec 99<in; read -u 99 line; {AFTER_A_LOOK}; {FIRST} && exit 7; echo $line")
+        self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+
+    def test_nor_one_in_a_folder_that_the_command_names(self):
+        ended = self.play("mkdir far; mkfifo far/in; exec 3<>far/in; seq 3 >&3; job far 3>&-",
+                          f"read line <$0/in; {FIRST} && exit 7; echo $line")
+        self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+
+    def test_nor_one_that_a_container_has_at_another_path(self):
+        if run("unshare", "--mount", "true").returncode != 0:
+            self.skipTest("needs root")
+        (self.scratch / "rank").write_text(
+            f"mount --bind far near; exec 99<n*/in; read -u 99 line; {AFTER_A_LOOK}; {FIRST} && exit 7; echo $line")
+        ended = self.play("mkdir far near; mkfifo far/in; exec 3<>far/in; seq 3 >&3; job 3>&-", "exec unshare --mount bash rank")
+        self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+        self.assertIn("near/in cannot be read again", ended.stderr)
+
+    def test_what_is_not_known_to_be_safe_allows_none_and_that_is_said_at_the_start(self):
+        ours, theirs = map(self.enterContext, socket.socketpair())
+        ours.sendall(b"1\n2\n")
+        counter = self.enterContext(open(os.eventfd(1)))
+        for fd in (theirs.fileno(), counter.fileno()):
+            ended = subprocess.run([LATECOMER, "run", "-n", "1", "--max-restarts", "1", "bash", "-c", f"{FIRST} && exit 7; echo again"],
+                                   stdin=subprocess.DEVNULL, pass_fds=[fd], capture_output=True, text=True, timeout=240, check=False)
+            self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+            self.assertIn(f"no rank can be restarted, since ranks inherit descriptor {fd}", ended.stderr)
+
+    def test_files_folders_devices_and_copies_of_the_output_allow_one(self):
+        for line in ("job </dev/null 3</dev/zero", "seq 3 >in; job <in 3<in 4>log 5>>log 6<>lock 7<.", "job 3>&1 4>&2"):
+            with self.subTest(line):
+                self.output_of(self.play(line, f"head -c 1 <&3; ! {FIRST}"))
+
+    def test_so_do_makes_tokens_though_others_take_them(self):
+        (self.scratch / "Makefile").write_text('all:\n\t+@"$$L" run -n 1 --max-restarts 1 bash rank\n')
+        (self.scratch / "rank").write_text(f"""make -s -f - a b <<<$'a b:\\n\\t@sleep 0.1' || exit 0; {FIRST} && exit 7; echo again""")
+        self.assertEqual(self.output_of(self.play("L=$latecomer MAKEFLAGS= make -s -j 3", "")), "again\n")
+
+    def test_and_so_does_a_launcher_around_this_one(self):
+        nested = self.play('seq 2 | job "$latecomer"', f"""exec "$0" run -n 1 --max-restarts 1 bash -c '{CRASHES_AFTER_A_LINE}'""")
+        self.assertEqual(self.output_of(nested), "1\n2\n")
+        self.assertNotIn("be restarted", nested.stderr)
+
+    def play_at_a_terminal(self, line, script):
+        keyboard, terminal = os.openpty()
+        self.addCleanup(os.close, keyboard)
+        self.addCleanup(os.close, terminal)
+        os.write(keyboard, b"1\n2\n")
+        return self.play(f"""export -f job; export latecomer script; setsid --wait --ctty bash -c '{line}' <>{os.ttyname(terminal)}""", script)
+
+    def test_a_terminal_allows_one_until_the_job_has_read_it(self):
+        self.assertEqual(self.output_of(self.play_at_a_terminal("job 3>&0", f"! {FIRST} && head -n 1")), "1\n")
+        ended = self.play_at_a_terminal("job", f"read line; {FIRST} && exit 7; echo $line")
+        self.assertEqual((ended.stdout, ended.returncode), ("", 7))
+        self.assertIn("what was typed at the terminal cannot be read again", ended.stderr)
+
+    def test_what_the_shell_reads_while_the_job_is_in_the_background_or_stopped_does_not_count(self):
+        waits = f"echo $PPID >up; until [ -e read ]; do sleep 0.02; done; ! {FIRST}"
+        reads = "until [ -s up ]; do sleep 0.02; done; {}; read line; : >read; {}; wait $!; code=$?; rm up read; exit $code"
+        stops = "kill -STOP $(cat up); until grep -q stopped /proc/$(cat up)/status; do sleep 0.02; done"
+        self.output_of(self.play_at_a_terminal("exec 2>&0; set -m; job & " + reads.format(":", ":"), waits))
+        self.output_of(self.play_at_a_terminal("job <&0 & " + reads.format(stops, "kill -CONT $(cat up)"), waits))
+
+
+class InputOpenBugs(ProgramTest):
+    @expected_to_fail
+    def test_a_restart_skips_nothing_of_a_pipe_that_nothing_names_and_that_was_open_only_between_two_looks(self):
+        (self.scratch / "far").mkdir()
+        os.mkfifo(self.scratch / "far/in")
+        self.enterContext(open(self.scratch / "far/in", "r+b", buffering=0)).write(b"first\nsecond\n")
+        job = run("env", "-C", self.scratch, LATECOMER, "run", "-n", 1, "--max-restarts", 1, "bash", "-c",
+                  f"{AFTER_A_LOOK}; read line <f*/in; {FIRST} && exit 7; echo $line")
+        promise("first" in job.stdout or job.returncode != 0, f"it succeeded with {job.stdout}")
 
 
 if __name__ == "__main__":

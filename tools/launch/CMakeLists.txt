@@ -4,7 +4,7 @@ lc_component(launch
           rejoin_server.cpp shutdown.cpp signals.cpp input_replay.cpp lost_output.cpp meeting.cpp
           rank_input.cpp canaries.cpp signal_merger.cpp pipe_keeper.cpp survey.cpp named_pipes.cpp
           unwaited_filters.cpp own_files.cpp command_text.cpp fuse_keeper.cpp ticket.cpp
-          frozen_ranks.cpp
+          frozen_ranks.cpp inherited.cpp read_watch.cpp
   LINKS lc_bootstrap PkgConfig::HWLOC)
 file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
 target_compile_definitions(lc_launch PRIVATE LATECOMER_BIN_TO_LIB="${bin_to_lib}")

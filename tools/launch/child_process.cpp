@@ -71,8 +71,11 @@ Ends open_socket_pair(int type) {
   if (::socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, fds) != 0) {
     throw_errno(LC_ERR_RESOURCE, "open a socket pair");
   }
+  ::fcntl(fds[1], F_SETSIG, SIGKILL);  // Only a mark, since it has no O_ASYNC.
   return {Fd(fds[0]), Fd(fds[1])};
 }
+
+bool is_marked_as_a_launchers(int fd) { return ::fcntl(fd, F_GETSIG) == SIGKILL; }
 
 ExecError::ExecError(const std::string& program, int error)
     : Error(LC_ERR_STARTUP,

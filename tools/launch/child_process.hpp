@@ -21,6 +21,8 @@ struct Ends {
 // We read, they write.
 Ends open_pipe();
 Ends open_socket_pair(int type = SOCK_STREAM);
+// Whether it is `theirs` of such a pair, or a fuse. Those are no input for a launcher below us.
+bool is_marked_as_a_launchers(int fd);
 
 using Variables = std::map<std::string, std::string>;
 

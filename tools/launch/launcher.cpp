@@ -124,6 +124,8 @@ class Launcher {
     }
     // Opened last, so that what a rank wrote comes out before what we say about it.
     voice_ = relay_.open(STDERR_FILENO, "latecomer: ");
+    if (const auto obstacle = input_.lasting_obstacle())
+      say("no rank can be restarted, since " + *obstacle);
     relay_.start();
     rejoin_.start();
   }

@@ -159,9 +159,9 @@ bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from) {
   });
 }
 
-std::set<std::string> named_pipes_read_by(pid_t pid) {
+std::map<std::string, std::string> named_pipes_read_by(pid_t pid) {
   const std::string folder = proc_folder(pid) + "/fd/";
-  std::set<std::string> paths;
+  std::map<std::string, std::string> paths;
   for (const std::string& number : names_in(folder)) {
     const std::string link = folder + number;
     struct stat file {};
@@ -169,7 +169,7 @@ std::set<std::string> named_pipes_read_by(pid_t pid) {
       continue;
     std::error_code gone;
     if (const auto path = std::filesystem::read_symlink(link, gone); path.is_absolute())
-      paths.insert(path);
+      paths[link] = path;
   }
   return paths;
 }

@@ -68,8 +68,8 @@ bool feeds(pid_t parent, pid_t child);
 void signal_together(const std::vector<pid_t>& processes, int number);
 // Whether it reads a pipe that is not our own input.
 bool reads_a_pipe(pid_t pid, const std::set<Pipe>& apart_from = {});
-// The paths of those that it has open for reading.
-std::set<std::string> named_pipes_read_by(pid_t pid);
+// Those that it has open for reading: its links in /proc, and the paths that it has them by.
+std::map<std::string, std::string> named_pipes_read_by(pid_t pid);
 // Under --max-restarts. With an allgather of its own, it must be in a world.
 bool has_called_lc_init(pid_t pid);
 // For a signal that ends a process which has not prepared for it.

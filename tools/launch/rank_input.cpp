@@ -3,16 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <poll.h>
 #include <sys/inotify.h>
-
-#include <algorithm>
-
-#include "base/folder.hpp"
-#include "launch/process_table.hpp"
 
 namespace lc::launch {
 namespace {
+
+constexpr const char* kUseAFile = ". Save that input in a file, and give the job the file instead";
 
 // By opening the file anew, since the ranks that live on share the old offset.
 bool go_back(int fd, off_t offset) {
@@ -28,62 +24,62 @@ std::filesystem::file_time_type time_of_last_write(int fd) {
 }
 
 std::string describe_long_input() {
-  return fmt::format("it has read over {} MiB of piped input", InputReplay::kMaxKeptBytes / kMiB);
+  return fmt::format("it has read over {} MiB of piped input{}", InputReplay::kMaxKeptBytes / kMiB,
+                     kUseAFile);
 }
 
 }  // namespace
 
 RankInput::RankInput(bool may_restart, std::span<const std::string> command) {
   if (!may_restart) return;
-  watch_other_pipes();
-  named_pipes_.emplace(command);
-  for (const std::string& path : named_pipes_->in_working_folder())
-    watch(path, path, IN_ACCESS | IN_CLOSE_NOWRITE);
-  note_other_files();
-  struct stat input {};
-  ::fstat(STDIN_FILENO, &input);
-  if (S_ISFIFO(input.st_mode) || S_ISSOCK(input.st_mode)) replay_.emplace(S_ISSOCK(input.st_mode));
+  const std::map<int, Inherited> inherited = inherited_descriptors();
+  named_pipes_.emplace(command, inherited);
+  for (const std::string& path : named_pipes_->in_its_folders())
+    streams_.add("the pipe " + path, path, IN_ACCESS | IN_CLOSE_NOWRITE);
+  for (const auto& [fd, kind] : inherited) provide_for(fd, kind);
 }
 
-// A pipe whose two ends we have is no input. Make hands its tokens round in one.
-void RankInput::watch_other_pipes() {
-  const std::vector<PipeEnd> ends = inheritable_pipes_of(::getpid());
-  for (const PipeEnd& end : ends) {
-    const auto writes = [&](const PipeEnd& other) {
-      return other.pipe == end.pipe && other.writes;
-    };
-    if (end.fd == STDIN_FILENO || std::ranges::any_of(ends, writes)) continue;
-    watch(fmt::format("/dev/fd/{}", end.fd), end.path, IN_ACCESS);
+void RankInput::provide_for(int fd, Inherited kind) {
+  const std::string path = fmt::format("/dev/fd/{}", fd);
+  struct stat file {};
+  ::fstat(fd, &file);
+  ReadWatch& watch = fd == STDIN_FILENO ? standard_input_ : streams_;
+  if (fd == STDIN_FILENO && (S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode))) {
+    replay_.emplace(S_ISSOCK(file.st_mode));
+  } else if (kind == Inherited::kFile) {
+    files_[fd] = ::lseek(fd, 0, SEEK_CUR);
+    if ((::fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_RDWR)
+      written_at_[fd] = time_of_last_write(fd);
+  } else if (kind == Inherited::kStream) {
+    watch.add((S_ISFIFO(file.st_mode) ? "the pipe " : "the device ") + path,
+              fmt::format("/proc/self/fd/{}", fd), IN_ACCESS);
+  } else if (kind == Inherited::kTerminal) {
+    watch.add_terminal("what was typed at the terminal", fd);
+  } else if (kind == Inherited::kUnknown) {
+    unknown_.push_back(fd);
   }
 }
 
-void RankInput::watch(const std::string& pipe, const std::string& path, uint32_t event) {
-  other_pipes_.push_back(pipe);
-  if (!reads_) reads_ = Fd(::inotify_init1(IN_CLOEXEC));
-  sees_all_reads_ &= ::inotify_add_watch(reads_.get(), path.c_str(), event) >= 0;
+std::optional<std::string> RankInput::lasting_obstacle() const {
+  if (unknown_.empty()) return std::nullopt;
+  return fmt::format(
+      "ranks inherit descriptor {}, which cannot be read again. If they do not need it, start the "
+      "launcher with `{}<&-`",
+      fmt::join(unknown_, " and "), fmt::join(unknown_, "<&- "));
 }
 
-void RankInput::note_other_files() {
-  for (const std::string& number : names_in("/proc/self/fd")) {
-    const int fd = std::stoi(number);
-    struct stat file {};
-    if (fd <= STDERR_FILENO || ::fcntl(fd, F_GETFD) != 0 || ::fstat(fd, &file) != 0 ||
-        !S_ISREG(file.st_mode))
-      continue;
-    const off_t offset = ::lseek(fd, 0, SEEK_CUR);
-    const int mode = ::fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND);
-    if ((mode & O_ACCMODE) == O_WRONLY || (mode == O_RDWR && offset >= file.st_size)) continue;
-    other_files_[fd] = offset;
-    if (mode == O_RDWR) written_at_[fd] = time_of_last_write(fd);
-  }
+void RankInput::observe(const std::vector<pid_t>& processes) {
+  if (named_pipes_) named_pipes_->observe(processes);
+  for (ReadWatch* watch : {&standard_input_, &streams_}) watch->poll_read();
 }
 
 std::optional<std::string> RankInput::obstacle_to_restart(JobRank rank) {
+  if (!unknown_.empty()) return lasting_obstacle();
   if (const auto pipe = named_pipes_ ? named_pipes_->find() : std::nullopt)
-    return fmt::format("the pipe {} cannot be read again", *pipe);
-  pollfd reads{reads_.get(), POLLIN, 0};
-  if (!sees_all_reads_ || ::poll(&reads, 1, 0) != 0)
-    return fmt::format("the pipe {} cannot be read again", fmt::join(other_pipes_, " or "));
+    return fmt::format("the pipe {} cannot be read again{}", *pipe, kUseAFile);
+  std::optional<std::string> stream = streams_.poll_read();
+  if (!stream && rank == 0) stream = standard_input_.poll_read();
+  if (stream) return fmt::format("{} cannot be read again{}", *stream, kUseAFile);
   for (const auto& [fd, time] : written_at_) {  // To go back could overwrite results.
     if (time_of_last_write(fd) != time)
       return fmt::format("/dev/fd/{} is open for reading, and has been written to", fd);
@@ -94,19 +90,17 @@ std::optional<std::string> RankInput::obstacle_to_restart(JobRank rank) {
 
 void RankInput::prepare(JobRank rank, bool is_restart) {
   const auto refuse = [&](const std::string& reason) {
-    throw Error(LC_ERR_STARTUP,
-                fmt::format("rank {} cannot be restarted, since {}. Save that input in a file, and "
-                            "give the job the file instead",
-                            rank, reason));
+    throw Error(LC_ERR_STARTUP, fmt::format("rank {} cannot be restarted, since {}", rank, reason));
   };
   if (const auto obstacle = is_restart ? obstacle_to_restart(rank) : std::nullopt)
     refuse(*obstacle);
-  for (const auto& [fd, offset] : other_files_) {
-    if (is_restart && !go_back(fd, offset))
+  for (const auto& [fd, offset] : files_) {
+    if (is_restart && fd != STDIN_FILENO && !go_back(fd, offset))
       refuse(fmt::format("/dev/fd/{} cannot be opened again", fd));
   }
   if (rank != 0) return;
-  if (is_restart && offset_ >= 0) ::lseek(STDIN_FILENO, offset_, SEEK_SET);
+  if (is_restart && files_.contains(STDIN_FILENO))
+    ::lseek(STDIN_FILENO, files_.at(STDIN_FILENO), SEEK_SET);
   if (replay_ && !replay_->start()) refuse(describe_long_input());
 }
 
