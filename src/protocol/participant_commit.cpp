@@ -23,15 +23,11 @@ bool Participant::acknowledge_next(Time now) {
   const Seq seq = ledger_.promises().acked + 1;
   Active* next = find(seq);
   if (!next || !next->holds_result()) return false;
-  uint32_t unconfirmed_bytes = 0;
-  for (const auto& active : active_) {
-    if (active->context.seq() > seq) break;
-    unconfirmed_bytes += window_share(active->context.operation().small_result_bytes());
-  }
-  if (unconfirmed_bytes > kWindowResultBytes || seq > ledger_.committed() + kWindow) return false;
+  const size_t result_bytes = next->context.operation().small_result_bytes();
+  if (!ledger_.may_acknowledge(seq, result_bytes)) return false;
 
   if (!needs_agreement(*next)) return commit_alone(*next);
-  if (!ledger_.acknowledge(seq)) return false;
+  if (!ledger_.acknowledge(seq, result_bytes)) return false;
   // A straggler may hold the result before its rank has begun to wait for it.
   const Seq awaited = next->schedule ? ledger_.last_awaited_locally() : 0;
   if (awaited > 0 && awaited + kWindow > seq) next->arrivals.local_wait = now - next->arrival;

@@ -62,6 +62,9 @@ void send_from_board(const Play& play, Outs& outs, Carrier& carrier, std::option
 
 void Player::join(Play play) {
   LC_CHECK(play.seq >= last_joined_ && play.board.size() >= play.script->rows().size());
+  // Or its board would still be an earlier play's. A single node's commits may lag.
+  LC_CHECK(play.seq <= ledger_.committed() + protocol::kWindow ||
+           play.seq <= ledger_.last_decided_alone() + protocol::kWindow);
   drop_ended();
   if (spares_.empty()) spares_.push_back(std::make_unique<Progress>());
   spares_.reserve(spares_.size() + plays_.size());  // So that dropping cannot fail.
@@ -244,19 +247,11 @@ bool Player::is_settled(Progress& progress, RowId need, bool closes) {
 // writer.
 bool Player::ledger_allows(const Play& play, Action action) const {
   if (action == Action::kCommit) return ledger_.committed() + 1 == play.seq;
-  if (action != Action::kReport && action != Action::kVote) return true;
+  if (action == Action::kReport)
+    return ledger_.may_acknowledge(play.seq, play.operation.small_result_bytes());
+  if (action != Action::kVote) return true;
   const protocol::Ledger::Promises promises = ledger_.promises();
-  if (action == Action::kVote) return promises.voted + 1 == play.seq && promises.acked >= play.seq;
-
-  const Seq committed = ledger_.committed();
-  if (promises.acked + 1 != play.seq || play.seq > committed + protocol::kWindow) return false;
-  uint32_t unconfirmed_bytes = 0;
-  for (const std::unique_ptr<Progress>& progress : plays_) {
-    const Play& other = progress->play;
-    if (other.seq > committed && other.seq <= play.seq)
-      unconfirmed_bytes += protocol::window_share(other.operation.small_result_bytes());
-  }
-  return unconfirmed_bytes <= protocol::kWindowResultBytes;
+  return promises.voted + 1 == play.seq && promises.acked >= play.seq;
 }
 
 // ---- Playing it ----
@@ -292,7 +287,8 @@ bool Player::record(const Play& play, const Row& row, const Outcome& outcome) {
   if (row.yields_result()) play.buffers->keep(row, outcome);
   if (row.action == Action::kDecide && outcome.ranks > 0)
     ledger_.mechanisms().count(protocol::Mechanism::kSteppingOut);
-  if (row.action == Action::kReport) return ledger_.acknowledge(play.seq);
+  if (row.action == Action::kReport)
+    return ledger_.acknowledge(play.seq, play.operation.small_result_bytes());
   if (row.action != Action::kVote && row.action != Action::kCommit) return true;
 
   const std::optional<ByteView> result = play.buffers->decide(row, outcome);

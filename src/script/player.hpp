@@ -57,8 +57,8 @@ class Player {
   // The engine's thread has no queue but the common one.
   Player(protocol::Ledger& ledger, QueueId queue) : ledger_(ledger), queue_(queue) {}
 
-  // In the order of the operations, and both plays of one before any message is admitted. A player
-  // that reports must have joined all uncommitted agreements before it that have a short result.
+  // In the order of the operations, within the ledger's window, and both plays of one before any
+  // message is admitted.
   void join(Play play);
   // Whether it has joined a play that has not ended. It drops the others.
   bool is_busy();

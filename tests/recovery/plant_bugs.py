@@ -132,7 +132,10 @@ BUGS = {
         PLAYER, "namespace lc::script {", "#define frozen() committed() == ~Seq{0}\nnamespace lc::script {",
         "--scripts", "--local"),
     "scripts fill the window with more than a verdict carries": (
-        PLAYER, "return unconfirmed_bytes <= protocol::kWindowResultBytes;", "return true;", "--scripts", "--long"),
+        "core/ledger.cpp", "return bytes <= kWindowResultBytes;", "return true;", "--scripts", "--long"),
+    "the engine's results take no room beside the scripts'": (
+        "participant_commit.cpp", "ledger_.acknowledge(seq, result_bytes)", "ledger_.acknowledge(seq)",
+        "--scripts", "--long", "--straggler"),
     "a script's commit overtakes a halo's": (PLAYER, "return ledger_.committed() + 1 == play.seq;", "return true;", "--scripts"),
     "an exchange ends before its parcels have come": (
         PLAYER, "if (!play.board.is_done(row.needs[done]) &&",

@@ -18,7 +18,8 @@ BUGS = {
     "a sum counts on a frozen node": ("if (row.reduces() && ledger_.frozen()) return false;", ""),
     "commits overtake each other": ("return ledger_.committed() + 1 == play.seq;", "return true;"),
     "votes overtake each other": ("promises.voted + 1 == play.seq &&", ""),
-    "the window holds too many results": ("return unconfirmed_bytes <= protocol::kWindowResultBytes;", "return true;"),
+    "the window holds too many results": (
+        "ledger_.acknowledge(play.seq, play.operation.small_result_bytes())", "ledger_.acknowledge(play.seq)"),
     "a result is not recorded": ("|| !play.script->votes()", ""),
     "a copy is dropped while another may fail": ("Answer::kUnwanted : Answer::kLater", "Answer::kUnwanted : Answer::kUnwanted"),
     "another call's message is taken": ("if (progress->play.operation != head.operation) return {Answer::kOtherCall};", ""),

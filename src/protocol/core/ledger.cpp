@@ -29,12 +29,23 @@ uint64_t pack(Seq acked, Seq voted) {
 
 Ledger::Promises Ledger::promises() const { return unpack(promises_.load()); }
 
+bool Ledger::may_acknowledge(Seq seq, size_t result_bytes) const {
+  if (promises().acked + 1 != seq) return false;
+  const Seq last = committed();
+  if (seq > last + kWindow) return false;
+  uint32_t bytes = window_share(result_bytes);
+  for (Seq open = last + 1; open < seq; ++open)
+    bytes += shares_[open % kWindow].load(std::memory_order_relaxed);
+  return bytes <= kWindowResultBytes;
+}
+
 // One thread may acknowledge while another votes for an earlier operation.
-bool Ledger::acknowledge(Seq seq) {
+bool Ledger::acknowledge(Seq seq, size_t result_bytes) {
+  LC_CHECK(frozen() || may_acknowledge(seq, result_bytes));
+  shares_[seq % kWindow].store(window_share(result_bytes), std::memory_order_relaxed);
   for (uint64_t word = promises_.load();;) {
     const Promises now = unpack(word);
     if (now.frozen) return false;
-    LC_CHECK(seq == now.acked + 1);
     if (promises_.compare_exchange_strong(word, pack(seq, now.voted))) return true;
   }
 }
@@ -47,6 +58,8 @@ bool Ledger::vote(Seq seq) {
     if (promises_.compare_exchange_strong(word, pack(now.acked, seq))) return true;
   }
 }
+
+void Ledger::commit(Seq seq) { LC_CHECK(committed_.exchange(seq) + 1 == seq); }
 
 void Ledger::freeze() {
   closing_.store(true);

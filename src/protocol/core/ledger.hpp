@@ -52,6 +52,9 @@ constexpr uint32_t window_share(size_t result_bytes) {
 constexpr uint32_t most_carried_bytes(uint32_t longest_result_bytes) {
   return kWindowResultBytes + longest_result_bytes - window_share(longest_result_bytes);
 }
+// A communicator's first operation. No rank can pass it until every process has made the
+// communicator, so only its messages can come earlier. All others for an unknown one are too late.
+inline constexpr Seq kFirstSeq = 1;
 // On a node with more ranks than this, none decides alone.
 inline constexpr uint32_t kMostRanksDecidingAlone = 128;
 
@@ -67,8 +70,11 @@ class Ledger {
   bool frozen() const { return promises().frozen; }
   Seq committed() const { return committed_.load(); }
 
+  // Whether `seq` is the next to be acknowledged, and its small result fits the window.
+  bool may_acknowledge(Seq seq, size_t result_bytes) const;
   // Each moves its number up by one, to `seq`, and returns false instead if the node is frozen.
-  [[nodiscard]] bool acknowledge(Seq seq);
+  // A single node's results need no verdict to carry them, and so take no room.
+  [[nodiscard]] bool acknowledge(Seq seq, size_t result_bytes = 0);
   [[nodiscard]] bool vote(Seq seq);
   void freeze();
 
@@ -108,8 +114,8 @@ class Ledger {
     return time > Duration(0) ? time : Observation::kUnknown;
   }
 
-  // A frozen node still honours commits.
-  void commit(Seq seq) { committed_.store(seq); }
+  // Moves its number up by one. A frozen node still honours commits.
+  void commit(Seq seq);
 
   // A baseline commits without agreement, perhaps while it is still sending. It first records the
   // oldest such operation here, or zero for none.
@@ -160,6 +166,7 @@ class Ledger {
   std::atomic<Seq> committed_;
   std::atomic<Seq> oldest_sending_;
   std::atomic<Duration> round_trip_;
+  std::array<std::atomic<uint16_t>, kWindow> shares_;  // Of those that are acknowledged.
   // Twice the window, so that a writer who has not yet noticed a freeze overwrites nothing needed.
   std::array<Result, 2 * kWindow> results_;
   std::array<Result, kWindow> early_results_;

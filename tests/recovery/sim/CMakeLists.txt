@@ -66,6 +66,7 @@ math(EXPR script_seeds "${seeds} / 10")
 scripts_test(scripts ${stall_seeds})
 scripts_test(scripts_with_local_completion ${script_seeds} --local)
 scripts_test(scripts_with_long_results ${script_seeds} --long)
+scripts_test(scripts_beside_a_stragglers_scalars ${script_seeds} --long --straggler)
 scripts_test(parcels ${script_seeds} --parcels)
 scripts_test(parcels_with_local_completion ${doubles_seeds} --parcels --local)
 # Its bursts of vectors fill the window.

@@ -177,7 +177,7 @@ Scenario scenario_of(const Options& options, uint64_t seed) {
   if (options.cut) return queued_cut_scenario(seed, options.queued_ms * 1ms);
   if (options.pair) return queued_pair_scenario(seed, options.queued_ms * 1ms);
   if (options.queued_ms != 0) return queued_scenario(seed, options.queued_ms * 1ms);
-  if (options.long_results) return long_results_scenario(seed);
+  if (options.long_results) return long_results_scenario(seed, options.straggler);
   if (options.starved) return starved_scenario(seed);
   if (options.paused_again) return paused_again_scenario(seed);
   if (options.claims) return claims_scenario(seed);

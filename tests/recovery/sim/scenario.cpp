@@ -132,8 +132,8 @@ Scenario local_scenario(uint64_t seed) {
   return scenario;
 }
 
-Scenario long_results_scenario(uint64_t seed) {
-  Scenario scenario = small_scenario(seed);
+Scenario long_results_scenario(uint64_t seed, bool has_straggler) {
+  Scenario scenario = has_straggler ? straggler_scenario(seed) : small_scenario(seed);
   scenario.tuning.small_bytes = protocol::kLongestSmallBytes;
   Dice dice(mix(seed, 77));
   const uint32_t share = dice.one_of({15, 60});

@@ -134,7 +134,7 @@ Scenario shares_scenario(uint64_t seed);
 // have local completion and declined shares.
 Scenario claims_scenario(uint64_t seed);
 // The same job and faults, with results of up to 4 KiB that ride on the commit.
-Scenario long_results_scenario(uint64_t seed);
+Scenario long_results_scenario(uint64_t seed, bool has_straggler);
 // A job of three nodes or more that loses one, or a rank of it, where every datagram takes between
 // three quarters of `delay` and all of it.
 Scenario queued_scenario(uint64_t seed, Duration delay, uint32_t nodes = 0);
