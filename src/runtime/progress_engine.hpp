@@ -9,7 +9,6 @@
 // Other waiting ranks lend their cores to I/O threads, for which a turn posts its long reads and
 // writes. A turn holds a lock, but those do not.
 
-#include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -101,7 +100,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
     CommId id;
     std::shared_ptr<const Group> group;  // None to detach.
   };
-  // For a communicator that this process has not made yet, or has freed.
+  // For a communicator that this process has not made yet.
   struct Unexpected {
     CommId id;
     JobRank from;
@@ -221,7 +220,7 @@ class ProgressEngine final : net::Receiver, net::ReleaseToken::Issuer, IoThread:
   Served<CommDriver> drivers_{deps_.self.bells()};
   // A card that has registered a page would go on using it after it had been given back.
   Time next_trim_ = over_tcp_ ? Time(0) : kNever;
-  std::deque<Unexpected> unexpected_;
+  std::vector<Unexpected> unexpected_;
   Bytes head_;
   protocol::Envelope incoming_{};
   protocol::MessageParts incoming_parts_;

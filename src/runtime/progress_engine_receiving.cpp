@@ -6,11 +6,6 @@
 
 namespace lc::runtime {
 
-namespace {
-// Far more than the barrier that opens a communicator can bring one node.
-constexpr size_t kMostUnexpected = 4096;
-}  // namespace
-
 // The process may have been stopped while it slept in the poll, or just before. A card's payloads
 // that one poll finds are handled within microseconds, so they share one reading of the clock.
 Time ProgressEngine::time_of_arrival(bool has_payload) {
@@ -55,8 +50,7 @@ void ProgressEngine::on_frame(JobRank from, ByteView head, net::Body body) {
   const CommId id = incoming_.comm;
   if (CommDriver* driver = find(id)) {
     driver->handle_message(now, from, std::move(message));
-  } else if (!message.payload) {
-    if (unexpected_.size() == kMostUnexpected) unexpected_.pop_front();
+  } else if (message.seq == protocol::kFirstSeq && !message.payload) {
     unexpected_.push_back({id, from, std::move(message)});
   }
   incoming_.message.payload = nullptr;

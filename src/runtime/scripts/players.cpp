@@ -7,8 +7,6 @@ namespace lc::runtime {
 
 namespace {
 
-// Far more than the barrier that opens a communicator can bring one node.
-constexpr size_t kMostUnexpected = 4096;
 // No call wakes the thread. So it goes on looking for losses for this long after anything has
 // moved, and then only when it wakes anyway.
 constexpr Duration kLooksGoOnFor = std::chrono::milliseconds(200);
@@ -258,8 +256,7 @@ bool Players::on_frame(ByteView head, const net::Body& body) {
 void Players::deliver(const script::Head& head, ByteView body, CommPlayer::Way way) {
   if (const auto found = all_.find(head.comm); found != all_.end())
     return found->second->receive(head, body, way);
-  if (unexpected_.size() == kMostUnexpected) unexpected_.pop_front();
-  unexpected_.push_back({head, {body.begin(), body.end()}});
+  if (head.seq == protocol::kFirstSeq) unexpected_.push_back({head, {body.begin(), body.end()}});
 }
 
 }  // namespace lc::runtime

@@ -8,7 +8,6 @@
 //
 // Its mutex comes after a communicator's, and after the engine's turn.
 
-#include <deque>
 #include <mutex>
 #include <unordered_map>
 
@@ -84,7 +83,7 @@ class Players {
   bool on_frame(ByteView head, const net::Body& body);
 
  private:
-  // For a communicator that this process has not made yet, or has freed.
+  // For a communicator that this process has not made yet.
   struct Unexpected {
     script::Head head;
     Bytes body;
@@ -112,7 +111,7 @@ class Players {
   std::atomic<bool> may_have_rows_ = false;  // That a message or a row of this process has readied.
   std::atomic<int> waiting_ = 0;
   std::atomic<bool> looks_for_losses_ = false;
-  std::deque<Unexpected> unexpected_;
+  std::vector<Unexpected> unexpected_;
   FrameCarrier frames_;
   const std::unique_ptr<DatagramCarrier> datagrams_;
 
