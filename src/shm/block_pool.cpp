@@ -52,7 +52,8 @@ BlockPool::Loan BlockPool::lend(CommFile& file, uint64_t bytes, Seq seq, Seq ove
     block.bytes = size;
     if (index == count_) count_ = index + 1;
   }
-  block.has_pages = true;
+  block.was_given = block.was_given || holders > 0;
+  block.may_be_trimmed = !block.was_given;
   if (holders > 0) block.holders += holders;
   return {index, block.address};
 }
@@ -62,9 +63,10 @@ void BlockPool::trim(const Region& file, Seq over) {
   for (uint32_t index = 0; index < count_ && count_ <= blocks_.size() / 2; ++index) {
     Block& block = blocks_[index];
     uint32_t none = 0;
-    if (!block.has_pages || !block.is_free(over) || !block.holders.compare_exchange_strong(none, 1))
+    if (!block.may_be_trimmed || !block.is_free(over) ||
+        !block.holders.compare_exchange_strong(none, 1))
       continue;
-    if (block.borrower <= over && block.has_pages.exchange(false))
+    if (block.borrower <= over && block.may_be_trimmed.exchange(false))
       file.discard(block.address.offset, block.bytes);
     release(index);
   }

@@ -31,7 +31,8 @@ class BlockPool {
   void extend(uint32_t block, Seq seq) { blocks_[block].borrower = seq; }
   // By each of a loan's holders, at any time.
   void release(uint32_t block) { blocks_[block].holders.fetch_sub(1); }
-  // Gives the system the pages of the blocks that are free. By anybody, at any time.
+  // Gives the system the pages of the blocks that are free, unless they have ever had holders. By
+  // anybody, at any time.
   void trim(const Region& file, Seq over);
 
  private:
@@ -40,7 +41,8 @@ class BlockPool {
     uint64_t bytes;
     std::atomic<Seq> borrower;
     std::atomic<uint32_t> holders;
-    std::atomic<bool> has_pages;
+    std::atomic<bool> may_be_trimmed;
+    bool was_given;  // To a program, whose MPI may have registered its pages by their address.
 
     bool is_free(Seq over) const { return borrower <= over && holders.load() == 0; }
   };

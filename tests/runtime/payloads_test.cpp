@@ -97,6 +97,21 @@ TEST_F(Payloads, OfManyLongReportsFitOnePool) {
   EXPECT_EQ(places.size(), 99 * script::kAgreementsKept);
 }
 
+TEST_F(Payloads, KeepTheirPagesOnceAProgramHasHeldThem) {
+  CommMemory memory({file}, std::vector<std::shared_ptr<LocalProcess>>(1), 0, DigestKey());
+  BlockPool& pool = memory.add_pool();
+  const Region region(file->get());
+  const BlockPool::Loan loan = pool.lend(memory.file(), kPageBytes, 1, 0, /*holders=*/1);
+  volatile Seq& word = *reinterpret_cast<Seq*>(memory.at(loan.address, sizeof(Seq)).data());
+  word = 7;
+  pool.release(loan.block);
+  pool.trim(region, 1);
+  EXPECT_EQ(Seq{word}, 7U);
+  EXPECT_EQ(pool.lend(memory.file(), kPageBytes, 2, 1).block, loan.block);
+  pool.trim(region, 2);
+  EXPECT_EQ(Seq{word}, 7U);
+}
+
 TEST_F(Payloads, AreTrimmedOnlyWhileTheyAreFree) {
   constexpr Seq kLoans = 20'000;
   CommMemory memory({file}, std::vector<std::shared_ptr<LocalProcess>>(1), 0, DigestKey());
