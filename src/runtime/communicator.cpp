@@ -151,6 +151,7 @@ bool Communicator::progress(Time now, WorkScope scope) {
     sum::WorkTimer timer(sum::TimedWork::kLook);
     if (timer.note(sum::TimedWork::kCall, complete_next(now) || deliver_next() || post_next(now)))
       return true;
+    if (has_backlog()) stager_.note_held_back(queue_.size() - unposted_);
     if (player_ && scope >= WorkScope::kOwnResults && play(now)) return true;
     if (scope == WorkScope::kOwnResults && copy_ahead()) return true;
     if (scope >= WorkScope::kIdleDriver && timer.note(sum::TimedWork::kHelp, help(now, scope)))
@@ -255,7 +256,7 @@ bool Communicator::deliver_next() {
 
 bool Communicator::post_next(Time now) {
   if (!has_backlog() || raised_) return false;
-  if (!stager_.slot_free(queue_.size() - unposted_) || memory_.ledger().frozen()) return false;
+  if (!stager_.slot_free() || memory_.ledger().frozen()) return false;
   Request& request = *queue_[unposted_];
   if (request.held) return false;
   if (request.stages && request.stages->next_is_due) {

@@ -57,18 +57,21 @@ InputStager::InputStager(Process& process, const Group& group, shm::SmallExchang
       trimming_(process.trimmer(), may_trim(process, group) ? &memory_ : nullptr),
       local_index_(group.layout().local_index(group.info.rank)) {}
 
-bool InputStager::slot_free(size_t queued_requests) {
+bool InputStager::slot_free() {
   const auto is_free = [&] { return last_posted_ < completed_by_all_ + protocol::kWindow; };
   completed_by_all_ = std::max(completed_by_all_, exchange_.completed_by_all());
   if (is_free()) return true;
   completed_by_all_ = memory_.completed_by_all(last_posted_ - protocol::kWindow / 2);
   if (is_free()) return true;
-  std::atomic<Seq>& held_back = memory_.rank_state(local_index_).held_back;
-  const Seq last_queued = last_posted_ + queued_requests;  // Each is at least one operation.
-  if (held_back.load() < last_queued) held_back = last_queued;
   memory_.header().slot_wanted = true;
   completed_by_all_ = memory_.completed_by_all();
   return is_free();
+}
+
+void InputStager::note_held_back(size_t queued_requests) {
+  std::atomic<Seq>& held_back = memory_.rank_state(local_index_).held_back;
+  const Seq last_queued = last_posted_ + queued_requests;  // Each is at least one operation.
+  if (held_back.load() < last_queued) held_back = last_queued;
 }
 
 Posted InputStager::post(Request& request, const Operation& operation, size_t board_rows,
@@ -326,10 +329,12 @@ void InputStager::seal_if_sent(shm::OpState* open, uint32_t position, uint32_t p
 // Once every rank has entered a large operation there is work for every core, so this wakes one
 // rank for each core but its own.
 void InputStager::announce(const Operation& operation) {
-  // A short script is played by its caller, or else that wakes the engine.
-  if (!group_.info.single_node() &&
-      (operation.is_bulk() || !group_.info.scripted.covers(operation)))
-    memory_.wake_engines(group_.info.engines_for(operation));
+  if (!group_.info.single_node()) {
+    // A short script is played by its caller, or else that wakes the engine. But the engine watches
+    // every open call for its deadline, for a mismatch and for the status.
+    const bool is_played = !operation.is_bulk() && group_.info.scripted.covers(operation);
+    is_played ? memory_.ring_bell(0) : memory_.wake_engines(group_.info.engines_for(operation));
+  }
   if (operation.is_bulk() &&
       memory_.slot(last_posted_).tickets.load() % memory_.local_ranks() == 0) {
     memory_.header().wait_queue.wake(process_.core_budget().node_cores - 1);

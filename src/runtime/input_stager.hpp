@@ -21,7 +21,9 @@ class InputStager {
 
   Seq last_posted() const { return last_posted_; }
   // Whether the next operation's slot is free. If not, the WaitQueue is woken when it may be.
-  bool slot_free(size_t queued_requests);
+  bool slot_free();
+  // The rank has made these calls, so it is not late for them, whatever keeps them in its queue.
+  void note_held_back(size_t queued_requests);
   // `board_rows` are those of its script of pieces, if it has one.
   Posted post(Request& request, const protocol::Operation& operation, size_t board_rows, Time now);
 

@@ -86,7 +86,7 @@ struct LateCount {
 struct alignas(kCacheLineBytes) RankState {
   std::atomic<Seq> completed;  // This rank is done with everything up to here.
   LateCount late;
-  std::atomic<Seq> held_back;     // The latest operation for which it has had to wait for a slot.
+  std::atomic<Seq> held_back;     // The latest operation that it has called, but could not enter.
   std::atomic<Address> handover;  // Zero until it is needed: see runtime/scripts/handover.hpp.
 
   struct Halo {
@@ -194,9 +194,13 @@ class CommMemory {
   // Call after storing the change. An engine that is at work on this communicator needs only its
   // host's method of this name.
   void wake_engine(uint32_t number) {
-    LocalProcess& host = engine_host(number);
-    if (const uint32_t bell = header_->bells[number].load(); bell > 0) host.bells().ring(bell - 1);
-    host.wake_engine();
+    ring_bell(number);
+    engine_host(number).wake_engine();
+  }
+  // The engine then sees the change whenever it next wakes, even if the communicator was idle.
+  void ring_bell(uint32_t number) {
+    if (const uint32_t bell = header_->bells[number].load(); bell > 0)
+      engine_host(number).bells().ring(bell - 1);
   }
   void wake_engines(uint32_t engines) {
     for (uint32_t number = 0; number < engines; ++number) wake_engine(number);

@@ -65,6 +65,31 @@ TEST_F(Deadline, PassesThoughNoNodeHasAFreeSlot) {
   EXPECT_THAT(blamed, Each(AnyOf(1, 3)));
 }
 
+TEST_F(Deadline, HoldsForABlockingCallOnACommunicatorThatWasIdle) {
+  latecomer::Communicator impatient = with_deadline(2);
+  latecomer::Communicator busy = impatient.dup();
+  keep_busy(busy);
+  EXPECT_THAT(blamed_in([&] { impatient.barrier(); }, rank == 3), ElementsAre(3));
+}
+
+TEST_F(Deadline, SparesARankWhoseCallAwaitsTheOutputOfItsEarlierOne) {
+  latecomer::Communicator impatient = with_deadline(2);
+  std::vector<double> table(8192);
+  // Until this ends, the gather's time does not run. So the broadcast is the first to be overdue.
+  if (rank == 3) std::this_thread::sleep_for(500ms);
+  latecomer::Request first = impatient.ibarrier();
+  const auto gather_and_broadcast = [&] {
+    const double own = rank;
+    std::array<lc_request*, 2> requests{};
+    lc_igather(impatient.get(), &own, table.data(), 1, LC_FLOAT64, 0, &requests[0]);
+    lc_ibroadcast(impatient.get(), table.data(), table.size(), LC_FLOAT64, 0, &requests[1]);
+    lc_wait_all(requests.size(), requests.data());
+    impatient.barrier();  // Throws the failure.
+  };
+  EXPECT_THAT(blamed_in(gather_and_broadcast, rank == 3), ElementsAre(3));
+  first.wait();
+}
+
 TEST_F(Deadline, MayBeKeptByTheCaller) {
   latecomer::Communicator own = comm.dup();
   lc_request* request = nullptr;

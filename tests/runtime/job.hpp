@@ -51,6 +51,12 @@ inline std::vector<double> total_of(int size, size_t count) {
   return tabulate(count, [&](size_t i) { return sum_of(size, i); });
 }
 
+// For long enough that the engines cease to look at the process's other communicators.
+inline void keep_busy(latecomer::Communicator& comm) {
+  std::vector<double> forces(16384);
+  for (int step = 0; step < 100; ++step) comm.allreduce(forces, forces);
+}
+
 // The failure that `calls` must end in.
 template <typename Calls>
 latecomer::Failed failure_of(Calls calls) {
